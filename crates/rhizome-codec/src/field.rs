@@ -39,15 +39,25 @@ pub(crate) fn to_scalar(element: &Element) -> Scalar {
     Scalar::from_bytes_mod_order(to_bytes(element))
 }
 
+/// For a value within ±2^62: the lowest word of ℓ is larger, so nothing is borrowed.
 #[inline]
-pub(crate) fn from_integer(value: i16) -> Element {
-    let (mut element, sign) = ([0; 4], i64::from(value >> 15) as u64);
+pub(crate) fn from_integer(value: i64) -> Element {
+    let (mut element, sign) = ([0; 4], (value >> 63) as u64);
     for (word, order) in element.iter_mut().zip(ORDER) {
         *word = order & sign;
     }
-    // The lowest word of ℓ is far from zero, so nothing is borrowed.
-    element[0] = element[0].wrapping_add_signed(value.into());
+    element[0] = element[0].wrapping_add_signed(value);
     element
+}
+
+/// ℓ less the element, which for zero is not reduced.
+#[inline]
+pub(crate) fn negate(element: &Element) -> Element {
+    let (mut negated, mut borrow) = (ORDER, false);
+    for (word, &value) in negated.iter_mut().zip(element) {
+        (*word, borrow) = word.borrowing_sub(value, borrow);
+    }
+    negated
 }
 
 /// The inverse of a public element, or zero for zero. dalek's takes several times as long.

@@ -8,7 +8,9 @@ use std::arch::{asm, x86_64::*};
 use std::mem::transmute;
 use std::ops::Range;
 
-use super::limbs::{Factors, LINES, Lines, ORDER, ORDER_NEGATED_INVERSE, groups};
+use super::limbs::{
+    Factors, LINES, Lines, ORDER, ORDER_NEGATED_INVERSE, Weights, groups, signed_terms,
+};
 use super::residues::{PRIME, PRIME_INVERSE, Residues};
 use super::{Instructions, Kernel};
 
@@ -78,6 +80,41 @@ pub(super) fn combine(
 }
 
 #[target_feature(enable = "avx2")]
+pub(super) fn transform(
+    weights: &[Weights],
+    from: &Lines,
+    terms: usize,
+    to: &mut Lines,
+    width: usize,
+) {
+    let (add, times) = (|a, b| _mm256_add_epi64(a, b), |a, b| _mm256_mul_epu32(a, b));
+    let (rows, mut halves) = (signed_terms(weights), [[splat(0); 10]; 2 * LINES]);
+    for quad in groups(0..width, 4) {
+        let (strip, side) = (quad / 2, quad % 2);
+        for (term, vector) in from.0[strip][..terms].iter().enumerate() {
+            for (place, vector) in [(term, vector), (LINES + term, &vector.negated())] {
+                unroll!(i in limbs {
+                    let limb = load(&vector.0, i, side);
+                    (halves[place][2 * i], halves[place][2 * i + 1]) = (even(limb), odd(limb));
+                });
+            }
+        }
+        for (row, out) in rows.iter().zip(&mut to.0[strip]) {
+            let mut columns = [splat(0); 20];
+            for &(weight, term) in &row[..terms] {
+                let (low, high) = (opaque(even(splat(weight))), opaque(odd(splat(weight))));
+                unroll!(i in halves {
+                    let half = halves[term % (2 * LINES)][i];
+                    columns[i] = opaque(add(columns[i], times(low, half)));
+                    columns[i + 1] = opaque(add(columns[i + 1], times(high, half)));
+                });
+            }
+            reduce_columns(columns, &mut out.0, side);
+        }
+    }
+}
+
+#[target_feature(enable = "avx2")]
 pub(super) fn multiply(product: &mut Factors, by: &Factors, places: Range<usize>) {
     for quad in groups(places, 4) {
         let mut products = [[splat(0); 15]; 3];
@@ -136,7 +173,7 @@ fn for_each_operand<const M: usize, const N: usize>(
     });
 }
 
-/// Makes the subtractions, which gives columns 26 bits apart, and reduces as the portable kernel does.
+/// Makes the subtractions, which gives columns 26 bits apart, and reduces them.
 #[target_feature(enable = "avx2")]
 fn reduce<const N: usize>(sums: &Pairs<__m256i>, out: &mut [[u64; N]; 5], quad: usize) {
     let (add, subtract) = (|a, b| _mm256_add_epi64(a, b), |a, b| _mm256_sub_epi64(a, b));
@@ -159,7 +196,18 @@ fn reduce<const N: usize>(sums: &Pairs<__m256i>, out: &mut [[u64; N]; 5], quad: 
         columns[2 * i + 1] = subtract(mixed[i], add(evens[i], odds[i]));
         columns[2 * i + 2] = odds[i];
     });
+    reduce_columns(columns, out, quad);
+}
 
+/// The same steps as the portable reduction.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn reduce_columns<const N: usize>(
+    mut columns: [__m256i; 20],
+    out: &mut [[u64; N]; 5],
+    quad: usize,
+) {
+    let add = |a, b| _mm256_add_epi64(a, b);
     unroll!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] {
         let multiple = even(_mm256_mul_epu32(columns[i], splat(ORDER_NEGATED_INVERSE & HALF_MASK)));
         // The other half limbs of ℓ are zero.

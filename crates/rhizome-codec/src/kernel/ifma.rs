@@ -5,7 +5,8 @@ use std::mem::transmute;
 use std::ops::Range;
 
 use super::limbs::{
-    Factors, LANES, LIMB_BITS, LIMB_MASK, Lines, ORDER, ORDER_NEGATED_INVERSE, groups,
+    Factors, LANES, LIMB_BITS, LIMB_MASK, LINES, Lines, ORDER, ORDER_NEGATED_INVERSE, Vector,
+    Weights, groups, signed_terms,
 };
 use super::{Instructions, Kernel};
 
@@ -35,6 +36,33 @@ pub(super) fn combine(
             sums.add_product(|i| splat(factors.0[i][term]), |j| load(strip[term].0[j]));
         }
         strip[line].0 = sums.reduce();
+    }
+}
+
+#[target_feature(enable = "avx512ifma")]
+pub(super) fn transform(
+    weights: &[Weights],
+    from: &Lines,
+    terms: usize,
+    to: &mut Lines,
+    width: usize,
+) {
+    let (rows, mut signed) = (signed_terms(weights), [Vector::default(); 2 * LINES]);
+    for strip in groups(0..width, LANES) {
+        for (term, vector) in from.0[strip][..terms].iter().enumerate() {
+            (signed[term], signed[LINES + term]) = (*vector, vector.negated());
+        }
+        for (row, out) in rows.iter().zip(&mut to.0[strip]) {
+            let mut sums = Sums::new();
+            for &(weight, term) in &row[..terms] {
+                let (weight, Vector(limbs)) = (splat(weight), &signed[term % (2 * LINES)]);
+                unroll!(i in limbs {
+                    sums.low[i] = _mm512_madd52lo_epu64(sums.low[i], weight, load(limbs[i]));
+                    sums.high[i] = _mm512_madd52hi_epu64(sums.high[i], weight, load(limbs[i]));
+                });
+            }
+            out.0 = sums.reduce();
+        }
     }
 }
 

@@ -27,7 +27,7 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use limbs::LINES;
-pub(crate) use limbs::{Factors, Limbs, Lines};
+pub(crate) use limbs::{Factors, Limbs, Lines, MAX_WEIGHT_BITS, Weights};
 pub(crate) use portable::inner_product;
 use residues::Residues;
 
@@ -133,6 +133,28 @@ impl Kernel {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: this kernel was detected.
             Instructions::Ifma => unsafe { ifma::combine(factors, terms, lines, line, positions) },
+        }
+    }
+
+    /// Sets line `i` of `to` to `Σ weights[i][t] · from[t] / R` over the first `terms` lines, in the
+    /// first `width` positions.
+    pub(crate) fn transform(
+        self,
+        weights: &[Weights],
+        from: &Lines,
+        terms: usize,
+        to: &mut Lines,
+        width: usize,
+    ) {
+        assert!(terms <= LINES);
+        match self.0 {
+            Instructions::Portable => portable::transform(weights, from, terms, to, width),
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: this kernel was detected.
+            Instructions::Avx2 => unsafe { avx2::transform(weights, from, terms, to, width) },
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: this kernel was detected.
+            Instructions::Ifma => unsafe { ifma::transform(weights, from, terms, to, width) },
         }
     }
 

@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use super::limbs::{Factors, LIMB_BITS, LIMB_MASK, Limbs, Lines, ORDER, ORDER_NEGATED_INVERSE};
+use super::limbs::{
+    Factors, LIMB_BITS, LIMB_MASK, Limbs, Lines, ORDER, ORDER_NEGATED_INVERSE, Weights,
+};
+use crate::field;
 
 pub(super) fn combine(
     factors: &Factors,
@@ -15,6 +18,29 @@ pub(super) fn combine(
         let sum =
             inner_product(terms.clone().map(|term| (factors.get(term), lines.get(term, position))));
         lines.set(line, position, sum);
+    }
+}
+
+pub(super) fn transform(
+    weights: &[Weights],
+    from: &Lines,
+    terms: usize,
+    to: &mut Lines,
+    width: usize,
+) {
+    let short = |value| Limbs([value, 0, 0, 0, 0]);
+    for position in 0..width {
+        let both = |term| {
+            let value = from.get(term, position);
+            [value, Limbs::from_element(&field::negate(&value.to_element()))]
+        };
+        let values: Vec<_> = (0..terms).map(both).collect();
+        for (line, weights) in weights.iter().enumerate() {
+            let products = weights.iter().zip(&values).map(|(&weight, both)| {
+                (short(weight.unsigned_abs()), both[usize::from(weight < 0)])
+            });
+            to.set(line, position, inner_product(products));
+        }
     }
 }
 

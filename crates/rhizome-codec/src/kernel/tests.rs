@@ -71,7 +71,7 @@ fn elements(values: &[Scalar]) -> Vec<Element> {
 fn constants_are_what_they_say() {
     assert_eq!(Limbs::ONE.to_scalar(), r());
     assert_eq!(Limbs::MINUS_ONE.to_scalar(), -r());
-    for value in [i16::MIN, -1, 0, 1, i16::MAX] {
+    for value in [-1_i64 << 62, -1, 0, 1, 1 << 62] {
         let magnitude = Scalar::from(value.unsigned_abs());
         let expected = if value < 0 { -magnitude } else { magnitude };
         assert_eq!(field::from_integer(value), field::from_scalar(&expected));
@@ -126,6 +126,55 @@ fn sums_of_products_match_dalek() {
                     }
                 }
             }
+        }
+    }
+}
+
+#[test]
+fn transforms_match_dalek() {
+    const LEN: usize = 13;
+    const MOST: i64 = 1 << MAX_WEIGHT_BITS;
+    let (rng, over_r) = (&mut StdRng::seed_from_u64(7), r().invert());
+    for (values, terms) in cases(LINES * LEN, rng).iter().zip([LINES, 1, 7].into_iter().cycle()) {
+        let random =
+            std::array::from_fn(|_| rng.random_range(-MOST..=MOST) >> rng.random_range(0..50));
+        let weights = [[MOST; LINES], [MOST - 1; LINES], [-MOST; LINES], [0; LINES], random];
+        let expected = |weights: &Weights, position: usize| {
+            let weight = |t: usize| field::to_scalar(&field::from_integer(weights[t]));
+            (0..terms).map(|t| weight(t) * values[t * LEN + position]).sum::<Scalar>() * over_r
+        };
+        for (form, _) in forms(LEN, rng) {
+            for kernel in Kernel::available() {
+                let (mut from, mut to) = (Lines::default(), Lines::default());
+                from.extend_to(LEN);
+                to.extend_to(LEN);
+                for (index, value) in values.iter().enumerate() {
+                    from.set(index / LEN, index % LEN, form(value));
+                }
+                kernel.transform(&weights, &from, terms, &mut to, LEN);
+                for (line, weights) in weights.iter().enumerate() {
+                    (0..LEN)
+                        .for_each(|at| assert_is(to.get(line, at), expected(weights, at), kernel));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn lines_give_back_their_elements_reduced() {
+    let rng = &mut StdRng::seed_from_u64(8);
+    for (values, kernel) in
+        cases(21, rng).iter().flat_map(|v| Kernel::available().map(move |k| (v, k)))
+    {
+        kernel.select();
+        let (mut lines, mut out) = (Lines::default(), vec![[0; 4]; values.len()]);
+        lines.extend_to(values.len());
+        lines.load(0, &elements(values));
+        values.iter().enumerate().for_each(|(at, value)| lines.set(1, at, unreduced(value)));
+        for line in [0, 1] {
+            lines.store(line, &mut out);
+            assert_eq!(out, elements(values), "{kernel:?}");
         }
     }
 }

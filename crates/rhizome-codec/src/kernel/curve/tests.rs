@@ -236,7 +236,7 @@ fn all_four_representatives_of_an_element_are_equal() {
         {
             let generators = tables(&in_lane(lane, left));
             let small = [(); GENERATION_PIECES].map(|()| rng.random::<i16>());
-            let (row, by) = (small.map(field::from_integer), small.map(i128::from));
+            let (row, by) = (small.map(i64::from).map(field::from_integer), small.map(i128::from));
             let terms = [(&in_lane(lane, right), &by)];
             assert_eq!(generators.vartime_equals(&row[..V::COUNT], &terms), Some(true));
             assert_eq!(generators.vartime_equals(&row[1..=V::COUNT], &terms), Some(false));

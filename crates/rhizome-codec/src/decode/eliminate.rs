@@ -1,4 +1,4 @@
-//! Solving `A X = Y` for the source pieces `X`.
+//! Solving `A X = Y` in the field, for any `A`.
 //!
 //! Two things are dear in this field: an inversion, and the reduction after a product. So this is
 //! Crout's form of elimination, in which each entry is one long sum of products reduced once, and it
@@ -12,49 +12,14 @@
 //! of which step `s` works out just one row and one column. One inversion of the final `P` yields
 //! the inverses of all pivots for the back substitution.
 
-use std::cell::RefCell;
-
 use curve25519_dalek::Scalar;
 
-use crate::field::{self, Element};
-use crate::geometry::piece_capacity;
-use crate::kernel::{Factors, Limbs, Lines, inner_product};
-use crate::{DecodeError, Kernel, Source, VerifiedPiece};
+use crate::kernel::{Factors, Limbs, Lines, Weights, inner_product};
+use crate::{Kernel, field};
 
-thread_local! {
-    /// Kept between decodes: freed, it can go back to the system, and faulting it in again adds a
-    /// quarter to the time. It is 140 KB at an MTU of 1,500, and never over 440 KB.
-    static SCRATCH: RefCell<[Lines; 3]> = RefCell::default();
-}
-
-/// Recovers a generation of `byte_len` bytes from as many independent rows as it has pieces. Further
-/// rows are ignored.
-///
-/// It succeeds only if [`Source::from_bytes`] on the bytes gives the same source, so a node that
-/// encodes them again later sends pieces that still verify.
-pub fn decode(rows: &[VerifiedPiece], byte_len: usize) -> Result<(Source, Vec<u8>), DecodeError> {
-    let (pieces, width) = rows.first().ok_or(DecodeError::TooFewRows)?.shape();
-    let rows = rows.get(..pieces).ok_or(DecodeError::TooFewRows)?;
-    if rows.iter().any(|row| row.shape() != (pieces, width))
-        || byte_len > pieces * piece_capacity(width)
-    {
-        return Err(DecodeError::Shape);
-    }
-    let elements = SCRATCH.with_borrow_mut(|scratch| {
-        let mut elimination = Elimination::new(rows, width, scratch);
-        let redundant: Vec<_> = (0..pieces).filter(|&row| !elimination.take_row(row)).collect();
-        if redundant.is_empty() {
-            Ok(elimination.solve())
-        } else {
-            Err(DecodeError::Singular { redundant })
-        }
-    })?;
-    Source::from_elements(elements, width, byte_len).ok_or(DecodeError::NotCanonical)
-}
-
-struct Elimination<'a> {
+pub(super) struct Elimination<'a> {
     kernel: Kernel,
-    rows: &'a [VerifiedPiece],
+    rows: &'a [Weights],
     width: usize,
     /// The rows `U_t`, left and right of the bar, and the columns `L_t`.
     upper: &'a mut Lines,
@@ -77,12 +42,17 @@ struct Step {
 }
 
 impl<'a> Elimination<'a> {
-    fn new(rows: &'a [VerifiedPiece], width: usize, scratch: &'a mut [Lines; 3]) -> Self {
-        let [upper, payloads, lower] = scratch;
+    /// Brings a square matrix and its `payloads` into triangular form, or names the rows that depend
+    /// on earlier ones.
+    pub fn new(
+        rows: &'a [Weights],
+        payloads: &'a mut Lines,
+        width: usize,
+        [upper, lower]: &'a mut [Lines; 2],
+    ) -> Result<Self, Vec<usize>> {
         upper.extend_to(rows.len());
-        payloads.extend_to(width);
         lower.extend_to(rows.len());
-        Self {
+        let mut elimination = Self {
             kernel: Kernel::current(),
             rows,
             width,
@@ -93,14 +63,21 @@ impl<'a> Elimination<'a> {
             product: Limbs::ONE,
             steps: Vec::with_capacity(rows.len()),
             eliminated: 0,
-        }
+        };
+        let redundant: Vec<_> = (0..rows.len()).filter(|&row| !elimination.take_row(row)).collect();
+        if redundant.is_empty() { Ok(elimination) } else { Err(redundant) }
+    }
+
+    /// The number whose inverse [`solve`](Self::solve) needs.
+    pub fn product(&self) -> Scalar {
+        self.product.to_scalar()
     }
 
     /// Makes the row the next pivot row, unless it depends on those before it.
     fn take_row(&mut self, row: usize) -> bool {
         let (kernel, rows, step) = (self.kernel, self.rows, self.steps.len());
         let entry = |row: usize, column: usize| {
-            Limbs::from_element(&field::from_integer(rows[row].coefficients().as_array()[column]))
+            Limbs::from_element(&field::from_integer(rows[row][column]))
         };
         let factors = &mut Factors::default();
 
@@ -113,9 +90,6 @@ impl<'a> Elimination<'a> {
             self.eliminated & 1 << column == 0 && !self.upper.get(step, column).is_zero()
         };
         let Some(column) = open.into_iter().find(is_pivot) else { return false };
-        for (position, element) in rows[row].payload().iter().enumerate() {
-            self.payloads.set(step, position, Limbs::from_element(element));
-        }
         kernel.combine(factors, 0..step + 1, self.payloads, step, 0..self.width);
 
         self.weigh(self.upper, column, factors);
@@ -142,31 +116,24 @@ impl<'a> Elimination<'a> {
     }
 
     /// Back substitution: `X_s = (U_s[Y] − Σ U_s[column t] · X_t) / p_s`, last step first.
-    fn solve(&mut self) -> Vec<Element> {
+    ///
+    /// The payloads become the unknowns times R. Returns which unknown each line then is.
+    pub fn solve(self, inverse: Scalar) -> Vec<usize> {
         let (pieces, width) = (self.steps.len(), self.width);
         let r = Limbs::ONE.to_scalar();
         // −1/P. Multiplied by P as it was before the last step, it gives −1/p for that step.
-        let mut inverse =
-            Limbs::from_scalar(&(-field::vartime_invert(&self.product.to_element()) * r * r));
-        // Plain −1 stands for −1/R: it mends the sign, and makes the answers plain numbers too.
-        let to_plain = Limbs::from_scalar(&-Scalar::ONE);
+        let mut inverse = Limbs::from_scalar(&(-inverse * r * r));
 
         let (factors, scale) = (&mut Factors::default(), &mut Factors::default());
-        let mut elements = vec![[0; 4]; pieces * width];
         for (s, step) in self.steps.iter().enumerate().rev() {
             scale.fill(inner_product([(inverse, step.product)]));
             inverse = inner_product([(inverse, step.pivot)]);
 
-            factors.set(s, to_plain);
+            factors.set(s, Limbs::MINUS_ONE);
             (s + 1..pieces).for_each(|t| factors.set(t, self.upper.get(s, self.steps[t].column)));
             self.kernel.multiply(factors, scale, s..pieces);
             self.kernel.combine(factors, s..pieces, self.payloads, s, 0..width);
-            for (position, element) in
-                elements[step.column * width..][..width].iter_mut().enumerate()
-            {
-                *element = self.payloads.get(s, position).to_element();
-            }
         }
-        elements
+        self.steps.iter().map(|step| step.column).collect()
     }
 }

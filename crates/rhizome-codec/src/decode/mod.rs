@@ -1,0 +1,122 @@
+//! Solving `A X = Y` for the source pieces `X`.
+//!
+//! `A` holds small integers, and a product with one of those costs a fifth of one between field
+//! elements. So [`exchange`] inverts as much of `A` as it can in exact integers, which is nearly
+//! all of it unless the rows have been mixed many times over. [`eliminate`] solves in the field for
+//! the few unknowns that are left, and the rest follow from them.
+
+mod eliminate;
+mod exchange;
+
+use std::cell::RefCell;
+
+use curve25519_dalek::Scalar;
+
+use self::eliminate::Elimination;
+use self::exchange::Tableau;
+use crate::field::{self, Element};
+use crate::geometry::piece_capacity;
+use crate::kernel::{Factors, Limbs, Lines, Weights};
+use crate::{DecodeError, GENERATION_PIECES, Kernel, Source, VerifiedPiece};
+
+thread_local! {
+    /// Kept between decodes: freed, it can go back to the system and must be faulted in again. It
+    /// is 200 KB at an MTU of 1,500, and never over 800 KB.
+    static SCRATCH: RefCell<Scratch> = RefCell::default();
+}
+
+#[derive(Default)]
+struct Scratch {
+    known: Lines,
+    solved: Lines,
+    triangles: [Lines; 2],
+}
+
+/// Recovers a generation of `byte_len` bytes from as many independent rows as it has pieces. Further
+/// rows are ignored.
+///
+/// It succeeds only if [`Source::from_bytes`] on the bytes gives the same source, so a node that
+/// encodes them again later sends pieces that still verify.
+pub fn decode(rows: &[VerifiedPiece], byte_len: usize) -> Result<(Source, Vec<u8>), DecodeError> {
+    let (pieces, width) = rows.first().ok_or(DecodeError::TooFewRows)?.shape();
+    let rows = rows.get(..pieces).ok_or(DecodeError::TooFewRows)?;
+    if rows.iter().any(|row| row.shape() != (pieces, width))
+        || byte_len > pieces * piece_capacity(width)
+    {
+        return Err(DecodeError::Shape);
+    }
+    let elements = SCRATCH.with_borrow_mut(|scratch| {
+        solve(rows, width, scratch).ok_or_else(|| {
+            // Exchanges take rows out of order, so only a fresh start tells which are the later ones.
+            let matrix = rows.iter().map(|row| row.coefficients().as_array().map(i64::from));
+            let matrix: Vec<_> = matrix.collect();
+            let elimination =
+                Elimination::new(&matrix, &mut scratch.solved, 0, &mut scratch.triangles);
+            DecodeError::Singular { redundant: elimination.err().unwrap_or_default() }
+        })
+    })?;
+    Source::from_elements(elements, width, byte_len).ok_or(DecodeError::NotCanonical)
+}
+
+/// Nothing if the rows are dependent.
+fn solve(rows: &[VerifiedPiece], width: usize, scratch: &mut Scratch) -> Option<Vec<Element>> {
+    let (kernel, pieces) = (Kernel::current(), rows.len());
+    let Scratch { known, solved, triangles } = scratch;
+    known.extend_to(width);
+    solved.extend_to(width);
+    rows.iter().enumerate().for_each(|(line, row)| known.load(line, row.payload()));
+
+    let tableau = Tableau::new(rows.iter().map(VerifiedPiece::coefficients));
+    let (open_rows, open_columns) = (tableau.open_rows(), tableau.open_columns());
+    // Which of the known lines holds what each column of the tableau multiplies.
+    let mut lines = [0; GENERATION_PIECES];
+    tableau.pivots().iter().for_each(|pivot| lines[pivot.column] = pivot.row);
+
+    // In the open rows, everything but the open unknowns goes to the right-hand side.
+    let right_side = |&row: &usize| {
+        let mut weights = Weights::default();
+        for pivot in tableau.pivots() {
+            weights[pivot.row] = -tableau.get(row, pivot.column);
+        }
+        weights[row] = tableau.denominator();
+        weights
+    };
+    let left_side = |&row: &usize| {
+        std::array::from_fn(|at| open_columns.get(at).map_or(0, |&open| tableau.get(row, open)))
+    };
+    let weights: Vec<_> = open_rows.iter().map(right_side).collect();
+    kernel.transform(&weights, known, pieces, solved, width);
+    let matrix: Vec<_> = open_rows.iter().map(left_side).collect();
+    let elimination = Elimination::new(&matrix, solved, width, triangles).ok()?;
+
+    // One inversion serves both.
+    let denominator = field::to_scalar(&field::from_integer(tableau.denominator()));
+    let product = elimination.product();
+    let inverse = field::vartime_invert(&field::from_scalar(&(product * denominator)));
+
+    let mut elements = vec![[0; 4]; pieces * width];
+    let unknowns = elimination.solve(inverse * denominator);
+    for (line, (unknown, &row)) in unknowns.into_iter().zip(&open_rows).enumerate() {
+        let column = open_columns[unknown];
+        solved.store(line, &mut elements[column * width..][..width]);
+        known.copy_line(row, solved, line);
+        lines[column] = row;
+    }
+
+    let weights_of = |row| {
+        let mut weights = Weights::default();
+        (0..pieces).for_each(|column| weights[lines[column]] = tableau.get(row, column));
+        weights
+    };
+    let weights: Vec<_> = tableau.pivots().iter().map(|pivot| weights_of(pivot.row)).collect();
+    kernel.transform(&weights, known, pieces, solved, width);
+
+    // Both the transform and this product divide by R.
+    let (r, scale): (Scalar, _) = (Limbs::ONE.to_scalar(), &mut Factors::default());
+    scale.fill(Limbs::from_scalar(&(inverse * product * r * r)));
+    for (line, pivot) in tableau.pivots().iter().enumerate() {
+        kernel.combine(scale, line..line + 1, solved, line, 0..width);
+        solved.store(line, &mut elements[pivot.column * width..][..width]);
+    }
+    Some(elements)
+}
