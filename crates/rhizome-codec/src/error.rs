@@ -11,6 +11,23 @@ pub enum GeometryError {
     /// The width is zero, or above [`MAX_WIDTH`](crate::MAX_WIDTH).
     #[error("a piece width of {0} elements is out of range")]
     Width(usize),
+    /// They would be more than a quarter of the block, or its pieces are too narrow to have any.
+    #[error("this block cannot have {0} spare generations")]
+    Spares(usize),
+}
+
+/// Why spare generations cannot be made or used.
+#[derive(Clone, Copy, Debug, Error, PartialEq)]
+pub enum SpareError {
+    /// A generation or a note is not of the size that the geometry allows.
+    #[error("the generations do not fit the geometry")]
+    Shape,
+    /// There are too few generations, or the geometry has no spares.
+    #[error(transparent)]
+    Code(#[from] reed_solomon_simd::Error),
+    /// The spares were not made from these generations.
+    #[error("the spares belong to another block")]
+    Inconsistent,
 }
 
 /// Why bytes are not a piece, coefficients, commitments or generators.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::field::ELEMENT_BYTES;
 use crate::{Coefficients, GeometryError};
 
-/// Source pieces in every generation but the last, which may have fewer.
+/// The most source pieces in a generation.
 pub const GENERATION_PIECES: usize = 32;
 
 /// The longest block, in bytes.
@@ -14,11 +14,17 @@ pub const MAX_BLOCK_LEN: usize = 64 << 20;
 /// The most elements in a piece: enough to fill a 9,000-byte jumbo frame.
 pub const MAX_WIDTH: usize = 280;
 
-/// The cut of one block: a pure function of its length and the piece width.
+/// A narrower piece has no room for a generation's commitments and their signature.
+const MIN_SPARE_WIDTH: usize = 34;
+
+/// The cut of one block: a pure function of its length, the piece width and the number of spares.
+///
+/// The *source* generations hold the block's bytes, and any [spares](crate::make_spares) follow them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Geometry {
     block_len: usize,
     width: usize,
+    spares: usize,
 }
 
 impl Geometry {
@@ -30,7 +36,22 @@ impl Geometry {
         if !(1..=MAX_WIDTH).contains(&width) {
             return Err(GeometryError::Width(width));
         }
-        Ok(Self { block_len, width })
+        Ok(Self { block_len, width, spares: 0 })
+    }
+
+    /// Adds spare generations. Each source generation then gives up one piece, to leave room in
+    /// the spares for its note.
+    pub fn with_spares(self, spares: usize) -> Result<Self, GeometryError> {
+        if spares > self.most_spares() {
+            return Err(GeometryError::Spares(spares));
+        }
+        Ok(Self { spares, ..self })
+    }
+
+    /// The most spares that a block of this length and width may have.
+    pub fn most_spares(&self) -> usize {
+        let most = (self.block_len / self.spare_len() / 4).min(u8::MAX.into());
+        if self.width >= MIN_SPARE_WIDTH { most } else { 0 }
     }
 
     /// The greatest width whose pieces fit in so many bytes, even with the widest coefficients.
@@ -50,23 +71,44 @@ impl Geometry {
         self.width
     }
 
-    /// How many generations the block has: at least one.
-    pub fn generations(&self) -> usize {
-        self.block_len.div_ceil(self.generation_len())
+    /// How many generations hold the block's bytes: at least one.
+    pub fn sources(&self) -> usize {
+        self.block_len.div_ceil(self.source_len())
     }
 
-    /// Source pieces in a generation: 1 to 32, or 0 past the block's end.
+    /// How many spare generations follow them.
+    pub fn spares(&self) -> usize {
+        self.spares
+    }
+
+    /// How many generations there are of both kinds.
+    pub fn generations(&self) -> usize {
+        self.sources() + self.spares
+    }
+
+    /// Source pieces in a generation: 1 to 32, or 0 past the last.
     pub fn pieces(&self, generation: usize) -> usize {
-        self.bytes(generation).len().div_ceil(piece_capacity(self.width))
+        self.chunk_len(generation).div_ceil(piece_capacity(self.width))
+    }
+
+    /// How many bytes a generation of either kind holds.
+    pub fn chunk_len(&self, generation: usize) -> usize {
+        let is_spare = (self.sources()..self.generations()).contains(&generation);
+        if is_spare { self.spare_len() } else { self.bytes(generation).len() }
     }
 
     /// The part of the block that a generation holds; empty past the block's end.
     pub fn bytes(&self, generation: usize) -> Range<usize> {
-        let start = generation.saturating_mul(self.generation_len()).min(self.block_len);
-        start..(start + self.generation_len()).min(self.block_len)
+        let start = generation.saturating_mul(self.source_len()).min(self.block_len);
+        start..(start + self.source_len()).min(self.block_len)
     }
 
-    fn generation_len(&self) -> usize {
+    /// The bytes in every source generation but the last.
+    pub(crate) fn source_len(&self) -> usize {
+        (GENERATION_PIECES - usize::from(self.spares > 0)) * piece_capacity(self.width)
+    }
+
+    pub(crate) fn spare_len(&self) -> usize {
         GENERATION_PIECES * piece_capacity(self.width)
     }
 }

@@ -5,7 +5,8 @@
 //! ([`Trapdoor`], [`Generators`], [`Commitments`]). What travels is a [`Piece`]: small integer
 //! [`Coefficients`] `c` and the payload `y = Σ cᵢ xᵢ`. Commitments are linear, so anyone can
 //! [`verify`] that `<y, G> = Σ cᵢ Cᵢ`. Only that check makes a [`VerifiedPiece`], and the
-//! [`Recoder`] and [`decode`] take nothing else.
+//! [`Recoder`] and [`decode`] take nothing else. Across generations there is an ordinary erasure
+//! code: [`make_spares`] and [`restore`].
 //!
 //! [`Rank`] and [`Mix`] work on coefficients alone, so a simulator can run them without payloads.
 //! The crate does no I/O and takes its randomness as an argument. `docs/security.md` has the
@@ -68,12 +69,13 @@ mod piece;
 mod rank;
 mod recode;
 mod source;
+mod spares;
 mod verify;
 
 pub use coefficients::Coefficients;
 pub use commit::{Commitments, Generators, POINT_BYTES, Trapdoor};
 pub use decode::decode;
-pub use error::{DecodeError, GeometryError, ParseError};
+pub use error::{DecodeError, GeometryError, ParseError, SpareError};
 pub use field::ELEMENT_BYTES;
 pub use geometry::{GENERATION_PIECES, Geometry, MAX_BLOCK_LEN, MAX_WIDTH};
 pub use kernel::Kernel;
@@ -82,4 +84,5 @@ pub use piece::Piece;
 pub use rank::Rank;
 pub use recode::Recoder;
 pub use source::Source;
+pub use spares::{Share, make_spares, prepare_spares, restore};
 pub use verify::{Claim, Verdict, VerifiedPiece, verify};

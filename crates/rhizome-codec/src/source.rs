@@ -4,7 +4,7 @@ use rand::Rng;
 
 use crate::field::{self, Element};
 use crate::geometry::piece_capacity;
-use crate::{GENERATION_PIECES, MAX_WIDTH, Mix, Piece};
+use crate::{Coefficients, GENERATION_PIECES, MAX_WIDTH, Mix, Piece};
 
 /// Whole bytes in an element. The piece's last bytes fill the four bits above them, two elements
 /// to a byte, so that packing is a copy and not a shift.
@@ -45,6 +45,15 @@ impl Source {
     pub fn recode(&self, rng: &mut (impl Rng + ?Sized)) -> Piece {
         let mix = Mix::of_source(self.pieces(), rng);
         Piece::mixed(&mix, self.pieces(), self.width, self.rows())
+    }
+
+    /// Each source piece, unmixed. If all of them verify, so does every mix.
+    pub fn unmixed(&self) -> impl Iterator<Item = Piece> {
+        self.rows().enumerate().map(|(index, row)| Piece {
+            coefficients: Coefficients::unit(index),
+            pieces: self.pieces(),
+            payload: row.into(),
+        })
     }
 
     /// Whether the piece is the combination that it claims to be, found by encoding it again.

@@ -135,6 +135,8 @@ pub struct Tuning {
     pub check_batch: usize,
     /// How many generations the producer's manifests run ahead of its pieces.
     pub manifest_lead: usize,
+    /// How many spare generations the producer adds for each source generation.
+    pub spare_share: f32,
 }
 
 impl Default for Tuning {
@@ -185,6 +187,7 @@ impl Default for Tuning {
             lazy_check_ms: 25.0,
             check_batch: 20,
             manifest_lead: 32,
+            spare_share: 0.08,
         }
     }
 }

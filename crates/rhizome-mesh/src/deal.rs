@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use rhizome_codec::Geometry;
 use rhizome_link::Time;
 
 use crate::Suite;
@@ -47,6 +48,8 @@ struct Dealt {
 
 pub(crate) struct Deal {
     dealt: Vec<Option<Dealt>>,
+    /// Roots are judged by these alone, because a spare goes no further than it is needed.
+    sources: usize,
     /// The chance that what each neighbour is given gets any further.
     credit: [f32; MAX_NEIGHBOURS],
     /// How many generations each has been sent that were already out.
@@ -54,9 +57,10 @@ pub(crate) struct Deal {
 }
 
 impl Deal {
-    pub fn new(generations: usize) -> Deal {
+    pub fn new(geometry: Geometry) -> Deal {
         Deal {
-            dealt: vec![None; generations],
+            dealt: vec![None; geometry.generations()],
+            sources: geometry.sources(),
             credit: [1.0; MAX_NEIGHBOURS],
             copies: [0; MAX_NEIGHBOURS],
         }
@@ -78,7 +82,7 @@ impl Deal {
     }
 
     fn dealt_to(&self, slot: Slot) -> impl Iterator<Item = &Dealt> {
-        self.dealt.iter().flatten().filter(move |dealt| dealt.root == Some(slot))
+        self.dealt[..self.sources].iter().flatten().filter(move |dealt| dealt.root == Some(slot))
     }
 
     /// Works out each neighbour's credit from its past and from this block so far.

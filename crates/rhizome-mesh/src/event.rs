@@ -10,7 +10,7 @@ use crate::SignedHeader;
 pub struct Block {
     /// Its header.
     pub header: SignedHeader,
-    /// One signed manifest for each generation.
+    /// One signed manifest for each source generation.
     pub manifests: Vec<Bytes>,
     /// Its bytes, split anywhere.
     pub chunks: Vec<Bytes>,

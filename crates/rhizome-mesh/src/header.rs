@@ -8,7 +8,7 @@ use rhizome_codec::Geometry;
 use crate::wire::{Malformed, take};
 use crate::{Identity, Roster, Suite};
 
-const BODY_BYTES: usize = 32 + 32 + 8 + 8 + 4 + 2 + 4 + 32 + 32;
+const BODY_BYTES: usize = 32 + 32 + 8 + 8 + 4 + 2 + 1 + 4 + 32 + 32;
 
 /// The first bytes of a header's digest. Frames carry it so that two nodes who hold different
 /// headers for one height notice. It proves nothing.
@@ -52,6 +52,7 @@ impl Header {
         bytes.put_u64(self.previous);
         bytes.put_u32(self.geometry.block_len() as u32);
         bytes.put_u16(self.geometry.width() as u16);
+        bytes.put_u8(self.geometry.spares() as u8);
         bytes.put_u32(self.pace.as_micros() as u32);
         bytes.put_slice(&self.generators);
         bytes.put_slice(&self.hash);
@@ -59,6 +60,12 @@ impl Header {
         bytes.put_slice(&S::sign(identity.signing_key(), &digest));
         SignedHeader { fields: self, digest, bytes: bytes.into() }
     }
+}
+
+fn parse_geometry(rest: &mut &[u8]) -> Result<Geometry, Malformed> {
+    let (len, width, spares) = (rest.try_get_u32()?, rest.try_get_u16()?, rest.try_get_u8()?);
+    let geometry = Geometry::new(len as usize, width.into());
+    geometry.and_then(|geometry| geometry.with_spares(spares.into())).map_err(|_| Malformed)
 }
 
 fn digest(body: &[u8]) -> [u8; 32] {
@@ -85,8 +92,7 @@ impl SignedHeader {
             producer: take(&mut rest)?,
             height: rest.try_get_u64()?,
             previous: rest.try_get_u64()?,
-            geometry: Geometry::new(rest.try_get_u32()? as usize, rest.try_get_u16()?.into())
-                .map_err(|_| Malformed)?,
+            geometry: parse_geometry(&mut rest)?,
             pace: Duration::from_micros(rest.try_get_u32()?.into()),
             generators: take(&mut rest)?,
             hash: take(&mut rest)?,

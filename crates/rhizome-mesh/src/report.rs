@@ -139,6 +139,8 @@ pub struct Counters {
     pub route_changes: u64,
     /// Missed blocks fetched.
     pub caught_up_blocks: u64,
+    /// Source generations worked out from spares, rather than waited for.
+    pub restored_generations: u64,
     /// Peers cut off.
     pub cut_offs: u64,
 }

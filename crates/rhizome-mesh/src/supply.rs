@@ -164,7 +164,7 @@ impl Supplier<'_> {
     ) -> f32 {
         let Some(age) = block.age(self.now) else { return 0.0 };
         let horizon = self.routes.map_or(USUAL_HORIZON_MS.into(), Routes::horizon_ms);
-        let dealing = in_ms(block.header.fields().pace) * block.generations.len() as f32;
+        let dealing = in_ms(block.header.fields().pace) * block.sources() as f32;
         let slack = dealing + horizon * self.tuning.horizon_share
             - in_ms(age)
             - self.reach_ms(generation, slot, peer);

@@ -36,6 +36,8 @@ const CHECK_GENERATION: usize = 20_000;
 const CHECK_PIECE: usize = 300;
 const EXPLAIN_PIECE: usize = 3_600;
 const DECODE_PIECE: usize = 4_000;
+const SPARES_PER_KB: usize = 250;
+const RESTORE_PER_KB: usize = 1_000;
 const HASH_PER_KB: usize = 170;
 
 // The client and the disk.
@@ -76,6 +78,8 @@ pub(super) fn job(work: Work) -> Duration {
         checked_pieces,
         explained,
         decoded,
+        spared,
+        restored,
         hashed,
     } = work;
     let counted = signed * SIGN
@@ -86,7 +90,8 @@ pub(super) fn job(work: Work) -> Duration {
         + checked_generations * CHECK_GENERATION
         + checked_pieces * CHECK_PIECE
         + explained * EXPLAIN_PIECE
-        + decoded * DECODE_PIECE;
+        + decoded * DECODE_PIECE
+        + (spared * SPARES_PER_KB + restored * RESTORE_PER_KB) / 1000;
     nanos(JOB + counted, HASH_PER_KB, hashed) * IN_PRACTICE_PERCENT / 100
 }
 

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use rand::{CryptoRng, Rng};
 use rhizome_codec::{Coefficients, ELEMENT_BYTES, GENERATION_PIECES, Geometry, Mix, POINT_BYTES};
-use rhizome_mesh::Suite;
-use rhizome_mesh::suite::{Claim, Shape, Undecodable, Verdict};
+use rhizome_mesh::suite::{Claim, Shape, Share, Undecodable, Verdict};
+use rhizome_mesh::{Manifest, SignedHeader, Suite};
 
 use super::LabSuite;
 use crate::plan::BlockPlan;
@@ -221,6 +221,35 @@ impl<const CHECKED: bool> Suite for Hollow<CHECKED> {
         // Nearly every field element stands for some bytes, so a real decode notices no error either.
         let noise = || rows.iter().fold(0, |noise, row| noise ^ row.payload as u32);
         Ok(chunk_of(generation.unwrap_or_else(noise)))
+    }
+
+    /// The spares go on counting.
+    fn make_spares(geometry: Geometry, sources: &[Share]) -> Vec<Bytes> {
+        let spare = |generation| Self::chunk(&sources[0].chunk, geometry, generation);
+        (geometry.sources()..geometry.generations()).map(spare).collect()
+    }
+
+    fn restore(header: &SignedHeader, held: &[Option<Share>]) -> Option<Vec<(usize, Share)>> {
+        let mut firsts = (held.iter().zip(0..)).filter_map(|(share, generation)| {
+            Some(number(&share.as_ref()?.chunk).wrapping_sub(generation))
+        });
+        let first = firsts.next().filter(|&first| firsts.all(|other| other == first))?;
+        let restore = |generation: usize| {
+            let chunk = chunk_of(first.wrapping_add(generation as u32));
+            let unsigned =
+                Manifest::parse(header, generation, [&chunk[..], &[0; 64]].concat().into())?;
+            let signature = signature(&header.fields().producer, unsigned.digest());
+            Some((generation, Share { note: [&chunk[..], &signature].concat().into(), chunk }))
+        };
+        let sources = 0..header.fields().geometry.sources();
+        sources.filter(|&generation| held[generation].is_none()).map(restore).collect()
+    }
+
+    /// With one word to a generation, one piece settles it.
+    fn unmixed(chunk: &Bytes, shape: Shape) -> Vec<HollowPiece> {
+        let coefficients = Coefficients::unit(0);
+        let payload = i64::from(number(chunk)) * weigh(&coefficients);
+        vec![HollowPiece { coefficients, payload, pieces: shape.pieces as u8 }]
     }
 
     fn omitted_from_piece(shape: Shape) -> usize {

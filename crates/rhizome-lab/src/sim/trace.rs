@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
-use crate::plan::{BlockPlan, NodeId, Plan};
+use crate::plan::{BlockPlan, NodeId, Plan, Role};
 use crate::record::{Fact, Record};
 
 /// What a node has used.
@@ -66,7 +66,9 @@ pub fn write_csv(rows: &[Row], plan: &Plan, mut out: impl Write) -> io::Result<(
     )?;
     let ms = |time: Duration| format!("{:.3}", time.as_secs_f64() * 1e3);
     for &Row { node, height, latency, used } in rows {
-        let (city, hostile) = (plan.city(node), u8::from(plan.node(node).role.is_hostile()));
+        let city = plan.city(node);
+        let hostile =
+            if let Role::Hostile { kind, .. } = &plan.node(node).role { kind } else { "" };
         let (latency, cpu) = (latency.map(ms).unwrap_or_default(), ms(used.cpu));
         let Meter { sent_bytes, received_bytes, uplink_drops, downlink_drops, .. } = used;
         writeln!(

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use rhizome_codec::GENERATION_PIECES;
+use rhizome_codec::{GENERATION_PIECES, Geometry};
 use rhizome_link::Time;
 
 use crate::wire::Have;
@@ -59,6 +59,10 @@ pub(crate) struct Dealings {
     pub heard: Option<u64>,
     /// How many generations it lacks nothing of.
     pub whole: usize,
+    /// How many are enough.
+    sources: usize,
+    /// It orders some source generation, as it would not if it had enough.
+    wants_more: bool,
     pub pieces_sent: usize,
     /// Generations that it has been sent three times over.
     pub wasted: usize,
@@ -86,12 +90,14 @@ pub(crate) struct Dealings {
 }
 
 impl Dealings {
-    pub fn new(generations: usize) -> Dealings {
+    pub fn new(geometry: Geometry) -> Dealings {
         Dealings {
-            supplies: vec![Supply::default(); generations],
+            supplies: vec![Supply::default(); geometry.generations()],
             flights: VecDeque::new(),
             heard: None,
             whole: 0,
+            sources: geometry.sources(),
+            wants_more: false,
             pieces_sent: 0,
             wasted: 0,
             status_due: Time::MAX,
@@ -117,8 +123,13 @@ impl Dealings {
         1 + self.served + self.useful.div_ceil(GENERATION_PIECES)
     }
 
+    pub fn note_wants(&mut self) {
+        let mut sources = self.supplies[..self.sources].iter();
+        self.wants_more = self.whole >= self.sources && sources.any(|it| it.have.is_wanted());
+    }
+
     pub fn has_all(&self) -> bool {
-        self.whole == self.supplies.len()
+        self.whole >= self.sources && !self.wants_more
     }
 
     /// Sends a status as soon as may be, and `repeats` more right after.

@@ -7,8 +7,9 @@ use rand::Rng;
 use rhizome_codec::{Coefficients, Rank};
 use rhizome_link::Time;
 
+use crate::job::Opened;
 use crate::peer::{Slot, SlotSet};
-use crate::suite::Shape;
+use crate::suite::{Shape, Share};
 use crate::wire::Have;
 use crate::{Manifest, Suite};
 
@@ -139,6 +140,17 @@ impl<S: Suite> Generation<S> {
             Stock::Decoded(chunk) => Some(chunk),
             _ => None,
         }
+    }
+
+    /// All of it, once it is decoded.
+    pub fn share(&self) -> Option<Share> {
+        Some(Share { chunk: self.chunk()?.clone(), note: self.manifest.as_ref()?.bytes().clone() })
+    }
+
+    /// Its manifest, if that has come ahead of it.
+    pub fn opened(&self) -> Option<Opened<S>> {
+        let manifest = self.manifest.clone().filter(|_| self.chunk().is_none())?;
+        Some(Opened { manifest, commitments: self.commitments.clone() })
     }
 
     /// Makes fresh pieces, and says how many of them mix several rows below full rank.

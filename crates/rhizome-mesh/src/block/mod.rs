@@ -6,6 +6,7 @@ mod generation;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rhizome_codec::Geometry;
 use rhizome_link::{PeerId, Time};
 
 pub(crate) use dealings::{Dealings, STATUS_GAP, Supply};
@@ -34,12 +35,33 @@ pub(crate) enum Stage {
     Stored,
 }
 
+/// What a block's spare generations are good for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Spares {
+    Usable,
+    /// A worker has them.
+    Restoring,
+    /// The producer made them wrongly, so every source generation has to come.
+    False,
+}
+
 /// What only the producer keeps.
 pub(crate) struct Own {
     pub bytes: Bytes,
+    /// The chunks of the spare generations, once they are made.
+    pub spares: Vec<Bytes>,
     /// The first generation that has not been handed to a worker to commit to.
     pub next_commit: usize,
     pub deal: Deal,
+}
+
+impl Own {
+    pub fn chunk<S: Suite>(&self, geometry: Geometry, generation: usize) -> Option<Bytes> {
+        match generation.checked_sub(geometry.sources()) {
+            Some(spare) => self.spares.get(spare).cloned(),
+            None => Some(S::chunk(&self.bytes, geometry, generation)),
+        }
+    }
 }
 
 pub(crate) struct Transfer<S: Suite> {
@@ -50,6 +72,8 @@ pub(crate) struct Transfer<S: Suite> {
     pub born: Option<Time>,
     pub own: Option<Own>,
     pub stage: Stage,
+    pub spares: Spares,
+    sources: usize,
     pub generations: Vec<Generation<S>>,
     /// What statuses say of each generation, kept together because they are sent so often.
     pub haves: Vec<Have>,
@@ -89,6 +113,8 @@ impl<S: Suite> Transfer<S> {
             born: None,
             own: None,
             stage: Stage::Gathering,
+            spares: Spares::Usable,
+            sources: geometry.sources(),
             generations: (0..count).map(|g| Generation::new(Shape::of(geometry, g))).collect(),
             haves: vec![Have::default(); count],
             whole: 0,
@@ -117,8 +143,32 @@ impl<S: Suite> Transfer<S> {
         self.age(now).filter(|&age| age < LIVE_FOR / 2)
     }
 
+    /// How many generations hold its bytes. The rest are spares.
+    pub fn sources(&self) -> usize {
+        self.sources
+    }
+
+    /// How many more generations it needs.
     pub fn lacking(&self) -> usize {
-        self.generations.len() - self.whole
+        match self.spares {
+            Spares::False => (0..self.sources).filter(|&source| !self.is_whole(source)).count(),
+            _ => self.sources.saturating_sub(self.whole),
+        }
+    }
+
+    /// How many generations, from the first, are worth ordering. Spares only save time, and are
+    /// not stored.
+    pub fn orderable(&self, now: Time) -> usize {
+        let with_spares = self.age(now).is_some() && self.spares != Spares::False;
+        if with_spares { self.generations.len() } else { self.sources }
+    }
+
+    /// Whether its orders for a generation stand. A node that has enough can work out any source
+    /// generation, but still takes a spare for the sake of those that it feeds.
+    pub fn wants(&self, generation: usize) -> bool {
+        let relayed =
+            generation >= self.sources && !self.generations[generation].wanted_by.is_empty();
+        relayed || self.lacking() > 0
     }
 
     pub fn is_whole(&self, generation: usize) -> bool {
@@ -126,19 +176,21 @@ impl<S: Suite> Transfer<S> {
     }
 
     pub fn dealings_with(&mut self, slot: Slot) -> &mut Dealings {
-        self.dealings.place(slot).get_or_insert_with(|| Dealings::new(self.generations.len()))
+        self.dealings
+            .place(slot)
+            .get_or_insert_with(|| Dealings::new(self.header.fields().geometry))
     }
 
     /// Brings the totals up to date after a generation's rank or manifest changed.
     pub fn recount(&mut self, now: Time, generation: usize) {
-        let was_whole = self.is_whole(generation);
+        let (was_whole, lacked) = (self.is_whole(generation), self.lacking());
         self.haves[generation] = self.generations[generation].have();
         self.progress_at = now;
         match (was_whole, self.is_whole(generation)) {
             (false, true) => {
                 self.whole += 1;
                 self.finish_order(now, generation);
-                if self.lacking() == 0 {
+                if lacked > 0 && self.lacking() == 0 {
                     self.tell_all(now, 1);
                 }
             }
@@ -176,6 +228,18 @@ impl<S: Suite> Transfer<S> {
             supply.sent_at_rank = rank;
         }
         supply.owed = rest.min(u8::MAX.into()) as u8;
+    }
+
+    /// Notes whether a neighbour orders a generation, and passes on the news if that changes
+    /// whether this node does.
+    pub fn set_wanted(&mut self, now: Time, generation: usize, slot: Slot, wanted: bool) {
+        let before = self.wants(generation);
+        self.generations[generation].wanted_by.set(slot, wanted);
+        if let Some(order) = self.generations[generation].order
+            && self.wants(generation) != before
+        {
+            self.dealings_with(order.from).hurry_status(now, 1);
+        }
     }
 
     pub fn tell_all(&mut self, now: Time, repeats: u8) {
@@ -309,14 +373,22 @@ impl<S: Suite> Transfer<S> {
         *self.dealings.place(slot) = None;
     }
 
+    /// Whether every source generation is in the clear.
+    pub fn is_decoded(&self) -> bool {
+        let mut sources = self.generations[..self.sources].iter();
+        self.decoded >= self.sources && sources.all(|state| state.chunk().is_some())
+    }
+
     pub fn chunks(&self) -> Vec<Bytes> {
-        self.generations.iter().filter_map(|generation| generation.chunk().cloned()).collect()
+        let sources = &self.generations[..self.sources];
+        sources.iter().filter_map(|generation| generation.chunk().cloned()).collect()
     }
 
     /// The block as it is stored, once every generation is decoded.
     pub fn to_block(&self) -> Block {
-        let manifests =
-            self.generations.iter().filter_map(|generation| generation.manifest.as_ref());
+        let manifests = self.generations[..self.sources]
+            .iter()
+            .filter_map(|generation| generation.manifest.as_ref());
         Block {
             header: self.header.clone(),
             manifests: manifests.map(|manifest| manifest.bytes().clone()).collect(),

@@ -50,6 +50,10 @@ impl<S: Suite> Mesh<S> {
     /// Takes in a generation in the clear, and passes it on to neighbours and the disk.
     pub(super) fn add_chunk(&mut self, now: Time, id: BlockId, generation: usize, chunk: Bytes) {
         let Some(block) = find(&mut self.blocks, id) else { return };
+        if block.generations[generation].chunk().is_some() {
+            // It was restored while a worker decoded it, or the other way round.
+            return;
+        }
         block.generations[generation].stock = Stock::Decoded(chunk.clone());
         block.decoded += 1;
         block.recount(now, generation);
@@ -57,7 +61,7 @@ impl<S: Suite> Mesh<S> {
             return;
         }
         supplier!(self, now, block).offer_all(block, generation, &mut self.peers);
-        if block.own.is_none() {
+        if block.own.is_none() && generation < block.sources() {
             let offset = block.header.fields().geometry.bytes(generation).start;
             let live = block.born.is_some();
             self.events.push_back(Event::Chunk { height: id.height, offset, bytes: chunk, live });
@@ -67,10 +71,15 @@ impl<S: Suite> Mesh<S> {
 
     pub(super) fn hash_if_decoded(&mut self, id: BlockId) {
         let Some(block) = find(&mut self.blocks, id) else { return };
-        if block.stage == Stage::Gathering && block.decoded == block.generations.len() {
+        if block.stage != Stage::Gathering {
+            return;
+        }
+        if block.is_decoded() {
             block.stage = Stage::Hashing;
             let (header, chunks) = (block.header.clone(), block.chunks());
             self.tasks.push_front(Task::Hash { block: id, header, chunks });
+        } else {
+            self.restore_if_enough(id);
         }
     }
 

@@ -258,12 +258,12 @@ impl<S: Suite> Mesh<S> {
         else {
             return;
         };
-        let mut haves = status.haves.iter().zip(usize::from(status.first)..);
-        if haves.any(|(have, generation)| !have.is_whole(geometry.pieces(generation))) {
+        let mut haves = status.haves.iter().zip(usize::from(status.first)..geometry.sources());
+        if haves.clone().any(|(have, generation)| !have.is_whole(geometry.pieces(generation))) {
             self.say_held(now, slot, height);
         }
         let loading = &mut self.catching_up.loading;
-        if status.haves.iter().any(|have| have.is_wanted())
+        if haves.any(|(have, _)| have.is_wanted())
             && loading.len() < MAX_LOADS
             && !loading.contains(&height)
             && self.peers.get_mut(slot).is_some_and(|peer| peer.loads.take(now))
@@ -283,7 +283,7 @@ impl<S: Suite> Mesh<S> {
         };
         let geometry = listing.header.fields().geometry;
         let fits = |stored: &Block| {
-            stored.header == listing.header && stored.manifests.len() == geometry.generations()
+            stored.header == listing.header && stored.manifests.len() == geometry.sources()
         };
         let Some(Block { header, manifests, mut chunks }) = stored.filter(fits) else {
             self.close_block(now, height);
@@ -300,7 +300,7 @@ impl<S: Suite> Mesh<S> {
             state.stock = Stock::Decoded(S::chunk(&bytes, geometry, generation));
             block.recount(now, generation);
         }
-        (block.stage, block.decoded) = (Stage::Stored, geometry.generations());
+        (block.stage, block.decoded) = (Stage::Stored, geometry.sources());
     }
 
     /// Whether this node knows how far the mesh has got.

@@ -102,21 +102,19 @@ impl<S: Suite> Mesh<S> {
             }
         }
 
+        self.checking.running += 1;
+        self.counters.checks += 1;
+        let generators = self.generators_of(producer);
+        Some(Task::Check { generators, suspects, seed: self.secret_rng.random() })
+    }
+
+    pub(super) fn generators_of(&mut self, producer: PeerId) -> Arc<LazyGenerators<S>> {
         let kept = &mut self.checking.generators;
         if kept.len() >= MAX_GENERATORS && !kept.contains_key(&producer) {
             kept.retain(|&producer, _| self.routes.contains_key(&producer));
         }
-        let roster = &self.config.roster;
-        let generators = kept
-            .entry(producer)
-            .or_insert_with(|| Arc::new(LazyGenerators::new(Arc::clone(roster), producer)));
-        self.checking.running += 1;
-        self.counters.checks += 1;
-        Some(Task::Check {
-            generators: Arc::clone(generators),
-            suspects,
-            seed: self.secret_rng.random(),
-        })
+        let new = || Arc::new(LazyGenerators::new(Arc::clone(&self.config.roster), producer));
+        Arc::clone(kept.entry(producer).or_insert_with(new))
     }
 
     pub(super) fn checked(

@@ -14,6 +14,7 @@ mod pool;
 mod publish;
 mod receive;
 mod send;
+mod spares;
 mod status;
 mod trust;
 
@@ -270,6 +271,8 @@ impl<S: Suite> Mesh<S> {
             Outcome::Decoded { block, generation, chunk } => {
                 self.decoded(now, block, generation, chunk)
             }
+            Outcome::Spares { block, spares } => self.spares_made(now, block, spares),
+            Outcome::Restored { block, found } => self.restored(now, block, found),
             Outcome::Hashed { block, matches } => self.hashed(now, block, matches),
         }
     }

@@ -14,12 +14,16 @@ use crate::catalogue::{Listing, State};
 use crate::deal::Deal;
 use crate::job::{BlockId, Commit, Task};
 use crate::supply::generation_time;
+use crate::wire::LANES;
 use crate::{Event, Header, Manifest, PublishError, SignedHeader, Suite};
 
 /// The most blocks of its own that a node has in hand and not yet stored.
 const MAX_IN_HAND: usize = 16;
 /// The most generations handed to workers at one review.
 const MAX_COMMITS_AT_ONCE: usize = 64;
+
+/// More spares than lanes would only lengthen a large block.
+const MAX_SPARES: usize = LANES;
 
 /// Manifests, top-ups and statuses add this much to the time that pieces take.
 const PACE_OVERHEAD: f32 = 1.08;
@@ -57,6 +61,10 @@ impl<S: Suite> Mesh<S> {
         let geometry =
             Geometry::new(len, roster.width()).ok().filter(|_| len <= roster.max_block_size());
         let geometry = geometry.ok_or(PublishError::TooLarge)?;
+        let spares = (geometry.sources() as f32 * self.config.tuning.spare_share) as usize;
+        let geometry = geometry
+            .with_spares(spares.min(MAX_SPARES).min(geometry.most_spares()))
+            .unwrap_or(geometry);
         if let Some(listing) = self.catalogue.get(height) {
             return Err(PublishError::Taken { hash: listing.header.hash() });
         } else if self.producing.is_signing(height) {
@@ -141,8 +149,8 @@ impl<S: Suite> Mesh<S> {
     /// Starts on the first commitments, which the time that the disk takes would otherwise waste.
     fn open_own(&mut self, now: Time, header: SignedHeader, bytes: Bytes) {
         if let Some(block) = self.new_transfer(now, header) {
-            let deal = Deal::new(block.generations.len());
-            block.own = Some(Own { bytes, next_commit: 0, deal });
+            let deal = Deal::new(block.header.fields().geometry);
+            block.own = Some(Own { bytes, spares: Vec::new(), next_commit: 0, deal });
             block.stage = Stage::Saving;
             self.commit_ahead(now);
         }
@@ -195,6 +203,7 @@ impl<S: Suite> Mesh<S> {
                 .min(own.next_commit + MAX_COMMITS_AT_ONCE)
                 .min(geometry.generations());
             for generation in own.next_commit..until {
+                let Some(chunk) = own.chunk::<S>(geometry, generation) else { break };
                 let identity = &self.config.identity;
                 let trapdoor = self.producing.trapdoor.get_or_insert_with(|| {
                     Arc::new(S::trapdoor(&identity.trapdoor_seed(), geometry.width()))
@@ -205,7 +214,7 @@ impl<S: Suite> Mesh<S> {
                     block: block.id,
                     header: block.header.clone(),
                     generation,
-                    chunk: S::chunk(&own.bytes, geometry, generation),
+                    chunk,
                 }));
                 own.next_commit = generation + 1;
             }
@@ -236,9 +245,13 @@ impl<S: Suite> Mesh<S> {
         manifest: Manifest,
     ) {
         let Some(block) = find(&mut self.blocks, id) else { return };
-        let Some(own) = &block.own else { return };
-        let chunk = S::chunk(&own.bytes, block.header.fields().geometry, generation);
+        let geometry = block.header.fields().geometry;
+        let Some(chunk) = block.own.as_ref().and_then(|own| own.chunk::<S>(geometry, generation))
+        else {
+            return;
+        };
         block.generations[generation].manifest = Some(manifest);
         self.add_chunk(now, id, generation, chunk);
+        self.make_spares_if_ready(id);
     }
 }

@@ -176,7 +176,7 @@ impl<S: Suite> Mesh<S> {
         let bytes = found.as_ref().map_or_else(|bytes| bytes, |opened| opened.manifest.bytes());
         state.manifests_in_check.retain(|copy| copy != bytes);
 
-        let Ok(Opened { manifest, commitments }) = found else {
+        let Ok(opened) = found else {
             block.recount(now, generation);
             self.counters.forgeries += 1;
             // A tag is short, so the manifest may be a true one of the height's other header.
@@ -185,6 +185,20 @@ impl<S: Suite> Mesh<S> {
             }
             return self.note_nonsense(now, from);
         };
+        self.take_manifest(now, id, generation, opened);
+    }
+
+    /// Takes in a manifest whose signature holds, and releases the pieces that waited for it.
+    pub(super) fn take_manifest(
+        &mut self,
+        now: Time,
+        id: BlockId,
+        generation: usize,
+        opened: Opened<S>,
+    ) {
+        let Some(block) = find(&mut self.blocks, id) else { return };
+        let (state, Opened { manifest, commitments }) =
+            (&mut block.generations[generation], opened);
         if let Some(first) = &state.manifest {
             if let Some(listing) = self.catalogue.get_mut(id.height)
                 && first.digest() != manifest.digest()

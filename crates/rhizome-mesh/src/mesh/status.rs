@@ -66,8 +66,8 @@ impl<S: Suite> Mesh<S> {
                 if have.is_whole(pieces) {
                     block.note_spread(now, generation);
                 }
+                block.set_wanted(now, generation, slot, have.is_wanted());
                 let state = &mut block.generations[generation];
-                state.wanted_by.set(slot, have.is_wanted());
                 awaits_check |= have.is_wanted() && state.rank() > state.proven_rank();
                 if state.order.is_some_and(|order| order.from == slot)
                     && have.rank() * 4 > pieces * 3
@@ -110,6 +110,7 @@ impl<S: Suite> Mesh<S> {
         // It keeps asking until it has everything. The answer also tells it that a run is over.
         let interval = ms(self.config.tuning.status_ms);
         let dealings = block.dealings_with(slot);
+        dealings.note_wants();
         if !dealings.has_all() {
             dealings.status_due = dealings.status_due.min(now.max(dealings.status_sent + interval));
         }
@@ -149,9 +150,9 @@ impl<S: Suite> Mesh<S> {
         let (id, age) = (peer.id, block.age(now));
         let mut haves = block.haves.clone();
         let undealt = block.own.is_some() && hide_undealt(now, block, &mut haves);
-        if block.lacking() > 0 {
-            for (have, state) in haves.iter_mut().zip(&block.generations) {
-                *have = have.wanting(state.is_ordered_from(slot));
+        for (generation, state) in block.generations.iter().enumerate() {
+            if state.is_ordered_from(slot) && block.wants(generation) {
+                haves[generation] = haves[generation].wanting(true);
             }
         }
 
@@ -187,7 +188,7 @@ impl<S: Suite> Mesh<S> {
             let header = listing.header.clone();
             let geometry = header.fields().geometry;
             let whole = |generation| Have::new(geometry.pieces(generation), true, false);
-            let haves: Vec<_> = (0..geometry.generations()).map(whole).collect();
+            let haves: Vec<_> = (0..geometry.sources()).map(whole).collect();
             self.note_haves(now, slot, &header, &haves);
         }
     }

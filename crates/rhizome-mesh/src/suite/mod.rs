@@ -13,6 +13,11 @@ use rhizome_codec::{Coefficients, Geometry};
 
 pub use ristretto::Ristretto;
 
+use crate::SignedHeader;
+
+/// A generation in the clear, with its manifest as the note.
+pub type Share = rhizome_codec::Share<Bytes>;
+
 /// The dimensions of one generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
@@ -20,7 +25,7 @@ pub struct Shape {
     pub pieces: usize,
     /// Field elements in a piece.
     pub width: usize,
-    /// How many of the block's bytes it holds.
+    /// How many bytes it holds.
     pub bytes: usize,
 }
 
@@ -30,7 +35,7 @@ impl Shape {
         Shape {
             pieces: geometry.pieces(generation),
             width: geometry.width(),
-            bytes: geometry.bytes(generation).len(),
+            bytes: geometry.chunk_len(generation),
         }
     }
 }
@@ -130,6 +135,13 @@ pub trait Suite: Sized + 'static {
     fn encode(chunk: &Bytes, shape: Shape, count: usize, rng: &mut impl Rng) -> Vec<Self::Piece>;
     /// Recovers a chunk from a full set of rows.
     fn decode(rows: &[Self::Verified], shape: Shape) -> Result<Bytes, Undecodable>;
+
+    /// The chunks of the spare generations.
+    fn make_spares(geometry: Geometry, sources: &[Share]) -> Vec<Bytes>;
+    /// The source generations that `held` lacks, unchecked.
+    fn restore(header: &SignedHeader, held: &[Option<Share>]) -> Option<Vec<(usize, Share)>>;
+    /// Pieces of a chunk that all verify only if every mix of it would.
+    fn unmixed(chunk: &Bytes, shape: Shape) -> Vec<Self::Piece>;
 
     /// How many bytes shorter than a real piece this suite's are.
     fn omitted_from_piece(_shape: Shape) -> usize {

@@ -6,7 +6,8 @@ use rand::{CryptoRng, Rng};
 use rhizome_codec as codec;
 use rhizome_codec::{Coefficients, DecodeError, Geometry, POINT_BYTES, Source};
 
-use super::{Claim, Shape, Suite, Undecodable, Verdict};
+use super::{Claim, Shape, Share, Suite, Undecodable, Verdict};
+use crate::SignedHeader;
 
 /// The suite that nodes run.
 #[derive(Clone, Copy, Debug)]
@@ -124,6 +125,22 @@ impl Suite for Ristretto {
     fn encode(chunk: &Bytes, shape: Shape, count: usize, rng: &mut impl Rng) -> Vec<Self::Piece> {
         let source = source(chunk, shape);
         (0..count).map(|_| source.recode(rng)).collect()
+    }
+
+    fn make_spares(geometry: Geometry, sources: &[Share]) -> Vec<Bytes> {
+        let spares = codec::make_spares(geometry, sources).unwrap_or_default();
+        spares.into_iter().map(Bytes::from).collect()
+    }
+
+    fn restore(header: &SignedHeader, held: &[Option<Share>]) -> Option<Vec<(usize, Share)>> {
+        let restored = codec::restore(header.fields().geometry, held).ok()?.into_iter();
+        let share =
+            |it: codec::Share<Vec<u8>>| Share { chunk: it.chunk.into(), note: it.note.into() };
+        Some(restored.map(|(generation, restored)| (generation, share(restored))).collect())
+    }
+
+    fn unmixed(chunk: &Bytes, shape: Shape) -> Vec<Self::Piece> {
+        source(chunk, shape).unmixed().collect()
     }
 
     fn decode(rows: &[Self::Verified], shape: Shape) -> Result<Bytes, Undecodable> {

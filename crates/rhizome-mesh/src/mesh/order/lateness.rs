@@ -175,7 +175,7 @@ impl<S: Suite> Review<'_, S> {
         if self.stormy {
             return self.time_for_a_try(block, next) < next.rtt;
         }
-        let dealing = block.header.fields().pace * block.generations.len() as u32;
+        let dealing = block.header.fields().pace * block.sources() as u32;
         block.generations[generation].late.len() >= 2
             || block.age(self.now).is_some_and(|age| age > dealing + ms(self.tuning.hedge_after_ms))
     }

@@ -85,7 +85,7 @@ impl<S: Suite> Mesh<S> {
             if live {
                 review.date_by_later_arrivals(block);
             }
-            for generation in 0..block.generations.len() {
+            for generation in 0..block.orderable(now) {
                 if !block.is_whole(generation) {
                     review.generation(block, generation);
                 }

@@ -2,14 +2,18 @@
 //!
 //! A job owns all that it needs, so it can run on any thread, and jobs may finish in any order.
 
+mod restore;
+
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rhizome_codec::Geometry;
 use rhizome_link::{PeerId, Time};
 
-use crate::suite::{Claim, Shape, Undecodable, Verdict};
+pub(crate) use self::restore::{Restore, Restored};
+use crate::suite::{Claim, Shape, Share, Undecodable, Verdict};
 use crate::{Header, Identity, Manifest, Roster, SignedHeader, Suite};
 
 /// Something for a worker thread to [`run`](Job::run).
@@ -39,6 +43,10 @@ pub struct Work {
     pub explained: usize,
     /// Source pieces decoded.
     pub decoded: usize,
+    /// Bytes that spares are made from.
+    pub spared: usize,
+    /// Bytes that missing generations are restored from.
+    pub restored: usize,
     /// Bytes hashed.
     pub hashed: usize,
 }
@@ -93,6 +101,8 @@ pub(crate) enum Task<S: Suite> {
     Manifest { from: PeerId, block: BlockId, header: SignedHeader, generation: usize, bytes: Bytes },
     Check { generators: Arc<LazyGenerators<S>>, suspects: Vec<Suspect<S>>, seed: [u8; 32] },
     Decode { block: BlockId, generation: usize, shape: Shape, rows: Vec<S::Verified> },
+    Spares { block: BlockId, geometry: Geometry, sources: Vec<Share> },
+    Restore(Restore<S>),
     Hash { block: BlockId, header: SignedHeader, chunks: Vec<Bytes> },
 }
 
@@ -112,6 +122,8 @@ pub(crate) enum Outcome<S: Suite> {
     Manifest { from: PeerId, block: BlockId, generation: usize, found: Result<Opened<S>, Bytes> },
     Checked { senders: Vec<PeerId>, verdicts: Vec<(Origin, Verdict<S>)> },
     Decoded { block: BlockId, generation: usize, chunk: Result<Bytes, Undecodable> },
+    Spares { block: BlockId, spares: Vec<Bytes> },
+    Restored { block: BlockId, found: Option<Vec<Restored<S>>> },
     Hashed { block: BlockId, matches: bool },
 }
 
@@ -119,6 +131,17 @@ pub(crate) enum Outcome<S: Suite> {
 pub(crate) struct Opened<S: Suite> {
     pub manifest: Manifest,
     pub commitments: Option<Arc<S::Commitments>>,
+}
+
+impl<S: Suite> Opened<S> {
+    fn check(header: &SignedHeader, generation: usize, bytes: Bytes) -> Option<Self> {
+        let shape = Shape::of(header.fields().geometry, generation);
+        let manifest = Manifest::parse(header, generation, bytes)?;
+        manifest.is_signed::<S>(header).then(|| Opened {
+            commitments: S::commitments(manifest.commitments(), shape).map(Arc::new),
+            manifest,
+        })
+    }
 }
 
 impl<S: Suite> Job<S> {
@@ -139,19 +162,18 @@ impl<S: Suite> Job<S> {
                 Outcome::Header { from, signed: header.is_signed::<S>(), header, born }
             }
             Task::Manifest { from, block, header, generation, bytes } => {
-                let shape = Shape::of(header.fields().geometry, generation);
-                let found = Manifest::parse(&header, generation, bytes.clone())
-                    .filter(|manifest| manifest.is_signed::<S>(&header))
-                    .map(|manifest| Opened {
-                        commitments: S::commitments(manifest.commitments(), shape).map(Arc::new),
-                        manifest,
-                    })
-                    .ok_or(bytes);
+                let found = Opened::check(&header, generation, bytes.clone()).ok_or(bytes);
                 Outcome::Manifest { from, block, generation, found }
             }
             Task::Check { generators, suspects, seed } => check(&generators, suspects, seed),
             Task::Decode { block, generation, shape, rows } => {
                 Outcome::Decoded { block, generation, chunk: S::decode(&rows, shape) }
+            }
+            Task::Spares { block, geometry, sources } => {
+                Outcome::Spares { block, spares: S::make_spares(geometry, &sources) }
+            }
+            Task::Restore(restore) => {
+                Outcome::Restored { block: restore.block, found: restore.run() }
             }
             Task::Hash { block, header, chunks } => {
                 Outcome::Hashed { block, matches: S::matches(&chunks, &header.hash()) }
@@ -193,6 +215,8 @@ impl<S: Suite> Job<S> {
                 }
             }
             Task::Decode { shape, .. } => Work { decoded: shape.pieces, ..none },
+            Task::Spares { geometry, .. } => Work { spared: geometry.block_len(), ..none },
+            Task::Restore(restore) => restore.work(),
             Task::Hash { header, .. } => Work { hashed: header.block_len(), ..none },
         }
     }
