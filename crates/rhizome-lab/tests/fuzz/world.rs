@@ -278,7 +278,7 @@ impl<S: LabSuite> World<S> {
                     header.is_signed::<S>() && S::matches(chunks, &header.hash()),
                     "wrong bytes"
                 );
-                assert_eq!(manifests.len(), header.fields().geometry.generations());
+                assert_eq!(manifests.len(), header.fields().geometry.sources());
             }
             &Event::Gap { from, to } => {
                 assert!(0 < from && from <= to);
