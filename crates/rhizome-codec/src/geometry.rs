@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::field::ELEMENT_BYTES;
+use crate::spares::RUN_BYTES;
 use crate::{Coefficients, GeometryError};
 
 /// The most source pieces in a generation.
@@ -14,8 +15,11 @@ pub const MAX_BLOCK_LEN: usize = 64 << 20;
 /// The most elements in a piece: enough to fill a 9,000-byte jumbo frame.
 pub const MAX_WIDTH: usize = 280;
 
-/// A narrower piece has no room for a generation's commitments and their signature.
-const MIN_SPARE_WIDTH: usize = 34;
+/// The most spare generations in a block. The work of using them grows with the square of this.
+pub const MAX_SPARES: usize = 32;
+
+/// A narrower piece may have no room for a generation's commitments and their signature.
+const MIN_SPARE_WIDTH: usize = 35;
 
 /// The cut of one block: a pure function of its length, the piece width and the number of spares.
 ///
@@ -50,7 +54,7 @@ impl Geometry {
 
     /// The most spares that a block of this length and width may have.
     pub fn most_spares(&self) -> usize {
-        let most = (self.block_len / self.spare_len() / 4).min(u8::MAX.into());
+        let most = (self.block_len / self.spare_len() / 4).min(MAX_SPARES);
         if self.width >= MIN_SPARE_WIDTH { most } else { 0 }
     }
 
@@ -108,8 +112,9 @@ impl Geometry {
         (GENERATION_PIECES - usize::from(self.spares > 0)) * piece_capacity(self.width)
     }
 
+    /// The bytes in a spare: as many whole runs of the code as a generation can hold.
     pub(crate) fn spare_len(&self) -> usize {
-        GENERATION_PIECES * piece_capacity(self.width)
+        GENERATION_PIECES * piece_capacity(self.width) / RUN_BYTES * RUN_BYTES
     }
 }
 

@@ -77,7 +77,7 @@ pub use commit::{Commitments, Generators, POINT_BYTES, Trapdoor};
 pub use decode::decode;
 pub use error::{DecodeError, GeometryError, ParseError, SpareError};
 pub use field::ELEMENT_BYTES;
-pub use geometry::{GENERATION_PIECES, Geometry, MAX_BLOCK_LEN, MAX_WIDTH};
+pub use geometry::{GENERATION_PIECES, Geometry, MAX_BLOCK_LEN, MAX_SPARES, MAX_WIDTH};
 pub use kernel::Kernel;
 pub use mix::Mix;
 pub use piece::Piece;

@@ -6,6 +6,7 @@
 mod baseline;
 mod mixing;
 mod relay;
+mod spares;
 mod units;
 
 use std::error::Error;
@@ -82,11 +83,12 @@ fn main() -> Outcome {
 
     // `cargo bench -- relay` runs one part; cargo itself passes `--bench`.
     let wanted: Vec<_> = std::env::args().skip(1).filter(|arg| !arg.starts_with('-')).collect();
-    let parts: [(&str, Part); 5] = [
+    let parts: [(&str, Part); 6] = [
         ("relay", relay_against_rlnc),
         ("sizes", other_sizes),
         ("commit", commit_against_multiscalar),
         ("mixing", mixing::report),
+        ("spares", spares::report),
         ("units", units::report),
     ];
     for (name, part) in parts {

@@ -4,6 +4,7 @@ mod bad_input;
 mod coefficients;
 mod forgeries;
 mod round_trips;
+mod spares;
 
 use curve25519_dalek::Scalar;
 use rand::rngs::StdRng;

@@ -51,6 +51,7 @@ pub fn run_live(
         publish_quorum: node.publish_quorum,
         tuning: Tuning::default(),
     };
+    rhizome_codec::prepare_spares();
     let peer = Peer::new(Time::ZERO, config, Recovered::default(), rand::random(), part);
     let socket = UdpSocket::bind(node.listen)?;
     let udp = UdpSocketState::new((&socket).into())?;

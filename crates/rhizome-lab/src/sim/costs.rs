@@ -36,8 +36,9 @@ const CHECK_GENERATION: usize = 20_000;
 const CHECK_PIECE: usize = 300;
 const EXPLAIN_PIECE: usize = 3_600;
 const DECODE_PIECE: usize = 4_000;
-const SPARES_PER_KB: usize = 250;
-const RESTORE_PER_KB: usize = 1_000;
+const SPARES_PER_KB: usize = 280;
+/// With as many generations missing as there are spares. With one it is 250.
+const RESTORE_PER_KB: usize = 340;
 const HASH_PER_KB: usize = 170;
 
 // The client and the disk.

@@ -134,8 +134,7 @@ impl Suite for Ristretto {
 
     fn restore(header: &SignedHeader, held: &[Option<Share>]) -> Option<Vec<(usize, Share)>> {
         let restored = codec::restore(header.fields().geometry, held).ok()?.into_iter();
-        let share =
-            |it: codec::Share<Vec<u8>>| Share { chunk: it.chunk.into(), note: it.note.into() };
+        let share = |it: codec::Share| Share { chunk: it.chunk.into(), note: it.note.into() };
         Some(restored.map(|(generation, restored)| (generation, share(restored))).collect())
     }
 

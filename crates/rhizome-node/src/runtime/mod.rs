@@ -180,6 +180,7 @@ pub fn start(config: Config) -> Result<Arc<Shared>, StartError> {
         publish_quorum: config.publish_quorum,
         tuning: Tuning::default(),
     };
+    rhizome_mesh::prepare_spares();
     let mesh = Mesh::new(Time::ZERO, mesh_config, recovered(&store, found), rand::random())?;
 
     let (packets, mailbox) = mailbox().map_err(StartError::Threads)?;

@@ -1,0 +1,149 @@
+//! Spare generations: any of a block's generations stand in for any others.
+
+use rand::RngExt;
+use rand::seq::index::sample;
+
+use super::*;
+
+/// The commitments to 31 pieces, and a signature.
+const MANIFEST_BYTES: usize = 31 * POINT_BYTES + 64;
+
+/// A block's generations of both kinds.
+struct Coded {
+    geometry: Geometry,
+    all: Vec<Share>,
+}
+
+impl Coded {
+    /// A block of so many source generations, of which the last holds `last` bytes or is full.
+    fn new(width: usize, sources: usize, last: usize, spares: usize, rng: &mut StdRng) -> Coded {
+        let full = 31 * (width * 63 / 2);
+        let block = random_bytes((sources - 1) * full + last.min(full), rng);
+        let geometry = Geometry::new(block.len(), width).and_then(|it| it.with_spares(spares));
+        let geometry = geometry.expect("a valid geometry");
+        assert_eq!(geometry.sources(), sources);
+        let share = |generation| {
+            let note_len = [MANIFEST_BYTES, 0, 97][generation % 3];
+            Share {
+                chunk: block[geometry.bytes(generation)].into(),
+                note: random_bytes(note_len, rng),
+            }
+        };
+        let mut all: Vec<_> = (0..sources).map(share).collect();
+        let spares = make_spares(geometry, &all).expect("sound sources");
+        all.extend(spares.into_iter().map(|chunk| Share { chunk, note: Vec::new() }));
+        Coded { geometry, all }
+    }
+
+    fn without(&self, lost: &[usize]) -> Vec<Option<Share>> {
+        let kept = |(index, share): (_, &Share<_>)| (!lost.contains(&index)).then(|| share.clone());
+        self.all.iter().enumerate().map(kept).collect()
+    }
+
+    #[track_caller]
+    fn assert_restores(&self, lost: &[usize]) {
+        let missing = (0..self.geometry.sources()).filter(|source| lost.contains(source));
+        let expected = missing.map(|source| (source, self.all[source].clone())).collect();
+        let restored = restore(self.geometry, &self.without(lost));
+        assert!(restored == Ok(expected), "{:?} without {lost:?}", self.geometry);
+    }
+
+    /// A source generation as `docs/protocol.md` says that it is coded.
+    fn shard(&self, source: usize) -> Vec<u8> {
+        let Share { chunk, note } = &self.all[source];
+        let mut shard = chunk.clone();
+        shard.resize(self.geometry.chunk_len(0), 0);
+        shard.extend((note.len() as u16).to_be_bytes().iter().chain(note));
+        shard.resize(self.geometry.chunk_len(self.geometry.sources()), 0);
+        shard
+    }
+}
+
+#[test]
+fn every_choice_of_as_many_generations_as_there_are_sources_gives_the_block() {
+    let coded = Coded::new(35, 14, 5000, 3, &mut rng(1));
+    let lost = (0..1_u32 << 17).filter(|set| set.count_ones() <= 3);
+    for set in lost {
+        coded.assert_restores(&(0..17).filter(|bit| set >> bit & 1 == 1).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn blocks_of_any_width_and_ending_are_restored_with_their_notes() {
+    let rng = &mut rng(2);
+    for width in [35, 36, 37, 38, WIDTH, 139, MAX_WIDTH] {
+        for last in [1, 4095, 4096, 4097, usize::MAX] {
+            let coded = Coded::new(width, 10, last, 2, rng);
+            assert!((10..12).all(|spare| coded.geometry.pieces(spare) == GENERATION_PIECES));
+            assert!((0..12).all(|it| coded.geometry.chunk_len(it) == coded.all[it].chunk.len()));
+            [[0, 9], [9, 10], [3, 11]].iter().for_each(|lost| coded.assert_restores(lost));
+        }
+    }
+}
+
+#[test]
+fn the_most_spares_stand_in_for_as_many_sources() {
+    let rng = &mut rng(3);
+    for spares in [15, 17, MAX_SPARES] {
+        let coded = Coded::new(WIDTH, 205, rng.random_range(1..40_000), spares, rng);
+        coded.assert_restores(&sample(rng, 205, spares).into_vec());
+        coded.assert_restores(&sample(rng, 205 + spares, spares).into_vec());
+    }
+}
+
+#[test]
+fn spares_and_what_is_restored_are_what_the_plain_code_gives_even_from_false_spares() {
+    let rng = &mut rng(4);
+    let mut coded = Coded::new(WIDTH, 30, 777, 5, rng);
+    let shards: Vec<_> = (0..30).map(|source| coded.shard(source)).collect();
+    let spares: Vec<_> = coded.all[30..].iter().map(|spare| spare.chunk.clone()).collect();
+    assert!(reed_solomon_simd::encode(30, 5, &shards) == Ok(spares));
+
+    let lost = [2, 16, 17, 30, 33];
+    rng.fill_bytes(&mut coded.all[32].chunk[..20_000]);
+    let sources = shards.iter().enumerate().filter(|(source, _)| !lost.contains(source));
+    let spares = [1, 2, 4].map(|spare| (spare, &coded.all[30 + spare].chunk));
+    let plain = reed_solomon_simd::decode(30, 5, sources, spares).unwrap();
+    let restored = restore(coded.geometry, &coded.without(&lost)).unwrap();
+    assert_eq!(restored.len(), 3);
+    for (source, Share { chunk, .. }) in restored {
+        assert!(plain[&source].starts_with(&chunk) && chunk != coded.all[source].chunk);
+    }
+}
+
+#[test]
+fn generations_that_do_not_fit_are_refused() {
+    let coded = Coded::new(WIDTH, 10, 100, 2, &mut rng(5));
+    let geometry = coded.geometry;
+    let spoilt = |spoil: fn(&mut Vec<Share>)| {
+        let mut all = coded.all.clone();
+        spoil(&mut all);
+        restore(geometry, &Coded { geometry, all }.without(&[4])).err()
+    };
+    assert_eq!(spoilt(|_| ()), None);
+    assert_eq!(spoilt(|all| all.truncate(11)), Some(SpareError::Shape));
+    assert_eq!(spoilt(|all| all.push(Share::default())), Some(SpareError::Shape));
+    assert_eq!(spoilt(|all| all[10].chunk.truncate(64)), Some(SpareError::Shape));
+    assert_eq!(spoilt(|all| all[10].chunk.push(0)), Some(SpareError::Shape));
+    assert_eq!(spoilt(|all| all[0].chunk.push(0)), Some(SpareError::Shape));
+    assert_eq!(spoilt(|all| all[0].note.resize(1323, 0)), Some(SpareError::Shape));
+    assert_eq!(spoilt(|all| all[10].chunk.fill(0xa5)), Some(SpareError::Inconsistent));
+
+    assert!(matches!(restore(geometry, &coded.without(&[0, 1, 11])), Err(SpareError::Code(_))));
+    assert!(matches!(make_spares(geometry, &coded.all[..9]), Err(SpareError::Code(_))));
+    assert_eq!(make_spares(geometry, &coded.all).err(), Some(SpareError::Shape));
+    let plain = geometry.with_spares(0).unwrap();
+    assert!(make_spares(plain, &coded.all[..plain.sources()]).is_err());
+}
+
+#[test]
+fn a_header_cannot_ask_for_spares_out_of_proportion() {
+    let most = |len, width| {
+        let geometry = Geometry::new(len, width).unwrap();
+        let most = geometry.most_spares();
+        assert_eq!(geometry.with_spares(most + 1), Err(GeometryError::Spares(most + 1)));
+        geometry.with_spares(most).unwrap().spares()
+    };
+    assert_eq!([1, 4 * 42_304 - 1, 4 * 42_304].map(|len| most(len, WIDTH)), [0, 0, 1]);
+    assert_eq!([34, 35].map(|width| most(MAX_BLOCK_LEN, width)), [0, MAX_SPARES]);
+}
