@@ -244,8 +244,8 @@ impl<S: Suite> Mesh<S> {
         if now >= self.next_review {
             self.read_links(now);
             self.commit_ahead(now);
-            let arriving = self.review_orders(now);
-            self.next_review = if arriving { now + REVIEW_EVERY } else { Time::MAX };
+            let busy = self.review_orders(now) || self.is_committing();
+            self.next_review = if busy { now + REVIEW_EVERY } else { Time::MAX };
         }
     }
 

@@ -14,16 +14,12 @@ use crate::catalogue::{Listing, State};
 use crate::deal::Deal;
 use crate::job::{BlockId, Commit, Task};
 use crate::supply::generation_time;
-use crate::wire::LANES;
 use crate::{Event, Header, Manifest, PublishError, SignedHeader, Suite};
 
 /// The most blocks of its own that a node has in hand and not yet stored.
 const MAX_IN_HAND: usize = 16;
 /// The most generations handed to workers at one review.
 const MAX_COMMITS_AT_ONCE: usize = 64;
-
-/// More spares than lanes would only lengthen a large block.
-const MAX_SPARES: usize = LANES;
 
 /// Manifests, top-ups and statuses add this much to the time that pieces take.
 const PACE_OVERHEAD: f32 = 1.08;
@@ -62,9 +58,7 @@ impl<S: Suite> Mesh<S> {
             Geometry::new(len, roster.width()).ok().filter(|_| len <= roster.max_block_size());
         let geometry = geometry.ok_or(PublishError::TooLarge)?;
         let spares = (geometry.sources() as f32 * self.config.tuning.spare_share) as usize;
-        let geometry = geometry
-            .with_spares(spares.min(MAX_SPARES).min(geometry.most_spares()))
-            .unwrap_or(geometry);
+        let geometry = geometry.with_spares(spares.min(geometry.most_spares())).unwrap_or(geometry);
         if let Some(listing) = self.catalogue.get(height) {
             return Err(PublishError::Taken { hash: listing.header.hash() });
         } else if self.producing.is_signing(height) {
@@ -219,6 +213,13 @@ impl<S: Suite> Mesh<S> {
                 own.next_commit = generation + 1;
             }
         }
+    }
+
+    /// Whether a block of its own has generations yet to commit to. Spares come after it is whole.
+    pub(super) fn is_committing(&self) -> bool {
+        self.blocks.values().any(|block| {
+            block.own.as_ref().is_some_and(|own| own.next_commit < block.generations.len())
+        })
     }
 
     /// Sorts the queues of this node's live blocks again, by what has come of them so far.

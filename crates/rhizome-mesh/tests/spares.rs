@@ -1,0 +1,199 @@
+//! A node finishes a block of which whole lanes never reach it, and can then serve all of it.
+#![cfg(test)]
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{Rng, RngExt, SeedableRng};
+use rhizome_mesh::wire::{Frame, LANES, PieceHead};
+use rhizome_mesh::{
+    Block, Config, Event, Identity, Member, Mesh, Recovered, Ristretto, Roster, Schedule, Time,
+    Tuning,
+};
+
+const PRODUCER: usize = 0;
+const RELAY: usize = 1;
+const LATECOMER: usize = 2;
+
+/// Three nodes, of which the relay and one other are reachable at a time.
+struct Net {
+    now: Time,
+    rng: SmallRng,
+    roster: Arc<Roster>,
+    meshes: Vec<Mesh<Ristretto>>,
+    disks: [Option<Block>; 3],
+    loads: usize,
+    absent: usize,
+    /// The relay gets no piece or manifest of the lanes below this.
+    dead_lanes: usize,
+}
+
+fn identity(node: usize) -> Identity {
+    Identity::from_secret([node as u8; 32])
+}
+
+fn address(node: usize) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, node as u8 + 1], 7000))
+}
+
+impl Net {
+    /// Gives the block that the producer has just been asked to publish.
+    fn publishing(mtu: usize, len: usize, dead_lanes: usize) -> (Net, Bytes) {
+        let mut members =
+            vec![Member::producer(&identity(PRODUCER), address(PRODUCER), mtu).unwrap()];
+        members
+            .extend([RELAY, LATECOMER].map(|node| Member::relay(&identity(node), address(node))));
+        let mut net = Net {
+            now: Time::ZERO,
+            rng: SmallRng::seed_from_u64(7),
+            roster: Arc::new(Roster::new("test", mtu, 16 << 20, Schedule::Any, members).unwrap()),
+            meshes: Vec::new(),
+            disks: Default::default(),
+            loads: 0,
+            absent: LATECOMER,
+            dead_lanes,
+        };
+        net.meshes = (0..3).map(|node| net.start(node, Recovered::default())).collect();
+        net.run(5000);
+        let mut block = vec![0; len];
+        net.rng.fill_bytes(&mut block);
+        let block = Bytes::from(block);
+        net.meshes[PRODUCER].publish(net.now, 1, block.clone()).unwrap();
+        (net, block)
+    }
+
+    fn start(&mut self, node: usize, recovered: Recovered) -> Mesh<Ristretto> {
+        let config = Config {
+            identity: identity(node),
+            roster: Arc::clone(&self.roster),
+            uplink_mbit: 300,
+            downlink_mbit: 300,
+            retain_blocks: 8,
+            publish_quorum: 1,
+            tuning: Tuning::default(),
+        };
+        Mesh::new(self.now, config, recovered, self.rng.random()).unwrap()
+    }
+
+    fn run(&mut self, ms: usize) {
+        for _ in 0..ms {
+            self.now = self.now + Duration::from_millis(1);
+            (0..3).for_each(|node| self.turn(node));
+        }
+    }
+
+    fn turn(&mut self, node: usize) {
+        let (now, mesh) = (self.now, &mut self.meshes[node]);
+        mesh.handle_timeout(now);
+        while let Some(job) = mesh.poll_job(now) {
+            mesh.handle_done(now, job.run());
+        }
+        while let Some(event) = mesh.poll_event() {
+            match event {
+                Event::Signed { .. } => mesh.handle_saved(now, 1, true),
+                Event::Complete { block, .. } => {
+                    self.disks[node] = Some(block);
+                    mesh.handle_stored(now, 1, true);
+                }
+                Event::Load { .. } => {
+                    self.loads += 1;
+                    mesh.handle_loaded(now, 1, self.disks[node].clone());
+                }
+                Event::CutOff(_) | Event::Evidence { .. } => panic!("everyone is honest"),
+                _ => {}
+            }
+        }
+        let mut out = Vec::new();
+        while let Some(transmit) = self.meshes[node].poll_transmit(now, &mut out) {
+            let to = (0..3).find(|&other| address(other) == transmit.to).unwrap();
+            out.chunks_mut(transmit.segment_size).for_each(|one| self.carry(node, to, one));
+        }
+    }
+
+    fn carry(&mut self, from: usize, to: usize, datagram: &mut [u8]) {
+        if [from, to].contains(&self.absent) || self.rng.random_bool(0.1) {
+            return;
+        }
+        let mesh = &mut self.meshes[to];
+        let Some((peer, number, payload)) = mesh.open(self.now, address(from), datagram) else {
+            return;
+        };
+        match Frame::parse(payload) {
+            Ok(
+                Frame::Piece(PieceHead { generation, .. }, _) | Frame::Manifest { generation, .. },
+            ) if to == RELAY && usize::from(generation) % LANES < self.dead_lanes => {}
+            _ => mesh.handle_payload(self.now, peer, number, payload),
+        }
+    }
+
+    /// Asserts that a node has stored the block, with the producer's own manifests.
+    #[track_caller]
+    fn assert_stored(&self, node: usize, block: &Bytes) {
+        let [stored, produced] = [node, PRODUCER].map(|node| self.disks[node].as_ref());
+        let (stored, produced) = stored.zip(produced).expect("the block is not stored");
+        assert!(stored.chunks.concat() == *block && stored.manifests == produced.manifests);
+    }
+}
+
+/// Returns how many generations the relay restored.
+#[track_caller]
+fn relay_then_serve(mtu: usize, len: usize, dead_lanes: usize) -> u64 {
+    let (mut net, block) = Net::publishing(mtu, len, dead_lanes);
+    net.run(1500);
+    net.assert_stored(RELAY, &block);
+
+    net.absent = PRODUCER;
+    net.meshes[LATECOMER] = net.start(LATECOMER, Recovered::default());
+    let held = vec![net.disks[RELAY].as_ref().unwrap().header.clone()];
+    let restored = net.meshes[RELAY].counters().restored_generations;
+    net.meshes[RELAY] = net.start(RELAY, Recovered { held, ..Recovered::default() });
+    net.run(10_000);
+    net.assert_stored(LATECOMER, &block);
+    assert!(net.loads > 0);
+    restored
+}
+
+/// These lanes hold 14 generations, so nearly every spare has to be made and sent.
+#[test]
+fn a_block_is_delivered_without_two_of_its_lanes_and_served_from_disk_with_them() {
+    assert!(relay_then_serve(1500, 8 << 20, 2) >= 14);
+}
+
+#[test]
+fn the_smallest_block_with_a_spare_can_do_without_a_generation_at_any_mtu() {
+    for (mtu, piece) in [(1280, 1102), (1500, 1323), (9000, 8694)] {
+        assert_eq!(relay_then_serve(mtu, 12 * 32 * piece + 1, 1), 1);
+        assert_eq!(relay_then_serve(mtu, 12 * 32 * piece, 0), 0);
+    }
+}
+
+#[test]
+fn a_last_generation_of_any_length_is_restored() {
+    for last in [1, 1323, 1324, 31 * 1323] {
+        assert_eq!(relay_then_serve(1500, 32 * 31 * 1323 + last, 1), 2);
+    }
+}
+
+#[test]
+fn a_producer_that_restarts_in_mid_block_makes_spares_that_fit_what_it_had_sent() {
+    for has_disk in [true, false] {
+        let (mut net, block) = Net::publishing(1500, 3 << 20, 1);
+        net.run(40);
+        let header = net.meshes[RELAY].header(1).unwrap().clone();
+        assert!(net.meshes[RELAY].counters().innovative_bytes > 0 && net.disks[RELAY].is_none());
+
+        let unfinished = Vec::from_iter(has_disk.then(|| (header, block.clone())));
+        net.meshes[PRODUCER] =
+            net.start(PRODUCER, Recovered { unfinished, ..Recovered::default() });
+        net.run(1000);
+        if !has_disk {
+            assert_eq!(net.meshes[PRODUCER].publish_again(net.now, 1, block.clone()), Ok(true));
+        }
+        net.run(1500);
+        net.assert_stored(RELAY, &block);
+        assert_eq!(net.meshes[RELAY].counters().producer_faults, 0);
+    }
+}
