@@ -80,7 +80,7 @@ impl Net {
 
     fn run(&mut self, ms: usize) {
         for _ in 0..ms {
-            self.now = self.now + Duration::from_millis(1);
+            self.now += Duration::from_millis(1);
             (0..3).for_each(|node| self.turn(node));
         }
     }
