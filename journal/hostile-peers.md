@@ -42,7 +42,7 @@ producer with the most blocks in memory is the one that makes room.
 This stops the far future and no more. A producer that signs its next 128 turns (`runaway`) does the same harm
 with no leap. We thought of refusing headers that run too far ahead of the other producers, but a producer that lags
 on purpose could then stall the honest ones, and a dead one would look the same. The sound cure is a floor for each
-producer, in the catalogue and in the store's log. It is not built.
+producer, in the catalogue and in the store's log: see [the window](window.md).
 
 ## A demonstration that flattered
 

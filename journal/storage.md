@@ -65,17 +65,14 @@ beyond them is refused. The running hash is salted afresh at each start, so a wi
 fetches the same blocks in the same order still refuses the old cursors.
 
 Signed headers, gaps and cut-offs are records in the same log. They get its mirror and its reserved
-space, so a full disk can still record a cut-off. The log keeps its newest 2,048 records and any
-older one that is still in force, and is rewritten every 1,024.
+space, so a full disk can still record a cut-off. The log keeps its newest 4,096 records and any
+older one that is still in force, and is rewritten every 2,048.
 
 ## Retention
 
-The store keeps the 128 highest heights. Each record carries the highest pruned height, so pruning
-is atomic with the delivery that caused it, and nothing at or below that floor is delivered again.
-Before the floor passes a height that was missed, a gap is recorded. One far-future height takes one
-place. A producer that signs 128 of them, and has them delivered, does lift the floor over the
-honest heights. The store cannot tell those from a network that has moved on; only a schedule that
-limits how far ahead a producer may sign can.
+The mesh says which blocks leave ([the window](window.md)). The store writes a record of that before it
+removes the file, and keeps the newest such record of each producer for good: nothing at or below
+it is delivered again. Before a floor passes a height that was missed, a gap is recorded.
 
 Blocks are checked against their hashes on every read. Checking all of them at the start would mean
 reading a gibibyte first, so the start looks only at lengths, and a background pass then reads two

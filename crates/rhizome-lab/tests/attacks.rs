@@ -222,12 +222,32 @@ fn far_future_blocks_do_not_push_real_ones_out_of_the_window() {
     alone("header-flooder", Hollow);
 }
 
-/// It does stop the other producer's blocks: see `docs/threats.md`.
+/// A node comes back with an empty disk when the runaway is thousands of heights ahead.
 #[test]
-fn a_producer_that_runs_away_with_the_heights_causes_no_wrong_answer() {
-    let played = play(&attack("runaway", Hollow), Hollow);
-    played.assert_held(&["once", "fair", "footprint"]);
-    assert!(played.facts().any(|fact| matches!(fact, Fact::Gap { .. })));
+fn a_producer_that_runs_away_with_the_heights_holds_no_other_up() {
+    let wipe = Scenario::parse(
+        "group = [{ name = 'wiped', count = 1 }]\n\
+         fault = [{ do = 'kill', nodes = 'wiped', disk = 'empty', at_s = 9, for_s = 12 }]",
+    );
+    let Scenario { groups, faults, .. } = wipe.unwrap();
+    let mut scenario = Scenario { nodes: 10, blocks: 18, faults, ..attack("runaway", Hollow) };
+    scenario.groups.extend(groups);
+    let played = survive(&scenario, Hollow);
+    played.assert_held(&["catch-up", "footprint"]);
+
+    let runaway = played.attacker();
+    let honest = played.plan.blocks.iter().filter(|block| block.producer != runaway);
+    let honest: Vec<_> = honest.map(|block| block.height).collect();
+    let mut own_gaps = 0;
+    for fact in played.facts() {
+        if let &Fact::Gap { node, from, to } = fact
+            && node != runaway
+        {
+            assert!(!honest.iter().any(|height| (from..=to).contains(height)), "{fact:?}");
+            own_gaps += 1;
+        }
+    }
+    assert!(own_gaps > 0, "no header of the runaway's was missed");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::SignedHeader;
+use crate::{Owner, SignedHeader};
 
 /// A whole block, with all that is needed to serve it to another node.
 #[derive(Clone, Debug)]
@@ -27,6 +27,17 @@ pub struct CutOff {
     pub bad_pieces: u32,
 }
 
+/// A block that is no longer kept. None of its owner's heights up to it is delivered again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pruned {
+    /// Its height.
+    pub height: u64,
+    /// Whose floor it raises.
+    pub owner: Owner,
+    /// How far missing heights had been reported by then.
+    pub passed: u64,
+}
+
 /// What a node's disk remembers when it starts.
 #[derive(Clone, Debug, Default)]
 pub struct Recovered {
@@ -34,8 +45,8 @@ pub struct Recovered {
     pub held: Vec<SignedHeader>,
     /// Delivered blocks whose bytes are damaged or missing, to be fetched again.
     pub lost: Vec<SignedHeader>,
-    /// Heights up to this one were pruned, and are never delivered again.
-    pub floor: u64,
+    /// The highest pruned block of each owner.
+    pub pruned: Vec<Pruned>,
     /// Blocks that this node signed but has not delivered to itself.
     pub unfinished: Vec<(SignedHeader, Bytes)>,
     /// Peers that stay cut off.
@@ -86,8 +97,10 @@ pub enum Event {
         /// The block's height.
         height: u64,
     },
+    /// Record this durably, after the gaps that came before it, and then remove the block.
+    Prune(Pruned),
     /// These heights can no longer be had. The producer may have skipped some of them. One that
-    /// turns up after all, above the floor, is still delivered.
+    /// turns up after all, above its floor, is still delivered.
     Gap {
         /// The first height.
         from: u64,

@@ -37,7 +37,7 @@ mod supply;
 pub mod wire;
 
 pub use config::{Config, ConfigError, Tuning};
-pub use event::{Block, CutOff, Event, Recovered};
+pub use event::{Block, CutOff, Event, Pruned, Recovered};
 pub use header::{Header, SignedHeader, Tag};
 pub use identity::{Identity, KeyFileError};
 pub use job::{Done, Job, Work};
@@ -46,5 +46,5 @@ pub use mesh::{Mesh, Outgoing, Transmit};
 pub use report::{Counters, NotReady, PeerStatus, PublishError, Status};
 pub use rhizome_codec::prepare_spares;
 pub use rhizome_link::{PeerId, Time};
-pub use roster::{Member, MemberFault, Roster, RosterError, Schedule, SuccessionError};
+pub use roster::{Member, MemberFault, Owner, Roster, RosterError, Schedule, SuccessionError};
 pub use suite::{Ristretto, Suite};

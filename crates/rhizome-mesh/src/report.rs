@@ -69,8 +69,6 @@ pub struct Status {
     pub missing: usize,
     /// Blocks in memory, arriving or being served.
     pub in_memory: usize,
-    /// Heights up to this one are no longer kept or fetched.
-    pub floor: u64,
 }
 
 /// One neighbour.

@@ -63,7 +63,8 @@ pub struct Config {
     pub uplink_mbit: u32,
     /// The rate that the node may ask its neighbours for, in Mbit/s of IP packets.
     pub downlink_mbit: u32,
-    /// How many blocks are kept for clients and for neighbours that catch up.
+    /// How many of the highest blocks are kept for clients and for neighbours that catch up. Where
+    /// producers take turns, up to three quarters as many again are kept below them.
     pub retain_blocks: usize,
     /// How many neighbours must have told a producer their newest height before it signs anything.
     pub publish_quorum: usize,

@@ -93,10 +93,16 @@ pub enum BlockError {
     /// The node cannot yet say whether there is such a block.
     #[error("cannot tell yet whether there is such a block: {0}")]
     NotReady(NotReady),
-    /// The block has been pruned, or lies in a gap.
+    /// The block has been pruned, or is older than all that are kept.
     #[error("this height is no longer kept{}", oldest.map(|oldest| format!("; the oldest held is {oldest}")).unwrap_or_default())]
     TooOld {
-        /// The oldest height that the node holds, if it holds any.
+        /// The oldest height above it that the node holds, if it holds any.
+        oldest: Option<u64>,
+    },
+    /// The height was reported as a gap, and no neighbour offers a block for it.
+    #[error("this height was reported as a gap, and no neighbour has it")]
+    Missed {
+        /// The oldest height above it that the node holds, if it holds any.
         oldest: Option<u64>,
     },
     /// The node stopped.

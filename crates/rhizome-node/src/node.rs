@@ -94,37 +94,18 @@ impl Node {
     /// A delivered block's bytes, read from disk and checked against the hash that its producer signed.
     pub async fn block(&self, height: u64) -> Result<Bytes, BlockError> {
         let store = &self.0.shared.store;
-        if self.block_size(height).is_none() {
-            // The mesh is asked first. By the time that it is done with a block, the store has it.
-            let (fetching, readiness) =
-                self.ask(move |driver| (driver.is_fetching(height), driver.readiness())).await?;
-            let ledger = store.ledger();
-            if ledger.delivered(height).is_none() {
-                return Err(match readiness {
-                    _ if height <= ledger.floor() => {
-                        BlockError::TooOld { oldest: ledger.heights().next() }
-                    }
-                    _ if fetching => BlockError::Fetching,
-                    _ if ledger.unreported(height, height).is_empty() => {
-                        BlockError::TooOld { oldest: ledger.heights().find(|&held| held > height) }
-                    }
-                    Err(reason) => BlockError::NotReady(reason),
-                    Ok(()) => BlockError::Unknown,
-                });
-            }
+        if self.block_size(height).is_none()
+            && let Some(error) = self.ask(move |driver| driver.why_not(height)).await?
+        {
+            return Err(error);
         }
         let _turn = self.0.reads.acquire().await;
         let (reply, answer) = oneshot::channel();
         self.0.shared.reads.push(Read::ForClient { height, reply });
         match answer.await.map_err(|_| Stopped)? {
             Ok(bytes) => Ok(bytes),
-            // The store may keep a block that the mesh's window has left, and nobody repairs that.
-            Err(ReadError::Damaged)
-                if height > self.ask(|driver| driver.mesh.status().floor).await? =>
-            {
-                Err(BlockError::Fetching)
-            }
-            Err(_) => Err(BlockError::TooOld {
+            Err(ReadError::Damaged) => Err(BlockError::Fetching),
+            Err(ReadError::NotHeld) => Err(BlockError::TooOld {
                 oldest: store.ledger().heights().find(|&held| held > height),
             }),
         }
@@ -138,10 +119,7 @@ impl Node {
     /// Waits until this node has delivered `height`, or has given up on it.
     pub async fn delivered(&self, height: u64) -> Result<(), Stopped> {
         let store = &self.0.shared.store;
-        let settled = |(): &()| {
-            let ledger = store.ledger();
-            ledger.delivered(height).is_some() || height <= ledger.settled()
-        };
+        let settled = |(): &()| store.ledger().has_settled(height);
         let mut appended = store.subscribe();
         tokio::select! {
             _ = appended.wait_for(settled) => Ok(()),
@@ -246,6 +224,31 @@ mod tests {
 
     use super::*;
     use crate::Layout;
+
+    #[tokio::test]
+    async fn a_block_that_was_reported_as_a_gap_is_not_said_to_be_on_its_way() {
+        let dir = tempfile::tempdir().unwrap();
+        let subnet = rand::random();
+        let addresses = (1..=2)
+            .map(|host| ([127, 124, subnet, host], rand::random_range(20_000..30_000)).into());
+        let files = Layout::new(addresses, 1).write(dir.path()).unwrap();
+        let config = |index: usize| Config::load(&files[index].config).unwrap();
+        // At this rate only the header gets out.
+        let producer = Node::start(Config { uplink_mbit: 1, ..config(0) }).unwrap();
+        let relay = Node::start(config(1)).unwrap();
+        let story = async {
+            producer.ready().await.unwrap();
+            producer.publish(1, vec![7; 8 << 20]).await.unwrap();
+            while !matches!(relay.block(1).await, Err(BlockError::Fetching)) {
+                sleep(Duration::from_millis(20)).await;
+            }
+            producer.stop().await;
+        };
+        timeout(Duration::from_secs(60), story).await.unwrap();
+        // The mesh would do this after 20 to 40 s.
+        relay.0.shared.store.record_gap(1, 1).unwrap();
+        assert!(matches!(relay.block(1).await, Err(BlockError::Missed { oldest: None })));
+    }
 
     #[tokio::test]
     async fn a_cut_off_holds_across_restarts_until_it_is_lifted() {

@@ -76,7 +76,9 @@ impl Disk {
                 (lane_for(*live), block.header.block_len().saturating_sub(draft.written_bytes), 2)
             }
             &Event::Load { height } => (Lane::Reads, store.block_len(height), 0),
-            Event::Gap { .. } | Event::Skipped { .. } | Event::CutOff(_) => (Lane::Live, 0, 1),
+            Event::Gap { .. } | Event::Skipped { .. } | Event::Prune(_) | Event::CutOff(_) => {
+                (Lane::Live, 0, 1)
+            }
             Event::Evidence { .. } => (Lane::CatchUp, 0, 1),
             Event::Neighbours(_) => (Lane::CatchUp, 0, 0),
         };
@@ -115,7 +117,7 @@ impl Disk {
             Ending::Clean
                 if matches!(
                     event,
-                    Event::Gap { .. } | Event::Skipped { .. } | Event::CutOff(_)
+                    Event::Gap { .. } | Event::Skipped { .. } | Event::Prune(_) | Event::CutOff(_)
                 ) =>
             {
                 true

@@ -224,10 +224,10 @@ impl<S: LabSuite> Process<S> {
             }
             Event::Complete { block, .. } => {
                 let height = block.header.height();
-                let pruned = store.deliver(self.node, world.share(block), world.plan.retain_blocks);
-                self.mesh.handle_stored(clock, height, pruned.is_some());
-                pruned.into_iter().flatten().for_each(|height| self.mesh.handle_pruned(height));
+                let stored = store.deliver(self.node, world.share(block));
+                self.mesh.handle_stored(clock, height, stored);
             }
+            Event::Prune(pruned) => store.prune(pruned),
             Event::Load { height } => {
                 self.mesh.handle_loaded(clock, height, store.read(height).cloned());
             }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use rhizome_mesh::{Block, CutOff, Recovered, SignedHeader};
+use rhizome_mesh::{Block, CutOff, Owner, Pruned, Recovered, SignedHeader};
 
 use crate::plan::NodeId;
 use crate::record::{Fact, Hash};
@@ -19,8 +19,8 @@ pub(super) struct Store {
     blocks: BTreeMap<u64, (Arc<Block>, Health)>,
     /// Signed here and not yet delivered.
     signed: BTreeMap<u64, (SignedHeader, Bytes)>,
-    /// The highest height that has been pruned.
-    floor: u64,
+    /// The highest pruned block of each owner.
+    pruned: BTreeMap<Owner, Pruned>,
     pub cut_offs: Vec<CutOff>,
     pub neighbours: Vec<[u8; 32]>,
 }
@@ -49,7 +49,7 @@ impl Store {
         Recovered {
             held: headers(false),
             lost: headers(true),
-            floor: self.floor,
+            pruned: self.pruned.values().copied().collect(),
             unfinished: self.signed.values().cloned().collect(),
             cut_offs: self.cut_offs.clone(),
             neighbours: self.neighbours.clone(),
@@ -103,48 +103,42 @@ impl Store {
         if let Some(known) = delivered.or(self.signed.get(&height).map(|(known, _)| known)) {
             return *known == header;
         }
-        if height > self.floor {
-            self.signed.insert(height, (header, bytes));
-        }
-        height > self.floor
+        self.signed.insert(height, (header, bytes));
+        true
     }
 
-    /// Delivers a block, or repairs it if it was delivered before. Returns the heights that are no
-    /// longer kept, or `None` if another block has its height.
-    pub fn deliver(&mut self, node: NodeId, block: Arc<Block>, retain: usize) -> Option<Vec<u64>> {
+    /// Delivers a block, or repairs it if it was delivered before. It refuses if another block has
+    /// its height. Unlike a real store it takes a pruned height, so that a mesh which offers one
+    /// is found out.
+    pub fn deliver(&mut self, node: NodeId, block: Arc<Block>) -> bool {
         let height = block.header.height();
         if let Some(known) = self.blocks.get_mut(&height) {
-            return (known.0.header == block.header).then(|| {
+            let is_same = known.0.header == block.header;
+            if is_same {
                 *known = (block, Health::Sound);
-                Vec::new()
-            });
-        }
-        if height <= self.floor {
-            return Some(vec![height]);
+            }
+            return is_same;
         }
         let (size, hash) = (block.header.block_len() as u64, Hash(block.header.hash()));
         self.signed.remove(&height);
         self.blocks.insert(height, (block, Health::Sound));
-        let excess = self.blocks.len().saturating_sub(retain);
-        let pruned: Vec<u64> = self.blocks.keys().copied().take(excess).collect();
-        self.blocks.retain(|height, _| !pruned.contains(height));
-        if pruned.contains(&height) {
-            self.note_gap(node, height..=height);
-            return Some(pruned);
-        }
-        if let Some(&floor) = pruned.last() {
-            self.note_gap(node, 0..=floor);
-            self.floor = floor;
-            self.signed.retain(|&height, _| height > floor);
-        }
         self.deliveries += 1;
         self.log.push(Fact::Delivered { node, seq: self.deliveries, height, size, hash });
-        Some(pruned)
+        true
+    }
+
+    pub fn prune(&mut self, pruned: Pruned) {
+        self.blocks.remove(&pruned.height);
+        self.signed.remove(&pruned.height);
+        let highest = self.pruned.entry(pruned.owner).or_insert(pruned);
+        if highest.height < pruned.height {
+            *highest = pruned;
+        }
     }
 
     /// Logs those of the heights that are not yet logged as delivered or missed.
     pub fn note_gap(&mut self, node: NodeId, heights: RangeInclusive<u64>) {
-        let gaps = self.unreported((self.floor + 1).max(*heights.start())..=*heights.end());
+        let gaps = self.unreported(heights);
         self.log.extend(gaps.into_iter().map(|(from, to)| Fact::Gap { node, from, to }));
     }
 

@@ -44,7 +44,7 @@ fn has_spread<S: LabSuite>(world: &World<S>) -> bool {
             let offered = from.mesh.header(height).is_some() && !from.mesh.is_fetching(height);
             let settled = match to.mesh.header(height) {
                 Some(header) => *header != block.header || !to.mesh.is_fetching(height),
-                None => height <= to.mesh.status().floor,
+                None => to.mesh.is_closed(height),
             };
             !honest || !offered || settled
         })
@@ -81,12 +81,8 @@ impl<S: LabSuite> Script<'_, S> {
             5 => match argument % 4 {
                 0 => self.world.restart(node, flag),
                 1 => self.world.hostile[self.which] = self.world.start_hostile(self.which),
-                2 => {
-                    self.world.nodes[node].mesh.lift_cut_off(IDENTITIES[HONEST + self.which].key())
-                }
                 _ => {
-                    let oldest = self.world.nodes[node].delivered.keys().next().copied();
-                    self.world.nodes[node].mesh.handle_pruned(oldest.unwrap_or(0));
+                    self.world.nodes[node].mesh.lift_cut_off(IDENTITIES[HONEST + self.which].key())
                 }
             },
             6 => self.sign_header(argument),

@@ -14,8 +14,8 @@ use rhizome_lab::{hostile::LabSuite, plan::BlockPlan};
 use rhizome_link::Class;
 use rhizome_mesh::overlay::Overlay;
 use rhizome_mesh::{
-    Block, Config, CutOff, Event, Header, Identity, Job, Member, Mesh, PeerId, Recovered, Roster,
-    Schedule, SignedHeader, Time,
+    Block, Config, CutOff, Event, Header, Identity, Job, Member, Mesh, PeerId, Pruned, Recovered,
+    Roster, Schedule, SignedHeader, Time,
 };
 
 pub const HONEST: usize = 2;
@@ -67,6 +67,7 @@ pub struct Node<S: LabSuite> {
     pub deaf: bool,
     pub delivered: BTreeMap<u64, Block>,
     signed: BTreeMap<u64, (SignedHeader, Bytes)>,
+    pruned: Vec<Pruned>,
     pub cut_offs: Vec<CutOff>,
     pub gaps: Vec<(u64, u64)>,
 }
@@ -111,6 +112,7 @@ impl<S: LabSuite> World<S> {
                 deaf: false,
                 delivered: BTreeMap::new(),
                 signed: BTreeMap::new(),
+                pruned: Vec::new(),
                 cut_offs: Vec::new(),
                 gaps: Vec::new(),
             });
@@ -150,8 +152,8 @@ impl<S: LabSuite> World<S> {
 
     /// Restarts an honest node. If `damaged`, its log survives and its block files do not.
     pub fn restart(&mut self, node: usize, damaged: bool) {
-        let Node { mesh, delivered, signed, cut_offs, .. } = &self.nodes[node];
-        let floor = mesh.status().floor;
+        let Node { delivered, signed, pruned, cut_offs, .. } = &self.nodes[node];
+        let floor = pruned.iter().map(|pruned| pruned.height).max().unwrap_or(0);
         let kept = delivered.values().map(|block| block.header.clone());
         let kept: Vec<_> = kept.filter(|header| header.height() > floor).collect();
         let (held, lost) = if damaged { (Vec::new(), kept) } else { (kept, Vec::new()) };
@@ -160,7 +162,7 @@ impl<S: LabSuite> World<S> {
         let recovered = Recovered {
             held,
             lost,
-            floor,
+            pruned: pruned.clone(),
             unfinished,
             cut_offs: cut_offs.clone(),
             neighbours: vec![],
@@ -284,6 +286,7 @@ impl<S: LabSuite> World<S> {
                 assert!(0 < from && from <= to);
                 return this.gaps.push((from, to));
             }
+            &Event::Prune(pruned) => return this.pruned.push(pruned),
             Event::Signed { .. } | Event::Load { .. } => {}
             _ => return,
         }

@@ -119,12 +119,7 @@ impl<S: Suite> Mesh<S> {
             (None, true) => self.catalogue.set_state(height, State::Held),
             (None, false) => self.catalogue.fail(now, height),
         }
-        self.trim_catalogue(0);
-    }
-
-    /// The disk no longer keeps this height, nor any below it.
-    pub fn handle_pruned(&mut self, height: u64) {
-        self.trim_catalogue(height);
+        self.trim_catalogue(now);
     }
 
     pub(super) fn retire_blocks(&mut self, now: Time) {

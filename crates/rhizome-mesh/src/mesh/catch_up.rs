@@ -11,7 +11,7 @@ use rhizome_link::Time;
 
 use super::Mesh;
 use crate::block::{LIVE_FOR, Stage, Stock, Transfer};
-use crate::catalogue::State;
+use crate::catalogue::{State, capacity};
 use crate::peer::Slot;
 use crate::wire::{Frame, Holdings, MAX_ASKED, Status};
 use crate::{Block, Event, Manifest, NotReady, SignedHeader, Suite};
@@ -146,7 +146,7 @@ impl<S: Suite> Mesh<S> {
         let mut asks = Vec::new();
         for (_, peer) in self.peers.iter() {
             let Some((holdings, since)) = &peer.holdings else { continue };
-            let newest = holdings.heights.iter().take(self.config.retain_blocks);
+            let newest = holdings.heights.iter().take(capacity(self.config.retain_blocks));
             let mut lacking =
                 newest.map(|entry| entry.0).filter(|&h| self.catalogue.lacks(h)).peekable();
             if lacking.peek().is_none() {

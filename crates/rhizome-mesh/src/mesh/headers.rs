@@ -100,11 +100,11 @@ impl<S: Suite> Mesh<S> {
                 self.events.push_back(Event::Evidence { height, first, second });
             }
         } else if self.catalogue.lacks(height) && !self.producing.is_signing(height) {
-            self.catalogue.insert(header);
+            self.catalogue.insert(now, header);
             if born.is_some() {
                 self.open_block(now, height, born);
             }
-            self.trim_catalogue(0);
+            self.trim_catalogue(now);
         }
     }
 
@@ -260,12 +260,8 @@ impl<S: Suite> Mesh<S> {
     }
 
     /// Lets go of what has left the window, and reports what was never delivered.
-    pub(super) fn trim_catalogue(&mut self, pruned: u64) {
-        let gaps = self.catalogue.trim(pruned);
-        self.events.extend(gaps.into_iter().map(|(from, to)| Event::Gap { from, to }));
-        while let Some(&height) =
-            self.blocks.keys().next().filter(|&&h| h <= self.catalogue.floor())
-        {
+    pub(super) fn trim_catalogue(&mut self, now: Time) {
+        for height in self.catalogue.trim(now, self.config.identity.key(), &mut self.events) {
             self.forget_block(height);
         }
     }

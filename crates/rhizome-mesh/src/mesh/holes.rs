@@ -9,6 +9,7 @@ use std::time::Duration;
 use rhizome_link::Time;
 
 use super::Mesh;
+use crate::catalogue::State;
 use crate::{Event, Suite};
 
 /// A hole is reported at the second look that finds it unchanged: well inside the minute that a
@@ -30,19 +31,12 @@ impl<S: Suite> Mesh<S> {
             return;
         }
         self.holes.next_look = now + LOOK_EVERY;
-        let to_be_had = self.catalogue.newest_first().filter(|listing| {
-            listing.delivered
-                || (listing.failures < BELIEVE_FOR_TRIES
-                    && self.is_on_offer(listing.header.height()))
-        });
-        let mut edges: Vec<u64> = to_be_had.map(|listing| listing.header.height()).collect();
-        edges.push(self.catalogue.floor());
-
-        let earlier = std::mem::take(&mut self.holes.seen);
-        for edges in edges.windows(2).filter(|edges| edges[0].saturating_sub(edges[1]) > 1) {
-            let (from, to) = (edges[1] + 1, edges[0] - 1);
+        let (frontier, earlier) =
+            (self.catalogue.frontier(now), std::mem::take(&mut self.holes.seen));
+        for (from, to) in self.find_holes() {
             let reported = earlier.iter().find(|(hole, _)| *hole == (from, to)).map(|hole| hole.1);
-            if reported == Some(false) {
+            let is_due = reported == Some(false) && to <= frontier;
+            if is_due {
                 let named = self.header(to + 1).map_or(to, |next| next.fields().previous);
                 let last_block = named.max(self.catalogue.before(to + 1)).max(from - 1);
                 if last_block >= from {
@@ -52,7 +46,33 @@ impl<S: Suite> Mesh<S> {
                     self.events.push_back(Event::Skipped { from: last_block + 1, to });
                 }
             }
-            self.holes.seen.push(((from, to), reported.is_some()));
+            self.holes.seen.push(((from, to), is_due || reported == Some(true)));
         }
+    }
+
+    fn find_holes(&self) -> Vec<(u64, u64)> {
+        let passed = self.catalogue.passed();
+        let (mut edges, mut holes) = (Vec::new(), Vec::new());
+        for listing in self.catalogue.newest_first() {
+            let height = listing.header.height();
+            match (height > passed, listing.delivered || self.is_within_reach(height)) {
+                (true, true) => edges.push(height),
+                // It is in the reserve, and the heights around it have been seen to.
+                (false, false) => holes.push((height, height)),
+                _ => {}
+            }
+        }
+        edges.push(passed);
+        let apart = edges.windows(2).filter(|edges| edges[0] - edges[1] > 1);
+        apart.map(|edges| (edges[1] + 1, edges[0] - 1)).chain(holes).collect()
+    }
+
+    /// Whether there is reason to expect a listed block: this node has all of it, or a neighbour
+    /// says that it has and has not been tried in vain too often.
+    pub fn is_within_reach(&self, height: u64) -> bool {
+        self.catalogue.get(height).is_some_and(|listing| {
+            matches!(listing.state, State::Storing | State::Held)
+                || (listing.failures < BELIEVE_FOR_TRIES && self.is_on_offer(height))
+        })
     }
 }

@@ -18,7 +18,6 @@ impl<S: Suite> Mesh<S> {
             newest_known: listings().next().map(|listing| listing.header.height()),
             missing: listings().filter(|listing| listing.state != State::Held).count(),
             in_memory: self.blocks.len(),
-            floor: self.catalogue.floor(),
         }
     }
 
@@ -46,6 +45,11 @@ impl<S: Suite> Mesh<S> {
     /// The header that this node goes by for a height.
     pub fn header(&self, height: u64) -> Option<&SignedHeader> {
         self.catalogue.get(height).map(|listing| &listing.header)
+    }
+
+    /// Whether this height has left the window, so that no block is ever taken for it again.
+    pub fn is_closed(&self, height: u64) -> bool {
+        self.catalogue.get(height).is_none() && self.catalogue.is_closed(height)
     }
 
     /// How long ago its producer began to send a block that is in memory, going by the ages and

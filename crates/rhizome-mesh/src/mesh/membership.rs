@@ -24,6 +24,7 @@ impl<S: Suite> Mesh<S> {
         let old = std::mem::replace(&mut self.config.roster, Arc::clone(&roster));
         self.overlay.set_roster(now, Arc::clone(&roster));
         self.follow_overlay(now);
+        self.catalogue.set_roster(Arc::clone(&roster));
 
         let changed = |&id: &PeerId| old.member(id).generators != roster.member(id).generators;
         self.checking.generators.retain(|id, _| !changed(id));

@@ -141,7 +141,7 @@ impl<S: Suite> Mesh<S> {
             routes: BTreeMap::new(),
             blocks: BTreeMap::new(),
             attempts: 0,
-            catalogue: Catalogue::new(&recovered, config.retain_blocks),
+            catalogue: Catalogue::new(now, &recovered, Arc::clone(roster), config.retain_blocks),
             current_height: None,
             producing: publish::Producing::default(),
             checking: check::Checking::default(),
@@ -239,6 +239,7 @@ impl<S: Suite> Mesh<S> {
             self.judge_suppliers(now);
             self.pool_leftovers(now);
             self.retire_blocks(now);
+            self.trim_catalogue(now);
             self.catch_up(now);
         }
         if now >= self.next_review {

@@ -171,7 +171,7 @@ impl<S: Suite> Mesh<S> {
         }
         (block.stage, block.born) = (Stage::Gathering, Some(now));
         let id = block.id;
-        self.catalogue.insert(block.header.clone());
+        self.catalogue.insert(now, block.header.clone());
         self.catalogue.set_state(height, State::Fetching);
         self.go_live(now, height);
         if let Some(block) = find(&mut self.blocks, id) {
@@ -181,7 +181,7 @@ impl<S: Suite> Mesh<S> {
             }
         }
         self.hash_if_decoded(id);
-        self.trim_catalogue(0);
+        self.trim_catalogue(now);
         self.next_review = now;
     }
 

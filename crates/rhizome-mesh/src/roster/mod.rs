@@ -14,7 +14,7 @@ use toml::Spanned;
 use self::schedule::OwnSchedule;
 pub use self::{
     member::{Member, MemberFault},
-    schedule::Schedule,
+    schedule::{Owner, Schedule},
     succession::SuccessionError,
 };
 

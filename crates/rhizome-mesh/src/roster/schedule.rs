@@ -24,6 +24,15 @@ pub enum Schedule {
     },
 }
 
+/// Whose a height is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Owner {
+    /// The roster does not deal it to one producer among several.
+    Anyone,
+    /// Only the producer with this key may sign it.
+    Producer([u8; 32]),
+}
+
 /// See [`Roster::with_schedule`].
 #[derive(Clone)]
 pub(super) struct OwnSchedule(Arc<dyn Fn(u64) -> Option<[u8; 32]> + Send + Sync>);
@@ -56,6 +65,23 @@ impl Roster {
                 in_office.get(self.turn_at(height, in_office.len())) == Some(&id)
             }
         }
+    }
+
+    /// Whether there are several producers, each with heights of its own.
+    pub(crate) fn deals_heights(&self) -> bool {
+        self.producers.len() > 1 && (self.own_schedule.is_some() || self.schedule != Schedule::Any)
+    }
+
+    pub(crate) fn owner_of(&self, height: u64) -> Owner {
+        let key = match &self.own_schedule {
+            _ if height == 0 || !self.deals_heights() => None,
+            Some(OwnSchedule(producer_of)) => producer_of(height),
+            None => {
+                let in_office = self.in_office(height);
+                in_office.get(self.turn_at(height, in_office.len())).map(|&id| self.member(id).key)
+            }
+        };
+        key.map_or(Owner::Anyone, Owner::Producer)
     }
 
     /// At most `most` distinct producers that may sign a block after `newest_height`, soonest first.

@@ -5,7 +5,9 @@ use bytes::{Buf, BufMut};
 use super::Malformed;
 
 /// The most heights that one frame names.
-pub const MAX_HEIGHTS: usize = 160;
+pub const MAX_HEIGHTS: usize = 280;
+/// The most bytes of runs in a frame, which must fit the smallest MTU.
+const MAX_RUN_BYTES: usize = 1099;
 
 /// Heights that a node has signed headers for. It is a hint: only a header proves a height.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -39,29 +41,39 @@ impl Holdings {
         Ok(Holdings { synced, heights })
     }
 
-    /// Writes runs of consecutive heights, each as its distance below the run before. The oldest
-    /// are left out if they are too scattered to fit the smallest MTU.
+    /// The oldest heights are left out unless they [fit](Self::fit).
     pub(super) fn write(&self, out: &mut Vec<u8>) {
-        let limit = out.len() + 1100;
         out.put_u8(self.synced.into());
-        let runs = self.heights.chunk_by(|a, b| a.0 - 1 == b.0 && a.1 == b.1);
-        let mut above = 0u64;
-        for run in runs.flat_map(|run| run.chunks(128)) {
-            let (newest, held) = run[0];
-            let step = above.wrapping_sub(newest);
-            let width = (step.max(1).ilog2() / 8 + 1) as usize;
+        let limit = out.len() + MAX_RUN_BYTES;
+        for (head, width, step) in runs(&self.heights) {
             if out.len() + 2 + width > limit {
                 break;
             }
-            out.put_u8((run.len() - 1) as u8 | u8::from(held) << 7);
+            out.put_u8(head);
             out.put_u8(width as u8);
             out.put_uint(step, width);
-            above = run[run.len() - 1].0;
         }
+    }
+
+    /// Whether one frame has room for all these heights.
+    pub(crate) fn fit(heights: &[(u64, bool)]) -> bool {
+        runs(heights).map(|(_, width, _)| 2 + width).sum::<usize>() <= MAX_RUN_BYTES
     }
 
     /// Whether the sender holds the whole block at this height.
     pub fn holds(&self, height: u64) -> bool {
         self.heights.binary_search_by(|entry| height.cmp(&entry.0)).is_ok_and(|i| self.heights[i].1)
     }
+}
+
+/// For each run of consecutive heights: its first byte, and the width and value of its distance
+/// below the run before.
+fn runs(heights: &[(u64, bool)]) -> impl Iterator<Item = (u8, usize, u64)> {
+    let runs = heights.chunk_by(|a, b| a.0 - 1 == b.0 && a.1 == b.1);
+    runs.flat_map(|run| run.chunks(128)).scan(0u64, |above, run| {
+        let (newest, held) = run[0];
+        let step = std::mem::replace(above, run[run.len() - 1].0).wrapping_sub(newest);
+        let width = (step.max(1).ilog2() / 8 + 1) as usize;
+        Some(((run.len() - 1) as u8 | u8::from(held) << 7, width, step))
+    })
 }

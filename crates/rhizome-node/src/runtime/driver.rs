@@ -14,7 +14,7 @@ use super::{
     socket::Socket,
     writer::{Note, Write, Writer},
 };
-use crate::{NotReady, store::Store};
+use crate::{BlockError, NotReady, store::Store};
 
 /// Decoded chunks go to the disk in batches of this size, each with a sync of its own.
 const WRITE_AHEAD_BYTES: usize = 1 << 20;
@@ -59,8 +59,23 @@ impl Driver {
         &self.shared.store
     }
 
-    pub fn is_fetching(&self, height: u64) -> bool {
-        self.mesh.is_fetching(height) || self.store().ledger().signed(height).is_some()
+    /// Why there are no bytes for a height, unless the store has delivered it.
+    pub fn why_not(&self, height: u64) -> Option<BlockError> {
+        let readiness = self.readiness();
+        let ledger = self.store().ledger();
+        if ledger.delivered(height).is_some() {
+            return None;
+        }
+        let oldest = ledger.heights().find(|&held| held > height);
+        let given_up = ledger.has_settled(height) && !self.mesh.is_within_reach(height);
+        Some(match readiness {
+            _ if self.mesh.is_closed(height) => BlockError::TooOld { oldest },
+            _ if ledger.signed(height).is_some() => BlockError::Fetching,
+            _ if given_up => BlockError::Missed { oldest },
+            _ if self.mesh.is_fetching(height) => BlockError::Fetching,
+            Err(reason) => BlockError::NotReady(reason),
+            Ok(()) => BlockError::Unknown,
+        })
     }
 
     pub fn readiness(&self) -> Result<(), NotReady> {
@@ -124,12 +139,11 @@ impl Driver {
             Message::Saved { height, result } => {
                 self.publishing.saved(now, publisher, height, result)
             }
-            Message::Stored { height, pruned } => {
-                if pruned.is_some() {
+            Message::Stored { height, stored } => {
+                if stored {
                     self.vitals.note_stored(now, self.mesh.age(now, height));
                 }
-                self.mesh.handle_stored(now, height, pruned.is_some());
-                pruned.into_iter().flatten().for_each(|height| self.mesh.handle_pruned(height));
+                self.mesh.handle_stored(now, height, stored);
             }
             Message::Loaded { height, block } => self.mesh.handle_loaded(now, height, block),
             Message::Lifted { key } => self.mesh.lift_cut_off(key),
@@ -170,6 +184,7 @@ impl Driver {
                 self.shared.reads.push(Read::ForMesh { height });
                 return None;
             }
+            Event::Prune(pruned) => (true, Write::Note(Note::Prune(pruned))),
             Event::Gap { from, to } => (true, Write::Note(Note::Gap { from, to })),
             Event::Skipped { from, to } => (false, Write::Note(Note::Skipped { from, to })),
             Event::CutOff(cut_off) => {

@@ -56,39 +56,23 @@ use self::{
 };
 use crate::{
     Config, StartError,
-    store::{Directory, Found, Header, Label, Retention, Store},
+    store::{Directory, Found, Header, Label, Store},
 };
 
-/// At a block every two seconds, an hour of a relay's log and half an hour of a producer's.
-const RECORDS_KEPT: u64 = 2048;
+/// At a block every two seconds, an hour of a relay's log and 40 minutes of a producer's.
+const RECORDS_KEPT: u64 = 4096;
 /// A write that takes this long has missed its block's deadline twice over.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 
 /// What the packet thread hears from the others.
 pub enum Message {
     Done(Done<Ristretto>),
-    Saved {
-        height: u64,
-        result: io::Result<()>,
-    },
-    /// `pruned` is `None` if the block could not be stored.
-    Stored {
-        height: u64,
-        pruned: Option<Vec<u64>>,
-    },
-    Loaded {
-        height: u64,
-        block: Option<Block>,
-    },
-    Lifted {
-        key: [u8; 32],
-    },
+    Saved { height: u64, result: io::Result<()> },
+    Stored { height: u64, stored: bool },
+    Loaded { height: u64, block: Option<Block> },
+    Lifted { key: [u8; 32] },
     Repeat(Repeat, Reply),
-    Publish {
-        height: u64,
-        bytes: Bytes,
-        reply: Reply,
-    },
+    Publish { height: u64, bytes: Bytes, reply: Reply },
     Ask(Box<dyn FnOnce(&mut Driver) + Send>),
     Stop,
 }
@@ -153,12 +137,11 @@ pub fn start(config: Config) -> Result<Arc<Shared>, StartError> {
         ..
     } = config;
     let key = identity.key();
-    let retention = Retention { blocks: retain_blocks, records: RECORDS_KEPT };
     let unusable = |error| StartError::DataDir(data_dir.clone(), error);
     let (directory, lock) = Directory::lock(&data_dir).map_err(unusable)?;
     let label = Label::new(roster.network_id(), key);
     let (store, found) =
-        Store::open(directory, label, retention, rand::random()).map_err(unusable)?;
+        Store::open(directory, label, RECORDS_KEPT, rand::random()).map_err(unusable)?;
     let socket = Socket::bind(listen).map_err(|error| StartError::Listen(listen, error))?;
     info!(
         key = hex::encode(key),
@@ -259,7 +242,7 @@ fn recovered(store: &Store, found: Found) -> Recovered {
     Recovered {
         held: found.held.iter().filter_map(parse).collect(),
         lost: found.lost.iter().filter_map(parse).collect(),
-        floor: ledger.floor(),
+        pruned: ledger.pruned(),
         unfinished: found
             .unfinished
             .into_iter()

@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rhizome_mesh::CutOff;
+use rhizome_mesh::{CutOff, Pruned};
 use tokio::sync::oneshot;
 use tracing::{error, info, warn};
 
@@ -41,6 +41,7 @@ pub enum Write {
 pub enum Note {
     Gap { from: u64, to: u64 },
     Skipped { from: u64, to: u64 },
+    Prune(Pruned),
     CutOff(CutOff),
 }
 
@@ -107,7 +108,7 @@ impl Writer {
                 self.waiting_bytes.fetch_sub(weight, Ordering::Relaxed);
             }
             if let Err(error) = record(&shared.store, &mut notes) {
-                error!(%error, waiting = notes.len(), "cannot record a gap or a cut-off");
+                error!(%error, waiting = notes.len(), "cannot record a gap, a pruning or a cut-off");
             }
             *self.busy_since.lock() = None;
         }
@@ -131,10 +132,8 @@ impl Writer {
                 if result.is_ok() {
                     info!(height = header.height, size = header.size, took = ?began.elapsed(), "stored a block");
                 }
-                let pruned = result.as_ref().cloned().unwrap_or_default();
                 report_stored(shared, &header, result);
                 tidy(store);
-                pruned.into_iter().for_each(|height| store.discard(height));
             }
             Write::Note(note) => notes.extend((notes.len() < MAX_UNRECORDED_NOTES).then_some(note)),
             Write::Lift { key, reply } => {
@@ -162,6 +161,7 @@ fn record(store: &Store, notes: &mut VecDeque<Note>) -> io::Result<()> {
         match note {
             Note::Gap { from, to } => store.record_gap(*from, *to)?,
             Note::Skipped { from, to } => store.record_skipped(*from, *to)?,
+            Note::Prune(pruned) => store.prune(*pruned)?,
             Note::CutOff(cut_off) => store.record_cut_off(cut_off)?,
         }
         notes.pop_front();
@@ -181,10 +181,10 @@ fn report_signed(shared: &Shared, header: &Header, result: io::Result<()>) {
     shared.packets.send(Message::Saved { height: header.height, result });
 }
 
-fn report_stored(shared: &Shared, header: &Header, result: io::Result<Vec<u64>>) {
+fn report_stored(shared: &Shared, header: &Header, result: io::Result<()>) {
     note_health(shared, header, result.as_ref().err());
 
-    shared.packets.send(Message::Stored { height: header.height, pruned: result.ok() });
+    shared.packets.send(Message::Stored { height: header.height, stored: result.is_ok() });
 }
 
 fn note_health(shared: &Shared, header: &Header, error: Option<&io::Error>) {

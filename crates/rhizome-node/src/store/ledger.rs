@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rhizome_mesh::CutOff;
+use rhizome_mesh::{CutOff, Owner, Pruned};
 use tracing::error;
 
 use super::record::{Fact, Header, Record};
@@ -16,9 +16,10 @@ pub struct Ledger {
     salt: [u8; 32],
     /// The newest `history` records, and older ones for as long as they are in force.
     records: BTreeMap<u64, Record>,
-    /// The index of the record in force for each height or key.
+    /// The index of the record in force for each height, owner or key.
     delivered: BTreeMap<u64, u64>,
     signed: BTreeMap<u64, u64>,
+    pruned: BTreeMap<Owner, u64>,
     cut_offs: BTreeMap<[u8; 32], u64>,
 }
 
@@ -32,6 +33,7 @@ impl Ledger {
             records: BTreeMap::new(),
             delivered: empty(),
             signed: empty(),
+            pruned: BTreeMap::new(),
             cut_offs: BTreeMap::new(),
         };
         let newest = records.last().map_or(0, |record| record.index);
@@ -60,9 +62,13 @@ impl Ledger {
         (ledger, lost > 0)
     }
 
-    /// The record that would add `fact` and raise the floor to at least `floor`.
-    pub fn next(&self, fact: Fact, floor: u64) -> Record {
+    /// The record that would add `fact`.
+    pub fn next(&self, fact: Fact) -> Record {
         let last = self.last();
+        let floor = match fact {
+            Fact::Pruned(Pruned { height, owner: Owner::Anyone, .. }) => height,
+            _ => 0,
+        };
         let seq = last.seq + u64::from(matches!(fact, Fact::Delivered(_)));
         self.chained(Record {
             index: last.index + 1,
@@ -97,6 +103,14 @@ impl Ledger {
                 self.signed.remove(&header.height);
             }
             Fact::Signed(header) => drop(self.signed.insert(header.height, record.index)),
+            Fact::Pruned(pruned) => {
+                self.delivered.remove(&pruned.height);
+                self.signed.remove(&pruned.height);
+                let highest = self.pruned.get(&pruned.owner).and_then(|index| self.prune(index));
+                if highest.is_none_or(|highest| highest.height <= pruned.height) {
+                    self.pruned.insert(pruned.owner, record.index);
+                }
+            }
             Fact::CutOff(cut_off) => drop(self.cut_offs.insert(cut_off.key, record.index)),
             Fact::Lifted { key } => drop(self.cut_offs.remove(key)),
             Fact::Gap { .. } | Fact::Skipped { .. } | Fact::Lost => {}
@@ -114,6 +128,7 @@ impl Ledger {
                 != match &record.fact {
                     Fact::Delivered(header) => self.delivered.get(&header.height),
                     Fact::Signed(header) => self.signed.get(&header.height),
+                    Fact::Pruned(pruned) => self.pruned.get(&pruned.owner),
                     Fact::CutOff(cut_off) => self.cut_offs.get(&cut_off.key),
                     Fact::Gap { .. } | Fact::Skipped { .. } | Fact::Lifted { .. } | Fact::Lost => {
                         None
@@ -139,6 +154,13 @@ impl Ledger {
         }
     }
 
+    fn prune(&self, index: &u64) -> Option<Pruned> {
+        match self.records.get(index)?.fact {
+            Fact::Pruned(pruned) => Some(pruned),
+            _ => None,
+        }
+    }
+
     /// Every record that a rewritten log must hold.
     pub fn records(&self) -> Vec<Record> {
         self.records.values().cloned().collect()
@@ -149,9 +171,24 @@ impl Ledger {
         self.last().seq
     }
 
-    /// The highest height that has been pruned.
+    /// No height up to this one is delivered again, whoever signs it.
     pub fn floor(&self) -> u64 {
         self.last().floor
+    }
+
+    /// The highest pruned block of each owner.
+    pub fn pruned(&self) -> Vec<Pruned> {
+        // Every record carries the floor, so that one does not depend on any of them surviving.
+        let floor = Pruned { height: self.floor(), owner: Owner::Anyone, passed: self.floor() };
+        self.pruned.values().filter_map(|index| self.prune(index)).chain([floor]).collect()
+    }
+
+    /// Whether the log shows that a height was pruned. Of the producers' floors it knows only what
+    /// its records name; the mesh, which has the roster, refuses the rest.
+    pub fn is_pruned(&self, height: u64) -> bool {
+        let names =
+            |record: &Record| matches!(record.fact, Fact::Pruned(it) if it.height == height);
+        height <= self.floor() || self.records.values().any(names)
     }
 
     /// The block delivered at `height`, unless it has been pruned.
@@ -213,18 +250,9 @@ impl Ledger {
         stretches
     }
 
-    /// The floor, raised over the gaps that leave nothing unreported below them.
-    pub fn settled(&self) -> u64 {
-        let floor = self.floor();
-        let open = self
-            .unreported(floor.saturating_add(1), u64::MAX)
-            .first()
-            .map_or(u64::MAX, |&(from, _)| from);
-        let gap_end = |record: &Record| match record.fact {
-            Fact::Gap { to, .. } if to < open => Some(to),
-            _ => None,
-        };
-        self.records.values().filter_map(gap_end).fold(floor, u64::max)
+    /// Whether a height has been delivered, pruned or reported as a gap.
+    pub fn has_settled(&self, height: u64) -> bool {
+        height <= self.floor() || self.unreported(height, height).is_empty()
     }
 
     /// The position of a reader that has seen everything up to `cursor`, or nothing.

@@ -1,7 +1,7 @@
 //! What a node keeps on disk, and the order of writes that makes a delivery happen exactly once.
 //!
 //! ```text
-//! deliveries.log, deliveries.mirror   what was delivered, missed, signed and cut off
+//! deliveries.log, deliveries.mirror   what was delivered, missed, signed, pruned and cut off
 //! blocks/HEIGHT                       a block's bytes and manifests
 //! evidence/HEIGHT                     two conflicting things that one producer signed
 //! neighbours                          whom to dial first
@@ -31,7 +31,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use rhizome_mesh::CutOff;
+use rhizome_mesh::{CutOff, Owner, Pruned};
 use tokio::sync::watch;
 use tracing::{error, warn};
 
@@ -51,16 +51,6 @@ const BLOCKS: &str = "blocks";
 const EVIDENCE: &str = "evidence";
 /// A draft holds on to its chunks, so this bounds memory if a block is neither finished nor discarded.
 const MAX_DRAFTS: usize = 16;
-
-/// How much the store keeps.
-#[derive(Clone, Copy, Debug)]
-pub struct Retention {
-    /// The blocks of this many of the highest heights. They are counted, so that a far-future
-    /// height takes one place and moves nothing else.
-    pub blocks: usize,
-    /// This many of the newest records, for clients to resume from.
-    pub records: u64,
-}
 
 /// Why a data directory cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -109,7 +99,6 @@ pub struct Found {
 /// Locks are taken in this order: a height's draft, `log`, `ledger`, `damaged`.
 pub struct Store {
     disk: Box<dyn Disk>,
-    retention: Retention,
     drafts: Drafts,
     log: Mutex<Log>,
     /// Never held across I/O, so a reader does not wait for the disk.
@@ -123,15 +112,16 @@ pub struct Store {
 }
 
 impl Store {
-    /// Recovers whatever `disk` holds. `salt` must be fresh randomness.
+    /// Recovers whatever `disk` holds. The newest `history` records are kept for clients to resume
+    /// from. `salt` must be fresh randomness.
     pub fn open(
         disk: impl Disk + 'static,
         label: Label,
-        retention: Retention,
+        history: u64,
         salt: [u8; 32],
     ) -> Result<(Self, Found), OpenError> {
-        let (mut log, records) = Log::open(&disk, label, retention.records.div_ceil(2) as usize)?;
-        let (ledger, changed) = Ledger::replay(records, retention.records, salt);
+        let (mut log, records) = Log::open(&disk, label, history.div_ceil(2) as usize)?;
+        let (ledger, changed) = Ledger::replay(records, history, salt);
         // A node whose disk is full must still start and relay. The next append tries again.
         if (changed || log.needs_rewrite())
             && let Err(error) = log.rewrite(&disk, &ledger.records())
@@ -140,7 +130,6 @@ impl Store {
         }
         let store = Self {
             disk: Box::new(disk),
-            retention,
             drafts: Drafts::default(),
             log: Mutex::new(log),
             ledger: Mutex::new(ledger),
@@ -224,7 +213,7 @@ impl Store {
         let height = header.height;
         let check = |ledger: &Ledger| match ledger.signed(height).or(ledger.delivered(height)) {
             Some(known) if known == header => Ok(false),
-            None if height > ledger.floor() && header.fits_a_record() => Ok(true),
+            None if !ledger.is_pruned(height) && header.fits_a_record() => Ok(true),
             _ => Err(io::Error::new(
                 io::ErrorKind::AlreadyExists,
                 "another header was signed for this height",
@@ -235,19 +224,18 @@ impl Store {
             self.edit(height, draft, |draft| draft.write(0, bytes).and_then(|()| draft.sync()))?;
             let mut log = self.log.lock();
             let is_new = check(&self.ledger())?;
-            if is_new { self.append(&mut log, Fact::Signed(header.clone()), 0) } else { Ok(()) }
+            if is_new { self.append(&mut log, Fact::Signed(header.clone())) } else { Ok(()) }
         })
     }
 
     /// Stores a verified block and delivers it, unless its height was delivered before: then this
-    /// only repairs its file. Returns the heights that are no longer kept, which are then to be
-    /// discarded. The block's own height is among them if it is too old to keep.
+    /// only repairs its file. A block that has been pruned is not stored again.
     pub fn deliver(
         &self,
         header: &Header,
         chunks: &[Bytes],
         manifests: &[Bytes],
-    ) -> io::Result<Vec<u64>> {
+    ) -> io::Result<()> {
         let height = header.height;
         self.drafts.with(height, |draft| {
             let known = self.ledger().delivered(height).cloned();
@@ -270,45 +258,37 @@ impl Store {
                 self.damaged.lock().remove(&height);
             }
             *draft = None;
-            self.record_delivery(header)
+            let mut log = self.log.lock();
+            if self.ledger().is_pruned(height) {
+                drop(log);
+                self.abandon(height, draft);
+            } else if known.is_none() {
+                self.append(&mut log, Fact::Delivered(header.clone()))?;
+            }
+            Ok(())
         })
     }
 
-    fn record_delivery(&self, header: &Header) -> io::Result<Vec<u64>> {
+    /// Lets go of a block, and of all below it if its height was anyone's.
+    pub fn prune(&self, pruned: Pruned) -> io::Result<()> {
         let mut log = self.log.lock();
-        let ledger = self.ledger();
-        if header.height <= ledger.floor() {
-            return Ok(vec![header.height]);
-        } else if ledger.delivered(header.height).is_some() {
-            return Ok(Vec::new());
-        }
-        let mut pruned: Vec<u64> = ledger.heights().chain([header.height]).collect();
-        pruned.sort_unstable();
-        pruned.truncate(pruned.len().saturating_sub(self.retention.blocks));
-        let before = |&height: &u64| Some(ledger.delivered(height)?.previous.min(height - 1));
-        let missed: Vec<_> = [ledger.floor()]
-            .into_iter()
-            .chain(pruned.clone())
-            .zip(pruned.iter().filter_map(before))
-            .collect();
-        drop(ledger);
-
-        // An event for a block that is gone at once would help nobody, so that one counts as missed.
-        if pruned.contains(&header.height) {
-            return self
-                .append_gaps(&mut log, header.height, header.height)
-                .map(|()| vec![header.height]);
+        let (mut gone, mut missed) = (vec![pruned.height], Vec::new());
+        if pruned.owner == Owner::Anyone {
+            let ledger = self.ledger();
+            let mut after = ledger.floor();
+            let heights = ledger.heights().take_while(|&height| height <= pruned.height);
+            for header in heights.filter_map(|height| ledger.delivered(height)) {
+                missed.push((after + 1, header.previous.min(header.height - 1)));
+                after = header.height;
+                gone.extend((after < pruned.height).then_some(after));
+            }
         }
         // Nothing at or below the floor will be delivered, so what was missed there is told first.
-        for (after, to) in missed {
-            self.append_gaps(&mut log, after + 1, to)?;
-        }
-        self.append(
-            &mut log,
-            Fact::Delivered(header.clone()),
-            pruned.last().copied().unwrap_or(0),
-        )?;
-        Ok(pruned)
+        missed.into_iter().try_for_each(|(from, to)| self.append_gaps(&mut log, from, to))?;
+        self.append(&mut log, Fact::Pruned(pruned))?;
+        drop(log);
+        gone.into_iter().for_each(|height| self.discard(height));
+        Ok(())
     }
 
     /// A delivered block's header, bytes and manifests, checked against their hashes.
@@ -340,7 +320,7 @@ impl Store {
         if self.ledger().has(&fact) {
             return Ok(());
         }
-        self.append(&mut log, fact, 0)
+        self.append(&mut log, fact)
     }
 
     /// How many gaps have been recorded since the store was opened.
@@ -349,11 +329,11 @@ impl Store {
     }
 
     pub fn record_cut_off(&self, cut_off: &CutOff) -> io::Result<()> {
-        self.append(&mut self.log.lock(), Fact::CutOff(cut_off.clone()), 0)
+        self.append(&mut self.log.lock(), Fact::CutOff(cut_off.clone()))
     }
 
     pub fn lift_cut_off(&self, key: [u8; 32]) -> io::Result<()> {
-        self.append(&mut self.log.lock(), Fact::Lifted { key }, 0)
+        self.append(&mut self.log.lock(), Fact::Lifted { key })
     }
 
     /// The work on the log that nobody waits for: syncing its mirror, and making room in it.
@@ -368,17 +348,17 @@ impl Store {
         missed.into_iter().try_for_each(|(from, to)| {
             warn!(from, to, "these heights can no longer be had");
             self.gaps.fetch_add(1, Ordering::Relaxed);
-            self.append(log, Fact::Gap { from, to }, 0)
+            self.append(log, Fact::Gap { from, to })
         })
     }
 
-    fn append(&self, log: &mut Log, fact: Fact, floor: u64) -> io::Result<()> {
+    fn append(&self, log: &mut Log, fact: Fact) -> io::Result<()> {
         self.make_room(log)?;
-        let record = self.ledger().next(fact, floor);
+        let record = self.ledger().next(fact);
         log.append(&record).inspect_err(|_| self.log_in_doubt.store(true, Ordering::SeqCst))?;
         let mut ledger = self.ledger();
         ledger.push(record);
-        self.damaged.lock().retain(|&height| height > ledger.floor());
+        self.damaged.lock().retain(|&height| ledger.delivered(height).is_some());
         drop(ledger);
         self.appended.send_replace(());
         Ok(())

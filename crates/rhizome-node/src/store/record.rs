@@ -8,7 +8,7 @@
 //! ```
 
 use bytes::{Buf, BufMut, Bytes};
-use rhizome_mesh::CutOff;
+use rhizome_mesh::{CutOff, Owner, Pruned};
 
 pub const SLOT: usize = 512;
 const CHECKSUM: usize = 16;
@@ -46,6 +46,7 @@ pub enum Fact {
     },
     /// This node signed the header, so it may never sign another for the height.
     Signed(Header),
+    Pruned(Pruned),
     CutOff(CutOff),
     Lifted {
         key: [u8; 32],
@@ -61,7 +62,7 @@ pub struct Record {
     pub seq: u64,
     /// The running hash of the log.
     pub chain: u64,
-    /// The highest height that has been pruned.
+    /// The highest pruned height that was no one producer's own.
     pub floor: u64,
     pub fact: Fact,
 }
@@ -88,6 +89,14 @@ impl Record {
                 slot.put_u64_le(*to);
             }
             Fact::Signed(header) => put_header(&mut slot, 3, header),
+            Fact::Pruned(Pruned { height, owner, passed }) => {
+                slot.put_u8(if *owner == Owner::Anyone { 7 } else { 8 });
+                slot.put_u64_le(*height);
+                slot.put_u64_le(*passed);
+                if let Owner::Producer(key) = owner {
+                    slot.put_slice(key);
+                }
+            }
             Fact::CutOff(CutOff { key, reason, bad_pieces }) => {
                 slot.put_u8(4);
                 slot.put_slice(key);
@@ -119,6 +128,11 @@ impl Record {
             }),
             5 => Fact::Lifted { key: array(body)? },
             6 => Fact::Skipped { from: number(body)?, to: number(body)? },
+            kind @ (7 | 8) => Fact::Pruned(Pruned {
+                height: number(body)?,
+                passed: number(body)?,
+                owner: if kind == 7 { Owner::Anyone } else { Owner::Producer(array(body)?) },
+            }),
             _ => return None,
         };
         Some(Self { index, seq, chain, floor, fact })

@@ -4,7 +4,7 @@ use std::io;
 
 use rhizome_mesh::CutOff;
 
-use super::{SMALL, TestBlock, delivered, entries, open, story, try_open};
+use super::{HISTORY, TestBlock, delivered, entries, open, story, try_open};
 use crate::{
     entry::CursorError,
     store::{
@@ -137,7 +137,7 @@ fn a_directory_serves_one_process_of_one_node_of_one_network() {
     let root = tempfile::tempdir().unwrap();
     let open = |network, key| {
         let (directory, lock) = Directory::lock(&root.path().join("new/data"))?;
-        Store::open(directory, Label::new([network; 32], [key; 32]), SMALL, [0; 32]).map(|_| lock)
+        Store::open(directory, Label::new([network; 32], [key; 32]), HISTORY, [0; 32]).map(|_| lock)
     };
     let first = open(1, 2).unwrap();
     assert!(matches!(open(1, 2), Err(OpenError::Locked)));

@@ -9,13 +9,15 @@ mod retention;
 use std::io;
 
 use bytes::Bytes;
+use rhizome_mesh::{Owner, Pruned};
 
 use self::fake_disk::FakeDisk;
-use super::{Found, Header, Label, OpenError, Retention, Store};
+use super::{Found, Header, Label, OpenError, Store};
 use crate::entry::{Cursor, CursorError, Entry};
 
 /// So small that a few blocks bring pruning and a rewrite of the log.
-const SMALL: Retention = Retention { blocks: 3, records: 12 };
+const BLOCKS_KEPT: usize = 3;
+const HISTORY: u64 = 12;
 
 struct TestBlock {
     header: Header,
@@ -51,13 +53,14 @@ impl TestBlock {
         (index * 175, self.bytes.slice(index * 175..(index + 1) * 175))
     }
 
-    /// Does what the node's disk thread does with a complete block.
+    /// Does what the node does with a complete block, when heights are anyone's.
     fn deliver(&self, store: &Store) -> io::Result<()> {
         let chunks: Vec<_> = (0..4).map(|index| self.chunk(index).1).collect();
-        store
-            .deliver(&self.header, &chunks, &self.manifests)?
-            .into_iter()
-            .for_each(|height| store.discard(height));
+        store.deliver(&self.header, &chunks, &self.manifests)?;
+        let leaving = store.ledger().heights().nth_back(BLOCKS_KEPT);
+        if let Some(height) = leaving {
+            store.prune(Pruned { height, owner: Owner::Anyone, passed: height })?;
+        }
         store.tidy()
     }
 
@@ -71,7 +74,7 @@ impl TestBlock {
 }
 
 fn try_open(disk: &FakeDisk) -> Result<(Store, Found), OpenError> {
-    Store::open(disk.clone(), Label::new([1; 32], [2; 32]), SMALL, rand::random())
+    Store::open(disk.clone(), Label::new([1; 32], [2; 32]), HISTORY, rand::random())
 }
 
 fn open(disk: &FakeDisk) -> Store {

@@ -1,6 +1,6 @@
 //! What the store keeps, for how long, and what it says about the rest.
 
-use rhizome_mesh::CutOff;
+use rhizome_mesh::{CutOff, Owner, Pruned};
 
 use super::{TestBlock, delivered, entries, open, story};
 use crate::{
@@ -13,7 +13,7 @@ fn a_far_future_height_takes_one_place_and_moves_nothing_else() {
     let (disk, _) = delivered([1, 2, u64::MAX].into_iter().chain(3..=50));
     let store = open(&disk);
     assert_eq!(store.ledger().heights().collect::<Vec<_>>(), [49, 50, u64::MAX]);
-    assert_eq!(store.ledger().settled(), 48);
+    assert_eq!(store.ledger().floor(), 48);
     TestBlock::at(u64::MAX).deliver(&store).unwrap();
     assert_eq!(store.ledger().seq(), 51);
 }
@@ -25,6 +25,23 @@ fn a_pruned_height_is_never_delivered_again() {
     (1..=50).for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
     assert_eq!(store.ledger().seq(), 50);
     assert_eq!(store.read(47), Err(ReadError::NotHeld));
+}
+
+#[test]
+fn a_producers_floor_passes_no_other_block_and_outlives_the_history() {
+    let (disk, store) = delivered([1]);
+    let pruned = |height| Pruned { height, owner: Owner::Producer([7; 32]), passed: 1 };
+    for height in (100..200).step_by(2) {
+        TestBlock::at(height).deliver(&store).unwrap();
+        store.prune(pruned(height)).unwrap();
+    }
+    (0..20).for_each(|key| store.lift_cut_off([key; 32]).unwrap());
+
+    let store = open(&disk);
+    assert!(store.ledger().pruned().contains(&pruned(198)));
+    [198, 3].into_iter().for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
+    assert_eq!(store.ledger().heights().collect::<Vec<_>>(), [1, 3]);
+    assert_eq!(disk.list("blocks").unwrap().len(), 2);
 }
 
 #[test]
@@ -59,16 +76,16 @@ fn a_reader_that_falls_behind_the_history_is_told_so() {
 fn a_gap_names_only_heights_that_were_neither_delivered_nor_reported() {
     let (_, store) = delivered([3]);
     store.record_gap(2, 5).unwrap();
-    assert_eq!(store.ledger().settled(), 0);
+    assert!(!store.ledger().has_settled(1));
     store.record_gap(1, 6).unwrap();
     assert_eq!(story(&store), "3 gap(2-2) gap(4-5) gap(1-1) gap(6-6)");
-    assert_eq!(store.ledger().settled(), 6);
+    assert!((1..=6).all(|height| store.ledger().has_settled(height)));
 }
 
 #[test]
 fn pruning_reports_the_missed_heights_that_it_passes() {
     let (_, store) = delivered([1, 4, 5, 6, 3, 7]);
-    assert_eq!(story(&store), "1 4 5 6 gap(3-3) gap(2-2) 7");
+    assert_eq!(story(&store), "1 4 5 6 3 gap(2-2) 7");
 }
 
 #[test]
@@ -79,7 +96,7 @@ fn pruning_does_not_report_heights_that_the_producer_skipped() {
         block.header.previous = previous;
         block.deliver(&store).unwrap();
     }
-    assert_eq!(story(&store), "10 20 30 40 gap(11-12) 50 60");
+    assert_eq!(story(&store), "10 20 30 40 50 gap(11-12) 60");
 }
 
 #[test]

@@ -1,0 +1,227 @@
+//! The newest heights that a node has signed headers for, and which of them it holds.
+//!
+//! The window is a number of blocks, not a span of heights, so a header for a far-future height
+//! takes one place in it and moves nothing else.
+
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rhizome_link::{PeerId, Time};
+
+pub(crate) use window::capacity;
+
+use crate::wire::Holdings;
+use crate::{Owner, Recovered, Roster, SignedHeader};
+
+/// The longest wait before another try at a block that could not be fetched.
+const MAX_BACKOFF: Duration = Duration::from_secs(16);
+/// Neighbours are told of the blocks that a node would keep if it retained this many.
+const TOLD_BLOCKS: usize = 160;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum State {
+    /// Not to be tried before this time.
+    Missing(Time),
+    Fetching,
+    /// Handed to the disk.
+    Storing,
+    Held,
+}
+
+pub(crate) struct Listing {
+    pub header: SignedHeader,
+    pub state: State,
+    /// It is in the delivery log, even if its bytes have since been lost.
+    pub delivered: bool,
+    pub failures: u32,
+    /// Whom a live attempt that failed had exchanged pieces with.
+    pub partners: Vec<PeerId>,
+    /// Its producer is known to have signed something in conflict with it.
+    pub disputed: bool,
+    /// The present roster would not admit its header.
+    disowned: bool,
+    listed_at: Time,
+}
+
+/// The highest of one producer's heights that have left the window.
+#[derive(Clone, Copy, Default)]
+struct Floor {
+    listed: u64,
+    /// Of those that had been delivered or signed here.
+    on_disk: u64,
+}
+
+pub(crate) struct Catalogue {
+    listings: BTreeMap<u64, Listing>,
+    roster: Arc<Roster>,
+    /// No height up to this one is listed again, whoever signs it.
+    floor: u64,
+    /// The same for each producer that has had heights of its own.
+    floors: BTreeMap<[u8; 32], Floor>,
+    /// Whatever is missing up to here, and not listed, has been reported.
+    passed: u64,
+    /// The highest height that has left without having been delivered.
+    highest_missed: u64,
+    /// No further height above this is listed.
+    ceiling: u64,
+    retain: usize,
+    /// Rises whenever what [`Self::heights`] gives may have changed.
+    pub version: u64,
+}
+
+impl Catalogue {
+    pub fn new(now: Time, recovered: &Recovered, roster: Arc<Roster>, retain: usize) -> Catalogue {
+        let held = recovered.held.iter().map(|header| (header, State::Held));
+        let lost = recovered.lost.iter().map(|header| (header, State::Missing(Time::ZERO)));
+        let listings = held.chain(lost).map(|(header, state)| {
+            let listing = Listing { delivered: true, state, ..Listing::new(now, header.clone()) };
+            (header.height(), listing)
+        });
+        let mut catalogue = Catalogue {
+            listings: listings.collect(),
+            roster,
+            floor: 0,
+            floors: BTreeMap::new(),
+            passed: 0,
+            highest_missed: 0,
+            ceiling: u64::MAX,
+            retain,
+            version: 0,
+        };
+        for pruned in &recovered.pruned {
+            catalogue.close(pruned.owner, pruned.height, true);
+            catalogue.passed = catalogue.passed.max(pruned.passed);
+        }
+        catalogue.ceiling = catalogue.find_ceiling();
+        catalogue
+    }
+
+    pub fn set_roster(&mut self, roster: Arc<Roster>) {
+        self.roster = roster;
+        for (key, floor) in self.floors.clone() {
+            if floor.on_disk > 0 {
+                self.close(Owner::Producer(key), floor.on_disk, true);
+            }
+        }
+    }
+
+    pub fn passed(&self) -> u64 {
+        self.passed
+    }
+
+    fn owner(&self, listing: &Listing) -> Owner {
+        match self.roster.deals_heights() {
+            true => Owner::Producer(listing.header.fields().producer),
+            false => Owner::Anyone,
+        }
+    }
+
+    pub fn get(&self, height: u64) -> Option<&Listing> {
+        self.listings.get(&height)
+    }
+
+    pub fn get_mut(&mut self, height: u64) -> Option<&mut Listing> {
+        self.listings.get_mut(&height)
+    }
+
+    pub fn newest_first(&self) -> impl Iterator<Item = &Listing> {
+        self.listings.values().rev()
+    }
+
+    /// The highest height known below this one, or 0.
+    pub fn before(&self, height: u64) -> u64 {
+        let listed = self.listings.range(..height).next_back().map(|(&height, _)| height);
+        listed.unwrap_or(self.passed.min(height - 1))
+    }
+
+    /// Whether a header for this height would be news.
+    pub fn lacks(&self, height: u64) -> bool {
+        height <= self.ceiling && !self.listings.contains_key(&height) && !self.is_closed(height)
+    }
+
+    /// Whether a floor has passed this height.
+    pub fn is_closed(&self, height: u64) -> bool {
+        height <= self.floor
+            || matches!(self.roster.owner_of(height), Owner::Producer(key)
+                if self.floors.get(&key).is_some_and(|floor| height <= floor.listed))
+    }
+
+    pub fn insert(&mut self, now: Time, header: SignedHeader) {
+        self.version += 1;
+        self.listings.entry(header.height()).or_insert_with(|| Listing::new(now, header));
+        self.ceiling = self.find_ceiling();
+    }
+
+    pub fn set_state(&mut self, height: u64, state: State) {
+        if let Some(listing) = self.listings.get_mut(&height) {
+            listing.state = state;
+            listing.delivered |= state == State::Held;
+            self.version += 1;
+        }
+    }
+
+    /// Leaves these heights, and no others, out of [`Self::heights`].
+    pub fn set_disowned(&mut self, heights: &[u64]) {
+        for (height, listing) in &mut self.listings {
+            let disowned = heights.contains(height);
+            self.version +=
+                u64::from(std::mem::replace(&mut listing.disowned, disowned) != disowned);
+        }
+    }
+
+    /// Lets another peer take the place of one that has failed, in every block's next attempt.
+    pub fn forget_partner(&mut self, peer: PeerId) {
+        self.listings.values_mut().for_each(|listing| listing.partners.retain(|&it| it != peer));
+    }
+
+    /// Puts a block back among the missing, to be tried again later each time.
+    pub fn fail(&mut self, now: Time, height: u64) {
+        if let Some(listing) = self.listings.get_mut(&height) {
+            let wait = Duration::from_millis(250) * (1 << listing.failures.min(8));
+            listing.failures += 1;
+            listing.state = State::Missing(now + wait.min(MAX_BACKOFF));
+        }
+    }
+
+    /// The newest heights, and whether each is held. If they are too scattered for one frame, it
+    /// is the producer with the most that goes short.
+    pub fn heights(&self) -> Vec<(u64, bool)> {
+        let mut has_place = window::places(TOLD_BLOCKS);
+        let listed = self.newest_first().filter(|it| !it.disowned && has_place(self.owner(it)));
+        let (mut heights, mut owners): (Vec<_>, Vec<_>) = listed
+            .map(|it| ((it.header.height(), it.state == State::Held), self.owner(it)))
+            .unzip();
+        while !Holdings::fit(&heights) {
+            let mut shares = BTreeMap::new();
+            for (index, owner) in owners.iter().enumerate() {
+                let (share, oldest) = shares.entry(owner).or_insert((0, 0));
+                (*share, *oldest) = (*share + 1, index);
+            }
+            let Some((_, oldest)) = shares.into_values().max() else { break };
+            heights.remove(oldest);
+            owners.remove(oldest);
+        }
+        heights
+    }
+}
+
+impl Listing {
+    fn new(now: Time, header: SignedHeader) -> Listing {
+        let state = State::Missing(Time::ZERO);
+        Listing {
+            header,
+            state,
+            delivered: false,
+            failures: 0,
+            partners: Vec::new(),
+            disputed: false,
+            disowned: false,
+            listed_at: now,
+        }
+    }
+}
