@@ -130,7 +130,7 @@ def no_silent_gap(h):
             yield f"{h.when(event)} reported the skipped {event['from']}-{event['to']} as missed"
         if event["event"] == "skipped" and any(event["first"] <= height <= event["last"] for height in h.confirmed):
             yield f"{h.when(event)} called {event['first']}-{event['last']} skipped, but there is a block"
-    return f"{len(h.confirmed)} confirmed blocks accounted for at every running node, with {gaps} gap events; destroyed: {h.destroyed}"
+    return f"{len(h.confirmed)} confirmed blocks accounted for at every running node, with {gaps} gap events"
 
 
 def answers(h):
@@ -150,7 +150,7 @@ def answers(h):
             yield f"{h.when(get)} denied {height}, confirmed {began - since:.1f} s earlier"
         if get["status"] == 410 and height in h.newest(get["t"], 120):
             yield f"{h.when(get)} called {height} too old"
-        if get["status"] == 503 and get["why"] == "sweep" and height not in h.destroyed:
+        if get["status"] == 503 and get["why"] == "sweep":
             yield f"{h.when(get)} still cannot serve {height}"
     return f"{dict(sorted(Counter(get['status'] for get in h.of['get']).items()))}"
 

@@ -33,8 +33,6 @@ class History:
                 self.first_put.setdefault(put["height"], put)
                 if put["status"] in (200, 201):
                     self.confirmed.setdefault(put["height"], put)
-        anywhere = {event["height"] for event in self.of["event"] if event["node"] != PRODUCER and "height" in event}
-        self.destroyed = {record["height"] for record in self.of["destroyed"]} - anywhere
         self.outages = {node: self.find_outages(records, node) for node in self.honest}
 
         # An event belongs to the disk that its stream was opened on.
@@ -78,9 +76,8 @@ class History:
         return self.delivered[self.disk(node, t)].get(height, {"t": math.inf})["t"]
 
     def newest(self, t, count=64):
-        """The newest confirmed blocks, less any of which the audit destroyed the only whole copy."""
-        heights = sorted(height for height, put in self.confirmed.items() if put["t"] < t)[-count:]
-        return [height for height in heights if height not in self.destroyed]
+        """The newest confirmed blocks."""
+        return sorted(height for height, put in self.confirmed.items() if put["t"] < t)[-count:]
 
     def marks(self, name):
         return {usage["node"]: usage for usage in self.of["usage"] if usage.get("mark") == name}

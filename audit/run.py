@@ -27,7 +27,7 @@ SMALL = [1, 2, 31, 32, 1322, 1323, 1324, 42335, 42336, 42337, MIB] + [random.ran
 FIRST, BLOCKS, INTERVAL = 63, 74, 2.0
 HOSTILE = {13: ["--kind", f"polluter@{FIRST + 9}", "--target=0"], 14: ["--kind", "poisoner", "--target=12"]}
 OBSERVER = {15: ["--kind", "observer"]}
-# Seconds at which a block is published and the producer dies under it, and the disk that it comes back with.
+# Seconds at which a block is published and the producer dies once it has confirmed, and the disk that it comes back with.
 PRODUCER_DEATHS = {48: "intact", 76: "old", 96: "empty"}
 
 
@@ -70,12 +70,9 @@ class Run:
                 time.sleep(0.5)
                 for old in height, height - 1:
                     self.put_until_answered(old, b"a rival", why="rival")
-                # With an intact disk it must get the block out unasked, and with an empty one when it is
-                # given the bytes again. After the rollback nobody has them, which every node must say.
+                # The block was confirmed, so it must arrive whatever became of the disk.
                 if PRODUCER_DEATHS[second] == "empty":
                     self.put_until_answered(height, block, why="again")
-                if PRODUCER_DEATHS[second] == "old":
-                    self.journal.note("destroyed", height=height)
 
     def restart(self, node, down_s, disk="intact"):
         self.bed.kill(node)

@@ -38,6 +38,7 @@ class Node:
         self.headers = {"Authorization": f"Bearer {token}"} if token else {}
 
     def publish(self, height, block):
+        """Returns once other nodes have the block on disk. Keep the bytes until then."""
         return self._ask("PUT", f"/v1/blocks/{height}", block, then=json.load)
 
     def block(self, height):

@@ -136,11 +136,11 @@ impl fmt::Display for Setting {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Outcome {
-    /// The producer has signed the block.
+    /// The producer has signed the block, and says that other nodes have stored it.
     Accepted,
     /// The producer said no, or was not there.
     Refused,
-    /// The call broke off, so the block may or may not have been signed.
+    /// The call broke off, or the block was not confirmed in time. It may be delivered or not.
     Unknown,
 }
 

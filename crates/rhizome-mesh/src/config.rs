@@ -23,6 +23,8 @@ pub struct Config {
     pub retain_blocks: usize,
     /// How many neighbours must have told it their heights before it signs or calls itself ready.
     pub publish_quorum: usize,
+    /// How many other nodes must have stored a block before it is [confirmed](crate::Mesh::confirm).
+    pub publish_copies: usize,
     /// Numbers that only the lab has reason to change.
     pub tuning: Tuning,
 }

@@ -43,7 +43,7 @@ pub use identity::{Identity, KeyFileError};
 pub use job::{Done, Job, Work};
 pub use manifest::{Binding, Manifest};
 pub use mesh::{Mesh, Outgoing, Transmit};
-pub use report::{Counters, NotReady, PeerStatus, PublishError, Status};
+pub use report::{Confirmation, Counters, NotReady, PeerStatus, PublishError, Status};
 pub use rhizome_codec::prepare_spares;
 pub use rhizome_link::{PeerId, Time};
 pub use roster::{Member, MemberFault, Owner, Roster, RosterError, Schedule, SuccessionError};

@@ -58,6 +58,24 @@ pub enum PublishError {
     InProgress,
 }
 
+/// How the wait for copies of a block ended. The block goes on spreading either way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Confirmation {
+    /// The block's height.
+    pub height: u64,
+    /// How many other nodes said that they have it synced.
+    pub copies: usize,
+    /// How many had to.
+    pub needed: usize,
+}
+
+impl Confirmation {
+    /// Whether there are enough copies.
+    pub fn is_safe(&self) -> bool {
+        self.copies >= self.needed
+    }
+}
+
 /// The node at a glance.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {

@@ -36,6 +36,7 @@ fn start() -> Result<Vec<Mesh<Ristretto>>, Box<dyn std::error::Error>> {
             downlink_mbit: 300,
             retain_blocks: 8,
             publish_quorum: 1,
+            publish_copies: 0,
             tuning: Tuning::default(),
         };
         Mesh::new(Time::ZERO, config, Recovered::default(), [seed; 32])

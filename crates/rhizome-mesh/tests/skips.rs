@@ -20,6 +20,7 @@ fn start(held: Vec<SignedHeader>) -> Mesh<Ristretto> {
         downlink_mbit: 300,
         retain_blocks: 128,
         publish_quorum: 0,
+        publish_copies: 0,
         tuning: Tuning::default(),
     };
     Mesh::new(Time::ZERO, config, Recovered { held, ..Recovered::default() }, [2; 32]).unwrap()

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_codec::Geometry;
-use rhizome_mesh::wire::{Advert, Entry, Frame, Have, Holdings, LANES, PieceHead, Status};
+use rhizome_mesh::wire::{Advert, Entry, Frame, Have, Holdings, LANES, PieceHead, Receipt, Status};
 use rhizome_mesh::{Header, Identity, Manifest, Ristretto, SignedHeader};
 
 const PROTOCOL: &str = include_str!("../../../docs/protocol.md");
@@ -58,6 +58,8 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ("advert", Frame::Advert(Box::new(advert))),
         ("holdings", Frame::Holdings(Holdings { synced: true, heights })),
         ("ask", Frame::Ask(vec![7, 2])),
+        ("receipt", Frame::Receipt(Receipt { height, digest: [5; 32] })),
+        ("wanted", Frame::ReceiptWanted(Receipt { height, digest: [5; 32] })),
     ];
     let written = frames.map(|(name, frame)| {
         let bytes = frame.to_vec();

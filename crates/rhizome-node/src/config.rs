@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 const DEFAULT_MBIT: u32 = 300;
 /// Twice the 64 blocks that a returning node is owed, because that window moves while it catches up.
 const DEFAULT_RETAIN_BLOCKS: usize = 128;
+/// One more than the loss of the producer's disk needs, against a liar or another lost disk.
+const DEFAULT_PUBLISH_COPIES: usize = 2;
 const MIN_TOKEN_LEN: usize = 16;
 
 /// The contents of `rhizome.toml`. Whatever is left out gets its default in [`Settings::resolve`].
@@ -42,6 +44,8 @@ pub struct Settings {
     pub retain_blocks: Option<usize>,
     /// See [`Config::publish_quorum`]. By default 3, or half the roster if that is less.
     pub publish_quorum: Option<usize>,
+    /// See [`Config::publish_copies`]. By default 2.
+    pub publish_copies: Option<usize>,
     /// See [`Config::workers`]. By default 2, and up to 6 on a producer with cores to spare.
     pub workers: Option<usize>,
 }
@@ -68,6 +72,9 @@ pub struct Config {
     pub retain_blocks: usize,
     /// How many neighbours must have told a producer their newest height before it signs anything.
     pub publish_quorum: usize,
+    /// How many other nodes must have synced a block before publishing it succeeds. A producer
+    /// with fewer neighbours settles for all of them, but never for none unless it is the only member.
+    pub publish_copies: usize,
     /// Threads for checking, decoding and committing.
     pub workers: usize,
     /// Where the HTTP API is served, by a program that serves it.
@@ -162,6 +169,7 @@ impl Settings {
             downlink_mbit: self.downlink_mbit.unwrap_or(default.downlink_mbit),
             retain_blocks: self.retain_blocks.unwrap_or(default.retain_blocks),
             publish_quorum: self.publish_quorum.unwrap_or(default.publish_quorum),
+            publish_copies: self.publish_copies.unwrap_or(default.publish_copies),
             workers: self.workers.unwrap_or(default.workers),
             api: ApiConfig { address: self.api.unwrap_or(default.api.address), token },
             ..default
@@ -195,6 +203,7 @@ impl Config {
             downlink_mbit: DEFAULT_MBIT,
             retain_blocks: DEFAULT_RETAIN_BLOCKS,
             publish_quorum: (roster.len() / 2).min(3),
+            publish_copies: DEFAULT_PUBLISH_COPIES,
             workers,
             api: ApiConfig { address: default_api_address(member.address), token: None },
             identity,
@@ -209,6 +218,7 @@ impl Config {
             ("downlink_mbit", self.downlink_mbit as usize, 1..=100_000),
             ("retain_blocks", self.retain_blocks, 1..=4096),
             ("publish_quorum", self.publish_quorum, 0..=most_neighbours),
+            ("publish_copies", self.publish_copies, 0..=8),
             ("workers", self.workers, 1..=64),
         ] {
             if !allowed.contains(&value) {

@@ -40,7 +40,7 @@ pub enum NotReady {
     Disk(String),
 }
 
-/// Why a block was not published.
+/// Why a block was not published, or not confirmed.
 #[derive(Debug, thiserror::Error)]
 pub enum PublishError {
     /// The block has no bytes.
@@ -73,6 +73,16 @@ pub enum PublishError {
     /// Too many blocks are on their way out.
     #[error("too many blocks are being published; try again shortly")]
     Busy,
+    /// The block is out, and may yet be delivered everywhere, but a lost disk could still lose it.
+    #[error(
+        "the block is signed, saved here and still spreading, but only {copies} of the {needed} other nodes needed have stored it; put the same bytes again to confirm it"
+    )]
+    Unconfirmed {
+        /// How many other nodes said that they have it synced.
+        copies: usize,
+        /// How many had to.
+        needed: usize,
+    },
     /// The block could not be synced, so it was not sent.
     #[error("cannot store the block, so it was not sent: {0}")]
     Disk(io::Error),

@@ -30,7 +30,7 @@ pub(crate) struct Inner {
     calls: Semaphore,
 }
 
-/// A block that is signed and on the producer's disk. It will be sent even if the producer restarts.
+/// A block that is signed, and on the disks of its producer and of [`Config::publish_copies`] others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Published {
     /// The block's height.
@@ -61,13 +61,33 @@ impl Node {
         Ok(Self(Arc::new(Inner { shared: runtime::start(config)?, membership, reads, calls })))
     }
 
-    /// Signs a block, syncs it and starts to send it. Repeating a call is safe, whatever became of the first.
+    /// Signs a block, syncs it, sends it, and waits up to 10 s until [`Config::publish_copies`] other
+    /// nodes have synced it too. Repeating a call is safe, whatever became of the first.
+    ///
+    /// The next block need not wait for this one's answer. But heights must be signed in rising
+    /// order, so wait for [`delivered`](Self::delivered) before you begin it.
     pub async fn publish(
         &self,
         height: u64,
         bytes: impl Into<Bytes>,
     ) -> Result<Published, PublishError> {
-        let bytes = bytes.into();
+        let published = self.sign(height, bytes.into()).await?;
+        self.confirm(height).await.map(|()| published)
+    }
+
+    /// The second half of [`publish`](Self::publish), which holds neither a turn nor the bytes.
+    pub(crate) async fn confirm(&self, height: u64) -> Result<(), PublishError> {
+        let mut verdict = self.ask(move |driver| driver.confirm(height)).await?;
+        match *verdict.wait_for(Option::is_some).await.map_err(|_| Stopped)? {
+            Some(ended) if !ended.is_safe() => {
+                Err(PublishError::Unconfirmed { copies: ended.copies, needed: ended.needed })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The first half, after which the block is on this disk and on its way.
+    pub(crate) async fn sign(&self, height: u64, bytes: Bytes) -> Result<Published, PublishError> {
         let size = bytes.len();
         let _turn = self.0.calls.acquire().await;
         let (reply, answer) = oneshot::channel();
@@ -234,7 +254,8 @@ mod tests {
         let files = Layout::new(addresses, 1).write(dir.path()).unwrap();
         let config = |index: usize| Config::load(&files[index].config).unwrap();
         // At this rate only the header gets out.
-        let producer = Node::start(Config { uplink_mbit: 1, ..config(0) }).unwrap();
+        let producer =
+            Node::start(Config { uplink_mbit: 1, publish_copies: 0, ..config(0) }).unwrap();
         let relay = Node::start(config(1)).unwrap();
         let story = async {
             producer.ready().await.unwrap();

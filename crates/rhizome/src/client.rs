@@ -21,7 +21,7 @@ pub struct Client {
 #[derive(Debug, Deserialize, thiserror::Error)]
 #[error("{message} ({error})")]
 pub struct Refusal {
-    error: String,
+    pub error: String,
     message: String,
 }
 

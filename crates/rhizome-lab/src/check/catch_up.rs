@@ -18,8 +18,8 @@ const ANSWER_DEADLINE: u64 = 5 * SECOND;
 pub(super) fn judge(history: &History) -> (Finding, Option<f64>) {
     let blocks: Vec<_> = history
         .blocks
-        .iter()
-        .filter_map(|(&height, block)| Some((height, block.accepted()?)))
+        .keys()
+        .filter_map(|&height| Some((height, history.established(height)?)))
         .collect();
     let blocks: Vec<_> =
         blocks.into_iter().filter(|(_, call)| history.is_honest(call.producer)).collect();
@@ -62,7 +62,7 @@ pub(super) fn judge(history: &History) -> (Finding, Option<f64>) {
 
 struct Check<'a> {
     history: &'a History<'a>,
-    /// The blocks that honest producers confirmed, by rising height.
+    /// The blocks that honest producers confirmed or honest nodes delivered, by rising height.
     blocks: Vec<(u64, Call)>,
     steady: bool,
 }

@@ -224,6 +224,15 @@ impl<'a> History<'a> {
         self.nodes.get(&node).is_none_or(|node| node.runs(during))
     }
 
+    /// A call for a block that certainly exists, dated to when that became certain: its producer
+    /// confirmed it, or an honest node delivered it. A confirmation can take many calls.
+    pub(super) fn established(&self, height: u64) -> Option<Call> {
+        let block = self.blocks.get(&height)?;
+        let seen = self.honest().filter_map(|(_, node)| node.delivered(height, 0)).min();
+        let seen = block.signed().next().zip(seen).map(|(&call, at)| Call { at, ..call });
+        block.accepted().into_iter().chain(seen).min_by_key(|call| call.at)
+    }
+
     /// Whether any node was away, or any partition in force, during some of a time.
     pub(super) fn has_faults(&self, during: &Range<u64>) -> bool {
         self.partitions.iter().any(|(cut, _)| overlap(cut, during))

@@ -1,5 +1,5 @@
 //! `once`: no height is delivered twice on one disk, and a delivery that a client has seen is never
-//! lost.
+//! lost. Nor is a confirmed block, if only its producer's disk is.
 //!
 //! Clients read each node's log again from its oldest record after every restart and at the end. On
 //! one disk each reading must agree with all before it, and reach at least as far.
@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use super::finding;
-use super::history::{History, SECOND};
-use crate::plan::NodeId;
+use super::history::{Call, History, SECOND};
+use crate::plan::{Disk, NodeId};
 use crate::record::{Answer, Fact, Hash, Outcome};
 use crate::report::Finding;
 
@@ -90,6 +90,9 @@ pub(super) fn judge(history: &History) -> Finding {
         let Some(first) = block.accepted().filter(|call| history.is_honest(call.producer)) else {
             continue;
         };
+        if died_with_the_disk(history, *height, &first) {
+            breaches.push(format!("confirmed block {height} was lost with its producer's disk"));
+        }
         let mut again = block.calls.iter().filter(|call| call.outcome == Outcome::Accepted);
         if again.any(|call| call.producer == first.producer && call.hash != first.hash) {
             breaches.push(format!(
@@ -104,6 +107,22 @@ pub(super) fn judge(history: &History) -> Finding {
         format!("{deliveries} deliveries, none repeated or lost"),
         "nothing was delivered",
     )
+}
+
+/// Whether a producer lost its disk after confirming a block that no other node then had, as far
+/// as anyone can have seen: every other disk was kept, and its log could be read at the end.
+fn died_with_the_disk(history: &History, height: u64, call: &Call) -> bool {
+    let lost_disk = |id| {
+        let mut starts = history.nodes.get(&id).into_iter().flat_map(|node| &node.starts);
+        starts.any(|&(at, disk)| at > call.at && disk != Disk::Intact)
+    };
+    let at_the_end = history.end.saturating_sub(TIME_TO_READ)..history.end;
+    let mut others = history.honest().filter(|&(id, _)| id != call.producer).peekable();
+    lost_disk(call.producer)
+        && others.peek().is_some()
+        && others.all(|(id, node)| {
+            node.delivered(height, 0).is_none() && !lost_disk(id) && node.runs(&at_the_end)
+        })
 }
 
 impl Log {

@@ -49,6 +49,7 @@ pub fn run_live(
         downlink_mbit: node.downlink_mbit,
         retain_blocks: node.retain_blocks,
         publish_quorum: node.publish_quorum,
+        publish_copies: node.publish_copies,
         tuning: Tuning::default(),
     };
     rhizome_codec::prepare_spares();

@@ -72,10 +72,16 @@ impl Api {
     /// Publishes a block, and says whether another try could end differently.
     pub(super) fn publish(&self, height: u64, bytes: &[u8]) -> (Outcome, bool) {
         let request = self.authorised(self.agent.put(self.url(&format!("/v1/blocks/{height}"))));
-        match request.config().timeout_global(Some(PATIENCE)).build().send(bytes) {
-            Ok(response) => match response.status().as_u16() {
+        match request.config().timeout_global(Some(BODY_PATIENCE)).build().send(bytes) {
+            Ok(mut response) => match response.status().as_u16() {
                 200 | 201 => (Outcome::Accepted, false),
-                429 | 503 => (Outcome::Refused, true),
+                // After any other 503 the block may have been signed, and may be delivered.
+                429 | 503 => match response.body_mut().read_to_string() {
+                    Ok(body) if body.contains("\"not_ready\"") || body.contains("\"busy\"") => {
+                        (Outcome::Refused, true)
+                    }
+                    _ => (Outcome::Unknown, true),
+                },
                 400..500 => (Outcome::Refused, false),
                 _ => (Outcome::Unknown, true),
             },
@@ -84,6 +90,18 @@ impl Api {
             }
             Err(_) => (Outcome::Unknown, true),
         }
+    }
+
+    /// Whether the node has this height on its disk.
+    pub(super) fn holds(&self, height: u64) -> bool {
+        #[derive(Deserialize)]
+        struct Status {
+            heights: Vec<(u64, u64)>,
+        }
+        let status = self.text("/v1/status").and_then(|text| serde_json::from_str(&text).ok());
+        status.is_some_and(|Status { heights }| {
+            heights.iter().any(|&(first, last)| (first..=last).contains(&height))
+        })
     }
 
     /// Asks for a block and hashes it as it comes, and says how long the answer took to begin.

@@ -1,6 +1,8 @@
-//! Publishes one producer's blocks.
+//! Publishes one producer's blocks, each at its time even if earlier ones are not yet confirmed.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,26 +13,61 @@ use crate::record::{Fact, Hash};
 
 /// A block's bytes are made this long before its time, when the last block is out of the way.
 const PREPARATION: Duration = Duration::from_millis(200);
+/// How often the producer is asked whether it has signed a block that the next one waits for.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
-pub(super) fn run(shared: &Shared, api: &Api, blocks: &[BlockPlan], seed: u64, start: Instant) {
-    for block in blocks {
-        thread::sleep((start + block.at).saturating_duration_since(Instant::now() + PREPARATION));
-        let bytes = block.bytes(seed);
-        let (node, height, size, hash) =
-            (block.producer, block.height, block.size as u64, Hash::of(&bytes));
-        thread::sleep((start + block.at).saturating_duration_since(Instant::now()));
-        loop {
-            if shared.is_finished() {
-                return;
+pub(super) fn run(
+    shared: &Arc<Shared>,
+    api: &Api,
+    blocks: &[BlockPlan],
+    seed: u64,
+    start: Instant,
+) {
+    let mut to_do: BTreeMap<_, _> = blocks.iter().map(|block| (block.height, *block)).collect();
+    // The heights of the calls that are under way, and of the last if it may not be signed yet.
+    let (mut pending, mut signing) = (BTreeSet::new(), None);
+    let (answer, answers) = mpsc::channel::<(BlockPlan, bool)>();
+    let mut not_before = start;
+    while !shared.is_finished() && (!to_do.is_empty() || !pending.is_empty()) {
+        let now = Instant::now();
+        let due = to_do.values().next().map(|block| not_before.max(start + block.at));
+        let wait = match due.map(|due| due.saturating_duration_since(now + PREPARATION)) {
+            // A later height that overtook an earlier one would get that refused for good.
+            Some(Duration::ZERO) if signing.is_none_or(|height| api.holds(height)) => {
+                signing = None;
+                Duration::ZERO
             }
-            let began = Instant::now();
-            let (outcome, try_again) = api.publish(height, &bytes);
-            shared.note_at(began, Fact::Published { node, height, size, hash, outcome });
-            if !try_again {
-                break;
+            Some(Duration::ZERO) => LOOK_EVERY,
+            wait => wait.unwrap_or(PREPARATION),
+        };
+        if let Ok((block, try_again)) = answers.recv_timeout(wait) {
+            pending.remove(&block.height);
+            signing.take_if(|height| *height == block.height);
+            if try_again {
+                to_do.insert(block.height, block);
+                not_before = Instant::now() + PUBLISH_RETRY;
+            } else {
+                shared.unpublished.fetch_sub(1, Ordering::Release);
             }
-            thread::sleep(PUBLISH_RETRY);
+        } else if let (Some(due), Duration::ZERO) = (due, wait)
+            && let Some((height, block)) = to_do.pop_first()
+        {
+            pending.insert(height);
+            signing = Some(height);
+            let (shared, api, answer) = (Arc::clone(shared), api.clone(), answer.clone());
+            thread::spawn(move || answer.send((block, call(&shared, &api, &block, seed, due))));
         }
-        shared.unpublished.fetch_sub(1, Ordering::Release);
     }
+}
+
+/// Puts a block at a time, and says whether to try again.
+fn call(shared: &Shared, api: &Api, block: &BlockPlan, seed: u64, due: Instant) -> bool {
+    let bytes = block.bytes(seed);
+    let (node, height, size, hash) =
+        (block.producer, block.height, block.size as u64, Hash::of(&bytes));
+    thread::sleep(due.saturating_duration_since(Instant::now()));
+    let began = Instant::now();
+    let (outcome, try_again) = api.publish(height, &bytes);
+    shared.note_at(began, Fact::Published { node, height, size, hash, outcome });
+    try_again
 }

@@ -1,7 +1,7 @@
-//! The client beside a producer: it publishes the plan's blocks in order, and tries again when a
-//! call fails.
+//! The client beside a producer. It has the plan's blocks signed in order, each at its time even if
+//! earlier ones are not yet confirmed, and tries again when a call fails.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rhizome_link::Time;
@@ -13,15 +13,20 @@ use crate::plan::{BlockPlan, NodeId, PUBLISH_RETRY, Plan, Role};
 use crate::record::{Fact, Hash, Outcome, Record};
 
 pub(super) struct Client {
-    blocks: VecDeque<BlockPlan>,
+    /// The blocks that need a call, by height.
+    to_do: BTreeMap<u64, BlockPlan>,
     not_before: Time,
-    call: Option<Call>,
-    pub accepted: Vec<u64>,
+    /// The call whose block is not yet signed and saved.
+    signing: Option<Call>,
+    /// The calls that wait for other nodes' copies.
+    confirming: BTreeMap<u64, Call>,
+    /// The heights that the producer has saved.
+    pub saved: Vec<u64>,
     pub records: Vec<Record>,
 }
 
-/// A call for the first of the blocks.
 struct Call {
+    block: BlockPlan,
     began: Time,
     hash: Hash,
     /// The bytes on their way to the node, and when they will be there.
@@ -34,74 +39,82 @@ impl Client {
         let is_own =
             |block: &&BlockPlan| block.producer == node && plan.node(node).role == Role::Honest;
         Self {
-            blocks: plan.blocks.iter().filter(is_own).copied().collect(),
+            to_do: plan.blocks.iter().filter(is_own).map(|block| (block.height, *block)).collect(),
             not_before: Time::ZERO,
-            call: None,
-            accepted: Vec::new(),
+            signing: None,
+            confirming: BTreeMap::new(),
+            saved: Vec::new(),
             records: Vec::new(),
         }
     }
 
     pub fn has_more(&self) -> bool {
-        !self.blocks.is_empty()
+        !self.to_do.is_empty() || self.signing.is_some() || !self.confirming.is_empty()
     }
 
     /// When the next call begins.
     pub fn due(&self) -> Time {
-        let next = self.blocks.front().filter(|_| self.call.is_none());
+        let next = self.to_do.values().next().filter(|_| self.signing.is_none());
         next.map_or(Time::MAX, |block| self.not_before.max(Time::ZERO + block.at))
     }
 
     pub fn begin<S: LabSuite>(&mut self, now: Time, world: &World<S>) {
-        self.call = self.blocks.front().map(|block| {
-            let (bytes, hash) = world.block(block);
-            Call { began: now, hash, upload: Some((now + costs::upload(block.size), bytes)) }
+        self.signing = self.to_do.pop_first().map(|(_, block)| {
+            let (bytes, hash) = world.block(&block);
+            Call { block, began: now, hash, upload: Some((now + costs::upload(block.size), bytes)) }
         });
     }
 
     /// When the node will have the whole block.
     pub fn upload_due(&self) -> Time {
-        let upload = self.call.as_ref().and_then(|call| call.upload.as_ref());
+        let upload = self.signing.as_ref().and_then(|call| call.upload.as_ref());
         upload.map_or(Time::MAX, |(arrives, _)| *arrives)
     }
 
-    pub fn take_upload(&mut self, now: Time) -> Option<(BlockPlan, Bytes)> {
-        let (_, bytes) = self.call.as_mut()?.upload.take_if(|(arrives, _)| *arrives <= now)?;
-        Some((*self.blocks.front()?, bytes))
+    pub fn take_upload(&mut self, now: Time) -> Option<(BlockPlan, Hash, Bytes)> {
+        let call = self.signing.as_mut()?;
+        let (_, bytes) = call.upload.take_if(|(arrives, _)| *arrives <= now)?;
+        Some((call.block, call.hash, bytes))
+    }
+
+    /// The block is on the producer's disk, so the next call may begin.
+    pub fn signed(&mut self, now: Time) {
+        if let Some(call) = self.signing.take() {
+            self.saved.push(call.block.height);
+            self.confirming.insert(call.block.height, call);
+            self.not_before = now;
+        }
+    }
+
+    /// The wait for copies is over.
+    pub fn answered(&mut self, now: Time, height: u64, is_safe: bool) {
+        if let Some(call) = self.confirming.remove(&height) {
+            self.not_before = self.not_before.max(now);
+            self.end(call, if is_safe { Outcome::Accepted } else { Outcome::Unknown }, !is_safe);
+        }
     }
 
     /// The mesh would not take the block.
     pub fn refused(&mut self, now: Time, error: PublishError) {
-        match error {
-            PublishError::Taken { hash }
-                if self.call.as_ref().is_some_and(|c| c.hash.0 == hash) =>
-            {
-                self.finish(now, Outcome::Accepted);
-            }
-            PublishError::NotReady(_) | PublishError::Busy | PublishError::InProgress => {
-                self.finish(now, Outcome::Refused);
-            }
-            _ => {
-                self.finish(now, Outcome::Refused);
-                self.blocks.pop_front();
-            }
+        use PublishError::{Busy, InProgress, NotReady};
+        if let Some(call) = self.signing.take() {
+            self.not_before = now + PUBLISH_RETRY;
+            self.end(call, Outcome::Refused, matches!(error, NotReady(_) | Busy | InProgress));
         }
     }
 
-    /// Ends the present call, if there is one.
-    pub fn finish(&mut self, now: Time, outcome: Outcome) {
-        let (Some(Call { began, hash, .. }), Some(&block)) =
-            (self.call.take(), self.blocks.front())
-        else {
-            return;
-        };
+    /// Ends every call in the same way, to be tried again.
+    pub fn fail(&mut self, now: Time, outcome: Outcome) {
+        let calls = std::mem::take(&mut self.confirming).into_values().chain(self.signing.take());
+        for call in calls {
+            self.not_before = now + PUBLISH_RETRY;
+            self.end(call, outcome, true);
+        }
+    }
+
+    fn end(&mut self, Call { block, began, hash, .. }: Call, outcome: Outcome, again: bool) {
         let (node, height, size) = (block.producer, block.height, block.size as u64);
         self.records.push(record(began, Fact::Published { node, height, size, hash, outcome }));
-        self.not_before = now + PUBLISH_RETRY;
-        if outcome == Outcome::Accepted {
-            self.accepted.push(height);
-            self.blocks.pop_front();
-            self.not_before = now;
-        }
+        self.to_do.extend(again.then_some((height, block)));
     }
 }

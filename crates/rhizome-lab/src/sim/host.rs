@@ -89,9 +89,9 @@ impl<'a, S: LabSuite> Host<'a, S> {
         host
     }
 
-    /// The heights that this node has told its client it signed.
-    pub fn accepted(&self) -> &[u64] {
-        &self.machine.client.accepted
+    /// The heights that this node has signed and saved for its client.
+    pub fn saved(&self) -> &[u64] {
+        &self.machine.client.saved
     }
 
     /// Whether nobody need wait for this node any longer, once these are all the blocks.
@@ -105,7 +105,7 @@ impl<'a, S: LabSuite> Host<'a, S> {
     /// Adds everything that was seen here to the run's results.
     pub fn finish(&mut self, now: Time, run: &mut Run) {
         let node = self.node;
-        self.machine.client.finish(now, Outcome::Unknown);
+        self.machine.client.fail(now, Outcome::Unknown);
         self.read_meters();
         self.retire_process();
 
@@ -168,7 +168,7 @@ impl<'a, S: LabSuite> Host<'a, S> {
             }
             Cue::Act(Action::Stop(ending)) => {
                 self.note(now, Fact::Stopped { node, ending });
-                self.machine.client.finish(now, Outcome::Unknown);
+                self.machine.client.fail(now, Outcome::Unknown);
                 if let Some(mut process) = self.retire_process() {
                     process.stop(now, ending, self.world, &mut self.machine.store, &mut self.rng);
                 }
@@ -285,7 +285,7 @@ impl<S: LabSuite> Actor for Host<'_, S> {
             } else if self.machine.client.due() == now {
                 self.machine.client.begin(now, self.world);
                 if self.process.is_none() {
-                    self.machine.client.finish(now, Outcome::Refused);
+                    self.machine.client.fail(now, Outcome::Refused);
                 }
             } else if let Some(process) = &mut self.process {
                 process.step(now, self.world, &mut self.machine, buffers, post);

@@ -142,8 +142,7 @@ fn simulate_with<S: LabSuite>(plan: &Plan, settings: &Settings) -> Result<Run, S
         engine.run_until(Time::ZERO + reached);
         (settings.progress)(reached);
         if reached > plan.quiet {
-            let heights: Vec<_> =
-                engine.actors().flat_map(|host| host.accepted().to_vec()).collect();
+            let heights: Vec<_> = engine.actors().flat_map(|host| host.saved().to_vec()).collect();
             if engine.actors().all(|host| host.has_settled(&heights)) {
                 end = end.min(reached + LINGER);
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
-use rhizome_mesh::{Done, Event};
+use rhizome_mesh::{Done, Event, PublishError};
 
 use super::LabSuite;
 use super::client::Client;
@@ -19,7 +19,7 @@ use super::port::{Buffers, Burst, Port};
 use super::store::Store;
 use super::world::World;
 use crate::plan::{Ending, NodeId};
-use crate::record::{Fact, Outcome};
+use crate::record::Fact;
 
 /// After a datagram the socket is left alone for this long, so that the next ones come as a batch.
 const GATHER: Duration = Duration::from_micros(400);
@@ -129,6 +129,10 @@ impl<S: LabSuite> Process<S> {
         }
         self.hand_out_events(reached, world, &machine.store);
 
+        while let Some(ended) = self.mesh.poll_confirmation() {
+            machine.client.answered(now, ended.height, ended.is_safe());
+        }
+
         self.cpu += reached - now;
         self.busy_until = reached;
         self.gathering_until = if datagrams > 0 { reached + GATHER } else { reached };
@@ -175,16 +179,31 @@ impl<S: LabSuite> Process<S> {
             }
         }
         while let Some(event) = self.disk.take_finished(now) {
-            if let Some(outcome) = self.carry_out(now, event, world, &mut machine.store) {
-                machine.client.finish(now, outcome);
+            match self.carry_out(now, event, world, &mut machine.store) {
+                Some((height, true)) => self.await_copies(now, height, &mut machine.client),
+                Some((_, false)) => machine.client.refused(now, PublishError::Busy),
+                None => {}
             }
         }
-        if let Some((block, bytes)) = machine.client.take_upload(now) {
-            match self.mesh.publish(clock, block.height, bytes) {
-                Ok(()) => self.disk.write_ahead(now, block.height, block.size),
-                Err(error) => machine.client.refused(now, error),
+        let client = &mut machine.client;
+        let Some((block, hash, bytes)) = client.take_upload(now) else { return };
+        let is_signing = match self.mesh.publish(clock, block.height, bytes.clone()) {
+            Err(PublishError::Taken { hash: signed }) if signed == hash.0 => {
+                self.mesh.publish_again(clock, block.height, bytes)
             }
+            other => other.map(|()| true),
+        };
+        match is_signing {
+            Ok(true) => self.disk.write_ahead(now, block.height, block.size),
+            Ok(false) => self.await_copies(now, block.height, client),
+            Err(error) => client.refused(now, error),
         }
+    }
+
+    fn await_copies(&mut self, now: Time, height: u64, client: &mut Client) {
+        let clock = self.clock(now);
+        self.mesh.confirm(clock, height);
+        client.signed(now);
     }
 
     fn hand_out_jobs(&mut self, now: Time) {
@@ -205,22 +224,22 @@ impl<S: LabSuite> Process<S> {
         }
     }
 
-    /// Applies an event that the disk has finished and answers the mesh. Returns the answer to the
-    /// client, if it was waiting for this.
+    /// Applies an event that the disk has finished and answers the mesh. For a block that was
+    /// signed here, gives its height and whether it was saved.
     fn carry_out(
         &mut self,
         now: Time,
         event: Event,
         world: &World<S>,
         store: &mut Store,
-    ) -> Option<Outcome> {
+    ) -> Option<(u64, bool)> {
         let clock = self.clock(now);
         match event {
             Event::Signed { header, bytes } => {
                 let height = header.height();
                 let saved = store.sign(header, bytes);
                 self.mesh.handle_saved(clock, height, saved);
-                return Some(if saved { Outcome::Accepted } else { Outcome::Refused });
+                return Some((height, saved));
             }
             Event::Complete { block, .. } => {
                 let height = block.header.height();

@@ -68,6 +68,7 @@ impl<'a, S: LabSuite> World<'a, S> {
             downlink_mbit: caps.downlink_mbit,
             retain_blocks: self.plan.retain_blocks,
             publish_quorum: (self.roster.len() / 2).min(3),
+            publish_copies: 2,
             tuning: self.tuning.clone(),
         }
     }

@@ -1,10 +1,10 @@
-//! `catch-up`.
+//! `catch-up`, and what a lost disk may cost.
 
 use rhizome_lab::plan::Disk;
-use rhizome_lab::record::{Answer, Fact};
+use rhizome_lab::record::{Answer, Fact, Outcome};
 use rhizome_lab::report::Verdict::NotExercised;
 
-use crate::history::Run;
+use crate::history::{Run, published};
 
 /// Node 2 comes back empty at 200 s, after 70 blocks.
 fn wiped() -> Run {
@@ -59,4 +59,30 @@ fn a_request_must_get_bytes_or_a_true_and_explicit_error_within_5_s() {
     ask(201.0, 50, 1_000, Answer::Error(503)).holds("catch-up");
     ask(201.0, 50, 1_000, Answer::Error(404)).breaks("catch-up", "denied");
     ask(260.5, 50, 1_000, Answer::Error(503)).breaks("catch-up", "still fetching");
+}
+
+fn unconfirmed(run: Run) -> Run {
+    run.edit(|record| {
+        if let Fact::Published { outcome, .. } = &mut record.fact {
+            *outcome = Outcome::Unknown;
+        }
+    })
+}
+
+#[test]
+fn a_block_that_was_delivered_is_owed_even_if_it_was_never_confirmed() {
+    unconfirmed(wiped()).breaks("catch-up", "lacked 64 blocks");
+}
+
+#[test]
+fn a_confirmed_block_must_outlive_its_producers_disk() {
+    let (down, up) = (published(3) + 0.1, published(3) + 5.0);
+    let run = |copy: u32| {
+        let omitted = Run::new(4, 3).omit(|node, height| height == 3 && node != copy);
+        omitted.restart(0, down, up, Disk::Empty)
+    };
+    run(2).holds("once");
+    run(9).breaks("once", "confirmed block 3 was lost");
+    unconfirmed(run(9)).holds("once");
+    run(9).restart(2, down, up, Disk::Empty).holds("once");
 }

@@ -136,6 +136,7 @@ impl<S: LabSuite> World<S> {
             downlink_mbit: 300,
             retain_blocks: self.retain_blocks,
             publish_quorum: self.publish_quorum,
+            publish_copies: 2,
             tuning: Default::default(),
         };
         Mesh::new(self.now, config, recovered, self.seed()).expect("a sound configuration")

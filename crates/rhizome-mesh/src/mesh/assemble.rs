@@ -119,6 +119,9 @@ impl<S: Suite> Mesh<S> {
             (None, true) => self.catalogue.set_state(height, State::Held),
             (None, false) => self.catalogue.fail(now, height),
         }
+        if stored {
+            self.send_receipt(height);
+        }
         self.trim_catalogue(now);
     }
 

@@ -12,6 +12,7 @@ mod neighbours;
 mod order;
 mod pool;
 mod publish;
+mod receipts;
 mod receive;
 mod send;
 mod spares;
@@ -69,6 +70,7 @@ pub struct Mesh<S: Suite> {
     current_height: Option<u64>,
 
     producing: publish::Producing<S>,
+    receipts: receipts::Receipts,
     checking: check::Checking<S>,
     catching_up: catch_up::CatchingUp,
     holes: holes::Holes,
@@ -144,6 +146,7 @@ impl<S: Suite> Mesh<S> {
             catalogue: Catalogue::new(now, &recovered, Arc::clone(roster), config.retain_blocks),
             current_height: None,
             producing: publish::Producing::default(),
+            receipts: receipts::Receipts::default(),
             checking: check::Checking::default(),
             catching_up: catch_up::CatchingUp::new(now),
             holes: holes::Holes::default(),
@@ -213,6 +216,8 @@ impl<S: Suite> Mesh<S> {
             Frame::Header { age, header } => self.hear_header(now, slot, age, header),
             Frame::Advert(advert) => self.hear_advert(now, slot, *advert),
             Frame::Holdings(holdings) => self.hear_holdings(now, slot, holdings),
+            Frame::Receipt(receipt) => self.hear_receipt(now, peer, receipt),
+            Frame::ReceiptWanted(receipt) => self.hear_receipt_wanted(now, slot, receipt),
             Frame::Ask(heights) => self.hear_ask(now, slot, &heights),
         }
     }
@@ -241,6 +246,7 @@ impl<S: Suite> Mesh<S> {
             self.retire_blocks(now);
             self.trim_catalogue(now);
             self.catch_up(now);
+            self.chase_receipts(now);
         }
         if now >= self.next_review {
             self.read_links(now);

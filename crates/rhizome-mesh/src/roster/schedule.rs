@@ -6,6 +6,7 @@ use rhizome_link::PeerId;
 use serde::Deserialize;
 
 use super::Roster;
+use crate::catalogue::capacity;
 
 /// How many heights ahead a new term, or a schedule of the embedder's, is looked at.
 const LOOK_AHEAD: u64 = 16;
@@ -65,6 +66,11 @@ impl Roster {
                 in_office.get(self.turn_at(height, in_office.len())) == Some(&id)
             }
         }
+    }
+
+    /// The most blocks that a node keeps in this network, if it is told to retain so many.
+    pub fn most_blocks_kept(&self, retain_blocks: usize) -> usize {
+        if self.deals_heights() { capacity(retain_blocks) } else { retain_blocks }
     }
 
     /// Whether there are several producers, each with heights of its own.

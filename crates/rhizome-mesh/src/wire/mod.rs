@@ -24,6 +24,8 @@ const STATUS: u8 = 0x13;
 const ADVERT: u8 = 0x14;
 const HOLDINGS: u8 = 0x15;
 const ASK: u8 = 0x16;
+const RECEIPT: u8 = 0x1e;
+const RECEIPT_WANTED: u8 = 0x1f;
 
 /// The most headers that one frame may ask for.
 pub const MAX_ASKED: usize = 16;
@@ -73,6 +75,19 @@ pub enum Frame<'a> {
     Holdings(Holdings),
     /// A request for the headers at these heights.
     Ask(Vec<u64>),
+    /// The sender has this block synced on its disk.
+    Receipt(Receipt),
+    /// A request for that, if it is so.
+    ReceiptWanted(Receipt),
+}
+
+/// Names one block. Its height would not, since a producer may have signed two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// The block's height.
+    pub height: u64,
+    /// The digest of its header.
+    pub digest: [u8; 32],
 }
 
 /// What a receiver needs in order to place a piece.
@@ -122,6 +137,14 @@ impl<'a> Frame<'a> {
             ASK if rest.len() <= MAX_ASKED * 8 => {
                 Frame::Ask(std::iter::from_fn(|| rest.try_get_u64().ok()).collect())
             }
+            kind @ (RECEIPT | RECEIPT_WANTED) => {
+                let receipt = Receipt { height: rest.try_get_u64()?, digest: take(rest)? };
+                if kind == RECEIPT {
+                    Frame::Receipt(receipt)
+                } else {
+                    Frame::ReceiptWanted(receipt)
+                }
+            }
             _ => return Err(Malformed),
         };
         if rest.is_empty() { Ok(frame) } else { Err(Malformed) }
@@ -164,6 +187,15 @@ impl<'a> Frame<'a> {
             Frame::Holdings(holdings) => {
                 out.put_u8(HOLDINGS);
                 holdings.write(out);
+            }
+            Frame::Receipt(receipt) | Frame::ReceiptWanted(receipt) => {
+                out.put_u8(if matches!(self, Frame::Receipt(_)) {
+                    RECEIPT
+                } else {
+                    RECEIPT_WANTED
+                });
+                out.put_u64(receipt.height);
+                out.put_slice(&receipt.digest);
             }
             Frame::Ask(heights) => {
                 out.put_u8(ASK);

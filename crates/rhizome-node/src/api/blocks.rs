@@ -79,7 +79,7 @@ pub async fn put(
         return Err(PublishError::TooLarge { max }.into());
     }
     let capacity = if announced > max { 0 } else { announced };
-    let _room = context.uploads.take(capacity).await?;
+    let room = context.uploads.take(capacity).await?;
     let too_slow = |_| {
         Refusal::new(
             StatusCode::REQUEST_TIMEOUT,
@@ -90,8 +90,10 @@ pub async fn put(
     let bytes = timeout(UPLOAD_PATIENCE, receive(body, capacity)).await.map_err(too_slow)??;
 
     let height = parse_height(&height)?;
-    let publishing = context.node.publish(height, bytes.ok_or(PublishError::TooLarge { max })?);
+    let publishing = context.node.sign(height, bytes.ok_or(PublishError::TooLarge { max })?.into());
     let published = timeout(SYNC_PATIENCE, publishing).await.map_err(|_| undecided())??;
+    drop(room);
+    context.node.confirm(height).await?;
     let _ = timeout(READ_BACK_PATIENCE, context.node.delivered(height)).await;
     Ok((if published.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(published)))
 }

@@ -60,6 +60,11 @@ impl From<PublishError> for Refusal {
             }
             PublishError::NotReady(_) => refusal(StatusCode::SERVICE_UNAVAILABLE, "not_ready"),
             PublishError::Busy => refusal(StatusCode::SERVICE_UNAVAILABLE, "busy"),
+            PublishError::Unconfirmed { copies, needed } => {
+                refusal(StatusCode::SERVICE_UNAVAILABLE, "unconfirmed")
+                    .with("copies", *copies)
+                    .with("needed", *needed)
+            }
             PublishError::Disk(_) => refusal(StatusCode::INSUFFICIENT_STORAGE, "disk"),
             PublishError::Stopped(stopped) => (*stopped).into(),
         }

@@ -9,6 +9,7 @@ use tracing::{debug, warn};
 
 use super::{
     Message, Read, Shared, Vitals,
+    confirming::{Confirming, Verdict},
     mailbox::Mailbox,
     publishing::{Publisher, Publishing},
     socket::Socket,
@@ -30,6 +31,7 @@ pub struct Driver {
     pub roster_error: Option<String>,
     pub vitals: Vitals,
     publishing: Publishing,
+    confirming: Confirming,
     /// One for each block that is being decoded.
     batches: Vec<Batch>,
 }
@@ -51,6 +53,7 @@ impl Driver {
             roster_error: None,
             vitals: Vitals::default(),
             publishing,
+            confirming: Confirming::default(),
             batches,
         }
     }
@@ -76,6 +79,10 @@ impl Driver {
             Err(reason) => BlockError::NotReady(reason),
             Ok(()) => BlockError::Unknown,
         })
+    }
+
+    pub fn confirm(&mut self, height: u64) -> Verdict {
+        self.confirming.begin(self.now(), &mut self.mesh, height)
     }
 
     pub fn readiness(&self) -> Result<(), NotReady> {
@@ -118,6 +125,7 @@ impl Driver {
             }
             self.carry_out_events();
 
+            self.confirming.answer(&mut self.mesh);
             if self.shared.ready.receiver_count() > 0 && self.readiness().is_ok() {
                 self.shared.ready.send_replace(());
             }

@@ -12,6 +12,7 @@
 //! The packet thread never waits for the disk or the curve. Everything comes back to it as a
 //! [`Message`].
 
+mod confirming;
 mod driver;
 mod mailbox;
 mod publishing;
@@ -161,6 +162,7 @@ pub fn start(config: Config) -> Result<Arc<Shared>, StartError> {
         downlink_mbit,
         retain_blocks,
         publish_quorum: config.publish_quorum,
+        publish_copies: config.publish_copies,
         tuning: Tuning::default(),
     };
     rhizome_mesh::prepare_spares();

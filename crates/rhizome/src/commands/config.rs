@@ -40,7 +40,7 @@ pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<Exit
         roster.len(),
         roster.producers().len(),
     );
-    let disk_mib = (config.retain_blocks * roster.max_block_size()) >> 20;
+    let disk_mib = (roster.most_blocks_kept(config.retain_blocks) * roster.max_block_size()) >> 20;
     println!("# Blocks of the largest size would take {disk_mib} MiB of disk.");
     let effective = Settings {
         listen: Some(config.listen),
@@ -49,6 +49,7 @@ pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<Exit
         downlink_mbit: Some(config.downlink_mbit),
         retain_blocks: Some(config.retain_blocks),
         publish_quorum: Some(config.publish_quorum),
+        publish_copies: Some(config.publish_copies),
         workers: Some(config.workers),
         ..given
     };
@@ -79,6 +80,9 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
             "with `publish_quorum = 0`, a lost disk could make this node sign a height twice"
                 .into(),
         );
+    }
+    if is_producer && config.publish_copies == 0 && config.roster.len() > 1 {
+        warnings.push("with `publish_copies = 0`, a lost disk could lose a confirmed block".into());
     }
     Ok(warnings)
 }

@@ -7,6 +7,11 @@ use rustix::process::Signal;
 
 use crate::network::{Network, Node, block, edit, eventually, noise};
 
+/// Three nodes, whose producer asks for fewer copies than the faults to come would deny it.
+fn content_with(copies: usize) -> Network {
+    Network::laid_out(3, |layout| layout.nodes[0].settings.publish_copies = Some(copies))
+}
+
 fn await_disk_trouble(node: &Node, cause: &str) {
     eventually("the node reports its disk", || {
         let answer = node.get("/readyz").json();
@@ -218,7 +223,7 @@ fn a_damaged_log_repeats_and_loses_nothing() {
 
 #[test]
 fn a_node_that_cannot_store_says_so_delivers_nothing_and_recovers() {
-    let network = Network::ready(3);
+    let network = content_with(1).start();
     let [producer, relay, other] = &network.nodes[..] else { unreachable!() };
     fs::remove_dir(relay.path("blocks")).unwrap();
     assert_eq!(producer.publish(1, &block(1)).status, 201);
@@ -239,7 +244,7 @@ fn a_node_that_cannot_store_says_so_delivers_nothing_and_recovers() {
 
 #[test]
 fn a_write_that_runs_out_of_room_half_way_is_no_delivery() {
-    let mut network = Network::laid_out(3, |_| {});
+    let mut network = content_with(1);
     let [producer, relay, other] = &mut network.nodes[..] else { unreachable!() };
     producer.start();
     other.start();
@@ -261,7 +266,7 @@ fn a_write_that_runs_out_of_room_half_way_is_no_delivery() {
 
 #[test]
 fn a_node_whose_disk_hangs_says_so_and_delivers_everything_afterwards() {
-    let network = Network::ready(3);
+    let network = content_with(1).start();
     let [producer, relay, other] = &network.nodes[..] else { unreachable!() };
     // Opening a pipe for writing waits until somebody opens it for reading.
     let pipe = relay.path("blocks/1");
@@ -283,7 +288,7 @@ fn a_node_whose_disk_hangs_says_so_and_delivers_everything_afterwards() {
 
 #[test]
 fn a_producer_killed_in_mid_block_finishes_it_and_signs_no_other() {
-    let mut network = Network::laid_out(3, |_| {});
+    let mut network = content_with(0);
     let [producer, relays @ ..] = &mut network.nodes[..] else { unreachable!() };
     relays.iter_mut().for_each(|relay| relay.start());
     // At this rate the block would take more than half a minute.

@@ -5,6 +5,7 @@
 mod api;
 mod bad_input;
 mod commands;
+mod copies;
 mod faults;
 mod membership;
 mod monitoring;

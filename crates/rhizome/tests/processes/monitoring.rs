@@ -92,7 +92,11 @@ fn the_dashboard_the_alerts_and_the_guide_name_only_series_that_a_node_has() {
 
 #[test]
 fn status_names_the_neighbour_to_blame_and_that_one_says_why() {
-    let (mut network, members) = laid_out(3, |layout| layout.nodes[1].producer = true);
+    let (mut network, members) = laid_out(3, |layout| {
+        layout.nodes[1].producer = true;
+        // Its only neighbour is going to refuse its blocks.
+        layout.nodes[0].settings.publish_copies = Some(0);
+    });
     let [producer, _, stale] = &mut network.nodes[..] else { unreachable!() };
     let current = roster(Schedule::Any, &members, &[0, 2]);
     start_with(producer, &current);

@@ -1,0 +1,81 @@
+//! A block is confirmed only once other nodes have it on their disks.
+
+use std::{fs, thread};
+
+use rustix::process::Signal;
+
+use crate::network::{Network, Node, block, noise, rhizome};
+
+fn destroy(node: &mut Node) {
+    node.kill();
+    fs::remove_dir_all(&node.files.data_dir).unwrap();
+}
+
+#[test]
+fn a_confirmed_block_outlives_its_producers_disk_and_one_more() {
+    let mut network = Network::laid_out(4, |layout| {
+        // So that the block takes a good second to get out.
+        layout.nodes[0].settings.uplink_mbit = Some(10);
+    })
+    .start();
+    let bytes = noise(1, 1 << 20);
+    assert_eq!(network.nodes[0].publish(1, &bytes).status, 201);
+    network.nodes.iter().for_each(|node| node.signal(Signal::STOP));
+    network.nodes[..2].iter_mut().for_each(destroy);
+    network.nodes[2..].iter_mut().for_each(Node::kill);
+
+    network.nodes.iter_mut().for_each(Node::start);
+    network.nodes.iter().for_each(|node| node.await_bytes(1, &bytes));
+}
+
+#[test]
+fn a_producer_that_is_cut_off_goes_on_signing_and_confirms_nothing_until_it_is_back() {
+    let network = Network::ready(3);
+    let [producer, relays @ ..] = &network.nodes[..] else { unreachable!() };
+    relays.iter().for_each(|relay| relay.signal(Signal::STOP));
+    let file = network.dir.path().join("block");
+    fs::write(&file, block(1)).unwrap();
+    thread::scope(|scope| {
+        let mut calls = Vec::new();
+        // More than the node takes calls or has blocks in hand, and all of them wait at once.
+        for height in 1..=80 {
+            calls.push(scope.spawn(move || producer.put(height, &noise(height, 100))));
+            producer.await_bytes(height, &noise(height, 100));
+        }
+        let api = producer.files.api.to_string();
+        let command = rhizome(["publish", "--api", &api]).arg(&file).output().unwrap();
+        assert!(!command.status.success());
+        assert!(String::from_utf8_lossy(&command.stderr).contains("--height 81"));
+        for call in calls {
+            assert_eq!(call.join().unwrap().assert_error(503, "unconfirmed")["copies"], 0);
+        }
+    });
+
+    relays.iter().for_each(|relay| relay.signal(Signal::CONT));
+    assert_eq!(producer.publish(81, &block(1)).status, 200);
+    assert!(relays.iter().any(|relay| relay.block(81).status == 200));
+}
+
+#[test]
+fn a_neighbour_that_has_the_block_only_in_memory_does_not_count() {
+    let network = Network::ready(3);
+    let [producer, relay, other] = &network.nodes[..] else { unreachable!() };
+    fs::remove_dir(relay.path("blocks")).unwrap();
+    let refusal = producer.put(1, &block(1)).assert_error(503, "unconfirmed");
+    assert_eq!([&refusal["copies"], &refusal["needed"]], [1, 2]);
+    other.await_blocks([1]);
+
+    fs::create_dir(relay.path("blocks")).unwrap();
+    assert_eq!(producer.publish(1, &block(1)).status, 200);
+    assert_eq!(relay.block(1).status, 200);
+}
+
+#[test]
+fn a_producer_with_one_neighbour_settles_for_its_copy() {
+    let mut network = Network::laid_out(3, |_| {});
+    network.nodes[..2].iter_mut().for_each(Node::start);
+    let [producer, relay, _] = &network.nodes[..] else { unreachable!() };
+    producer.await_ready();
+    assert_eq!(producer.put(1, &block(1)).status, 201);
+    assert_eq!(relay.block(1).status, 200);
+}

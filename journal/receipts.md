@@ -1,0 +1,33 @@
+# When a block is safe
+
+A 201 used to mean that the producer's own disk had the block. The audit destroyed that disk just after the answer, and
+the block was gone: a whole copy takes about half a second to get out, and for ever if the producer is cut off. What was
+confirmed must not be lost, so the answer now waits for other disks.
+
+## How many
+
+One other copy survives the loss of the producer's disk. We ask for two, because a copy is only a neighbour's word, and
+because disks fail together. A producer with one neighbour settles for that one after 1.5 s, or a small network could not
+lose a node. It does not settle while it has a second neighbour that merely fails to store: three nodes with one broken
+disk confirm nothing until it is mended, that node is stopped or `publish_copies` is lowered. With no neighbour it never settles.
+
+## Whose word
+
+Three signals could have served. Only the last was built.
+
+- **Statuses** say that a neighbour has full rank, which is before the hash and the sync.
+- **Holdings** are sent after the sync, but up to 300 ms after, and name only a height. A neighbour may hold another block
+  there, if two producers share heights or one has lost its disk.
+- **A receipt** names the header's digest and is sent the moment that the disk answers. The producer also asks every
+  50 ms, which covers loss, a neighbour that came later and a block that is put again after a restart, with no state at the neighbour.
+
+## Waiting
+
+The wait begins once the block is on its way, and nothing in spreading looks at it. It holds a height, a digest and a few ids. The
+caller gives up the block's bytes, its room for uploads and its turn first, so 256 heights can wait at once. After 10 s
+the answer is 503 `unconfirmed`. That is not a refusal: the height is taken and the block may be delivered.
+
+A client that sends one block after another's answer is now slower, by the time that two neighbours need. The lab's clients do not
+wait. They begin a block at its time once the one before is signed, and put unconfirmed ones again, lowest first. The checker
+had counted only confirmed blocks for `catch-up`, which would now have let some go, so it also counts any that an honest
+node has delivered.
