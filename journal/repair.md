@@ -114,6 +114,10 @@ header took the block for new, and revived it for everyone. So the twelve are no
 block is unfinished, and for one more attempt, and a header is announced as old after 2 s. A stored
 block is still served to any neighbour that asks, because catching up matters more than the count.
 
+Once clients put unconfirmed blocks again, one mix in 600 found another way. A block went live a second time, 13 s after
+its first, and a new neighbour that had no place among the twelve held a standing order, which it served unasked. Suppliers
+are now seated before other newcomers, and one that is left out is sent a status that orders nothing.
+
 ## A fault that was not one
 
 Three fault mixes had a block take 3.7-6.7 s after many nodes had gone down, and we took it for slow

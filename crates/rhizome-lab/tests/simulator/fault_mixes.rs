@@ -19,6 +19,7 @@ const ONCE_FAILED: &[u64] = &[
     444, 711, 837,
     // The same, between two attempts at a block whose producer stopped and came back.
     615,
+    // Seed 235 above also did that, when a neighbour that had been left out served its standing orders.
     // The simulator took pieces of other blocks for this one's when it counted a node's peers.
     277, 298,
     // The checker blamed a restarted producer for not signing while a partition denied it a quorum.

@@ -114,9 +114,10 @@ impl<S: Suite> Mesh<S> {
         }
         if let Some(block) = self.blocks.get_mut(&height) {
             // The sender repeats the header until it hears a status.
-            if !block.shuts_out(now, slot) {
-                block.dealings_with(slot).hurry_status(now, 0);
+            if block.shuts_out(now, slot) {
+                return self.say_nothing_wanted(now, slot, height);
             }
+            block.dealings_with(slot).hurry_status(now, 0);
             if block.born.is_none() && block.stage == Stage::Gathering {
                 block.born = born;
                 self.go_live(now, height);
@@ -187,7 +188,8 @@ impl<S: Suite> Mesh<S> {
         }
     }
 
-    /// Picks the twelve peers of a block: first those of its last attempt, then the oldest.
+    /// Picks the twelve peers of a block: first those of its last attempt, then those that will send
+    /// it unasked, then the oldest.
     fn seat_neighbours(&mut self, now: Time, height: u64) {
         let Some(block) = self.blocks.get_mut(&height) else { return };
         if let Some(listing) = self.catalogue.get_mut(height) {
@@ -199,7 +201,11 @@ impl<S: Suite> Mesh<S> {
         block.former.sort();
         block.former.dedup();
         let mut peers: Vec<_> = self.peers.iter().collect();
-        peers.sort_by_key(|(_, peer)| (!block.former.contains(&peer.id), peer.joined_at));
+        let routes = self.routes.get(&block.producer).map(|routes| &routes.0);
+        peers.sort_by_key(|&(slot, peer)| {
+            let supplies = routes.is_some_and(|routes| routes.orders_with(slot).0 > 0);
+            (!block.former.contains(&peer.id), !supplies, peer.joined_at)
+        });
         peers.into_iter().for_each(|(slot, peer)| block.admit(now, slot, peer.id));
     }
 

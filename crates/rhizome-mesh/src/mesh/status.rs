@@ -193,6 +193,16 @@ impl<S: Suite> Mesh<S> {
         }
     }
 
+    /// Withdraws any standing orders from a neighbour that has no place among a block's twelve.
+    pub(super) fn say_nothing_wanted(&mut self, now: Time, slot: Slot, height: u64) {
+        if let (Some(peer), Some(block)) = (self.peers.get_mut(slot), self.blocks.get(&height))
+            && peer.replies.take(now)
+        {
+            let (header, haves) = (block.header.clone(), vec![Have::default(); block.haves.len()]);
+            self.note_haves(now, slot, &header, &haves);
+        }
+    }
+
     fn note_haves(&mut self, now: Time, slot: Slot, header: &SignedHeader, haves: &[Have]) {
         let Some(peer) = self.peers.get(slot) else { return };
         let (id, through) = (peer.id, peer.inbox.through(now) as u32);
