@@ -40,8 +40,12 @@ async fn main() -> Result<()> {
     assert_eq!(follow(&validator, &mut cursor, 1).await?, [1]);
 
     validator.stop().await;
-    producer.publish(2, "you were away").await?;
+    // A block is confirmed only once another node has it, so this call waits for the restart.
+    let publisher = producer.clone();
+    let confirmed = tokio::spawn(async move { publisher.publish(2, "you were away").await });
+    producer.delivered(2).await?;
     let validator = Node::start(Config::load(&files[1].config)?)?;
+    confirmed.await??;
     assert_eq!(follow(&validator, &mut cursor, 1).await?, [2]);
 
     tokio::join!(producer.stop(), validator.stop());

@@ -37,9 +37,11 @@ async fn a_program_publishes_reads_stops_and_resumes() {
         relay.stop().await;
         assert_eq!(deliveries.next().await, Ok(None));
         assert_eq!(relay.status().await.unwrap_err(), Stopped);
-        publish(&producer, 2, b"second").await;
-
-        let relay = start(1);
+        let restart = async {
+            producer.delivered(2).await.unwrap();
+            start(1)
+        };
+        let (_, relay) = tokio::join!(publish(&producer, 2, b"second"), restart);
         let next = relay.deliveries(Some(first.cursor)).unwrap().next().await;
         let Ok(Some(Entry::Delivered(second))) = next else { panic!("no delivery") };
         assert_eq!((second.seq, second.height), (2, 2));
