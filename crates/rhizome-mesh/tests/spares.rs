@@ -73,6 +73,7 @@ impl Net {
             downlink_mbit: 300,
             retain_blocks: 8,
             publish_quorum: 1,
+            publish_copies: 0,
             tuning: Tuning::default(),
         };
         Mesh::new(self.now, config, recovered, self.rng.random()).unwrap()
