@@ -65,6 +65,7 @@ mod geometry;
 mod kernel;
 mod mix;
 mod multiscalar;
+mod payloads;
 mod piece;
 mod rank;
 mod recode;

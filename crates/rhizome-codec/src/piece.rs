@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use crate::field::{self, ELEMENT_BYTES, Element};
-use crate::mix::MAX_WEIGHT;
 use crate::{Coefficients, MAX_WIDTH, Mix, ParseError};
 
 /// Coefficients, and a payload that claims to be that combination of a generation's source pieces.
@@ -58,27 +57,16 @@ impl Piece {
         }
     }
 
-    /// Does to the payloads what `mix` did to their coefficients.
-    pub(crate) fn mixed<'a>(
+    /// The piece for a mix, whose payload `write` supplies.
+    pub(crate) fn mixed(
         mix: &Mix,
         pieces: usize,
         width: usize,
-        rows: impl Iterator<Item = &'a [Element]>,
+        write: impl FnOnce(&mut [u8]),
     ) -> Self {
-        // A row is listed once for each time that it is taken. Writing it to both lists and counting
-        // it in one saves a branch that no processor could predict.
-        let [mut plus, mut minus]: [[&[Element]; MAX_WEIGHT + 1]; 2] = [[&[]; MAX_WEIGHT + 1]; 2];
-        let (mut added, mut subtracted) = (0, 0);
-        for (&multiplier, row) in mix.multipliers.iter().zip(rows) {
-            for _ in 0..multiplier.abs().max(1) {
-                (plus[added], minus[subtracted]) = (row, row);
-                added += usize::from(multiplier > 0);
-                subtracted += usize::from(multiplier < 0);
-            }
-        }
-        let (plus, minus) = (&plus[..added], &minus[..subtracted]);
-        let mut payload: Arc<[Element]> = std::iter::repeat_n([0; 4], width).collect();
-        field::signed_sum(plus, minus, Arc::make_mut(&mut payload));
+        let mut bytes = vec![0; width * ELEMENT_BYTES];
+        write(&mut bytes);
+        let payload = bytes.as_chunks().0.iter().map(field::from_bytes).collect();
         Self { coefficients: mix.coefficients, pieces, payload }
     }
 }

@@ -2,7 +2,8 @@
 
 use rand::Rng;
 
-use crate::{Coefficients, Mix, Piece, VerifiedPiece};
+use crate::kernel::Lines;
+use crate::{Coefficients, GENERATION_PIECES, Mix, Piece, VerifiedPiece, payloads};
 
 /// The verified pieces that a node holds of one generation.
 ///
@@ -50,8 +51,29 @@ impl Recoder {
     /// A fresh random combination, and how many rows went into it. `None` while empty.
     pub fn recode(&self, rng: &mut (impl Rng + ?Sized)) -> Option<(Piece, u32)> {
         let (pieces, width) = self.rows.first()?.shape();
-        let mix = Mix::draw(&self.coefficients, rng)?;
-        let piece = Piece::mixed(&mix, pieces, width, self.rows.iter().map(VerifiedPiece::payload));
+        let mix = self.draw(rng)?;
+        let piece =
+            Piece::mixed(&mix, pieces, width, |out| self.write_payloads(&[mix], &mut [out]));
         Some((piece, mix.rows_mixed()))
+    }
+
+    /// Chooses a fresh random combination, for [`write_payloads`](Self::write_payloads). `None`
+    /// while empty.
+    pub fn draw(&self, rng: &mut (impl Rng + ?Sized)) -> Option<Mix> {
+        Mix::draw(&self.coefficients, rng)
+    }
+
+    /// Writes the payloads of mixes that it has drawn. A run of them costs far less than each alone.
+    ///
+    /// # Panics
+    /// Unless there is a place of a payload's length for each mix.
+    pub fn write_payloads(&self, mixes: &[Mix], payloads: &mut [&mut [u8]]) {
+        let Some((_, width)) = self.rows.first().map(VerifiedPiece::shape) else { return };
+        let load = |lines: &mut Lines| {
+            for (line, row) in self.rows.iter().take(GENERATION_PIECES).enumerate() {
+                lines.load(line, row.payload());
+            }
+        };
+        payloads::write(width, load, mixes, payloads);
     }
 }

@@ -4,7 +4,8 @@ use rand::Rng;
 
 use crate::field::{self, Element};
 use crate::geometry::piece_capacity;
-use crate::{Coefficients, GENERATION_PIECES, MAX_WIDTH, Mix, Piece};
+use crate::kernel::Lines;
+use crate::{Coefficients, GENERATION_PIECES, MAX_WIDTH, Mix, Piece, payloads};
 
 /// Whole bytes in an element. The piece's last bytes fill the four bits above them, two elements
 /// to a byte, so that packing is a copy and not a shift.
@@ -23,28 +24,37 @@ impl Source {
     /// # Panics
     /// If the shape is none that a [`Geometry`](crate::Geometry) gives, or the bytes do not fit it.
     pub fn from_bytes(bytes: &[u8], pieces: usize, width: usize) -> Self {
-        assert!((1..=GENERATION_PIECES).contains(&pieces) && (1..=MAX_WIDTH).contains(&width));
-        let capacity = piece_capacity(width);
-        assert!(bytes.len() <= pieces * capacity, "the bytes must fit the generation");
-
         let mut elements = Vec::with_capacity(pieces * width);
-        for piece in bytes.chunks(capacity) {
-            if piece.len() == capacity {
-                unpack(piece, width, &mut elements);
-            } else {
-                let mut padded = piece.to_vec();
-                padded.resize(capacity, 0);
-                unpack(&padded, width, &mut elements);
-            }
-        }
-        elements.resize(pieces * width, [0; 4]);
+        for_each_row(bytes, pieces, width, |_, row| elements.extend_from_slice(row));
         Self { width, elements }
     }
 
     /// A fresh random combination.
     pub fn recode(&self, rng: &mut (impl Rng + ?Sized)) -> Piece {
         let mix = Mix::of_source(self.pieces(), rng);
-        Piece::mixed(&mix, self.pieces(), self.width, self.rows())
+        let load = |lines: &mut Lines| {
+            self.rows().enumerate().for_each(|(line, row)| lines.load(line, row))
+        };
+        let write = |out: &mut [u8]| payloads::write(self.width, load, &[mix], &mut [out]);
+        Piece::mixed(&mix, self.pieces(), self.width, write)
+    }
+
+    /// Writes the payloads of a run of [`Mix::of_source`], straight from the generation's bytes.
+    ///
+    /// # Panics
+    /// As [`from_bytes`](Self::from_bytes) does, and unless there is a place of a payload's length
+    /// for each mix.
+    pub fn write_payloads(
+        bytes: &[u8],
+        pieces: usize,
+        width: usize,
+        mixes: &[Mix],
+        payloads: &mut [&mut [u8]],
+    ) {
+        let load = |lines: &mut Lines| {
+            for_each_row(bytes, pieces, width, |line, row| lines.load(line, row))
+        };
+        payloads::write(width, load, mixes, payloads);
     }
 
     /// Each source piece, unmixed. If all of them verify, so does every mix.
@@ -110,6 +120,32 @@ impl Source {
         }
         bytes.truncate(byte_len);
         Some((source, bytes))
+    }
+}
+
+fn for_each_row(
+    bytes: &[u8],
+    pieces: usize,
+    width: usize,
+    mut visit: impl FnMut(usize, &[Element]),
+) {
+    assert!((1..=GENERATION_PIECES).contains(&pieces) && (1..=MAX_WIDTH).contains(&width));
+    let capacity = piece_capacity(width);
+    assert!(bytes.len() <= pieces * capacity, "the bytes must fit the generation");
+
+    let mut row = Vec::with_capacity(width);
+    for (index, piece) in
+        bytes.chunks(capacity).chain(std::iter::repeat(&[][..])).take(pieces).enumerate()
+    {
+        row.clear();
+        if piece.len() == capacity {
+            unpack(piece, width, &mut row);
+        } else {
+            let mut padded = piece.to_vec();
+            padded.resize(capacity, 0);
+            unpack(&padded, width, &mut row);
+        }
+        visit(index, &row);
     }
 }
 

@@ -153,11 +153,7 @@ pub fn run(block: &Block, traffic: &Traffic, rng: &mut StdRng) -> Outcome<Times>
         for (generation, held) in complete {
             let (len, pieces) = (block.bytes(generation).len(), held.len());
             timed(&mut times.recode, || {
-                wire.clear();
-                for (piece, _) in (0..block.pieces_sent(generation)).flat_map(|_| held.recode(rng))
-                {
-                    piece.write(BURST_BITS, &mut wire);
-                }
+                write_run(&held, block.pieces_sent(generation), width, &mut wire, rng)
             });
             let (_, bytes) = timed(&mut times.decode, move || decode(held.rows(), len))?;
 
@@ -172,6 +168,19 @@ pub fn run(block: &Block, traffic: &Traffic, rng: &mut StdRng) -> Outcome<Times>
     }
     assert!(generations.iter().all(|(rank, _)| rank.is_full()), "a generation was not decoded");
     Ok(times)
+}
+
+/// Replaces `wire` with fresh pieces, as a node makes them.
+fn write_run(held: &Recoder, count: usize, width: usize, wire: &mut Vec<u8>, rng: &mut StdRng) {
+    let mixes: Vec<_> = (0..count).filter_map(|_| held.draw(rng)).collect();
+    wire.clear();
+    for mix in &mixes {
+        mix.coefficients.write(held.len(), BURST_BITS, wire);
+        wire.resize(wire.len() + width * ELEMENT_BYTES, 0);
+    }
+    let start = Coefficients::encoded_len(held.len(), BURST_BITS);
+    let pieces = wire.chunks_mut(Piece::encoded_len(held.len(), width, BURST_BITS));
+    held.write_payloads(&mixes, &mut pieces.map(|piece| &mut piece[start..]).collect::<Vec<_>>());
 }
 
 /// One coefficient width for a whole burst, as when it is sent with segmentation offload.

@@ -57,11 +57,22 @@ pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
     row("Source::matches", 32, |g| {
         assert!(pieces[g][..32].iter().all(|p| block.sources[g].matches(p)))
     });
-    row("Source::recode", 32, |g| repeat(32, || block.sources[g].recode(rng)));
+    let mut run = vec![0; 32 * width * ELEMENT_BYTES];
+    for count in [1, 8, 32] {
+        row(&format!("Source::write_payloads, a run of {count}"), 1, |g| {
+            let mixes: Vec<_> = (0..count).map(|_| Mix::of_source(32, rng)).collect();
+            let mut payloads: Vec<_> = run.chunks_mut(width * ELEMENT_BYTES).take(count).collect();
+            Source::write_payloads(block.bytes(g), 32, width, &mixes, &mut payloads);
+        });
+    }
     for rank in [4, 16, 32] {
         let mut partial = Recoder::new();
         held[0].rows()[..rank].iter().for_each(|row| partial.push(row.clone()));
-        row(&format!("Recoder::recode at rank {rank}"), 32, |_| repeat(32, || partial.recode(rng)));
+        row(&format!("Recoder::write_payloads, {rank} of rank {rank}"), 1, |_| {
+            let mixes: Vec<_> = (0..rank).filter_map(|_| partial.draw(rng)).collect();
+            let mut payloads: Vec<_> = run.chunks_mut(width * ELEMENT_BYTES).take(rank).collect();
+            partial.write_payloads(&mixes, &mut payloads);
+        });
     }
     row("Piece::parse", 32, |_| repeat(32, || Piece::parse(&wire, 32, width)));
     row("Piece::write", 32, |g| {

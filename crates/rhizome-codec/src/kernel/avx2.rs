@@ -9,7 +9,7 @@ use std::mem::transmute;
 use std::ops::Range;
 
 use super::limbs::{
-    Factors, LINES, Lines, ORDER, ORDER_NEGATED_INVERSE, Weights, groups, signed_terms,
+    Factors, LINES, Lines, ORDER, ORDER_NEGATED_INVERSE, Vector, Weights, groups, signed_terms,
 };
 use super::residues::{PRIME, PRIME_INVERSE, Residues};
 use super::{Instructions, Kernel};
@@ -89,10 +89,12 @@ pub(super) fn transform(
 ) {
     let (add, times) = (|a, b| _mm256_add_epi64(a, b), |a, b| _mm256_mul_epu32(a, b));
     let (rows, mut halves) = (signed_terms(weights), [[splat(0); 10]; 2 * LINES]);
+    let mut negated = Vector::default();
     for quad in groups(0..width, 4) {
         let (strip, side) = (quad / 2, quad % 2);
         for (term, vector) in from.0[strip][..terms].iter().enumerate() {
-            for (place, vector) in [(term, vector), (LINES + term, &vector.negated())] {
+            vector.negate(&mut negated);
+            for (place, vector) in [(term, vector), (LINES + term, &negated)] {
                 unroll!(i in limbs {
                     let limb = load(&vector.0, i, side);
                     (halves[place][2 * i], halves[place][2 * i + 1]) = (even(limb), odd(limb));

@@ -50,7 +50,8 @@ pub(super) fn transform(
     let (rows, mut signed) = (signed_terms(weights), [Vector::default(); 2 * LINES]);
     for strip in groups(0..width, LANES) {
         for (term, vector) in from.0[strip][..terms].iter().enumerate() {
-            (signed[term], signed[LINES + term]) = (*vector, vector.negated());
+            signed[term] = *vector;
+            vector.negate(&mut signed[LINES + term]);
         }
         for (row, out) in rows.iter().zip(&mut to.0[strip]) {
             let mut sums = Sums::new();

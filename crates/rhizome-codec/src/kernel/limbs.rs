@@ -2,7 +2,6 @@
 
 use curve25519_dalek::Scalar;
 
-use super::Kernel;
 use crate::field::{self, Element};
 
 /// The most lines, and so the most terms in a sum: one for each source piece.
@@ -95,49 +94,6 @@ impl Limbs {
 #[repr(align(64))]
 pub(super) struct Vector(pub(super) [[u64; LANES]; 5]);
 
-impl Vector {
-    /// 2ℓ less each number.
-    #[cfg(target_arch = "x86_64")]
-    #[inline(always)]
-    pub(super) fn negated(&self) -> Self {
-        let (mut negated, mut carries) = (Self::default(), [0; LANES]);
-        unroll!(limb in limbs {
-            for (lane, carry) in carries.iter_mut().enumerate() {
-                let sum = 2 * ORDER[limb] as i64 - self.0[limb][lane] as i64 + *carry;
-                (negated.0[limb][lane], *carry) = (sum as u64 & LIMB_MASK, sum >> LIMB_BITS);
-            }
-        });
-        negated
-    }
-
-    #[inline(always)]
-    fn from_elements(elements: &[Element; LANES]) -> Self {
-        let mut vector = Self::default();
-        for (lane, element) in elements.iter().enumerate() {
-            let Limbs(limbs) = Limbs::from_element(element);
-            unroll!(limb in limbs { vector.0[limb][lane] = limbs[limb] });
-        }
-        vector
-    }
-
-    /// The numbers modulo ℓ.
-    #[inline(always)]
-    fn to_elements(self) -> [Element; LANES] {
-        let mut elements = [[0; 4]; LANES];
-        for (lane, element) in elements.iter_mut().enumerate() {
-            let (mut limbs, mut less, mut borrow) = ([0; 5], [0; 5], 0);
-            unroll!(limb in limbs {
-                limbs[limb] = self.0[limb][lane];
-                let difference = limbs[limb].wrapping_sub(ORDER[limb] + borrow);
-                (less[limb], borrow) = (difference & LIMB_MASK, difference >> 63);
-            });
-            unroll!(limb in limbs { if borrow == 0 { limbs[limb] = less[limb] } });
-            *element = Limbs(limbs).to_words();
-        }
-        elements
-    }
-}
-
 /// One number for each line, stored limb by limb.
 #[derive(Clone, Debug, Default)]
 #[repr(align(64))]
@@ -169,38 +125,6 @@ impl Lines {
     /// Makes every line at least `len` long.
     pub(crate) fn extend_to(&mut self, len: usize) {
         self.0.resize_with(self.0.len().max(len.div_ceil(LANES)), Default::default);
-    }
-
-    /// Fills a line from its start.
-    pub(crate) fn load(&mut self, line: usize, elements: &[Element]) {
-        let (whole, rest) = elements.as_chunks();
-        Kernel::current().vectorise(
-            #[inline(always)]
-            |_| {
-                for (strip, elements) in self.0.iter_mut().zip(whole) {
-                    strip[line] = Vector::from_elements(elements);
-                }
-            },
-        );
-        for (position, element) in (whole.len() * LANES..).zip(rest) {
-            self.set(line, position, Limbs::from_element(element));
-        }
-    }
-
-    /// Reads a line from its start, modulo ℓ.
-    pub(crate) fn store(&self, line: usize, elements: &mut [Element]) {
-        let (whole, rest) = elements.as_chunks_mut();
-        Kernel::current().vectorise(
-            #[inline(always)]
-            |_| {
-                for (strip, elements) in self.0.iter().zip(&mut *whole) {
-                    *elements = strip[line].to_elements();
-                }
-            },
-        );
-        for (position, element) in (whole.len() * LANES..).zip(rest) {
-            *element = self.get(line, position).to_element();
-        }
     }
 
     pub(crate) fn copy_line(&mut self, line: usize, from: &Self, from_line: usize) {

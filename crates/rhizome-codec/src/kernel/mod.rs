@@ -20,8 +20,10 @@ mod ifma;
 mod limbs;
 mod portable;
 pub(crate) mod residues;
+mod rows;
 #[cfg(test)]
 mod tests;
+mod words;
 
 use std::cell::Cell;
 use std::ops::Range;

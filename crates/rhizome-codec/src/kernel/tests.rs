@@ -201,12 +201,18 @@ fn signed_sums_match_dalek() {
             let column = |rows: &[Scalar], j| rows.chunks(width).map(|row| row[j]).sum::<Scalar>();
             let expected: Vec<_> = (0..width).map(|j| column(plus, j) - column(minus, j)).collect();
             let all = elements(&values);
-            let rows: Vec<_> = all.chunks(width).collect();
+            let numbers: Vec<u8> = (0..32).collect();
+            let terms = [&numbers[..added], &numbers[added..][..subtracted]];
             for kernel in Kernel::available() {
                 kernel.select();
-                let mut sum = vec![[0; 4]; width];
-                field::signed_sum(&rows[..added], &rows[added..], &mut sum);
-                assert_eq!(sum, elements(&expected), "{kernel:?}");
+                let (mut lines, mut sum) = (Lines::default(), vec![0; 32 * width]);
+                lines.extend_to(width);
+                all.chunks(width).enumerate().for_each(|(line, row)| lines.load(line, row));
+                lines.write_signed_sums(&[terms], width, &mut [&mut sum]);
+                assert!(
+                    sum.into_iter().eq(expected.iter().flat_map(Scalar::to_bytes)),
+                    "{kernel:?}"
+                );
             }
         }
     }

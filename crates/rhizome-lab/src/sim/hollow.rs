@@ -190,15 +190,26 @@ impl<const CHECKED: bool> Suite for Hollow<CHECKED> {
         &row.coefficients
     }
 
-    fn recode(rows: &Vec<HollowPiece>, rng: &mut impl Rng) -> Option<(HollowPiece, u32)> {
+    fn draw(rows: &Vec<HollowPiece>, rng: &mut impl Rng) -> Option<Mix> {
         let first = rows.first()?;
         let all: [_; GENERATION_PIECES] =
             std::array::from_fn(|row| rows.get(row).unwrap_or(first).coefficients);
-        let mix = Mix::draw(&all[..rows.len().min(GENERATION_PIECES)], rng)?;
-        let terms = rows.iter().zip(mix.multipliers);
-        let terms = terms.map(|(row, multiplier)| row.payload.wrapping_mul(multiplier.into()));
-        let payload = terms.fold(0, i64::wrapping_add);
-        Some((HollowPiece { coefficients: mix.coefficients, payload, ..*first }, mix.rows_mixed()))
+        Mix::draw(&all[..rows.len().min(GENERATION_PIECES)], rng)
+    }
+
+    fn mix_rows(rows: &Vec<HollowPiece>, mixes: &[Mix], payloads: &mut [&mut [u8]]) {
+        for (mix, payload) in mixes.iter().zip(payloads) {
+            let terms = rows.iter().zip(mix.multipliers);
+            let terms = terms.map(|(row, multiplier)| row.payload.wrapping_mul(multiplier.into()));
+            payload.copy_from_slice(&terms.fold(0, i64::wrapping_add).to_le_bytes());
+        }
+    }
+
+    fn mix_chunk(chunk: &Bytes, _: Shape, mixes: &[Mix], payloads: &mut [&mut [u8]]) {
+        for (mix, payload) in mixes.iter().zip(payloads) {
+            let mixed = i64::from(number(chunk)) * weigh(&mix.coefficients);
+            payload.copy_from_slice(&mixed.to_le_bytes());
+        }
     }
 
     fn encode(chunk: &Bytes, shape: Shape, count: usize, rng: &mut impl Rng) -> Vec<HollowPiece> {

@@ -56,8 +56,15 @@ fn verdicts<const CHECKED: bool>(pieces: &[HollowPiece]) -> String {
 /// How many of 400 mixes of some rows are valid.
 fn valid_mixes(rows: Vec<HollowPiece>) -> usize {
     let mut rng = rng();
-    let mixes = (0..400).filter_map(|_| Unchecked::recode(&rows, &mut rng));
-    mixes.filter(|(mix, _)| Checked::explains(&CHUNK, SHAPE, mix)).count()
+    let mixes = (0..400).filter_map(|_| Unchecked::draw(&rows, &mut rng));
+    let pieces = mixes.filter_map(|mix| {
+        let (mut bytes, mut payload) = (Vec::new(), [0; size_of::<i64>()]);
+        mix.coefficients.write(SHAPE.pieces, Coefficients::MAX_BITS, &mut bytes);
+        Unchecked::mix_rows(&rows, &[mix], &mut [&mut payload]);
+        bytes.extend(payload);
+        Checked::parse(&bytes, SHAPE)
+    });
+    pieces.filter(|piece| Checked::explains(&CHUNK, SHAPE, piece)).count()
 }
 
 #[test]

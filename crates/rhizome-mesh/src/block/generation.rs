@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::Rng;
-use rhizome_codec::{Coefficients, Rank};
+use rhizome_codec::{Coefficients, Mix, Rank};
 use rhizome_link::Time;
 
 use crate::job::Opened;
@@ -153,17 +153,29 @@ impl<S: Suite> Generation<S> {
         Some(Opened { manifest, commitments: self.commitments.clone() })
     }
 
-    /// Makes fresh pieces, and says how many of them mix several rows below full rank.
-    pub fn mix(&self, count: usize, rng: &mut impl Rng) -> (Vec<S::Piece>, usize) {
+    /// Chooses fresh mixes, and says how many of them take in several rows below full rank.
+    pub fn draw(&self, count: usize, rng: &mut impl Rng) -> (Vec<Mix>, usize) {
         match &self.stock {
             Stock::Empty => (Vec::new(), 0),
-            Stock::Decoded(chunk) => (S::encode(chunk, self.shape, count, rng), 0),
-            Stock::Partial(rows) => {
-                let mixes = (0..count).map_while(|_| S::recode(&rows.proven, rng));
-                let (pieces, rows_mixed): (Vec<_>, Vec<_>) = mixes.unzip();
-                let early = self.proven_rank() < self.shape.pieces;
-                (pieces, rows_mixed.iter().filter(|&&rows| early && rows > 1).count())
+            Stock::Decoded(_) => {
+                ((0..count).map(|_| Mix::of_source(self.shape.pieces, rng)).collect(), 0)
             }
+            Stock::Partial(rows) => {
+                let mut mixes = Vec::with_capacity(count);
+                mixes.extend((0..count).map_while(|_| S::draw(&rows.proven, rng)));
+                let early = self.proven_rank() < self.shape.pieces;
+                let combined = mixes.iter().filter(|mix| early && mix.rows_mixed() > 1).count();
+                (mixes, combined)
+            }
+        }
+    }
+
+    /// Writes the payloads of the mixes that were just drawn.
+    pub fn mix(&self, mixes: &[Mix], payloads: &mut [&mut [u8]]) {
+        match &self.stock {
+            Stock::Empty => {}
+            Stock::Decoded(chunk) => S::mix_chunk(chunk, self.shape, mixes, payloads),
+            Stock::Partial(rows) => S::mix_rows(&rows.proven, mixes, payloads),
         }
     }
 

@@ -2,11 +2,12 @@
 
 use std::net::SocketAddr;
 
+use rhizome_codec::{Coefficients, ELEMENT_BYTES, Mix};
 use rhizome_link::{BULK_OVERHEAD, CONTROL_OVERHEAD, Class, PeerId, Time};
 
 use super::{Mesh, find, supplier};
 use crate::Suite;
-use crate::block::Transfer;
+use crate::block::{Generation, Transfer};
 use crate::outbox::{Owed, Turn};
 use crate::peer::Slot;
 use crate::supply::piece_wire_bytes;
@@ -160,7 +161,7 @@ impl<S: Suite> Mesh<S> {
             let run = run_length(burst.pieces, shape.width, rate);
             let rest = burst.pieces - run;
             let state = &block.generations[generation];
-            let (pieces, mixed_early) = state.mix(run, &mut self.rng);
+            let (pieces, mixed_early) = state.draw(run, &mut self.rng);
             let head = PieceHead {
                 height: block.id.height,
                 generation: generation as u16,
@@ -168,7 +169,7 @@ impl<S: Suite> Mesh<S> {
                 left: 0,
                 last_run: rest == 0 && state.chunk().is_some(),
             };
-            let frames = piece_frames::<S>(head, &pieces)?;
+            let frames = piece_frames(head, state, &pieces)?;
             block.sent_pieces(now, generation, slot, number, pieces.len(), rest);
 
             self.counters.pieces_mixed_before_decode += mixed_early as u64;
@@ -209,17 +210,25 @@ fn manifest_frame<S: Suite>(block: &Transfer<S>, generation: usize) -> Option<Ve
 }
 
 /// Writes a run at the width of its widest coefficient, because GSO needs equal sizes.
-fn piece_frames<S: Suite>(head: PieceHead, pieces: &[S::Piece]) -> Option<Vec<u8>> {
-    let bits = pieces.iter().map(|piece| S::coefficients(piece).bits()).max()?;
-    let mut frames = Vec::new();
-    for (index, piece) in pieces.iter().enumerate() {
-        let left = (pieces.len() - 1 - index) as u8;
+fn piece_frames<S: Suite>(
+    head: PieceHead,
+    state: &Generation<S>,
+    mixes: &[Mix],
+) -> Option<Vec<u8>> {
+    let bits = mixes.iter().map(|mix| mix.coefficients.bits()).max()?;
+    let shape = state.shape;
+    let payload_at =
+        Frame::Piece(head, &[]).to_vec().len() + Coefficients::encoded_len(shape.pieces, bits);
+    let frame_len = payload_at + shape.width * ELEMENT_BYTES - S::omitted_from_piece(shape);
+    let mut frames = Vec::with_capacity(mixes.len() * frame_len);
+    for (index, mix) in mixes.iter().enumerate() {
+        let left = (mixes.len() - 1 - index) as u8;
         Frame::Piece(PieceHead { left, ..head }, &[]).write(&mut frames);
-        S::write(piece, bits, &mut frames);
-        if index == 0 {
-            frames.reserve_exact(frames.len() * usize::from(left));
-        }
+        mix.coefficients.write(shape.pieces, bits, &mut frames);
+        frames.resize((index + 1) * frame_len, 0);
     }
+    let payloads = frames.chunks_mut(frame_len).map(|frame| &mut frame[payload_at..]);
+    state.mix(mixes, &mut payloads.collect::<Vec<_>>());
     Some(frames)
 }
 

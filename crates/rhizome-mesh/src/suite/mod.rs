@@ -9,7 +9,7 @@ mod ristretto;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use rand::{CryptoRng, Rng};
-use rhizome_codec::{Coefficients, Geometry};
+use rhizome_codec::{Coefficients, Geometry, Mix};
 
 pub use ristretto::Ristretto;
 
@@ -129,9 +129,13 @@ pub trait Suite: Sized + 'static {
     fn rows(recoder: &Self::Recoder) -> &[Self::Verified];
     /// The mix that a row is.
     fn row_coefficients(row: &Self::Verified) -> &Coefficients;
-    /// A fresh mix of the rows, and how many of them went into it.
-    fn recode(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<(Self::Piece, u32)>;
-    /// Fresh mixes of a chunk.
+    /// Chooses a fresh mix of the rows.
+    fn draw(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<Mix>;
+    /// Writes the payloads of these mixes of the rows. On the wire each follows its coefficients.
+    fn mix_rows(recoder: &Self::Recoder, mixes: &[Mix], payloads: &mut [&mut [u8]]);
+    /// The same for mixes of a chunk's source pieces.
+    fn mix_chunk(chunk: &Bytes, shape: Shape, mixes: &[Mix], payloads: &mut [&mut [u8]]);
+    /// Fresh mixes of a chunk, as pieces.
     fn encode(chunk: &Bytes, shape: Shape, count: usize, rng: &mut impl Rng) -> Vec<Self::Piece>;
     /// Recovers a chunk from a full set of rows.
     fn decode(rows: &[Self::Verified], shape: Shape) -> Result<Bytes, Undecodable>;

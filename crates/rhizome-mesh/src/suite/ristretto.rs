@@ -4,7 +4,7 @@ use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use rand::{CryptoRng, Rng};
 use rhizome_codec as codec;
-use rhizome_codec::{Coefficients, DecodeError, Geometry, POINT_BYTES, Source};
+use rhizome_codec::{Coefficients, DecodeError, Geometry, Mix, POINT_BYTES, Source};
 
 use super::{Claim, Shape, Share, Suite, Undecodable, Verdict};
 use crate::SignedHeader;
@@ -118,8 +118,16 @@ impl Suite for Ristretto {
         row.coefficients()
     }
 
-    fn recode(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<(Self::Piece, u32)> {
-        recoder.recode(rng)
+    fn draw(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<Mix> {
+        recoder.draw(rng)
+    }
+
+    fn mix_rows(recoder: &Self::Recoder, mixes: &[Mix], payloads: &mut [&mut [u8]]) {
+        recoder.write_payloads(mixes, payloads);
+    }
+
+    fn mix_chunk(chunk: &Bytes, shape: Shape, mixes: &[Mix], payloads: &mut [&mut [u8]]) {
+        Source::write_payloads(chunk, shape.pieces, shape.width, mixes, payloads);
     }
 
     fn encode(chunk: &Bytes, shape: Shape, count: usize, rng: &mut impl Rng) -> Vec<Self::Piece> {

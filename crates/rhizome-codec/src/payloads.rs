@@ -1,0 +1,62 @@
+//! Doing to payloads what a [`Mix`] did to their coefficients.
+//!
+//! A sender makes pieces in runs. The rows are put into vector form once for a run, and each sum
+//! goes straight to its place in the datagram.
+
+use std::cell::RefCell;
+
+use crate::kernel::Lines;
+use crate::mix::MAX_WEIGHT;
+use crate::{ELEMENT_BYTES, Mix};
+
+thread_local! {
+    /// Kept between runs, so that it stays in the cache. It is 60 KB at an MTU of 1,500.
+    static ROWS: RefCell<Lines> = RefCell::default();
+}
+
+/// Writes each mix of the rows that `load` fills in to its place among the `payloads`.
+pub(crate) fn write(
+    width: usize,
+    load: impl FnOnce(&mut Lines),
+    mixes: &[Mix],
+    payloads: &mut [&mut [u8]],
+) {
+    assert!(
+        payloads.len() == mixes.len()
+            && payloads.iter().all(|payload| payload.len() == width * ELEMENT_BYTES),
+        "each mix needs room for one payload"
+    );
+    let terms: Vec<_> = mixes.iter().map(Terms::new).collect();
+    let terms: Vec<_> = terms.iter().map(Terms::lists).collect();
+    ROWS.with_borrow_mut(|rows| {
+        rows.extend_to(width);
+        load(rows);
+        rows.write_signed_sums(&terms, width, payloads);
+    });
+}
+
+/// The rows to add and the rows to subtract, each listed once for each time that it is taken.
+struct Terms {
+    rows: [[u8; MAX_WEIGHT + 1]; 2],
+    counts: [usize; 2],
+}
+
+impl Terms {
+    fn new(mix: &Mix) -> Self {
+        let ([mut plus, mut minus], [mut added, mut subtracted]) =
+            ([[0; MAX_WEIGHT + 1]; 2], [0; 2]);
+        for (row, &multiplier) in (0..).zip(&mix.multipliers) {
+            // Writing to both lists and counting in one saves a branch that no processor could predict.
+            for _ in 0..multiplier.unsigned_abs().max(1) {
+                (plus[added], minus[subtracted]) = (row, row);
+                added += usize::from(multiplier > 0);
+                subtracted += usize::from(multiplier < 0);
+            }
+        }
+        Self { rows: [plus, minus], counts: [added, subtracted] }
+    }
+
+    fn lists(&self) -> [&[u8]; 2] {
+        [0, 1].map(|sign| &self.rows[sign][..self.counts[sign]])
+    }
+}
