@@ -40,7 +40,7 @@ pub use config::{Config, ConfigError, Tuning};
 pub use event::{Block, CutOff, Event, Pruned, Recovered};
 pub use header::{Header, SignedHeader, Tag};
 pub use identity::{Identity, KeyFileError};
-pub use job::{Done, Job, Work};
+pub use job::{Allowance, Done, Job, Work};
 pub use manifest::{Binding, Manifest};
 pub use mesh::{Mesh, Outgoing, Transmit};
 pub use report::{Confirmation, Counters, NotReady, PeerStatus, PublishError, Status};

@@ -24,9 +24,7 @@ const SEND_PER_KB: usize = 400;
 /// Mixing one piece.
 const RECODE: usize = 1_000;
 
-// The workers.
-/// Waking up for a job and reporting back.
-const JOB: usize = 6_000;
+// Jobs.
 const SIGN: usize = 20_000;
 const CHECK_SIGNATURE: usize = 45_000;
 const DECOMPRESS_POINT: usize = 680;
@@ -50,6 +48,8 @@ const DISK_CPU_PER_KB: usize = 500;
 
 /// One `fdatasync`, beyond the time that its bytes take.
 pub(super) const SYNC: Duration = Duration::from_micros(500);
+/// A worker's waking up for a job and reporting back.
+pub(super) const HAND_OVER: Duration = Duration::from_micros(9);
 /// From the moment a sleeping thread has reason to run until it does.
 pub(super) const WAKE: Duration = Duration::from_micros(50);
 
@@ -93,7 +93,7 @@ pub(super) fn job(work: Work) -> Duration {
         + explained * EXPLAIN_PIECE
         + decoded * DECODE_PIECE
         + (spared * SPARES_PER_KB + restored * RESTORE_PER_KB) / 1000;
-    nanos(JOB + counted, HASH_PER_KB, hashed) * IN_PRACTICE_PERCENT / 100
+    nanos(counted, HASH_PER_KB, hashed) * IN_PRACTICE_PERCENT / 100
 }
 
 /// A client's publish call, until the node has the whole block.

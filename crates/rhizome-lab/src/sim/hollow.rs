@@ -173,8 +173,9 @@ impl<const CHECKED: bool> Suite for Hollow<CHECKED> {
         claims.into_iter().enumerate().map(verdict).collect()
     }
 
-    fn explains(chunk: &Bytes, _: Shape, piece: &HollowPiece) -> bool {
-        piece.is_mix_of(number(chunk))
+    fn explainer(chunk: &Bytes, _: Shape) -> impl Fn(&HollowPiece) -> bool + use<CHECKED> {
+        let generation = number(chunk);
+        move |piece| piece.is_mix_of(generation)
     }
 
     fn push(rows: &mut Vec<HollowPiece>, piece: HollowPiece) {

@@ -7,11 +7,11 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
-use rhizome_mesh::{Done, Event, PublishError};
+use rhizome_mesh::{Allowance, Done, Event, PublishError};
 
 use super::LabSuite;
 use super::client::Client;
-use super::costs::{self, WAKE};
+use super::costs::{self, HAND_OVER, WAKE};
 use super::disk::Disk;
 use super::engine::Post;
 use super::player::Player;
@@ -36,6 +36,7 @@ pub(super) struct Process<S: LabSuite> {
     gathering_until: Time,
     /// The earliest thing to wake up for, other than the socket and the client.
     alarm: Time,
+    allowance: Allowance,
     workers: Vec<Worker<S>>,
     disk: Disk,
     cpu: Duration,
@@ -78,6 +79,7 @@ impl<S: LabSuite> Process<S> {
             busy_until: now,
             gathering_until: now,
             alarm: now,
+            allowance: Allowance::default(),
             workers: workers.map(|_| Worker { free_at: now, results: VecDeque::new() }).collect(),
             disk: Disk::default(),
             cpu: Duration::ZERO,
@@ -113,21 +115,12 @@ impl<S: LabSuite> Process<S> {
         self.read_mailbox(now, world, machine);
 
         let mut reached = now + costs::step(datagrams, bytes);
-        let clock = self.clock(reached);
-        self.mesh.handle_timeout(clock);
-        self.hand_out_jobs(reached);
-        self.hand_out_events(reached, world, &machine.store);
-        let mut sees = |peer, height| _ = machine.supplied.insert((height, peer));
-        while let Some((transmit, as_if_from)) =
-            self.mesh.poll_transmit(clock, &mut buffers.outgoing, &mut sees)
-        {
-            let count = buffers.outgoing.len() / transmit.segment_size;
-            let size = transmit.segment_size + transmit.omitted;
-            let mixed = if size >= world.piece_size() { count } else { 0 };
-            reached += costs::send(count, count * size, mixed);
-            machine.port.send(reached, &transmit, as_if_from, &world.network, buffers, post);
+        self.mesh.handle_timeout(self.clock(reached));
+        loop {
+            reached = self.transmit(reached, world, machine, buffers, post);
+            let Some(ended) = self.run_jobs(reached) else { break };
+            reached = ended;
         }
-        self.hand_out_events(reached, world, &machine.store);
 
         while let Some(ended) = self.mesh.poll_confirmation() {
             machine.client.answered(now, ended.height, ended.is_safe());
@@ -206,13 +199,45 @@ impl<S: LabSuite> Process<S> {
         client.signed(now);
     }
 
-    fn hand_out_jobs(&mut self, now: Time) {
+    /// Sends all that is due, and returns when it has done so.
+    fn transmit(
+        &mut self,
+        now: Time,
+        world: &World<S>,
+        machine: &mut Machine,
+        buffers: &mut Buffers,
+        post: &mut Post<Burst>,
+    ) -> Time {
+        let (clock, mut reached) = (self.clock(now), now);
+        self.hand_out_events(reached, world, &machine.store);
+        let mut sees = |peer, height| _ = machine.supplied.insert((height, peer));
+        while let Some((transmit, as_if_from)) =
+            self.mesh.poll_transmit(clock, &mut buffers.outgoing, &mut sees)
+        {
+            let count = buffers.outgoing.len() / transmit.segment_size;
+            let size = transmit.segment_size + transmit.omitted;
+            let mixed = if size >= world.piece_size() { count } else { 0 };
+            reached += costs::send(count, count * size, mixed);
+            machine.port.send(reached, &transmit, as_if_from, &world.network, buffers, post);
+        }
+        self.hand_out_events(reached, world, &machine.store);
+        reached
+    }
+
+    /// Hands jobs to the workers until it comes to one that it may run itself. Returns when that ends.
+    fn run_jobs(&mut self, now: Time) -> Option<Time> {
         let clock = self.clock(now);
-        while let Some(job) = self.mesh.poll_job(clock) {
+        loop {
+            let job = self.mesh.poll_job(clock)?;
             let cost = costs::job(job.work());
-            self.cpu += cost;
+            if self.allowance.admits(clock, &job) {
+                self.allowance.spend(clock, clock + cost);
+                self.mesh.handle_done(clock + cost, job.run());
+                return Some(now + cost);
+            }
+            self.cpu += cost + HAND_OVER;
             if let Some(worker) = self.workers.iter_mut().min_by_key(|worker| worker.free_at) {
-                worker.free_at = worker.free_at.max(now + WAKE) + cost;
+                worker.free_at = worker.free_at.max(now + WAKE) + cost + HAND_OVER;
                 worker.results.push_back((worker.free_at, job.run()));
             }
         }

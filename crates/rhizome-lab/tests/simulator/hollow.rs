@@ -64,7 +64,7 @@ fn valid_mixes(rows: Vec<HollowPiece>) -> usize {
         bytes.extend(payload);
         Checked::parse(&bytes, SHAPE)
     });
-    pieces.filter(|piece| Checked::explains(&CHUNK, SHAPE, piece)).count()
+    pieces.filter(Checked::explainer(&CHUNK, SHAPE)).count()
 }
 
 #[test]

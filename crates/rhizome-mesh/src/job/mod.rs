@@ -1,7 +1,8 @@
-//! Work too slow for the packet path: signatures, checks, decoding, commitments and hashing.
+//! The slow work: signatures, checks, decoding, commitments and hashing.
 //!
 //! A job owns all that it needs, so it can run on any thread, and jobs may finish in any order.
 
+mod allowance;
 mod restore;
 
 use std::sync::{Arc, OnceLock};
@@ -12,6 +13,7 @@ use rand::rngs::StdRng;
 use rhizome_codec::Geometry;
 use rhizome_link::{PeerId, Time};
 
+pub use self::allowance::Allowance;
 pub(crate) use self::restore::{Restore, Restored};
 use crate::suite::{Claim, Shape, Share, Undecodable, Verdict};
 use crate::{Header, Identity, Manifest, Roster, SignedHeader, Suite};
@@ -232,9 +234,14 @@ fn check<S: Suite>(
 
     // A piece that a decoded generation does not explain may still be the producer's forgery,
     // honestly passed on. Only the homomorphic check may blame its sender.
-    let unexplained = suspects.into_iter().filter(|suspect| match &suspect.decoded {
-        Some((chunk, shape)) => !S::explains(chunk, *shape, &suspect.piece),
-        None => true,
+    let mut explainer = None;
+    let unexplained = suspects.into_iter().filter(|suspect| {
+        let Some((chunk, shape)) = &suspect.decoded else { return true };
+        // Surplus comes in runs of one generation.
+        let of = (suspect.origin.block, suspect.origin.generation);
+        explainer.take_if(|(last, _)| *last != of);
+        let (_, explains) = explainer.get_or_insert_with(|| (of, S::explainer(chunk, *shape)));
+        !explains(&suspect.piece)
     });
     let (against, pieces): (Vec<_>, Vec<_>) =
         unexplained.map(|suspect| ((suspect.origin, suspect.commitments), suspect.piece)).unzip();

@@ -120,8 +120,8 @@ pub trait Suite: Sized + 'static {
         claims: Vec<Claim<'_, Self>>,
         rng: &mut impl CryptoRng,
     ) -> Vec<Verdict<Self>>;
-    /// Whether a piece is a true mix of a decoded chunk: far cheaper than [`Suite::verify`].
-    fn explains(chunk: &Bytes, shape: Shape, piece: &Self::Piece) -> bool;
+    /// Tells whether pieces are true mixes of a decoded chunk: far cheaper than [`Suite::verify`].
+    fn explainer(chunk: &Bytes, shape: Shape) -> impl Fn(&Self::Piece) -> bool + use<Self>;
 
     /// Adds a row.
     fn push(recoder: &mut Self::Recoder, piece: Self::Verified);

@@ -102,8 +102,9 @@ impl Suite for Ristretto {
             .collect()
     }
 
-    fn explains(chunk: &Bytes, shape: Shape, piece: &Self::Piece) -> bool {
-        source(chunk, shape).matches(piece)
+    fn explainer(chunk: &Bytes, shape: Shape) -> impl Fn(&Self::Piece) -> bool + use<> {
+        let source = source(chunk, shape);
+        move |piece| source.matches(piece)
     }
 
     fn push(recoder: &mut Self::Recoder, piece: Self::Verified) {

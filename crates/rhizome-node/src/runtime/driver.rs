@@ -4,7 +4,7 @@ use std::{ops::ControlFlow, os::fd::AsFd, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_mesh::{Block, Event, Mesh, Ristretto};
+use rhizome_mesh::{Allowance, Block, Event, Mesh, Ristretto};
 use tracing::{debug, warn};
 
 use super::{
@@ -32,6 +32,7 @@ pub struct Driver {
     pub vitals: Vitals,
     publishing: Publishing,
     confirming: Confirming,
+    allowance: Allowance,
     /// One for each block that is being decoded.
     batches: Vec<Batch>,
 }
@@ -54,6 +55,7 @@ impl Driver {
             vitals: Vitals::default(),
             publishing,
             confirming: Confirming::default(),
+            allowance: Allowance::default(),
             batches,
         }
     }
@@ -115,15 +117,8 @@ impl Driver {
             let now = self.now();
             self.mesh.handle_timeout(now);
             self.vitals.note_foreign_headers(now, self.mesh.counters().foreign_headers);
-            // The workers get going first, so that they run while this thread mixes and sends.
-            while let Some(job) = self.mesh.poll_job(now) {
-                self.shared.jobs.push(job);
-            }
-            self.carry_out_events();
-            while let Some(transmit) = self.mesh.poll_transmit(now, &mut out) {
-                self.socket.send(transmit.to, &out, transmit.segment_size);
-            }
-            self.carry_out_events();
+            self.transmit(&mut out);
+            self.run_jobs(&mut out);
 
             self.confirming.answer(&mut self.mesh);
             if self.shared.ready.receiver_count() > 0 && self.readiness().is_ok() {
@@ -133,6 +128,31 @@ impl Driver {
             readable =
                 more || mailbox.wait(self.socket.as_fd(), self.mesh.poll_timeout() - self.now());
         }
+    }
+
+    /// Runs brief jobs here while the allowance lasts, and leaves the rest to the workers.
+    fn run_jobs(&mut self, out: &mut Vec<u8>) {
+        let mut now = self.now();
+        while let Some(job) = self.mesh.poll_job(now) {
+            if self.allowance.admits(now, &job) {
+                let (done, ended) = (job.run(), self.now());
+                self.allowance.spend(now, ended);
+                self.mesh.handle_done(ended, done);
+                self.transmit(out);
+                now = self.now();
+            } else {
+                self.shared.jobs.push(job);
+            }
+        }
+    }
+
+    fn transmit(&mut self, out: &mut Vec<u8>) {
+        let now = self.now();
+        self.carry_out_events();
+        while let Some(transmit) = self.mesh.poll_transmit(now, out) {
+            self.socket.send(transmit.to, out, transmit.segment_size);
+        }
+        self.carry_out_events();
     }
 
     fn handle(&mut self, now: Time, message: Message) -> ControlFlow<()> {

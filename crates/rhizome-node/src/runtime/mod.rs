@@ -9,8 +9,8 @@
 //!                   (owns the mesh)      -->  reader           <--
 //! ```
 //!
-//! The packet thread never waits for the disk or the curve. Everything comes back to it as a
-//! [`Message`].
+//! The packet thread never waits for the disk or a worker: everything comes back to it as a
+//! [`Message`]. It runs brief jobs itself, within an [`Allowance`](rhizome_mesh::Allowance).
 
 mod confirming;
 mod driver;
