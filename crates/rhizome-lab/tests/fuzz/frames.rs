@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{SeedableRng, rngs::SmallRng};
 use rhizome_lab::hostile::LabSuite;
-use rhizome_mesh::suite::Shape;
+use rhizome_mesh::suite::{Shape, Share};
 use rhizome_mesh::wire::{Frame, Have, PieceHead, Status};
 use rhizome_mesh::{Identity, Manifest, SignedHeader};
 
@@ -27,6 +27,16 @@ pub fn status(header: &SignedHeader, have: Have) -> Status {
     Status { height, tag, through: 0, backlog: Duration::ZERO, first: 0, haves }
 }
 
+/// The spares of a block's bytes, with the manifests of the `noted` block in them.
+pub fn spares<S: LabSuite>(header: &SignedHeader, bytes: &Bytes, noted: &Bytes) -> Vec<Bytes> {
+    let geometry = header.fields().geometry;
+    let share = |source| Share {
+        chunk: S::chunk(bytes, geometry, source),
+        note: Part::new::<S>(header, noted, source).manifest.bytes().clone(),
+    };
+    S::make_spares(geometry, &(0..geometry.sources()).map(share).collect::<Vec<_>>())
+}
+
 /// One generation of a block, and its manifest.
 pub struct Part {
     header: SignedHeader,
@@ -38,8 +48,16 @@ pub struct Part {
 impl Part {
     /// Signing is deterministic, so with a block's true bytes this is its producer's own manifest.
     pub fn new<S: LabSuite>(header: &SignedHeader, bytes: &Bytes, generation: usize) -> Part {
+        let geometry = header.fields().geometry;
+        let chunk = match generation.checked_sub(geometry.sources()) {
+            Some(spare) => spares::<S>(header, bytes, bytes).swap_remove(spare),
+            None => S::chunk(bytes, geometry, generation),
+        };
+        Part::of_chunk::<S>(header, chunk, generation)
+    }
+
+    pub fn of_chunk<S: LabSuite>(header: &SignedHeader, chunk: Bytes, generation: usize) -> Part {
         let (geometry, identity) = (header.fields().geometry, producer_of(header));
-        let chunk = S::chunk(bytes, geometry, generation);
         let trapdoor = S::trapdoor(&identity.trapdoor_seed(), geometry.width());
         let commitments = S::commit(&trapdoor, &chunk, Shape::of(geometry, generation));
         let manifest = Manifest::sign::<S>(identity, header, generation, commitments);

@@ -5,6 +5,7 @@ mod frames;
 mod mesh;
 #[path = "../../../../fuzz/replay.rs"]
 mod replay;
+mod spares;
 mod world;
 
 #[test]

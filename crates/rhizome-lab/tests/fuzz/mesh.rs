@@ -14,6 +14,8 @@ use crate::world::{HONEST, IDENTITIES, World, draft};
 /// So few that a script soon moves the floor.
 const RETAIN_BLOCKS: usize = 8;
 const MAX_STEPS: usize = 96;
+/// Four generations, which is the least that may have a spare.
+const LEAST_WITH_SPARES: usize = 4 * 35_264;
 
 /// Whatever the script does, the world's assertions hold, and once the hostile nodes are gone each
 /// honest node gets the blocks that the other has.
@@ -85,7 +87,7 @@ impl<S: LabSuite> Script<'_, S> {
                     self.world.nodes[node].mesh.lift_cut_off(IDENTITIES[HONEST + self.which].key())
                 }
             },
-            6 => self.sign_header(argument),
+            6 => self.sign_header(argument, flag),
             7 => {
                 let frame = Frame::Advert(Box::new(self.advert(index)));
                 self.send(frame.to_vec(), flag);
@@ -107,10 +109,13 @@ impl<S: LabSuite> Script<'_, S> {
     }
 
     /// Signs any header at all, and perhaps a hash that no bytes have.
-    fn sign_header(&mut self, bits: u8) {
-        let producer = HONEST + self.which;
-        let (honest, bytes) = draft::<S>(producer, self.height(), self.size());
+    fn sign_header(&mut self, bits: u8, with_spares: bool) {
+        let (producer, height) = (HONEST + self.which, self.height());
+        let size = self.size() + if with_spares { LEAST_WITH_SPARES } else { 0 };
+        let (honest, bytes) = draft::<S>(producer, height, size);
+        let spares = if with_spares { honest.geometry.most_spares() } else { 0 };
         let header = Header {
+            geometry: honest.geometry.with_spares(spares).expect("no more than the most"),
             previous: self.height().min(honest.previous),
             pace: Duration::from_micros(u64::from(u32::MAX) >> (bits & 0x3f)),
             hash: if bits & 0x80 == 0 { honest.hash } else { [0; 32] },
@@ -125,7 +130,7 @@ impl<S: LabSuite> Script<'_, S> {
 
     fn send_of_block(&mut self, kind: u8, index: usize, spoil: bool) {
         let blocks = &self.world.blocks;
-        let Some((header, mut bytes)) = blocks.get(index % blocks.len().max(1)).cloned() else {
+        let Some((header, bytes)) = blocks.get(index % blocks.len().max(1)).cloned() else {
             return;
         };
         if kind == 10 {
@@ -141,10 +146,15 @@ impl<S: LabSuite> Script<'_, S> {
         let producer = frames::producer_of(&header);
         let own = IDENTITIES[HONEST..].iter().any(|hostile| hostile.key() == producer.key());
         let tricks = if own { tricks } else { tricks & 0xf1 };
-        if tricks & 2 != 0 {
-            bytes = draft::<S>(HONEST, header.height() / 2 + 99, header.block_len()).1;
-        }
-        let mut part = Part::new::<S>(&header, &bytes, generation);
+        let other = || draft::<S>(HONEST, header.height() / 2 + 99, header.block_len()).1;
+        let mut part = match generation.checked_sub(header.fields().geometry.sources()) {
+            _ if tricks & 2 == 0 => Part::new::<S>(&header, &bytes, generation),
+            Some(spare) if tricks & 0x10 != 0 => {
+                let chunk = frames::spares::<S>(&header, &other(), &bytes).swap_remove(spare);
+                Part::of_chunk::<S>(&header, chunk, generation)
+            }
+            _ => Part::new::<S>(&header, &other(), generation),
+        };
         if tricks & 4 != 0 {
             part.manifest =
                 Manifest::sign::<S>(producer, &header, generation, vec![tricks; count.into()]);

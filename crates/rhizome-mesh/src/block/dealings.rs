@@ -61,8 +61,6 @@ pub(crate) struct Dealings {
     pub whole: usize,
     /// How many are enough.
     sources: usize,
-    /// It orders some source generation, as it would not if it had enough.
-    wants_more: bool,
     pub pieces_sent: usize,
     /// Generations that it has been sent three times over.
     pub wasted: usize,
@@ -97,7 +95,6 @@ impl Dealings {
             heard: None,
             whole: 0,
             sources: geometry.sources(),
-            wants_more: false,
             pieces_sent: 0,
             wasted: 0,
             status_due: Time::MAX,
@@ -123,13 +120,8 @@ impl Dealings {
         1 + self.served + self.useful.div_ceil(GENERATION_PIECES)
     }
 
-    pub fn note_wants(&mut self) {
-        let mut sources = self.supplies[..self.sources].iter();
-        self.wants_more = self.whole >= self.sources && sources.any(|it| it.have.is_wanted());
-    }
-
     pub fn has_all(&self) -> bool {
-        self.whole >= self.sources && !self.wants_more
+        self.whole >= self.sources
     }
 
     /// Sends a status as soon as may be, and `repeats` more right after.

@@ -178,6 +178,8 @@ impl<S: Suite> Mesh<S> {
 
         let Ok(opened) = found else {
             block.recount(now, generation);
+            // It may have made the block seem whole, and then reviews have stopped.
+            self.next_review = self.next_review.min(now);
             self.counters.forgeries += 1;
             // A tag is short, so the manifest may be a true one of the height's other header.
             if self.catalogue.get(id.height).is_some_and(|listing| listing.disputed) {

@@ -6,7 +6,7 @@ use rhizome_link::Time;
 
 use super::order::MAX_DISTANCE;
 use super::{Mesh, supplier};
-use crate::block::{STATUS_GAP, Stage, Transfer};
+use crate::block::{STATUS_GAP, Spares, Stage, Transfer};
 use crate::catalogue::State;
 use crate::config::ms;
 use crate::peer::Slot;
@@ -110,7 +110,6 @@ impl<S: Suite> Mesh<S> {
         // It keeps asking until it has everything. The answer also tells it that a run is over.
         let interval = ms(self.config.tuning.status_ms);
         let dealings = block.dealings_with(slot);
-        dealings.note_wants();
         if !dealings.has_all() {
             dealings.status_due = dealings.status_due.min(now.max(dealings.status_sent + interval));
         }
@@ -149,6 +148,11 @@ impl<S: Suite> Mesh<S> {
         };
         let (id, age) = (peer.id, block.age(now));
         let mut haves = block.haves.clone();
+        if block.spares == Spares::False {
+            // Else neighbours would think that it has enough, and stop answering.
+            let held = (block.sources()..haves.len()).filter(|&spare| block.is_whole(spare));
+            held.for_each(|spare| haves[spare] = Have::default());
+        }
         let undealt = block.own.is_some() && hide_undealt(now, block, &mut haves);
         for (generation, state) in block.generations.iter().enumerate() {
             if state.is_ordered_from(slot) && block.wants(generation) {
