@@ -215,6 +215,21 @@ fn a_producer_cannot_get_a_relay_blamed_or_other_bytes_delivered() {
 }
 
 #[test]
+fn false_spares_get_nobody_blamed_and_the_block_comes_without_them() {
+    for arithmetic in [Full, Hollow] {
+        let played = alone("false-spares", arithmetic);
+        assert!(played.count("producer_faults") > 0, "nobody tried the spares");
+        assert_eq!(played.count("bad_pieces"), 0);
+        let takers = |wanted| {
+            let is_it =
+                |fact: &&Fact| matches!(fact, Fact::Delivered { height, .. } if *height == wanted);
+            played.facts().filter(is_it).count()
+        };
+        assert_eq!(takers(2), takers(1), "its block reaches as many as an honest one");
+    }
+}
+
+#[test]
 fn far_future_blocks_do_not_push_real_ones_out_of_the_window() {
     let small = attack("far-future", Full);
     let played = survive(&Scenario { blocks: 24, retain_blocks: 8, ..small }, Hollow);

@@ -75,8 +75,15 @@ impl Kind {
     ];
 
     /// The kinds that need a producer's key.
-    pub const PRODUCERS: &[&str] =
-        &["equivocator", "framer", "trapdoor-forger", "far-future", "header-flooder", "runaway"];
+    pub const PRODUCERS: &[&str] = &[
+        "equivocator",
+        "framer",
+        "false-spares",
+        "trapdoor-forger",
+        "far-future",
+        "header-flooder",
+        "runaway",
+    ];
 
     /// Whether it needs a producer's key.
     pub fn is_producer(self) -> bool {
@@ -135,6 +142,7 @@ impl Kind {
 
             "equivocator" => all![Equivocate::new(Twice::Headers)],
             "framer" => all![Equivocate::new(Twice::Manifests)],
+            "false-spares" => all![Equivocate::new(Twice::Spares)],
             "trapdoor-forger" => all![Produce::in_turn(), UseTrapdoor],
             "far-future" => all![Produce::far_ahead()],
             "header-flooder" => all![SignWithoutEnd::far_ahead()],

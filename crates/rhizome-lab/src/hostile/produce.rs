@@ -37,7 +37,7 @@ impl Produce {
     }
 
     /// Publishes if it is time, and gives the block.
-    pub fn publish<S: LabSuite>(&mut self, scene: &mut Scene<S>) -> Option<BlockPlan> {
+    pub fn publish<S: LabSuite>(&mut self, scene: &mut Scene<S>) -> Option<(BlockPlan, Bytes)> {
         let (cue, _) = scene.latest.as_ref().filter(|latest| scene.now - latest.1 >= DELAY)?;
         if std::mem::replace(&mut self.answered, cue.height()) == cue.height() {
             return None;
@@ -46,9 +46,9 @@ impl Produce {
         let height = own_height(scene, self.floor.max(cue.height().checked_add(1)?))?;
         let block = BlockPlan { at: Duration::ZERO, height, size, producer: scene.me.0 };
         let bytes = signed_block(scene, &block);
-        scene.mesh.publish(scene.now, height, bytes).ok()?;
+        scene.mesh.publish(scene.now, height, bytes.clone()).ok()?;
         self.floor = height + 1;
-        Some(block)
+        Some((block, bytes))
     }
 }
 

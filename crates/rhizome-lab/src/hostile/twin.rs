@@ -1,9 +1,10 @@
-//! A producer that shows one block to half of its neighbours, and another to the rest.
+//! A producer that shows one block to half of its neighbours, and another to the rest, or
+//! that makes its spares from another block.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rhizome_mesh::suite::Shape;
+use rhizome_mesh::suite::{Shape, Share};
 use rhizome_mesh::wire::{Frame, PieceHead};
 use rhizome_mesh::{Header, Manifest, Outgoing, PeerId, SignedHeader};
 
@@ -21,6 +22,9 @@ pub(super) enum Twice {
     /// Two sets of manifests under one header. A relay that holds one set sends pieces that fail
     /// against the other, and must not be blamed.
     Manifests,
+    /// Everyone gets the spares of other bytes, with the true manifests in them. Only a check of
+    /// what they restore can tell, and a relay that skipped it would be cut off.
+    Spares,
 }
 
 /// The mesh publishes the first block. On half the links, its frames are swapped for the twin's.
@@ -32,6 +36,9 @@ pub(super) struct Equivocate {
 
 struct Twin {
     bytes: Bytes,
+    /// The block whose manifests go into its spares.
+    noted: Bytes,
+    spares: Vec<Bytes>,
     header: Option<SignedHeader>,
     manifests: BTreeMap<u16, Manifest>,
 }
@@ -48,12 +55,13 @@ impl Equivocate {
         peer: PeerId,
         height: u64,
     ) -> Option<(&mut Twin, SignedHeader)> {
-        let twin = self.twins.get_mut(&height).filter(|_| peer.0.is_multiple_of(2))?;
+        let is_shown = self.twice == Twice::Spares || peer.0.is_multiple_of(2);
+        let twin = self.twins.get_mut(&height).filter(|_| is_shown)?;
         let first = scene.mesh.header(height)?;
         let header = twin.header.get_or_insert_with(|| match self.twice {
             Twice::Headers => Header { hash: S::hash(&twin.bytes), ..first.fields().clone() }
                 .sign::<S>(&scene.config.identity),
-            Twice::Manifests => first.clone(),
+            Twice::Manifests | Twice::Spares => first.clone(),
         });
         let header = header.clone();
         Some((twin, header))
@@ -61,9 +69,26 @@ impl Equivocate {
 }
 
 impl Twin {
-    fn chunk<S: LabSuite>(&self, header: &SignedHeader, generation: u16) -> (Bytes, Shape) {
-        let (geometry, generation) = (header.fields().geometry, generation.into());
-        (S::chunk(&self.bytes, geometry, generation), Shape::of(geometry, generation))
+    fn chunk<S: LabSuite>(
+        &mut self,
+        scene: &Scene<S>,
+        header: &SignedHeader,
+        generation: u16,
+    ) -> Bytes {
+        let (geometry, generation) = (header.fields().geometry, usize::from(generation));
+        let Some(spare) = generation.checked_sub(geometry.sources()) else {
+            return S::chunk(&self.bytes, geometry, generation);
+        };
+        if self.spares.is_empty() {
+            let share = |source| {
+                let noted = S::chunk(&self.noted, geometry, source);
+                let note = sign(scene, header, source, &noted).bytes().clone();
+                Share { chunk: S::chunk(&self.bytes, geometry, source), note }
+            };
+            let sources: Vec<_> = (0..geometry.sources()).map(share).collect();
+            self.spares = S::make_spares(geometry, &sources);
+        }
+        self.spares[spare].clone()
     }
 
     fn manifest<S: LabSuite>(
@@ -72,14 +97,22 @@ impl Twin {
         header: &SignedHeader,
         generation: u16,
     ) -> &Manifest {
-        let (identity, (chunk, shape)) =
-            (&scene.config.identity, self.chunk::<S>(header, generation));
-        self.manifests.entry(generation).or_insert_with(|| {
-            let trapdoor = S::trapdoor(&identity.trapdoor_seed(), shape.width);
-            let commitments = S::commit(&trapdoor, &chunk, shape);
-            Manifest::sign::<S>(identity, header, generation.into(), commitments)
-        })
+        let chunk = self.chunk(scene, header, generation);
+        let sign = || sign(scene, header, generation.into(), &chunk);
+        self.manifests.entry(generation).or_insert_with(sign)
     }
+}
+
+fn sign<S: LabSuite>(
+    scene: &Scene<S>,
+    header: &SignedHeader,
+    generation: usize,
+    chunk: &Bytes,
+) -> Manifest {
+    let (identity, shape) =
+        (&scene.config.identity, Shape::of(header.fields().geometry, generation));
+    let commitments = S::commit(&S::trapdoor(&identity.trapdoor_seed(), shape.width), chunk, shape);
+    Manifest::sign::<S>(identity, header, generation, commitments)
 }
 
 impl<S: LabSuite> Tactic<S> for Equivocate {
@@ -100,12 +133,18 @@ impl<S: LabSuite> Tactic<S> for Equivocate {
             Frame::Status(status) => status.height,
             _ => return Some(outgoing),
         };
+        let only_spares = self.twice == Twice::Spares;
         let Some((twin, header)) = self.twin_for(scene, outgoing.peer, height) else {
             return Some(outgoing);
         };
         let count = outgoing.frames.len() / outgoing.frame_len;
         let frames = match frame {
             Frame::Header { age, .. } => Frame::Header { age, header: header.as_bytes() }.to_vec(),
+            Frame::Manifest { generation, .. } | Frame::Piece(PieceHead { generation, .. }, _)
+                if only_spares && usize::from(generation) < header.fields().geometry.sources() =>
+            {
+                return Some(outgoing);
+            }
             Frame::Manifest { generation, .. } => {
                 let manifest = twin.manifest(scene, &header, generation).bytes();
                 let tag = header.tag();
@@ -114,7 +153,8 @@ impl<S: LabSuite> Tactic<S> for Equivocate {
             Frame::Piece(head, _) => {
                 let key = scene.mesh.overlay().binding_key(outgoing.peer)?;
                 let binding = twin.manifest(scene, &header, head.generation).binding(&key);
-                let (chunk, shape) = twin.chunk::<S>(&header, head.generation);
+                let (chunk, shape) =
+                    (twin.chunk(scene, &header, head.generation), scene.shape(&head)?);
                 let pieces = S::encode(&chunk, shape, count, &mut scene.rng);
                 let pieces: Vec<_> = pieces.iter().collect();
                 return run_of::<S>(outgoing.peer, PieceHead { binding, ..head }, shape, &pieces);
@@ -131,12 +171,15 @@ impl<S: LabSuite> Tactic<S> for Equivocate {
     }
 
     fn tick(&mut self, scene: &mut Scene<S>) {
-        let Some(block) = self.produce.publish(scene) else { return };
+        let Some((block, first)) = self.produce.publish(scene) else { return };
         let bytes = match self.twice {
             Twice::Headers => signed_block(scene, &block),
-            Twice::Manifests => S::block(&block, 0),
+            Twice::Manifests | Twice::Spares => S::block(&block, 0),
         };
-        self.twins.insert(block.height, Twin { bytes, header: None, manifests: BTreeMap::new() });
+        let noted = if self.twice == Twice::Spares { first } else { bytes.clone() };
+        let twin =
+            Twin { bytes, noted, spares: Vec::new(), header: None, manifests: BTreeMap::new() };
+        self.twins.insert(block.height, twin);
         if self.twins.len() > MAX_TWINS {
             self.twins.pop_first();
         }
