@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use rhizome_codec::Geometry;
+use rhizome_codec::{Geometry, Share, make_spares};
 use rhizome_mesh::wire::{Advert, Entry, Frame, Have, Holdings, LANES, PieceHead, Receipt, Status};
 use rhizome_mesh::{Header, Identity, Manifest, Ristretto, SignedHeader};
 
@@ -14,13 +14,17 @@ fn producer() -> Identity {
     Identity::from_secret([1; 32])
 }
 
+fn geometry(len: usize, spares: usize) -> Geometry {
+    Geometry::new(len, 42).and_then(|it| it.with_spares(spares)).expect("a valid geometry")
+}
+
 fn header() -> SignedHeader {
     let header = Header {
         network: [2; 32],
         producer: producer().key(),
         height: 7,
         previous: 5,
-        geometry: Geometry::new(8 << 20, 42).expect("a valid geometry"),
+        geometry: geometry(8 << 20, 15),
         pace: Duration::from_micros(1900),
         generators: [3; 32],
         hash: [4; 32],
@@ -76,6 +80,30 @@ fn frames_are_as_the_document_says() {
         let line = format!("{name}:{};", hex::encode(bytes));
         assert!(document.contains(&line), "docs/protocol.md lacks\n{line}");
     }
+}
+
+/// Another version of the erasure code's crate must not change them unnoticed.
+#[test]
+fn spares_are_as_the_document_says() {
+    let geometry = geometry(600_000, 3);
+    let block: Vec<_> = (0..geometry.block_len()).map(|at| (at % 251) as u8).collect();
+    let share = |generation| Share {
+        chunk: block[geometry.bytes(generation)].to_vec(),
+        note: vec![generation as u8; 96],
+    };
+    let sources: Vec<_> = (0..geometry.sources()).map(share).collect();
+    let hash = blake3::hash(&make_spares(geometry, &sources).unwrap().concat());
+    assert!(PROTOCOL.contains(&*hash.to_hex()), "docs/protocol.md lacks {hash}");
+}
+
+#[test]
+fn a_header_with_more_spares_than_it_may_have_is_malformed() {
+    let with_spares = |spares| {
+        let mut bytes = header().as_bytes().to_vec();
+        assert_eq!(std::mem::replace(&mut bytes[86], spares), 15);
+        SignedHeader::parse(&bytes).is_ok()
+    };
+    assert_eq!([0, 32, 33, 255].map(with_spares), [true, true, false, false]);
 }
 
 #[test]
