@@ -15,7 +15,8 @@ fn plan(text: &str) -> Result<Plan, ScenarioError> {
 #[test]
 fn every_shipped_scenario_resolves_at_every_size_and_is_inside_the_envelope() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let files = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let entries = directory.read_dir().unwrap().chain(directory.join("long").read_dir().unwrap());
+    let files = entries.map(|entry| entry.unwrap().path());
     for file in files.filter(|path| path.extension().is_some_and(|extension| extension == "toml")) {
         for nodes in [16, 40, 3000] {
             let options =
