@@ -90,6 +90,8 @@ broke 90 honest links in their first round. Each caller waits four times longer 
 in the second minute they broke 0.7 links per node, and no random pick was ever lost. New sessions are
 rationed per peer too, because each one makes the layer above start afresh.
 
+[eclipse.md](eclipse.md) says what happened when they all aimed at one node, and why a producer now keeps to 64.
+
 ## Known limits
 
 - The hash has no salt that changes. Someone who chooses a key after seeing the roster needs about twelve

@@ -3,6 +3,7 @@
 //! The producer gets no pieces, so it never has proof against anyone. But its neighbours report their
 //! ranks, and a generation that several of them have without being sent it has got into the mesh. That
 //! test asks nothing about why a root failed, and a few neighbours can neither fake nor spoil it.
+//! Many can. So roots are also timed by the producer's random picks, which nobody can arrange to be.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use crate::Suite;
 use crate::block::Transfer;
 use crate::config::in_ms;
 use crate::overlay::MAX_NEIGHBOURS;
-use crate::peer::{Peer, Slot, Slots};
+use crate::peer::{Peer, Slot, SlotSet, Slots};
 
 /// A generation has spread once one in this many of the producer's neighbours has it from others.
 const WITNESS_SHARE: usize = 3;
@@ -27,6 +28,8 @@ const PRIOR: f32 = 2.0;
 const DISCREDITED: f32 = 0.3;
 /// No one generation counts for more delay than this, in milliseconds.
 const MAX_SPREAD_MS: f32 = 800.0;
+/// How much longer one honest root's way to the random picks may be than another's, in milliseconds.
+const DETOUR_MS: f32 = 50.0;
 /// A root is not judged on fewer generations.
 const FEWEST_JUDGED: usize = 3;
 
@@ -44,6 +47,8 @@ struct Dealt {
     root: Option<Slot>,
     at: Time,
     spread_at: Option<Time>,
+    /// When the first of the random picks had it.
+    seen_afar_at: Option<Time>,
 }
 
 pub(crate) struct Deal {
@@ -54,6 +59,10 @@ pub(crate) struct Deal {
     credit: [f32; MAX_NEIGHBOURS],
     /// How many generations each has been sent that were already out.
     copies: [usize; MAX_NEIGHBOURS],
+    /// Neighbours that have kept things back, and so are no witnesses.
+    suspects: SlotSet,
+    /// The neighbours that the producer drew at random.
+    picks: SlotSet,
 }
 
 impl Deal {
@@ -63,6 +72,8 @@ impl Deal {
             sources: geometry.sources(),
             credit: [1.0; MAX_NEIGHBOURS],
             copies: [0; MAX_NEIGHBOURS],
+            suspects: SlotSet::default(),
+            picks: SlotSet::default(),
         }
     }
 
@@ -70,7 +81,10 @@ impl Deal {
     pub fn note_sent(&mut self, now: Time, generation: usize, slot: Slot) {
         match &mut self.dealt[generation] {
             Some(_) => self.copies[slot] += 1,
-            first => *first = Some(Dealt { root: Some(slot), at: now, spread_at: None }),
+            first => {
+                *first =
+                    Some(Dealt { root: Some(slot), at: now, spread_at: None, seen_afar_at: None })
+            }
         }
     }
 
@@ -86,9 +100,11 @@ impl Deal {
     }
 
     /// Works out each neighbour's credit from its past and from this block so far.
-    pub fn review<S: Suite>(&mut self, now: Time, peers: &Slots<Peer<S>>) {
+    pub fn review<S: Suite>(&mut self, now: Time, peers: &Slots<Peer<S>>, picks: SlotSet) {
+        self.picks = picks;
         let allowed = allowed_ms(peers);
         for (slot, peer) in peers.iter() {
+            self.suspects.set(slot, peer.is_suspect());
             let prior = HALF_CREDIT_MS / (HALF_CREDIT_MS + peer.penalty);
             let (mut good, mut all) = (prior * PRIOR, PRIOR);
             for dealt in self.dealt_to(slot) {
@@ -102,18 +118,34 @@ impl Deal {
 
     /// For each root, how many milliseconds longer than they should its generations took to spread.
     pub fn lateness<S: Suite>(&self, now: Time, peers: &Slots<Peer<S>>) -> Slots<f32> {
-        let mut took = Slots::default();
+        let (mut took, mut took_afar) = (Slots::default(), Slots::default());
         for (slot, peer) in peers.iter() {
-            let times = self.dealt_to(slot).map(|dealt| in_ms(dealt.took(now)).min(MAX_SPREAD_MS));
-            let count = self.dealt_to(slot).count();
-            *took.place(slot) = (count >= FEWEST_JUDGED)
-                .then(|| times.sum::<f32>() / count as f32 - in_ms(peer.one_way()));
+            let one_way = in_ms(peer.one_way());
+            *took.place(slot) = self.mean_ms(now, slot, |it| it.spread_at).map(|ms| ms - one_way);
+            // One pick alone might be hostile, and none is a witness for itself.
+            *took_afar.place(slot) = (self.mean_ms(now, slot, |it| it.seen_afar_at))
+                .filter(|_| self.picks.len() > 1 && !self.picks.contains(slot))
+                .map(|ms| (ms, 2.0 * one_way));
         }
         // When the whole mesh is slow, no root is to blame.
         let best = took.iter().map(|(_, &ms)| ms).fold(f32::MAX, f32::min);
         let usual = best.max(allowed_ms(peers) - RELAYING_MS);
-        took.iter_mut().for_each(|(_, ms)| *ms -= usual);
+        let best_afar = took_afar.iter().map(|(_, &(ms, _))| ms).fold(f32::MAX, f32::min);
+        for (slot, ms) in took.iter_mut() {
+            *ms -= usual;
+            if let Some((afar, there_and_back)) = took_afar.get(slot) {
+                *ms = ms.max(afar - there_and_back - best_afar - DETOUR_MS);
+            }
+        }
         took
+    }
+
+    /// How long a root's generations took to get somewhere, if it had enough to be judged on.
+    fn mean_ms(&self, now: Time, root: Slot, arrival: fn(&Dealt) -> Option<Time>) -> Option<f32> {
+        let took =
+            |dealt: &Dealt| in_ms(arrival(dealt).unwrap_or(now) - dealt.at).min(MAX_SPREAD_MS);
+        let count = self.dealt_to(root).count();
+        (count >= FEWEST_JUDGED).then(|| self.dealt_to(root).map(took).sum::<f32>() / count as f32)
     }
 }
 
@@ -125,19 +157,24 @@ impl Dealt {
 
 /// How long after it reaches its root the producer should hear that a generation has spread.
 fn allowed_ms<S: Suite>(peers: &Slots<Peer<S>>) -> f32 {
-    let mut trips: Vec<_> = peers.iter().map(|(_, peer)| peer.link.min_rtt).collect();
+    let witnesses = peers.iter().filter(|(_, peer)| !peer.is_suspect());
+    let mut trips: Vec<_> = witnesses.map(|(_, peer)| peer.link.min_rtt).collect();
     trips.sort_unstable();
     trips.get(trips.len() / 2).map_or(0.0, |&trip| in_ms(trip)) + RELAYING_MS
 }
 
 impl<S: Suite> Transfer<S> {
     /// Sees whether a generation of the node's own block has spread, now that someone has it whole.
-    pub fn note_spread(&mut self, now: Time, generation: usize) {
+    pub fn note_spread(&mut self, now: Time, generation: usize, holder: Slot) {
         let Some(own) = &mut self.own else { return };
         let Some(dealt) = &mut own.deal.dealt[generation] else { return };
+        if own.deal.picks.contains(holder) {
+            dealt.seen_afar_at.get_or_insert(now);
+        }
         let state = &self.generations[generation];
         let (mut others, mut witnesses) = (0, 0);
-        for (_, with) in self.dealings.iter().filter(|(slot, _)| !state.sent_to.contains(*slot)) {
+        let may_witness = |slot| !state.sent_to.contains(slot) && !own.deal.suspects.contains(slot);
+        for (_, with) in self.dealings.iter().filter(|(slot, _)| may_witness(*slot)) {
             others += usize::from(with.heard.is_some());
             witnesses += usize::from(with.supplies[generation].have.is_whole(state.shape.pieces));
         }

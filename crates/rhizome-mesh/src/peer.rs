@@ -12,6 +12,9 @@ use crate::outbox::Outbox;
 use crate::overlay::MAX_NEIGHBOURS;
 use crate::wire::Holdings;
 
+/// A neighbour with this penalty, in milliseconds, is not believed.
+pub(crate) const SUSPECT_MS: f32 = 100.0;
+
 /// A neighbour's place in every per-neighbour table, for as long as it stays one.
 pub(crate) type Slot = usize;
 
@@ -156,6 +159,10 @@ impl<S: Suite> Peer<S> {
             nonsense: Allowance::new(1, 16),
             surplus: Allowance::new(4_000, 16_000),
         }
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.penalty >= SUSPECT_MS
     }
 
     pub fn one_way(&self) -> Duration {

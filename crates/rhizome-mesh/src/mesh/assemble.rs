@@ -91,6 +91,9 @@ impl<S: Suite> Mesh<S> {
             return self.close_block(now, id.height);
         }
         self.counters.caught_up_blocks += u64::from(block.born.is_none());
+        if block.age(now).is_some() {
+            self.overlay.note_served(now);
+        }
         self.store(id.height);
     }
 

@@ -13,6 +13,8 @@ use crate::block::{Own, Stage};
 use crate::catalogue::{Listing, State};
 use crate::deal::Deal;
 use crate::job::{BlockId, Commit, Task};
+use crate::overlay::Role;
+use crate::peer::SlotSet;
 use crate::supply::generation_time;
 use crate::{Event, Header, Manifest, PublishError, SignedHeader, Suite};
 
@@ -226,7 +228,10 @@ impl<S: Suite> Mesh<S> {
     pub(super) fn review_deals(&mut self, now: Time) {
         for block in self.blocks.values_mut().filter(|block| block.age(now).is_some()) {
             let Some(own) = &mut block.own else { continue };
-            own.deal.review(now, &self.peers);
+            let mut picks = SlotSet::default();
+            let drawn = self.overlay.neighbours().filter(|&(_, role)| role == Role::Pick);
+            drawn.filter_map(|(id, _)| self.peers.slot_of(id)).for_each(|at| picks.set(at, true));
+            own.deal.review(now, &self.peers, picks);
             self.peers.iter_mut().for_each(|(_, peer)| peer.outbox.forget(block.id));
             for (_, dealings) in block.dealings.iter_mut() {
                 dealings.supplies.iter_mut().for_each(|supply| supply.queued = false);

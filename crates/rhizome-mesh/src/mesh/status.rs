@@ -64,7 +64,7 @@ impl<S: Suite> Mesh<S> {
                 dealings.whole = dealings.whole + usize::from(have.is_whole(pieces))
                     - usize::from(old.is_whole(pieces));
                 if have.is_whole(pieces) {
-                    block.note_spread(now, generation);
+                    block.note_spread(now, generation, slot);
                 }
                 block.set_wanted(now, generation, slot, have.is_wanted());
                 let state = &mut block.generations[generation];

@@ -14,6 +14,7 @@ use crate::block::Dealings;
 use crate::catalogue::State;
 use crate::job::Origin;
 use crate::overlay::Role;
+use crate::peer::SUSPECT_MS;
 use crate::routes::Belief;
 use crate::{CutOff, Event, Suite};
 
@@ -27,8 +28,6 @@ const ROOT_GRACE_MS: f32 = 130.0;
 const LATE_MS: f32 = 15.0;
 /// The penalty for that while claiming to have it, or never getting it from anyone.
 const WITHHELD_MS: f32 = 250.0;
-/// The offers of a neighbour with this penalty are not believed.
-const SUSPECT_MS: f32 = 100.0;
 /// A neighbour with this penalty is replaced.
 pub(super) const USELESS_MS: f32 = 600.0;
 /// With fewer neighbours than this, even an idle one is worth keeping.

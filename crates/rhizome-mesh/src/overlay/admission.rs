@@ -88,7 +88,8 @@ impl Overlay {
     /// Finds a slot for a peer that dialled us.
     fn seat_caller(&mut self, now: Time, peer: PeerId, request: Request) -> Option<Role> {
         let standing = self.pool.get(peer)?;
-        if now < standing.shunned_until && !self.is_desperate() {
+        let shunned = now < standing.shunned_until && !self.is_desperate();
+        if shunned || !(standing.in_circle || self.search.is_lonely(now)) {
             return None;
         }
         let most_pickers = 2 * self.tuning.random_picks.ceil() as usize;

@@ -9,11 +9,13 @@
 //! - `search`: surveys of strangers, and whom to dial from them.
 //! - `admission`: who gets a slot, and who makes way.
 //! - `lost`: neighbours that fell silent and may come back.
+//! - `lookout`: noticing that others get blocks and this node does not.
 //!
 //! A node that has enough neighbours looks for no better ones: the trees that carry blocks are worth
 //! more than a few milliseconds on one link.
 
 mod admission;
+mod lookout;
 mod lost;
 mod neighbours;
 mod pool;
@@ -32,6 +34,7 @@ use rhizome_link::{
     Budget, Class, Config, Counters, Endpoint, Event, Incoming, LinkStats, PeerId, Time,
 };
 
+use self::lookout::Lookout;
 use self::lost::Lost;
 use self::neighbours::Neighbours;
 pub use self::neighbours::{Change, Role};
@@ -52,6 +55,8 @@ const FEW: usize = 4;
 /// A node asks others to make way only below this, and is made to give way only above it, so one
 /// eviction never leads to another.
 const PLENTY: usize = 10;
+/// A producer's random picks are its witnesses against false roots, and one alone could lie.
+const PRODUCERS_PICKS: usize = 2;
 const SHUN_TIME: Duration = Duration::from_secs(60);
 
 /// Keeps a node linked to up to [`MAX_NEIGHBOURS`] members of the roster.
@@ -67,6 +72,7 @@ pub struct Overlay {
     pool: Pool,
     search: Search,
     lost: Lost,
+    lookout: Lookout,
     ranges: Vec<ranging::Range>,
     /// How many neighbours this node draws at random.
     picks: usize,
@@ -108,6 +114,7 @@ impl Overlay {
             search: Search::new(if lost.is_empty() { now } else { now + lost::HEAD_START }),
             pool,
             lost,
+            lookout: Lookout::new(now),
             ranges: Vec::new(),
             picks: 0,
             starved: false,
@@ -122,9 +129,10 @@ impl Overlay {
     pub fn with_tuning(mut self, tuning: OverlayTuning) -> Self {
         let target = tuning.target.clamp(1, MAX_NEIGHBOURS);
         self.tuning = OverlayTuning { target, closest_of: tuning.closest_of.max(1), ..tuning };
-        self.picks = ((tuning.random_picks + self.rng.random::<f64>()) as usize).min(target);
+        let picks = (tuning.random_picks + self.rng.random::<f64>()) as usize;
+        self.picks = picks.max(if self.pool.produces() { PRODUCERS_PICKS } else { 0 }).min(target);
         self.lost.count_as_picks(self.picks);
-        self.publish_note();
+        self.publish_note(false);
         self
     }
 
@@ -288,6 +296,7 @@ impl Overlay {
                     let note = Note { open: linked || Note::from(note).open, ..note.into() };
                     self.take_back(now, peer, note);
                     self.search.record(peer, rtt, note);
+                    self.lookout.record(peer, note);
                     self.record_range(peer, rtt);
                 }
             }
@@ -299,13 +308,15 @@ impl Overlay {
     }
 
     fn review(&mut self, now: Time) {
-        self.next_review = self.probe_lost(now).min(self.look_for_neighbours(now));
-        self.publish_note();
+        let next_look = self.look_out(now);
+        self.next_review = self.probe_lost(now).min(self.look_for_neighbours(now)).min(next_look);
+        self.publish_note(self.lookout.is_served(now));
     }
 
-    fn publish_note(&mut self) {
+    fn publish_note(&mut self, served: bool) {
         let degree = self.neighbours.len() as u8;
-        self.endpoint.set_note(Note { degree, open: self.is_open(), starved: self.starved }.into());
+        let note = Note { degree, open: self.is_open(), starved: self.starved, served };
+        self.endpoint.set_note(note.into());
     }
 
     fn dial(&mut self, now: Time, peer: PeerId, role: Role, request: Request) {

@@ -12,6 +12,12 @@ const POOL_SIZE: u64 = 256;
 /// How many of those it may pick at random, and how many may pick it.
 const PICK_POOL_SIZE: u64 = 40;
 
+/// How many of its pool a producer links with while it can find enough of them.
+///
+/// Whoever is eligible and moves next door gets a slot. For a relay that costs little, but 2 % of a
+/// pool is five on average, and five false roots make a block late for everyone.
+const CIRCLE_SIZE: u64 = 64;
+
 /// After a favour the same peer waits this long for the next, and four times longer each time.
 const FAVOUR_WAIT: Duration = Duration::from_secs(10);
 const LONGEST_FAVOUR_WAIT: Duration = Duration::from_secs(640);
@@ -21,15 +27,20 @@ const LONGEST_FAVOUR_WAIT: Duration = Duration::from_secs(640);
 /// Hostile nodes can dial everyone, and sixty of them could fill any node's slots. A hash of each
 /// pair of keys admits only 256 members per node, so they can reach only their share of those.
 pub fn eligible(roster: &Roster, a: PeerId, b: PeerId) -> bool {
+    is_among(POOL_SIZE, roster, a, b)
+}
+
+/// Whether each is among the `size` members, on average, that come first for the other.
+fn is_among(size: u64, roster: &Roster, a: PeerId, b: PeerId) -> bool {
     let members = roster.len() as u64;
-    if a == b || members <= POOL_SIZE {
+    if a == b || members <= size {
         return a != b;
     }
     let mut keys = [roster.member(a).key, roster.member(b).key];
     keys.sort_unstable();
     let hash = blake3::keyed_hash(&roster.network_id(), keys.as_flattened());
     let lot = u64::from_le_bytes(std::array::from_fn(|i| hash.as_bytes()[i]));
-    lot < u64::MAX / members * POOL_SIZE
+    lot < u64::MAX / members * size
 }
 
 /// Whether `picker` may have `picked` as one of its random neighbours.
@@ -47,6 +58,8 @@ fn may_pick(roster: &Roster, picker: PeerId, picked: PeerId) -> bool {
 
 pub(super) struct Standing {
     pub peer: PeerId,
+    /// Whether we link with it even when we could find others.
+    pub in_circle: bool,
     /// Whether we may draw it at random, and whether it may draw us.
     pub pickable: bool,
     pub may_pick_us: bool,
@@ -91,6 +104,7 @@ impl Pool {
         let my_ip = roster.member(me).address.ip();
         let standing = |peer| Standing {
             peer,
+            in_circle: !roster.member(me).producer || is_among(CIRCLE_SIZE, &roster, me, peer),
             pickable: may_pick(&roster, me, peer),
             may_pick_us: may_pick(&roster, peer, me),
             sibling: roster.member(peer).address.ip() == my_ip,
@@ -121,8 +135,8 @@ impl Pool {
                 gone.push(peer);
             }
             if let Some(new) = self.get_mut(peer) {
-                let Standing { sibling, pickable, may_pick_us, .. } = *new;
-                *new = Standing { sibling, pickable, may_pick_us, ..standing };
+                let Standing { sibling, in_circle, pickable, may_pick_us, .. } = *new;
+                *new = Standing { sibling, in_circle, pickable, may_pick_us, ..standing };
             }
         }
         gone
@@ -162,6 +176,11 @@ impl Pool {
         let produces = |peer| self.roster.member(peer).producer;
         let ranging = probe && self.get(peer).is_none() && (produces(peer) || produces(self.me));
         (ranging || self.allows(peer)).then(|| self.contact(peer))
+    }
+
+    /// Whether the node whose pool this is produces.
+    pub fn produces(&self) -> bool {
+        self.roster.member(self.me).producer
     }
 
     pub fn roster(&self) -> &Roster {

@@ -24,6 +24,10 @@ const STEP: usize = 2;
 const FIRST_STEP: usize = 6;
 /// The pause after a survey that found nobody. It doubles up to 32 times this for a node with plenty.
 const PAUSE: Duration = Duration::from_millis(400);
+/// A node whose survey is answered by fewer than one in this many looks beyond its circle...
+const SILENT_SURVEY: usize = 4;
+/// ...for this long, or until one is answered well.
+const LONELY_FOR: Duration = Duration::from_secs(5);
 
 struct Candidate {
     peer: PeerId,
@@ -43,6 +47,11 @@ struct Survey {
 }
 
 impl Survey {
+    fn was_silent(&self) -> bool {
+        let answers = self.candidates.iter().filter(|candidate| candidate.echo.is_some());
+        answers.count() * SILENT_SURVEY < self.candidates.len()
+    }
+
     /// The first that may be picked and has not failed to answer, once it has answered.
     fn pick(&self, now: Time) -> Option<PeerId> {
         let waiting = now - self.started < ANSWERS_DUE;
@@ -68,11 +77,12 @@ pub(super) struct Search {
     next_survey: Time,
     /// Surveys begun since a dial of ours last succeeded.
     attempts: u32,
+    lonely_until: Time,
 }
 
 impl Search {
     pub fn new(first_survey: Time) -> Search {
-        Search { survey: None, next_survey: first_survey, attempts: 0 }
+        Search { survey: None, next_survey: first_survey, attempts: 0, lonely_until: Time::ZERO }
     }
 
     /// Cuts any pause short, because the node's needs have changed.
@@ -97,6 +107,11 @@ impl Search {
         }
     }
 
+    /// Whether most members seem to be out of reach. No few of them can make it seem so.
+    pub fn is_lonely(&self, now: Time) -> bool {
+        now < self.lonely_until
+    }
+
     /// Whether a whole survey has come to nothing.
     fn is_failing(&self) -> bool {
         self.attempts > u32::from(self.survey.is_some())
@@ -106,7 +121,8 @@ impl Search {
 impl Overlay {
     /// Returns when to call again.
     pub(super) fn look_for_neighbours(&mut self, now: Time) -> Time {
-        if self.search.survey.take_if(|survey| now - survey.started >= SURVEY_TIME).is_some() {
+        if let Some(survey) = self.search.survey.take_if(|it| now - it.started >= SURVEY_TIME) {
+            self.search.lonely_until = if survey.was_silent() { now + LONELY_FOR } else { now };
             self.search.next_survey = now + self.pause();
         }
         if self.search.survey.is_none() {
@@ -151,6 +167,7 @@ impl Overlay {
     fn start_survey(&mut self, now: Time) {
         let desperate = self.is_desperate();
         let mut strangers: Vec<_> = (self.pool.allowed())
+            .filter(|it| it.in_circle || self.search.is_lonely(now))
             .filter(|it| desperate || now >= it.avoided_until.max(it.shunned_until))
             .filter(|it| !self.neighbours.contains(it.peer))
             .filter(|it| self.dials.iter().all(|dial| dial.0 != it.peer))

@@ -31,20 +31,31 @@ pub struct Note {
     pub open: bool,
     /// Whether it lacks a route to a producer.
     pub starved: bool,
+    /// Whether it has just had a live block.
+    pub served: bool,
 }
 
 const DEGREE: u8 = 0x0f;
 const OPEN: u8 = 0x10;
 const STARVED: u8 = 0x20;
+const SERVED: u8 = 0x40;
 
 impl From<u8> for Note {
     fn from(byte: u8) -> Note {
-        Note { degree: byte & DEGREE, open: byte & OPEN != 0, starved: byte & STARVED != 0 }
+        Note {
+            degree: byte & DEGREE,
+            open: byte & OPEN != 0,
+            starved: byte & STARVED != 0,
+            served: byte & SERVED != 0,
+        }
     }
 }
 
 impl From<Note> for u8 {
     fn from(note: Note) -> u8 {
-        note.degree.min(DEGREE) | (u8::from(note.open) * OPEN) | (u8::from(note.starved) * STARVED)
+        note.degree.min(DEGREE)
+            | (u8::from(note.open) * OPEN)
+            | (u8::from(note.starved) * STARVED)
+            | (u8::from(note.served) * SERVED)
     }
 }

@@ -19,6 +19,8 @@ const SILENCE_MS: f32 = 300.0;
 const CROWDED_MS: f32 = 100.0;
 /// What each lane counts against a root that is on trial. One lane that fails holds up a block.
 const TRIAL_MS: f32 = 60.0;
+/// So a suspect gets none, however near it is and however many the others have.
+const LAST_RESORT_MS: f32 = 1000.0;
 
 #[derive(Default)]
 pub(super) struct Roots {
@@ -71,11 +73,16 @@ impl Roots {
                 if silent.contains(slot) || heard.get(slot).is_none() { SILENCE_MS } else { 0.0 };
             // Its neighbours would not believe a root that had more lanes than this.
             let crowded = if lanes > tuning.root_lanes as f32 { CROWDED_MS } else { 0.0 };
+            let doubt = match way.belief {
+                Belief::Established => 0.0,
+                Belief::OnTrial => TRIAL_MS * lanes,
+                Belief::Suspect => LAST_RESORT_MS,
+            };
             f32::from(way.delay)
                 + crowded
                 + way.handicap
                 + silence
-                + if way.belief == Belief::OnTrial { TRIAL_MS * lanes } else { 0.0 }
+                + doubt
                 + lanes * tuning.root_step_ms * slowness.max(1.0)
         };
         let mut moved = 0;

@@ -22,6 +22,8 @@ fn a_large_roster_admits_about_256_members_for_each() {
 fn an_ineligible_caller_gets_no_answer() {
     let mut world = World::new(3000, 0.0, 1, |node| node as u32);
     world.start(0, &[]);
+    // By now it has found nobody, and so takes anyone who is eligible.
+    world.run(ms(1000));
     let callers: Vec<_> = (1..40).collect();
     for &caller in &callers {
         world.corrupt(caller);
@@ -31,6 +33,62 @@ fn an_ineligible_caller_gets_no_answer() {
     let admitted = callers.into_iter().filter(|&node| eligible(&world.roster, id(0), id(node)));
     assert_eq!(world.nodes[0].joined, admitted.collect());
     assert!(!world.nodes[0].joined.is_empty());
+}
+
+#[test]
+fn a_producer_keeps_to_a_quarter_of_its_pool_and_a_relay_does_not() {
+    let mut world = World::new(256, 0.0, 1, |node| node as u32);
+    world.tuning = OverlayTuning { closest_of: 1, ..OverlayTuning::default() };
+    (0..256).for_each(|node| world.start(node, &[]));
+    let mut met = [BTreeSet::new(), BTreeSet::new()];
+    for _ in 0..20 {
+        world.run(ms(2000));
+        for (node, met) in met.iter_mut().enumerate() {
+            met.extend(world.nodes[node].joined.clone());
+            world.start(node, &[]);
+        }
+    }
+    let [producer, relay] = met.map(|met| met.len());
+    assert!(producer < 85 && relay > 100, "{producer} and {relay}");
+}
+
+#[test]
+fn a_producer_that_finds_nobody_else_links_with_anyone_in_its_pool() {
+    let mut world = World::new(256, 0.3, 1, |node| node as u32);
+    for other in 1..10 {
+        world.start(0, &[]);
+        world.start(other, &[]);
+        world.run_until(ms(10_000), |world| world.degree(0) == 1);
+        world.stop(other);
+    }
+}
+
+#[test]
+fn a_node_with_only_false_neighbours_learns_from_strangers_that_blocks_flow() {
+    const HONEST: usize = 60;
+    let victim = 1;
+    let others = || (0..HONEST).filter(|&node| node != victim);
+    let mut world = World::new(HONEST + 12, 0.3, 1, |node| node as u32);
+    (HONEST..HONEST + 12).for_each(|node| world.corrupt(node));
+    world.start(victim, &[]);
+    for node in others() {
+        world.nodes[node].side = 1;
+        world.start(node, &[]);
+    }
+    world.run(ms(15_000));
+    others().for_each(|node| world.nodes[node].side = 0);
+
+    // While no block flows, the liars alone move nothing.
+    let before = world.nodes[victim].joined.clone();
+    assert!(before.len() >= 11 && before.iter().all(|&peer| peer >= HONEST));
+    world.run(ms(10_000));
+    assert_eq!(world.nodes[victim].joined, before);
+
+    for _ in 0..2 {
+        others().for_each(|node| world.act(node, |overlay, now| overlay.note_served(now)));
+        world.run(ms(2000));
+    }
+    assert!(world.mutual(victim).any(|peer| peer < HONEST));
 }
 
 #[test]

@@ -1,0 +1,85 @@
+# When all the hostile nodes aim at one
+
+Sixteen diallers among 100 nodes could leave a node without any block. That is far beyond 2 %, but 2 % of 3,000
+is sixty nodes, and they may all move next to one victim or to the producer. All figures here are simulated, on
+measured cities unless stated, with 8 MiB blocks at 30 % loss, in milliseconds and from one run each.
+
+## What we found
+
+A node may link with 256 members, so about five hostile ones can reach it however large the roster is, and
+eleven or more for one node in sixty. They all get in, because they are the nearest. With 20 among 1,000:
+
+| Aimed at | Kind | p99 of blocks 1, 2 and 3 |
+|---|---|---|
+| A relay that restarts with an empty disk | `dialler` | 946, 682, 748; once back, the victim took at most 902 |
+| The producer | `withholder` | 1233, 887, 771 |
+| The producer | `dialler` | 1288, 1152, 1026 |
+| The producer | `sinkhole` | **1521, 1663, 1672** |
+
+So we had worried about the wrong node. A relay needs two or three honest neighbours, and its random links nearly
+always give it those. The producer had seven hostile neighbours of twelve, `on-time` broke at 2 %, and it did not
+get better from block to block.
+
+With twelve diallers among 250 nodes, which puts every node in the place of that one in sixty, one node in two
+runs never got a block.
+
+## A smaller circle for the producer
+
+We first had every node keep to a part of its pool, with the rest as a reserve for the small side of a partition.
+That cured the sinkholes (1121, 735, 718 with 96), but near links got longer. With no hostile node among 600, the
+p99 from Frankfurt was 670 with 256, 718 with 96 and 737 with 64, and from Sydney 746, 767 and 770. Probing the
+whole circle at once did not win that back.
+
+So only producers do it, and keep to 64. At 2 % that leaves 1.3 hostile members on average; by the Poisson formula
+one producer in 25 has four or more, and one in 100 five or more. A producer uses the reserve while fewer than a
+quarter of its probes are answered, which no few members can bring about. A roster in which everybody produces
+pays the 25 to 70 ms above.
+
+## Why the ring did not get better
+
+Listing the producer's verdicts showed three faults.
+
+- A root that had just been caught got a lane again, because its penalty of 250 ms was less than what a seventh
+  lane cost at a distant honest root. Now a suspect gets none while there is anyone else.
+- The time allowed for a generation to spread came from the median neighbour, which was next door, so honest
+  roots were all overdue and lost their credit. Suspects now count neither there nor as witnesses.
+- Four liars are a third of the witnesses, and can vouch for each other. So roots are also timed by the
+  producer's random picks, which nobody can arrange to be. It always has two, because a lone one could frame
+  the honest roots. Tried by itself this made no difference; without it, seven sinkholes among 60 still held
+  every block to 1,820.
+
+The slowest delivery of the third block, with seven hostile nodes beside a producer in Singapore, among 40 on the
+built-in map, for seeds 1 to 6. Spare generations came in between too.
+
+| Kind | Before | After |
+|---|---|---|
+| `polluter` | 2386, 974, 1590, 2572, 1424, 1212 | 819, 751, 780, 824, 811, 820 |
+| `sinkhole` | 1661, 1925, 1455, 1320, 1880, 1504 | 1111, 787, 786, 973, 803, 778 |
+
+## The first block is still dear
+
+Nothing shows a false root up but a block. In `hostile-around-producer`, four of 40, the first block's slowest
+delivery over eight seeds:
+
+| | Mean | Worst |
+|---|--:|--:|
+| Before | 1282 | 1591 |
+| Now | 1218 | 1519 |
+| 20 % spare generations | 1205 | 1440 |
+| At most 4 lanes a root, not 6 | 1188 | 1476 |
+| At most 3 | 1120 | 1361 |
+
+Three looked like the answer, and cost only 7 to 42 ms among 500 honest nodes. But it makes nearly every
+neighbour a root, and with 2 % of hostile nodes placed at random among 1,000 the p99 rose from 655, 832 and 766 to
+812, 894 and 996. We kept six.
+
+## A node that hears nothing
+
+Neighbours that claim a route and pass nothing on look like a producer with nothing to say, and no block ever
+comes to judge them by. Treating silence as starvation would have every node swap neighbours whenever the chain is
+idle, and towards whoever claims to be fed. So each echo says whether its sender has just had a live block, a node
+that has had none asks twelve strangers a second, and it believes half of them (`overlay/lookout.rs`). It then
+draws one random neighbour afresh.
+
+With 16 diallers among 100 nodes every node now got every block in three runs of three. The slowest took 7.8 to
+8.8 s for the first block, and from the fourth on all were within 1.5 s. `on-time` still breaks there.
