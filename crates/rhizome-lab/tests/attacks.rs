@@ -3,11 +3,13 @@
 #![cfg(test)]
 
 use std::collections::BTreeSet;
+use std::thread;
+use std::time::Duration;
 
 use rhizome_lab::check::judge;
 use rhizome_lab::hostile::Kind;
 use rhizome_lab::map::Map;
-use rhizome_lab::plan::{NodeId, Plan};
+use rhizome_lab::plan::{NodeId, Plan, Role};
 use rhizome_lab::record::Fact;
 use rhizome_lab::report::{Report, Verdict};
 use rhizome_lab::scenario::Scenario;
@@ -16,6 +18,7 @@ use rhizome_lab::sim::{Run, Settings, simulate};
 
 /// Enough generations for every lane to carry one.
 const SMALL_BLOCK: usize = 1_400_000;
+const DEADLINE: Duration = Duration::from_millis(1500);
 
 struct Played {
     plan: Plan,
@@ -150,6 +153,19 @@ fn a_producer_ringed_by_hostile_roots_is_soon_nearly_as_quick_as_without() {
     assert!(ringed < plain * 1.3, "{ringed} ms against {plain}");
 }
 
+/// Seven of its twelve neighbours are far more than the promises allow for, and the first block may be late.
+#[test]
+fn a_producer_whose_neighbours_are_mostly_hostile_finds_them_out_within_two_blocks() {
+    for kind in ["polluter", "sinkhole"] {
+        let scenario = format!(
+            "blocks = 3\nproducer_city = 'Singapore'\n\
+             group = [{{ count = 7, beside = 'producers', hostile = '{kind}' }}]"
+        );
+        let report = play(&Scenario::parse(&scenario).unwrap(), Hollow).report;
+        assert!(report.latency_ms.by_block[&3].max < 1500.0, "{kind}\n{report}");
+    }
+}
+
 #[test]
 fn false_routes_and_ranks_delay_no_block_past_its_deadline() {
     let honest = alone("observer", Hollow);
@@ -273,15 +289,43 @@ fn a_mix_of_every_kind_causes_no_wrong_answer() {
     played.assert_held(&["right-bytes", "once", "clean", "cut-off", "fair", "footprint"]);
 }
 
-#[test]
-fn without_the_check_one_polluter_in_forty_ruins_most_deliveries() {
-    let hostile_kinds = vec!["polluter".into()];
-    let scenario = Scenario { blocks: 2, hostile: 0.02, hostile_kinds, ..Scenario::default() };
-    survive(&scenario, Hollow).assert_held(&["cut-off"]);
+/// The share of deliveries that are late without the check, in a scenario that holds with it.
+fn ruined_without_the_check(scenario: &Scenario) -> f64 {
+    survive(scenario, Hollow).assert_held(&["cut-off"]);
 
-    let ruined = play(&scenario, Unchecked).report;
-    assert_eq!(ruined.verdict("cut-off"), Some(Verdict::Broken));
-    assert!(ruined.latency_ms.overall.as_ref().unwrap().p50 > 1500.0, "{ruined}");
+    let ruined = play(scenario, Unchecked);
+    assert_eq!(ruined.report.verdict("cut-off"), Some(Verdict::Broken));
+    let is_owed = |node| node != 0 && ruined.plan.node(node).role == Role::Honest;
+    let owed: Vec<_> = ruined.run.trace.iter().filter(|row| is_owed(row.node)).collect();
+    let late = owed.iter().filter(|row| row.latency.is_none_or(|time| time > DEADLINE));
+    late.count() as f64 / owed.len() as f64
+}
+
+/// Everything below a polluter is spoilt. One that is placed at random may have a third of the mesh
+/// below it or all, but the producer's nearest neighbour is the root of whole lanes.
+#[test]
+fn without_the_check_one_polluter_beside_the_producer_ruins_nearly_every_delivery() {
+    let scenario = r#"
+        blocks = 2
+        group = [{ count = 1, beside = "producers", hostile = "polluter" }]
+    "#;
+    let share = ruined_without_the_check(&Scenario::parse(scenario).unwrap());
+    assert!(share > 0.9, "only {share:.2} were late");
+}
+
+#[test]
+#[ignore = "takes minutes; .ci/run includes it"]
+fn without_the_check_two_percent_placed_at_random_ruin_most_deliveries() {
+    let hostile_kinds = vec!["polluter".into()];
+    let scenario =
+        Scenario { nodes: 300, blocks: 1, hostile: 0.02, hostile_kinds, ..Scenario::default() };
+    let placements = [1, 2, 3, 4].map(|seed| Scenario { seed, ..scenario.clone() });
+    let shares = thread::scope(|scope| {
+        let runs = placements.each_ref().map(|it| scope.spawn(|| ruined_without_the_check(it)));
+        runs.map(|run| run.join().unwrap())
+    });
+    println!("late: {shares:.2?}");
+    assert!(shares.iter().sum::<f64>() > 0.5 * shares.len() as f64, "{shares:.2?}");
 }
 
 #[test]
