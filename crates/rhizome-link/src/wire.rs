@@ -2,8 +2,8 @@
 
 use crate::Dropped;
 
-/// The version of the wire format. Nodes of different versions do not link.
-pub const VERSION: u8 = 1;
+/// The version of the wire format, the mesh's frames included. Nodes of different versions do not link.
+pub const VERSION: u8 = 2;
 
 pub(crate) const HEADER_LEN: usize = 8;
 pub(crate) const TAG_LEN: usize = 16;

@@ -1,7 +1,7 @@
 //! Links coming up, or rightly not.
 
 use rand::RngExt;
-use rhizome_link::{Config, Dropped, Endpoint, Event, Parting};
+use rhizome_link::{Config, Dropped, Endpoint, Event, Parting, VERSION};
 
 use crate::net::{Net, config, contact, id, ms, quantile};
 
@@ -94,7 +94,10 @@ fn another_network_version_or_key_is_counted_and_gets_no_answer() {
     };
     assert_eq!(drops_with(|it| it.network_id[0] = 0, None).dropped(Dropped::OtherNetwork), 1);
     assert_eq!(drops_with(|it| it.network_id[31] = 0, None).dropped(Dropped::Forged), 1);
-    assert_eq!(drops_with(|_| (), Some(2)).dropped(Dropped::OtherVersion), 1);
+    // Release 0.1.0 speaks version 1, and could read none of today's block headers.
+    for version in [1, VERSION + 1] {
+        assert_eq!(drops_with(|_| (), Some(version)).dropped(Dropped::OtherVersion), 1);
+    }
     assert_eq!(drops_with(|it| it.link_secret = [99; 32], None).dropped(Dropped::Stranger), 1);
 }
 

@@ -156,7 +156,7 @@ fn unseal<'a>(slot: &'a [u8], key: &[u8; 32]) -> Option<&'a [u8]> {
 /// Whose data a directory holds. It is the first slot of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
-    /// The layout of the directory and its files.
+    /// The layout of the directory and its files, and of the signed headers and manifests in them.
     pub format: u32,
     pub network: [u8; 32],
     pub key: [u8; 32],
@@ -167,7 +167,7 @@ impl Label {
     const CHECKSUM_KEY: &[u8; 32] = b"rhizome v1 data directory label.";
 
     pub fn new(network: [u8; 32], key: [u8; 32]) -> Self {
-        Self { format: 1, network, key }
+        Self { format: 2, network, key }
     }
 
     /// The key for the checksums of this owner's records.

@@ -4,7 +4,7 @@ use std::io;
 
 use rhizome_mesh::CutOff;
 
-use super::{HISTORY, TestBlock, delivered, entries, open, story, try_open};
+use super::{FakeDisk, HISTORY, TestBlock, delivered, entries, open, story, try_open};
 use crate::{
     entry::CursorError,
     store::{
@@ -145,4 +145,13 @@ fn a_directory_serves_one_process_of_one_node_of_one_network() {
     assert!(matches!(open(9, 2), Err(OpenError::OtherNetwork)));
     assert!(matches!(open(1, 9), Err(OpenError::OtherNode([2, ..]))));
     open(1, 2).unwrap();
+}
+
+/// Its block headers no longer parse, so the mesh would start as if it held and had signed nothing.
+#[test]
+fn a_directory_of_the_first_release_is_refused() {
+    let disk = FakeDisk::default();
+    let label = Label { format: 1, ..Label::new([1; 32], [2; 32]) };
+    Store::open(disk.clone(), label, HISTORY, [0; 32]).unwrap();
+    assert!(matches!(try_open(&disk), Err(OpenError::Format(1))));
 }
