@@ -10,7 +10,7 @@ use rhizome_lab::check::judge;
 use rhizome_lab::hostile::Kind;
 use rhizome_lab::map::Map;
 use rhizome_lab::plan::{NodeId, Plan, Role};
-use rhizome_lab::record::Fact;
+use rhizome_lab::record::{Fact, Record};
 use rhizome_lab::report::{Report, Verdict};
 use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::Arithmetic::{self, Full, Hollow, Unchecked};
@@ -236,12 +236,17 @@ fn false_spares_get_nobody_blamed_and_the_block_comes_without_them() {
         let played = alone("false-spares", arithmetic);
         assert!(played.count("producer_faults") > 0, "nobody tried the spares");
         assert_eq!(played.count("bad_pieces"), 0);
-        let takers = |wanted| {
-            let is_it =
-                |fact: &&Fact| matches!(fact, Fact::Delivered { height, .. } if *height == wanted);
-            played.facts().filter(is_it).count()
+        let times = |wanted| {
+            let time = move |record: &Record| match record.fact {
+                Fact::Delivered { height, .. } if height == wanted => Some(record.at_us),
+                _ => None,
+            };
+            played.run.records.iter().filter_map(time).collect::<Vec<_>>()
         };
-        assert_eq!(takers(2), takers(1), "its block reaches as many as an honest one");
+        let (honest, own) = (times(1), times(2));
+        assert_eq!(own.len(), honest.len(), "its block reaches as many as an honest one");
+        let spread = own.iter().max().unwrap() - own.iter().min().unwrap();
+        assert!(spread < 1_000_000, "some node took the spares for true, and had to start again");
     }
 }
 
