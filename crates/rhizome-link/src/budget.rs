@@ -19,6 +19,11 @@ impl Budget {
         Budget { interval, slack: interval * burst.saturating_sub(1), repaid_at: Time::ZERO }
     }
 
+    /// The same, for so many events a second.
+    pub fn per_second(events: u32, burst: u32) -> Budget {
+        Budget::new(Duration::from_secs(1) / events, burst)
+    }
+
     /// Whether one more event is allowed now. If so, it is counted.
     pub fn take(&mut self, now: Time) -> bool {
         let allowed = self.repaid_at <= now + self.slack;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rhizome_link::{LinkStats, Pacer, PeerId, Time};
+use rhizome_link::{Budget, LinkStats, PeerId, Time};
 
 use crate::Suite;
 use crate::inbox::Inbox;
@@ -83,24 +83,6 @@ impl SlotSet {
     }
 }
 
-/// Counts events against a steady allowance, so that a neighbour cannot make work without end.
-pub(crate) struct Allowance(Pacer);
-
-impl Allowance {
-    pub fn new(per_second: u64, at_once: usize) -> Allowance {
-        Allowance(Pacer::new(per_second * 8, at_once))
-    }
-
-    /// Uses up one event, if one is left.
-    pub fn take(&mut self, now: Time) -> bool {
-        let left = self.0.available(now) >= 1;
-        if left {
-            self.0.spend(now, 1);
-        }
-        left
-    }
-}
-
 pub(crate) struct Peer<S: Suite> {
     pub id: PeerId,
     pub joined_at: Time,
@@ -121,15 +103,15 @@ pub(crate) struct Peer<S: Suite> {
     /// The heights that it knows of, and when it first said.
     pub holdings: Option<(Holdings, Time)>,
     /// Small frames that it may make this node send.
-    pub replies: Allowance,
+    pub replies: Budget,
     /// Statuses that are read. A few bytes can speak of a thousand generations.
-    pub statuses: Allowance,
+    pub statuses: Budget,
     /// Stored blocks that it may make this node read.
-    pub loads: Allowance,
+    pub loads: Budget,
     /// Forged or malformed frames that it may send before it is replaced.
-    pub nonsense: Allowance,
+    pub nonsense: Budget,
     /// Useless pieces and repeated manifests that it may send before it is replaced.
-    pub surplus: Allowance,
+    pub surplus: Budget,
 }
 
 impl<S: Suite> Peer<S> {
@@ -153,11 +135,11 @@ impl<S: Suite> Peer<S> {
             backlog: Duration::ZERO,
             penalty,
             holdings: None,
-            replies: Allowance::new(500, 200),
-            statuses: Allowance::new(4_000, 4_000),
-            loads: Allowance::new(8, 8),
-            nonsense: Allowance::new(1, 16),
-            surplus: Allowance::new(4_000, 16_000),
+            replies: Budget::per_second(500, 200),
+            statuses: Budget::per_second(4_000, 4_000),
+            loads: Budget::per_second(8, 8),
+            nonsense: Budget::per_second(1, 16),
+            surplus: Budget::per_second(4_000, 16_000),
         }
     }
 
