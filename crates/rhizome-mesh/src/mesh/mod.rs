@@ -1,6 +1,7 @@
 //! The node's state machine. This file holds its state and its clockwork; each file beside it
 //! adds one concern.
 
+mod adverts;
 mod assemble;
 mod catch_up;
 mod check;

@@ -1,4 +1,4 @@
-//! Following the overlay's choice of neighbours, and keeping routes through them.
+//! Following the overlay: neighbours that come and go, and what their links measure.
 
 use std::time::Duration;
 
@@ -8,21 +8,14 @@ use super::Mesh;
 use super::trust::USELESS_MS;
 use crate::config::in_ms;
 use crate::overlay::Change;
-use crate::peer::{Peer, Slot};
-use crate::routes::{Routes, Way};
-use crate::wire::{Advert, Frame, LANES};
+use crate::peer::Peer;
+use crate::routes::Way;
 use crate::{Event, Suite};
 
-/// How long routes to a producer are kept once it is neither expected nor sending.
-const KEEP_ROUTES: Duration = Duration::from_secs(5);
 /// A neighbour that leaves after this much silence has failed, rather than made room for another.
 const DEAD: Duration = Duration::from_millis(700);
 /// However many neighbours have just left, they take no more than this many places in a new block.
 const MAX_PARTED: usize = 3;
-/// The most producers that routes are kept for, counting unexpected ones.
-const MAX_ROUTES: usize = 16;
-/// The bits that one lane of an 8 MiB block takes at 30 % loss. Only ratios of prices matter.
-const LANE_BITS: u32 = 108_000_000 / LANES as u32;
 /// Loss beyond this counts against a link; up to it, estimates differ mostly by chance.
 const USUAL_LOSS: f32 = 0.42;
 
@@ -93,86 +86,5 @@ impl<S: Suite> Mesh<S> {
             *self.ways.place(slot) =
                 Some(Way { delay, handicap, belief: self.trust.belief(peer.id) });
         }
-    }
-
-    pub(super) fn hear_advert(&mut self, now: Time, slot: Slot, advert: Advert) {
-        let Some((&producer, (routes, _))) =
-            self.routes.iter_mut().find(|(_, (routes, _))| routes.is_for(&advert))
-        else {
-            return;
-        };
-        routes.hear(slot, advert);
-        // A block is already on its way and offers have to stay ahead of it.
-        let racing = routes.is_incomplete()
-            && self
-                .blocks
-                .values()
-                .any(|block| block.producer == producer && block.age(now).is_some());
-        if racing {
-            self.next_upkeep = self.next_upkeep.min(now + Duration::from_millis(3));
-        }
-    }
-
-    /// Makes sure that routes to this producer are being built.
-    pub(super) fn need_routes(&mut self, now: Time, producer: PeerId) {
-        if let Some((_, needed_at)) = self.routes.get_mut(&producer) {
-            *needed_at = now;
-        } else if self.config.tuning.offers && self.routes.len() < MAX_ROUTES {
-            let key = &self.config.roster.member(producer).key;
-            self.routes.insert(producer, (Routes::new(key, producer == self.me), now));
-            self.next_upkeep = self.next_upkeep.min(now);
-        }
-    }
-
-    pub(super) fn keep_routes(&mut self, now: Time) {
-        let newest = || self.catalogue.newest_first().next().map(|listing| listing.header.height());
-        let height = self.current_height.or_else(newest).unwrap_or(0);
-        let expected = self.config.roster.upcoming(height, self.config.tuning.warm_producers);
-        for &producer in &expected {
-            self.need_routes(now, producer);
-        }
-        self.routes.retain(|_, (_, needed_at)| now - *needed_at < KEEP_ROUTES);
-
-        let lane_time = LANE_BITS / self.config.uplink_mbit.min(self.config.downlink_mbit);
-        let mut adverts = Vec::new();
-        for (&producer, (routes, _)) in
-            self.routes.iter_mut().filter(|(_, kept)| kept.0.is_due(now))
-        {
-            if producer != self.me
-                && let Some(one_way) = self.overlay.range(now, producer)
-            {
-                routes.set_range(one_way, &self.config.tuning);
-            }
-            let direct = self.peers.slot_of(producer);
-            let changes =
-                routes.review(now, &self.ways, direct, &self.config.tuning, &mut self.rng);
-            self.counters.route_changes += changes as u64;
-            for (slot, peer) in self.peers.iter() {
-                adverts.extend(
-                    routes.poll_advert(now, slot, lane_time).map(|advert| (peer.id, advert)),
-                );
-            }
-        }
-        if !adverts.is_empty() {
-            self.tell_overlay(now, expected.is_empty());
-        }
-        for (peer, advert) in adverts {
-            self.note(peer, &Frame::Advert(Box::new(advert)));
-        }
-    }
-
-    /// Tells the overlay which neighbours matter, and whether any of them leads to a producer.
-    fn tell_overlay(&mut self, now: Time, nothing_expected: bool) {
-        for (slot, peer) in self.peers.iter() {
-            let lanes = self.routes.values().map(|(routes, _)| routes.orders_with(slot));
-            // Orders placed here are the neighbour's own word, and count for little.
-            let worth: f32 =
-                lanes.map(|(placed, served)| placed as f32 + served.min(4) as f32 / 2.0).sum();
-            self.overlay.set_worth(peer.id, worth / (1.0 + peer.penalty));
-        }
-        let fed =
-            nothing_expected || self.routes.values().any(|(routes, _)| routes.reaches_producer());
-        let starved = self.trust.is_starved(now, fed);
-        self.overlay.set_starved(now, starved);
     }
 }
