@@ -46,7 +46,7 @@ impl<S: Suite> Producing<S> {
 
 impl<S: Suite> Mesh<S> {
     /// Starts to publish a block. [`Event::Signed`] follows.
-    pub fn publish(&mut self, _now: Time, height: u64, bytes: Bytes) -> Result<(), PublishError> {
+    pub fn publish(&mut self, height: u64, bytes: Bytes) -> Result<(), PublishError> {
         let roster = &self.config.roster;
         let len = S::block_len(&bytes);
         if height == 0 {
