@@ -1,8 +1,10 @@
-//! What the lab needs of a suite: making blocks, and altering pieces as they are on the wire.
+//! What the lab needs of a suite: making blocks and pieces, and altering pieces as they are on the wire.
 
 use bytes::Bytes;
 use curve25519_dalek::Scalar;
-use rhizome_codec::ELEMENT_BYTES;
+use rand::Rng;
+use rhizome_codec::{ELEMENT_BYTES, Piece, Source};
+use rhizome_mesh::suite::Shape;
 use rhizome_mesh::{Ristretto, Suite};
 
 use crate::plan::BlockPlan;
@@ -14,6 +16,10 @@ pub trait LabSuite: Suite {
 
     /// The bytes that stand for a planned block.
     fn block(plan: &BlockPlan, seed: u64) -> Bytes;
+    /// Fresh mixes of a chunk.
+    fn encode(chunk: &Bytes, shape: Shape, count: usize, rng: &mut impl Rng) -> Vec<Self::Piece>;
+    /// Appends a piece, with `bits` to a coefficient. Its length depends on nothing else.
+    fn write(piece: &Self::Piece, bits: u8, out: &mut Vec<u8>);
     /// Adds a small error to the piece that `bytes` ends in. Opposite errors cancel in a sum.
     fn shift(bytes: &mut [u8], error: i16);
     /// Multiplies a payload, as a valid piece with so many times the coefficients would have it.
@@ -28,6 +34,15 @@ impl LabSuite for Ristretto {
 
     fn block(plan: &BlockPlan, seed: u64) -> Bytes {
         plan.bytes(seed).into()
+    }
+
+    fn encode(chunk: &Bytes, shape: Shape, count: usize, rng: &mut impl Rng) -> Vec<Piece> {
+        let source = Source::from_bytes(chunk, shape.pieces, shape.width);
+        (0..count).map(|_| source.recode(rng)).collect()
+    }
+
+    fn write(piece: &Piece, bits: u8, out: &mut Vec<u8>) {
+        piece.write(bits, out);
     }
 
     fn shift(bytes: &mut [u8], error: i16) {

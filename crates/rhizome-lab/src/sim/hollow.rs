@@ -72,6 +72,22 @@ impl<const CHECKED: bool> LabSuite for Hollow<CHECKED> {
         bytes.into()
     }
 
+    fn encode(chunk: &Bytes, shape: Shape, count: usize, rng: &mut impl Rng) -> Vec<HollowPiece> {
+        let (generation, pieces) = (i64::from(number(chunk)), shape.pieces as u8);
+        let mixes = (0..count).map(|_| Mix::of_source(shape.pieces, rng).coefficients);
+        let piece = |coefficients| HollowPiece {
+            coefficients,
+            payload: generation * weigh(&coefficients),
+            pieces,
+        };
+        mixes.map(piece).collect()
+    }
+
+    fn write(piece: &HollowPiece, bits: u8, out: &mut Vec<u8>) {
+        piece.coefficients.write(piece.pieces.into(), bits, out);
+        out.extend_from_slice(&piece.payload.to_le_bytes());
+    }
+
     fn shift(bytes: &mut [u8], error: i16) {
         change(bytes, |payload| payload.wrapping_add(error.into()));
     }
@@ -144,11 +160,6 @@ impl<const CHECKED: bool> Suite for Hollow<CHECKED> {
         Some(HollowPiece { coefficients, payload, pieces: shape.pieces as u8 })
     }
 
-    fn write(piece: &HollowPiece, bits: u8, out: &mut Vec<u8>) {
-        piece.coefficients.write(piece.pieces.into(), bits, out);
-        out.extend_from_slice(&piece.payload.to_le_bytes());
-    }
-
     fn coefficients(piece: &HollowPiece) -> &Coefficients {
         &piece.coefficients
     }
@@ -211,17 +222,6 @@ impl<const CHECKED: bool> Suite for Hollow<CHECKED> {
             let mixed = i64::from(number(chunk)) * weigh(&mix.coefficients);
             payload.copy_from_slice(&mixed.to_le_bytes());
         }
-    }
-
-    fn encode(chunk: &Bytes, shape: Shape, count: usize, rng: &mut impl Rng) -> Vec<HollowPiece> {
-        let (generation, pieces) = (i64::from(number(chunk)), shape.pieces as u8);
-        let mixes = (0..count).map(|_| Mix::of_source(shape.pieces, rng).coefficients);
-        let piece = |coefficients| HollowPiece {
-            coefficients,
-            payload: generation * weigh(&coefficients),
-            pieces,
-        };
-        mixes.map(piece).collect()
     }
 
     fn decode(rows: &[HollowPiece], shape: Shape) -> Result<Bytes, Undecodable> {

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rhizome_codec::{Coefficients, Rank};
+use rhizome_lab::hostile::LabSuite;
 use rhizome_lab::sim::{Hollow, HollowPiece};
 use rhizome_mesh::suite::{Claim, Shape, Verdict};
 use rhizome_mesh::{Ristretto, Suite};
@@ -26,7 +27,7 @@ fn pieces() -> Vec<HollowPiece> {
     pieces
 }
 
-fn wire<S: Suite>(piece: &S::Piece) -> Vec<u8> {
+fn wire<S: LabSuite>(piece: &S::Piece) -> Vec<u8> {
     let mut bytes = Vec::new();
     S::write(piece, Coefficients::MAX_BITS, &mut bytes);
     bytes

@@ -109,8 +109,6 @@ pub trait Suite: Sized + 'static {
 
     /// Reads a piece off the wire.
     fn parse(bytes: &[u8], shape: Shape) -> Option<Self::Piece>;
-    /// Appends a piece, with `bits` to a coefficient. Its length depends on nothing else.
-    fn write(piece: &Self::Piece, bits: u8, out: &mut Vec<u8>);
     /// The mix that a piece claims to be.
     fn coefficients(piece: &Self::Piece) -> &Coefficients;
 
@@ -135,8 +133,6 @@ pub trait Suite: Sized + 'static {
     fn mix_rows(recoder: &Self::Recoder, mixes: &[Mix], payloads: &mut [&mut [u8]]);
     /// The same for mixes of a chunk's source pieces.
     fn mix_chunk(chunk: &Bytes, shape: Shape, mixes: &[Mix], payloads: &mut [&mut [u8]]);
-    /// Fresh mixes of a chunk, as pieces.
-    fn encode(chunk: &Bytes, shape: Shape, count: usize, rng: &mut impl Rng) -> Vec<Self::Piece>;
     /// Recovers a chunk from a full set of rows.
     fn decode(rows: &[Self::Verified], shape: Shape) -> Result<Bytes, Undecodable>;
 

@@ -75,10 +75,6 @@ impl Suite for Ristretto {
         codec::Piece::parse(bytes, shape.pieces, shape.width).ok()
     }
 
-    fn write(piece: &Self::Piece, bits: u8, out: &mut Vec<u8>) {
-        piece.write(bits, out);
-    }
-
     fn coefficients(piece: &Self::Piece) -> &Coefficients {
         piece.coefficients()
     }
@@ -129,11 +125,6 @@ impl Suite for Ristretto {
 
     fn mix_chunk(chunk: &Bytes, shape: Shape, mixes: &[Mix], payloads: &mut [&mut [u8]]) {
         Source::write_payloads(chunk, shape.pieces, shape.width, mixes, payloads);
-    }
-
-    fn encode(chunk: &Bytes, shape: Shape, count: usize, rng: &mut impl Rng) -> Vec<Self::Piece> {
-        let source = source(chunk, shape);
-        (0..count).map(|_| source.recode(rng)).collect()
     }
 
     fn make_spares(geometry: Geometry, sources: &[Share]) -> Vec<Bytes> {
