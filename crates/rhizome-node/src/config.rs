@@ -10,7 +10,7 @@ use std::{
     thread,
 };
 
-use rhizome_mesh::{Identity, KeyFileError, Member, Roster, RosterError};
+use rhizome_mesh::{Identity, KeyFileError, Member, Roster, RosterError, Tuning};
 use serde::{Deserialize, Serialize};
 
 const DEFAULT_MBIT: u32 = 300;
@@ -183,6 +183,20 @@ impl Config {
     /// Reads a settings file and the files that it names.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
         Settings::read(path)?.resolve()
+    }
+
+    /// What the protocol's state machine is told of these settings.
+    pub fn for_mesh(&self) -> rhizome_mesh::Config {
+        rhizome_mesh::Config {
+            identity: self.identity.clone(),
+            roster: Arc::clone(&self.roster),
+            uplink_mbit: self.uplink_mbit,
+            downlink_mbit: self.downlink_mbit,
+            retain_blocks: self.retain_blocks,
+            publish_quorum: self.publish_quorum,
+            publish_copies: self.publish_copies,
+            tuning: Tuning::default(),
+        }
     }
 
     /// The defaults for one member of a network.

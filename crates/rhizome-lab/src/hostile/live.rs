@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use quinn_udp::{RecvMeta, UdpSocketState};
-use rhizome_mesh::{Block, Config, Done, Event, Job, Recovered, Ristretto, Time, Transmit, Tuning};
+use rhizome_mesh::{Block, Done, Event, Job, Recovered, Ristretto, Time, Transmit};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{Part, Peer};
@@ -42,18 +42,8 @@ pub fn run_live(
     part: &Part,
     mut testimony: impl Write,
 ) -> io::Result<Infallible> {
-    let config = Config {
-        identity: node.identity.clone(),
-        roster: Arc::clone(&node.roster),
-        uplink_mbit: node.uplink_mbit,
-        downlink_mbit: node.downlink_mbit,
-        retain_blocks: node.retain_blocks,
-        publish_quorum: node.publish_quorum,
-        publish_copies: node.publish_copies,
-        tuning: Tuning::default(),
-    };
     rhizome_codec::prepare_spares();
-    let peer = Peer::new(Time::ZERO, config, Recovered::default(), rand::random(), part);
+    let peer = Peer::new(Time::ZERO, node.for_mesh(), Recovered::default(), rand::random(), part);
     let socket = UdpSocket::bind(node.listen)?;
     let udp = UdpSocketState::new((&socket).into())?;
     udp.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER)?;

@@ -36,7 +36,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rhizome_link::Time;
-use rhizome_mesh::{Block, Done, Job, Mesh, Recovered, Ristretto, Roster, SignedHeader, Tuning};
+use rhizome_mesh::{Block, Done, Job, Mesh, Recovered, Ristretto, Roster, SignedHeader};
 use tokio::sync::watch;
 use tracing::info;
 
@@ -127,16 +127,8 @@ impl Shared {
 }
 
 pub fn start(config: Config) -> Result<Arc<Shared>, StartError> {
-    let Config {
-        identity,
-        roster,
-        data_dir,
-        listen,
-        uplink_mbit,
-        downlink_mbit,
-        retain_blocks,
-        ..
-    } = config;
+    let mesh_config = config.for_mesh();
+    let Config { identity, roster, data_dir, listen, .. } = config;
     let key = identity.key();
     let unusable = |error| StartError::DataDir(data_dir.clone(), error);
     let (directory, lock) = Directory::lock(&data_dir).map_err(unusable)?;
@@ -155,16 +147,6 @@ pub fn start(config: Config) -> Result<Arc<Shared>, StartError> {
     );
 
     let unchecked = found.held.iter().map(|header| header.height).collect();
-    let mesh_config = rhizome_mesh::Config {
-        identity,
-        roster: roster.clone(),
-        uplink_mbit,
-        downlink_mbit,
-        retain_blocks,
-        publish_quorum: config.publish_quorum,
-        publish_copies: config.publish_copies,
-        tuning: Tuning::default(),
-    };
     rhizome_mesh::prepare_spares();
     let mesh = Mesh::new(Time::ZERO, mesh_config, recovered(&store, found), rand::random())?;
 
