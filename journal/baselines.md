@@ -1,7 +1,7 @@
 # Baselines: making the others as fast as we could
 
-A comparison with a badly set-up rival says nothing. The task was to give gossipsub and Kadcast the
-same links as Rhizome and then work for their side. The numbers of every trial are in
+A comparison with a badly set-up rival says nothing. So we gave gossipsub and Kadcast the
+same links as Rhizome and then worked for their side. The numbers of every trial are in
 [baselines/README.md](../baselines/README.md).
 
 ## Getting TCP through the same links
