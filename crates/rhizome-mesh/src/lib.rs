@@ -1,6 +1,7 @@
 //! The Rhizome protocol as a state machine that does no I/O and reads no clock.
 //!
-//! A block is cut into generations of 32 pieces, and each generation is coded on its own.
+//! A block is cut into generations of up to 32 pieces, and each generation is coded on its own.
+//! `docs/glossary.md` explains the words, and `docs/architecture.md` follows a block through the files.
 //!
 //! 1. The [`overlay`] gives each node up to 12 neighbours, most of them near.
 //! 2. Before any block exists, neighbours trade offers and standing orders, so that each of 32
@@ -11,6 +12,8 @@
 //!    decoded or not, until each child's rank equals its own (`supply`).
 //! 5. Neighbours report their ranks all the while. A node orders a late generation, or its last
 //!    few pieces, from whoever can send it soonest. Missed blocks are fetched the same way.
+//! 6. A few spare generations are an erasure code across the block, so a node finishes with
+//!    whichever generations come first.
 //!
 //! [`Mesh`] is the entry point. The daemon and the simulator drive the very same code.
 

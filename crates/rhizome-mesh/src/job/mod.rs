@@ -1,4 +1,4 @@
-//! The slow work: signatures, checks, decoding, commitments and hashing.
+//! The slow work: signatures, checks, decoding, commitments, spares and hashing.
 //!
 //! A job owns all that it needs, so it can run on any thread, and jobs may finish in any order.
 
@@ -18,7 +18,7 @@ pub(crate) use self::restore::{Restore, Restored};
 use crate::suite::{Claim, Shape, Share, Undecodable, Verdict};
 use crate::{Header, Identity, Manifest, Roster, SignedHeader, Suite};
 
-/// Something for a worker thread to [`run`](Job::run).
+/// Something to [`run`](Job::run) on a worker thread, or on the spot if an [`Allowance`] admits it.
 pub struct Job<S: Suite>(pub(crate) Task<S>);
 
 /// The result of a [`Job`], for [`Mesh::handle_done`](crate::Mesh::handle_done).
