@@ -42,6 +42,22 @@ The store used to prune by a rule of its own. Now the mesh tells it, so there is
 sync for each block, when the next header arrives and not on the way to a delivery. The log keeps twice as many records
 to make up for it.
 
+## What the flood costs
+
+With the window mended the honest blocks came, but every false header was still a live block with statuses of its own.
+So a producer now has credit for 24 blocks in 4 s, and gets it back for each that comes. Beyond that its headers are only
+listed. Simulated, 40 nodes, 30 % loss, one seed, for each honest block:
+
+| | p50 / p99, ms | Received / block size | CPU, ms |
+|---|---|---|---|
+| One honest producer, no limit | 577 / 631 | 2.50 | 1,090 |
+| With it | 564 / 620 | 1.56 | 406 |
+| A new honest producer every block, no limit | 660 / 901 | 2.11 | 729 |
+| With it | 581 / 670 | 1.50 | 328 |
+
+A restarted producer does not sign until enough neighbours list nothing that it lacks, and a fast enough runaway could
+make that never happen. After 3 s it now overlooks the heights of one other producer.
+
 ## Gaps
 
 A gap closes nothing now, but a client should not hear that a block is lost before it is even due. So nothing is reported

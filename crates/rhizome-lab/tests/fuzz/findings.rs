@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use rhizome_lab::{hostile::LabSuite, sim::Hollow};
 use rhizome_mesh::wire::{Frame, Have, Holdings};
-use rhizome_mesh::{Header, Member, NotReady, PeerId, Ristretto, SignedHeader};
+use rhizome_mesh::{Header, Member, NotReady, PeerId, Ristretto, Roster, Schedule, SignedHeader};
 
 use crate::frames::{self, Part};
 use crate::world::{HONEST, IDENTITIES, ROSTER, World, draft, roster_of};
@@ -270,4 +270,43 @@ fn a_node_is_not_ready_without_a_block_that_was_still_live_when_it_came_back() {
     world.run(300);
     let readiness = world.nodes[1].mesh.readiness(world.now);
     assert!(matches!(readiness, Err(NotReady::CatchingUp { missing: 1 })), "{readiness:?}");
+}
+
+#[test]
+fn a_producer_whose_blocks_do_not_come_gets_only_so_many_treated_as_live() {
+    let mut world = World::<Hollow>::new(128);
+    for height in 1..=100 {
+        world.send(0, 0, &frames::live_header(&hostile_block::<Hollow>(height, 1000).0));
+        world.run(10);
+    }
+    assert!(world.nodes.iter().all(|node| node.mesh.status().in_memory <= 24));
+
+    // Blocks that do come use up nothing, and nor do another producer's headers.
+    for height in 101..=200 {
+        world.publish(0, height, 1000);
+        assert!(world.run_until(30, |world| world.nodes[1].delivered.contains_key(&height)));
+    }
+}
+
+/// Whether a producer gets to sign while one of the two neighbours that it needs always lists a
+/// height that it has yet to learn of. Of every five heights the first is its own.
+fn signs_while_behind_on(turn: u64) -> bool {
+    let mut world = World::<Hollow>::new(128);
+    let members = ROSTER.ids().map(|id| ROSTER.member(id).clone()).collect();
+    let turns = Roster::new("fuzz", ROSTER.mtu(), MIB, Schedule::Turns { length: 1 }, members);
+    (world.roster, world.publish_quorum) = (turns.unwrap().into(), 2);
+    world.restart(0, false);
+    for round in 1..100 {
+        let heights = vec![(5 * round + turn, false)];
+        world.send(0, 0, &Frame::Holdings(Holdings { synced: true, heights }).to_vec());
+        world.run(100);
+    }
+    world.publish(0, 1, 1000);
+    !world.blocks.is_empty()
+}
+
+#[test]
+fn a_producer_that_signs_faster_than_headers_spread_keeps_no_other_from_starting() {
+    assert!(signs_while_behind_on(3));
+    assert!(!signs_while_behind_on(1), "it may have signed those heights itself");
 }

@@ -90,6 +90,7 @@ impl<S: Suite> Mesh<S> {
             self.counters.producer_faults += 1;
             return self.close_block(now, id.height);
         }
+        self.promised.retain(|promise| promise.height != id.height);
         self.counters.caught_up_blocks += u64::from(block.born.is_none());
         if block.age(now).is_some() {
             self.overlay.note_served(now);

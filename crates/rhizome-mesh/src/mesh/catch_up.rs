@@ -14,7 +14,7 @@ use crate::block::{LIVE_FOR, Stage, Stock, Transfer};
 use crate::catalogue::{State, capacity};
 use crate::peer::Slot;
 use crate::wire::{Frame, Holdings, MAX_ASKED, Status};
-use crate::{Block, Event, Manifest, NotReady, SignedHeader, Suite};
+use crate::{Block, Event, Manifest, NotReady, Owner, SignedHeader, Suite};
 
 /// How often holdings are told when nothing has changed.
 const TELL_EVERY: Duration = Duration::from_secs(1);
@@ -147,16 +147,17 @@ impl<S: Suite> Mesh<S> {
         for (_, peer) in self.peers.iter() {
             let Some((holdings, since)) = &peer.holdings else { continue };
             let newest = holdings.heights.iter().take(capacity(self.config.retain_blocks));
-            let mut lacking =
-                newest.map(|entry| entry.0).filter(|&h| self.catalogue.lacks(h)).peekable();
-            if lacking.peek().is_none() {
+            let lacking: Vec<_> =
+                newest.map(|entry| entry.0).filter(|&h| self.catalogue.lacks(h)).collect();
+            if lacking.is_empty() || self.is_outrun(now, *since, &lacking) {
                 let patient = now - self.catching_up.first_answer >= TRUST_UNSYNCED_AFTER;
                 answered += usize::from(holdings.synced || patient);
-            } else {
+            }
+            if !lacking.is_empty() {
                 // Coming back on a new link earns no more time, or it could go on for ever.
                 pending |= now - self.catching_up.quorum_at.min(*since) < BACK_UP_WITHIN;
                 // At random, so that neighbours share the work and false heights crowd none out.
-                asks.push((peer.id, lacking.sample(&mut self.rng, MAX_ASKED)));
+                asks.push((peer.id, lacking.into_iter().sample(&mut self.rng, MAX_ASKED)));
             }
         }
         for (peer, heights) in asks {
@@ -170,6 +171,18 @@ impl<S: Suite> Mesh<S> {
             self.catching_up.synced_at = Some(now);
             self.catching_up.tell_soon();
         }
+    }
+
+    /// Whether all that a starting node still lacks of a neighbour's heights, after asking for long
+    /// enough, is one other producer's. That one may be signing faster than anyone can ask.
+    fn is_outrun(&self, now: Time, since: Time, lacking: &[u64]) -> bool {
+        let mut owners = lacking.iter().map(|&height| self.config.roster.owner_of(height));
+        let me = Owner::Producer(self.config.identity.key());
+        self.catching_up.synced_at.is_none()
+            && now - since >= BACK_UP_WITHIN
+            && owners.next().is_some_and(|first| {
+                first != Owner::Anyone && first != me && owners.all(|owner| owner == first)
+            })
     }
 
     fn quorum(&self) -> usize {

@@ -25,6 +25,15 @@ const PARTING_TAKES: Duration = Duration::from_millis(500);
 /// The most blocks in memory, and the most bytes of them, before the idlest makes room.
 const MAX_BLOCKS: usize = 48;
 const MAX_BYTES: usize = 160 << 20;
+/// The most live blocks of one producer that may have been announced and not yet have come.
+const MAX_PROMISED: usize = 24;
+
+/// A live header whose block has yet to come.
+pub(super) struct Promise {
+    producer: [u8; 32],
+    pub height: u64,
+    at: Time,
+}
 
 impl<S: Suite> Mesh<S> {
     pub(super) fn hear_header(
@@ -101,7 +110,7 @@ impl<S: Suite> Mesh<S> {
             }
         } else if self.catalogue.lacks(height) && !self.producing.is_signing(height) {
             self.catalogue.insert(now, header);
-            if born.is_some() {
+            if born.is_some() && self.take_on_credit(now, height) {
                 self.open_block(now, height, born);
             }
             self.trim_catalogue(now);
@@ -125,10 +134,32 @@ impl<S: Suite> Mesh<S> {
             return;
         }
         match self.catalogue.get(height).map(|listing| listing.state) {
-            Some(State::Missing(retry_at)) if retry_at <= now => self.open_block(now, height, born),
+            Some(State::Missing(retry_at)) if retry_at <= now => {
+                match self.take_on_credit(now, height) {
+                    true => self.open_block(now, height, born),
+                    false => self.say_nothing_wanted(now, slot, height),
+                }
+            }
             Some(State::Held) => self.say_held(now, slot, height),
             _ => {}
         }
+    }
+
+    /// Whether a listed block may be treated as live on the strength of its header alone. That costs
+    /// every node statuses, so a producer whose blocks do not come soon runs out of credit. Any that
+    /// do exist are still caught up on.
+    fn take_on_credit(&mut self, now: Time, height: u64) -> bool {
+        let Some(producer) = self.header(height).map(|it| it.fields().producer) else {
+            return false;
+        };
+        self.promised.retain(|promise| now - promise.at < LIVE_FOR);
+        let owed = self.promised.iter().filter(|promise| promise.producer == producer).count();
+        self.promised.extend((owed < MAX_PROMISED).then_some(Promise {
+            producer,
+            height,
+            at: now,
+        }));
+        owed < MAX_PROMISED
     }
 
     /// Makes room for a block and gives it its state, but tells nobody.

@@ -66,6 +66,7 @@ pub struct Mesh<S: Suite> {
     /// The blocks in memory, by height.
     blocks: BTreeMap<u64, Transfer<S>>,
     attempts: u32,
+    promised: Vec<headers::Promise>,
     catalogue: Catalogue,
     /// The height of the last live block, from which the next producers follow.
     current_height: Option<u64>,
@@ -144,6 +145,7 @@ impl<S: Suite> Mesh<S> {
             routes: BTreeMap::new(),
             blocks: BTreeMap::new(),
             attempts: 0,
+            promised: Vec::new(),
             catalogue: Catalogue::new(now, &recovered, Arc::clone(roster), config.retain_blocks),
             current_height: None,
             producing: publish::Producing::default(),

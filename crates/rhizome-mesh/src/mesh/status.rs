@@ -197,12 +197,13 @@ impl<S: Suite> Mesh<S> {
         }
     }
 
-    /// Withdraws any standing orders from a neighbour that has no place among a block's twelve.
+    /// Withdraws any standing orders for a block from a neighbour that is to take no part in it.
     pub(super) fn say_nothing_wanted(&mut self, now: Time, slot: Slot, height: u64) {
-        if let (Some(peer), Some(block)) = (self.peers.get_mut(slot), self.blocks.get(&height))
+        if let (Some(peer), Some(listing)) = (self.peers.get_mut(slot), self.catalogue.get(height))
             && peer.replies.take(now)
         {
-            let (header, haves) = (block.header.clone(), vec![Have::default(); block.haves.len()]);
+            let header = listing.header.clone();
+            let haves = vec![Have::default(); header.fields().geometry.generations()];
             self.note_haves(now, slot, &header, &haves);
         }
     }
