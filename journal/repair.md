@@ -116,7 +116,8 @@ block is still served to any neighbour that asks, because catching up matters mo
 
 Once clients put unconfirmed blocks again, one mix in 600 found another way. A block went live a second time, 13 s after
 its first, and a new neighbour that had no place among the twelve held a standing order, which it served unasked. Suppliers
-are now seated before other newcomers, and one that is left out is sent a status that orders nothing.
+are now seated before other newcomers, and one that is left out is sent a status that orders nothing. That
+status can lose the race, as the same seed then showed, so a block that has been known for 2 s is sent only when asked for.
 
 ## A fault that was not one
 

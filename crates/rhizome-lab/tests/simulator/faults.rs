@@ -88,3 +88,12 @@ fn blocks_that_nobody_keeps_any_more_are_reported_as_a_gap() {
     });
     assert_eq!(gaps.flatten().collect::<Vec<_>>(), [(3, 3), (3, 4), (3, 5)]);
 }
+
+#[test]
+fn a_block_arrives_whenever_in_its_publish_its_producer_loses_its_disk() {
+    // Before the header is out, in mid-block, and around the confirmation.
+    for at_s in [2.001, 2.005, 2.02, 2.05, 2.1, 2.2, 2.4] {
+        let outage = format!("disk = 'empty', at_s = {at_s}, for_s = 1");
+        catch_up(&format!("{{ do = 'power-loss', nodes = 'producers', {outage} }}"));
+    }
+}

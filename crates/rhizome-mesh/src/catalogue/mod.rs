@@ -45,7 +45,7 @@ pub(crate) struct Listing {
     pub disputed: bool,
     /// The present roster would not admit its header.
     disowned: bool,
-    listed_at: Time,
+    pub listed_at: Time,
 }
 
 /// The highest of one producer's heights that have left the window.

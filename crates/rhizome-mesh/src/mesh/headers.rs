@@ -219,8 +219,8 @@ impl<S: Suite> Mesh<S> {
         }
     }
 
-    /// Picks the twelve peers of a block: first those of its last attempt, then those that will send
-    /// it unasked, then the oldest.
+    /// Picks the twelve peers of a block: first those of its last attempt, then those that supply
+    /// its lanes, then the oldest.
     fn seat_neighbours(&mut self, now: Time, height: u64) {
         let Some(block) = self.blocks.get_mut(&height) else { return };
         if let Some(listing) = self.catalogue.get_mut(height) {
@@ -254,6 +254,8 @@ impl<S: Suite> Mesh<S> {
             peer.outbox.pause_background(now, peer.link.rtt + ms(self.config.tuning.status_ms) * 2);
         }
         let Some(routes) = routes else { return };
+        // A block that is live for the second time may have had its twelve peers at a neighbour.
+        let is_new = self.catalogue.get(height).is_some_and(|it| now - it.listed_at < LIVE_FOR / 2);
         for generation in 0..block.generations.len() {
             let lane = generation % LANES;
             let supplier = routes.supplier(lane).filter(|&slot| !block.shuts_out(now, slot));
@@ -262,7 +264,7 @@ impl<S: Suite> Mesh<S> {
                     .set_order(generation, Some(Order { from, at: now, reason: Reason::Standing }));
             }
             for (slot, dealings) in
-                block.dealings.iter_mut().filter(|(_, with)| with.heard.is_none())
+                block.dealings.iter_mut().filter(|(_, with)| is_new && with.heard.is_none())
             {
                 let offered = block.own.is_none() || routes.root(lane) == Some(slot);
                 if offered && matches!(routes.entry(slot, lane), Entry::Order { .. }) {
