@@ -294,7 +294,7 @@ fn signs_while_behind_on(turn: u64) -> bool {
     let mut world = World::<Hollow>::new(128);
     let members = ROSTER.ids().map(|id| ROSTER.member(id).clone()).collect();
     let turns = Roster::new("fuzz", ROSTER.mtu(), MIB, Schedule::Turns { length: 1 }, members);
-    (world.roster, world.publish_quorum) = (turns.unwrap().into(), 2);
+    (world.roster, world.publish_quorum) = (turns.expect("a sound roster").into(), 2);
     world.restart(0, false);
     for round in 1..100 {
         let heights = vec![(5 * round + turn, false)];
