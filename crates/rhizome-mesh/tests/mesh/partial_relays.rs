@@ -1,7 +1,6 @@
 //! A node gets a block through relays of which none could ever have decoded it.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,37 +8,21 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{
-    Config, Event, Identity, Member, Mesh, Recovered, Ristretto, Roster, Schedule, Time, Tuning,
-};
+use rhizome_mesh::{Event, Member, Mesh, Recovered, Ristretto, Roster, Schedule, Time};
+
+use crate::{address, config, identity};
 
 const PRODUCER: usize = 0;
 const SINK: usize = 4;
 /// How many pieces of a generation of 32 ever reach one of the three relays.
 const RATION: usize = 14;
 
-fn address(node: usize) -> SocketAddr {
-    SocketAddr::from(([127, 0, 0, node as u8 + 1], 7000))
-}
-
 fn start() -> Result<Vec<Mesh<Ristretto>>, Box<dyn std::error::Error>> {
-    let identities: Vec<_> =
-        (0..=SINK).map(|node| Identity::from_secret([node as u8; 32])).collect();
-    let mut members = vec![Member::producer(&identities[PRODUCER], address(PRODUCER), 1500)?];
-    members.extend((1..=SINK).map(|node| Member::relay(&identities[node], address(node))));
+    let mut members = vec![Member::producer(&identity(PRODUCER), address(PRODUCER), 1500)?];
+    members.extend((1..=SINK).map(|node| Member::relay(&identity(node), address(node))));
     let roster = Arc::new(Roster::new("test", 1500, 1 << 20, Schedule::Any, members)?);
-    let meshes = identities.into_iter().zip(100..).map(|(identity, seed)| {
-        let config = Config {
-            identity,
-            roster: Arc::clone(&roster),
-            uplink_mbit: 300,
-            downlink_mbit: 300,
-            retain_blocks: 8,
-            publish_quorum: 1,
-            publish_copies: 0,
-            tuning: Tuning::default(),
-        };
-        Mesh::new(Time::ZERO, config, Recovered::default(), [seed; 32])
+    let meshes = (0..=SINK).zip(100..).map(|(node, seed)| {
+        Mesh::new(Time::ZERO, config(node, &roster), Recovered::default(), [seed; 32])
     });
     Ok(meshes.collect::<Result<_, _>>()?)
 }

@@ -1,28 +1,19 @@
 //! What a node says of heights that have no block, on a network of one in virtual time.
-#![cfg(test)]
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_mesh::{
-    Config, Event, Identity, Member, Mesh, Recovered, Ristretto, Roster, Schedule, SignedHeader,
-    Time, Tuning,
+    Config, Event, Member, Mesh, Recovered, Ristretto, Roster, Schedule, SignedHeader, Time,
 };
 
+use crate::{address, config, identity};
+
 fn start(held: Vec<SignedHeader>) -> Mesh<Ristretto> {
-    let identity = Identity::from_secret([1; 32]);
-    let member = Member::producer(&identity, ([127, 0, 0, 1], 7400).into(), 1500).unwrap();
+    let member = Member::producer(&identity(1), address(1), 1500).unwrap();
     let roster = Arc::new(Roster::new("test", 1500, 1000, Schedule::Any, vec![member]).unwrap());
-    let config = Config {
-        identity,
-        roster,
-        uplink_mbit: 300,
-        downlink_mbit: 300,
-        retain_blocks: 128,
-        publish_quorum: 0,
-        publish_copies: 0,
-        tuning: Tuning::default(),
-    };
+    let config = Config { retain_blocks: 128, publish_quorum: 0, ..config(1, &roster) };
     Mesh::new(Time::ZERO, config, Recovered { held, ..Recovered::default() }, [2; 32]).unwrap()
 }
 

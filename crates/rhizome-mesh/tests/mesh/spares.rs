@@ -1,7 +1,5 @@
 //! A node finishes a block of which whole lanes never reach it, and can then serve all of it.
-#![cfg(test)]
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,10 +7,9 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rhizome_mesh::wire::{Frame, LANES, PieceHead};
-use rhizome_mesh::{
-    Block, Config, Event, Identity, Member, Mesh, Recovered, Ristretto, Roster, Schedule, Time,
-    Tuning,
-};
+use rhizome_mesh::{Block, Event, Member, Mesh, Recovered, Ristretto, Roster, Schedule, Time};
+
+use crate::{address, config, identity};
 
 const PRODUCER: usize = 0;
 const RELAY: usize = 1;
@@ -29,14 +26,6 @@ struct Net {
     absent: usize,
     /// The relay gets no piece or manifest of the lanes below this.
     dead_lanes: usize,
-}
-
-fn identity(node: usize) -> Identity {
-    Identity::from_secret([node as u8; 32])
-}
-
-fn address(node: usize) -> SocketAddr {
-    SocketAddr::from(([127, 0, 0, node as u8 + 1], 7000))
 }
 
 impl Net {
@@ -66,17 +55,7 @@ impl Net {
     }
 
     fn start(&mut self, node: usize, recovered: Recovered) -> Mesh<Ristretto> {
-        let config = Config {
-            identity: identity(node),
-            roster: Arc::clone(&self.roster),
-            uplink_mbit: 300,
-            downlink_mbit: 300,
-            retain_blocks: 8,
-            publish_quorum: 1,
-            publish_copies: 0,
-            tuning: Tuning::default(),
-        };
-        Mesh::new(self.now, config, recovered, self.rng.random()).unwrap()
+        Mesh::new(self.now, config(node, &self.roster), recovered, self.rng.random()).unwrap()
     }
 
     fn run(&mut self, ms: usize) {
