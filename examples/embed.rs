@@ -2,7 +2,8 @@
 //!
 //! `cargo run -p rhizome-node --example embed`
 
-use std::{error::Error, net::UdpSocket};
+use std::error::Error;
+use std::net::UdpSocket;
 
 use rhizome_node::{Config, Cursor, Entry, Layout, Node};
 

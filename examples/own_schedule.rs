@@ -3,7 +3,9 @@
 //!
 //! `cargo run -p rhizome-node --example own_schedule`
 
-use std::{error::Error, net::UdpSocket, sync::Arc};
+use std::error::Error;
+use std::net::UdpSocket;
+use std::sync::Arc;
 
 use rhizome_node::{Config, Identity, Member, Node, PublishError, Roster, Schedule};
 

@@ -1,14 +1,11 @@
 //! A node's settings: as they stand in `rhizome.toml`, and checked and ready to use.
 
-use std::{
-    fmt, fs, io,
-    net::{Ipv4Addr, SocketAddr},
-    num::NonZero,
-    ops::RangeInclusive,
-    path::{Path, PathBuf},
-    sync::Arc,
-    thread,
-};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZero;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fmt, fs, io, thread};
 
 use rhizome_mesh::{Identity, KeyFileError, Member, Roster, RosterError, Tuning};
 use serde::{Deserialize, Serialize};

@@ -1,6 +1,7 @@
 //! What a client reads from the delivery log, and how it says where to go on.
 
-use std::{fmt, str::FromStr};
+use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,8 @@
 //! What can go wrong with each thing that a [`Node`](crate::Node) is asked to do.
 
-use std::{io, net::SocketAddr, path::PathBuf};
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use crate::{ConfigError, OpenError};
 

@@ -1,12 +1,10 @@
 //! Lays out a whole network on disk: one roster, and a key and settings for each node.
 
-use std::{
-    fs::{self, OpenOptions},
-    io::{self, Write},
-    net::SocketAddr,
-    os::unix::fs::OpenOptionsExt,
-    path::{Path, PathBuf},
-};
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
 
 use rhizome_mesh::{Identity, Member, Roster, RosterError, Schedule};
 

@@ -1,17 +1,17 @@
 //! Changing the roster of a running node.
 
-use std::{path::PathBuf, sync::Arc, thread};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
 
 use rhizome_mesh::{Identity, Roster};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tracing::{error, info, warn};
 
-use crate::{
-    Config, ConfigError, Node, ReloadError, Stopped,
-    config::{own_entry, read_roster},
-    runtime::Driver,
-};
+use crate::config::{own_entry, read_roster};
+use crate::runtime::Driver;
+use crate::{Config, ConfigError, Node, ReloadError, Stopped};
 
 /// What a new roster changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,13 +6,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot, watch};
 
+use crate::membership::Membership;
+use crate::runtime::{self, Driver, Message, Outcome, Read, Repeat, Shared, Write};
+use crate::status::Metrics;
+use crate::store::ReadError;
 use crate::{
     BlockError, Config, Cursor, CursorError, Entry, LiftError, NotReady, Peers, PublishError,
     StartError, Status, Stopped,
-    membership::Membership,
-    runtime::{self, Driver, Message, Outcome, Read, Repeat, Shared, Write},
-    status::Metrics,
-    store::ReadError,
 };
 
 /// More calls than this wait their turn, which bounds the queues of the node's threads.

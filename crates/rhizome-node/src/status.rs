@@ -1,6 +1,8 @@
 //! What a node says about itself.
 
-use std::{net::SocketAddr, sync::atomic::Ordering, time::Duration};
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use rhizome_mesh::{Counters, PeerStatus, Time};
 use serde::Serialize;

@@ -1,6 +1,8 @@
 //! What the commands that talk to a node's HTTP API have in common.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use serde::Deserialize;

@@ -1,6 +1,7 @@
 //! The flags that `rhizome run` and `rhizome config check` share.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use rhizome_node::{ConfigError, Settings};
 

@@ -1,6 +1,7 @@
 //! Tells a service manager how the node is doing. Without one, nothing here does anything.
 
-use std::{env, time::Duration};
+use std::env;
+use std::time::Duration;
 
 use rhizome_node::Node;
 use sd_notify::{NotifyState, notify};

@@ -1,6 +1,8 @@
 //! `sim`, `devnet` and `check` each write the report as a page that holds the run's own figures.
 
-use std::{fs, path::Path, process::Command};
+use std::fs;
+use std::path::Path;
+use std::process::Command;
 
 use serde_json::Value;
 

@@ -1,22 +1,20 @@
 //! `PUT` and `GET /v1/blocks/{height}`
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::Duration;
 
-use axum::{
-    Json,
-    body::{Body, HttpBody},
-    extract::{Path, State},
-    http::{HeaderMap, StatusCode, header},
-    response::IntoResponse,
-};
+use axum::Json;
+use axum::body::{Body, HttpBody};
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures_util::StreamExt;
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::timeout,
-};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 
-use super::{Ctx, error::Refusal};
+use super::Ctx;
+use super::error::Refusal;
 use crate::PublishError;
 
 /// A client gets its bytes or an explicit error within five seconds.

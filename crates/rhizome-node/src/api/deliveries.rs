@@ -1,17 +1,15 @@
 //! `GET /v1/deliveries`
 
-use axum::{
-    extract::{Query, State, rejection::QueryRejection},
-    http::HeaderMap,
-    response::{
-        IntoResponse, Sse,
-        sse::{Event, KeepAlive},
-    },
-};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::HeaderMap;
+use axum::response::sse::{Event, KeepAlive};
+use axum::response::{IntoResponse, Sse};
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 
-use super::{Ctx, error::Refusal};
+use super::Ctx;
+use super::error::Refusal;
 use crate::{CursorError, Deliveries, Entry};
 
 #[derive(Deserialize)]

@@ -2,11 +2,9 @@
 
 use std::fmt::Display;
 
-use axum::{
-    Json,
-    http::{HeaderValue, StatusCode, header},
-    response::{IntoResponse, Response},
-};
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
 
 use crate::{BlockError, CursorError, LiftError, PublishError, ReloadError, Stopped};

@@ -2,15 +2,16 @@
 
 use std::fmt::Display;
 
-use axum::{extract::State, http::header, response::IntoResponse};
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
 use rhizome_mesh::PeerStatus;
 use serde::Serialize;
 
-use super::{Ctx, error::Refusal};
-use crate::{
-    runtime::{Histogram, kernel_drops},
-    status::Metrics,
-};
+use super::Ctx;
+use super::error::Refusal;
+use crate::runtime::{Histogram, kernel_drops};
+use crate::status::Metrics;
 
 /// A line for each metric: its name, and what it means.
 const HELP: &str = include_str!("metrics.txt");

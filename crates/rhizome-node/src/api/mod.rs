@@ -6,21 +6,22 @@ mod deliveries;
 mod error;
 mod metrics;
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
 
-use axum::{
-    Json, Router,
-    extract::{Path, Request, State},
-    http::{StatusCode, header},
-    middleware::{self, Next},
-    response::{IntoResponse, Response},
-    routing::{MethodRouter, delete, get, post},
-};
+use axum::extract::{Path, Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, delete, get, post};
+use axum::{Json, Router};
 use serde_json::json;
 use tokio::net::TcpListener;
 use tracing::info;
 
-use self::{blocks::Room, error::Refusal};
+use self::blocks::Room;
+use self::error::Refusal;
 use crate::{ApiConfig, Node};
 
 const OPENAPI: &str = include_str!("openapi.json");

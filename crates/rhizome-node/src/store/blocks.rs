@@ -7,19 +7,15 @@
 //! bytes | checksum 32 | length of the rest 4 | { length 4 | manifest }
 //! ```
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io, ptr,
-};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, ptr};
 
 use bytes::{Buf, BufMut, Bytes};
 use parking_lot::{Condvar, Mutex};
 
-use super::{
-    BLOCKS,
-    disk::{Disk, Writable},
-    record::Header,
-};
+use super::BLOCKS;
+use super::disk::{Disk, Writable};
+use super::record::Header;
 
 /// Manifests come to about 3 % of a block, and a small block has just one.
 fn max_file_len(size: usize) -> usize {

@@ -1,11 +1,9 @@
 //! The few file operations that the store needs, so that a test can supply a disk that fails.
 
-use std::{
-    fs::{self, File, OpenOptions, TryLockError},
-    io::{self, Read},
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
-};
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use super::{BLOCKS, EVIDENCE, OpenError};
 

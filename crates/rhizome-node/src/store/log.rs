@@ -4,15 +4,14 @@
 //! path. With one copy, damage to the newest record would look just like a write that was torn
 //! before anyone heard of it, and a block would be delivered twice.
 
-use std::{collections::BTreeMap, io};
+use std::collections::BTreeMap;
+use std::io;
 
 use tracing::warn;
 
-use super::{
-    OpenError,
-    disk::{Disk, Writable},
-    record::{Label, Record, SLOT},
-};
+use super::OpenError;
+use super::disk::{Disk, Writable};
+use super::record::{Label, Record, SLOT};
 
 pub const LOG: &str = "deliveries.log";
 pub const MIRROR: &str = "deliveries.mirror";

@@ -23,11 +23,9 @@ mod tests;
 #[allow(unused, reason = "the fuzz target needs only some of it")]
 pub mod tests;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-    sync::atomic::{AtomicBool, AtomicU64, Ordering},
-};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
@@ -35,17 +33,13 @@ use rhizome_mesh::{CutOff, Owner, Pruned};
 use tokio::sync::watch;
 use tracing::{error, warn};
 
-use self::{
-    blocks::{Draft, Drafts},
-    disk::Disk,
-    ledger::Ledger,
-    log::Log,
-    record::Fact,
-};
-pub use self::{
-    disk::Directory,
-    record::{Header, Label},
-};
+use self::blocks::{Draft, Drafts};
+pub use self::disk::Directory;
+use self::disk::Disk;
+use self::ledger::Ledger;
+use self::log::Log;
+use self::record::Fact;
+pub use self::record::{Header, Label};
 
 const BLOCKS: &str = "blocks";
 const EVIDENCE: &str = "evidence";

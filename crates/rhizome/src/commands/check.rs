@@ -1,6 +1,7 @@
 //! `rhizome check`
 
-use std::{path::PathBuf, process::ExitCode};
+use std::path::PathBuf;
+use std::process::ExitCode;
 
 use rhizome_lab::check;
 

@@ -1,9 +1,7 @@
 //! `rhizome completions`
 
-use std::{
-    io::{self, Write},
-    process::ExitCode,
-};
+use std::io::{self, Write};
+use std::process::ExitCode;
 
 use clap::CommandFactory;
 use clap_complete::Shell;

@@ -1,6 +1,8 @@
 //! `rhizome config check`
 
-use std::{fs, os::unix::fs::PermissionsExt, process::ExitCode};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::ExitCode;
 
 use rhizome_node::{Config, Settings, SmallBuffers};
 

@@ -1,12 +1,14 @@
 //! `rhizome devnet`
 
-use std::{path::PathBuf, process::ExitCode, sync::atomic::Ordering, thread, time::Duration};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::atomic::Ordering;
+use std::thread;
+use std::time::Duration;
 
-use rhizome_lab::{
-    devnet::{Devnet, DevnetError, comfortable_size},
-    report,
-    scenario::Options,
-};
+use rhizome_lab::devnet::{Devnet, DevnetError, comfortable_size};
+use rhizome_lab::report;
+use rhizome_lab::scenario::Options;
 
 /// With the time for the mesh to form, a run of this many blocks takes about a minute.
 const DEFAULT_BLOCKS: usize = 15;

@@ -1,11 +1,9 @@
 //! `rhizome init`
 
-use std::{
-    fs,
-    net::{SocketAddr, ToSocketAddrs},
-    path::{Path, PathBuf},
-    process::ExitCode,
-};
+use std::fs;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use rhizome_mesh::{Roster, Schedule};

@@ -1,6 +1,8 @@
 //! `rhizome keygen`
 
-use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
 
 use rhizome_mesh::{Identity, Member, Roster};
 

@@ -18,7 +18,8 @@ pub mod status;
 pub mod tether;
 pub mod watch;
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use signal_hook::consts::{SIGINT, SIGTERM};
 

@@ -1,6 +1,8 @@
 //! `rhizome peer`
 
-use std::{fs::File, path::PathBuf, process::ExitCode};
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::ExitCode;
 
 use anyhow::Context;
 use rhizome_lab::hostile::{Kind, Part, run_live};

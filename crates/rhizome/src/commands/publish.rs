@@ -1,6 +1,8 @@
 //! `rhizome publish`
 
-use std::{fs, io, path::PathBuf, process::ExitCode};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::{fs, io};
 
 use anyhow::Context;
 use ureq::http::Method;

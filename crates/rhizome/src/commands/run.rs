@@ -1,21 +1,19 @@
 //! `rhizome run`
 
-use std::{
-    io::{self, IsTerminal},
-    process::ExitCode,
-    time::Duration,
-};
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Context;
 use rhizome_node::{Api, Config, Node};
 use signal_hook::consts::SIGXFSZ;
-use tokio::{
-    signal::unix::{Signal, SignalKind, signal},
-    time::timeout,
-};
-use tracing::{error, info, level_filters::LevelFilter, warn};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::timeout;
+use tracing::level_filters::LevelFilter;
+use tracing::{error, info, warn};
 
-use crate::{options::Options, systemd};
+use crate::options::Options;
+use crate::systemd;
 
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
 /// How long the allocator keeps freed memory. Given back between blocks, it costs 2,000 page faults

@@ -1,9 +1,7 @@
 //! `rhizome status`
 
-use std::{
-    io::{self, Write},
-    process::ExitCode,
-};
+use std::io::{self, Write};
+use std::process::ExitCode;
 
 use serde_json::{Value, json};
 

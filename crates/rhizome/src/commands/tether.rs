@@ -1,6 +1,8 @@
 //! `rhizome tether`
 
-use std::{ffi::OsString, path::PathBuf, process::ExitCode};
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::process::ExitCode;
 
 /// Become a program that dies with its parent. The devnet starts its nodes this way.
 #[derive(clap::Args)]

@@ -1,11 +1,9 @@
 //! `rhizome watch`
 
-use std::{
-    io::{self, BufRead, BufReader, Write},
-    process::ExitCode,
-    thread,
-    time::Duration,
-};
+use std::io::{self, BufRead, BufReader, Write};
+use std::process::ExitCode;
+use std::thread;
+use std::time::Duration;
 
 use rhizome_node::{Cursor, Entry};
 

@@ -1,6 +1,7 @@
 //! Every answer of the HTTP API.
 
-use std::{fs, sync::Barrier, thread};
+use std::sync::Barrier;
+use std::{fs, thread};
 
 use rhizome_codec::{GENERATION_PIECES, Geometry};
 use rhizome_mesh::Schedule;

@@ -1,14 +1,11 @@
 //! Bad settings, keys, rosters, directories, requests and datagrams.
 
-use std::{
-    fs,
-    io::{Read, Write},
-    net::{Shutdown, TcpStream, UdpSocket},
-    path::Path,
-    process::{Command, Stdio},
-    thread,
-    time::{Duration, Instant},
-};
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream, UdpSocket};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use crate::network::{Network, PATIENCE, eventually, noise};
 

@@ -1,19 +1,15 @@
 //! The commands that set a network up and talk to it.
 
-use std::{
-    fs,
-    io::{BufRead, BufReader},
-    os::unix::fs::PermissionsExt,
-    process::{Command, Stdio},
-};
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Stdio};
 
 use rhizome_mesh::{Roster, Schedule};
 use rhizome_node::{Config, Entry};
 
-use crate::{
-    bad_input::assert_refused,
-    network::{Network, Node, addresses, block, rhizome},
-};
+use crate::bad_input::assert_refused;
+use crate::network::{Network, Node, addresses, block, rhizome};
 
 #[track_caller]
 pub fn output(command: &mut Command) -> Vec<u8> {

@@ -1,6 +1,9 @@
 //! Nodes that are killed, paused, robbed of their disks or given damaged ones.
 
-use std::{collections::BTreeSet, fs, process::Command, thread, time::Duration};
+use std::collections::BTreeSet;
+use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
 
 use rhizome_node::Entry;
 use rustix::process::Signal;

@@ -1,23 +1,19 @@
 //! Rosters that change under running nodes.
 
-use std::{
-    collections::BTreeSet,
-    fs,
-    path::PathBuf,
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
-    thread,
-    time::Duration,
-};
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+use std::{fs, thread};
 
 use rhizome_node::{Entry, Layout, Member, Roster, Schedule};
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::{
-    bad_input::assert_refused,
-    commands::{client, text},
-    network::{Network, Node, addresses, block, eventually},
-};
+use crate::bad_input::assert_refused;
+use crate::commands::{client, text};
+use crate::network::{Network, Node, addresses, block, eventually};
 
 /// Nodes that each have a roster file of their own, and the entries of all of them.
 pub fn laid_out(nodes: usize, change: impl FnOnce(&mut Layout)) -> (Network, Vec<Member>) {

@@ -1,23 +1,20 @@
 //! What an operator sees of a node: metrics and the files that use them, status, and systemd.
 
-use std::{
-    collections::BTreeMap,
-    fs::{self, Permissions},
-    net::UdpSocket,
-    os::unix::{fs::PermissionsExt, net::UnixDatagram},
-    thread,
-    time::Duration,
-};
+use std::collections::BTreeMap;
+use std::fs::{self, Permissions};
+use std::net::UdpSocket;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixDatagram;
+use std::thread;
+use std::time::Duration;
 
 use rhizome_node::{Schedule, Settings};
 use rustix::process::Signal;
 
-use crate::{
-    bad_input::assert_refused,
-    commands::{client, text},
-    membership::{laid_out, reload, roster, start_with},
-    network::{Network, Node, PATIENCE, block, eventually, rhizome},
-};
+use crate::bad_input::assert_refused;
+use crate::commands::{client, text};
+use crate::membership::{laid_out, reload, roster, start_with};
+use crate::network::{Network, Node, PATIENCE, block, eventually, rhizome};
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/grafana.json");

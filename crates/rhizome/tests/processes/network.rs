@@ -1,15 +1,13 @@
 //! A few node processes on loopback addresses of their own, and a plain HTTP client for them.
 
-use std::{
-    collections::BTreeSet,
-    fs::{self, File},
-    io::{BufRead, BufReader},
-    net::SocketAddr,
-    path::{Path, PathBuf},
-    process::{Child, Command, ExitStatus},
-    thread,
-    time::{Duration, Instant},
-};
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use rhizome_node::{Cursor, Delivery, Entry, LaidOutNode, Layout};
 use rustix::process::{Pid, Signal, kill_process};

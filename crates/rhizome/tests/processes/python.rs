@@ -1,17 +1,12 @@
 //! The example client in Python.
 
-use std::{
-    fs,
-    io::{BufRead, BufReader, Write},
-    process::{Child, Command, Stdio},
-    sync::mpsc::{self, Receiver},
-    thread,
-};
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, Receiver};
+use std::{fs, thread};
 
-use crate::{
-    commands::text,
-    network::{Network, Node, PATIENCE, block},
-};
+use crate::commands::text;
+use crate::network::{Network, Node, PATIENCE, block};
 
 fn client(node: &Node) -> Command {
     let mut command = Command::new("python3");

@@ -1,18 +1,14 @@
 //! One workload, broken at every single disk operation in turn, and judged by what a client saw.
 
-use std::{collections::BTreeSet, io};
+use std::collections::BTreeSet;
+use std::io;
 
 use rhizome_mesh::CutOff;
 
-use super::{
-    TestBlock, entries,
-    fake_disk::{Failure, FakeDisk, Survivors},
-    open, try_open,
-};
-use crate::{
-    entry::{Cursor, Entry},
-    store::Store,
-};
+use super::fake_disk::{Failure, FakeDisk, Survivors};
+use super::{TestBlock, entries, open, try_open};
+use crate::entry::{Cursor, Entry};
+use crate::store::Store;
 
 #[derive(Clone, Copy)]
 enum Step {

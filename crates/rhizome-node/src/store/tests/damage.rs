@@ -5,15 +5,11 @@ use std::io;
 use rhizome_mesh::CutOff;
 
 use super::{FakeDisk, HISTORY, TestBlock, delivered, entries, open, story, try_open};
-use crate::{
-    entry::CursorError,
-    store::{
-        Directory, Label, OpenError, ReadError, Store,
-        disk::Disk,
-        log::{LOG, MIRROR},
-        record::SLOT,
-    },
-};
+use crate::entry::CursorError;
+use crate::store::disk::Disk;
+use crate::store::log::{LOG, MIRROR};
+use crate::store::record::SLOT;
+use crate::store::{Directory, Label, OpenError, ReadError, Store};
 
 #[test]
 fn damage_anywhere_in_one_copy_of_the_log_changes_nothing() {

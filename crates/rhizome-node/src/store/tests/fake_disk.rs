@@ -1,9 +1,12 @@
 //! A disk in memory that keeps no more than POSIX promises, and fails on demand.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::store::disk::{Disk, Writable};
 

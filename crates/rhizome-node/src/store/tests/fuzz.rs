@@ -6,20 +6,13 @@ use std::collections::BTreeSet;
 use bytes::Buf;
 use rhizome_mesh::CutOff;
 
-use super::{
-    TestBlock, entries,
-    fake_disk::{Failure, FakeDisk, Survivors},
-    open,
-};
-use crate::{
-    entry::{Cursor, Entry},
-    store::{
-        Store, blocks,
-        disk::Disk,
-        log::{LOG, MIRROR},
-        record::{Record, SLOT},
-    },
-};
+use super::fake_disk::{Failure, FakeDisk, Survivors};
+use super::{TestBlock, entries, open};
+use crate::entry::{Cursor, Entry};
+use crate::store::disk::Disk;
+use crate::store::log::{LOG, MIRROR};
+use crate::store::record::{Record, SLOT};
+use crate::store::{Store, blocks};
 
 /// No height is delivered or signed twice, no entry that a client has seen changes or goes back,
 /// and a block that can be read is the right one.

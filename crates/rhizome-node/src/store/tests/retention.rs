@@ -3,10 +3,9 @@
 use rhizome_mesh::{CutOff, Owner, Pruned};
 
 use super::{TestBlock, delivered, entries, open, story};
-use crate::{
-    entry::CursorError,
-    store::{MAX_DRAFTS, ReadError, disk::Disk},
-};
+use crate::entry::CursorError;
+use crate::store::disk::Disk;
+use crate::store::{MAX_DRAFTS, ReadError};
 
 #[test]
 fn a_far_future_height_takes_one_place_and_moves_nothing_else() {
