@@ -51,7 +51,7 @@
 //!         receive(mixed, &mut rank, &mut receiver)?;
 //!     }
 //! }
-//! let (_, bytes) = decode(receiver.rows(), geometry.bytes(0).len())?;
+//! let bytes = decode(receiver.rows(), geometry.bytes(0).len())?;
 //! assert_eq!(bytes, block);
 //! # Ok(()) }
 //! ```

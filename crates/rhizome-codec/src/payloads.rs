@@ -7,7 +7,7 @@ use std::cell::RefCell;
 
 use crate::kernel::Lines;
 use crate::mix::MAX_WEIGHT;
-use crate::{ELEMENT_BYTES, Mix};
+use crate::{ELEMENT_BYTES, GENERATION_PIECES, Mix};
 
 thread_local! {
     /// Kept between runs, so that it stays in the cache. It is 60 KB at an MTU of 1,500.
@@ -37,23 +37,26 @@ pub(crate) fn write(
 
 /// The rows to add and the rows to subtract, each listed once for each time that it is taken.
 struct Terms {
-    rows: [[u8; MAX_WEIGHT + 1]; 2],
+    rows: [[u8; MAX_WEIGHT]; 2],
     counts: [usize; 2],
 }
 
 impl Terms {
     fn new(mix: &Mix) -> Self {
-        let ([mut plus, mut minus], [mut added, mut subtracted]) =
-            ([[0; MAX_WEIGHT + 1]; 2], [0; 2]);
-        for (row, &multiplier) in (0..).zip(&mix.multipliers) {
-            // Writing to both lists and counting in one saves a branch that no processor could predict.
-            for _ in 0..multiplier.unsigned_abs().max(1) {
-                (plus[added], minus[subtracted]) = (row, row);
-                added += usize::from(multiplier > 0);
-                subtracted += usize::from(multiplier < 0);
+        let mut terms = Self { rows: [[0; MAX_WEIGHT]; 2], counts: [0; 2] };
+        let most = mix.multipliers.iter().fold(0, |most, by| by.unsigned_abs().max(most));
+        for times in 0..most as i16 {
+            for (list, sign) in [1, -1].into_iter().enumerate() {
+                let taken = |row: usize| u32::from(mix.multipliers[row].wrapping_mul(sign) > times);
+                let mut rows = (0..GENERATION_PIECES).fold(0, |rows, row| rows | taken(row) << row);
+                while rows != 0 {
+                    terms.rows[list][terms.counts[list]] = rows.trailing_zeros() as u8;
+                    terms.counts[list] += 1;
+                    rows &= rows - 1;
+                }
             }
         }
-        Self { rows: [plus, minus], counts: [added, subtracted] }
+        terms
     }
 
     fn lists(&self) -> [&[u8]; 2] {

@@ -29,6 +29,10 @@ impl Recoder {
     pub fn push(&mut self, row: VerifiedPiece) {
         let same_shape = self.rows.first().is_none_or(|first| first.shape() == row.shape());
         assert!(same_shape, "a recoder holds one generation");
+        if self.rows.is_empty() {
+            self.rows.reserve_exact(row.shape().0);
+            self.coefficients.reserve_exact(row.shape().0);
+        }
         self.coefficients.push(*row.coefficients());
         self.rows.push(row);
     }

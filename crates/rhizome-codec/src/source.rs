@@ -89,38 +89,22 @@ impl Source {
     pub(crate) fn rows(&self) -> impl Iterator<Item = &[Element]> {
         self.elements.chunks_exact(self.width)
     }
+}
 
-    /// The inverse of [`from_bytes`](Self::from_bytes): `None` unless some `byte_len` bytes encode
-    /// to exactly these elements.
-    pub(crate) fn from_elements(
-        elements: Vec<Element>,
-        width: usize,
-        byte_len: usize,
-    ) -> Option<(Self, Vec<u8>)> {
-        let source = Self { width, elements };
-        let capacity = piece_capacity(width);
-        let mut bytes = vec![0; source.pieces() * capacity];
-        let mut stray = 0;
-        for (row, piece) in source.rows().zip(bytes.chunks_exact_mut(capacity)) {
-            let (whole, nibbles) = piece.split_at_mut(WHOLE_BYTES * width);
-            for (index, out) in whole.as_chunks_mut::<WHOLE_BYTES>().0.iter_mut().enumerate() {
-                let [low @ .., top] = field::to_bytes(&row[index]);
-                *out = low;
-                match nibbles.get_mut(index / 2) {
-                    Some(pair) => {
-                        *pair |= top << (index % 2 * 4);
-                        stray |= top >> 4;
-                    }
-                    None => stray |= top,
-                }
-            }
-        }
-        if stray != 0 || bytes.get(byte_len..)?.iter().any(|&padding| padding != 0) {
-            return None;
-        }
-        bytes.truncate(byte_len);
-        Some((source, bytes))
+/// The inverse of `unpack`. Says whether any bytes unpack to this row.
+pub(crate) fn pack(row: &[Element], piece: &mut [u8]) -> bool {
+    let (whole, nibbles) = piece.split_at_mut(WHOLE_BYTES * row.len());
+    let mut stray = 0;
+    for (out, element) in whole.as_chunks_mut::<WHOLE_BYTES>().0.iter_mut().zip(row) {
+        let [low @ .., top] = field::to_bytes(element);
+        (*out, stray) = (low, stray | top >> 4);
     }
+    let (pairs, odd) = row.as_chunks();
+    let top = |element: &Element| (element[3] >> 56) as u8;
+    for (out, [first, second]) in nibbles.iter_mut().zip(pairs) {
+        *out = top(first) | top(second) << 4;
+    }
+    stray == 0 && odd.iter().all(|last| top(last) == 0)
 }
 
 fn for_each_row(

@@ -133,6 +133,10 @@ pub struct Tuning {
     pub top_up_wait_ms: f32,
     /// How long pieces that nobody waits for may sit unchecked, to share a check with others.
     pub lazy_check_ms: f32,
+    /// How long after a piece the socket and the timers are left alone, to be served together.
+    pub gather_ms: f32,
+    /// That stops with the first piece of this many last generations, which have no time to spare.
+    pub prompt_generations: usize,
     /// The most unproven pieces of one sender in a check. It cannot be raised above 20.
     pub check_batch: usize,
     /// How many generations the producer's manifests run ahead of its pieces.
@@ -187,6 +191,8 @@ impl Default for Tuning {
             tries: 3.0,
             top_up_wait_ms: 35.0,
             lazy_check_ms: 25.0,
+            gather_ms: 2.0,
+            prompt_generations: 40,
             check_batch: 20,
             manifest_lead: 32,
             spare_share: 0.08,

@@ -155,7 +155,7 @@ pub fn run(block: &Block, traffic: &Traffic, rng: &mut StdRng) -> Outcome<Times>
             timed(&mut times.recode, || {
                 write_run(&held, block.pieces_sent(generation), width, &mut wire, rng)
             });
-            let (_, bytes) = timed(&mut times.decode, move || decode(held.rows(), len))?;
+            let bytes = timed(&mut times.decode, move || decode(held.rows(), len))?;
 
             assert_eq!(bytes, block.bytes(generation), "wrong decode");
             let sent = wire.chunks(Piece::encoded_len(pieces, width, BURST_BITS));

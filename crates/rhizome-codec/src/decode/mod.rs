@@ -17,7 +17,7 @@ use self::exchange::Tableau;
 use crate::field::{self, Element};
 use crate::geometry::piece_capacity;
 use crate::kernel::{Factors, Limbs, Lines, Weights};
-use crate::{DecodeError, GENERATION_PIECES, Kernel, Source, VerifiedPiece};
+use crate::{DecodeError, GENERATION_PIECES, Kernel, VerifiedPiece, source};
 
 thread_local! {
     /// Kept between decodes: freed, it can go back to the system and must be faulted in again. It
@@ -35,9 +35,9 @@ struct Scratch {
 /// Recovers a generation of `byte_len` bytes from as many independent rows as it has pieces. Further
 /// rows are ignored.
 ///
-/// It succeeds only if [`Source::from_bytes`] on the bytes gives the same source, so a node that
+/// It succeeds only if [`Source::from_bytes`](crate::Source::from_bytes) on the bytes gives the same source, so a node that
 /// encodes them again later sends pieces that still verify.
-pub fn decode(rows: &[VerifiedPiece], byte_len: usize) -> Result<(Source, Vec<u8>), DecodeError> {
+pub fn decode(rows: &[VerifiedPiece], byte_len: usize) -> Result<Vec<u8>, DecodeError> {
     let (pieces, width) = rows.first().ok_or(DecodeError::TooFewRows)?.shape();
     let rows = rows.get(..pieces).ok_or(DecodeError::TooFewRows)?;
     if rows.iter().any(|row| row.shape() != (pieces, width))
@@ -45,8 +45,13 @@ pub fn decode(rows: &[VerifiedPiece], byte_len: usize) -> Result<(Source, Vec<u8
     {
         return Err(DecodeError::Shape);
     }
-    let elements = SCRATCH.with_borrow_mut(|scratch| {
-        solve(rows, width, scratch).ok_or_else(|| {
+    let capacity = piece_capacity(width);
+    let (mut bytes, mut is_canonical) = (vec![0; pieces * capacity], true);
+    let pack = |index: usize, row: &[Element]| {
+        is_canonical &= source::pack(row, &mut bytes[index * capacity..][..capacity]);
+    };
+    SCRATCH.with_borrow_mut(|scratch| {
+        solve(rows, width, scratch, pack).ok_or_else(|| {
             // Exchanges take rows out of order, so only a fresh start tells which are the later ones.
             let matrix = rows.iter().map(|row| row.coefficients().as_array().map(i64::from));
             let matrix: Vec<_> = matrix.collect();
@@ -55,11 +60,19 @@ pub fn decode(rows: &[VerifiedPiece], byte_len: usize) -> Result<(Source, Vec<u8
             DecodeError::Singular { redundant: elimination.err().unwrap_or_default() }
         })
     })?;
-    Source::from_elements(elements, width, byte_len).ok_or(DecodeError::NotCanonical)
+    if !is_canonical || bytes.drain(byte_len..).any(|padding| padding != 0) {
+        return Err(DecodeError::NotCanonical);
+    }
+    Ok(bytes)
 }
 
-/// Nothing if the rows are dependent.
-fn solve(rows: &[VerifiedPiece], width: usize, scratch: &mut Scratch) -> Option<Vec<Element>> {
+/// Shows `take` each source piece with its number. Nothing if the rows are dependent.
+fn solve(
+    rows: &[VerifiedPiece],
+    width: usize,
+    scratch: &mut Scratch,
+    mut take: impl FnMut(usize, &[Element]),
+) -> Option<()> {
     let (kernel, pieces) = (Kernel::current(), rows.len());
     let Scratch { known, solved, triangles } = scratch;
     known.extend_to(width);
@@ -94,11 +107,12 @@ fn solve(rows: &[VerifiedPiece], width: usize, scratch: &mut Scratch) -> Option<
     let product = elimination.product();
     let inverse = field::vartime_invert(&field::from_scalar(&(product * denominator)));
 
-    let mut elements = vec![[0; 4]; pieces * width];
+    let mut elements = vec![[0; 4]; width];
     let unknowns = elimination.solve(inverse * denominator);
     for (line, (unknown, &row)) in unknowns.into_iter().zip(&open_rows).enumerate() {
         let column = open_columns[unknown];
-        solved.store(line, &mut elements[column * width..][..width]);
+        solved.store(line, &mut elements);
+        take(column, &elements);
         known.copy_line(row, solved, line);
         lines[column] = row;
     }
@@ -116,7 +130,8 @@ fn solve(rows: &[VerifiedPiece], width: usize, scratch: &mut Scratch) -> Option<
     scale.fill(Limbs::from_scalar(&(inverse * product * r * r)));
     for (line, pivot) in tableau.pivots().iter().enumerate() {
         kernel.combine(scale, line..line + 1, solved, line, 0..width);
-        solved.store(line, &mut elements[pivot.column * width..][..width]);
+        solved.store(line, &mut elements);
+        take(pivot.column, &elements);
     }
-    Some(elements)
+    Some(())
 }

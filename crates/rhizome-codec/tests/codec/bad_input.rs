@@ -114,7 +114,7 @@ fn a_matrix_that_is_singular_only_in_the_field_is_reported_and_mended_by_one_mor
     }
     rows.pop();
     rows.extend(generation.verify_valid([generation.source.recode(rng)], rng));
-    assert_eq!(decode(&rows, generation.bytes.len()).unwrap().1, generation.bytes);
+    assert_eq!(decode(&rows, generation.bytes.len()).unwrap(), generation.bytes);
 }
 
 #[test]
@@ -137,9 +137,10 @@ fn a_source_that_no_bytes_encode_to_does_not_decode() {
         let commitment: RistrettoPoint = generator.decompress().unwrap() * value;
         generation.commitments = Commitments::parse(commitment.compress().as_bytes()).unwrap();
 
-        let rows = generation.verify_valid([generation.piece(&coefficients(&[3]))], rng);
-        let decoded = decode(&rows, byte_len).map(|(source, bytes)| {
-            assert_eq!(Source::from_bytes(&bytes, 1, 3), source);
+        let piece = generation.piece(&coefficients(&[3]));
+        let rows = generation.verify_valid([piece.clone()], rng);
+        let decoded = decode(&rows, byte_len).map(|bytes| {
+            assert!(Source::from_bytes(&bytes, 1, 3).matches(&piece));
             bytes.len()
         });
         assert_eq!(decoded, expected, "element {element}, {byte_len} bytes");
@@ -165,5 +166,5 @@ fn valid_pieces_too_large_to_mix_are_still_relayed() {
     let sent = (0..200).flat_map(|_| relay.recode(rng)).map(|(piece, _)| piece);
     let innovative: Vec<_> = sent.filter(|piece| rank.insert(piece.coefficients())).collect();
     let rows = generation.verify_valid(innovative, rng);
-    assert_eq!(decode(&rows, generation.bytes.len()).unwrap().1, generation.bytes);
+    assert_eq!(decode(&rows, generation.bytes.len()).unwrap(), generation.bytes);
 }

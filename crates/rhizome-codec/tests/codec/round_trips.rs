@@ -30,9 +30,9 @@ fn relay(generation: &Generation, relays: usize, rng: &mut StdRng) -> Vec<u8> {
             }
         }
         if nodes[relays].0.is_full() {
-            let (source, bytes) =
-                decode(nodes[relays].1.rows(), generation.bytes.len()).expect("full rank");
-            assert_eq!(source, generation.source);
+            let bytes = decode(nodes[relays].1.rows(), generation.bytes.len()).expect("full rank");
+            let (pieces, width) = (generation.source.pieces(), generation.source.width());
+            assert_eq!(Source::from_bytes(&bytes, pieces, width), generation.source);
             return bytes;
         }
     }
@@ -113,7 +113,7 @@ fn sparse_rows_in_any_order_and_the_largest_coefficients_decode_on_every_kernel(
         for kernel in Kernel::available() {
             kernel.select();
             assert_eq!(
-                decode(&rows, generation.bytes.len()).unwrap().1,
+                decode(&rows, generation.bytes.len()).unwrap(),
                 generation.bytes,
                 "{kernel:?}"
             );

@@ -21,8 +21,6 @@ use super::world::World;
 use crate::plan::{Ending, NodeId};
 use crate::record::Fact;
 
-/// After a datagram the socket is left alone for this long, so that the next ones come as a batch.
-const GATHER: Duration = Duration::from_micros(400);
 const WORKERS: usize = 2;
 const PRODUCER_WORKERS: usize = 4;
 
@@ -128,8 +126,9 @@ impl<S: LabSuite> Process<S> {
 
         self.cpu += reached - now;
         self.busy_until = reached;
-        self.gathering_until = if datagrams > 0 { reached + GATHER } else { reached };
-        let timer = self.started.0 + (self.mesh.poll_timeout() - self.started.1);
+        let run_time = |clock: Time| self.started.0 + (clock - self.started.1);
+        self.gathering_until = run_time(self.mesh.gathering_until());
+        let timer = run_time(self.mesh.poll_timeout()).max(self.gathering_until);
         let results = self.workers.iter().filter_map(|worker| worker.results.front());
         let first = results.map(|(done, _)| *done).fold(timer.min(self.disk.due()), Time::min);
         self.alarm = first.max(reached);

@@ -98,6 +98,8 @@ pub(crate) struct Transfer<S: Suite> {
     pub wanted_at: Time,
     /// Times that a generation decoded to nonsense.
     pub faults: usize,
+    /// A piece of one of its last generations has come, so any delay now is the whole block's.
+    pub is_ending: bool,
     /// Its suppliers have been given their marks.
     pub judged: bool,
 }
@@ -128,6 +130,7 @@ impl<S: Suite> Transfer<S> {
             pooled_at: now,
             wanted_at: now,
             faults: 0,
+            is_ending: false,
             judged: false,
         }
     }

@@ -88,6 +88,7 @@ pub struct Mesh<S: Suite> {
     notes: VecDeque<(PeerId, Vec<u8>)>,
     tasks: VecDeque<Task<S>>,
     events: VecDeque<Event>,
+    gathering_until: Time,
     next_review: Time,
     next_upkeep: Time,
 
@@ -162,6 +163,7 @@ impl<S: Suite> Mesh<S> {
             notes: VecDeque::new(),
             tasks: VecDeque::new(),
             events: VecDeque::new(),
+            gathering_until: Time::ZERO,
             next_review: Time::MAX,
             next_upkeep: now + UPKEEP_EVERY.mul_f32(rng.random()),
             rng,
@@ -232,6 +234,12 @@ impl<S: Suite> Mesh<S> {
             return timers;
         }
         timers.min(self.next_status()).min(self.next_burst()).min(self.next_check())
+    }
+
+    /// While pieces stream in, waking for each datagram and timer costs more than the work does.
+    /// Until this time a driver may leave both to pile up. The uplink is never left idle for it.
+    pub fn gathering_until(&self) -> Time {
+        self.gathering_until.min(self.next_burst())
     }
 
     /// Does whatever is due. Calling it early does no harm.

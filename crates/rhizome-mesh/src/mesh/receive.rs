@@ -7,6 +7,7 @@ use rhizome_link::{PeerId, Time};
 
 use super::{Mesh, find, supplier};
 use crate::block::{Arrival, Transfer};
+use crate::config::ms;
 use crate::inbox::Unchecked;
 use crate::job::{BlockId, Opened, Origin, Task};
 use crate::manifest::Binding;
@@ -65,6 +66,11 @@ impl<S: Suite> Mesh<S> {
             self.counters.malformed_frames += 1;
             return false;
         };
+        let tuning = &self.config.tuning;
+        block.is_ending |= block.born.is_some()
+            && generation + tuning.prompt_generations >= block.generations.len();
+        self.gathering_until = if block.is_ending { now } else { now + ms(tuning.gather_ms) };
+
         let state = &block.generations[generation];
         let width = state.shape.width;
         // Runs from several neighbours share the downlink, hence the half again.

@@ -144,7 +144,7 @@ impl Suite for Ristretto {
 
     fn decode(rows: &[Self::Verified], shape: Shape) -> Result<Bytes, Undecodable> {
         match codec::decode(rows, shape.bytes) {
-            Ok((_, bytes)) => Ok(bytes.into()),
+            Ok(bytes) => Ok(bytes.into()),
             Err(DecodeError::Singular { redundant }) => Err(Undecodable::Redundant(redundant)),
             Err(_) => Err(Undecodable::Malformed),
         }

@@ -125,8 +125,17 @@ impl Driver {
                 self.shared.ready.send_replace(());
             }
 
-            readable =
-                more || mailbox.wait(self.socket.as_fd(), self.mesh.poll_timeout() - self.now());
+            readable = more || self.wait(&mailbox);
+        }
+    }
+
+    /// Sleeps until there is something to do. Returns whether the socket is worth reading.
+    fn wait(&self, mailbox: &Mailbox<Message>) -> bool {
+        let (now, gathering_until) = (self.now(), self.mesh.gathering_until());
+        if now < gathering_until {
+            mailbox.wait(None, gathering_until - now)
+        } else {
+            mailbox.wait(Some(self.socket.as_fd()), self.mesh.poll_timeout() - now)
         }
     }
 

@@ -5,7 +5,10 @@
 
 use std::{
     io,
-    os::{fd::BorrowedFd, unix::net::UnixDatagram},
+    os::{
+        fd::{AsFd, BorrowedFd},
+        unix::net::UnixDatagram,
+    },
     sync::Arc,
     time::Duration,
 };
@@ -71,8 +74,8 @@ impl<T> Mailbox<T> {
     }
 
     /// Returns when there is a message, `socket` is readable or `timeout` has passed, or sooner.
-    /// Says whether the socket is worth reading.
-    pub fn wait(&self, socket: BorrowedFd<'_>, timeout: Duration) -> bool {
+    /// Says whether the socket is worth reading, as it always is if it was not watched.
+    pub fn wait(&self, socket: Option<BorrowedFd<'_>>, timeout: Duration) -> bool {
         let mut state = self.shared.state.lock();
         if !state.messages.is_empty() || timeout.is_zero() {
             return true;
@@ -80,15 +83,16 @@ impl<T> Mailbox<T> {
         state.waiting = true;
         drop(state);
 
-        let fds =
-            &mut [PollFd::new(&self.bell, PollFlags::IN), PollFd::new(&socket, PollFlags::IN)];
+        let bell = self.bell.as_fd();
+        let fds = &mut [bell, socket.unwrap_or(bell)]
+            .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         if poll(fds, Timespec::try_from(timeout).ok().as_ref()).is_ok()
             && !fds[0].revents().is_empty()
         {
             let _ = self.bell.recv(&mut [0]);
         }
         self.shared.state.lock().waiting = false;
-        !fds[1].revents().is_empty()
+        socket.is_none() || !fds[1].revents().is_empty()
     }
 }
 
