@@ -1,0 +1,91 @@
+//! Choosing which missed blocks to fetch. Each is then ordered like a live one that has no routes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use crate::block::{LIVE_FOR, Stage, Transfer};
+use crate::catalogue::State;
+use crate::{Mesh, SignedHeader, Suite};
+
+/// The most missed blocks, and bytes of them, that are fetched at once.
+const MAX_FETCHES: usize = 12;
+const MAX_FETCH_BYTES: usize = 64 << 20;
+/// A fetch gives way to another producer's after this many times what those bytes should take.
+const OVERDUE_FACTOR: u32 = 10;
+
+impl<S: Suite> Mesh<S> {
+    pub(super) fn start_fetches(&mut self, now: Time) {
+        while let Some(height) = self.next_fetch(now) {
+            let unfinished = self
+                .blocks
+                .values()
+                .filter(|block| block.age(now).is_none() && block.stage != Stage::Stored);
+            let bytes: usize = unfinished.clone().map(|block| block.header.block_len()).sum();
+            if unfinished.clone().count() < MAX_FETCHES && bytes < MAX_FETCH_BYTES {
+                self.open_block(now, height, None);
+                continue;
+            }
+            let keeps_others_waiting = |block: &&Transfer<S>| {
+                let producer = block.header.fields().producer;
+                self.fetchable(now).any(|header| header.fields().producer != producer)
+            };
+            match unfinished.filter(|block| self.is_overdue(now, block)).find(keeps_others_waiting)
+            {
+                Some(overdue) => self.close_block(now, overdue.id.height),
+                None => break,
+            }
+        }
+
+        for block in
+            self.blocks.values_mut().filter(|block| block.own.is_none() && block.lacking() > 0)
+        {
+            for (slot, peer) in self.peers.iter() {
+                let holds =
+                    peer.holdings.as_ref().is_some_and(|told| told.0.holds(block.id.height));
+                if holds && block.dealings.get(slot).is_none() && !block.shuts_out(now, slot) {
+                    block.dealings_with(slot).hurry_status(now, 1);
+                }
+            }
+        }
+    }
+
+    /// The newest missing block of the producer whose blocks have failed least. One that signs
+    /// blocks and never sends them must not use up the turns of the others.
+    fn next_fetch(&self, now: Time) -> Option<u64> {
+        let mut failures = BTreeMap::new();
+        for listing in
+            self.catalogue.newest_first().filter(|it| it.failures > 0 && it.state != State::Held)
+        {
+            *failures.entry(&listing.header.fields().producer).or_insert(0) +=
+                u64::from(listing.failures);
+        }
+        let next = self.fetchable(now).min_by_key(|header| failures.get(&header.fields().producer));
+        next.map(SignedHeader::height)
+    }
+
+    /// The missing blocks that could be fetched now, newest first.
+    fn fetchable(&self, now: Time) -> impl Iterator<Item = &SignedHeader> {
+        let due = self.catalogue.newest_first().filter(move |listing| {
+            matches!(listing.state, State::Missing(at) if at <= now)
+                && self.is_on_offer(listing.header.height())
+        });
+        due.map(|listing| &listing.header)
+    }
+
+    /// Whether an attempt has gone on for far longer than the downlink explains. A trickle of
+    /// pieces can keep it open for ever. Each failure doubles the time, for links that are slow.
+    fn is_overdue(&self, now: Time, block: &Transfer<S>) -> bool {
+        let failures = self.catalogue.get(block.id.height).map_or(0, |listing| listing.failures);
+        let micros =
+            (MAX_FETCH_BYTES as u64 * 8 / u64::from(self.config.downlink_mbit)) << failures.min(8);
+        let allowed = (Duration::from_micros(micros) * OVERDUE_FACTOR).max(LIVE_FOR * 2);
+        block.stage == Stage::Gathering && block.own.is_none() && now - block.opened_at > allowed
+    }
+
+    /// Whether this node knows of a block at this height and is yet to store it.
+    pub fn is_fetching(&self, height: u64) -> bool {
+        self.catalogue.get(height).is_some_and(|listing| listing.state != State::Held)
+    }
+}

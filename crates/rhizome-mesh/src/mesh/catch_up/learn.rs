@@ -1,0 +1,128 @@
+//! Learning how far the mesh has got, from the heights that neighbours list and their headers.
+
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use rhizome_link::Time;
+
+use crate::catalogue::capacity;
+use crate::peer::Slot;
+use crate::wire::{Frame, Holdings, MAX_ASKED};
+use crate::{Mesh, NotReady, Owner, Suite};
+
+/// How often holdings are told when nothing has changed.
+const TELL_EVERY: Duration = Duration::from_secs(1);
+/// How often when something has.
+const REPEAT_EVERY: Duration = Duration::from_millis(100);
+/// How long a neighbour has to back the heights that it lists with headers.
+const BACK_UP_WITHIN: Duration = Duration::from_secs(3);
+/// After this long, neighbours that have only just started themselves count towards the quorum.
+/// Otherwise no network could ever begin.
+const TRUST_UNSYNCED_AFTER: Duration = Duration::from_secs(2);
+
+impl<S: Suite> Mesh<S> {
+    pub(in crate::mesh) fn hear_holdings(&mut self, now: Time, slot: Slot, holdings: Holdings) {
+        if let Some(peer) = self.peers.get_mut(slot) {
+            let since = peer.holdings.as_ref().map_or(now, |old| old.1);
+            peer.holdings = Some((holdings, since));
+            self.catching_up.first_answer = self.catching_up.first_answer.min(now);
+        }
+    }
+
+    pub(in crate::mesh) fn hear_ask(&mut self, now: Time, slot: Slot, heights: &[u64]) {
+        for &height in heights {
+            if let (Some(peer), Some(listing)) =
+                (self.peers.get_mut(slot), self.catalogue.get(height))
+                && peer.replies.take(now)
+            {
+                let (id, header) = (peer.id, listing.header.clone());
+                let age = self.blocks.get(&height).and_then(|block| block.announced_age(now));
+                self.note(id, &Frame::Header { age, header: header.as_bytes() });
+            }
+        }
+    }
+
+    pub(super) fn tell_holdings(&mut self, now: Time) {
+        let state = &mut self.catching_up;
+        if state.told_version != self.catalogue.version {
+            state.told_version = self.catalogue.version;
+            state.tell_at = state.tell_at.min(now + REPEAT_EVERY * 3);
+        }
+        if now < state.tell_at {
+            return;
+        }
+        state.tell_at = now + if state.repeats > 0 { REPEAT_EVERY } else { TELL_EVERY };
+        state.repeats = state.repeats.saturating_sub(1);
+        let frame = Frame::Holdings(Holdings {
+            synced: state.synced_at.is_some(),
+            heights: self.catalogue.heights(),
+        });
+        for id in self.peers.iter().map(|(_, peer)| peer.id).collect::<Vec<_>>() {
+            self.note(id, &frame);
+        }
+    }
+
+    /// Asks for the headers that neighbours list and this node lacks, and notes when none is left.
+    pub(super) fn ask_for_headers(&mut self, now: Time) {
+        let (mut answered, mut pending) = (0, false);
+        let mut asks = Vec::new();
+        for (_, peer) in self.peers.iter() {
+            let Some((holdings, since)) = &peer.holdings else { continue };
+            let newest = holdings.heights.iter().take(capacity(self.config.retain_blocks));
+            let lacking: Vec<_> =
+                newest.map(|entry| entry.0).filter(|&h| self.catalogue.lacks(h)).collect();
+            if lacking.is_empty() || self.is_outrun(now, *since, &lacking) {
+                let patient = now - self.catching_up.first_answer >= TRUST_UNSYNCED_AFTER;
+                answered += usize::from(holdings.synced || patient);
+            }
+            if !lacking.is_empty() {
+                // Coming back on a new link earns no more time, or it could go on for ever.
+                pending |= now - self.catching_up.quorum_at.min(*since) < BACK_UP_WITHIN;
+                // At random, so that neighbours share the work and false heights crowd none out.
+                asks.push((peer.id, lacking.into_iter().sample(&mut self.rng, MAX_ASKED)));
+            }
+        }
+        for (peer, heights) in asks {
+            self.note(peer, &Frame::Ask(heights));
+        }
+        if answered < self.quorum() {
+            return;
+        }
+        self.catching_up.quorum_at = self.catching_up.quorum_at.min(now);
+        if self.catching_up.synced_at.is_none() && !pending {
+            self.catching_up.synced_at = Some(now);
+            self.catching_up.tell_soon();
+        }
+    }
+
+    /// Whether all that a starting node still lacks of a neighbour's heights, after asking for long
+    /// enough, is one other producer's. That one may be signing faster than anyone can ask.
+    fn is_outrun(&self, now: Time, since: Time, lacking: &[u64]) -> bool {
+        let mut owners = lacking.iter().map(|&height| self.config.roster.owner_of(height));
+        let me = Owner::Producer(self.config.identity.key());
+        self.catching_up.synced_at.is_none()
+            && now - since >= BACK_UP_WITHIN
+            && owners.next().is_some_and(|first| {
+                first != Owner::Anyone && first != me && owners.all(|owner| owner == first)
+            })
+    }
+
+    fn quorum(&self) -> usize {
+        self.config.publish_quorum.min(self.config.roster.len() - 1)
+    }
+
+    /// Whether this node knows how far the mesh has got.
+    pub(in crate::mesh) fn synced(&self) -> Result<(), NotReady> {
+        if self.catching_up.synced_at.is_some() || self.quorum() == 0 {
+            return Ok(());
+        }
+        let answered = self.peers.iter().filter(|(_, peer)| peer.holdings.is_some()).count();
+        Err(NotReady::Syncing { answered: answered.min(self.quorum() - 1), needed: self.quorum() })
+    }
+
+    pub(in crate::mesh) fn is_on_offer(&self, height: u64) -> bool {
+        self.peers
+            .iter()
+            .any(|(_, peer)| peer.holdings.as_ref().is_some_and(|told| told.0.holds(height)))
+    }
+}

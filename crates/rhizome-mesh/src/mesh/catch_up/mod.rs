@@ -1,0 +1,109 @@
+//! Getting the blocks that were missed, and knowing when that is done.
+//!
+//! A node finds out what it lacks ([`learn`]), orders it from neighbours ([`fetch`]), and does the
+//! same for them from its disk ([`serve`]).
+
+mod fetch;
+mod learn;
+mod serve;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use super::Mesh;
+use crate::{NotReady, Suite};
+
+/// How many times holdings are repeated when a neighbour joins or this node has synced.
+const REPEATS: u8 = 3;
+/// The longest that catch-up makes way for live blocks at a stretch.
+const LONGEST_YIELD: Duration = Duration::from_secs(3);
+/// A node is ready once it has this many of the newest blocks.
+const READY_WINDOW: usize = 64;
+
+pub(super) struct CatchingUp {
+    /// When the first neighbour said what it knows.
+    first_answer: Time,
+    /// When a quorum first had nothing more to tell.
+    quorum_at: Time,
+    /// When this node first knew how far the mesh had got.
+    synced_at: Option<Time>,
+    told_version: u64,
+    tell_at: Time,
+    repeats: u8,
+    loading: BTreeSet<u64>,
+    pub courtesy: Courtesy,
+}
+
+/// Lets catch-up make way for live blocks, but in the long run for only three quarters of the time.
+/// A header is all that it takes to make a block seem live.
+#[derive(Default)]
+pub(super) struct Courtesy {
+    yielding: bool,
+    asked_at: Time,
+    owed: Duration,
+}
+
+impl Courtesy {
+    pub fn yields(&mut self, now: Time, live_arriving: bool) -> bool {
+        let elapsed = now - std::mem::replace(&mut self.asked_at, now);
+        self.owed =
+            if self.yielding { self.owed + elapsed } else { self.owed.saturating_sub(elapsed * 3) };
+        self.yielding = live_arriving && self.owed < LONGEST_YIELD;
+        self.yielding
+    }
+}
+
+impl CatchingUp {
+    pub fn new(now: Time) -> CatchingUp {
+        let loading = BTreeSet::new();
+        CatchingUp {
+            first_answer: Time::MAX,
+            quorum_at: Time::MAX,
+            synced_at: None,
+            told_version: 0,
+            tell_at: now,
+            repeats: 0,
+            loading,
+            courtesy: Courtesy::default(),
+        }
+    }
+
+    pub fn tell_soon(&mut self) {
+        (self.tell_at, self.repeats) = (Time::ZERO, REPEATS);
+    }
+}
+
+impl<S: Suite> Mesh<S> {
+    pub(super) fn catch_up(&mut self, now: Time) {
+        self.tell_holdings(now);
+        self.ask_for_headers(now);
+        self.start_fetches(now);
+        self.report_holes(now);
+    }
+
+    /// Whether the node has neighbours and has caught up.
+    pub fn readiness(&self, now: Time) -> Result<(), NotReady> {
+        if self.peers.len() == 0 && self.config.roster.len() > 1 {
+            return Err(NotReady::NoNeighbours);
+        }
+        self.synced()?;
+        let missing = self.catalogue.newest_first().take(READY_WINDOW).filter(|listing| {
+            let height = listing.header.height();
+            let live = self.blocks.get(&height).filter(|block| block.age(now).is_some());
+            let missed = match live {
+                // One that was on its way before this node came was missed, however young it is.
+                // Its age cannot tell, because no header is believed to be old.
+                Some(block) => Some(block.opened_at) <= self.catching_up.synced_at,
+                None => self.is_on_offer(height),
+            };
+            // A block that nobody can supply must not keep a node unready for ever.
+            !listing.delivered && missed && listing.failures < 2
+        });
+        match missing.count() {
+            0 => Ok(()),
+            missing => Err(NotReady::CatchingUp { missing }),
+        }
+    }
+}
