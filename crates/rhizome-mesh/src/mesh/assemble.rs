@@ -1,4 +1,4 @@
-//! From decoded generations to a stored block, and out of memory again.
+//! From decoded generations to a stored block.
 
 use std::time::Duration;
 
@@ -14,10 +14,6 @@ use crate::{Event, Suite};
 
 /// How many generations may decode to nonsense before the attempt at a block is given up.
 const MAX_FAULTS: usize = 16;
-/// How long a stored block stays in memory after a neighbour last wanted any of it.
-const LINGER: Duration = Duration::from_millis(1500);
-/// How long an unfinished block stays after it last got anywhere.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 /// How long a disk that refused a block is left alone.
 const STORE_RETRY: Duration = Duration::from_secs(1);
 
@@ -98,7 +94,7 @@ impl<S: Suite> Mesh<S> {
         self.store(id.height);
     }
 
-    fn store(&mut self, height: u64) {
+    pub(super) fn store(&mut self, height: u64) {
         let Some(block) = self.blocks.get_mut(&height) else { return };
         block.stage = Stage::Storing;
         self.catalogue.set_state(height, State::Storing);
@@ -127,29 +123,5 @@ impl<S: Suite> Mesh<S> {
             self.send_receipt(height);
         }
         self.trim_catalogue(now);
-    }
-
-    pub(super) fn retire_blocks(&mut self, now: Time) {
-        let stale: Vec<_> =
-            self.peers.iter_mut().flat_map(|(_, peer)| peer.inbox.expire(now)).collect();
-        for origin in stale {
-            self.take_back(now, origin);
-        }
-        let (mut closed, mut retried) = (Vec::new(), Vec::new());
-        for (&height, block) in &self.blocks {
-            let idle = now - block.progress_at.max(block.wanted_at);
-            match block.stage {
-                Stage::Stored if idle >= LINGER => closed.push(height),
-                Stage::Gathering
-                    if now - block.progress_at >= GIVE_UP_AFTER && block.own.is_none() =>
-                {
-                    closed.push(height);
-                }
-                Stage::Refused(at) if at <= now => retried.push(height),
-                _ => {}
-            }
-        }
-        closed.into_iter().for_each(|height| self.close_block(now, height));
-        retried.into_iter().for_each(|height| self.store(height));
     }
 }

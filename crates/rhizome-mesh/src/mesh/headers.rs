@@ -1,16 +1,15 @@
-//! Learning of blocks: checking headers, and opening and closing the blocks in memory.
+//! From a header's arrival to a block that is being gathered from its twelve peers.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_link::{PeerId, Time};
 
 use super::Mesh;
-use crate::block::{LIVE_FOR, Order, Reason, Stage, Transfer};
+use crate::block::{LIVE_FOR, Order, Reason, Stage};
 use crate::catalogue::State;
 use crate::config::ms;
-use crate::job::{BlockId, Task};
+use crate::job::Task;
 use crate::peer::Slot;
 use crate::wire::{Entry, Frame, Have, LANES};
 use crate::{Event, Header, SignedHeader, Suite};
@@ -22,9 +21,6 @@ const MAX_IN_CHECK: usize = 32;
 const MAX_AGE: Duration = Duration::from_millis(200);
 /// Until this long after a neighbour has left, its pieces may still be on their way.
 const PARTING_TAKES: Duration = Duration::from_millis(500);
-/// The most blocks in memory, and the most bytes of them, before the idlest makes room.
-const MAX_BLOCKS: usize = 48;
-const MAX_BYTES: usize = 160 << 20;
 /// The most live blocks of one producer that may have been announced and not yet have come.
 const MAX_PROMISED: usize = 24;
 
@@ -162,36 +158,6 @@ impl<S: Suite> Mesh<S> {
         owed < MAX_PROMISED
     }
 
-    /// Makes room for a block and gives it its state, but tells nobody.
-    pub(super) fn new_transfer(
-        &mut self,
-        now: Time,
-        header: SignedHeader,
-    ) -> Option<&mut Transfer<S>> {
-        let producer = self.committer_of(header.fields())?;
-        loop {
-            let bytes: usize = self.blocks.values().map(|block| block.header.block_len()).sum();
-            let room = self.blocks.len() < MAX_BLOCKS && bytes + header.block_len() <= MAX_BYTES;
-            let others = self
-                .blocks
-                .values()
-                .filter(|block| block.own.is_none() || block.stage == Stage::Stored);
-            // The producer with the most makes room, so that its headers cannot oust another's block.
-            let share = |producer| others.clone().filter(|it| it.producer == producer).count();
-            let idlest = others.clone().min_by_key(|block| {
-                let used_at = block.progress_at.max(block.wanted_at);
-                (Reverse(share(block.producer)), block.stage != Stage::Stored, used_at)
-            });
-            match idlest {
-                Some(idlest) if !room => self.close_block(now, idlest.id.height),
-                _ => break,
-            }
-        }
-        self.attempts = self.attempts.wrapping_add(1);
-        let id = BlockId { height: header.height(), attempt: self.attempts };
-        Some(self.blocks.entry(id.height).or_insert(Transfer::new(now, id, header, producer)))
-    }
-
     /// Starts to gather a listed block: a live one if it has a time of birth.
     pub(super) fn open_block(&mut self, now: Time, height: u64, born: Option<Time>) {
         let Some(header) = self.catalogue.get(height).map(|listing| listing.header.clone()) else {
@@ -272,36 +238,6 @@ impl<S: Suite> Mesh<S> {
                     block.generations[generation].wanted_by.set(slot, true);
                 }
             }
-        }
-    }
-
-    /// Drops a block from memory. If the disk was not given it, it is missing again.
-    pub(super) fn close_block(&mut self, now: Time, height: u64) {
-        self.forget_block(height);
-        if self.catalogue.get(height).is_some_and(|listing| listing.state == State::Fetching) {
-            self.catalogue.fail(now, height);
-        }
-    }
-
-    fn forget_block(&mut self, height: u64) {
-        let Some(mut block) = self.blocks.remove(&height) else { return };
-        for (slot, peer) in self.peers.iter_mut() {
-            block.remember(slot, peer.id);
-            peer.outbox.forget(block.id);
-            peer.inbox.forget(block.id);
-        }
-        if matches!(block.stage, Stage::Gathering | Stage::Hashing | Stage::Refused(_)) {
-            self.events.push_back(Event::Discard { height });
-            if let Some(listing) = self.catalogue.get_mut(height).filter(|_| block.born.is_some()) {
-                listing.partners = block.former;
-            }
-        }
-    }
-
-    /// Lets go of what has left the window, and reports what was never delivered.
-    pub(super) fn trim_catalogue(&mut self, now: Time) {
-        for height in self.catalogue.trim(now, self.config.identity.key(), &mut self.events) {
-            self.forget_block(height);
         }
     }
 }

@@ -10,6 +10,7 @@ mod holes;
 mod inspect;
 mod leftovers;
 mod membership;
+mod memory;
 mod neighbours;
 mod order;
 mod publish;
