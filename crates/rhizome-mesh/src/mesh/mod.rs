@@ -1,5 +1,14 @@
 //! The node's state machine. This file holds its state and its clockwork; each file beside it
 //! adds one concern.
+//!
+//! - A block's way, in order: [`publish`] at the producer, then [`headers`], [`receive`], [`check`],
+//!   [`assemble`] with [`spares`], and [`receipts`]. [`memory`] holds it meanwhile.
+//! - Passing it on: [`status`] trades ranks and orders, [`order`] says whom to ask, and [`send`] fills
+//!   the uplink. [`leftovers`] is for a generation that nobody has in full.
+//! - Between blocks: [`neighbours`], [`adverts`], [`trust`], [`catch_up`] and [`holes`].
+//! - For the operator: [`inspect`] and [`membership`].
+//!
+//! A `hear_*` method takes in a neighbour's frame, and one named in the past tense a job's result.
 
 mod adverts;
 mod assemble;
