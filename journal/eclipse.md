@@ -35,6 +35,9 @@ one producer in 25 has four or more, and one in 100 five or more. A producer use
 quarter of its probes are answered, which no few members can bring about. A roster in which everybody produces
 pays the 25 to 70 ms above.
 
+With all the changes below, and spare generations, the same 20 sinkholes gave 962, 660 and 655. Sixty of them
+among 3,000 gave 964 and 681 for two blocks. The restarted relay among 20 diallers took at most 734.
+
 ## Why the ring did not get better
 
 Listing the producer's verdicts showed three faults.

@@ -40,7 +40,7 @@ fn breaches(file: &Path) -> Vec<String> {
 }
 
 #[test]
-#[ignore = "takes a quarter of an hour of CPU time; .ci/run includes it"]
+#[ignore = "takes twenty minutes of CPU time; .ci/run includes it"]
 fn no_scenario_file_breaks_a_promise() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
     let mut files: Vec<PathBuf> =
