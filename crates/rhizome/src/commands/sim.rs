@@ -19,8 +19,7 @@ use rhizome_lab::scenario::Options;
 use rhizome_lab::sim::{self, Arithmetic, Settings, trace};
 use rhizome_mesh::Tuning;
 
-/// Plays a scenario in deterministic virtual time with the real protocol code, and judges the
-/// promises
+/// Play a scenario in deterministic virtual time with the real protocol code, and judge the promises.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
