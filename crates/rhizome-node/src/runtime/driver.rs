@@ -1,21 +1,23 @@
 //! The packet thread: it feeds the mesh, and carries out what the mesh asks for.
 
-use std::{ops::ControlFlow, os::fd::AsFd, sync::Arc, time::Instant};
+use std::ops::ControlFlow;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use rhizome_link::Time;
 use rhizome_mesh::{Allowance, Block, Event, Mesh, Ristretto};
 use tracing::{debug, warn};
 
-use super::{
-    Message, Read, Shared, Vitals,
-    confirming::{Confirming, Verdict},
-    mailbox::Mailbox,
-    publishing::{Publisher, Publishing},
-    socket::Socket,
-    writer::{Note, Write, Writer},
-};
-use crate::{BlockError, NotReady, store::Store};
+use super::confirming::{Confirming, Verdict};
+use super::mailbox::Mailbox;
+use super::publishing::{Publisher, Publishing};
+use super::socket::Socket;
+use super::writer::{Note, Write, Writer};
+use super::{Message, Read, Shared, Vitals};
+use crate::store::Store;
+use crate::{BlockError, NotReady};
 
 /// Decoded chunks go to the disk in batches of this size, each with a sync of its own.
 const WRITE_AHEAD_BYTES: usize = 1 << 20;

@@ -3,15 +3,11 @@
 //! It waits in `ppoll`, whose timeout has nanoseconds. Those of `epoll` and of async runtimes have
 //! milliseconds, and a millisecond is 25 datagrams at 300 Mbit/s.
 
-use std::{
-    io,
-    os::{
-        fd::{AsFd, BorrowedFd},
-        unix::net::UnixDatagram,
-    },
-    sync::Arc,
-    time::Duration,
-};
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::net::UnixDatagram;
+use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};

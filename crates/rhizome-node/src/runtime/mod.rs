@@ -22,16 +22,11 @@ mod socket;
 mod vitals;
 mod writer;
 
-use std::{
-    fs::File,
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-    thread,
-    time::{Duration, Instant},
-};
+use std::fs::File;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -40,25 +35,19 @@ use rhizome_mesh::{Block, Done, Job, Mesh, Recovered, Ristretto, Roster, SignedH
 use tokio::sync::watch;
 use tracing::info;
 
-pub use self::{
-    driver::Driver,
-    publishing::{Outcome, Repeat},
-    reader::Read,
-    socket::{SmallBuffers, SocketCounters, kernel_drops},
-    vitals::{Histogram, Vitals},
-    writer::Write,
-};
-use self::{
-    mailbox::{Address, mailbox},
-    publishing::Reply,
-    queue::Queue,
-    socket::Socket,
-    writer::Writer,
-};
-use crate::{
-    Config, StartError,
-    store::{Directory, Found, Header, Label, Store},
-};
+pub use self::driver::Driver;
+use self::mailbox::{Address, mailbox};
+use self::publishing::Reply;
+pub use self::publishing::{Outcome, Repeat};
+use self::queue::Queue;
+pub use self::reader::Read;
+use self::socket::Socket;
+pub use self::socket::{SmallBuffers, SocketCounters, kernel_drops};
+pub use self::vitals::{Histogram, Vitals};
+pub use self::writer::Write;
+use self::writer::Writer;
+use crate::store::{Directory, Found, Header, Label, Store};
+use crate::{Config, StartError};
 
 /// At a block every two seconds, an hour of a relay's log and 40 minutes of a producer's.
 const RECORDS_KEPT: u64 = 4096;

@@ -1,6 +1,7 @@
 //! The callers who wait for a block to be signed and synced.
 
-use std::{collections::BTreeMap, io};
+use std::collections::BTreeMap;
+use std::io;
 
 use bytes::Bytes;
 use rhizome_link::Time;

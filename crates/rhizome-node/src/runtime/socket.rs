@@ -1,11 +1,9 @@
 //! The UDP socket, with batched receives and segmentation offload where the kernel has them.
 
-use std::{
-    fs,
-    io::{self, IoSliceMut},
-    net::{SocketAddr, UdpSocket},
-    os::fd::{AsFd, BorrowedFd},
-};
+use std::fs;
+use std::io::{self, IoSliceMut};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use rustix::net::sockopt;

@@ -1,6 +1,7 @@
 //! What the packet thread measures about its own node.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use rhizome_link::Time;
 

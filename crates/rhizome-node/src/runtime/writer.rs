@@ -3,12 +3,10 @@
 //! A node has two: one for live blocks and one for catch-up, so that a live block's sync never
 //! stands in line behind old blocks.
 
-use std::{
-    collections::VecDeque,
-    io,
-    sync::atomic::{AtomicUsize, Ordering},
-    time::{Duration, Instant},
-};
+use std::collections::VecDeque;
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,7 +14,8 @@ use rhizome_mesh::{CutOff, Pruned};
 use tokio::sync::oneshot;
 use tracing::{error, info, warn};
 
-use super::{Message, Shared, queue::Queue};
+use super::queue::Queue;
+use super::{Message, Shared};
 use crate::store::{Header, Store};
 
 /// Beyond this many waiting bytes the disk is too slow, and blocks are refused until it catches up.
