@@ -73,6 +73,16 @@ pub struct Tuning {
     pub reluctance: f32,
     /// In how many lanes one neighbour is believed to offer the shortest route.
     pub believed_lanes: usize,
+    /// x
+    pub price_power: f32,
+    /// x
+    pub least_extra: f32,
+    /// Honest neighbours may seem to understate theirs by this much.
+    pub lag_grace_ms: f32,
+    /// What each millisecond by which a neighbour understates its distance is counted as.
+    pub lag_gain: f32,
+    /// In how many, once a block has shown that it has lanes when it says that it will.
+    pub timed_lanes: usize,
     /// An offer is marked up to no more than this beyond the direct delay to the producer.
     pub doubt_ms: f32,
     /// No route is believed to take much less than this share of the direct delay.
@@ -143,6 +153,10 @@ pub struct Tuning {
     pub manifest_lead: usize,
     /// How many spare generations the producer adds for each source generation.
     pub spare_share: f32,
+    /// Or once more than this many generations have stalled.
+    pub spare_stalls: usize,
+    /// A node takes the spares if its longest route is this share of the horizon.
+    pub spare_from: f32,
 }
 
 impl Default for Tuning {
@@ -151,28 +165,33 @@ impl Default for Tuning {
             overlay: OverlayTuning::default(),
             warm_producers: 5,
             offers: true,
-            hop_ms: 4.0,
+            hop_ms: 13.0,
             root_step_ms: 20.0,
             root_lanes: 6,
             spread_ms: 1.0,
-            price_gain: 1.4,
+            price_gain: 2.0,
             trunk_room: 16.0,
-            size_power: 0.5,
+            size_power: 0.6,
             knee: 0.45,
             knee_scale_ms: 60.0,
             reluctance: 150.0,
-            believed_lanes: 12,
+            believed_lanes: 31,
+            price_power: 0.0,
+            least_extra: 0.3,
+            lag_grace_ms: 35.0,
+            lag_gain: 1.5,
+            timed_lanes: 31,
             doubt_ms: 80.0,
-            least_share: 0.9,
+            least_share: 1.0,
             horizon_share: 0.85,
             idle_ms: 3000.0,
             margin_relaxed: 0.0,
-            margin_urgent: 1.6,
-            margin_far: 0.7,
-            margin_trunk: 1.5,
+            margin_urgent: 1.2,
+            margin_far: 0.3,
+            margin_trunk: 1.2,
             margin_root: 0.0,
             margin_partial: -0.3,
-            manifest_risk: 0.04,
+            manifest_risk: 0.08,
             repair_rounds: 3.0,
             generation_step_ms: 0.1,
             copy_ms: 150.0,
@@ -181,7 +200,7 @@ impl Default for Tuning {
             cut_through: true,
             feedback: true,
             status_ms: 20.0,
-            patience_ms: 200.0,
+            patience_ms: 180.0,
             suspect_patience_ms: 60.0,
             queue_patience_ms: 70.0,
             trunk_patience: 0.5,
@@ -189,13 +208,15 @@ impl Default for Tuning {
             hedge_after_ms: 150.0,
             deadline_ms: 1250.0,
             tries: 3.0,
-            top_up_wait_ms: 35.0,
+            top_up_wait_ms: 70.0,
             lazy_check_ms: 25.0,
             gather_ms: 2.0,
             prompt_generations: 40,
             check_batch: 20,
-            manifest_lead: 32,
-            spare_share: 0.08,
+            manifest_lead: 100,
+            spare_share: 0.09,
+            spare_stalls: 2,
+            spare_from: 0.0,
         }
     }
 }

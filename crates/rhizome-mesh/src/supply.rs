@@ -28,6 +28,9 @@ const GREED_MS: f32 = 200.0;
 /// How many generations a neighbour may take three times over before it is served last.
 const MAX_WASTED: usize = 1;
 
+/// How often a manifest is sent ahead before it is left to go with its pieces.
+const MAX_LEADS: u8 = 3;
+
 /// Datagrams to send now.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Burst {
@@ -83,13 +86,28 @@ impl Supplier<'_> {
         let Burst { manifests, pieces } = self.burst(block, generation, slot, peer);
         if manifests + pieces > 0 {
             let turn = match self.turn(block, generation, slot, peer) {
-                Turn::Live(_) if pieces == 0 => Turn::Manifest,
+                Turn::Live(_) if pieces == 0 || self.leads(block, generation, slot) => {
+                    Turn::Manifest
+                }
                 turn => turn,
             };
             let datagrams = manifests + pieces;
             peer.outbox.push(Owed { turn, block: block.id, generation, datagrams });
             block.dealings_with(slot).supplies[generation].queued = true;
         }
+    }
+
+    /// Whether the producer should send a manifest on ahead of its pieces. Then one copy will do on
+    /// every link, because there is time to hear if it was lost.
+    fn leads<S: Suite>(&self, block: &Transfer<S>, generation: usize, slot: Slot) -> bool {
+        let is_root = self.routes.and_then(|routes| routes.root(generation % LANES)) == Some(slot);
+        is_root
+            && block.dealings.get(slot).is_some_and(|dealings| {
+                let supply = &dealings.supplies[generation];
+                !supply.have.has_manifest()
+                    && supply.manifests_flying == 0
+                    && supply.sent < MAX_LEADS
+            })
     }
 
     pub fn burst<S: Suite>(

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rhizome_codec::{GENERATION_PIECES, Geometry};
 use rhizome_link::Time;
 
+use crate::routes::Lags;
 use crate::wire::Have;
 
 /// The least time between two statuses to one neighbour.
@@ -73,6 +74,7 @@ pub(crate) struct Dealings {
     /// A generation whose last run from it is arriving, and when to report if that fell short.
     pub awaited: Option<(usize, Time)>,
 
+    pub lags: Lags,
     /// Generations now ordered from it.
     pub ordered: usize,
     /// Of those, the ones that it already had.
@@ -101,6 +103,7 @@ impl Dealings {
             status_sent: Time::ZERO,
             status_repeats: 0,
             awaited: None,
+            lags: Lags::default(),
             ordered: 0,
             pulling: 0,
             useful: 0,

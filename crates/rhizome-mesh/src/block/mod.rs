@@ -73,6 +73,8 @@ pub(crate) struct Transfer<S: Suite> {
     pub own: Option<Own>,
     pub stage: Stage,
     pub spares: Spares,
+    /// This node is far from the producer, or its routes have failed it, so it takes the spares.
+    pub pressed: bool,
     sources: usize,
     pub generations: Vec<Generation<S>>,
     /// What statuses say of each generation, kept together because they are sent so often.
@@ -116,6 +118,7 @@ impl<S: Suite> Transfer<S> {
             own: None,
             stage: Stage::Gathering,
             spares: Spares::Usable,
+            pressed: true,
             sources: geometry.sources(),
             generations: (0..count).map(|g| Generation::new(Shape::of(geometry, g))).collect(),
             haves: vec![Have::default(); count],
@@ -169,9 +172,11 @@ impl<S: Suite> Transfer<S> {
     /// Whether its orders for a generation stand. A node that has enough can work out any source
     /// generation, but still takes a spare for the sake of those that it feeds.
     pub fn wants(&self, generation: usize) -> bool {
-        let relayed =
-            generation >= self.sources && !self.generations[generation].wanted_by.is_empty();
-        relayed || self.lacking() > 0
+        let relayed = || !self.generations[generation].wanted_by.is_empty();
+        match generation < self.sources {
+            true => self.lacking() > 0,
+            false => relayed() || (self.pressed && self.lacking() > 0),
+        }
     }
 
     pub fn is_whole(&self, generation: usize) -> bool {

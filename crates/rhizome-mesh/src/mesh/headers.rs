@@ -222,6 +222,7 @@ impl<S: Suite> Mesh<S> {
         let Some(routes) = routes else { return };
         // A block that is live for the second time may have had its twelve peers at a neighbour.
         let is_new = self.catalogue.get(height).is_some_and(|it| now - it.listed_at < LIVE_FOR / 2);
+        block.pressed = routes.is_far(&self.config.tuning);
         for generation in 0..block.generations.len() {
             let lane = generation % LANES;
             let supplier = routes.supplier(lane).filter(|&slot| !block.shuts_out(now, slot));

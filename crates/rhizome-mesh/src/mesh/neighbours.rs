@@ -83,8 +83,12 @@ impl<S: Suite> Mesh<S> {
                 _ => measured.max(1),
             };
             let handicap = peer.penalty + (peer.link.loss_in - USUAL_LOSS).max(0.0) * 300.0;
-            *self.ways.place(slot) =
-                Some(Way { delay, handicap, belief: self.trust.belief(peer.id) });
+            *self.ways.place(slot) = Some(Way {
+                delay,
+                handicap,
+                belief: self.trust.belief(peer.id),
+                lag: self.trust.lag(peer.id),
+            });
         }
     }
 }

@@ -153,9 +153,10 @@ impl<S: Suite> Mesh<S> {
         let number = self.overlay.next_number(peer.id);
         let shape = block.generations[generation].shape;
         let (frames, count, omitted) = if burst.manifests > 0 {
-            block.dealings_with(slot).launch(generation, number, burst.manifests as u8, true);
+            let copies = if manifest_only && burst.pieces > 0 { 1 } else { burst.manifests };
+            block.dealings_with(slot).launch(generation, number, copies as u8, true);
             let frame = manifest_frame(block, generation)?;
-            (frame.repeat(burst.manifests), burst.manifests, S::omitted_from_manifest(shape))
+            (frame.repeat(copies), copies, S::omitted_from_manifest(shape))
         } else {
             let rate = peer.link.rate_limit.unwrap_or(u64::MAX).min(supplier.uplink_bits_per_s);
             let run = run_length(burst.pieces, shape.width, rate);

@@ -8,7 +8,7 @@ use super::order::MAX_DISTANCE;
 use super::{Mesh, supplier};
 use crate::block::{STATUS_GAP, Spares, Stage, Transfer};
 use crate::catalogue::State;
-use crate::config::ms;
+use crate::config::{in_ms, ms};
 use crate::peer::Slot;
 use crate::supply::piece_wire_bytes;
 use crate::wire::{Entry, Frame, Have, LANES, MAX_HAVES, Status};
@@ -95,6 +95,11 @@ impl<S: Suite> Mesh<S> {
                         _ => now,
                     };
                     state.due = state.due.min(due);
+                    if let (Some(age), Some(theirs)) = (block.age(now), theirs) {
+                        let dealt = block.header.fields().pace * generation as u32;
+                        let lag = in_ms(age) - in_ms(dealt + peer.one_way()) - f32::from(theirs);
+                        block.dealings_with(slot).lags.note(lane, lag);
+                    }
                 }
             }
             if have.is_wanted() {
@@ -154,8 +159,9 @@ impl<S: Suite> Mesh<S> {
             held.for_each(|spare| haves[spare] = Have::default());
         }
         let undealt = block.own.is_some() && hide_undealt(now, block, &mut haves);
-        for (generation, state) in block.generations.iter().enumerate() {
-            if state.is_ordered_from(slot) && block.wants(generation) {
+        let first = if block.lacking() > 0 { 0 } else { block.sources() };
+        for generation in first..haves.len() {
+            if block.generations[generation].is_ordered_from(slot) && block.wants(generation) {
                 haves[generation] = haves[generation].wanting(true);
             }
         }

@@ -14,8 +14,8 @@ use crate::block::Dealings;
 use crate::catalogue::State;
 use crate::job::Origin;
 use crate::overlay::Role;
-use crate::peer::SUSPECT_MS;
-use crate::routes::Belief;
+use crate::peer::{SUSPECT_MS, Slots};
+use crate::routes::{Belief, Lag, understatements};
 use crate::{CutOff, Event, Suite};
 
 /// How old a live block is when its suppliers get their marks, if it is over and if it is not. The
@@ -42,6 +42,8 @@ pub(super) struct Trust {
     penalties: BTreeMap<PeerId, f32>,
     /// Neighbours at the first block that this node saw, and those that have served well since.
     established: BTreeSet<PeerId>,
+    /// By how many milliseconds each understates its distance.
+    lags: BTreeMap<PeerId, Lag>,
     unfed_since: Option<Time>,
 }
 
@@ -52,6 +54,10 @@ impl Trust {
 
     pub fn penalty(&self, peer: PeerId) -> f32 {
         self.penalties.get(&peer).copied().unwrap_or(0.0)
+    }
+
+    pub fn lag(&self, peer: PeerId) -> Option<u16> {
+        self.lags.get(&peer).map(Lag::ms)
     }
 
     /// Whoever is thrown out in one place turns up in another, so a latecomer has to earn belief.
@@ -182,7 +188,15 @@ impl<S: Suite> Mesh<S> {
             }
             let founding = self.trust.established.is_empty();
             let lateness = block.own.as_ref().map(|own| own.deal.lateness(now, &self.peers));
+            let mut typical = Slots::default();
+            for (slot, dealings) in block.dealings.iter() {
+                *typical.place(slot) = dealings.lags.typical();
+            }
+            let lags = understatements(&typical);
             for (slot, peer) in self.peers.iter_mut() {
+                if let Some(&lag) = lags.get(slot).filter(|_| self.config.tuning.lag_gain > 0.0) {
+                    self.trust.lags.entry(peer.id).or_default().update(lag, &self.config.tuning);
+                }
                 let Some(dealings) = block.dealings.get(slot) else { continue };
                 let conduct = match &lateness {
                     _ if dealings.heard.is_none() && now - peer.joined_at > JUDGE_BY * 2 => {

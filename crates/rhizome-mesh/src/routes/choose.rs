@@ -45,7 +45,7 @@ impl Routes {
         tuning: &Tuning,
         rng: &mut impl Rng,
     ) -> usize {
-        let mark_ups = doubt::mark_ups(&self.heard, ways, tuning.believed_lanes);
+        let mark_ups = doubt::mark_ups(&self.heard, ways, tuning);
         for (kept, new) in self.mark_ups.iter_mut().zip(mark_ups) {
             if kept.abs_diff(new) > MARK_UP_STEP_MS && (new > *kept || rng.random_bool(FALL_CHANCE))
             {
@@ -123,14 +123,17 @@ impl Routes {
             values.get(values.len() / 2).copied().unwrap_or(0.0)
         };
         let usual_step = median(&lane_ms);
-        let usual_price = median(&|advert| f32::from(advert.load) * lane_ms(advert));
+        let price = |advert: &Advert| {
+            let load = f32::from(advert.load);
+            load * lane_ms(advert) * (load / 32.0).clamp(1.0, 2.0).powf(tuning.price_power)
+        };
+        let usual_price = median(&price);
         for (slot, advert) in self.heard.iter() {
             let step = lane_ms(advert).max(usual_step / 2.0);
             let taken = (0..LANES).filter(|&lane| self.supplier(lane) == Some(slot)).count() as f32;
             let least = usual_price - (BARGAIN_LANES - taken) * usual_step;
-            prices.now[slot] = (f32::from(advert.load) * lane_ms(advert))
-                .max(least.min(usual_price * 2.0))
-                + taken * tuning.spread_ms;
+            prices.now[slot] =
+                price(advert).max(least.min(usual_price * 2.0)) + taken * tuning.spread_ms;
             prices.step[slot] = step + tuning.spread_ms;
         }
         prices
@@ -140,11 +143,8 @@ impl Routes {
         match self.entry(via, lane) {
             Entry::Offer { distance, hops } if hops < MAX_HOPS => {
                 let way = ways.get(via)?;
-                let distance = self.plausible.believe(
-                    distance.saturating_add(way.delay),
-                    self.mark_ups[via],
-                    way.belief,
-                );
+                let distance =
+                    self.plausible.believe(way.reach(distance), self.mark_ups[via], way.belief);
                 Some(Route { via, distance, hops: hops + 1 })
             }
             _ => None,

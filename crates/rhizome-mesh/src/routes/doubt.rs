@@ -41,7 +41,7 @@ pub(crate) enum Belief {
 pub(super) fn mark_ups(
     heard: &Slots<Advert>,
     ways: &Slots<Way>,
-    most_lanes: usize,
+    tuning: &Tuning,
 ) -> [u16; MAX_NEIGHBOURS] {
     // For each lane, who offers the shortest route and by how much.
     let leaders: [_; LANES] = std::array::from_fn(|lane| {
@@ -50,7 +50,7 @@ pub(super) fn mark_ups(
             if let (Entry::Offer { distance, .. }, Some(way)) = (advert.lanes[lane], ways.get(slot))
                 && way.belief != Belief::Suspect
             {
-                let distance = distance.saturating_add(way.delay);
+                let distance = way.reach(distance);
                 second = second.min(distance.max(best.0));
                 best = best.min((distance, slot));
                 offers += 1;
@@ -60,10 +60,12 @@ pub(super) fn mark_ups(
     });
     std::array::from_fn(|slot| {
         let mut leads = leaders.map(|(leader, lead)| if leader == slot { lead } else { 0 });
-        let place = match ways.get(slot).map(|way| way.belief) {
-            Some(Belief::OnTrial) => TRIAL_LANES,
-            _ => most_lanes.min(LANES - 1),
-        };
+        let place = match ways.get(slot).map(|way| (way.belief, way.lag)) {
+            Some((Belief::OnTrial, _)) => TRIAL_LANES,
+            Some((_, Some(0))) => tuning.timed_lanes,
+            _ => tuning.believed_lanes,
+        }
+        .min(LANES - 1);
         *leads.select_nth_unstable_by(place, |a, b| b.cmp(a)).1
     })
 }
@@ -82,7 +84,8 @@ impl Plausible {
     pub fn new(direct_ms: f32, tuning: &Tuning) -> Plausible {
         // In steps, because every change runs down the trees.
         let direct_ms = (direct_ms.min(NO_LURE_MS.into()) / 4.0).round() * 4.0;
-        let least = (direct_ms * tuning.least_share) as u16;
+        let least =
+            (direct_ms * tuning.least_share + (direct_ms * tuning.least_extra).min(40.0)) as u16;
         Plausible { least, usual: (direct_ms + tuning.doubt_ms) as u16 }
     }
 
@@ -90,9 +93,9 @@ impl Plausible {
     /// that shorter stays shorter.
     pub fn believe(self, distance: u16, mark_up: u16, belief: Belief) -> u16 {
         if belief == Belief::Suspect {
-            return distance.max(NO_LURE_MS);
+            return distance.max(400);
         }
-        let distance = distance + self.least.saturating_sub(distance) * 3 / 4;
+        let distance = distance + self.least.saturating_sub(distance) * 7 / 8;
         distance.saturating_add(mark_up).min(self.usual).max(distance)
     }
 }

@@ -10,6 +10,7 @@
 
 mod choose;
 mod doubt;
+mod lag;
 mod roots;
 
 use std::time::Duration;
@@ -18,6 +19,7 @@ use rand::Rng;
 use rhizome_link::Time;
 
 pub(crate) use self::doubt::Belief;
+pub(crate) use self::lag::{Lag, Lags, understatements};
 use crate::Tuning;
 use crate::config::in_ms;
 use crate::overlay::MAX_NEIGHBOURS;
@@ -47,6 +49,15 @@ pub(crate) struct Way {
     /// What lateness and loss count against it. This steers choices but is not passed on.
     pub handicap: f32,
     pub belief: Belief,
+    /// By how much past blocks show that it understates its distance, if any has. See [`lag`].
+    pub lag: Option<u16>,
+}
+
+impl Way {
+    /// How long a lane takes to get here from a neighbour that offers it at this distance.
+    fn reach(&self, offered: u16) -> u16 {
+        offered.saturating_add(self.delay).saturating_add(self.lag.unwrap_or(0))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -244,6 +255,12 @@ impl Routes {
         {
             self.horizon = middle.min(MAX_HORIZON_MS);
         }
+    }
+
+    /// Whether this node is likely to be among the last to have a block.
+    pub fn is_far(&self, tuning: &Tuning) -> bool {
+        let longest = (0..LANES).map(|lane| self.distance(lane).unwrap_or(u16::MAX)).max();
+        f32::from(longest.unwrap_or(0)) >= self.horizon_ms() * tuning.spare_from
     }
 
     pub fn horizon_ms(&self) -> f32 {

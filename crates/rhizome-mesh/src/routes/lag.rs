@@ -1,0 +1,69 @@
+//! Holding a neighbour's offers against its own reports of what it has.
+//!
+//! A distance cannot be checked before a block, but every block shows when each neighbour really had
+//! each lane. One that understates its distance is behind its offers in most lanes. An honest one that
+//! only passes a lie on is behind in the few that it takes from the liar. And one that reports
+//! generations before it has them is taken for a withholder.
+
+use crate::Tuning;
+use crate::peer::Slots;
+use crate::wire::LANES;
+
+/// A neighbour is not judged on fewer lanes, nor against fewer others.
+const FEWEST_LANES: usize = 6;
+const FEWEST_NEIGHBOURS: usize = 4;
+
+/// For each lane of one block, the least by which a neighbour trailed its offer, in milliseconds.
+/// The least, because queues only ever add.
+#[derive(Default)]
+pub(crate) struct Lags([Option<i16>; LANES]);
+
+impl Lags {
+    pub fn note(&mut self, lane: usize, ms: f32) {
+        let least = &mut self.0[lane];
+        *least = Some(least.unwrap_or(i16::MAX).min(ms as i16));
+    }
+
+    pub fn typical(&self) -> Option<i16> {
+        middle(self.0.iter().flatten().copied().collect(), FEWEST_LANES)
+    }
+}
+
+/// What past blocks have shown of one neighbour, in milliseconds.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Lag {
+    last: u16,
+    /// What it showed twice running. Those who repeated a lie are rid of it by the second block.
+    lasting: u16,
+}
+
+impl Lag {
+    pub fn update(&mut self, found: u16, tuning: &Tuning) {
+        let found = if f32::from(found) > tuning.lag_grace_ms { found } else { 0 };
+        let twice = (f32::from(found.min(self.last)) * tuning.lag_gain) as u16;
+        // It fades slowly, or a liar could lie in two blocks of three.
+        self.lasting = twice.max(self.lasting - self.lasting.div_ceil(8));
+        self.last = found;
+    }
+
+    pub fn ms(&self) -> u16 {
+        self.last.max(self.lasting)
+    }
+}
+
+/// By how much each neighbour understates its distance. Comparing them with each other takes out
+/// what is not known of the block's birth and the producer's pace.
+pub(crate) fn understatements(typical: &Slots<i16>) -> Slots<u16> {
+    let mut found = Slots::default();
+    if let Some(usual) = middle(typical.iter().map(|(_, &ms)| ms).collect(), FEWEST_NEIGHBOURS) {
+        for (slot, &ms) in typical.iter() {
+            *found.place(slot) = Some(ms.saturating_sub(usual).max(0) as u16);
+        }
+    }
+    found
+}
+
+fn middle(mut values: Vec<i16>, fewest: usize) -> Option<i16> {
+    let place = values.len() / 2;
+    (values.len() >= fewest).then(|| *values.select_nth_unstable(place).1)
+}
