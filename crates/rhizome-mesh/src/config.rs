@@ -55,7 +55,7 @@ pub struct Tuning {
     pub hop_ms: f32,
     /// What each lane that a neighbour already has counts against it as the root of another.
     pub root_step_ms: f32,
-    /// The most lanes that the producer likes to hand to one neighbour. Less than `believed_lanes`.
+    /// The most lanes that the producer likes to hand to one neighbour.
     pub root_lanes: usize,
     /// What each lane already taken from a neighbour counts against taking another from it.
     pub spread_ms: f32,
@@ -71,22 +71,16 @@ pub struct Tuning {
     pub knee_scale_ms: f32,
     /// A route that is better by one lane's price is taken once in this many reviews.
     pub reluctance: f32,
-    /// In how many lanes one neighbour is believed to offer the shortest route.
-    pub believed_lanes: usize,
-    /// x
-    pub price_power: f32,
+    /// How much longer than the direct delay from a far producer a route is believed to be, at least.
+    pub detour_ms: f32,
+    /// The same for a route through a neighbour that has yet to serve a block.
+    pub trial_detour_ms: f32,
     /// x
     pub least_extra: f32,
     /// Honest neighbours may seem to understate theirs by this much.
     pub lag_grace_ms: f32,
     /// What each millisecond by which a neighbour understates its distance is counted as.
     pub lag_gain: f32,
-    /// In how many, once a block has shown that it has lanes when it says that it will.
-    pub timed_lanes: usize,
-    /// An offer is marked up to no more than this beyond the direct delay to the producer.
-    pub doubt_ms: f32,
-    /// No route is believed to take much less than this share of the direct delay.
-    pub least_share: f32,
     /// Bursts aim to arrive within this share of the horizon, which is that of the very last node.
     pub horizon_share: f32,
     /// How long a new neighbour may go without a standing order in either direction.
@@ -135,6 +129,10 @@ pub struct Tuning {
     pub silence_ms: f32,
     /// From this long after the producer should have finished, new orders add to the old ones.
     pub hedge_after_ms: f32,
+    /// From this long after the last generation is due, a node takes whichever are nearest.
+    pub endgame_ms: f32,
+    /// The longest round trip that is worth it then. It grows as time passes.
+    pub endgame_reach_ms: f32,
     /// How long after its publication a block should be whole, at the very latest.
     pub deadline_ms: f32,
     /// Under outages, how many more orders for a generation must always fit before the deadline.
@@ -175,14 +173,11 @@ impl Default for Tuning {
             knee: 0.45,
             knee_scale_ms: 60.0,
             reluctance: 150.0,
-            believed_lanes: 31,
-            price_power: 0.0,
-            least_extra: 0.3,
+            detour_ms: 45.0,
+            trial_detour_ms: 110.0,
+            least_extra: 0.0,
             lag_grace_ms: 35.0,
             lag_gain: 1.5,
-            timed_lanes: 31,
-            doubt_ms: 80.0,
-            least_share: 1.0,
             horizon_share: 0.85,
             idle_ms: 3000.0,
             margin_relaxed: 0.0,
@@ -206,6 +201,8 @@ impl Default for Tuning {
             trunk_patience: 0.5,
             silence_ms: 70.0,
             hedge_after_ms: 150.0,
+            endgame_ms: 0.0,
+            endgame_reach_ms: 40.0,
             deadline_ms: 1250.0,
             tries: 3.0,
             top_up_wait_ms: 70.0,

@@ -42,7 +42,10 @@ impl<S: Suite> Mesh<S> {
             *needed_at = now;
         } else if self.config.tuning.offers && self.routes.len() < MAX_ROUTES {
             let key = &self.config.roster.member(producer).key;
-            self.routes.insert(producer, (Routes::new(key, producer == self.me), now));
+            self.routes.insert(
+                producer,
+                (Routes::new(key, producer == self.me, &self.config.tuning), now),
+            );
             self.next_upkeep = self.next_upkeep.min(now);
         }
     }

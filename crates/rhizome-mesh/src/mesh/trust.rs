@@ -56,8 +56,8 @@ impl Trust {
         self.penalties.get(&peer).copied().unwrap_or(0.0)
     }
 
-    pub fn lag(&self, peer: PeerId) -> Option<u16> {
-        self.lags.get(&peer).map(Lag::ms)
+    pub fn lag(&self, peer: PeerId) -> u16 {
+        self.lags.get(&peer).map_or(0, Lag::ms)
     }
 
     /// Whoever is thrown out in one place turns up in another, so a latecomer has to earn belief.

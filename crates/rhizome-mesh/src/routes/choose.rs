@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use rhizome_link::Time;
 
-use super::{Lane, Route, Routes, Way, doubt};
+use super::{Lane, Route, Routes, Way};
 use crate::Tuning;
 use crate::overlay::MAX_NEIGHBOURS;
 use crate::peer::{Slot, Slots};
@@ -17,11 +17,6 @@ const MAX_HOPS: u8 = 40;
 const HOLD: Duration = Duration::from_millis(600);
 /// A route must be shorter by this many milliseconds to be worth a change.
 const HYSTERESIS_MS: f32 = 1.5;
-/// Smaller changes of a mark-up are ignored, because each runs down the trees.
-const MARK_UP_STEP_MS: u16 = 3;
-/// The chance at each review that a mark-up comes down. It takes away the lead that it was given for,
-/// so one that fell as fast as it rose would swing for ever.
-const FALL_CHANCE: f64 = 0.005;
 /// What each withdrawn offer counts against a neighbour, in milliseconds.
 const FICKLE_MS: f32 = 4.0;
 /// How many lanes are taken from a neighbour for no better reason than that it says it is idle.
@@ -45,16 +40,6 @@ impl Routes {
         tuning: &Tuning,
         rng: &mut impl Rng,
     ) -> usize {
-        let mark_ups = doubt::mark_ups(&self.heard, ways, tuning);
-        for (kept, new) in self.mark_ups.iter_mut().zip(mark_ups) {
-            if kept.abs_diff(new) > MARK_UP_STEP_MS && (new > *kept || rng.random_bool(FALL_CHANCE))
-            {
-                *kept = new;
-            }
-        }
-        if let Some(producer) = producer {
-            self.mark_ups[producer] = 0;
-        }
         let mut prices = self.prices(tuning);
         let mut changes = 0;
         let first = rng.random_range(0..LANES);
@@ -123,10 +108,7 @@ impl Routes {
             values.get(values.len() / 2).copied().unwrap_or(0.0)
         };
         let usual_step = median(&lane_ms);
-        let price = |advert: &Advert| {
-            let load = f32::from(advert.load);
-            load * lane_ms(advert) * (load / 32.0).clamp(1.0, 2.0).powf(tuning.price_power)
-        };
+        let price = |advert: &Advert| f32::from(advert.load) * lane_ms(advert);
         let usual_price = median(&price);
         for (slot, advert) in self.heard.iter() {
             let step = lane_ms(advert).max(usual_step / 2.0);
@@ -143,8 +125,7 @@ impl Routes {
         match self.entry(via, lane) {
             Entry::Offer { distance, hops } if hops < MAX_HOPS => {
                 let way = ways.get(via)?;
-                let distance =
-                    self.plausible.believe(way.reach(distance), self.mark_ups[via], way.belief);
+                let distance = self.plausible.believe(way.reach(distance), way.belief);
                 Some(Route { via, distance, hops: hops + 1 })
             }
             _ => None,

@@ -1,30 +1,23 @@
 //! How far to believe a neighbour's advert.
 //!
 //! A distance cannot be checked, and a false one spreads: honest nodes pass it on, until whole trees
-//! hang from the liar. But lanes enter a region by different paths, so an honest neighbour is the
-//! best in only a few of them. Whoever looks best in many is marked up until it does not, and the
-//! mark-up goes into the distance that this node offers in turn.
-//!
-//! Comparing neighbours fails once most of them repeat the lie. So distances are also held near the
-//! one thing that can be measured: the delay straight to the producer.
+//! hang from the liar. But every node can measure its delay straight to the producer, and no route
+//! through relays is as quick as that. So a liar can at best seem as good as the best honest relay,
+//! and only until a block has shown what it is: see [`lag`](super::lag).
 
 use crate::Tuning;
-use crate::overlay::MAX_NEIGHBOURS;
-use crate::peer::Slots;
 use crate::wire::{Advert, Entry, LANES};
-
-use super::Way;
 
 /// With fewer neighbours than this there is no majority to compare with.
 const CROWD: usize = 4;
-/// A distance this long lures nobody. Without a limit, a neighbour that really is the only way would
-/// be marked up against the echo of its own offers for ever.
-const NO_LURE_MS: u16 = 220;
 /// No honest node in a crowd orders this many lanes from one neighbour.
 const GREEDY: usize = LANES * 5 / 8;
-
-/// In how many lanes a neighbour on trial is believed to offer the shortest route.
-const TRIAL_LANES: usize = 1;
+/// A producer that seems farther than this, in milliseconds, has only been slow to answer.
+const MAX_DIRECT_MS: f32 = 220.0;
+/// The least that relays add to the direct delay, as a share of it. Near the producer it is little.
+const DETOUR_SHARE: f32 = 0.3;
+/// Longer than any honest route, from any producer.
+const LAST_RESORT_MS: u16 = 400;
 
 /// What a neighbour's conduct in past blocks has earned it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,71 +25,37 @@ pub(crate) enum Belief {
     Established,
     /// It is new, and has yet to serve a block.
     OnTrial,
-    /// It has kept things back. No distance through it is short.
+    /// It has kept things back.
     Suspect,
 }
 
-/// What to add to each neighbour's offers, in milliseconds, so that none is the shortest in more
-/// than `most_lanes` lanes.
-pub(super) fn mark_ups(
-    heard: &Slots<Advert>,
-    ways: &Slots<Way>,
-    tuning: &Tuning,
-) -> [u16; MAX_NEIGHBOURS] {
-    // For each lane, who offers the shortest route and by how much.
-    let leaders: [_; LANES] = std::array::from_fn(|lane| {
-        let (mut best, mut second, mut offers) = ((u16::MAX, 0), u16::MAX, 0);
-        for (slot, advert) in heard.iter() {
-            if let (Entry::Offer { distance, .. }, Some(way)) = (advert.lanes[lane], ways.get(slot))
-                && way.belief != Belief::Suspect
-            {
-                let distance = way.reach(distance);
-                second = second.min(distance.max(best.0));
-                best = best.min((distance, slot));
-                offers += 1;
-            }
-        }
-        (best.1, if offers >= CROWD { second - best.0 } else { 0 })
-    });
-    std::array::from_fn(|slot| {
-        let mut leads = leaders.map(|(leader, lead)| if leader == slot { lead } else { 0 });
-        let place = match ways.get(slot).map(|way| (way.belief, way.lag)) {
-            Some((Belief::OnTrial, _)) => TRIAL_LANES,
-            Some((_, Some(0))) => tuning.timed_lanes,
-            _ => tuning.believed_lanes,
-        }
-        .min(LANES - 1);
-        *leads.select_nth_unstable_by(place, |a, b| b.cmp(a)).1
-    })
-}
-
-/// The distances that are plausible here, given the delay straight to the producer.
+/// The shortest distances that are believed here, in milliseconds.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Plausible {
-    least: u16,
-    /// An offer this long lures nobody, and is not marked up further.
-    usual: u16,
+    established: u16,
+    on_trial: u16,
 }
 
 impl Plausible {
-    pub const UNKNOWN: Plausible = Plausible { least: 0, usual: NO_LURE_MS };
-
     pub fn new(direct_ms: f32, tuning: &Tuning) -> Plausible {
         // In steps, because every change runs down the trees.
-        let direct_ms = (direct_ms.min(NO_LURE_MS.into()) / 4.0).round() * 4.0;
-        let least =
-            (direct_ms * tuning.least_share + (direct_ms * tuning.least_extra).min(40.0)) as u16;
-        Plausible { least, usual: (direct_ms + tuning.doubt_ms) as u16 }
+        let direct_ms = (direct_ms.min(MAX_DIRECT_MS) / 4.0).round() * 4.0;
+        let detour_ms = (direct_ms * DETOUR_SHARE + tuning.least_extra).min(tuning.detour_ms);
+        Plausible {
+            established: (direct_ms + detour_ms) as u16,
+            on_trial: (direct_ms + tuning.trial_detour_ms) as u16,
+        }
     }
 
-    /// An offer, as this node believes it. One that is too short is lifted only most of the way, so
-    /// that shorter stays shorter.
-    pub fn believe(self, distance: u16, mark_up: u16, belief: Belief) -> u16 {
-        if belief == Belief::Suspect {
-            return distance.max(400);
-        }
-        let distance = distance + self.least.saturating_sub(distance) * 7 / 8;
-        distance.saturating_add(mark_up).min(self.usual).max(distance)
+    /// A distance through a neighbour, as this node believes it. One that is too short is lifted only
+    /// most of the way, so that shorter stays shorter.
+    pub fn believe(self, distance: u16, belief: Belief) -> u16 {
+        let least = match belief {
+            Belief::Established => self.established,
+            Belief::OnTrial => self.on_trial,
+            Belief::Suspect => LAST_RESORT_MS,
+        };
+        distance + least.saturating_sub(distance) * 7 / 8
     }
 }
 

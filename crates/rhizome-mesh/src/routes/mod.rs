@@ -49,14 +49,14 @@ pub(crate) struct Way {
     /// What lateness and loss count against it. This steers choices but is not passed on.
     pub handicap: f32,
     pub belief: Belief,
-    /// By how much past blocks show that it understates its distance, if any has. See [`lag`].
-    pub lag: Option<u16>,
+    /// By how much past blocks show that it understates its distance. See [`lag`].
+    pub lag: u16,
 }
 
 impl Way {
     /// How long a lane takes to get here from a neighbour that offers it at this distance.
     fn reach(&self, offered: u16) -> u16 {
-        offered.saturating_add(self.delay).saturating_add(self.lag.unwrap_or(0))
+        offered.saturating_add(self.delay).saturating_add(self.lag)
     }
 }
 
@@ -94,8 +94,6 @@ pub(crate) struct Routes {
     roots: Option<roots::Roots>,
     heard: Slots<Advert>,
     told: Slots<Told>,
-    /// What is added to each neighbour's offers, in milliseconds. See [`doubt`].
-    mark_ups: [u16; MAX_NEIGHBOURS],
     /// What it counts against each neighbour that it took back offers lately, in milliseconds.
     fickleness: [f32; MAX_NEIGHBOURS],
     /// How many milliseconds the farthest nodes trail the producer. Time to spare is counted from it.
@@ -109,17 +107,16 @@ pub(crate) struct Routes {
 }
 
 impl Routes {
-    pub fn new(producer_key: &[u8; 32], is_own: bool) -> Routes {
+    pub fn new(producer_key: &[u8; 32], is_own: bool, tuning: &Tuning) -> Routes {
         Routes {
             producer: std::array::from_fn(|i| producer_key[i]),
             lanes: [Lane::default(); LANES],
             roots: is_own.then(roots::Roots::default),
             heard: Slots::default(),
             told: Slots::default(),
-            mark_ups: [0; MAX_NEIGHBOURS],
             fickleness: [0.0; MAX_NEIGHBOURS],
             horizon: USUAL_HORIZON_MS,
-            plausible: doubt::Plausible::UNKNOWN,
+            plausible: doubt::Plausible::new(0.0, tuning),
             load: 0,
             trunks: 0,
             unsettled: true,
@@ -152,7 +149,7 @@ impl Routes {
     pub fn reset(&mut self, slot: Slot) {
         *self.heard.place(slot) = None;
         *self.told.place(slot) = None;
-        (self.mark_ups[slot], self.fickleness[slot]) = (0, 0.0);
+        self.fickleness[slot] = 0.0;
         for lane in &mut self.lanes {
             lane.route.take_if(|route| route.via == slot);
         }
@@ -261,6 +258,12 @@ impl Routes {
     pub fn is_far(&self, tuning: &Tuning) -> bool {
         let longest = (0..LANES).map(|lane| self.distance(lane).unwrap_or(u16::MAX)).max();
         f32::from(longest.unwrap_or(0)) >= self.horizon_ms() * tuning.spare_from
+    }
+
+    /// The distance of the middle lane.
+    pub fn usual_distance_ms(&self) -> f32 {
+        let mut distances = self.lanes.map(|lane| lane.route.map_or(u16::MAX, |it| it.distance));
+        f32::from(*distances.select_nth_unstable(LANES / 2).1).min(self.horizon_ms())
     }
 
     pub fn horizon_ms(&self) -> f32 {

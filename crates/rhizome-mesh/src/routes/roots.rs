@@ -71,7 +71,6 @@ impl Roots {
             let slowness = heard.get(slot).map_or(1.0, |advert| advert.lane_time as f32 / 11_000.0);
             let silence =
                 if silent.contains(slot) || heard.get(slot).is_none() { SILENCE_MS } else { 0.0 };
-            // Its neighbours would not believe a root that had more lanes than this.
             let crowded = if lanes > tuning.root_lanes as f32 { CROWDED_MS } else { 0.0 };
             let doubt = match way.belief {
                 Belief::Established => 0.0,
