@@ -73,10 +73,12 @@ pub struct Tuning {
     pub reluctance: f32,
     /// How much longer than the direct delay from a far producer a route is believed to be, at least.
     pub detour_ms: f32,
+    /// The same for all but the best quarter of one neighbour's routes.
+    pub usual_detour_ms: f32,
+    /// x
+    pub usual_share: f32,
     /// The same for a route through a neighbour that has yet to serve a block.
     pub trial_detour_ms: f32,
-    /// x
-    pub least_extra: f32,
     /// Honest neighbours may seem to understate theirs by this much.
     pub lag_grace_ms: f32,
     /// What each millisecond by which a neighbour understates its distance is counted as.
@@ -129,10 +131,6 @@ pub struct Tuning {
     pub silence_ms: f32,
     /// From this long after the producer should have finished, new orders add to the old ones.
     pub hedge_after_ms: f32,
-    /// From this long after the last generation is due, a node takes whichever are nearest.
-    pub endgame_ms: f32,
-    /// The longest round trip that is worth it then. It grows as time passes.
-    pub endgame_reach_ms: f32,
     /// How long after its publication a block should be whole, at the very latest.
     pub deadline_ms: f32,
     /// Under outages, how many more orders for a generation must always fit before the deadline.
@@ -149,8 +147,8 @@ pub struct Tuning {
     pub check_batch: usize,
     /// How many generations the producer's manifests run ahead of its pieces.
     pub manifest_lead: usize,
-    /// How many spare generations the producer adds for each source generation.
-    pub spare_share: f32,
+    /// How many times the usual number of spare generations a producer adds.
+    pub spares: f32,
     /// Or once more than this many generations have stalled.
     pub spare_stalls: usize,
     /// A node takes the spares if its longest route is this share of the horizon.
@@ -163,26 +161,27 @@ impl Default for Tuning {
             overlay: OverlayTuning::default(),
             warm_producers: 5,
             offers: true,
-            hop_ms: 13.0,
-            root_step_ms: 20.0,
+            hop_ms: 10.0,
+            root_step_ms: 26.0,
             root_lanes: 6,
-            spread_ms: 1.0,
-            price_gain: 2.0,
+            spread_ms: 3.0,
+            price_gain: 1.7,
             trunk_room: 16.0,
             size_power: 0.6,
-            knee: 0.45,
+            knee: 0.4,
             knee_scale_ms: 60.0,
-            reluctance: 150.0,
+            reluctance: 200.0,
             detour_ms: 45.0,
+            usual_detour_ms: 90.0,
+            usual_share: 0.6,
             trial_detour_ms: 110.0,
-            least_extra: 0.0,
             lag_grace_ms: 35.0,
             lag_gain: 1.5,
             horizon_share: 0.85,
             idle_ms: 3000.0,
             margin_relaxed: 0.0,
-            margin_urgent: 1.2,
-            margin_far: 0.3,
+            margin_urgent: 1.1,
+            margin_far: 0.2,
             margin_trunk: 1.2,
             margin_root: 0.0,
             margin_partial: -0.3,
@@ -201,8 +200,6 @@ impl Default for Tuning {
             trunk_patience: 0.5,
             silence_ms: 70.0,
             hedge_after_ms: 150.0,
-            endgame_ms: 0.0,
-            endgame_reach_ms: 40.0,
             deadline_ms: 1250.0,
             tries: 3.0,
             top_up_wait_ms: 70.0,
@@ -211,7 +208,7 @@ impl Default for Tuning {
             prompt_generations: 40,
             check_batch: 20,
             manifest_lead: 100,
-            spare_share: 0.09,
+            spares: 1.0,
             spare_stalls: 2,
             spare_from: 0.0,
         }

@@ -157,8 +157,6 @@ pub struct Counters {
     pub caught_up_blocks: u64,
     /// Source generations worked out from spares, rather than waited for.
     pub restored_generations: u64,
-    /// Generations ordered from a near neighbour because their block was overdue.
-    pub endgame_pulls: u64,
     /// Peers cut off.
     pub cut_offs: u64,
 }

@@ -23,6 +23,10 @@ const MAX_IN_HAND: usize = 16;
 /// The most generations handed to workers at one review.
 const MAX_COMMITS_AT_ONCE: usize = 64;
 
+/// Spare generations for each source generation.
+const FEWEST_SPARES: f32 = 0.02;
+const MOST_SPARES: f32 = 0.11;
+
 /// Manifests, top-ups and statuses add this much to the time that pieces take.
 const PACE_OVERHEAD: f32 = 1.08;
 
@@ -59,8 +63,7 @@ impl<S: Suite> Mesh<S> {
         let geometry =
             Geometry::new(len, roster.width()).ok().filter(|_| len <= roster.max_block_size());
         let geometry = geometry.ok_or(PublishError::TooLarge)?;
-        let spares = (geometry.sources() as f32 * self.config.tuning.spare_share) as usize;
-        let geometry = geometry.with_spares(spares.min(geometry.most_spares())).unwrap_or(geometry);
+        let geometry = self.with_spares(geometry);
         if let Some(listing) = self.catalogue.get(height) {
             return Err(PublishError::Taken { hash: listing.header.hash() });
         } else if self.producing.is_signing(height) {
@@ -129,10 +132,22 @@ impl<S: Suite> Mesh<S> {
         has_room.then_some(()).ok_or(PublishError::Busy)
     }
 
+    fn mean_loss(&self) -> f32 {
+        let loss: f32 = self.peers.iter().map(|(_, peer)| peer.link.loss_out).sum();
+        loss / self.peers.len().max(1) as f32
+    }
+
+    /// Adds the spares. Every node receives them, so there are many only when loss makes many
+    /// generations late: 2 % on clean links, 6 % at 20 % loss and 11 % from 30 %.
+    fn with_spares(&self, geometry: Geometry) -> Geometry {
+        let share = (FEWEST_SPARES + self.mean_loss().powi(2)).min(MOST_SPARES);
+        let spares = (geometry.sources() as f32 * share * self.config.tuning.spares) as usize;
+        geometry.with_spares(spares.min(geometry.most_spares())).unwrap_or(geometry)
+    }
+
     /// How long a generation and its manifest will take, going by the links' mean loss.
     fn pace(&self) -> Duration {
-        let loss: f32 = self.peers.iter().map(|(_, peer)| peer.link.loss_out).sum();
-        let delivery = 1.0 - loss / self.peers.len().max(1) as f32;
+        let delivery = 1.0 - self.mean_loss();
         let lossless = generation_time(self.config.roster.width(), self.overlay.uplink_rate());
         Duration::from_micros((lossless.as_micros() as f32 * PACE_OVERHEAD / delivery) as u64)
     }

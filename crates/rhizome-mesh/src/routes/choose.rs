@@ -40,6 +40,10 @@ impl Routes {
         tuning: &Tuning,
         rng: &mut impl Rng,
     ) -> usize {
+        for (slot, advert) in self.heard.iter() {
+            let relay = ways.get(slot).filter(|_| Some(slot) != producer);
+            self.mark_ups[slot] = relay.map_or(0, |way| self.plausible.mark_up(advert, way));
+        }
         let mut prices = self.prices(tuning);
         let mut changes = 0;
         let first = rng.random_range(0..LANES);
@@ -125,7 +129,8 @@ impl Routes {
         match self.entry(via, lane) {
             Entry::Offer { distance, hops } if hops < MAX_HOPS => {
                 let way = ways.get(via)?;
-                let distance = self.plausible.believe(way.reach(distance), way.belief);
+                let distance = way.reach(distance).saturating_add(self.mark_ups[via]);
+                let distance = self.plausible.believe(distance, way.belief);
                 Some(Route { via, distance, hops: hops + 1 })
             }
             _ => None,

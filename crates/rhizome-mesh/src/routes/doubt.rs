@@ -5,6 +5,7 @@
 //! through relays is as quick as that. So a liar can at best seem as good as the best honest relay,
 //! and only until a block has shown what it is: see [`lag`](super::lag).
 
+use super::Way;
 use crate::Tuning;
 use crate::wire::{Advert, Entry, LANES};
 
@@ -16,6 +17,10 @@ const GREEDY: usize = LANES * 5 / 8;
 const MAX_DIRECT_MS: f32 = 220.0;
 /// The least that relays add to the direct delay, as a share of it. Near the producer it is little.
 const DETOUR_SHARE: f32 = 0.3;
+/// What they usually add at the least, even next door to it.
+const USUAL_DETOUR_MS: f32 = 30.0;
+/// Mark-ups come in steps, because every change runs down the trees.
+const MARK_UP_STEP_MS: u16 = 8;
 /// Longer than any honest route, from any producer.
 const LAST_RESORT_MS: u16 = 400;
 
@@ -34,17 +39,33 @@ pub(crate) enum Belief {
 pub(super) struct Plausible {
     established: u16,
     on_trial: u16,
+    /// For all but the best quarter of one neighbour's lanes.
+    usual: u16,
 }
 
 impl Plausible {
     pub fn new(direct_ms: f32, tuning: &Tuning) -> Plausible {
         // In steps, because every change runs down the trees.
         let direct_ms = (direct_ms.min(MAX_DIRECT_MS) / 4.0).round() * 4.0;
-        let detour_ms = (direct_ms * DETOUR_SHARE + tuning.least_extra).min(tuning.detour_ms);
+        let detour_ms = (direct_ms * DETOUR_SHARE).min(tuning.detour_ms);
         Plausible {
             established: (direct_ms + detour_ms) as u16,
+            usual: (direct_ms
+                + (USUAL_DETOUR_MS + direct_ms * tuning.usual_share).min(tuning.usual_detour_ms))
+                as u16,
             on_trial: (direct_ms + tuning.trial_detour_ms) as u16,
         }
+    }
+
+    /// What to add to all of a neighbour's offers. Lanes take different paths, so an honest relay is
+    /// close to the best in only a few of them.
+    pub fn mark_up(self, advert: &Advert, way: &Way) -> u16 {
+        let mut distances = advert.lanes.map(|entry| match entry {
+            Entry::Offer { distance, .. } => way.reach(distance),
+            _ => u16::MAX,
+        });
+        let excess = self.usual.saturating_sub(*distances.select_nth_unstable(LANES / 4).1);
+        excess / MARK_UP_STEP_MS * MARK_UP_STEP_MS
     }
 
     /// A distance through a neighbour, as this node believes it. One that is too short is lifted only

@@ -94,6 +94,8 @@ pub(crate) struct Routes {
     roots: Option<roots::Roots>,
     heard: Slots<Advert>,
     told: Slots<Told>,
+    /// What is added to each neighbour's offers, in milliseconds. See [`doubt`].
+    mark_ups: [u16; MAX_NEIGHBOURS],
     /// What it counts against each neighbour that it took back offers lately, in milliseconds.
     fickleness: [f32; MAX_NEIGHBOURS],
     /// How many milliseconds the farthest nodes trail the producer. Time to spare is counted from it.
@@ -114,6 +116,7 @@ impl Routes {
             roots: is_own.then(roots::Roots::default),
             heard: Slots::default(),
             told: Slots::default(),
+            mark_ups: [0; MAX_NEIGHBOURS],
             fickleness: [0.0; MAX_NEIGHBOURS],
             horizon: USUAL_HORIZON_MS,
             plausible: doubt::Plausible::new(0.0, tuning),
@@ -258,12 +261,6 @@ impl Routes {
     pub fn is_far(&self, tuning: &Tuning) -> bool {
         let longest = (0..LANES).map(|lane| self.distance(lane).unwrap_or(u16::MAX)).max();
         f32::from(longest.unwrap_or(0)) >= self.horizon_ms() * tuning.spare_from
-    }
-
-    /// The distance of the middle lane.
-    pub fn usual_distance_ms(&self) -> f32 {
-        let mut distances = self.lanes.map(|lane| lane.route.map_or(u16::MAX, |it| it.distance));
-        f32::from(*distances.select_nth_unstable(LANES / 2).1).min(self.horizon_ms())
     }
 
     pub fn horizon_ms(&self) -> f32 {

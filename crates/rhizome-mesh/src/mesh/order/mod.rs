@@ -6,9 +6,7 @@
 //! wait on each other in a circle.
 //!
 //! [`lateness`] says when to stop waiting, [`source`] where else to go, and this file acts on both.
-//! [`endgame`] takes over when the block is overdue.
 
-mod endgame;
 mod lateness;
 mod source;
 
@@ -92,7 +90,6 @@ impl<S: Suite> Mesh<S> {
                     review.generation(block, generation);
                 }
             }
-            review.finish_off(block);
         }
         arriving
     }
