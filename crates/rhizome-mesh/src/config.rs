@@ -75,8 +75,6 @@ pub struct Tuning {
     pub detour_ms: f32,
     /// The same for all but the best quarter of one neighbour's routes.
     pub usual_detour_ms: f32,
-    /// x
-    pub usual_share: f32,
     /// The same for a route through a neighbour that has yet to serve a block.
     pub trial_detour_ms: f32,
     /// Honest neighbours may seem to understate theirs by this much.
@@ -172,9 +170,8 @@ impl Default for Tuning {
             knee_scale_ms: 60.0,
             reluctance: 200.0,
             detour_ms: 45.0,
-            usual_detour_ms: 90.0,
-            usual_share: 0.6,
-            trial_detour_ms: 110.0,
+            usual_detour_ms: 100.0,
+            trial_detour_ms: 120.0,
             lag_grace_ms: 35.0,
             lag_gain: 1.5,
             horizon_share: 0.85,

@@ -26,6 +26,8 @@ const MAX_COMMITS_AT_ONCE: usize = 64;
 /// Spare generations for each source generation.
 const FEWEST_SPARES: f32 = 0.02;
 const MOST_SPARES: f32 = 0.11;
+/// This many get none. A small block has time in hand, and few bytes to spread its other costs over.
+const UNHURRIED: usize = 16;
 
 /// Manifests, top-ups and statuses add this much to the time that pieces take.
 const PACE_OVERHEAD: f32 = 1.08;
@@ -141,7 +143,9 @@ impl<S: Suite> Mesh<S> {
     /// generations late: 2 % on clean links, 6 % at 20 % loss and 11 % from 30 %.
     fn with_spares(&self, geometry: Geometry) -> Geometry {
         let share = (FEWEST_SPARES + self.mean_loss().powi(2)).min(MOST_SPARES);
-        let spares = (geometry.sources() as f32 * share * self.config.tuning.spares) as usize;
+        let spares = (geometry.sources().saturating_sub(UNHURRIED) as f32
+            * share
+            * self.config.tuning.spares) as usize;
         geometry.with_spares(spares.min(geometry.most_spares())).unwrap_or(geometry)
     }
 

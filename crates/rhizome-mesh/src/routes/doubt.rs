@@ -17,7 +17,8 @@ const GREEDY: usize = LANES * 5 / 8;
 const MAX_DIRECT_MS: f32 = 220.0;
 /// The least that relays add to the direct delay, as a share of it. Near the producer it is little.
 const DETOUR_SHARE: f32 = 0.3;
-/// What they usually add at the least, even next door to it.
+/// The same for most of one relay's lanes, and what is added to that even next door.
+const USUAL_DETOUR_SHARE: f32 = 0.7;
 const USUAL_DETOUR_MS: f32 = 30.0;
 /// Mark-ups come in steps, because every change runs down the trees.
 const MARK_UP_STEP_MS: u16 = 8;
@@ -51,7 +52,7 @@ impl Plausible {
         Plausible {
             established: (direct_ms + detour_ms) as u16,
             usual: (direct_ms
-                + (USUAL_DETOUR_MS + direct_ms * tuning.usual_share).min(tuning.usual_detour_ms))
+                + (USUAL_DETOUR_MS + direct_ms * USUAL_DETOUR_SHARE).min(tuning.usual_detour_ms))
                 as u16,
             on_trial: (direct_ms + tuning.trial_detour_ms) as u16,
         }
