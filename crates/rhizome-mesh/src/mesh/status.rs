@@ -160,9 +160,9 @@ impl<S: Suite> Mesh<S> {
         }
         let undealt = block.own.is_some() && hide_undealt(now, block, &mut haves);
         let first = if block.lacking() > 0 { 0 } else { block.sources() };
-        for generation in first..haves.len() {
+        for (generation, have) in haves.iter_mut().enumerate().skip(first) {
             if block.generations[generation].is_ordered_from(slot) && block.wants(generation) {
-                haves[generation] = haves[generation].wanting(true);
+                *have = have.wanting(true);
             }
         }
 
