@@ -6,6 +6,7 @@ It never talks to another machine. The plan says what happens when, and each mac
 
 import argparse
 import collections
+import itertools
 import json
 import math
 import os
@@ -25,7 +26,10 @@ INTERVAL_S = 2
 AFTER_BLOCKS_S = 7
 AFTER_FAULTS_S = 62
 TICK_S = 0.1
-TICKS_PER_TALLY = 100
+TALLY_S = 10
+# Tallies fall into the quiet just before a block.
+FIRST_TALLY_S = 9.7
+MS_PER_JIFFY = 1000 // os.sysconf("SC_CLK_TCK")
 KINDS = "polluter,withholder,sinkhole,glutton,rare-polluter,dialler,rank-liar,flooder,turncoat,forger"
 
 
@@ -44,23 +48,17 @@ def lay_out(args):
 
     rng = random.Random(args.seed)
     relays = rng.sample(range(1, len(nodes)), len(nodes) - 1)
-    kinds = args.hostile_kinds.split(",")
-    for index in range(math.ceil(len(nodes) * args.hostile)):
-        nodes[relays.pop()]["hostile"] = kinds[index % len(kinds)]
+    # They are taken from the end.
+    relays.sort(key=lambda node: nodes[node]["host"] in args.hostile_hosts)
+    hostile = sorted(relays.pop() for _ in range(math.ceil(len(nodes) * args.hostile)))
+    for node, kind in zip(hostile, itertools.cycle(args.hostile_kinds.split(","))):
+        nodes[node]["hostile"] = kind
     faults = kills_and_pauses(relays, len(nodes)) if args.faults else []
     length = (args.blocks - 1) * INTERVAL_S + AFTER_BLOCKS_S
     length = max([length, args.at_least_s] + [at + AFTER_FAULTS_S for at, _, _ in faults])
-    first_block = time.time() + args.start_in_s + FORMING_S
-    plan = {
-        "nodes": nodes,
-        "faults": faults,
-        "blocks": args.blocks,
-        "loss": args.loss,
-        "first_block": first_block,
-        "end": first_block + length,
-    }
+    plan = {"nodes": nodes, "faults": faults, "blocks": args.blocks, "loss": args.loss, "length": length}
     (args.dir / "plan.json").write_text(json.dumps(plan))
-    print(f"first block at {first_block:.1f}, end at {plan['end']:.1f} (Unix time)")
+    print(f"the first block comes {FORMING_S} s after the start, and the end {FORMING_S + length:g} s after it")
 
 
 def kills_and_pauses(relays, count):
@@ -80,6 +78,7 @@ class Machine:
         self.args = args
         self.plan = json.loads((args.dir / "plan.json").read_text())
         self.nodes = {i: n for i, n in enumerate(self.plan["nodes"]) if n["host"] == args.host}
+        self.first_block = args.start_at + FORMING_S
         self.records = args.out / "records.jsonl"
         self.processes, self.cpu_ms, self.traffic = {}, {}, None
 
@@ -110,18 +109,20 @@ class Machine:
         command += ["--continent", continent, "--loss", plan["loss"]]
         if 0 in self.nodes:
             command += ["--serve-clock", f"0.0.0.0:{CLOCK_PORT}", "--blocks", plan["blocks"]]
-            command += ["--after-s", plan["first_block"] - time.time()]
+            command += ["--after-s", max(0, self.first_block - time.time())]
         else:
             command += ["--clock-from", f"{plan['nodes'][0]['host']}:{CLOCK_PORT}"]
         return self.spawn("recorder", *command)
 
     def strike(self, what, node):
         if what == "kill":
-            self.tally()
             self.note("stopped", node=node, ending="kill")
-            process = self.processes.pop(node)
-            process.kill()
-            process.wait()
+            # Frozen, it is as good as dead to its peers, and its usage can still be read.
+            self.processes[node].send_signal(signal.SIGSTOP)
+            self.tally()
+            self.processes[node].kill()
+            self.processes[node].wait()
+            self.cpu_ms.pop(node, None)
         elif what in ("pause", "resume"):
             self.note(f"{what}d", node=node)
             self.processes[node].send_signal(signal.SIGSTOP if what == "pause" else signal.SIGCONT)
@@ -133,10 +134,12 @@ class Machine:
 
     def tally(self, count=True):
         """Records what was used since the last tally, so that a power loss takes little with it."""
-        for node, process in list(self.processes.items()):
+        for node, process in self.processes.items():
+            if node not in self.cpu_ms:
+                continue
             if process.poll() is not None:
                 self.note("warning", text=f"node {node} ended by itself: {process.returncode}")
-                del self.processes[node]
+                del self.cpu_ms[node]
                 continue
             cpu_ms, rss_mib = process_usage(process.pid)
             if count:
@@ -176,11 +179,15 @@ def play(args):
         kept = canary.read_text().count("\n") if canary.exists() else 0
         append(args.out / "power-losses", f"{len(ticks) - kept}")
         canary.write_text("\n" * len(ticks))
+        last_tick = machine.first_block + float(ticks[-1].split(",")[0])
         for node in machine.nodes:
-            machine.note("stopped", at=float(ticks[-1].split(",")[0]), node=node, ending="power-loss")
+            machine.note("stopped", at=last_tick, node=node, ending="power-loss")
             machine.note("started", node=node, disk="intact")
-    sleep_until(plan["first_block"] - FORMING_S)
-    faults = [(plan["first_block"] + at, *rest) for at, *rest in plan["faults"]]
+    elif time.time() > args.start_at + 1:
+        machine.note("warning", text="a machine started late, so its nodes had less time to settle")
+    sleep_until(args.start_at)
+    first_block = machine.first_block
+    faults = [(first_block + at, *rest) for at, *rest in plan["faults"]]
     faults = collections.deque(f for f in faults if f[2] in machine.nodes and f[0] > time.time())
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -188,25 +195,29 @@ def play(args):
     try:
         for node in machine.nodes:
             machine.start(node)
-        sleep_until(max(plan["first_block"], time.time() + TICK_S))
+        sleep_until(max(first_block, time.time() + TICK_S))
         machine.note_roles()
         machine.tally(count=False)
-        for tick in range(1, math.ceil((plan["end"] - time.time()) / TICK_S)):
-            time.sleep(TICK_S - (time.time() - plan["first_block"]) % TICK_S)
-            append(load, ",".join(map(str, [round(time.time(), 3), *machine_load()])))
+        next_tally = first_block + FIRST_TALLY_S
+        while time.time() < first_block + plan["length"]:
+            time.sleep(TICK_S - (time.time() - first_block) % TICK_S)
+            append(load, ",".join(map(str, [round(time.time() - first_block, 2), *machine_load()])))
             append(canary, "")
             while faults and faults[0][0] <= time.time():
                 machine.strike(*faults.popleft()[1:])
-            if tick % TICKS_PER_TALLY == 0:
+            if time.time() >= next_tally:
                 machine.tally()
+                next_tally += TALLY_S * (1 + (time.time() - next_tally) // TALLY_S)
         machine.tally()
         machine.note_roles()
+        append(args.out / "overhead-ms", f"{process_usage(recorder.pid)[0] + time.process_time() * 1e3:.0f}")
     finally:
         # The recorder reads every log once more before it ends, so the nodes must outlive it.
         recorder.terminate()
         recorder.wait()
         for process in machine.processes.values():
             process.kill()
+            process.wait()
 
 
 def partition(args):
@@ -219,32 +230,54 @@ def partition(args):
 
 
 def sum_up(args):
-    """Print how busy the machines were while blocks flowed, from the collected `--out` directories."""
+    """Print whose records are missing, and how busy the machines were while blocks flowed."""
     plan = json.loads((args.dir / "plan.json").read_text())
-    last = plan["first_block"] + plan["blocks"] * INTERVAL_S
-    busy, full, stolen, drops = [], [], [], 0
-    for path in args.collected.rglob("load.csv"):
-        rows = [[float(cell) for cell in line.split(",")] for line in path.read_text().splitlines()]
-        rows = [row for row in rows if row[0] <= last]
-        steps = [[new - old for old, new in zip(*pair)] for pair in zip(rows, rows[1:])]
-        _, total, idle, steal, dropped = map(sum, zip(*steps))
-        busy.append(1 - idle / total)
-        stolen.append(steal / total)
-        full.append(statistics.mean(step[2] <= 0.1 * step[1] for step in steps))
-        drops += dropped
-    print(f"{len(busy)} of {len({node['host'] for node in plan['nodes']})} machines")
-    for name, shares in (("CPU busy", busy), ("CPU stolen", stolen), ("ticks 90 % busy", full)):
-        print(f"{name}: median {statistics.median(shares):.1%}, most {max(shares):.1%}")
-    print(f"datagrams dropped by full sockets: {drops:.0f}")
-    files = args.collected.rglob("records.jsonl")
-    facts = (json.loads(line) for path in files for line in path.read_text().splitlines())
-    lists = (fact for fact in facts if fact["is"] == "neighbours")
-    links = {frozenset((fact["node"], peer)) for fact in lists for peer in fact["peers"]}
-    inside = sum(len({plan["nodes"][node]["host"] for node in link}) == 1 for link in links)
+    hosts = [node["host"] for node in plan["nodes"]]
+    finished, on_the_clock, links = set(), {hosts[0]}, set()
+    shares, drops = collections.defaultdict(list), 0
+    for path in args.collected.rglob("records.jsonl"):
+        facts = collections.defaultdict(list)
+        for fact in map(json.loads, path.read_text().splitlines()):
+            facts[fact["is"]].append(fact)
+        here = {hosts[fact["node"]] for fact in facts["node"]}
+        finished |= here if facts["ended"] else set()
+        on_the_clock |= here if facts["clock"] else set()
+        links |= {frozenset((it["node"], peer)) for it in facts["neighbours"] for peer in it["peers"]}
+        if facts["ended"] and any("hostile" not in plan["nodes"][it["node"]] for it in facts["node"]):
+            used, dropped = cpu_shares(path.parent, plan)
+            drops += dropped
+            for name, share in used.items():
+                shares[name].append(share)
+    # The checker owes nothing to a node of which it has no record.
+    print(f"{len(finished)} of {len(set(hosts))} machines recorded the whole run")
+    if missing := sorted(set(hosts) - finished):
+        print("missing:", *missing)
+    print(f"machines that never reached the reference clock: {len(finished - on_the_clock)}")
+    inside = sum(len({hosts[node] for node in link}) == 1 for link in links)
     print(f"links inside one machine: {inside} of {len(links)}")
+    print("on the machines with honest nodes,")
+    for name, values in shares.items():
+        print(f"  {name}: median {statistics.median(values):.1%}, most {max(values):.1%}")
+    print(f"  datagrams dropped by full sockets: {drops:.0f}")
     lost = [int(n) for path in args.collected.rglob("power-losses") for n in path.read_text().split()]
     if lost:
         print(f"power losses: {len(lost)}, of which {sum(n > 1 for n in lost)} dropped unsynced writes")
+
+
+def cpu_shares(out, plan):
+    """One machine's CPU use while blocks flowed, and the datagrams that its sockets dropped."""
+    rows = [list(map(float, line.split(","))) for line in (out / "load.csv").read_text().splitlines()]
+    rows = [row for row in rows if row[0] <= plan["blocks"] * INTERVAL_S]
+    steps = [[new - old for old, new in zip(*pair)] for pair in zip(rows, rows[1:])]
+    _, total, idle, steal, dropped = map(sum, zip(*steps))
+    overhead = out / "overhead-ms"
+    overhead_ms = float(overhead.read_text()) if overhead.exists() else 0
+    return {
+        "CPU busy": 1 - idle / total,
+        "CPU stolen": steal / total,
+        "CPU for the recorder and this script, at most": overhead_ms / total,
+        "ticks 90 % busy": statistics.mean(step[2] <= 0.1 * step[1] for step in steps),
+    }, dropped
 
 
 def record(fact, at, **fields):
@@ -263,8 +296,9 @@ def sleep_until(moment):
 def process_usage(pid):
     """CPU time in milliseconds and peak memory in MiB."""
     stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    peak_kib = Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]
-    return (int(stat[11]) + int(stat[12])) * 1000 / os.sysconf("SC_CLK_TCK"), int(peak_kib) / 1024
+    # A process that has just ended has no memory.
+    peak = Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split() or [0]
+    return (int(stat[11]) + int(stat[12])) * MS_PER_JIFFY, int(peak[0]) / 1024
 
 
 def disk_mib(directory):
@@ -273,12 +307,12 @@ def disk_mib(directory):
 
 
 def machine_load():
-    """All, idle and stolen CPU ticks, and the datagrams that full sockets have dropped."""
+    """All, idle and stolen CPU time in milliseconds, and the datagrams that full sockets have dropped."""
     with open("/proc/stat") as stat:
-        ticks = [int(word) for word in stat.readline().split()[1:9]]
+        times = [int(word) * MS_PER_JIFFY for word in stat.readline().split()[1:9]]
     snmp = Path("/proc/net/snmp").read_text().splitlines()
     udp = dict(zip(*(line.split() for line in snmp if line.startswith("Udp:"))))
-    return sum(ticks), ticks[3] + ticks[4], ticks[7], udp["RcvbufErrors"]
+    return sum(times), times[3] + times[4], times[7], udp["RcvbufErrors"]
 
 
 def main():
@@ -295,14 +329,15 @@ def main():
     option = command(lay_out)
     option("--hosts", type=Path, required=True, help="the list; its first node produces")
     option("--loss", type=float, required=True, help="what the network loses, for the checker")
-    option("--start-in-s", type=float, default=60, help="the time to copy the layout and start")
     option("--blocks", type=int, default=60)
     option("--hostile", type=float, default=0, help="the share of hostile nodes, rounded up")
     option("--hostile-kinds", default=KINDS, help="dealt in turn")
+    option("--hostile-hosts", nargs="+", default=[], metavar="ADDRESS", help="put them here first")
     option("--faults", action="store_true", help="kill and pause nodes, the producer too")
     option("--at-least-s", type=float, default=0, help="record this long, for faults of your own")
     option("--seed", type=int, default=1, help="picks the hostile nodes and the victims")
     option = command(play)
+    option("--start-at", type=float, required=True, help="Unix time, the same on every machine")
     option("--host", required=True, help="this machine's address in the list")
     option("--interface", required=True, help="where the nodes' bytes are counted")
     option("--data", type=Path, required=True, help="a new directory for the nodes' disks")

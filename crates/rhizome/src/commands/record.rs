@@ -73,6 +73,8 @@ struct Publishing {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    // First, because a large roster takes a while to read, and faults are timed from outside.
+    let (clock, start) = (Clock::start(), Instant::now());
     let configs = args.configs.iter().map(Config::load).collect::<Result<Vec<_>, _>>()?;
     let mut file = File::options()
         .create(true)
@@ -84,7 +86,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         anyhow::Ok(file.write_all(format!("{}\n", serde_json::to_string(&record)?).as_bytes())?)
     };
     let interrupted = super::interruption()?;
-    let (clock, start) = (Clock::start(), Instant::now());
     let offsets = keep_time(clock, &args)?;
     let recorder = start_recorder(clock, start, &configs, &args)?;
 
