@@ -105,10 +105,7 @@ impl Driver {
         loop {
             let now = self.now();
 
-            let more = readable
-                && self
-                    .socket
-                    .receive(|from, datagram| self.mesh.handle_datagram(now, from, datagram));
+            let more = readable && self.receive(now);
 
             for message in mailbox.take() {
                 if self.handle(now, message).is_break() {
@@ -129,6 +126,23 @@ impl Driver {
 
             readable = more || self.wait(&mailbox);
         }
+    }
+
+    /// Empties the socket, unless it has a backlog. Returns whether more may be waiting.
+    fn receive(&mut self, now: Time) -> bool {
+        let (mut datagrams, mut more) = (0, true);
+        // Empty datagrams are not handed over, so the calls have a bound of their own.
+        for _ in 0..Allowance::BACKLOG {
+            more = self.socket.receive(|from, datagram| {
+                datagrams += 1;
+                self.mesh.handle_datagram(now, from, datagram);
+            });
+            if !more || datagrams >= Allowance::BACKLOG {
+                break;
+            }
+        }
+        self.allowance.found_waiting(now, datagrams);
+        more
     }
 
     /// Sleeps until there is something to do. Returns whether the socket is worth reading.
