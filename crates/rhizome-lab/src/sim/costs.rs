@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use rhizome_mesh::Work;
 
-/// The figures for the packet thread and the workers are for a quiet core with warm caches. Real
-/// nodes on shared machines have neither, and were measured at this much of the sum.
-const IN_PRACTICE_PERCENT: u32 = 150;
+/// The figures for the packet thread and the jobs are for a quiet core with warm caches. Real nodes
+/// on shared machines have neither, and forty on one were measured at this much of the sum.
+const IN_PRACTICE_PERCENT: u32 = 170;
 
 // The packet thread.
 /// Waking up, polling the mesh and going back to sleep.
@@ -22,7 +22,7 @@ const SEND_CALL: usize = 5_000;
 const SEND: usize = 400;
 const SEND_PER_KB: usize = 400;
 /// Mixing one piece.
-const RECODE: usize = 1_000;
+const RECODE: usize = 600;
 
 // Jobs.
 const SIGN: usize = 20_000;
@@ -32,8 +32,8 @@ const COMMIT_PIECE: usize = 13_600;
 const CHECK: usize = 44_000;
 const CHECK_GENERATION: usize = 20_000;
 const CHECK_PIECE: usize = 300;
-const EXPLAIN_PIECE: usize = 3_600;
-const DECODE_PIECE: usize = 4_000;
+const EXPLAIN_PIECE: usize = 2_500;
+const DECODE_PIECE: usize = 1_800;
 const SPARES_PER_KB: usize = 280;
 /// With as many generations missing as there are spares. With one it is 250.
 const RESTORE_PER_KB: usize = 340;
@@ -43,8 +43,10 @@ const HASH_PER_KB: usize = 170;
 const UPLOAD_CALL: usize = 300_000;
 const UPLOAD_PER_KB: usize = 500;
 const DISK_PER_KB: usize = 1_000;
-/// The part of that time that is spent copying.
-const DISK_CPU_PER_KB: usize = 500;
+/// Copying, and the file system's work in the syncs along the way.
+const DISK_CPU_PER_KB: usize = 1_300;
+/// Reading a block back, hashing it and sending it to a client.
+const SERVE_PER_KB: usize = 1_400;
 
 /// One `fdatasync`, beyond the time that its bytes take.
 pub(super) const SYNC: Duration = Duration::from_micros(500);
@@ -101,7 +103,12 @@ pub(super) fn upload(bytes: usize) -> Duration {
     nanos(UPLOAD_CALL, UPLOAD_PER_KB, bytes)
 }
 
-/// How long the disk takes to read or write, and how much of that is CPU time.
+/// A client's fetching a block, which it does once for each that is delivered.
+pub(super) fn serve(bytes: usize) -> Duration {
+    nanos(0, SERVE_PER_KB, bytes)
+}
+
+/// How long the disk takes to read or write, and the CPU time that it costs.
 pub(super) fn transfer(bytes: usize) -> (Duration, Duration) {
     (nanos(0, DISK_PER_KB, bytes), nanos(0, DISK_CPU_PER_KB, bytes))
 }

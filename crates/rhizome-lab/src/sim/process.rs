@@ -110,6 +110,7 @@ impl<S: LabSuite> Process<S> {
             self.mesh.handle_datagram(clock, from, datagram);
             (datagrams, bytes) = (datagrams + 1, bytes + size);
         });
+        self.allowance.found_waiting(clock, datagrams);
         self.read_mailbox(now, world, machine);
 
         let mut reached = now + costs::step(datagrams, bytes);
@@ -266,6 +267,7 @@ impl<S: LabSuite> Process<S> {
                 return Some((height, saved));
             }
             Event::Complete { block, .. } => {
+                self.cpu += costs::serve(block.header.block_len());
                 let height = block.header.height();
                 let stored = store.deliver(self.node, world.share(block));
                 self.mesh.handle_stored(clock, height, stored);
