@@ -41,7 +41,7 @@ pub enum ConfigError {
 }
 
 /// The protocol's free parameters. Times are in milliseconds. The defaults come from the sweeps
-/// in `journal/spreading.md`.
+/// in `journal/tuning.md`, which `scripts/sweep.py` repeats.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -86,9 +86,7 @@ pub struct Tuning {
     /// How long a new neighbour may go without a standing order in either direction.
     pub idle_ms: f32,
 
-    /// The margin, in standard deviations, when a shortfall can be made up in good time.
-    pub margin_relaxed: f32,
-    /// The margin when it cannot.
+    /// The margin, in standard deviations, when there is no time to make up a shortfall.
     pub margin_urgent: f32,
     /// What is added to that for each 100 ms that the repair would take.
     pub margin_far: f32,
@@ -143,14 +141,10 @@ pub struct Tuning {
     pub prompt_generations: usize,
     /// The most unproven pieces of one sender in a check. It cannot be raised above 20.
     pub check_batch: usize,
-    /// How many generations the producer's manifests run ahead of its pieces.
+    /// How many generations the producer's manifests start ahead of its pieces.
     pub manifest_lead: usize,
-    /// How many times the usual number of spare generations a producer adds.
-    pub spares: f32,
-    /// Or once more than this many generations have stalled.
-    pub spare_stalls: usize,
-    /// A node takes the spares if its longest route is this share of the horizon.
-    pub spare_from: f32,
+    /// Spare generations for each source generation, if that is not to follow the loss.
+    pub spare_share: Option<f32>,
 }
 
 impl Default for Tuning {
@@ -176,7 +170,6 @@ impl Default for Tuning {
             lag_gain: 1.5,
             horizon_share: 0.85,
             idle_ms: 3000.0,
-            margin_relaxed: 0.0,
             margin_urgent: 1.1,
             margin_far: 0.2,
             margin_trunk: 1.2,
@@ -205,9 +198,7 @@ impl Default for Tuning {
             prompt_generations: 40,
             check_batch: 20,
             manifest_lead: 100,
-            spares: 1.0,
-            spare_stalls: 2,
-            spare_from: 0.0,
+            spare_share: None,
         }
     }
 }

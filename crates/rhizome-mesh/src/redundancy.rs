@@ -19,10 +19,7 @@ pub(crate) struct Odds {
 pub(crate) fn margin(tuning: &Tuning, repair_ms: f32, slack_ms: f32) -> f32 {
     let needed = repair_ms * tuning.repair_rounds;
     let urgency = (1.0 - slack_ms / needed).clamp(0.0, 1.0);
-    tuning.margin_relaxed
-        + urgency
-            * (tuning.margin_urgent + tuning.margin_far * repair_ms.min(300.0) / 100.0
-                - tuning.margin_relaxed)
+    urgency * (tuning.margin_urgent + tuning.margin_far * repair_ms.min(300.0) / 100.0)
 }
 
 impl Odds {

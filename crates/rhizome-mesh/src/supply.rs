@@ -13,7 +13,7 @@ use crate::config::in_ms;
 use crate::outbox::{Owed, Turn};
 use crate::peer::{Peer, Slot, Slots};
 use crate::redundancy::{Odds, margin};
-use crate::routes::{Routes, USUAL_HORIZON_MS};
+use crate::routes::{Routes, USUAL_HORIZON_MS, trunk_share};
 use crate::wire::{Entry, LANES};
 use crate::{Suite, Tuning};
 
@@ -192,7 +192,7 @@ impl Supplier<'_> {
         };
         let trunk = match block.own {
             Some(_) => self.tuning.margin_root,
-            None => self.tuning.margin_trunk * size.max(1).ilog2() as f32 / 7.0,
+            None => self.tuning.margin_trunk * trunk_share(size),
         };
         margin(self.tuning, in_ms(peer.link.rtt) + REPAIR_MS, slack) + trunk
     }

@@ -2,6 +2,8 @@
 
 mod dealings;
 mod generation;
+mod orders;
+mod seats;
 
 use std::time::Duration;
 
@@ -14,10 +16,9 @@ pub(crate) use generation::{Arrival, Generation, Order, Reason, Stock};
 
 use crate::deal::Deal;
 use crate::job::BlockId;
-use crate::overlay::MAX_NEIGHBOURS;
 use crate::peer::{Slot, SlotSet, Slots};
 use crate::suite::Shape;
-use crate::wire::{Have, LANES};
+use crate::wire::Have;
 use crate::{Block, SignedHeader, Suite};
 
 /// For this long after it was published, a block is pushed and has the uplink before catch-up.
@@ -73,8 +74,6 @@ pub(crate) struct Transfer<S: Suite> {
     pub own: Option<Own>,
     pub stage: Stage,
     pub spares: Spares,
-    /// This node is far from the producer, or its routes have failed it, so it takes the spares.
-    pub pressed: bool,
     sources: usize,
     pub generations: Vec<Generation<S>>,
     /// What statuses say of each generation, kept together because they are sent so often.
@@ -118,7 +117,6 @@ impl<S: Suite> Transfer<S> {
             own: None,
             stage: Stage::Gathering,
             spares: Spares::Usable,
-            pressed: true,
             sources: geometry.sources(),
             generations: (0..count).map(|g| Generation::new(Shape::of(geometry, g))).collect(),
             haves: vec![Have::default(); count],
@@ -159,23 +157,6 @@ impl<S: Suite> Transfer<S> {
         match self.spares {
             Spares::False => (0..self.sources).filter(|&source| !self.is_whole(source)).count(),
             _ => self.sources.saturating_sub(self.whole),
-        }
-    }
-
-    /// How many generations, from the first, are worth ordering. Spares only save time, and are
-    /// not stored.
-    pub fn orderable(&self, now: Time) -> usize {
-        let with_spares = self.age(now).is_some() && self.spares != Spares::False;
-        if with_spares { self.generations.len() } else { self.sources }
-    }
-
-    /// Whether its orders for a generation stand. A node that has enough can work out any source
-    /// generation, but still takes a spare for the sake of those that it feeds.
-    pub fn wants(&self, generation: usize) -> bool {
-        let relayed = || !self.generations[generation].wanted_by.is_empty();
-        match generation < self.sources {
-            true => self.lacking() > 0,
-            false => relayed() || (self.pressed && self.lacking() > 0),
         }
     }
 
@@ -238,147 +219,8 @@ impl<S: Suite> Transfer<S> {
         supply.owed = rest.min(u8::MAX.into()) as u8;
     }
 
-    /// Notes whether a neighbour orders a generation, and passes on the news if that changes
-    /// whether this node does.
-    pub fn set_wanted(&mut self, now: Time, generation: usize, slot: Slot, wanted: bool) {
-        let before = self.wants(generation);
-        self.generations[generation].wanted_by.set(slot, wanted);
-        if let Some(order) = self.generations[generation].order
-            && self.wants(generation) != before
-        {
-            self.dealings_with(order.from).hurry_status(now, 1);
-        }
-    }
-
     pub fn tell_all(&mut self, now: Time, repeats: u8) {
         self.dealings.iter_mut().for_each(|(_, dealings)| dealings.hurry_status(now, repeats));
-    }
-
-    /// Orders a generation from one neighbour, or from none, instead of from any other.
-    pub fn set_order(&mut self, generation: usize, order: Option<Order>) {
-        let pulled = |order: Order| usize::from(matches!(order.reason, Reason::Pulled { .. }));
-        let old = std::mem::replace(&mut self.generations[generation].order, order);
-        if let Some(old) = old {
-            let dealings = self.dealings_with(old.from);
-            dealings.ordered -= 1;
-            dealings.pulling -= pulled(old);
-        }
-        if let Some(new) = order {
-            let dealings = self.dealings_with(new.from);
-            dealings.ordered += 1;
-            dealings.pulling += pulled(new);
-        }
-    }
-
-    /// Like [`Self::set_order`], and tells both neighbours at once.
-    pub fn reorder(&mut self, now: Time, generation: usize, from: Slot, reason: Reason) {
-        if let Some(old) = self.generations[generation].order {
-            self.dealings_with(old.from).hurry_status(now, 1);
-        }
-        self.set_order(generation, Some(Order { from, at: now, reason }));
-        let theirs = self.dealings_with(from).supplies[generation].have.rank();
-        let state = &mut self.generations[generation];
-        state.claimed_at = if theirs * 4 > state.shape.pieces * 3 { now } else { Time::MAX };
-        self.dealings_with(from).hurry_status(now, 2);
-    }
-
-    /// Takes back every order.
-    pub fn withdraw_orders(&mut self, now: Time) {
-        for generation in 0..self.generations.len() {
-            let state = &mut self.generations[generation];
-            let (hedges, order) = (std::mem::take(&mut state.hedges), state.order);
-            self.set_order(generation, None);
-            for slot in hedges.iter().chain(order.map(|order| order.from)) {
-                self.dealings_with(slot).hurry_status(now, 2);
-            }
-        }
-    }
-
-    /// Of several neighbours that a generation is ordered from, keeps the one that has answered.
-    pub fn settle_on(&mut self, now: Time, generation: usize, slot: Slot) {
-        let hedges = std::mem::take(&mut self.generations[generation].hedges);
-        if hedges.contains(slot) {
-            self.reorder(now, generation, slot, Reason::Pulled { for_lane: false });
-        }
-        hedges.iter().for_each(|other| self.dealings_with(other).hurry_status(now, 1));
-    }
-
-    fn finish_order(&mut self, now: Time, generation: usize) {
-        let hedges = std::mem::take(&mut self.generations[generation].hedges);
-        hedges.iter().for_each(|other| self.dealings_with(other).hurry_status(now, 1));
-        let Some(order) = self.generations[generation].order else { return };
-        self.set_order(generation, None);
-        let dealings = self.dealings_with(order.from);
-        // An earlier supplier may have finished it, and one that sends nothing must earn nothing.
-        dealings.served += usize::from(dealings.useful > dealings.served);
-        dealings.awaited.take_if(|awaited| awaited.0 == generation);
-        if order.reason == (Reason::Pulled { for_lane: true }) {
-            self.stand_in(now, generation, order.from);
-        }
-    }
-
-    /// Orders the rest of a lane from a neighbour that had this generation of it. That neighbour is
-    /// outside whatever holds the lane up, and can push the rest with no round trip.
-    pub fn stand_in(&mut self, now: Time, generation: usize, from: Slot) {
-        for later in (generation..self.generations.len()).step_by(LANES).skip(1) {
-            let state = &self.generations[later];
-            let ahead = |order: Order| !matches!(order.reason, Reason::Pulled { .. });
-            if !state.is_half_full() && state.order.is_none_or(|old| ahead(old) && old.from != from)
-            {
-                self.reorder(now, later, from, Reason::StandIn);
-            }
-        }
-    }
-
-    /// Takes a new neighbour into a live block, unless it would be the thirteenth.
-    pub fn admit(&mut self, now: Time, slot: Slot, peer: PeerId) {
-        self.former.retain(|&former| former != peer);
-        if self.dealings.get(slot).is_some()
-            || self.dealings.len() + self.former.len() < MAX_NEIGHBOURS
-        {
-            self.dealings_with(slot).hurry_status(now, 1);
-        } else {
-            self.newcomers.set(slot, true);
-        }
-    }
-
-    /// Whether it is kept to twelve peers. Once it is no longer live, a whole block is served to
-    /// anyone, and one that the twelve fail twice to finish is fetched from anyone.
-    pub fn is_exclusive(&self, now: Time) -> bool {
-        let unfinished = self.born.is_some() && self.stage == Stage::Gathering;
-        self.age(now).is_some() || unfinished || self.resumed
-    }
-
-    pub fn shuts_out(&self, now: Time, slot: Slot) -> bool {
-        self.newcomers.contains(slot) && self.is_exclusive(now)
-    }
-
-    /// Keeps a neighbour's place among the twelve, if pieces may have passed.
-    pub fn remember(&mut self, slot: Slot, peer: PeerId) {
-        let exchanged = |with: &Dealings| with.pieces_sent + with.useful + with.ordered > 0;
-        if self.dealings.get(slot).is_some_and(exchanged)
-            && self.former.len() < MAX_NEIGHBOURS
-            && !self.former.contains(&peer)
-        {
-            self.former.push(peer);
-        }
-    }
-
-    /// Forgets a neighbour that has gone. One that `failed` may be replaced at once.
-    pub fn forget(&mut self, slot: Slot, peer: PeerId, failed: bool) {
-        if !failed {
-            self.remember(slot, peer);
-        }
-        self.newcomers.set(slot, false);
-        self.own.iter_mut().for_each(|own| own.deal.forget(slot));
-        for generation in &mut self.generations {
-            generation.order.take_if(|order| order.from == slot);
-            generation.wanted_by.set(slot, false);
-            generation.sent_to.set(slot, false);
-            generation.late.set(slot, false);
-            generation.hedges.set(slot, false);
-        }
-        *self.dealings.place(slot) = None;
     }
 
     /// Whether every source generation is in the clear.

@@ -19,8 +19,8 @@ const LANE_BITS: u32 = 108_000_000 / LANES as u32;
 
 impl<S: Suite> Mesh<S> {
     pub(super) fn hear_advert(&mut self, now: Time, slot: Slot, advert: Advert) {
-        let Some((&producer, (routes, _))) =
-            self.routes.iter_mut().find(|(_, (routes, _))| routes.is_for(&advert))
+        let Some((&producer, routes)) =
+            self.routes.iter_mut().find(|(_, routes)| routes.is_for(&advert))
         else {
             return;
         };
@@ -38,14 +38,12 @@ impl<S: Suite> Mesh<S> {
 
     /// Makes sure that routes to this producer are being built.
     pub(super) fn need_routes(&mut self, now: Time, producer: PeerId) {
-        if let Some((_, needed_at)) = self.routes.get_mut(&producer) {
-            *needed_at = now;
+        if let Some(routes) = self.routes.get_mut(&producer) {
+            routes.needed_at = now;
         } else if self.config.tuning.offers && self.routes.len() < MAX_ROUTES {
             let key = &self.config.roster.member(producer).key;
-            self.routes.insert(
-                producer,
-                (Routes::new(key, producer == self.me, &self.config.tuning), now),
-            );
+            self.routes
+                .insert(producer, Routes::new(now, key, producer == self.me, &self.config.tuning));
             self.next_upkeep = self.next_upkeep.min(now);
         }
     }
@@ -57,13 +55,11 @@ impl<S: Suite> Mesh<S> {
         for &producer in &expected {
             self.need_routes(now, producer);
         }
-        self.routes.retain(|_, (_, needed_at)| now - *needed_at < KEEP_ROUTES);
+        self.routes.retain(|_, routes| now - routes.needed_at < KEEP_ROUTES);
 
         let lane_time = LANE_BITS / self.config.uplink_mbit.min(self.config.downlink_mbit);
         let mut adverts = Vec::new();
-        for (&producer, (routes, _)) in
-            self.routes.iter_mut().filter(|(_, kept)| kept.0.is_due(now))
-        {
+        for (&producer, routes) in self.routes.iter_mut().filter(|(_, routes)| routes.is_due(now)) {
             if producer != self.me
                 && let Some(one_way) = self.overlay.range(now, producer)
             {
@@ -90,14 +86,13 @@ impl<S: Suite> Mesh<S> {
     /// Tells the overlay which neighbours matter, and whether any of them leads to a producer.
     fn tell_overlay(&mut self, now: Time, nothing_expected: bool) {
         for (slot, peer) in self.peers.iter() {
-            let lanes = self.routes.values().map(|(routes, _)| routes.orders_with(slot));
+            let lanes = self.routes.values().map(|routes| routes.orders_with(slot));
             // Orders placed here are the neighbour's own word, and count for little.
             let worth: f32 =
                 lanes.map(|(placed, served)| placed as f32 + served.min(4) as f32 / 2.0).sum();
             self.overlay.set_worth(peer.id, worth / (1.0 + peer.penalty));
         }
-        let fed =
-            nothing_expected || self.routes.values().any(|(routes, _)| routes.reaches_producer());
+        let fed = nothing_expected || self.routes.values().any(|routes| routes.reaches_producer());
         let starved = self.trust.is_starved(now, fed);
         self.overlay.set_starved(now, starved);
     }

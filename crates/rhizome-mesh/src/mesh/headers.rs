@@ -198,7 +198,7 @@ impl<S: Suite> Mesh<S> {
         block.former.sort();
         block.former.dedup();
         let mut peers: Vec<_> = self.peers.iter().collect();
-        let routes = self.routes.get(&block.producer).map(|routes| &routes.0);
+        let routes = self.routes.get(&block.producer);
         peers.sort_by_key(|&(slot, peer)| {
             let supplies = routes.is_some_and(|routes| routes.orders_with(slot).0 > 0);
             (!block.former.contains(&peer.id), !supplies, peer.joined_at)
@@ -213,7 +213,7 @@ impl<S: Suite> Mesh<S> {
         self.need_routes(now, producer);
         self.seat_neighbours(now, height);
         let Some(block) = self.blocks.get_mut(&height) else { return };
-        let routes = self.routes.get(&producer).map(|routes| &routes.0);
+        let routes = self.routes.get(&producer);
         block.tell_all(now, 2);
         // A neighbour that is catching up needs its downlink now. It will soon withdraw its orders.
         for (_, peer) in self.peers.iter_mut() {
@@ -222,7 +222,6 @@ impl<S: Suite> Mesh<S> {
         let Some(routes) = routes else { return };
         // A block that is live for the second time may have had its twelve peers at a neighbour.
         let is_new = self.catalogue.get(height).is_some_and(|it| now - it.listed_at < LIVE_FOR / 2);
-        block.pressed = routes.is_far(&self.config.tuning);
         for generation in 0..block.generations.len() {
             let lane = generation % LANES;
             let supplier = routes.supplier(lane).filter(|&slot| !block.shuts_out(now, slot));

@@ -25,7 +25,7 @@ impl<S: Suite> Mesh<S> {
     pub fn peers(&self) -> Vec<PeerStatus> {
         let peers = self.peers.iter().map(|(slot, peer)| {
             let member = self.config.roster.member(peer.id);
-            let orders = || self.routes.values().map(|(routes, _)| routes.orders_with(slot));
+            let orders = || self.routes.values().map(|routes| routes.orders_with(slot));
             PeerStatus {
                 key: hex::encode(member.key),
                 address: member.address,

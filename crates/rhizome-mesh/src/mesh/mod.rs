@@ -71,8 +71,8 @@ pub struct Mesh<S: Suite> {
     ways: Slots<Way>,
     /// The last few neighbours that left for no fault of theirs, and when.
     parted: VecDeque<(PeerId, Time)>,
-    /// By producer, each with the last time that it was needed.
-    routes: BTreeMap<PeerId, (Routes, Time)>,
+    /// By producer.
+    routes: BTreeMap<PeerId, Routes>,
     /// The blocks in memory, by height.
     blocks: BTreeMap<u64, Transfer<S>>,
     attempts: u32,
@@ -332,7 +332,7 @@ macro_rules! supplier {
         $crate::supply::Supplier {
             now: $now,
             tuning: &$mesh.config.tuning,
-            routes: $mesh.routes.get(&$block.producer).map(|routes| &routes.0),
+            routes: $mesh.routes.get(&$block.producer),
             uplink_bits_per_s: $mesh.overlay.uplink_rate(),
         }
     };

@@ -41,7 +41,7 @@ impl<S: Suite> Mesh<S> {
         };
         *self.peers.place(slot) = Some(Peer::new(now, id, link, key, self.trust.penalty(id)));
         self.read_links(now);
-        self.routes.values_mut().for_each(|(routes, _)| routes.reset(slot));
+        self.routes.values_mut().for_each(|routes| routes.reset(slot));
         for block in self.blocks.values_mut().filter(|block| block.is_exclusive(now)) {
             block.admit(now, slot, id);
         }
@@ -52,7 +52,7 @@ impl<S: Suite> Mesh<S> {
         let Some(slot) = self.peers.slot_of(id) else { return };
         let Some(peer) = self.peers.place(slot).take() else { return };
         *self.ways.place(slot) = None;
-        self.routes.values_mut().for_each(|(routes, _)| routes.reset(slot));
+        self.routes.values_mut().for_each(|routes| routes.reset(slot));
         let failed = now - peer.link.last_heard > DEAD
             || self.trust.is_cut_off(id)
             || self.trust.penalty(id) >= USELESS_MS / 2.0;

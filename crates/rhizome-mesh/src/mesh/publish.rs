@@ -143,9 +143,10 @@ impl<S: Suite> Mesh<S> {
     /// generations late: 2 % on clean links, 6 % at 20 % loss and 11 % from 30 %.
     fn with_spares(&self, geometry: Geometry) -> Geometry {
         let share = (FEWEST_SPARES + self.mean_loss().powi(2)).min(MOST_SPARES);
-        let spares = (geometry.sources().saturating_sub(UNHURRIED) as f32
-            * share
-            * self.config.tuning.spares) as usize;
+        let spares = match self.config.tuning.spare_share {
+            Some(share) => geometry.sources() as f32 * share,
+            None => geometry.sources().saturating_sub(UNHURRIED) as f32 * share,
+        } as usize;
         geometry.with_spares(spares.min(geometry.most_spares())).unwrap_or(geometry)
     }
 

@@ -181,7 +181,8 @@ impl<S: Suite> Mesh<S> {
             (frames, pieces.len(), S::omitted_from_piece(shape))
         };
 
-        let bytes = frames.len() + count * (omitted + BULK_OVERHEAD + 28);
+        let overhead = BULK_OVERHEAD + ip_overhead(self.config.roster.member(peer.id).address);
+        let bytes = frames.len() + count * (omitted + overhead);
         peer.outbox.spend(now, bytes);
         if let Turn::Background(_) = turn {
             self.background.spend(now, bytes);

@@ -9,7 +9,8 @@ use super::{Mesh, supplier};
 use crate::block::{STATUS_GAP, Spares, Stage, Transfer};
 use crate::catalogue::State;
 use crate::config::{in_ms, ms};
-use crate::peer::Slot;
+use crate::peer::{Peer, Slot};
+use crate::routes::Routes;
 use crate::supply::piece_wire_bytes;
 use crate::wire::{Entry, Frame, Have, LANES, MAX_HAVES, Status};
 use crate::{SignedHeader, Suite};
@@ -56,50 +57,11 @@ impl<S: Suite> Mesh<S> {
         let supplier = supplier!(self, now, block);
         let mut awaits_check = false;
         for (generation, &have) in range.zip(&status.haves) {
-            let dealings = block.dealings_with(slot);
-            let old = std::mem::replace(&mut dealings.supplies[generation].have, have);
-            if old != have {
-                let pieces = block.generations[generation].shape.pieces;
-                let dealings = block.dealings_with(slot);
-                dealings.whole = dealings.whole + usize::from(have.is_whole(pieces))
-                    - usize::from(old.is_whole(pieces));
-                if have.is_whole(pieces) {
-                    block.note_spread(now, generation, slot);
-                }
-                block.set_wanted(now, generation, slot, have.is_wanted());
-                let state = &mut block.generations[generation];
+            if note_have(now, block, generation, slot, have) {
+                let state = &block.generations[generation];
                 awaits_check |= have.is_wanted() && state.rank() > state.proven_rank();
-                if state.order.is_some_and(|order| order.from == slot)
-                    && have.rank() * 4 > pieces * 3
-                {
-                    state.claimed_at = state.claimed_at.min(now);
-                }
-                if have.is_whole(pieces) {
-                    state.offered_at = state.offered_at.min(now);
-                }
                 if have.has_manifest() && have.rank() > 0 {
-                    // It had the generation this long ago, and this node should trail it by so much.
-                    let lane = generation % LANES;
-                    let routes = supplier.routes;
-                    let theirs = match routes.map(|routes| routes.entry(slot, lane)) {
-                        _ if peer.id == block.producer => Some(0),
-                        Some(Entry::Offer { distance, .. }) => Some(distance),
-                        _ => None,
-                    };
-                    let mine = routes.and_then(|routes| routes.distance(lane));
-                    let due = match (mine, theirs) {
-                        (Some(mine), Some(theirs)) => {
-                            now + ms(mine.into()).min(MAX_DISTANCE)
-                                - (ms(theirs.into()) + peer.one_way())
-                        }
-                        _ => now,
-                    };
-                    state.due = state.due.min(due);
-                    if let (Some(age), Some(theirs)) = (block.age(now), theirs) {
-                        let dealt = block.header.fields().pace * generation as u32;
-                        let lag = in_ms(age) - in_ms(dealt + peer.one_way()) - f32::from(theirs);
-                        block.dealings_with(slot).lags.note(lane, lag);
-                    }
+                    date_by_neighbour(now, block, generation, slot, peer, supplier.routes);
                 }
             }
             if have.is_wanted() {
@@ -225,6 +187,63 @@ impl<S: Suite> Mesh<S> {
             let status = Status { height, tag, through, backlog, first, haves: haves.to_vec() };
             self.note(id, &Frame::Status(status));
         }
+    }
+}
+
+/// Books what a neighbour says of one generation. Returns whether that is news.
+fn note_have<S: Suite>(
+    now: Time,
+    block: &mut Transfer<S>,
+    generation: usize,
+    slot: Slot,
+    have: Have,
+) -> bool {
+    let pieces = block.generations[generation].shape.pieces;
+    let dealings = block.dealings_with(slot);
+    let old = std::mem::replace(&mut dealings.supplies[generation].have, have);
+    if old == have {
+        return false;
+    }
+    dealings.whole =
+        dealings.whole + usize::from(have.is_whole(pieces)) - usize::from(old.is_whole(pieces));
+    block.set_wanted(now, generation, slot, have.is_wanted());
+    let state = &mut block.generations[generation];
+    if state.order.is_some_and(|order| order.from == slot) && have.rank() * 4 > pieces * 3 {
+        state.claimed_at = state.claimed_at.min(now);
+    }
+    if have.is_whole(pieces) {
+        state.offered_at = state.offered_at.min(now);
+        block.note_spread(now, generation, slot);
+    }
+    true
+}
+
+/// A neighbour has some of a generation. That says when this node should have it, and how true the
+/// neighbour's offer was.
+fn date_by_neighbour<S: Suite>(
+    now: Time,
+    block: &mut Transfer<S>,
+    generation: usize,
+    slot: Slot,
+    peer: &Peer<S>,
+    routes: Option<&Routes>,
+) {
+    let lane = generation % LANES;
+    let theirs = match routes.map(|routes| routes.entry(slot, lane)) {
+        _ if peer.id == block.producer => Some(0),
+        Some(Entry::Offer { distance, .. }) => Some(distance),
+        _ => None,
+    };
+    let since_dealt = theirs.map(|theirs| ms(theirs.into()) + peer.one_way());
+    let due = match (routes.and_then(|routes| routes.distance(lane)), since_dealt) {
+        (Some(mine), Some(since_dealt)) => now + ms(mine.into()).min(MAX_DISTANCE) - since_dealt,
+        _ => now,
+    };
+    let state = &mut block.generations[generation];
+    state.due = state.due.min(due);
+    if let (Some(age), Some(since_dealt)) = (block.age(now), since_dealt) {
+        let expected = block.header.fields().pace * generation as u32 + since_dealt;
+        block.dealings_with(slot).lags.note(lane, in_ms(age) - in_ms(expected));
     }
 }
 

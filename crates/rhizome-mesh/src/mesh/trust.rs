@@ -14,7 +14,7 @@ use crate::block::Dealings;
 use crate::catalogue::State;
 use crate::job::Origin;
 use crate::overlay::Role;
-use crate::peer::{SUSPECT_MS, Slots};
+use crate::peer::SUSPECT_MS;
 use crate::routes::{Belief, Lag, understatements};
 use crate::{CutOff, Event, Suite};
 
@@ -137,7 +137,7 @@ impl<S: Suite> Mesh<S> {
     /// Frees a slot that its holder has no use for. Whoever is there only to take up room would
     /// otherwise be found out by a block, and at that block's cost.
     pub(super) fn replace_idler(&mut self, now: Time) {
-        let routes = || self.routes.values().map(|(routes, _)| routes);
+        let routes = || self.routes.values();
         // A producer has lanes for only some of its neighbours, and keeps the rest in reserve.
         let routing = !self.routes.is_empty()
             && !self.routes.contains_key(&self.me)
@@ -188,15 +188,12 @@ impl<S: Suite> Mesh<S> {
             }
             let founding = self.trust.established.is_empty();
             let lateness = block.own.as_ref().map(|own| own.deal.lateness(now, &self.peers));
-            let mut typical = Slots::default();
-            for (slot, dealings) in block.dealings.iter() {
-                *typical.place(slot) = dealings.lags.typical();
-            }
-            let lags = understatements(&typical);
-            for (slot, peer) in self.peers.iter_mut() {
-                if let Some(&lag) = lags.get(slot).filter(|_| self.config.tuning.lag_gain > 0.0) {
+            for (slot, &lag) in understatements(&block.dealings).iter() {
+                if let Some(peer) = self.peers.get(slot) {
                     self.trust.lags.entry(peer.id).or_default().update(lag, &self.config.tuning);
                 }
+            }
+            for (slot, peer) in self.peers.iter_mut() {
                 let Some(dealings) = block.dealings.get(slot) else { continue };
                 let conduct = match &lateness {
                     _ if dealings.heard.is_none() && now - peer.joined_at > JUDGE_BY * 2 => {

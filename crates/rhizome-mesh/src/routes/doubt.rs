@@ -92,3 +92,26 @@ pub(super) fn deflate_orders(advert: &mut Advert, neighbours: usize) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NEAR: Way = Way { delay: 12, handicap: 0.0, belief: Belief::Established, lag: 0 };
+
+    /// The best lane as believed 100 ms from the producer, if so many are offered at no distance.
+    fn best_with_lies_in(lanes: usize) -> u16 {
+        let offer = |lane| Entry::Offer { distance: if lane < lanes { 0 } else { 200 }, hops: 1 };
+        let lanes = std::array::from_fn(offer);
+        let advert =
+            Advert { producer: [0; 8], load: 0, trunks: 0, lane_time: 1, horizon: 0, lanes };
+        let plausible = Plausible::new(100.0, &Tuning::default());
+        plausible.believe(NEAR.reach(0) + plausible.mark_up(&advert, &NEAR), NEAR.belief)
+    }
+
+    #[test]
+    fn no_lane_beats_the_direct_delay_and_most_lanes_cannot_come_near_it() {
+        assert!((100..140).contains(&best_with_lies_in(4)));
+        assert!(best_with_lies_in(LANES) > 180);
+    }
+}

@@ -6,6 +6,7 @@
 //! generations before it has them is taken for a withholder.
 
 use crate::Tuning;
+use crate::block::Dealings;
 use crate::peer::Slots;
 use crate::wire::LANES;
 
@@ -24,7 +25,7 @@ impl Lags {
         *least = Some(least.unwrap_or(i16::MAX).min(ms as i16));
     }
 
-    pub fn typical(&self) -> Option<i16> {
+    fn typical(&self) -> Option<i16> {
         middle(self.0.iter().flatten().copied().collect(), FEWEST_LANES)
     }
 }
@@ -53,8 +54,11 @@ impl Lag {
 
 /// By how much each neighbour understates its distance. Comparing them with each other takes out
 /// what is not known of the block's birth and the producer's pace.
-pub(crate) fn understatements(typical: &Slots<i16>) -> Slots<u16> {
-    let mut found = Slots::default();
+pub(crate) fn understatements(dealings: &Slots<Dealings>) -> Slots<u16> {
+    let (mut typical, mut found) = (Slots::default(), Slots::default());
+    for (slot, dealings) in dealings.iter() {
+        *typical.place(slot) = dealings.lags.typical();
+    }
     if let Some(usual) = middle(typical.iter().map(|(_, &ms)| ms).collect(), FEWEST_NEIGHBOURS) {
         for (slot, &ms) in typical.iter() {
             *found.place(slot) = Some(ms.saturating_sub(usual).max(0) as u16);
@@ -66,4 +70,41 @@ pub(crate) fn understatements(typical: &Slots<i16>) -> Slots<u16> {
 fn middle(mut values: Vec<i16>, fewest: usize) -> Option<i16> {
     let place = values.len() / 2;
     (values.len() >= fewest).then(|| *values.select_nth_unstable(place).1)
+}
+
+#[cfg(test)]
+mod tests {
+    use rhizome_codec::Geometry;
+
+    use super::*;
+
+    /// Five neighbours, all 30 ms behind their offers, and the first 80 more in so many lanes.
+    fn first_understates(lanes: usize) -> Option<u16> {
+        let mut dealings = Slots::default();
+        for slot in 0..5 {
+            let with = dealings.place(slot).insert(Dealings::new(Geometry::new(1, 1).ok()?));
+            for lane in 0..LANES {
+                with.lags.note(lane, if slot == 0 && lane < lanes { 110.0 } else { 30.0 });
+                with.lags.note(lane, 400.0);
+            }
+        }
+        understatements(&dealings).get(0).copied()
+    }
+
+    #[test]
+    fn a_liar_is_found_out_and_one_that_repeats_a_lie_in_a_few_lanes_is_not() {
+        assert_eq!(first_understates(LANES), Some(80));
+        assert_eq!(first_understates(LANES / 4), Some(0));
+    }
+
+    #[test]
+    fn one_bad_block_is_forgotten_at_once_and_two_are_not() {
+        let after = |blocks: &[u16]| {
+            let mut lag = Lag::default();
+            blocks.iter().for_each(|&found| lag.update(found, &Tuning::default()));
+            lag.ms()
+        };
+        assert_eq!((after(&[80]), after(&[80, 0])), (80, 0));
+        assert!(after(&[80, 80, 0]) >= 80);
+    }
 }

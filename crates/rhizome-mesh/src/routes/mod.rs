@@ -41,6 +41,11 @@ const HORIZON_STEP_MS: u16 = 15;
 /// An order that this many nodes depend on is part of the trunk.
 const TRUNK: u8 = 6;
 
+/// How much of a trunk an order is: 0 for a leaf, and 1 if 128 nodes or more depend on it.
+pub(crate) fn trunk_share(size: u8) -> f32 {
+    size.max(1).ilog2() as f32 / 7.0
+}
+
 /// A link, as routing sees it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Way {
@@ -106,10 +111,12 @@ pub(crate) struct Routes {
     /// Something was heard, or a better route is waiting for its turn.
     unsettled: bool,
     reviewed_at: Time,
+    /// When the producer was last expected, or sending.
+    pub needed_at: Time,
 }
 
 impl Routes {
-    pub fn new(producer_key: &[u8; 32], is_own: bool, tuning: &Tuning) -> Routes {
+    pub fn new(now: Time, producer_key: &[u8; 32], is_own: bool, tuning: &Tuning) -> Routes {
         Routes {
             producer: std::array::from_fn(|i| producer_key[i]),
             lanes: [Lane::default(); LANES],
@@ -124,6 +131,7 @@ impl Routes {
             trunks: 0,
             unsettled: true,
             reviewed_at: Time::ZERO,
+            needed_at: now,
         }
     }
 
@@ -255,12 +263,6 @@ impl Routes {
         {
             self.horizon = middle.min(MAX_HORIZON_MS);
         }
-    }
-
-    /// Whether this node is likely to be among the last to have a block.
-    pub fn is_far(&self, tuning: &Tuning) -> bool {
-        let longest = (0..LANES).map(|lane| self.distance(lane).unwrap_or(u16::MAX)).max();
-        f32::from(longest.unwrap_or(0)) >= self.horizon_ms() * tuning.spare_from
     }
 
     pub fn horizon_ms(&self) -> f32 {

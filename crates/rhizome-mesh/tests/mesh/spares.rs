@@ -55,7 +55,9 @@ impl Net {
     }
 
     fn start(&mut self, node: usize, recovered: Recovered) -> Mesh<Ristretto> {
-        Mesh::new(self.now, config(node, &self.roster), recovered, self.rng.random()).unwrap()
+        let mut config = config(node, &self.roster);
+        config.tuning.spare_share = Some(0.08);
+        Mesh::new(self.now, config, recovered, self.rng.random()).unwrap()
     }
 
     fn run(&mut self, ms: usize) {

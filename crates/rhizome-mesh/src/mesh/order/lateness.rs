@@ -10,6 +10,7 @@ use crate::Suite;
 use crate::block::{Order, Reason, Transfer};
 use crate::config::ms;
 use crate::peer::Peer;
+use crate::routes::trunk_share;
 use crate::wire::LANES;
 
 /// However long a route says it is, a generation is waited for as if it were no longer than this.
@@ -135,7 +136,7 @@ impl<S: Suite> Review<'_, S> {
         }
 
         let size = self.routes.map_or(1, |routes| routes.size(generation % LANES));
-        let trunk = size.max(1).ilog2() as f32 / 7.0;
+        let trunk = trunk_share(size);
         let long = self.tuning.patience_ms * (1.0 - trunk * (1.0 - self.tuning.trunk_patience));
         late_after(ms(long) + supplier.one_way() / 2)
     }

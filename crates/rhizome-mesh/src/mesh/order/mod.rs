@@ -77,7 +77,7 @@ impl<S: Suite> Mesh<S> {
                 now,
                 tuning: &self.config.tuning,
                 peers: &self.peers,
-                routes: self.routes.get(&block.producer).map(|routes| &routes.0).filter(|_| live),
+                routes: self.routes.get(&block.producer).filter(|_| live),
                 stormy,
                 downlink: &mut self.downlink,
                 counters: &mut self.counters,
@@ -86,7 +86,7 @@ impl<S: Suite> Mesh<S> {
                 review.date_by_later_arrivals(block);
             }
             for generation in 0..block.orderable(now) {
-                if !block.is_whole(generation) && block.wants(generation) {
+                if !block.is_whole(generation) {
                     review.generation(block, generation);
                 }
             }
@@ -179,11 +179,6 @@ impl<S: Suite> Review<'_, S> {
             block.stand_in(self.now, generation, source.slot);
         }
         self.counters.stalls += 1;
-        let stalls: usize = block.dealings.iter().map(|(_, dealings)| dealings.stalls).sum();
-        if !block.pressed && stalls >= self.tuning.spare_stalls {
-            block.pressed = true;
-            block.tell_all(self.now, 1);
-        }
         // Outages excuse only a neighbour that has been seen to deliver.
         let dealings = block.dealings_with(order.from);
         dealings.stalls += usize::from(stalled && (lasting || dealings.served == 0));
