@@ -76,8 +76,7 @@ Decoding is 87 of those 157, and would nearly miss the target alone. Two attempt
 - Keeping each line's 45 operands between sums, eight positions to a register: 450 µs. It saves a third of the
   arithmetic, but the operands take 640 KB, and we suppose that fetching them costs as much.
 
-Untried: the coefficients are small, so the multipliers of a fraction-free elimination are short on average. On paper
-that saves about a quarter.
+The coefficients are small, so the multipliers of a fraction-free elimination are short. [Decoding now uses that](cpu.md).
 
 ## What else was tried
 

@@ -70,7 +70,8 @@ wake-up, a datagram, a send call, a signature and the client's upload are estima
 been fitted one by one, but their sum has. For 14 nodes the table gave 139 ms a block, where [real
 processes](threads.md) took 227 on a busy machine, and the workers and the packet thread were short by
 much the same factor. So both are now charged 1.5 times the table, which gives 208 ms. That moved the
-p50 at 300 nodes from 606 to 625 ms and the p99 from 726 to 739. A failed check is charged as one that passed, and every thread has a
+p50 at 300 nodes from 606 to 625 ms and the p99 from 726 to 739. [A later fit](cpu.md#the-result), to 40 nodes, made it 1.7.
+A failed check is charged as one that passed, and every thread has a
 core to itself.
 
 The simulated store follows the real one's rules but is not its code. So `once` in a simulated run

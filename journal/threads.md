@@ -8,6 +8,8 @@ packets do. But every further thread costs wake-ups, and a devnet puts forty nod
 
 ## The design
 
+This is the design as first built. The packet thread has since taken on brief jobs, and [a later account](cpu.md) has the CPU.
+
 One packet thread owns the mesh and the socket, so the protocol takes no locks. It waits in `ppoll`
 for a datagram, a message or the next deadline. We ruled out an async runtime for it without a
 trial, because their timers tick in milliseconds, which is 25 datagrams. Others wake it through a
@@ -51,7 +53,7 @@ memory.
 A relay took about 360 ms a block in those runs. In a profile of 16 nodes, 65 % of the samples were on
 the workers, mostly in curve arithmetic, which led to [our own curve code](curve-lanes.md).
 
-## Where the CPU goes now
+## Where the CPU went
 
 Medians over the relays of a devnet on one machine, in ms for a block of 8 MiB at 30 % loss, from
 each thread's `schedstat`. They include serving the block once to a client.

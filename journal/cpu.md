@@ -1,0 +1,128 @@
+# Where a relay's CPU goes
+
+## The problem
+
+A relay's whole process may use 200 ms of CPU for a block of 8 MiB at 30 % loss. In a devnet of 40 nodes it used 290
+with IFMA and 500 without. [An earlier look](threads.md) had found a flat profile and left it there.
+
+All figures are from one machine, a virtual 32-thread Xeon with IFMA that other work shared, unless they say otherwise.
+It has no hardware counters, and it is noisy: one binary took 204, 255 and 271 ms in three runs within ten minutes. So
+variants were compared in small devnets that ran side by side, and felt the same noise. Most runs were scheduled ahead of the other work.
+
+## The accounts
+
+Milliseconds a block for the mean relay, from `perf record -e cpu-clock` on two devnets of 16 nodes side by side. "After"
+has the new decode, the new mixing and the allowance, but no gathering. It also has [spare generations](../docs/protocol.md#spare-generations), which
+came in between and add 8 % to every line that goes by generations. The last column is a later run of 40 nodes, with gathering.
+
+| | Before | After | 40 nodes |
+|---|---|---|---|
+| The homomorphic check | 38.6 | 38.0 | 39.4 |
+| The mesh, the link and the runtime | 36.8 | 38.1 | 37.5 |
+| The kernel, for the packet thread and the workers | 56.8 | 38.0 | 36.9 |
+| Decoding | 31.5 | 15.4 | 15.5 |
+| Mixing, unpacking rows, and clearing surplus | 21.9 | 16.6 | 17.7 |
+| Allocating, copying and zeroing | 19.1 | 20.9 | 20.5 |
+| Signatures | 11.3 | 13.3 | 13.7 |
+| AES-GCM | 10.2 | 10.7 | 11.1 |
+| The kernel, for the disk write | 8.9 | 9.0 | 10.5 |
+| The kernel, for a client's `GET` and its `/metrics` | 9.9 | 9.2 | 10.6 |
+| BLAKE3, once to deliver and once to read back | 6.9 | 6.9 | 6.9 |
+| Decompressing commitments | 5.0 | 5.7 | 5.8 |
+| Restoring from spares | | 3.3 | 2.7 |
+| Ranks | 1.2 | 1.1 | 1.3 |
+| **Sampled** | **258** | **226** | **230** |
+| By the scheduler's count, the profiler's own cost included | 312 | 264 | 260 |
+
+We could not place the difference between the last two rows. It is larger where there are more wake-ups.
+
+For a block, a relay among 40 takes in 9,500 datagrams, sends 13,400, makes 240 checks that touch a generation about 600 times,
+and has 1,500 page faults in its first dozen blocks. Its packet thread and workers were scheduled 2,240 times, and now 860.
+
+## What helped
+
+**Decoding in small integers.** A product of field elements is 50 IFMA instructions, and a product with a 50-bit integer
+is 10. The coefficients are small, and so are their minors: about 48 bits for 32 mixes of a source. So `decode/exchange.rs`
+inverts as much of the matrix as stays exact in floating point, smallest rows first, and the field solves only for what
+is left. On mixes of a source a decode went from 131 to 57 µs with IFMA, and from 433 to 151 with AVX2. The gain falls as
+coefficients grow: the benchmark's relay, whose every row has been mixed twice, went only from 26 to 24 ms and from 87 to 70.
+Running nodes lie between the two. An attacker who inflates coefficients gets back about the old cost.
+
+**Mixing a run at a time.** Each piece used to be allocated, zeroed, summed, reduced by scalar code and copied into its frame,
+for 0.87 µs and 3 more a run. Now the rows are put into limbs once, and each sum is reduced in vectors and written where it is sent
+from: 0.36 µs a piece and 3 a run. The first version left the vectors to the compiler and took 2 µs a piece, hence `kernel/words.rs`.
+Surplus pieces of one generation also share the unpacking that clears them.
+
+**Running brief jobs on the packet thread.** A check, a decode or a signature takes 50 to 150 µs, and handing it over woke two
+threads. We had ruled that curve work never runs where packets do. Now the packet thread may spend half its time on such jobs,
+1.5 ms at a stretch, and the workers get the rest. In one pair of runs of 40 nodes, with a
+slightly larger allowance and a profiler on the second, that took 302 ms to 282. We had expected more from
+warmer caches, and the profile showed none: the gain is the wake-ups.
+
+That first version had a fault. With three nodes to a two-core machine, where tunnels took much of the CPU, sockets overflowed by the
+hundred thousand, against 1,800 datagrams before. So the thread now empties its socket first, and after finding 256 datagrams there
+takes no job for 100 ms. Loopback did not reproduce the drops. With 12 nodes and their shaper on two cores, one run each, the p99
+was 3,789 ms before all these changes, 1,828 with the first version and 1,097 with this one.
+
+**Gathering.** After a piece the thread leaves its socket and timers alone for 2 ms. [That had failed before](threads.md), when it
+followed every datagram. Now it follows only pieces, stops with the first piece of a block's last 40 generations, and ends when the
+uplink can take more. Each limit gave up CPU to win back time:
+
+| | CPU against none, 14 nodes | Simulated p99 against none, 300 nodes, for each seed |
+|---|---|---|
+| 1.2 ms, all through the block | −5 % | +12, +9, +5 ms |
+| 2.4 ms, all through the block | −11 % | +29, +14, +17 |
+| 2 ms, but not for the last 40 generations | −5 % | +10, +3, +9, +4 |
+| The same for the last 90 | | +3, +2, +6, +3 |
+| **Not for the last 40, and never with the uplink idle** | −2 % | +8, 0, −4, +2 |
+
+Time is what we are after, so we took the last. `--tune gather_ms` repeats the simulated column. The shaper hands over runs whole, so on
+a card that delivers datagrams one by one the gain should be larger. We have not measured one.
+
+## What did not
+
+- **Lazier checks for generations that nobody waits for.** We expected most from this. But a check takes at most 20 pieces of a sender,
+  a node has few senders, and checks are already nearly full. In the simulator, waiting 50 ms in place of 25 left the checks at 283 and
+  took the touches from 620 to 616. Not starting a generation that a check cannot finish took them from 632 to 620.
+- **One beat for statuses and reviews**, so that twelve timers cost one wake-up: 937 wake-ups for 983, and 204 ms for 207. Within the noise.
+- **Huge pages.** Page faults fell from 1,300 to 60 and the CPU from 233 to 226 ms, for 24 MiB more. Too little to be sure of.
+
+Argued, and not built:
+
+- **Winograd's inner product** halves a decode's multiplications, but the carries that it adds would leave a gain of a quarter.
+- **Checking a generation's last pieces by a signed hash of its bytes** would save a third of the touches. A producer could then sign
+  a hash that its commitments do not match, and honest nodes would send invalid pieces.
+- **Ed25519 in our own curve lanes**, or one signature for several manifests, would save about 10 ms. The first is more of our own code
+  where soundness lives, and for the second a manifest has no room.
+- **Serving a new block from memory** would save 6 ms. But a client's `GET` is also how the devnet sees that the disk holds the right bytes.
+
+## The result
+
+```sh
+rhizome devnet --nodes 40 --blocks 12 --loss 0.3 --cities rtt.csv
+```
+
+Old (`98b8bf3`) and new were run in turns. The new code also has spare generations and other changes to the mesh, which
+cost CPU and deserve most of the credit for the times on the Xeon. CPU is the median node's, in ms a block.
+
+| | CPU, old | CPU, new | p99, old, ms | p99, new |
+|---|---|---|---|---|
+| Xeon with IFMA, load 19 to 35, before the mesh's last changes | 281, 272, 239 | 189, 225, 217 | 806, 897, 835 | 1,036, 798, 775 |
+| The same, load 33 to 41, `e3713ac` | 238, 229, 264 | **209, 203, 227** | 863, 852, 854 | 826, 813, 761 |
+| An idle EPYC with AVX2, `9221e62` | 572, 497, 497 | **378, 375, 378** | 1,214, 1,068, 1,045 | 802, 809, 861 |
+
+The run of 1,036 ms shared the machine with a build and a second devnet. Meshes of 14 nodes took 192 to 203 ms.
+
+**The aim of 200 ms is still missed, by 3 to 27 ms**, and the busiest relay takes 240 to 290. In the way are:
+
+- The check, a sixth of the whole. Its fixed cost is paid for every 20 pieces of a sender, and that limit is a promise.
+- Caches. The check takes 39 ms where its benchmark gives 25, and most other lines are as far off. Forty nodes work at the
+  same moment on 32 threads.
+- About 25 ms for storing a block and serving it once, and 14 for signatures.
+- What we declined above: gathering all through the block, serving from memory and our own signatures would together close the gap.
+
+An idle relay was not measured again. It runs no jobs and gathers nothing, so none of this touches it.
+
+The simulator now charges the new costs of decoding and mixing, the disk write and one `GET`, and 1.7 times its table where it was
+1.5. The factor was fitted to the first row. On the same plan as the second it gives 218 ms, a p50 of 640 and a p99 of 728, where the
+devnet's were 692 to 702 and 761 to 826.
