@@ -58,7 +58,7 @@ def lay_out(args):
     length = max([length, args.at_least_s] + [at + AFTER_FAULTS_S for at, _, _ in faults])
     plan = {"nodes": nodes, "faults": faults, "blocks": args.blocks, "loss": args.loss, "length": length}
     (args.dir / "plan.json").write_text(json.dumps(plan))
-    print(f"the first block comes {FORMING_S} s after the start, and the end {FORMING_S + length:g} s after it")
+    print(f"from the start, {FORMING_S} s to the first block and {FORMING_S + length:g} s to the end")
 
 
 def kills_and_pauses(relays, count):
