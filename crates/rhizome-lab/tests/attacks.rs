@@ -286,6 +286,37 @@ fn a_producer_that_runs_away_with_the_heights_holds_no_other_up() {
     assert!(own_gaps > 0, "no header of the runaway's was missed");
 }
 
+/// Six of thirty, three of them in a row. A node comes back with an empty disk among them.
+#[test]
+#[ignore = "takes over a minute; .ci/run includes it"]
+fn several_runaways_among_rotating_producers_hold_no_other_up() {
+    let scenario = r#"
+        nodes = 32
+        producers = 30
+        turn = 1
+        blocks = 20
+        group = [
+            { count = 6, among = "node:2 node:6 node:7 node:8 node:15 node:24", hostile = "runaway" },
+            { count = 1, name = "wiped" },
+        ]
+        fault = [{ do = "kill", nodes = "wiped", disk = "empty", at_s = 9, for_s = 14 }]
+    "#;
+    let scenario = Scenario::parse(scenario).unwrap();
+    let played = survive(&Scenario { block_sizes: vec![SMALL_BLOCK], ..scenario }, Hollow);
+    played.assert_held(&["catch-up", "footprint"]);
+
+    let is_honest = |node| !played.plan.node(node).role.is_hostile();
+    let honest = played.plan.blocks.iter().filter(|block| is_honest(block.producer));
+    let honest: Vec<_> = honest.map(|block| block.height).collect();
+    for fact in played.facts() {
+        if let &Fact::Gap { node, from, to } = fact
+            && is_honest(node)
+        {
+            assert!(!honest.iter().any(|height| (from..=to).contains(height)), "{fact:?}");
+        }
+    }
+}
+
 #[test]
 fn a_mix_of_every_kind_causes_no_wrong_answer() {
     let hostile = Kind::RELAYS.len() as f64 / 40.0;

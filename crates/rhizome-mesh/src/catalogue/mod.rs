@@ -3,6 +3,7 @@
 //! The window is a number of blocks, not a span of heights, so a header for a far-future height
 //! takes one place in it and moves nothing else.
 
+mod present;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -46,6 +47,8 @@ pub(crate) struct Listing {
     /// The present roster would not admit its header.
     disowned: bool,
     pub listed_at: Time,
+    /// When it was first said to be live.
+    announced_at: Option<Time>,
 }
 
 /// The highest of one producer's heights that have left the window.
@@ -97,17 +100,14 @@ impl Catalogue {
             catalogue.close(pruned.owner, pruned.height, true);
             catalogue.passed = catalogue.passed.max(pruned.passed);
         }
+        catalogue.close_redealt();
         catalogue.ceiling = catalogue.find_ceiling();
         catalogue
     }
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
         self.roster = roster;
-        for (key, floor) in self.floors.clone() {
-            if floor.on_disk > 0 {
-                self.close(Owner::Producer(key), floor.on_disk, true);
-            }
-        }
+        self.close_redealt();
     }
 
     pub fn passed(&self) -> u64 {
@@ -191,8 +191,8 @@ impl Catalogue {
     /// The newest heights, and whether each is held. If they are too scattered for one frame, it
     /// is the producer with the most that goes short.
     pub fn heights(&self) -> Vec<(u64, bool)> {
-        let mut has_place = window::places(TOLD_BLOCKS);
-        let listed = self.newest_first().filter(|it| !it.disowned && has_place(self.owner(it)));
+        let placed = self.newest_first().zip(window::places(TOLD_BLOCKS, self.owners()));
+        let listed = placed.filter_map(|(it, has_place)| (has_place && !it.disowned).then_some(it));
         let (mut heights, mut owners): (Vec<_>, Vec<_>) = listed
             .map(|it| ((it.header.height(), it.state == State::Held), self.owner(it)))
             .unzip();
@@ -222,6 +222,7 @@ impl Listing {
             disputed: false,
             disowned: false,
             listed_at: now,
+            announced_at: None,
         }
     }
 }

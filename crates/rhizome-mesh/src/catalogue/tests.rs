@@ -1,4 +1,4 @@
-//! The window when producers take turns, and one of them signs all its future ones.
+//! The window when producers take turns, and some of them sign all their future ones.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,8 +21,9 @@ fn roster(producers: u8) -> Arc<Roster> {
     Arc::new(Roster::new("test", 1500, 1000, Schedule::Turns { length: 1 }, members).unwrap())
 }
 
-/// A node among two producers.
+/// A node among producers that take turns.
 struct Node {
+    producers: u8,
     catalogue: Catalogue,
     now: Time,
     gaps: Vec<(u64, u64)>,
@@ -31,14 +32,20 @@ struct Node {
 
 impl Node {
     fn new(retain: usize) -> Node {
+        Node::among(2, retain)
+    }
+
+    fn among(producers: u8, retain: usize) -> Node {
         let (now, disk) = (Time::ZERO, Recovered::default());
-        Node { catalogue: Catalogue::new(now, &disk, roster(2), retain), now, gaps: vec![], disk }
+        let catalogue = Catalogue::new(now, &disk, roster(producers), retain);
+        Node { producers, catalogue, now, gaps: vec![], disk }
     }
 
     /// Half a second passes, and a block is listed and perhaps delivered.
     fn hear(&mut self, height: u64, state: State) {
         assert!(self.catalogue.lacks(height), "height {height} is refused");
-        let identity = Identity::from_secret([2 - (height % 2) as u8; 32]);
+        let seat = (height - 1) % u64::from(self.producers);
+        let identity = Identity::from_secret([1 + seat as u8; 32]);
         let header = Header {
             network: [0; 32],
             producer: identity.key(),
@@ -52,6 +59,7 @@ impl Node {
         self.now += Duration::from_millis(500);
         self.catalogue.insert(self.now, header.sign::<Ristretto>(&identity));
         self.catalogue.set_state(height, state);
+        self.catalogue.note_live(self.now, height);
         let mut events = Vec::new();
         self.catalogue.trim(self.now, [0; 32], &mut events);
         for event in events {
@@ -93,16 +101,22 @@ fn the_turns_of_a_silent_producer_are_reported_and_stay_open_to_it() {
 #[test]
 fn a_pruned_height_stays_closed_after_a_restart_even_if_it_is_dealt_to_another() {
     let mut node = Node::new(8);
-    (1..=60).for_each(|height| node.hear(height, State::Held));
-    assert_eq!(node.gaps, []);
-    for producers in 1..=4 {
-        let restarted = Catalogue::new(Time::ZERO, &node.disk, roster(producers), 8);
-        let mut reloaded = Catalogue::new(Time::ZERO, &node.disk, roster(2), 8);
-        reloaded.set_roster(roster(producers));
-        for pruned in &node.disk.pruned {
-            assert!(!restarted.lacks(pruned.height) && !reloaded.lacks(pruned.height));
+    for height in 1..=72 {
+        node.hear(height, State::Held);
+        // A disk remembers the blocks that it holds, and only the last that each producer lost.
+        let held = node.catalogue.newest_first().map(|listing| listing.header.clone()).collect();
+        let pruned = node.disk.pruned.iter().rev().take(2).copied().collect();
+        let disk = Recovered { held, pruned, ..Recovered::default() };
+        for producers in 1..=4 {
+            let restarted = Catalogue::new(Time::ZERO, &disk, roster(producers), 8);
+            let mut reloaded = Catalogue::new(Time::ZERO, &disk, roster(2), 8);
+            reloaded.set_roster(roster(producers));
+            for pruned in &node.disk.pruned {
+                assert!(!restarted.lacks(pruned.height) && !reloaded.lacks(pruned.height));
+            }
         }
     }
+    assert_eq!(node.gaps, []);
 }
 
 #[test]
@@ -116,14 +130,77 @@ fn scattered_heights_of_one_producer_leave_room_in_a_frame_for_anothers() {
     assert!((0..64).all(|round| told.holds(2 * round + 1)));
 }
 
-/// How many places each of three classes of block gets.
+fn producer(number: u64) -> Owner {
+    Owner::Producer(*blake3::hash(&number.to_le_bytes()).as_bytes())
+}
+
+/// How many places each of three classes of block gets. The heights are consecutive.
 fn shares(newest_first: impl Iterator<Item = (usize, u32)>) -> [usize; 3] {
-    let (mut has_place, mut shares) = (places(128), [0; 3]);
-    for (class, producer) in newest_first {
-        let key = *blake3::hash(&producer.to_le_bytes()).as_bytes();
-        shares[class] += usize::from(has_place(Owner::Producer(key)));
+    let (classes, producers): (Vec<_>, Vec<_>) = newest_first.unzip();
+    let blocks = (1..u64::MAX).rev().zip(producers.into_iter().map(|it| producer(it.into())));
+    let mut shares = [0; 3];
+    for (class, has_place) in classes.into_iter().zip(places(128, blocks)) {
+        shares[class] += usize::from(has_place);
     }
     shares
+}
+
+/// How many of the newest honest blocks are kept with none missing. The first few of the producers
+/// sign 200 turns ahead, so many rounds apart, and the present is at the end of a turn.
+fn kept_of_honest(producers: u64, hostile: u64, turn: u64, rounds_apart: u64) -> usize {
+    let (round, in_turn) = (producers * turn, |height: u64| (height - 1) / turn % producers);
+    let present = 1000 * round;
+    let mut heights: Vec<_> = (present - 500..=present).collect();
+    for ahead in 0..200 {
+        heights.extend((1..=hostile * turn).map(|at| present + ahead * rounds_apart * round + at));
+    }
+    heights.reverse();
+    let places = places(128, heights.iter().map(|&height| (height, producer(in_turn(height)))));
+    assert!(places.iter().filter(|&&has_place| has_place).count() <= 224);
+    let honest = heights.into_iter().zip(places).filter(|&(height, _)| in_turn(height) >= hostile);
+    honest.take_while(|&(_, has_place)| has_place).count()
+}
+
+/// A node that comes back is owed 64 blocks, and 30 more are published in the minute that it has.
+#[test]
+fn two_percent_of_thousands_of_producers_leave_the_others_94_blocks() {
+    for (producers, hostile, turn) in
+        [(3000, 60, 1), (1000, 20, 3), (100, 2, 32), (30, 6, 1), (12, 4, 1), (2, 1, 1), (1, 0, 1)]
+    {
+        for rounds_apart in [1, 1000] {
+            let kept = kept_of_honest(producers, hostile, turn, rounds_apart);
+            assert!(kept >= 94, "{kept} with {hostile} of {producers} in turns of {turn}");
+        }
+    }
+}
+
+#[test]
+fn the_last_blocks_of_thousands_of_dead_producers_leave_the_living_their_newest_64() {
+    let living = (0..200).map(|age| (3000 * (200 - age), producer(0)));
+    let dead = (1..3000).rev().map(|height| (height, producer(height)));
+    assert!(places(128, living.chain(dead))[..64].iter().all(|&has_place| has_place));
+}
+
+#[test]
+fn a_height_that_the_window_has_left_behind_has_no_place_on_an_empty_disk() {
+    let mut node = Node::among(30, 8);
+    (100..=120).for_each(|height| node.hear(height, State::Held));
+    assert!(node.catalogue.lacks(95) && !node.catalogue.has_place_for(95));
+    assert!(node.catalogue.has_place_for(121));
+}
+
+#[test]
+fn blocks_of_several_runaways_are_early_and_gap_no_height_that_is_still_to_come() {
+    let mut node = Node::among(30, 16);
+    for height in (1..=90).filter(|height| height % 30 < 27) {
+        node.hear(height, State::Held);
+        assert!(!node.catalogue.is_early(node.now, height));
+        for ahead in (27..30).map(|seat| 300 * height + seat) {
+            node.hear(ahead, State::Fetching);
+            assert!(node.catalogue.is_early(node.now, ahead));
+        }
+        assert!(!node.has_reported(height + 1));
+    }
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Which blocks a node keeps, and what becomes of the heights that it lets go.
 //!
-//! It keeps the highest `retain` blocks. Where the roster deals each height to one producer, that
-//! producer could fill all those places with its future turns. So below them lies a reserve for the
-//! others, and a block that leaves closes the lower heights of its own producer only.
+//! It keeps the highest `retain` blocks. Where the roster deals each height to one producer, a few
+//! could fill all those places with their future turns. But nobody has more than its own turns in
+//! any `retain` heights in a row, so those are what it is served first. A block that leaves
+//! closes the lower heights of its own producer only.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,32 +13,55 @@ use rhizome_link::Time;
 use super::{Catalogue, Listing, State};
 use crate::{Event, Owner, Pruned};
 
-/// A producer may take one more place in the reserve while it holds fewer than this many for each
-/// that is still free. One alone leaves a ninth to the rest.
+/// A producer may claim one more place while it holds fewer than this many for each that is still
+/// free. So however long its turns, it leaves some to the rest.
 const SHARE_PER_FREE_PLACE: usize = 8;
-/// For this long after its last new header, a producer is taken to be at work on its next height.
-const AT_WORK_FOR: Duration = Duration::from_secs(15);
 /// Headers that are asked for come in any order, and take about this long to fill the window.
 const FILLS_WITHIN: Duration = Duration::from_secs(2);
 /// A step between two heights beyond which the later is in the far future.
 const LEAP: u64 = 1 << 32;
 
-/// The most blocks that are kept, the reserve included.
+/// The most blocks that are kept.
 pub(crate) fn capacity(retain: usize) -> usize {
     retain + retain * 3 / 4
 }
 
-/// Is asked about each block from the highest down, and says whether it has a place.
-pub(super) fn places(retain: usize) -> impl FnMut(Owner) -> bool {
-    let (mut taken, mut shares) = (0, BTreeMap::new());
-    move |owner| {
-        let share: &mut usize = shares.entry(owner).or_default();
-        let (reserve, free) = (capacity(retain) - retain, capacity(retain) - taken);
-        let has_place = taken < retain || *share < reserve.min(free * SHARE_PER_FREE_PLACE);
-        *share += usize::from(has_place);
-        taken += usize::from(has_place);
-        has_place
+/// On what ground a block is kept. Places are given out in this order.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    /// It is among the highest `retain / 2`, or within `retain` heights of its producer's newest.
+    Recent,
+    /// It is among the highest `retain`.
+    High,
+    /// It is so many heights behind its producer's newest.
+    Behind(u64),
+}
+
+/// Which of these blocks, given from the highest down, have a place.
+pub(super) fn places(retain: usize, blocks: impl Iterator<Item = (u64, Owner)>) -> Vec<bool> {
+    let (mut newest, mut claims) = (BTreeMap::new(), Vec::new());
+    for (rank, (height, owner)) in blocks.enumerate() {
+        let claim = match *newest.entry(owner).or_insert(height) - height {
+            behind if rank < retain / 2 || behind < retain as u64 => Claim::Recent,
+            _ if rank < retain => Claim::High,
+            behind => Claim::Behind(behind),
+        };
+        claims.push((claim, rank, owner));
     }
+    claims.sort_unstable();
+
+    let (mut free, mut shares) = (capacity(retain), BTreeMap::new());
+    let mut places = vec![false; claims.len()];
+    // The second round gives out what the first held back for producers that did not need it.
+    for per_free_place in [SHARE_PER_FREE_PLACE, retain] {
+        for &(_, rank, owner) in &claims {
+            let share: &mut usize = shares.entry(owner).or_default();
+            if !places[rank] && *share < retain.min(free * per_free_place) {
+                (places[rank], *share, free) = (true, *share + 1, free - 1);
+            }
+        }
+    }
+    places
 }
 
 impl Catalogue {
@@ -69,16 +93,28 @@ impl Catalogue {
         leaving
     }
 
+    /// Whether a block that is not listed would be kept.
+    pub fn has_place_for(&self, height: u64) -> bool {
+        let mut blocks: Vec<_> = self.owners().collect();
+        let rank = blocks.partition_point(|block| block.0 > height);
+        blocks.insert(rank, (height, self.roster.owner_of(height)));
+        places(self.retain, blocks.into_iter())[rank]
+    }
+
+    /// Each listed height and whose it is, from the highest down.
+    pub(super) fn owners(&self) -> impl Iterator<Item = (u64, Owner)> {
+        self.listings.iter().rev().map(|(&height, listing)| (height, self.owner(listing)))
+    }
+
     /// Lowest first.
     fn leaving(&self) -> Vec<u64> {
         if self.listings.len() <= self.retain && self.listings.range(..=self.floor).count() == 0 {
             return Vec::new();
         }
-        let mut has_place = places(self.retain);
-        let listed = self.listings.iter().rev();
-        let mut leaving: Vec<_> =
-            listed.filter(|&(&h, it)| h <= self.floor || !has_place(self.owner(it))).collect();
-        leaving.reverse();
+        let listed = self.listings.iter().rev().zip(places(self.retain, self.owners()));
+        let leaving =
+            listed.filter(|&((&height, _), has_place)| height <= self.floor || !has_place);
+        let mut leaving: Vec<_> = leaving.map(|(listed, _)| listed).rev().collect();
         // The disk has the last word on a block that it has been given, so no floor may pass that.
         let mut waiting = Vec::new();
         leaving.retain(|(_, listing)| {
@@ -88,16 +124,19 @@ impl Catalogue {
         leaving.into_iter().map(|(&height, _)| height).collect()
     }
 
-    /// Moves `passed` up to the highest `retain` blocks, and notes what was missed on the way.
+    /// Moves `passed` up to the highest `retain` blocks, or beyond any that leave from among them,
+    /// and notes what was missed on the way.
     fn pass(&mut self, now: Time, leaving: &[u64], gaps: &mut Vec<(u64, u64)>) {
-        let Some((&edge, at_edge)) = self.listings.iter().nth_back(self.retain - 1) else { return };
-        let shared = self.owner(at_edge) == Owner::Anyone;
-        if edge <= self.passed || (!shared && now - at_edge.listed_at < FILLS_WITHIN) {
+        let Some(&edge) = self.listings.keys().nth_back(self.retain - 1) else { return };
+        let beyond = leaving.last().and_then(|&last| self.listings.keys().find(|&&it| it > last));
+        let edge = beyond.map_or(edge, |&beyond| beyond.max(edge));
+        if edge <= self.passed {
             return;
         }
-        let frontier = self.frontier(now);
+        let (shared, frontier) = (!self.roster.deals_heights(), self.frontier(now));
         for (&height, listing) in self.listings.range(self.passed + 1..=edge) {
-            if height > frontier {
+            let may_fill = height > frontier || (!shared && now - listing.listed_at < FILLS_WITHIN);
+            if height - self.passed > 1 && may_fill {
                 break;
             }
             let leaves = leaving.binary_search(&height).is_ok();
@@ -119,14 +158,9 @@ impl Catalogue {
         }
     }
 
-    /// Above this height a block may be still to come, however far one producer has run ahead: it
-    /// is the newest of any other that is at work.
-    pub fn frontier(&self, now: Time) -> u64 {
-        let leader = self.newest_first().next().map(|listing| self.owner(listing));
-        let at_work = |listing: &&Listing| {
-            Some(self.owner(listing)) != leader && now - listing.listed_at < AT_WORK_FOR
-        };
-        self.newest_first().find(at_work).map_or(u64::MAX, |listing| listing.header.height())
+    /// Whether a producer's headers have come so fast that some left before their blocks came.
+    pub fn has_overflowed(&self, producer: &[u8; 32]) -> bool {
+        self.floors.get(producer).is_some_and(|floor| floor.listed > floor.on_disk)
     }
 
     /// Refuses an owner's heights up to this one from now on.
@@ -140,6 +174,19 @@ impl Catalogue {
         if owner == Owner::Anyone || (on_disk && self.roster.owner_of(height) != owner) {
             self.floor = self.floor.max(height);
         }
+    }
+
+    /// Raises the shared floor if the roster has dealt the past anew. A floor's own height may have
+    /// stayed with its producer by chance, so the blocks that are still kept are witnesses too.
+    pub(super) fn close_redealt(&mut self) {
+        let pruned = self.floors.iter().map(|(&key, floor)| (floor.on_disk, key));
+        let pruned = pruned.filter(|&(height, _)| height > 0);
+        let kept = self.listings.iter().filter(|(_, listing)| listing.delivered);
+        let kept = kept.map(|(&height, it)| (height, it.header.fields().producer));
+        let redealt = (pruned.clone().chain(kept))
+            .filter(|&(height, key)| self.roster.owner_of(height) != Owner::Producer(key));
+        let up_to = redealt.max().min(pruned.max());
+        self.floor = self.floor.max(up_to.map_or(0, |(height, _)| height));
     }
 
     /// Where the far future begins, if all producers share one floor, the far future has had its

@@ -36,8 +36,20 @@ impl<S: Suite> Mesh<S> {
         }
     }
 
+    /// Gets routes to a live block's producer, and from now on to those after it. An early block
+    /// must neither turn the node away from the true next producers nor use up their room.
+    pub(super) fn follow_live_block(&mut self, now: Time, producer: PeerId, height: u64) {
+        let is_timely = producer == self.me || !self.catalogue.is_early(now, height);
+        if is_timely {
+            self.current_height = Some(height);
+        }
+        if is_timely || self.routes.len() < MAX_ROUTES / 2 {
+            self.need_routes(now, producer);
+        }
+    }
+
     /// Makes sure that routes to this producer are being built.
-    pub(super) fn need_routes(&mut self, now: Time, producer: PeerId) {
+    fn need_routes(&mut self, now: Time, producer: PeerId) {
         if let Some(routes) = self.routes.get_mut(&producer) {
             routes.needed_at = now;
         } else if self.config.tuning.offers && self.routes.len() < MAX_ROUTES {

@@ -26,7 +26,8 @@ const MAX_PROMISED: usize = 24;
 
 /// A live header whose block has yet to come.
 pub(super) struct Promise {
-    producer: [u8; 32],
+    /// Whose credit it uses. Early blocks all share one.
+    debtor: Option<[u8; 32]>,
     pub height: u64,
     at: Time,
 }
@@ -106,10 +107,10 @@ impl<S: Suite> Mesh<S> {
             }
         } else if self.catalogue.lacks(height) && !self.producing.is_signing(height) {
             self.catalogue.insert(now, header);
+            self.trim_catalogue(now);
             if born.is_some() && self.take_on_credit(now, height) {
                 self.open_block(now, height, born);
             }
-            self.trim_catalogue(now);
         }
     }
 
@@ -148,13 +149,11 @@ impl<S: Suite> Mesh<S> {
         let Some(producer) = self.header(height).map(|it| it.fields().producer) else {
             return false;
         };
+        self.catalogue.note_live(now, height);
+        let debtor = (!self.catalogue.is_early(now, height)).then_some(producer);
         self.promised.retain(|promise| now - promise.at < LIVE_FOR);
-        let owed = self.promised.iter().filter(|promise| promise.producer == producer).count();
-        self.promised.extend((owed < MAX_PROMISED).then_some(Promise {
-            producer,
-            height,
-            at: now,
-        }));
+        let owed = self.promised.iter().filter(|promise| promise.debtor == debtor).count();
+        self.promised.extend((owed < MAX_PROMISED).then_some(Promise { debtor, height, at: now }));
         owed < MAX_PROMISED
     }
 
@@ -209,8 +208,7 @@ impl<S: Suite> Mesh<S> {
     /// Applies the standing orders, both ways, and floods the header.
     pub(super) fn go_live(&mut self, now: Time, height: u64) {
         let Some(producer) = self.blocks.get(&height).map(|block| block.producer) else { return };
-        self.current_height = Some(height);
-        self.need_routes(now, producer);
+        self.follow_live_block(now, producer, height);
         self.seat_neighbours(now, height);
         let Some(block) = self.blocks.get_mut(&height) else { return };
         let routes = self.routes.get(&producer);

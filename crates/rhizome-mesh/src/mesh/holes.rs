@@ -57,7 +57,7 @@ impl<S: Suite> Mesh<S> {
             let height = listing.header.height();
             match (height > passed, listing.delivered || self.is_within_reach(height)) {
                 (true, true) => edges.push(height),
-                // It is in the reserve, and the heights around it have been seen to.
+                // It is kept below the highest, and the heights around it have been seen to.
                 (false, false) => holes.push((height, height)),
                 _ => {}
             }

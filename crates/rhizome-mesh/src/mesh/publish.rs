@@ -79,7 +79,9 @@ impl<S: Suite> Mesh<S> {
         let newest_own =
             listed.find(|header| header.producer == key).map_or(0, |header| header.height);
         let signing = self.producing.signing.last().copied().unwrap_or(0);
-        if height <= newest_own.max(signing) || !self.catalogue.lacks(height) {
+        // Below the window, no neighbour could have told it that it had signed this height before.
+        let is_open = self.catalogue.lacks(height) && self.catalogue.has_place_for(height);
+        if height <= newest_own.max(signing) || !is_open {
             return Err(PublishError::BadHeight);
         }
         self.room_in_hand()?;
@@ -195,6 +197,7 @@ impl<S: Suite> Mesh<S> {
         let id = block.id;
         self.catalogue.insert(now, block.header.clone());
         self.catalogue.set_state(height, State::Fetching);
+        self.catalogue.note_live(now, height);
         self.go_live(now, height);
         if let Some(block) = find(&mut self.blocks, id) {
             let supplier = supplier!(self, now, block);

@@ -96,15 +96,15 @@ impl<S: Suite> Mesh<S> {
     }
 
     /// Whether all that a starting node still lacks of a neighbour's heights, after asking for long
-    /// enough, is one other producer's. That one may be signing faster than anyone can ask.
+    /// enough, belongs to other producers that sign faster than anyone can ask.
     fn is_outrun(&self, now: Time, since: Time, lacking: &[u64]) -> bool {
-        let mut owners = lacking.iter().map(|&height| self.config.roster.owner_of(height));
-        let me = Owner::Producer(self.config.identity.key());
+        let is_runaways = |&height: &u64| {
+            matches!(self.config.roster.owner_of(height), Owner::Producer(key)
+                if key != self.config.identity.key() && self.catalogue.has_overflowed(&key))
+        };
         self.catching_up.synced_at.is_none()
             && now - since >= BACK_UP_WITHIN
-            && owners.next().is_some_and(|first| {
-                first != Owner::Anyone && first != me && owners.all(|owner| owner == first)
-            })
+            && lacking.iter().all(is_runaways)
     }
 
     fn quorum(&self) -> usize {
