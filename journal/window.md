@@ -12,13 +12,18 @@ There are two questions in this: which heights are still open, and which block l
 A block that leaves now closes the lower heights of its own producer only. That is sound when the roster deals each
 height to one producer, since nobody else can sign those. When it does not, all producers share one floor as before:
 with a floor each, a second producer could get a pruned height delivered again. The same happens if a new roster
-deals old heights to someone else, so a floor whose height has changed hands becomes everyone's.
+deals old heights to someone else, so a floor whose height has changed hands becomes everyone's. That alone was not
+enough. From two producers to four, both floors can stay with their owners while the heights just below them do not, and the
+test had passed by the luck of where the floors stood. So the blocks that are still kept are witnesses too.
+
+A producer with an empty disk has no floor of its own, and among thousands its last block has long left everyone's
+window. So it refuses to sign a height that would have no place in the window.
 
 The floors cost one log record for each producer: 1.5 MB for 3,000.
 
 ## Which block leaves
 
-These were argued through, and only the last was built.
+These were argued through, and only the last two were built.
 
 | Rule | What is wrong with it |
 |---|---|
@@ -26,17 +31,30 @@ These were argued through, and only the last was built.
 | The oldest to arrive | The runaway's headers arrive 200 times as often. Catch-up brings the newest first. |
 | The producer with the most gives way | Producers whose turns are over keep their shares for ever. After ten long turns the one at work has 12 places, and a returning node is owed 64. |
 | The same, but old arrivals go first | On an empty disk everything is a new arrival, so any relay could replay old headers to the same effect. |
-| The highest 128, and a reserve of 96 below them | Up to 224 blocks, 1.8 GiB at 8 MiB. |
+| Equal shares | Among 100 producers with turns of four they keep one block of each, not the newest 64. |
+| Nothing beyond where most producers are | An empty node sees 128 headers, not most producers, and after an outage the true present is far ahead too. |
+| The highest 128, and a reserve of 96 below them | A second runaway takes 86 places of the reserve, and two more take the rest. |
+| Each producer's turns in its own newest 128 heights | Many hostile producers with long turns still fill it. |
 
-The reserve is filled from the highest height down. A producer gets a place in it while it has fewer than 96 in all, and
-fewer than eight for each place still free. So a runaway, which has the 128, gets none. The others get their newest
-blocks in order, however long their turns, and one of them alone gets 86. A network with one producer, or without turns,
-uses no reserve. The rule looks only at the set of headers, so all nodes keep the same blocks, and none asks for ever
-for one that it would drop.
+The reserve was the first answer. But if 3,000 validators all produce, 2 % are 60 runaways. With six among 30 producers,
+simulated, 189 owed deliveries never happened.
 
-It withstands one hostile producer. A second takes 86 places of the reserve, and two more take the rest. Equal shares
-would do better there, and worse against one: among 100 producers with turns of four they keep one block of each, not the
-newest 64.
+What a runaway cannot choose is how dense its heights are. Wherever it signs, it has only its own turns in any 128 heights in
+a row: one block among 3,000 producers, 64 among two. And the newest 128 honest heights all lie within 128 of their own
+producer's newest. So the 224 places (1.8 GiB at 8 MiB) are given out in this order, to no producer more than 128:
+
+1. The highest 64 blocks, and each block within 128 heights of its own producer's newest, from the highest down. The 64 are
+   for when most producers are dead, and their last blocks would crowd out the living.
+2. The rest of the highest 128.
+3. Whatever is least far behind its own producer's newest.
+
+Hostile producers can take the 64, and their turns in 128 heights each. Sixty with turns of one leave 100 places. A returning node
+is owed 64, and 30 more are published in its minute. With turns of two they leave 40, and with turns of three none: see
+[the threats](../docs/threats.md#what-is-not-defended). A producer is served at first only while it has fewer than eight places for each that
+is free, so two with very long turns still leave a few.
+
+The rule needs no clock and no count of producers. It looks only at the set of headers, so an empty node reaches the same
+answer as any other, and none asks for ever for a block that it would drop.
 
 The store used to prune by a rule of its own. Now the mesh tells it, so there is one rule. That costs a record and a
 sync for each block, when the next header arrives and not on the way to a delivery. The log keeps twice as many records
@@ -55,13 +73,24 @@ listed. Simulated, 40 nodes, 30 % loss, one seed, for each honest block:
 | A new honest producer every block, no limit | 660 / 901 | 2.11 | 729 |
 | With it | 581 / 670 | 1.50 | 328 |
 
+That credit multiplies with the runaways, and each of their headers also turned every node's routes towards the producers
+after it. So a live block is now *early* if more than 16 heights in a row are missing between it and the hindmost producer
+at work. Early blocks share one credit, get routes only while half the table is free, and do not say who is next. They
+are still delivered, so a wrong guess after many skipped turns costs time, for 15 s at most.
+
+The six runaways among 30, simulated, 32 nodes, 30 % loss, one seed: p50 589 ms and p99 754, with 1.57 times the block received.
+A node with an empty disk caught up in 5.6 s. Sixty among 200 producers, over four honest blocks: 599 and 735 ms. Sixty
+among 3,000 have been tried on the rule for places alone, not in the simulator.
+
 A restarted producer does not sign until enough neighbours list nothing that it lacks, and a fast enough runaway could
-make that never happen. After 3 s it now overlooks the heights of one other producer.
+make that never happen. After 3 s it now overlooks the heights of other producers whose headers have already overflowed its window,
+and of one more.
 
 ## Gaps
 
 A gap closes nothing now, but a client should not hear that a block is lost before it is even due. So nothing is reported
-above the newest block of the producer that is second furthest among those heard from in the last 15 s. A producer that is
+above the newest block of the hindmost producer that was heard from in the last 15 s. So that one cannot hold reports back by
+lagging, nobody waits for it once a third of all producers, or the window, are ahead of it. A producer that is
 silent for longer looks dead, and its turns are reported; if it comes back, its blocks are delivered.
 
 `GET` used to ask only whether a header was listed, and so said "being fetched" for ever of a block that the same node

@@ -96,15 +96,18 @@ impl<S: Suite> Mesh<S> {
     }
 
     /// Whether all that a starting node still lacks of a neighbour's heights, after asking for long
-    /// enough, belongs to other producers that sign faster than anyone can ask.
+    /// enough, belongs to other producers that may be signing faster than anyone can ask: any that
+    /// have been seen to, and one more.
     fn is_outrun(&self, now: Time, since: Time, lacking: &[u64]) -> bool {
-        let is_runaways = |&height: &u64| {
-            matches!(self.config.roster.owner_of(height), Owner::Producer(key)
-                if key != self.config.identity.key() && self.catalogue.has_overflowed(&key))
-        };
+        let (me, mut suspect) = (self.config.identity.key(), None);
         self.catching_up.synced_at.is_none()
             && now - since >= BACK_UP_WITHIN
-            && lacking.iter().all(is_runaways)
+            && lacking.iter().all(|&height| match self.config.roster.owner_of(height) {
+                Owner::Producer(key) if key != me => {
+                    self.catalogue.has_overflowed(&key) || *suspect.get_or_insert(key) == key
+                }
+                _ => false,
+            })
     }
 
     fn quorum(&self) -> usize {
