@@ -23,6 +23,8 @@ const UNKNOWN_TAIL_MS: f32 = 40.0;
 const MAX_TAIL_MS: f32 = 300.0;
 /// What a shortfall costs beyond the round trip: noticing it, and a turn at the uplink.
 const REPAIR_MS: f32 = 10.0;
+/// Below this loss a block has time in hand, and margins shrink to save bytes.
+const FULL_MARGIN_LOSS: f32 = 0.3;
 /// How far back in the queue a neighbour goes once it has had more than half a block.
 const GREED_MS: f32 = 200.0;
 /// How many generations a neighbour may take three times over before it is served last.
@@ -194,7 +196,8 @@ impl Supplier<'_> {
             Some(_) => self.tuning.margin_root,
             None => self.tuning.margin_trunk * trunk_share(size),
         };
-        margin(self.tuning, in_ms(peer.link.rtt) + REPAIR_MS, slack) + trunk
+        let wanted = margin(self.tuning, in_ms(peer.link.rtt) + REPAIR_MS, slack) + trunk;
+        wanted * (peer.link.loss_out / FULL_MARGIN_LOSS).min(1.0)
     }
 
     pub fn turn<S: Suite>(
