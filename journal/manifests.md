@@ -43,3 +43,13 @@ processor without those kernels still pays 38 ms for a whole block's manifests.
 
 Copies sent back to back die together in an outage. So do the pieces behind them, and both are then
 [repaired](repair.md) the same way.
+
+## The lead that was not there
+
+The lead made no difference above because there was none. The producer *committed* ahead, but queued each
+manifest with its generation's pieces, so every link paid for three copies or more. We found out by counting:
+a node received 2.26 copies of each manifest, whatever the lead.
+
+Now the producer sends one copy to the root as soon as it has it, starting 100 generations ahead. Nodes
+receive 1.55 copies, which saves 2 % of all bytes, and the p99 fell from 663 to 657 ms (400 nodes, three
+producers). We should have distrusted a knob that did nothing at all.

@@ -95,6 +95,8 @@ pieces of a burst without waiting for the rest gave 859 ms against 964, in one r
 
 ## Believing a distance
 
+This was our first answer. [It has been replaced](distances.md).
+
 Routing on claimed distances is this design's weak spot. One node that claims to be next to the
 producer draws whole trees, and honest nodes repeat its claim. At 3,000 nodes with 2 % hostile, of
 which seven lied so, the first block had a p99 of 1,128 ms. Marking up a neighbour that looks best in
@@ -137,3 +139,5 @@ From Frankfurt at 3,000 nodes, about 20 ms go before the first piece leaves, the
 390, and the p99 node's longest lane takes about 200. That is 610 of the 690. The rest is the unlucky
 last generations on long links. Real gains now need fewer bytes through the producer's uplink, or
 neighbours chosen for where the producers are.
+
+That last sentence was wrong. The next 100 to 200 ms came from [spares](spares.md), which add bytes.

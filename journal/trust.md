@@ -7,6 +7,8 @@ moves by 50 to 100 ms with any change at all, so smaller differences mean nothin
 
 ## False distances
 
+The mark-ups and floors described here [have been replaced](distances.md).
+
 Routes are built on distances that nobody can check, and honest nodes pass a lie on until whole trees hang
 from the liar. At 3,000 nodes with 2 % of mixed hostile kinds, the first block's p99 was 1,128 when every
 offer was believed, against 685 with no hostile node.

@@ -40,6 +40,7 @@ GROWTH = {
 }
 IDEAS = {
     "Everything on": "",
+    "No spares": "--tune spare_share=0",
     "Decode before sending": "--tune recode_early=false",
     "Feedback only every 200 ms": "--tune feedback=false,status_ms=200,silence_ms=700",
     "Trees built when the block starts": "--tune warm_producers=0",
@@ -49,6 +50,7 @@ IDEAS = {
 }
 SECTIONS = {
     "target": each("30 % loss", f"{FULL} --hostile 0.02", 4),
+    "thrift": each("4 % spares", f"{FULL} --hostile 0.02 --tune spare_share=0.04", 1),
     "lean": each("20 % loss", f"{FULL} --hostile 0.02 --loss 0.2"),
     "narrow": each("200 Mbit/s", f"{FULL} --hostile 0.02 --mbit 200")
     + [run for mbit in (150, 125) for run in each(f"{mbit} Mbit/s", f"{FULL} --hostile 0.02 --mbit {mbit}", 1)],

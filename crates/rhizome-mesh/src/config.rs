@@ -77,10 +77,6 @@ pub struct Tuning {
     pub usual_detour_ms: f32,
     /// The same for a route through a neighbour that has yet to serve a block.
     pub trial_detour_ms: f32,
-    /// Honest neighbours may seem to understate theirs by this much.
-    pub lag_grace_ms: f32,
-    /// What each millisecond by which a neighbour understates its distance is counted as.
-    pub lag_gain: f32,
     /// Bursts aim to arrive within this share of the horizon, which is that of the very last node.
     pub horizon_share: f32,
     /// How long a new neighbour may go without a standing order in either direction.
@@ -155,7 +151,7 @@ impl Default for Tuning {
             offers: true,
             hop_ms: 9.0,
             root_step_ms: 20.0,
-            root_lanes: 6,
+            root_lanes: 5,
             spread_ms: 3.0,
             price_gain: 2.0,
             trunk_room: 14.0,
@@ -165,9 +161,7 @@ impl Default for Tuning {
             reluctance: 200.0,
             detour_ms: 45.0,
             usual_detour_ms: 110.0,
-            trial_detour_ms: 120.0,
-            lag_grace_ms: 35.0,
-            lag_gain: 1.5,
+            trial_detour_ms: 100.0,
             horizon_share: 0.85,
             idle_ms: 3000.0,
             margin_urgent: 1.2,

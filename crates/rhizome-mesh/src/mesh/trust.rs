@@ -15,7 +15,7 @@ use crate::catalogue::State;
 use crate::job::Origin;
 use crate::overlay::Role;
 use crate::peer::SUSPECT_MS;
-use crate::routes::{Belief, Lag, understatements};
+use crate::routes::{Belief, understatements};
 use crate::{CutOff, Event, Suite};
 
 /// How old a live block is when its suppliers get their marks, if it is over and if it is not. The
@@ -43,7 +43,7 @@ pub(super) struct Trust {
     /// Neighbours at the first block that this node saw, and those that have served well since.
     established: BTreeSet<PeerId>,
     /// By how many milliseconds each understates its distance.
-    lags: BTreeMap<PeerId, Lag>,
+    lags: BTreeMap<PeerId, u16>,
     unfed_since: Option<Time>,
 }
 
@@ -57,7 +57,7 @@ impl Trust {
     }
 
     pub fn lag(&self, peer: PeerId) -> u16 {
-        self.lags.get(&peer).map_or(0, Lag::ms)
+        self.lags.get(&peer).copied().unwrap_or(0)
     }
 
     /// Whoever is thrown out in one place turns up in another, so a latecomer has to earn belief.
@@ -190,7 +190,7 @@ impl<S: Suite> Mesh<S> {
             let lateness = block.own.as_ref().map(|own| own.deal.lateness(now, &self.peers));
             for (slot, &lag) in understatements(&block.dealings).iter() {
                 if let Some(peer) = self.peers.get(slot) {
-                    self.trust.lags.entry(peer.id).or_default().update(lag, &self.config.tuning);
+                    self.trust.lags.insert(peer.id, lag);
                 }
             }
             for (slot, peer) in self.peers.iter_mut() {

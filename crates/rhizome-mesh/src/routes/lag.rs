@@ -4,8 +4,10 @@
 //! each lane. One that understates its distance is behind its offers in most lanes. An honest one that
 //! only passes a lie on is behind in the few that it takes from the liar. And one that reports
 //! generations before it has them is taken for a withholder.
+//!
+//! Only the last block counts. Every neighbour is timed in every block, whether or not anything is
+//! ordered from it, and a longer memory would punish honest ones for a passing fault.
 
-use crate::Tuning;
 use crate::block::Dealings;
 use crate::peer::Slots;
 use crate::wire::LANES;
@@ -13,6 +15,8 @@ use crate::wire::LANES;
 /// A neighbour is not judged on fewer lanes, nor against fewer others.
 const FEWEST_LANES: usize = 6;
 const FEWEST_NEIGHBOURS: usize = 4;
+/// Honest neighbours differ by up to this many milliseconds, because reports are few and some are lost.
+const GRACE_MS: i16 = 35;
 
 /// For each lane of one block, the least by which a neighbour trailed its offer, in milliseconds.
 /// The least, because queues only ever add.
@@ -30,28 +34,6 @@ impl Lags {
     }
 }
 
-/// What past blocks have shown of one neighbour, in milliseconds.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Lag {
-    last: u16,
-    /// What it showed twice running. Those who repeated a lie are rid of it by the second block.
-    lasting: u16,
-}
-
-impl Lag {
-    pub fn update(&mut self, found: u16, tuning: &Tuning) {
-        let found = if f32::from(found) > tuning.lag_grace_ms { found } else { 0 };
-        let twice = (f32::from(found.min(self.last)) * tuning.lag_gain) as u16;
-        // It fades slowly, or a liar could lie in two blocks of three.
-        self.lasting = twice.max(self.lasting - self.lasting.div_ceil(8));
-        self.last = found;
-    }
-
-    pub fn ms(&self) -> u16 {
-        self.last.max(self.lasting)
-    }
-}
-
 /// By how much each neighbour understates its distance. Comparing them with each other takes out
 /// what is not known of the block's birth and the producer's pace.
 pub(crate) fn understatements(dealings: &Slots<Dealings>) -> Slots<u16> {
@@ -61,7 +43,8 @@ pub(crate) fn understatements(dealings: &Slots<Dealings>) -> Slots<u16> {
     }
     if let Some(usual) = middle(typical.iter().map(|(_, &ms)| ms).collect(), FEWEST_NEIGHBOURS) {
         for (slot, &ms) in typical.iter() {
-            *found.place(slot) = Some(ms.saturating_sub(usual).max(0) as u16);
+            let excess = ms.saturating_sub(usual);
+            *found.place(slot) = Some(if excess > GRACE_MS { excess as u16 } else { 0 });
         }
     }
     found
@@ -95,16 +78,5 @@ mod tests {
     fn a_liar_is_found_out_and_one_that_repeats_a_lie_in_a_few_lanes_is_not() {
         assert_eq!(first_understates(LANES), Some(80));
         assert_eq!(first_understates(LANES / 4), Some(0));
-    }
-
-    #[test]
-    fn one_bad_block_is_forgotten_at_once_and_two_are_not() {
-        let after = |blocks: &[u16]| {
-            let mut lag = Lag::default();
-            blocks.iter().for_each(|&found| lag.update(found, &Tuning::default()));
-            lag.ms()
-        };
-        assert_eq!((after(&[80]), after(&[80, 0])), (80, 0));
-        assert!(after(&[80, 80, 0]) >= 80);
     }
 }

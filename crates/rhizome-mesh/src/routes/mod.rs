@@ -19,7 +19,7 @@ use rand::Rng;
 use rhizome_link::Time;
 
 pub(crate) use self::doubt::Belief;
-pub(crate) use self::lag::{Lag, Lags, understatements};
+pub(crate) use self::lag::{Lags, understatements};
 use crate::Tuning;
 use crate::config::in_ms;
 use crate::overlay::MAX_NEIGHBOURS;
