@@ -119,6 +119,11 @@ its first, and a new neighbour that had no place among the twelve held a standin
 are now seated before other newcomers, and one that is left out is sent a status that orders nothing. That
 status can lose the race, as the same seed then showed, so a block that has been known for 2 s is sent only when asked for.
 
+Seed 444 found one more. A peer that has failed gives up its seat, and any that left with a penalty of 300 ms counted as
+failed. One had earned that by being paused. It came back, exchanged pieces, and was displaced by a newcomer, which took
+its seat too. Now a seat is freed only by silence, a cut-off, or the node expelling the peer for what it did on that link.
+The seed passed again on later code without this, by a shift of timing, so we proved the fix on the commit that failed.
+
 ## A fault that was not one
 
 Three fault mixes had a block take 3.7-6.7 s after many nodes had gone down, and we took it for slow

@@ -100,6 +100,8 @@ pub(crate) struct Peer<S: Suite> {
     pub backlog: Duration,
     /// What its past lateness counts against it, in milliseconds.
     pub penalty: f32,
+    /// This node is ending the link for what the peer did on it.
+    pub expelled: bool,
     /// The heights that it knows of, and when it first said.
     pub holdings: Option<(Holdings, Time)>,
     /// Small frames that it may make this node send.
@@ -134,6 +136,7 @@ impl<S: Suite> Peer<S> {
             outbox: Outbox::default(),
             backlog: Duration::ZERO,
             penalty,
+            expelled: false,
             holdings: None,
             replies: Budget::per_second(500, 200),
             statuses: Budget::per_second(4_000, 4_000),

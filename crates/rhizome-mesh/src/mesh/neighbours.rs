@@ -5,7 +5,6 @@ use std::time::Duration;
 use rhizome_link::{PeerId, Time};
 
 use super::Mesh;
-use super::trust::USELESS_MS;
 use crate::config::in_ms;
 use crate::overlay::Change;
 use crate::peer::Peer;
@@ -53,9 +52,9 @@ impl<S: Suite> Mesh<S> {
         let Some(peer) = self.peers.place(slot).take() else { return };
         *self.ways.place(slot) = None;
         self.routes.values_mut().for_each(|routes| routes.reset(slot));
-        let failed = now - peer.link.last_heard > DEAD
-            || self.trust.is_cut_off(id)
-            || self.trust.penalty(id) >= USELESS_MS / 2.0;
+        // A penalty is no sign of failure: it may date from a pause that is long over.
+        let failed =
+            now - peer.link.last_heard > DEAD || self.trust.is_cut_off(id) || peer.expelled;
         self.blocks.values_mut().for_each(|block| block.forget(slot, id, failed));
         if failed {
             self.catalogue.forget_partner(id);

@@ -130,6 +130,9 @@ impl<S: Suite> Mesh<S> {
 
     fn replace(&mut self, now: Time, peer: PeerId) {
         self.trust.penalties.insert(peer, USELESS_MS / 2.0);
+        if let Some(peer) = self.peers.slot_of(peer).and_then(|slot| self.peers.get_mut(slot)) {
+            peer.expelled = true;
+        }
         self.overlay.shun(now, peer);
         self.follow_overlay(now);
     }
