@@ -59,6 +59,28 @@ built-in map, for seeds 1 to 6. Spare generations came in between too.
 | `polluter` | 2386, 974, 1590, 2572, 1424, 1212 | 819, 751, 780, 824, 811, 820 |
 | `sinkhole` | 1661, 1925, 1455, 1320, 1880, 1504 | 1111, 787, 786, 973, 803, 778 |
 
+## A lie that the producer can prove
+
+The test of those seven sinkholes later failed once, at 1,507, and then passed again by a shift of timing. In the run that
+failed, one of the two random picks was itself a sinkhole, and so was never timed from afar. After the first block three honest
+roots were suspects and no sinkhole was: what an honest root passes to the liars beside it is late too. Two sinkholes
+still had 18 of the 32 lanes in the third block.
+
+Timing cannot sort that out, but the sinkholes claimed generations that the producer had sent to nobody. That is impossible
+while too few are out to restore the rest, unless the block was out before a restart. Such a neighbour is now no witness, has
+no credit, and is replaced when the block is judged. The run that failed then took 700. The slowest delivery of the third
+block, over seeds 1 to 24:
+
+| | Median | Worst | Over 1,500 |
+|---|--:|--:|--:|
+| Before | 1086 | 1972 | 3 |
+| The liar is a suspect | 1016 | 1576 | 1 |
+| The liar is replaced | 896 | 1603 | 1 |
+
+In the run that is still late, all seven were gone after the first block and the median node took 783. One node in Sydney
+received 36 MB for the block and overflowed its downlink, and we have not found why. A liar that claims only what is already out
+is not caught this way, and is left to the timing above.
+
 ## The first block is still dear
 
 Nothing shows a false root up but a block. In `hostile-around-producer`, four of 40, the first block's slowest

@@ -166,6 +166,19 @@ fn a_producer_whose_neighbours_are_mostly_hostile_finds_them_out_within_two_bloc
     }
 }
 
+/// With these seeds the second block was late while roots were judged by timing alone.
+#[test]
+fn roots_that_claim_what_the_producer_has_not_sent_are_found_out_within_one_block() {
+    for seed in [1, 8, 9] {
+        let scenario = format!(
+            "seed = {seed}\nblocks = 2\nproducer_city = 'Singapore'\n\
+             group = [{{ count = 7, beside = 'producers', hostile = 'sinkhole' }}]"
+        );
+        let report = play(&Scenario::parse(&scenario).unwrap(), Hollow).report;
+        assert!(report.latency_ms.by_block[&2].max < 1500.0, "seed {seed}\n{report}");
+    }
+}
+
 #[test]
 fn false_routes_and_ranks_delay_no_block_past_its_deadline() {
     let honest = alone("observer", Hollow);

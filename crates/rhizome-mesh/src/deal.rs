@@ -3,7 +3,8 @@
 //! The producer gets no pieces, so it never has proof against anyone. But its neighbours report their
 //! ranks, and a generation that several of them have without being sent it has got into the mesh. That
 //! test asks nothing about why a root failed, and a few neighbours can neither fake nor spoil it.
-//! Many can. So roots are also timed by the producer's random picks, which nobody can arrange to be.
+//! Many can. So roots are also timed by the producer's random picks, which nobody can arrange to be,
+//! and a neighbour that claims what the producer has sent to nobody is not believed at all.
 
 use std::time::Duration;
 
@@ -63,10 +64,14 @@ pub(crate) struct Deal {
     suspects: SlotSet,
     /// The neighbours that the producer drew at random.
     picks: SlotSet,
+    /// The block has never been out before, so all that there is of it came from this deal.
+    is_first: bool,
+    /// Neighbours that claimed a generation which nobody could have had.
+    liars: SlotSet,
 }
 
 impl Deal {
-    pub fn new(geometry: Geometry) -> Deal {
+    pub fn new(geometry: Geometry, is_first: bool) -> Deal {
         Deal {
             dealt: vec![None; geometry.generations()],
             sources: geometry.sources(),
@@ -74,6 +79,8 @@ impl Deal {
             copies: [0; MAX_NEIGHBOURS],
             suspects: SlotSet::default(),
             picks: SlotSet::default(),
+            is_first,
+            liars: SlotSet::default(),
         }
     }
 
@@ -88,7 +95,19 @@ impl Deal {
         }
     }
 
+    /// Whether no honest node can have a generation: it is not out, nor is enough to restore it.
+    fn is_secret(&self, generation: usize) -> bool {
+        self.is_first
+            && self.dealt[generation].is_none()
+            && self.dealt.iter().flatten().count() < self.sources
+    }
+
+    pub fn has_lied(&self, slot: Slot) -> bool {
+        self.liars.contains(slot)
+    }
+
     pub fn forget(&mut self, slot: Slot) {
+        self.liars.set(slot, false);
         self.copies[slot] = 0;
         for dealt in self.dealt.iter_mut().flatten() {
             dealt.root.take_if(|root| *root == slot);
@@ -104,7 +123,12 @@ impl Deal {
         self.picks = picks;
         let allowed = allowed_ms(peers);
         for (slot, peer) in peers.iter() {
-            self.suspects.set(slot, peer.is_suspect());
+            self.suspects.set(slot, peer.is_suspect() || self.has_lied(slot));
+            if self.has_lied(slot) {
+                self.picks.set(slot, false);
+                self.credit[slot] = 0.0;
+                continue;
+            }
             let prior = HALF_CREDIT_MS / (HALF_CREDIT_MS + peer.penalty);
             let (mut good, mut all) = (prior * PRIOR, PRIOR);
             for dealt in self.dealt_to(slot) {
@@ -167,6 +191,9 @@ impl<S: Suite> Transfer<S> {
     /// Sees whether a generation of the node's own block has spread, now that someone has it whole.
     pub fn note_spread(&mut self, now: Time, generation: usize, holder: Slot) {
         let Some(own) = &mut self.own else { return };
+        if own.deal.is_secret(generation) {
+            own.deal.liars.set(holder, true);
+        }
         let Some(dealt) = &mut own.deal.dealt[generation] else { return };
         if own.deal.picks.contains(holder) {
             dealt.seen_afar_at.get_or_insert(now);

@@ -166,8 +166,9 @@ impl<S: Suite> Mesh<S> {
 
     /// Starts on the first commitments, which the time that the disk takes would otherwise waste.
     fn open_own(&mut self, now: Time, header: SignedHeader, bytes: Bytes) {
+        let is_first = self.producing.is_signing(header.height());
         if let Some(block) = self.new_transfer(now, header) {
-            let deal = Deal::new(block.header.fields().geometry);
+            let deal = Deal::new(block.header.fields().geometry, is_first);
             block.own = Some(Own { bytes, spares: Vec::new(), next_commit: 0, deal });
             block.stage = Stage::Saving;
             self.commit_ahead(now);

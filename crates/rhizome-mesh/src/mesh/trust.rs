@@ -202,6 +202,9 @@ impl<S: Suite> Mesh<S> {
                     _ if dealings.heard.is_none() && now - peer.joined_at > JUDGE_BY * 2 => {
                         Conduct::Deaf
                     }
+                    _ if block.own.as_ref().is_some_and(|own| own.deal.has_lied(slot)) => {
+                        Conduct::Lied
+                    }
                     Some(lateness) => Conduct::of_root(lateness.get(slot).copied()),
                     None => Conduct::of_supplier(dealings, block.lacking() == 0),
                 };
@@ -238,6 +241,8 @@ enum Conduct {
     Withheld(f32),
     /// Its link is up, yet it has not so much as acknowledged the header.
     Deaf,
+    /// It told the producer that it had a generation which had been sent to nobody.
+    Lied,
 }
 
 impl Conduct {
@@ -278,6 +283,7 @@ impl Conduct {
             Conduct::Late(share) => penalty + penalty.min(WITHHELD_MS / 4.0) + LATE_MS * share,
             Conduct::Withheld(ms) => penalty + ms,
             Conduct::Deaf => penalty + USELESS_MS / 2.0,
+            Conduct::Lied => penalty + USELESS_MS,
         }
     }
 }
