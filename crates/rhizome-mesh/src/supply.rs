@@ -27,6 +27,8 @@ const REPAIR_MS: f32 = 10.0;
 const FULL_MARGIN_LOSS: f32 = 0.3;
 /// How far back in the queue a neighbour goes once it has had more than half a block.
 const GREED_MS: f32 = 200.0;
+/// How far forward it goes for its first generation, or it would take a busy relay for a withholder.
+const FIRST_MS: f32 = 300.0;
 /// How many generations a neighbour may take three times over before it is served last.
 const MAX_WASTED: usize = 1;
 
@@ -235,6 +237,7 @@ impl Supplier<'_> {
                 + copies as f32 * self.tuning.copy_ms
                 + if dead_end { self.tuning.dead_end_ms } else { 0.0 }
                 + if greedy { GREED_MS } else { 0.0 }
+ - if dealings.pieces_sent < 2 * GENERATION_PIECES { FIRST_MS } else { 0.0 }
         };
         Turn::Live((born.as_nanos() / 1000) as i64 + (behind_ms * 1e3) as i64)
     }

@@ -26,6 +26,8 @@ const JUDGE_BY: Duration = Duration::from_millis(1300);
 const ROOT_GRACE_MS: f32 = 130.0;
 /// The penalty, in milliseconds, for being late with all that was ordered.
 const LATE_MS: f32 = 15.0;
+/// That never makes a suspect. A busy gateway is late too, and without it the others are busier.
+const MOST_FOR_LATE_MS: f32 = SUSPECT_MS * 0.8;
 /// The penalty for that while claiming to have it, or never getting it from anyone.
 const WITHHELD_MS: f32 = 250.0;
 /// A neighbour with this penalty is replaced.
@@ -280,7 +282,7 @@ impl Conduct {
         match self {
             Conduct::Good => penalty * 0.7,
             Conduct::Untried => penalty * 0.97,
-            Conduct::Late(share) => penalty + penalty.min(WITHHELD_MS / 4.0) + LATE_MS * share,
+            Conduct::Late(share) => (2.0 * penalty + LATE_MS * share).min(MOST_FOR_LATE_MS).max(penalty),
             Conduct::Withheld(ms) => penalty + ms,
             Conduct::Deaf => penalty + USELESS_MS / 2.0,
             Conduct::Lied => penalty + USELESS_MS,
