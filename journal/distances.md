@@ -63,3 +63,17 @@ Timed pulses or a rehearsal block would expose the lab's liars before the first 
 would improve. But hostile nodes share secrets: one near the producer can pass a pulse straight to the others.
 A real adversary would pass the rehearsal and then withhold. So every hostile node gets one strike, which costs
 that block 50 to 100 ms, and [spares](spares.md) are what make a strike cheap.
+
+## A drift that only long runs showed
+
+Every run above has four blocks or fewer. On 30 real machines, the Americas slid from 700 to 1,100 ms after the
+thirteenth block, with no fault. Forty simulated blocks showed the same in three seeds of eight, for two reasons.
+
+Lag was measured against the median neighbour. Where most neighbours' offers had been marked up, and so were beaten,
+a true offer looked like a lie. It was marked up, which raised the others again: claimed distances reached 600 ms. Now
+a neighbour must also be behind its own offer.
+
+And a gateway serves its farthest orders first, so a neighbour with one near lane could go without for a whole block.
+It took the gateway for a withholder, or marked it down until it was a suspect. That left the other gateways
+busier. Now a neighbour's first generation jumps the queue, and lateness alone makes nobody a suspect. With all
+three changes the p99 of 40 blocks was 646 to 696 in twelve seeds, where it had been up to 989.

@@ -114,3 +114,10 @@ nearly every node. Two rules came in together:
 On the measured cities, p99 was 957 with the first rule and 802 with both; on the built-in map 677 and 844 for two
 seeds with both. The second rule is the weaker: a squatter that orders one lane passes it, and is then found only
 by ignoring blocks or by failing what is ordered from it.
+
+## Leaving before the check
+
+In one long simulated run a polluter sent a node 37 bad pieces and was never cut off. The node had replaced it, for
+another reason, in the 25 ms that the pieces waited for a check, and dropped them unexamined. A minute later it took the
+polluter back. Nothing bad was used, but `cut-off` says that a new connection resets nothing, and a polluter could do
+this on purpose. What a neighbour leaves behind is now checked all the same.

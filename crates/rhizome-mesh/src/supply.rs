@@ -237,7 +237,7 @@ impl Supplier<'_> {
                 + copies as f32 * self.tuning.copy_ms
                 + if dead_end { self.tuning.dead_end_ms } else { 0.0 }
                 + if greedy { GREED_MS } else { 0.0 }
- - if dealings.pieces_sent < 2 * GENERATION_PIECES { FIRST_MS } else { 0.0 }
+                - if dealings.pieces_sent < 2 * GENERATION_PIECES { FIRST_MS } else { 0.0 }
         };
         Turn::Live((born.as_nanos() / 1000) as i64 + (behind_ms * 1e3) as i64)
     }

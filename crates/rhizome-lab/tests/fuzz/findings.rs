@@ -310,3 +310,23 @@ fn a_producer_that_signs_faster_than_headers_spread_keeps_no_other_from_starting
     assert!(signs_while_behind_on(3));
     assert!(!signs_while_behind_on(1), "it may have signed those heights itself");
 }
+
+#[test]
+fn a_neighbour_that_leaves_before_its_bad_pieces_are_checked_is_still_cut_off() {
+    let mut world = World::<Hollow>::new(128);
+    let (header, bytes) = hostile_block::<Hollow>(1, MIB);
+    let part = Part::new::<Hollow>(&header, &bytes, 0);
+    world.send(0, 1, &frames::live_header(&header));
+    world.settle();
+    world.send(0, 1, &part.manifest_frame());
+    world.settle();
+    for mut frame in part.piece_frames::<Hollow>(&link_key(&world, 0, 1), 25, 0) {
+        Hollow::<true>::shift(&mut frame, 1);
+        world.send(0, 1, &frame);
+    }
+    // Nonsense gets it replaced at once, which is no cut-off.
+    (0..32).for_each(|_| world.send(0, 1, &[0xff]));
+    let mesh = &world.nodes[1].mesh;
+    assert_eq!((mesh.status().neighbours, mesh.counters().cut_offs), (2, 0));
+    assert!(world.run_until(100, |world| world.nodes[1].mesh.counters().cut_offs == 1));
+}

@@ -4,15 +4,16 @@
 //! sender is in one check at a time, with at most 20 pieces, and its first bad piece cuts it off.
 //! That is why no more than 20 of its bad pieces are ever examined.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use rand::RngExt;
 use rhizome_link::{PeerId, Time};
 
 use super::{Mesh, find, supplier};
-use crate::block::Stock;
+use crate::block::{Stock, Transfer};
 use crate::config::ms;
+use crate::inbox::{Inbox, Unchecked};
 use crate::job::{LazyGenerators, Origin, Suspect, Task};
 use crate::suite::Verdict;
 use crate::{SignedHeader, Suite};
@@ -21,6 +22,8 @@ use crate::{SignedHeader, Suite};
 const MAX_UNPROVEN: usize = 20;
 /// With this many checks running, pieces wait, and so the next check is larger and cheaper.
 const MAX_CHECKS: usize = 2;
+/// The most pieces of former neighbours that wait for a check.
+const MAX_PARTING: usize = 2048;
 /// The most producers whose generators are kept decompressed.
 const MAX_GENERATORS: usize = 8;
 
@@ -28,6 +31,8 @@ pub(super) struct Checking<S: Suite> {
     running: usize,
     /// Who has pieces in a running check. By roster id, so that a new link changes nothing.
     senders: Vec<PeerId>,
+    /// What neighbours left unchecked when they went.
+    parting: VecDeque<Unchecked<S>>,
     pub generators: BTreeMap<PeerId, Arc<LazyGenerators<S>>>,
     /// Headers whose signatures workers are checking, and who sent them.
     pub headers: Vec<(PeerId, SignedHeader)>,
@@ -38,6 +43,7 @@ impl<S: Suite> Default for Checking<S> {
         Checking {
             running: 0,
             senders: Vec::new(),
+            parting: VecDeque::new(),
             generators: BTreeMap::new(),
             headers: Vec::new(),
         }
@@ -89,23 +95,55 @@ impl<S: Suite> Mesh<S> {
                 && block.producer == producer
                 && let Some(unchecked) = peer.inbox.pop()
             {
-                let state = &block.generations[origin.generation];
-                suspects.extend(state.commitments.clone().map(|commitments| Suspect {
-                    origin,
-                    piece: unchecked.piece,
-                    commitments,
-                    decoded: state.chunk().map(|chunk| (chunk.clone(), state.shape)),
-                }));
+                suspects.extend(suspect(block, unchecked));
             }
             if suspects.len() > before {
                 self.checking.senders.push(peer.id);
             }
         }
 
+        Some(self.check_task(producer, suspects))
+    }
+
+    /// Keeps what a neighbour leaves behind for a check. Else it could send bad pieces, go before
+    /// they are looked at, and come back with a clean record.
+    pub(super) fn check_after_parting(&mut self, now: Time, mut inbox: Inbox<S>) {
+        while let Some(mut piece) = inbox.pop() {
+            self.take_back(now, piece.origin);
+            piece.origin.ticket = None;
+            if self.checking.parting.len() < MAX_PARTING {
+                self.checking.parting.push_back(piece);
+            }
+        }
+        inbox.into_origins().for_each(|origin| self.take_back(now, origin));
+    }
+
+    pub(super) fn start_parting_check(&mut self) -> Option<Task<S>> {
+        let (batch, parting) = (self.batch(), &mut self.checking.parting);
+        let (sender, block) = loop {
+            let Origin { sender, block, .. } = parting.front()?.origin;
+            match find(&mut self.blocks, block) {
+                Some(block) if !self.trust.is_cut_off(sender) => break (sender, &*block),
+                _ => drop(parting.pop_front()),
+            }
+        };
+        if self.checking.running >= MAX_CHECKS || self.checking.senders.contains(&sender) {
+            return None;
+        }
+        let alike =
+            |next: &mut Unchecked<S>| (next.origin.sender, next.origin.block) == (sender, block.id);
+        let pieces = std::iter::from_fn(|| parting.pop_front_if(alike)).take(batch);
+        let suspects: Vec<_> = pieces.filter_map(|piece| suspect(block, piece)).collect();
+        self.checking.senders.extend(suspects.first().map(|_| sender));
+        let producer = block.producer;
+        Some(self.check_task(producer, suspects))
+    }
+
+    fn check_task(&mut self, producer: PeerId, suspects: Vec<Suspect<S>>) -> Task<S> {
         self.checking.running += 1;
         self.counters.checks += 1;
         let generators = self.generators_of(producer);
-        Some(Task::Check { generators, suspects, seed: self.secret_rng.random() })
+        Task::Check { generators, suspects, seed: self.secret_rng.random() }
     }
 
     pub(super) fn generators_of(&mut self, producer: PeerId) -> Arc<LazyGenerators<S>> {
@@ -172,4 +210,11 @@ impl<S: Suite> Mesh<S> {
             }
         }
     }
+}
+
+fn suspect<S: Suite>(block: &Transfer<S>, unchecked: Unchecked<S>) -> Option<Suspect<S>> {
+    let Unchecked { origin, piece, .. } = unchecked;
+    let state = &block.generations[origin.generation];
+    let decoded = state.chunk().map(|chunk| (chunk.clone(), state.shape));
+    Some(Suspect { origin, piece, commitments: state.commitments.clone()?, decoded })
 }

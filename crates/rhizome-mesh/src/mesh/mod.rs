@@ -279,7 +279,8 @@ impl<S: Suite> Mesh<S> {
 
     /// The next piece of work for a worker thread. Those given first matter most.
     pub fn poll_job(&mut self, now: Time) -> Option<Job<S>> {
-        self.tasks.pop_front().or_else(|| self.start_check(now)).map(Job)
+        let task = self.tasks.pop_front().or_else(|| self.start_check(now));
+        task.or_else(|| self.start_parting_check()).map(Job)
     }
 
     /// Takes in the result of a job.

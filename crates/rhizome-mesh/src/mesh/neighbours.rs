@@ -63,9 +63,7 @@ impl<S: Suite> Mesh<S> {
             self.parted.push_front((id, now));
             self.parted.truncate(MAX_PARTED);
         }
-        for origin in peer.inbox.into_origins() {
-            self.take_back(now, origin);
-        }
+        self.check_after_parting(now, peer.inbox);
     }
 
     /// Copies the links' estimates, which are read far more often than they change.

@@ -282,7 +282,9 @@ impl Conduct {
         match self {
             Conduct::Good => penalty * 0.7,
             Conduct::Untried => penalty * 0.97,
-            Conduct::Late(share) => (2.0 * penalty + LATE_MS * share).min(MOST_FOR_LATE_MS).max(penalty),
+            Conduct::Late(share) => {
+                (2.0 * penalty + LATE_MS * share).min(MOST_FOR_LATE_MS).max(penalty)
+            }
             Conduct::Withheld(ms) => penalty + ms,
             Conduct::Deaf => penalty + USELESS_MS / 2.0,
             Conduct::Lied => penalty + USELESS_MS,

@@ -44,8 +44,8 @@ pub(crate) fn understatements(dealings: &Slots<Dealings>) -> Slots<u16> {
     if let Some(usual) = middle(typical.iter().map(|(_, &ms)| ms).collect(), FEWEST_NEIGHBOURS) {
         for (slot, &ms) in typical.iter() {
             // Offers that were marked up are beaten. Measured against those, a true offer would be
- // marked up too, which would raise them further, block after block.
- let excess = ms.saturating_sub(usual.max(0));
+            // marked up too, which would raise them further, block after block.
+            let excess = ms.saturating_sub(usual.max(0));
             *found.place(slot) = Some(if excess > GRACE_MS { excess as u16 } else { 0 });
         }
     }
