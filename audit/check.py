@@ -27,7 +27,8 @@ def right_bytes(h):
     claims += [{**put, **put["answer"]} for put in h.confirmed.values()]
     for claim in claims:
         block, put = h.blocks.get(claim["height"]), h.confirmed.get(claim["height"])
-        if not put or (claim["size"], claim["hash"]) != (block["size"], block["blake3"] or put["answer"]["hash"]):
+        expected = block and (block["size"], block["blake3"] or (put["answer"] if put else claim)["hash"])
+        if (claim["size"], claim["hash"]) != expected:
             yield f"{h.when(claim)} announced another hash or size for {claim['height']}"
     own_hash = all(block["blake3"] for block in h.blocks.values())
     return f"{len(bodies)} bodies, {len(claims)} hashes against {'our own BLAKE3' if own_hash else 'the producer'}"
@@ -126,11 +127,64 @@ def no_silent_gap(h):
     for event in h.of["event"]:
         if event["event"] == "gap" and any(event["from"] <= height <= event["to"] for height in h.newest(event["t"])):
             yield f"{h.when(event)} gave up on {event['from']}-{event['to']}, among the 64 newest"
-        if event["event"] == "gap" and not any(event["from"] <= height <= event["to"] for height in h.confirmed):
+        if event["event"] == "gap" and not any(event["from"] <= height <= event["to"] for height in h.first_put):
             yield f"{h.when(event)} reported the skipped {event['from']}-{event['to']} as missed"
         if event["event"] == "skipped" and any(event["first"] <= height <= event["last"] for height in h.confirmed):
             yield f"{h.when(event)} called {event['first']}-{event['last']} skipped, but there is a block"
     return f"{len(h.confirmed)} confirmed blocks accounted for at every running node, with {gaps} gap events"
+
+
+def copies(h):
+    """A success means files on the producer's disk and two others. A producer that is cut off confirms nothing.
+
+    While the lab's peers can reach the producer, each that is its neighbour may stand for one of the two.
+    """
+    fewest, severed = Counter(), h.of["severed"][0]["t"]
+    for put in h.of["put"]:
+        if "holders" in put:
+            others = [node for node in put["holders"] if node != PRODUCER]
+            fewest[len(others)] += put["began"] > severed
+            diskless = set().union(*h.neighbours(PRODUCER, put["began"], put["t"] + 0.3)) - set(h.honest)
+            if PRODUCER not in put["holders"] or len(others) < 2 - len(diskless) * (put["began"] < severed):
+                yield f"{h.when(put)} confirmed {put['height']} with files on {put['holders']}"
+        if put.get("alone") and (put["status"], put["answer"].get("error")) != (503, "unconfirmed"):
+            yield f"{h.when(put)} was cut off, and answered {put['status']} {put['answer']}"
+    alone = [f"{put['status']} after {put['t'] - put['began']:.1f} s" for put in h.of["put"] if put.get("alone")]
+    return f"with only real nodes in reach, confirmations by other files: {dict(sorted((+fewest).items()))}; cut off: {alone}"
+
+
+def unconfirmed(h):
+    """A block whose producer died under it reaches all or none. If none, all report the gap and answer 410."""
+    running, fates = [node for node in h.honest if h.is_up(node, h.end, h.end + 1)], {}
+    for height in sorted(set(h.first_put) - set(h.confirmed)):
+        exists = h.first_put[height].get("survives") or any(height in heights for heights in h.delivered.values())
+        fates[height] = "delivered" if exists else "lost"
+        for node in running:
+            disk = h.disk(node, h.end)
+            if height not in (h.delivered[disk] if exists else h.gaps(disk)):
+                yield f"node {node} does not say that {height} was {fates[height]}"
+        for get in h.of["get"]:
+            if (get["height"], get["why"]) == (height, "sweep") \
+                    and (get["status"], get["answer"].get("error")) != ((200, None) if exists else (410, "gap")):
+                yield f"{h.when(get)} answered {get['status']} for {height}, which was {fates[height]}"
+    for get in h.of["get"]:
+        if get["answer"].get("error") == "gap" \
+                and h.gaps(h.disk(get["node"], get["began"])).get(get["height"], math.inf) > get["t"] + 1:
+            yield f"{h.when(get)} answered with a gap at {get['height']} that its stream has not"
+    return f"{fates}"
+
+
+def manifests(h):
+    """What a node restored from spares it must store as the producer signed it, or it cannot serve catch-up."""
+    versions = defaultdict(Counter)
+    for disk in h.of["manifests"]:
+        for height, tail in disk["tails"].items():
+            versions[height][tail] += 1
+    for height, tails in versions.items():
+        if len(tails) > 1:
+            yield f"the disks have {len(tails)} versions of the manifests of {height}"
+    return (f"{sum(tails.total() for tails in versions.values())} files; "
+            f"the running nodes had restored {sum(node['count'] for node in h.of['restored']):.0f} generations")
 
 
 def answers(h):
@@ -173,7 +227,7 @@ def ready(h):
 def one_block(h):
     rivals = [put for put in h.of["put"] if put["why"] == "rival"]
     for put in rivals:
-        if put["status"] not in (0, 409, 503):
+        if put["status"] not in (0, 409, 503) or put["answer"].get("error") == "unconfirmed":
             yield f"{h.when(put)} answered {put['status']} to other bytes for {put['height']}"
     again = [put["status"] for put in h.of["put"] if put["why"] == "again" and put["status"] not in (0, 503)]
     for status in again:
@@ -285,8 +339,8 @@ def api(h):
     return f"{len(h.of['api'])} cases"
 
 
-CHECKS = [right_bytes, once, cursors, on_time, catch_up, mended, no_silent_gap, answers, ready, one_block,
-          fair, cut_off, clean, neighbours, lean, footprint, api]
+CHECKS = [right_bytes, once, cursors, on_time, catch_up, mended, no_silent_gap, copies, unconfirmed, manifests,
+          answers, ready, one_block, fair, cut_off, clean, neighbours, lean, footprint, api]
 
 
 def judge(check, history):

@@ -6,6 +6,7 @@ import json
 import os
 import queue
 import random
+import re
 import threading
 import time
 
@@ -55,18 +56,21 @@ class Client:
         connection.request(method, path, body, headers or {})
         return connection.getresponse()
 
-    def ask(self, method, path, body=None, headers=None):
+    def ask(self, method, path, body=None, timeout=10):
         """The status and the body. The status is 0 if there was no whole answer."""
         try:
-            response = self.open(method, path, body, headers)
+            response = self.open(method, path, body, timeout=timeout)
             return response.status, response.read()
         except BROKEN:
             return 0, b""
 
-    def put(self, height, block, **labels):
+    def put(self, height, block, on_success=dict, **labels):
+        """`on_success` runs the moment that the block is confirmed, and returns more to write down."""
         began = time.time()
-        status, body = self.ask("PUT", f"/v1/blocks/{height}", block)
-        self.note("put", began=began, height=height, status=status, answer=json.loads(body or "{}"),
+        status, body = self.ask("PUT", f"/v1/blocks/{height}", block, timeout=15)
+        answered = time.time()
+        labels |= on_success() if status in (200, 201) else {}
+        self.note("put", t=answered, began=began, height=height, status=status, answer=json.loads(body or "{}"),
                   sha256=hashlib.sha256(block).hexdigest(), size=len(block), **labels)
         return status
 
@@ -77,6 +81,10 @@ class Client:
         answer = {"sha256": hashlib.sha256(body).hexdigest()} if status == 200 else json.loads(body or "{}")
         self.note("get", began=began, took=took, height=height, status=status, answer=answer, **labels)
         return status
+
+    def count_restored(self):
+        lines = self.ask("GET", "/metrics")[1].decode().splitlines()
+        self.note("restored", count=sum(float(line.split()[-1]) for line in lines if re.match(r"rhizome_\w*restored", line)))
 
     def reread(self):
         """Reads the whole log again, until it has been silent for a second."""

@@ -31,8 +31,8 @@ class History:
         for put in self.of["put"]:
             if put["why"] == "publish":
                 self.first_put.setdefault(put["height"], put)
-                if put["status"] in (200, 201):
-                    self.confirmed.setdefault(put["height"], put)
+            if put["why"] != "rival" and put["status"] in (200, 201):
+                self.confirmed.setdefault(put["height"], put)
         self.outages = {node: self.find_outages(records, node) for node in self.honest}
 
         # An event belongs to the disk that its stream was opened on.
@@ -78,6 +78,17 @@ class History:
     def newest(self, t, count=64):
         """The newest confirmed blocks."""
         return sorted(height for height, put in self.confirmed.items() if put["t"] < t)[-count:]
+
+    def gaps(self, disk):
+        """When a disk reported each height as missed."""
+        events = [event for event in self.streamed[disk] if event["event"] == "gap"]
+        return {height: event["t"] for event in reversed(events) for height in range(event["from"], event["to"] + 1)}
+
+    def neighbours(self, node, start, end):
+        """Each list of neighbours that a node had in a span of time."""
+        lists = [peers for peers in self.of["peers"] if peers["node"] == node and peers["t"] <= end]
+        lists = [peers for peers in lists if peers["t"] < start][-1:] + [peers for peers in lists if peers["t"] >= start]
+        return [[self.keys.index(key) for key in peers["neighbours"]] for peers in lists]
 
     def marks(self, name):
         return {usage["node"]: usage for usage in self.of["usage"] if usage.get("mark") == name}

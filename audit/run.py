@@ -24,11 +24,12 @@ MIB = 1 << 20
 NODES, PRODUCER, HONEST, UNPROMPTED = 16, 0, range(13), 12
 # Small blocks first, so that the nodes' 128 heights overflow within the run. Heights 61 and 62 are skipped.
 SMALL = [1, 2, 31, 32, 1322, 1323, 1324, 42335, 42336, 42337, MIB] + [random.randrange(1, 99999) for _ in range(48)]
-FIRST, BLOCKS, INTERVAL = 63, 74, 2.0
+FIRST, BLOCKS, INTERVAL = 63, 74, 2
+WARM_UP = 22
 HOSTILE = {13: ["--kind", f"polluter@{FIRST + 9}", "--target=0"], 14: ["--kind", "poisoner", "--target=12"]}
 OBSERVER = {15: ["--kind", "observer"]}
-# Seconds at which a block is published and the producer dies once it has confirmed, and the disk that it comes back with.
-PRODUCER_DEATHS = {48: "intact", 76: "old", 96: "empty"}
+# The seconds of the blocks whose confirmation the producer dies at, its disk afterwards, and whether it gets the bytes again.
+PRODUCER_DEATHS = {48: ("intact", False), 76: ("old", False), 96: ("empty", True)}
 
 
 class Run:
@@ -36,7 +37,11 @@ class Run:
         self.bed, self.journal = bed, journal
         self.clients = [Client(node, bed.host(node), journal) for node in HONEST]
         self.newest = multiprocessing.Value("i", 0, lock=False)
+        self.sizes, self.end = {}, None
         self.timeline = sched.scheduler(time.time)
+
+    def now(self):
+        return time.time() - self.zero
 
     def at(self, second, action, *arguments):
         self.timeline.enterabs(self.zero + second, 0, action, arguments)
@@ -46,7 +51,7 @@ class Run:
         client.watch(self.newest, probing=client.node != UNPROMPTED)
 
     def make(self, height, size):
-        block = os.urandom(size)
+        block, self.sizes[height] = os.urandom(size), size
         self.journal.note("block", height=height, size=size, sha256=hashlib.sha256(block).hexdigest(),
                           blake3=blake3 and blake3(block).hexdigest())
         return block
@@ -56,23 +61,71 @@ class Run:
             time.sleep(0.1)
         return status
 
+    def confirm(self, height, block, why="publish", then=lambda: None):
+        """Puts a block until it is confirmed, and looks at everyone's disk at that moment."""
+        def look():
+            holders = self.bed.holders(height, len(block))
+            then()
+            return {"holders": holders}
+        return self.put_until_answered(height, block, on_success=look, why=why, timed=FIRST <= height and len(block) == 8 * MIB)
+
+    def next_block(self, second, size=8 * MIB):
+        """Makes the next height's block, and returns it when its time has come."""
+        height = self.newest.value + 1 if self.newest.value != len(SMALL) + 1 else FIRST
+        block = self.make(height, size)
+        time.sleep(max(0, self.zero + second - time.time()))
+        self.newest.value = height
+        return height, block
+
+    def try_rivals(self, height):
+        for old in height, height - 1:
+            self.put_until_answered(old, b"a rival", why="rival")
+
+    def die_once_confirmed(self, height, block, disk, again=False):
+        self.confirm(height, block, then=lambda: self.restart(PRODUCER, 1, disk))
+        self.try_rivals(height)
+        if again:
+            self.confirm(height, block, why="again")
+
+    def die_in_mid_block(self, height, block, disk, again=False):
+        self.bed.unfinished.add(height)
+        enough = self.bed.sent_by(PRODUCER) + len(block) // 3
+        put = spawn(lambda: self.clients[PRODUCER].put(height, block, why="publish", timed=False, survives=disk == "intact"))
+        while put.is_alive() and self.bed.sent_by(PRODUCER) < enough:
+            time.sleep(0.002)
+        self.restart(PRODUCER, 1, disk)
+        self.try_rivals(height)
+        if again:
+            self.confirm(height, block, why="again")
+
+    def publish_alone(self, height, block):
+        self.bed.loss(0.3, (PRODUCER,))
+        self.clients[PRODUCER].put(height, block, why="publish", timed=False, alone=True)
+        self.clients[PRODUCER].put(height, b"a rival", why="rival")
+        self.bed.loss(0.3)
+        self.confirm(height, block, why="again")
+
     def publish(self):
         """Publishes in order, as a validator would. After a crash it tries to get a second block signed."""
-        plan = [(-11 + i / 10, i + 1, size) for i, size in enumerate(SMALL)] + [(-4, len(SMALL) + 1, 16 * MIB)]
-        plan += [(i * INTERVAL, FIRST + i, 8 * MIB) for i in range(BLOCKS)]
-        for second, height, size in plan:
-            block = self.make(height, size)
-            time.sleep(max(0, self.zero + second - time.time()))
-            self.newest.value = height
-            self.put_until_answered(height, block, why="publish", timed=height >= FIRST)
+        for size in [*SMALL, 16 * MIB]:
+            self.confirm(*self.next_block(-WARM_UP + 5, size))
+        for second in range(0, BLOCKS * INTERVAL, INTERVAL):
             if second in PRODUCER_DEATHS:
-                self.at(0, self.restart, PRODUCER, 1, PRODUCER_DEATHS[second])
-                time.sleep(0.5)
-                for old in height, height - 1:
-                    self.put_until_answered(old, b"a rival", why="rival")
-                # The block was confirmed, so it must arrive whatever became of the disk.
-                if PRODUCER_DEATHS[second] == "empty":
-                    self.put_until_answered(height, block, why="again")
+                self.die_once_confirmed(*self.next_block(second), *PRODUCER_DEATHS[second])
+            else:
+                self.confirm(*self.next_block(second))
+        time.sleep(1)
+        self.try_api()
+        self.bed.keep_lab_peers_from(PRODUCER)
+        for ordeal, *how in [(self.publish_alone,), (self.die_in_mid_block, "intact"), (self.die_once_confirmed, "empty"),
+                             (self.die_in_mid_block, "empty", True), (self.die_in_mid_block, "empty")]:
+            ordeal(*self.next_block(second + INTERVAL), *how)
+            # Ordinary blocks follow, of which the last is owed on time again.
+            second = self.now() - 1
+            for _ in range(3):
+                second += INTERVAL
+                self.confirm(*self.next_block(second))
+        self.plan_end(self.now() + 1.5)
 
     def restart(self, node, down_s, disk="intact"):
         self.bed.kill(node)
@@ -90,12 +143,13 @@ class Run:
 
     def try_api(self):
         producer, relay = self.clients[:2]
-        block = self.make(FIRST + BLOCKS, 1000)
+        last, block = self.next_block(0, 1000)
         put = lambda client, height, body: client.ask("PUT", f"/v1/blocks/{height}", body)
         for name, expected, (status, body) in [
-            ("new block", 201, (self.put_until_answered(FIRST + BLOCKS, block, why="publish", timed=False), b"")),
-            ("same bytes", 200, put(producer, FIRST + BLOCKS, block)),
-            ("other bytes", 409, put(producer, FIRST + BLOCKS, b"other")),
+            ("new block", 201, (self.confirm(last, block), b"")),
+            ("same bytes", 200, put(producer, last, block)),
+            ("other bytes", 409, put(producer, last, b"other")),
+            ("below the window", 409, put(producer, 1, b"other")),
             ("not a producer", 403, put(relay, 999, block)),
             ("empty", 400, put(producer, 999, b"")),
             ("height 0", 400, put(producer, 0, block)),
@@ -134,26 +188,28 @@ class Run:
         for second in range(116, 128, 2):  # Around the moment of delivery.
             at(second + random.uniform(0.5, 0.9), self.restart, 11, 0)
         at(129, self.restart, UNPROMPTED, 1, "empty")
-        at(147.2, self.try_api)
-        at(148.5, bed.kill, PRODUCER)
-        at(148.6, self.restart, 1, 0, "empty")
-        at(148.7, self.restart, 2, 0, "damaged")
         for block in range(BLOCKS + 1):
             at(block * INTERVAL - 0.05, bed.traffic)
-        for tick in range(150 * 50):  # So that what the publisher adds is seen soon.
-            at(tick / 50, lambda: None)
+
+    def plan_end(self, second):
+        self.at(second, self.bed.kill, PRODUCER)
+        self.at(second + 0.1, self.restart, 1, 0, "empty")
+        self.at(second + 0.2, self.restart, 2, 0, "damaged")
+        self.end = second + 60.5
 
     def finish(self):
         """Waits out the last catch-up's 60 s, then reads every log and every height once more."""
         running = self.clients[1:]
-        time.sleep(self.zero + 209 - time.time())
+        time.sleep(self.end - self.now())
         self.bed.mark("end")
         self.journal.note("end")
 
         def sweep(client):
             client.reread()
-            for height in range(1, FIRST + BLOCKS + 1):
+            for height in range(1, self.newest.value + 1):
                 client.get(height, why="sweep")
+            client.count_restored()
+            self.bed.note_manifests(client.node, self.sizes)
 
         for thread in [spawn(sweep, client) for client in running]:
             thread.join()
@@ -166,11 +222,13 @@ class Run:
         self.bed.loss(0.2)
         for node in range(NODES):
             self.bed.start(node, "empty")
-        self.zero = time.time() + 16
+        self.zero = time.time() + WARM_UP
         self.journal.note("zero", at=self.zero)
         self.plan_faults()
-        spawn(self.publish)
-        self.timeline.run()
+        publisher = spawn(self.publish)
+        while publisher.is_alive() or not self.timeline.empty():
+            self.timeline.run(blocking=False)
+            time.sleep(0.005)
         self.finish()
 
 
@@ -178,7 +236,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("out", type=Path)
-    parser.add_argument("--disks", help="where the nodes keep their blocks; needs 9 GiB")
+    parser.add_argument("--disks", help="where the nodes keep their blocks; needs 12 GiB")
     arguments = parser.parse_args()
     arguments.out.mkdir(parents=True)
     journal = Journal(arguments.out / "record.jsonl")

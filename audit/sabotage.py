@@ -31,6 +31,7 @@ def lies(h):
     polluter = h.keys[h.hostile[0]]
     victim = next(peers["node"] for peers in reversed(h.of["peers"]) if polluter in peers["cut_off"])
     last_fed = {"witness": h.hostile[0], "from": victim, "pieces": 1, "t": h.end}
+    lost = max(set(h.first_put) - set(h.confirmed))
     drop = lambda record: []
     return [
         (check.right_bytes, "a wrong body", change("get", {"status": 200}, to(answer={"sha256": "0"}))),
@@ -48,6 +49,14 @@ def lies(h):
         (check.no_silent_gap, "gap events left out", change("event", {"event": "gap"}, drop, False)),
         (check.no_silent_gap, "a needless gap", add(**{"event": "gap", "from": 129, "to": 129})),
         (check.no_silent_gap, "a block called skipped", add(event="skipped", first=70, last=70)),
+        (check.copies, "confirmed with one copy", change("put", {"status": 201}, to(holders=[0, 4]))),
+        (check.copies, "confirmed while cut off", change("put", {"alone": True}, to(status=201, answer={}))),
+        (check.unconfirmed, "a lost block is passed over", change("event", {"event": "gap", "node": 8}, drop, False)),
+        (check.unconfirmed, "503 for ever", change("get", {"why": "sweep", "height": lost}, to(status=503, answer={}))),
+        (check.unconfirmed, "one node alone has it", add(height=lost)),
+        (check.unconfirmed, "410 without a gap", change("get", {"height": 130}, to(status=410, answer={"error": "gap"}))),
+        (check.manifests, "other manifests", change("manifests", {}, to(tails={"130": "0"}))),
+        (check.one_block, "a rival is unconfirmed", change("put", {"why": "rival"}, to(status=503, answer={"error": "unconfirmed"}))),
         (check.answers, "404 while catching up", change("get", {"node": 1, "status": 503}, to(status=404, height=90))),
         (check.answers, "an answer after 5 s", change("get", {"why": "sweep"}, to(took=5.1))),
         (check.ready, "ready too soon", change("ready", {"node": 12, "status": 200}, to(seq=10))),

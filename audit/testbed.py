@@ -1,6 +1,7 @@
 """Real node processes behind wire.c, and the faults that can be done to them."""
 
 import ctypes
+import hashlib
 import mmap
 import os
 import random
@@ -8,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 
 # One-way milliseconds between Europe, North America, East Asia and Oceania.
@@ -28,6 +30,7 @@ class Testbed:
     def __init__(self, binary, work, out, journal, nodes, lab_peers):
         self.binary, self.work, self.out, self.journal = binary, work, out, journal
         self.nodes, self.lab_peers, self.processes = range(nodes), lab_peers, {}
+        self.severed, self.unfinished = [], set()
         self.subnet = random.randrange(1, 255)
         (work / "addresses").write_text("".join(f"{self.host(n)}:7000\n" for n in self.nodes))
         subprocess.run([binary, "init", "--dir", work / "net", "--addresses", work / "addresses"],
@@ -65,8 +68,13 @@ class Testbed:
     def loss(self, share, cut=(), one_way=False):
         """Sets every link's loss. Nothing reaches the nodes in `cut` from the rest."""
         self.journal.note("links", loss=share, cut=list(cut), one_way=one_way)
-        is_cut = lambda a, b: (a in cut) != (b in cut) and (b in cut or not one_way)
+        is_cut = lambda a, b: (a in cut) != (b in cut) and (b in cut or not one_way) or {a, b} in self.severed
         self.set(LOSS, lambda a, b: 1e6 * (1 if is_cut(a, b) else share))
+
+    def keep_lab_peers_from(self, node):
+        """Cuts these links for good, at the next change of loss. The lab's peers give receipts and have no disks."""
+        self.journal.note("severed", node=node)
+        self.severed += [{node, peer} for peer in self.lab_peers]
 
     def forge(self, share):
         self.set(FORGE, lambda a, b: 1e6 * share)
@@ -77,7 +85,7 @@ class Testbed:
             shutil.rmtree(data, ignore_errors=True)
         if disk == "old":
             data.with_name("old").rename(data)
-        damaged = damage(data) if disk == "damaged" else []
+        damaged = damage(data, self.unfinished) if disk == "damaged" else []
         if disk == "torn":
             for log in data.glob("deliveries.*"):
                 with open(log, "ab") as file:
@@ -117,6 +125,26 @@ class Testbed:
             except FileNotFoundError:
                 pass
 
+    def holders(self, height, size):
+        """The nodes that have written all of a block just now. Its manifests follow its bytes, and are written last."""
+        found = []
+        for node in self.nodes:
+            with suppress(FileNotFoundError):
+                found += [node] * ((self.data(node) / f"blocks/{height}").stat().st_size > size)
+        return found
+
+    def note_manifests(self, node, sizes):
+        """Notes a hash of what follows the bytes in each block's file."""
+        tails = {}
+        for height, size in sizes.items():
+            with suppress(FileNotFoundError), open(self.data(node) / f"blocks/{height}", "rb") as file:
+                file.seek(size)
+                tails[height] = hashlib.sha256(file.read()).hexdigest()
+        self.journal.note("manifests", node=node, tails=tails)
+
+    def sent_by(self, node):
+        return sum(self.links[(node * MAX_NODES + to) * 6 + SENT] for to in self.nodes)
+
     def usage(self, node, **labels):
         process = self.processes[node]
         if process.poll() is not None:
@@ -145,9 +173,10 @@ class Testbed:
             process.wait()
 
 
-def damage(data):
+def damage(data, unfinished):
     """Spoils the middle of one copy of the log, and four recent blocks, each in its own way."""
     files = sorted((file for file in data.glob("blocks/*") if file.name.isdigit()), key=lambda file: int(file.name))
+    files = [file for file in files if int(file.name) not in unfinished]
     flipped, short, gone, swapped = files[-5:-1]
     for file in flipped, data / "deliveries.log":
         content = bytearray(file.read_bytes())

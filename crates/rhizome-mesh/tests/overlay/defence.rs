@@ -36,6 +36,21 @@ fn an_ineligible_caller_gets_no_answer() {
 }
 
 #[test]
+fn nor_does_one_that_calls_as_a_producer_starts() {
+    let mut world = World::new(3000, 0.0, 1, |node| node as u32);
+    world.start(0, &[]);
+    for caller in 1..200 {
+        world.corrupt(caller);
+        world.dial_everyone(caller, Request::Needy);
+    }
+    for _ in 0..30 {
+        world.run(ms(100));
+        assert!(world.nodes[0].joined.iter().all(|&it| eligible(&world.roster, id(0), id(it))));
+    }
+    assert!(!world.nodes[0].joined.is_empty());
+}
+
+#[test]
 fn a_producer_keeps_to_a_quarter_of_its_pool_and_a_relay_does_not() {
     let mut world = World::new(256, 0.0, 1, |node| node as u32);
     world.tuning = OverlayTuning { closest_of: 1, ..OverlayTuning::default() };
