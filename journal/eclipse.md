@@ -108,3 +108,14 @@ draws one random neighbour afresh.
 
 With 16 diallers among 100 nodes every node now got every block in three runs of three. The slowest took 7.8 to
 8.8 s for the first block, and from the fourth on all were within 1.5 s. `on-time` still breaks there.
+
+## Neighbours that lead nowhere
+
+`hostile-around-victim` broke `on-time` on 40 real processes: one block took 1,514 ms. The producer was near the victim,
+so seven of its eleven neighbours were hostile, and the victim was one of its few honest roots. That block was published
+just after the victim was killed. The records show the producer sending two polluters and a glutton about two blocks' worth.
+Everyone else had cut the polluters off, but the producer never has proof, so their credit was whole.
+
+A neighbour that has had nothing from the rest of the mesh, when others have had plenty, is dead or cut off. It now loses
+three quarters of its credit for that block. In twelve simulated seeds that block's p99 fell from 1,001 to 949 ms on average,
+and the target did not move. The simulator never showed anything as slow as the real run, so this may not be the whole cause.

@@ -12,7 +12,7 @@ use rhizome_codec::Geometry;
 use rhizome_link::Time;
 
 use crate::Suite;
-use crate::block::Transfer;
+use crate::block::{Dealings, Generation, Supply, Transfer};
 use crate::config::in_ms;
 use crate::overlay::MAX_NEIGHBOURS;
 use crate::peer::{Peer, Slot, SlotSet, Slots};
@@ -27,6 +27,11 @@ const HALF_CREDIT_MS: f32 = 60.0;
 const PRIOR: f32 = 2.0;
 /// A root that has less credit than this is dealt to only if nobody else asks.
 const DISCREDITED: f32 = 0.3;
+/// What is left of the credit of a neighbour that gets nothing from the rest of the mesh.
+const STRANDED: f32 = 0.25;
+/// That is judged after this long, and once two neighbours have had this many generations from it.
+const FED_WITHIN: Duration = Duration::from_millis(200);
+const WELL_FED: usize = 24;
 /// No one generation counts for more delay than this, in milliseconds.
 const MAX_SPREAD_MS: f32 = 800.0;
 /// How much longer one honest root's way to the random picks may be than another's, in milliseconds.
@@ -119,8 +124,15 @@ impl Deal {
     }
 
     /// Works out each neighbour's credit from its past and from this block so far.
-    pub fn review<S: Suite>(&mut self, now: Time, peers: &Slots<Peer<S>>, picks: SlotSet) {
+    pub fn review<S: Suite>(
+        &mut self,
+        now: Time,
+        peers: &Slots<Peer<S>>,
+        picks: SlotSet,
+        stranded: SlotSet,
+    ) {
         self.picks = picks;
+        let began = self.dealt.iter().flatten().map(|dealt| dealt.at).min();
         let allowed = allowed_ms(peers);
         for (slot, peer) in peers.iter() {
             self.suspects.set(slot, peer.is_suspect() || self.has_lied(slot));
@@ -136,7 +148,10 @@ impl Deal {
                 good += f32::from(dealt.spread_at.is_some() && !overdue);
                 all += f32::from(dealt.spread_at.is_some() || overdue);
             }
-            self.credit[slot] = good / all;
+            // A far neighbour needs its round trip to have anything, and to say so.
+            let had_time = began.is_some_and(|at| now - at > peer.link.min_rtt + FED_WITHIN);
+            let share = if had_time && stranded.contains(slot) { STRANDED } else { 1.0 };
+            self.credit[slot] = share * good / all;
         }
     }
 
@@ -188,6 +203,24 @@ fn allowed_ms<S: Suite>(peers: &Slots<Peer<S>>) -> f32 {
 }
 
 impl<S: Suite> Transfer<S> {
+    /// The neighbours that have next to nothing but what the producer sent them, while others have
+    /// plenty. They are dead, or everyone else has cut them off, and what they are given ends there.
+    pub fn stranded(&self) -> SlotSet {
+        let from_others = |slot, with: &Dealings| {
+            let whole = |(state, supply): &(&Generation<S>, &Supply)| {
+                !state.sent_to.contains(slot) && supply.have.is_whole(state.shape.pieces)
+            };
+            self.generations.iter().zip(&with.supplies).filter(whole).count()
+        };
+        let counts: Vec<_> =
+            self.dealings.iter().map(|(slot, with)| (slot, from_others(slot, with))).collect();
+        let mut stranded = SlotSet::default();
+        if counts.iter().filter(|&&(_, count)| count >= WELL_FED).count() >= 2 {
+            counts.iter().for_each(|&(slot, count)| stranded.set(slot, count == 0));
+        }
+        stranded
+    }
+
     /// Sees whether a generation of the node's own block has spread, now that someone has it whole.
     pub fn note_spread(&mut self, now: Time, generation: usize, holder: Slot) {
         let Some(own) = &mut self.own else { return };

@@ -331,3 +331,22 @@ fn a_neighbour_that_leaves_before_its_bad_pieces_are_checked_is_still_cut_off() 
     assert_eq!((mesh.status().neighbours, mesh.counters().cut_offs), (2, 0));
     assert!(world.run_until(100, |world| world.nodes[1].mesh.counters().cut_offs == 1));
 }
+
+#[test]
+fn headers_of_lost_blocks_do_not_make_a_node_ready_without_an_older_block() {
+    let mut world = World::<Hollow>::new(128);
+    world.publish_quorum = 2;
+    world.restart(1, false);
+    for height in 1..=65 {
+        let header = hostile_block::<Hollow>(height, 1000).0;
+        world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
+        world.run(1);
+    }
+    let holdings = Frame::Holdings(Holdings { synced: true, heights: vec![(1, true)] }).to_vec();
+    for _ in 0..30 {
+        world.send(0, 1, &holdings);
+        world.run(100);
+    }
+    let readiness = world.nodes[1].mesh.readiness(world.now);
+    assert!(matches!(readiness, Err(NotReady::CatchingUp { missing: 1 })), "{readiness:?}");
+}

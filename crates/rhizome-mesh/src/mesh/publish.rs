@@ -251,11 +251,12 @@ impl<S: Suite> Mesh<S> {
     /// Sorts the queues of this node's live blocks again, by what has come of them so far.
     pub(super) fn review_deals(&mut self, now: Time) {
         for block in self.blocks.values_mut().filter(|block| block.age(now).is_some()) {
+            let stranded = block.own.as_ref().map(|_| block.stranded()).unwrap_or_default();
             let Some(own) = &mut block.own else { continue };
             let mut picks = SlotSet::default();
             let drawn = self.overlay.neighbours().filter(|&(_, role)| role == Role::Pick);
             drawn.filter_map(|(id, _)| self.peers.slot_of(id)).for_each(|at| picks.set(at, true));
-            own.deal.review(now, &self.peers, picks);
+            own.deal.review(now, &self.peers, picks, stranded);
             self.peers.iter_mut().for_each(|(_, peer)| peer.outbox.forget(block.id));
             for (_, dealings) in block.dealings.iter_mut() {
                 dealings.supplies.iter_mut().for_each(|supply| supply.queued = false);

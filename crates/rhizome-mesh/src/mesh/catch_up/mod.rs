@@ -89,7 +89,7 @@ impl<S: Suite> Mesh<S> {
             return Err(NotReady::NoNeighbours);
         }
         self.synced()?;
-        let missing = self.catalogue.newest_first().take(READY_WINDOW).filter(|listing| {
+        let to_be_had = self.catalogue.newest_first().filter(|listing| {
             let height = listing.header.height();
             let live = self.blocks.get(&height).filter(|block| block.age(now).is_some());
             let missed = match live {
@@ -98,10 +98,11 @@ impl<S: Suite> Mesh<S> {
                 Some(block) => Some(block.opened_at) <= self.catching_up.synced_at,
                 None => self.is_on_offer(height),
             };
-            // A block that nobody can supply must not keep a node unready for ever.
-            !listing.delivered && missed && listing.failures < 2
+            // A block that nobody can supply must not keep a node unready for ever, nor take the
+            // place of one that somebody can.
+            listing.delivered || (missed && listing.failures < 2)
         });
-        match missing.count() {
+        match to_be_had.take(READY_WINDOW).filter(|listing| !listing.delivered).count() {
             0 => Ok(()),
             missing => Err(NotReady::CatchingUp { missing }),
         }
