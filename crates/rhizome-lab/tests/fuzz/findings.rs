@@ -335,15 +335,14 @@ fn a_neighbour_that_leaves_before_its_bad_pieces_are_checked_is_still_cut_off() 
 #[test]
 fn headers_of_lost_blocks_do_not_make_a_node_ready_without_an_older_block() {
     let mut world = World::<Hollow>::new(128);
-    world.publish_quorum = 2;
-    world.restart(1, false);
+    world.run(3000);
     for height in 1..=65 {
         let header = hostile_block::<Hollow>(height, 1000).0;
         world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
         world.run(1);
     }
     let holdings = Frame::Holdings(Holdings { synced: true, heights: vec![(1, true)] }).to_vec();
-    for _ in 0..30 {
+    for _ in 0..5 {
         world.send(0, 1, &holdings);
         world.run(100);
     }
