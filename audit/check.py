@@ -210,14 +210,21 @@ def answers(h):
 
 
 def ready(h):
-    """A ready node has those of the 64 newest blocks that were confirmed before it started."""
-    judged = 0
+    """A ready node has those of the 64 newest blocks that were confirmed before it started.
+
+    A block that was never confirmed counts from its first delivery at another node than the producer.
+    """
+    judged, since = 0, {height: put["t"] for height, put in h.confirmed.items()}
+    for event in h.of["event"]:
+        if event["event"] == "delivered" and event["node"] != PRODUCER:
+            since.setdefault(event["height"], event["t"])
     for answer in h.of["ready"]:
         if answer["status"] == 200 and answer["seq"] is not None:
             judged += 1
             start = h.starts(answer["node"], answer["began"] + 0.01)[-1]["t"]
             delivered = h.delivered[h.disk(answer["node"], answer["t"])]
-            lacks = [height for height in h.newest(answer["t"] + 0.5) if h.confirmed[height]["t"] < start
+            newest = sorted(height for height, t in since.items() if t < answer["t"] + 0.5)[-64:]
+            lacks = [height for height in newest if since[height] < start
                      and delivered.get(height, {"seq": math.inf})["seq"] > answer["seq"]]
             if lacks:
                 yield f"{h.when(answer)} was ready without {lacks}"
