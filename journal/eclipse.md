@@ -119,3 +119,4 @@ Everyone else had cut the polluters off, but the producer never has proof, so th
 A neighbour that has had nothing from the rest of the mesh, when others have had plenty, is dead or cut off. It now loses
 three quarters of its credit for that block. In twelve simulated seeds that block's p99 fell from 1,001 to 949 ms on average,
 and the target did not move. The simulator never showed anything as slow as the real run, so this may not be the whole cause.
+The one real run after the change held, at 1,081 ms. Two lying neighbours could make a slow honest one seem stranded, which costs time only.
