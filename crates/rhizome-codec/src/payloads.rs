@@ -1,17 +1,19 @@
 //! Doing to payloads what a [`Mix`] did to their coefficients.
 //!
-//! A sender makes pieces in runs. The rows are put into vector form once for a run, and each sum
-//! goes straight to its place in the datagram.
+//! A sender makes pieces in runs. The rows are put into vector form once for a run.
 
 use std::cell::RefCell;
 
 use crate::kernel::Lines;
 use crate::mix::MAX_WEIGHT;
+use crate::packing::{pack, payload_len};
 use crate::{ELEMENT_BYTES, GENERATION_PIECES, Mix};
 
 thread_local! {
     /// Kept between runs, so that it stays in the cache. It is 60 KB at an MTU of 1,500.
     static ROWS: RefCell<Lines> = RefCell::default();
+    /// A run's sums, before they are packed.
+    static SUMS: RefCell<Vec<u8>> = RefCell::default();
 }
 
 /// Writes each mix of the rows that `load` fills in to its place among the `payloads`.
@@ -23,15 +25,21 @@ pub(crate) fn write(
 ) {
     assert!(
         payloads.len() == mixes.len()
-            && payloads.iter().all(|payload| payload.len() == width * ELEMENT_BYTES),
+            && payloads.iter().all(|payload| payload.len() == payload_len(width)),
         "each mix needs room for one payload"
     );
     let terms: Vec<_> = mixes.iter().map(Terms::new).collect();
     let terms: Vec<_> = terms.iter().map(Terms::lists).collect();
-    ROWS.with_borrow_mut(|rows| {
-        rows.extend_to(width);
-        load(rows);
-        rows.write_signed_sums(&terms, width, payloads);
+    SUMS.with_borrow_mut(|room| {
+        let len = width * ELEMENT_BYTES;
+        room.resize(room.len().max(mixes.len() * len), 0);
+        let mut sums: Vec<_> = room.chunks_mut(len).take(mixes.len()).collect();
+        ROWS.with_borrow_mut(|rows| {
+            rows.extend_to(width);
+            load(rows);
+            rows.write_signed_sums(&terms, width, &mut sums);
+        });
+        sums.iter().zip(payloads).for_each(|(sum, payload)| pack(sum, payload));
     });
 }
 

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use crate::field::{self, ELEMENT_BYTES, Element};
+use crate::field::{self, Element};
+use crate::packing::{pack, payload_len, unpack};
 use crate::{Coefficients, MAX_WIDTH, Mix, ParseError};
 
 /// Coefficients, and a payload that claims to be that combination of a generation's source pieces.
 ///
-/// On the wire it is the packed [`Coefficients`], then 32 little-endian bytes for each element.
+/// On the wire it is the packed [`Coefficients`], then [`payload_len`] bytes of elements.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
     pub(crate) coefficients: Coefficients,
@@ -23,10 +24,10 @@ impl Piece {
             return Err(ParseError::Shape);
         }
         let (coefficients, rest) = Coefficients::parse(bytes, pieces)?;
-        if rest.len() != width * ELEMENT_BYTES {
+        if rest.len() != payload_len(width) {
             return Err(ParseError::Length);
         }
-        let payload: Arc<[Element]> = rest.as_chunks().0.iter().map(field::from_bytes).collect();
+        let payload = unpack(rest, width);
         if !payload.iter().all(field::is_canonical) {
             return Err(ParseError::NonCanonicalElement);
         }
@@ -40,7 +41,7 @@ impl Piece {
 
     /// How many bytes [`write`](Self::write) appends for a piece of that shape.
     pub const fn encoded_len(pieces: usize, width: usize, bits: u8) -> usize {
-        Coefficients::encoded_len(pieces, bits) + width * ELEMENT_BYTES
+        Coefficients::encoded_len(pieces, bits) + payload_len(width)
     }
 
     /// Appends the piece with `bits` to each coefficient. More bits than it needs are fine, so that
@@ -51,10 +52,9 @@ impl Piece {
     pub fn write(&self, bits: u8, out: &mut Vec<u8>) {
         self.coefficients.write(self.pieces, bits, out);
         let start = out.len();
-        out.resize(start + self.payload.len() * ELEMENT_BYTES, 0);
-        for (bytes, element) in out[start..].as_chunks_mut().0.iter_mut().zip(&*self.payload) {
-            *bytes = field::to_bytes(element);
-        }
+        out.resize(start + payload_len(self.payload.len()), 0);
+        let plain: Vec<_> = self.payload.iter().map(field::to_bytes).collect();
+        pack(plain.as_flattened(), &mut out[start..]);
     }
 
     /// The piece for a mix, whose payload `write` supplies.
@@ -64,9 +64,9 @@ impl Piece {
         width: usize,
         write: impl FnOnce(&mut [u8]),
     ) -> Self {
-        let mut bytes = vec![0; width * ELEMENT_BYTES];
+        let mut bytes = vec![0; payload_len(width)];
         write(&mut bytes);
-        let payload = bytes.as_chunks().0.iter().map(field::from_bytes).collect();
+        let payload = unpack(&bytes, width);
         Self { coefficients: mix.coefficients, pieces, payload }
     }
 }

@@ -3,7 +3,7 @@
 use crate::Dropped;
 
 /// The version of the wire format, the mesh's frames included. Nodes of different versions do not link.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
 pub(crate) const HEADER_LEN: usize = 8;
 pub(crate) const TAG_LEN: usize = 16;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rhizome_codec::GENERATION_PIECES;
+use rhizome_codec::{GENERATION_PIECES, payload_len};
 use rhizome_link::Time;
 
 use crate::block::{Stock, Transfer};
@@ -52,7 +52,7 @@ pub(crate) struct Supplier<'a> {
 
 /// About how many bytes a piece takes on the wire, with all its headers.
 pub(crate) fn piece_wire_bytes(width: usize) -> usize {
-    width * 32 + 96
+    payload_len(width) + 90
 }
 
 /// How long a whole generation takes at this rate when nothing is lost.

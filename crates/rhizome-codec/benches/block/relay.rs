@@ -176,7 +176,7 @@ fn write_run(held: &Recoder, count: usize, width: usize, wire: &mut Vec<u8>, rng
     wire.clear();
     for mix in &mixes {
         mix.coefficients.write(held.len(), BURST_BITS, wire);
-        wire.resize(wire.len() + width * ELEMENT_BYTES, 0);
+        wire.resize(wire.len() + payload_len(width), 0);
     }
     let start = Coefficients::encoded_len(held.len(), BURST_BITS);
     let pieces = wire.chunks_mut(Piece::encoded_len(held.len(), width, BURST_BITS));

@@ -57,11 +57,11 @@ pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
     row("Source::matches", 32, |g| {
         assert!(pieces[g][..32].iter().all(|p| block.sources[g].matches(p)))
     });
-    let mut run = vec![0; 32 * width * ELEMENT_BYTES];
+    let mut run = vec![0; 32 * payload_len(width)];
     for count in [1, 8, 32] {
         row(&format!("Source::write_payloads, a run of {count}"), 1, |g| {
             let mixes: Vec<_> = (0..count).map(|_| Mix::of_source(32, rng)).collect();
-            let mut payloads: Vec<_> = run.chunks_mut(width * ELEMENT_BYTES).take(count).collect();
+            let mut payloads: Vec<_> = run.chunks_mut(payload_len(width)).take(count).collect();
             Source::write_payloads(block.bytes(g), 32, width, &mixes, &mut payloads);
         });
     }
@@ -70,7 +70,7 @@ pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
         held[0].rows()[..rank].iter().for_each(|row| partial.push(row.clone()));
         row(&format!("Recoder::write_payloads, {rank} of rank {rank}"), 1, |_| {
             let mixes: Vec<_> = (0..rank).filter_map(|_| partial.draw(rng)).collect();
-            let mut payloads: Vec<_> = run.chunks_mut(width * ELEMENT_BYTES).take(rank).collect();
+            let mut payloads: Vec<_> = run.chunks_mut(payload_len(width)).take(rank).collect();
             partial.write_payloads(&mixes, &mut payloads);
         });
     }

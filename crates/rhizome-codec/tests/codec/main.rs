@@ -82,7 +82,11 @@ impl Generation {
     fn assemble(&self, coefficients: &Coefficients, payload: &[Scalar]) -> Piece {
         let mut bytes = Vec::new();
         coefficients.write(self.rows.len(), Coefficients::MAX_BITS, &mut bytes);
-        bytes.extend(payload.iter().flat_map(Scalar::to_bytes));
+        let mut packed = vec![0; rhizome_codec::payload_len(payload.len())];
+        rhizome_codec::edit_payload(&mut packed, payload.len(), |elements| {
+            elements.iter_mut().zip(payload).for_each(|(bytes, value)| *bytes = value.to_bytes());
+        });
+        bytes.extend(packed);
         Piece::parse(&bytes, self.rows.len(), payload.len()).expect("well formed")
     }
 

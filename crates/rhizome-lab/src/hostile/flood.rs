@@ -103,7 +103,7 @@ impl<S: LabSuite> Tactic<S> for Replay {
                     (roster.member(scene.me).link_key, roster.member(other).link_key);
                 match raw.datagrams.windows(own.len()).position(|bytes| bytes == own) {
                     Some(at) => raw.datagrams[at..][..own.len()].copy_from_slice(&theirs),
-                    None => S::shift(&mut raw.datagrams, 1),
+                    None => raw.datagrams.iter_mut().rev().take(1).for_each(|last| *last ^= 1),
                 }
                 raw.as_if_from = Some(other);
             }

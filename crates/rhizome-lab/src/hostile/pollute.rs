@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use rand::RngExt;
 use rhizome_codec::Coefficients;
 use rhizome_mesh::Outgoing;
-use rhizome_mesh::wire::{Frame, MAX_HEIGHTS, PIECE_HEAD_BYTES, PieceHead};
+use rhizome_mesh::suite::Shape;
+use rhizome_mesh::wire::{Frame, MAX_HEIGHTS, PieceHead};
 
 use super::scene::{Scene, edit, run_head};
 use super::{LabSuite, Tactic};
@@ -33,7 +34,7 @@ impl<S: LabSuite> Tactic<S> for Pollute {
     fn say(&mut self, scene: &mut Scene<S>, mut outgoing: Outgoing) -> Option<Outgoing> {
         let Some(head) = run_head(&outgoing) else { return Some(outgoing) };
         let count = outgoing.frames.len() / outgoing.frame_len;
-        let mut bad = 0;
+        let (mut bad, width) = (0, scene.shape(&head)?.width);
         for (index, frame) in outgoing.frames.chunks_mut(outgoing.frame_len).enumerate() {
             let error = match self {
                 Self::Every => 1,
@@ -44,7 +45,7 @@ impl<S: LabSuite> Tactic<S> for Pollute {
                 Self::CatchUp => (head.height + 1 < scene.newest_height()).into(),
             };
             if error != 0 {
-                S::shift(frame, error);
+                S::shift(frame, width, error);
                 bad += 1;
             }
         }
@@ -74,8 +75,10 @@ impl<S: LabSuite> Tactic<S> for PolluteSurplus {
             scene.shape(head).is_some_and(|it| scene.have(run.peer, head).is_whole(it.pieces))
         };
         let whole = self.sent.iter().position(is_whole);
-        if let Some((head, mut run)) = whole.and_then(|index| self.sent.remove(index)) {
-            run.frames.chunks_mut(run.frame_len).for_each(|frame| S::shift(frame, 1));
+        if let Some((head, mut run)) = whole.and_then(|index| self.sent.remove(index))
+            && let Some(shape) = scene.shape(&head)
+        {
+            run.frames.chunks_mut(run.frame_len).for_each(|frame| S::shift(frame, shape.width, 1));
             scene.confess(run.peer, &head, run.frames.len() / run.frame_len);
             scene.added.push_back(run);
         }
@@ -102,10 +105,10 @@ pub(super) struct Repeat;
 
 impl<S: LabSuite> Tactic<S> for Repeat {
     fn say(&mut self, _: &mut Scene<S>, mut outgoing: Outgoing) -> Option<Outgoing> {
-        if run_head(&outgoing).is_some() {
+        if let Some(start) = run_head(&outgoing).map(PieceHead::encoded_len) {
             let (first, rest) = outgoing.frames.split_at_mut(outgoing.frame_len);
             for frame in rest.chunks_mut(first.len()) {
-                frame[PIECE_HEAD_BYTES..].copy_from_slice(&first[PIECE_HEAD_BYTES..]);
+                frame[start..].copy_from_slice(&first[start..]);
             }
         }
         Some(outgoing)
@@ -118,10 +121,10 @@ pub(super) struct Inflate;
 impl<S: LabSuite> Tactic<S> for Inflate {
     fn say(&mut self, scene: &mut Scene<S>, outgoing: Outgoing) -> Option<Outgoing> {
         let Some(head) = run_head(&outgoing) else { return Some(outgoing) };
-        let pieces = scene.shape(&head)?.pieces;
+        let Shape { pieces, width, .. } = scene.shape(&head)?;
         let mut frames = Vec::new();
         for frame in outgoing.frames.chunks(outgoing.frame_len) {
-            let (head, piece) = frame.split_at(PIECE_HEAD_BYTES);
+            let (head, piece) = frame.split_at(head.encoded_len());
             let (coefficients, payload) = Coefficients::parse(piece, pieces).ok()?;
             let values = coefficients.as_array();
             let largest = values.iter().map(|value| value.saturating_abs()).max()?;
@@ -131,7 +134,7 @@ impl<S: LabSuite> Tactic<S> for Inflate {
             inflated.write(pieces, Coefficients::MAX_BITS, &mut frames);
             let start = frames.len();
             frames.extend_from_slice(payload);
-            S::scale(&mut frames[start..], factor);
+            S::scale(&mut frames[start..], width, factor);
         }
         let frame_len = frames.len() / (outgoing.frames.len() / outgoing.frame_len);
         Some(Outgoing { frames, frame_len, ..outgoing })

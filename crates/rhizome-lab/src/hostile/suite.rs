@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use curve25519_dalek::Scalar;
 use rand::Rng;
-use rhizome_codec::{ELEMENT_BYTES, Piece, Source};
+use rhizome_codec::{ELEMENT_BYTES, Piece, Source, edit_payload, payload_len};
 use rhizome_mesh::suite::Shape;
 use rhizome_mesh::{Ristretto, Suite};
 
@@ -21,9 +21,9 @@ pub trait LabSuite: Suite {
     /// Appends a piece, with `bits` to a coefficient. Its length depends on nothing else.
     fn write(piece: &Self::Piece, bits: u8, out: &mut Vec<u8>);
     /// Adds a small error to the piece that `bytes` ends in. Opposite errors cancel in a sum.
-    fn shift(bytes: &mut [u8], error: i16);
+    fn shift(bytes: &mut [u8], width: usize, error: i16);
     /// Multiplies a payload, as a valid piece with so many times the coefficients would have it.
-    fn scale(payload: &mut [u8], factor: i16);
+    fn scale(payload: &mut [u8], width: usize, factor: i16);
     /// Changes the piece that `bytes` ends in so that it still passes the check, which takes the
     /// producer's trapdoor.
     fn forge(bytes: &mut [u8], trapdoor_seed: &[u8; 32], width: usize);
@@ -45,16 +45,14 @@ impl LabSuite for Ristretto {
         piece.write(bits, out);
     }
 
-    fn shift(bytes: &mut [u8], error: i16) {
-        if let Some(last) = bytes.last_chunk_mut() {
-            change(last, |element| element + scalar(error));
-        }
+    fn shift(bytes: &mut [u8], width: usize, error: i16) {
+        edit(bytes, width, |elements| change(&mut elements[width - 1], |it| it + scalar(error)));
     }
 
-    fn scale(payload: &mut [u8], factor: i16) {
-        for bytes in payload.as_chunks_mut().0 {
-            change(bytes, |element| element * scalar(factor));
-        }
+    fn scale(payload: &mut [u8], width: usize, factor: i16) {
+        edit(payload, width, |elements| {
+            elements.iter_mut().for_each(|bytes| change(bytes, |it| it * scalar(factor)));
+        });
     }
 
     /// With `G₀ = r₀B` and `G₁ = r₁B`, adding `(r₁, -r₀)` to two elements changes no commitment. The
@@ -67,12 +65,19 @@ impl LabSuite for Ristretto {
             stream.fill(&mut wide);
             Scalar::from_bytes_mod_order_wide(&wide)
         });
-        let start = bytes.len() - width * ELEMENT_BYTES;
-        if let [first, second, ..] = bytes[start..].as_chunks_mut().0 {
-            change(first, |element| element + r1);
-            change(second, |element| element - r0);
-        }
+        edit(bytes, width, |elements| {
+            if let [first, second, ..] = elements {
+                change(first, |element| element + r1);
+                change(second, |element| element - r0);
+            }
+        });
     }
+}
+
+/// Edits the elements of the piece that `bytes` ends in.
+fn edit(bytes: &mut [u8], width: usize, how: impl FnOnce(&mut [[u8; ELEMENT_BYTES]])) {
+    let start = bytes.len() - payload_len(width);
+    edit_payload(&mut bytes[start..], width, how);
 }
 
 fn change(bytes: &mut [u8; ELEMENT_BYTES], how: impl FnOnce(Scalar) -> Scalar) {

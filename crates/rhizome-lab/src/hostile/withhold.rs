@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::seq::SliceRandom;
 use rhizome_link::Class;
-use rhizome_mesh::wire::{Frame, Have, PIECE_HEAD_BYTES};
+use rhizome_mesh::wire::{Frame, Have};
 use rhizome_mesh::{Outgoing, PeerId};
 
 use super::scene::{Beat, Scene, edit, run_head, run_of};
@@ -84,7 +84,8 @@ impl<S: LabSuite> Tactic<S> for Tease<S> {
         }
         let stock = self.stock.entry((head.height, head.generation)).or_default();
         let frames = outgoing.frames.chunks(outgoing.frame_len);
-        let fresh = frames.clone().filter_map(|frame| S::parse(&frame[PIECE_HEAD_BYTES..], shape));
+        let start = head.encoded_len();
+        let fresh = frames.clone().filter_map(|frame| S::parse(&frame[start..], shape));
         stock.extend(fresh.take(shape.pieces - 1 - stock.len()));
         stock.shuffle(&mut scene.rng);
         let pieces: Vec<_> = stock.iter().cycle().take(frames.len()).collect();

@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use rand::{CryptoRng, Rng};
-use rhizome_codec::{Coefficients, ELEMENT_BYTES, GENERATION_PIECES, Geometry, Mix, POINT_BYTES};
+use rhizome_codec::{Coefficients, GENERATION_PIECES, Geometry, Mix, POINT_BYTES, payload_len};
 use rhizome_mesh::suite::{Claim, Shape, Share, Undecodable, Verdict};
 use rhizome_mesh::{Manifest, SignedHeader, Suite};
 
@@ -88,11 +88,11 @@ impl<const CHECKED: bool> LabSuite for Hollow<CHECKED> {
         out.extend_from_slice(&piece.payload.to_le_bytes());
     }
 
-    fn shift(bytes: &mut [u8], error: i16) {
+    fn shift(bytes: &mut [u8], _: usize, error: i16) {
         change(bytes, |payload| payload.wrapping_add(error.into()));
     }
 
-    fn scale(payload: &mut [u8], factor: i16) {
+    fn scale(payload: &mut [u8], _: usize, factor: i16) {
         change(payload, |payload| payload.wrapping_mul(factor.into()));
     }
 
@@ -265,7 +265,7 @@ impl<const CHECKED: bool> Suite for Hollow<CHECKED> {
     }
 
     fn omitted_from_piece(shape: Shape) -> usize {
-        shape.width * ELEMENT_BYTES - size_of::<i64>()
+        payload_len(shape.width) - size_of::<i64>()
     }
 
     fn omitted_from_manifest(shape: Shape) -> usize {

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use rhizome_codec::ELEMENT_BYTES;
+use rhizome_codec::payload_len;
 use rhizome_mesh::{Block, Config, Identity, Member, Roster, Schedule, Tuning};
 
 use super::port::address;
@@ -75,7 +75,7 @@ impl<'a, S: LabSuite> World<'a, S> {
 
     /// The length of a piece's payload. No other datagram is as long.
     pub fn piece_size(&self) -> usize {
-        self.roster.width() * ELEMENT_BYTES
+        payload_len(self.roster.width())
     }
 
     /// What a client publishes, and its hash.

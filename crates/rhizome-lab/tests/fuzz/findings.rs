@@ -322,7 +322,7 @@ fn a_neighbour_that_leaves_before_its_bad_pieces_are_checked_is_still_cut_off() 
     world.settle();
     world.guilty[0] = true;
     for mut frame in part.piece_frames::<Hollow>(&link_key(&world, 0, 1), 25, 0) {
-        Hollow::<true>::shift(&mut frame, 1);
+        Hollow::<true>::shift(&mut frame, header.fields().geometry.width(), 1);
         world.send(0, 1, &frame);
     }
     // Nonsense gets it replaced at once, which is no cut-off.

@@ -165,12 +165,13 @@ impl<S: LabSuite> Script<'_, S> {
         }
         let link_key = self.world.hostile[self.which].binding_key(PeerId(self.node as u32));
         let pieces = part.piece_frames::<S>(&link_key.unwrap_or_default(), count, tricks.into());
+        let width = header.fields().geometry.width();
         for (left, mut frame) in pieces.into_iter().enumerate().rev() {
             if tricks & 8 != 0 {
-                S::forge(&mut frame, &producer.trapdoor_seed(), header.fields().geometry.width());
+                S::forge(&mut frame, &producer.trapdoor_seed(), width);
             }
             if tricks & 1 != 0 && left <= usize::from(tricks >> 4) {
-                S::shift(&mut frame, if left % 2 == 0 { 1 } else { -1 });
+                S::shift(&mut frame, width, if left % 2 == 0 { 1 } else { -1 });
                 self.world.guilty[self.which] = true;
             }
             self.send(frame, spoil && left == 0);

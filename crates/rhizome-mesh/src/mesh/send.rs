@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use rhizome_codec::{Coefficients, ELEMENT_BYTES, Mix};
+use rhizome_codec::{Coefficients, Mix, payload_len};
 use rhizome_link::{BULK_OVERHEAD, CONTROL_OVERHEAD, Class, PeerId, Time};
 
 use super::{Mesh, find, supplier};
@@ -219,9 +219,8 @@ fn piece_frames<S: Suite>(
 ) -> Option<Vec<u8>> {
     let bits = mixes.iter().map(|mix| mix.coefficients.bits()).max()?;
     let shape = state.shape;
-    let payload_at =
-        Frame::Piece(head, &[]).to_vec().len() + Coefficients::encoded_len(shape.pieces, bits);
-    let frame_len = payload_at + shape.width * ELEMENT_BYTES - S::omitted_from_piece(shape);
+    let payload_at = head.encoded_len() + Coefficients::encoded_len(shape.pieces, bits);
+    let frame_len = payload_at + payload_len(shape.width) - S::omitted_from_piece(shape);
     let mut frames = Vec::with_capacity(mixes.len() * frame_len);
     for (index, mix) in mixes.iter().enumerate() {
         let left = (mixes.len() - 1 - index) as u8;

@@ -30,9 +30,6 @@ const RECEIPT_WANTED: u8 = 0x1f;
 /// The most headers that one frame may ask for.
 pub const MAX_ASKED: usize = 16;
 
-/// The bytes of a piece frame before the piece itself.
-pub const PIECE_HEAD_BYTES: usize = 19;
-
 /// The bytes are not a frame of this version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed frame")]
@@ -105,6 +102,13 @@ pub struct PieceHead {
     pub last_run: bool,
 }
 
+impl PieceHead {
+    /// The bytes of its frame before the piece itself: 12 to 19, as the height needs.
+    pub fn encoded_len(self) -> usize {
+        Frame::Piece(self, &[]).to_vec().len()
+    }
+}
+
 impl<'a> Frame<'a> {
     /// Reads a whole payload.
     pub fn parse(mut bytes: &'a [u8]) -> Result<Frame<'a>, Malformed> {
@@ -122,12 +126,13 @@ impl<'a> Frame<'a> {
                 manifest: std::mem::take(rest),
             },
             PIECE => {
+                let flags = rest.try_get_u8()?;
                 let head = PieceHead {
-                    height: rest.try_get_u64()?,
+                    height: rest.try_get_uint(usize::from(flags >> 1 & 7) + 1)?,
                     generation: rest.try_get_u16()?,
                     binding: take(rest)?,
                     left: rest.try_get_u8()?,
-                    last_run: rest.try_get_u8()? & 1 == 1,
+                    last_run: flags & 1 == 1,
                 };
                 Frame::Piece(head, std::mem::take(rest))
             }
@@ -169,11 +174,12 @@ impl<'a> Frame<'a> {
             }
             Frame::Piece(head, piece) => {
                 out.put_u8(PIECE);
-                out.put_u64(head.height);
+                let more_bytes = head.height.max(1).ilog2() as u8 / 8;
+                out.put_u8(more_bytes << 1 | u8::from(head.last_run));
+                out.put_uint(head.height, usize::from(more_bytes) + 1);
                 out.put_u16(head.generation);
                 out.put_slice(&head.binding);
                 out.put_u8(head.left);
-                out.put_u8(head.last_run.into());
                 out.put_slice(piece);
             }
             Frame::Status(status) => {
