@@ -75,6 +75,8 @@ pub enum Event {
         offset: usize,
         /// The bytes.
         bytes: Bytes,
+        /// How many more generations must come before the block is whole.
+        lacking: usize,
         /// False while catching up, which must not delay a live block's sync.
         live: bool,
     },

@@ -59,8 +59,8 @@ impl<S: Suite> Mesh<S> {
         supplier!(self, now, block).offer_all(block, generation, &mut self.peers);
         if block.own.is_none() && generation < block.sources() {
             let offset = block.header.fields().geometry.bytes(generation).start;
-            let live = block.born.is_some();
-            self.events.push_back(Event::Chunk { height: id.height, offset, bytes: chunk, live });
+            let (height, lacking, live) = (id.height, block.lacking(), block.born.is_some());
+            self.events.push_back(Event::Chunk { height, offset, bytes: chunk, lacking, live });
         }
         self.hash_if_decoded(id);
     }

@@ -5,11 +5,11 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
 use rhizome_link::Time;
 use rhizome_mesh::{Allowance, Block, Event, Mesh, Ristretto};
 use tracing::{debug, warn};
 
+use super::batches::Batches;
 use super::confirming::{Confirming, Verdict};
 use super::mailbox::Mailbox;
 use super::publishing::{Publisher, Publishing};
@@ -18,10 +18,6 @@ use super::writer::{Note, Write, Writer};
 use super::{Message, Read, Shared, Vitals};
 use crate::store::Store;
 use crate::{BlockError, NotReady};
-
-/// Decoded chunks go to the disk in batches of this size, each with a sync of its own.
-const WRITE_AHEAD_BYTES: usize = 1 << 20;
-const MAX_BATCHES: usize = 16;
 
 pub struct Driver {
     pub shared: Arc<Shared>,
@@ -35,30 +31,23 @@ pub struct Driver {
     publishing: Publishing,
     confirming: Confirming,
     allowance: Allowance,
-    /// One for each block that is being decoded.
-    batches: Vec<Batch>,
-}
-
-struct Batch {
-    height: u64,
-    chunks: Vec<(usize, Bytes)>,
+    batches: Batches,
 }
 
 impl Driver {
     pub fn new(shared: Arc<Shared>, key: [u8; 32], mesh: Mesh<Ristretto>, socket: Socket) -> Self {
-        let (started, publishing, batches) = (Instant::now(), Publishing::default(), Vec::new());
         Self {
             shared,
             key,
             mesh,
             socket,
-            started,
+            started: Instant::now(),
             roster_error: None,
             vitals: Vitals::default(),
-            publishing,
+            publishing: Publishing::default(),
             confirming: Confirming::default(),
             allowance: Allowance::default(),
-            batches,
+            batches: Batches::default(),
         }
     }
 
@@ -222,15 +211,16 @@ impl Driver {
                 self.publishing.signed(header.height(), header.hash());
                 (true, Write::Sign { header: (&header).into(), bytes })
             }
-            Event::Chunk { height, offset, bytes, live } => {
-                (live, Write::Ahead { height, chunks: self.batch(height, offset, bytes)? })
+            Event::Chunk { height, offset, bytes, lacking, live } => {
+                let chunks = self.batches.add(height, offset, bytes, live.then_some(lacking))?;
+                (live, Write::Ahead { height, chunks })
             }
             Event::Discard { height } => {
-                self.batches.retain(|batch| batch.height != height);
+                self.batches.forget(height);
                 (false, Write::Discard { height })
             }
             Event::Complete { block: Block { header, manifests, chunks }, live } => {
-                self.batches.retain(|batch| batch.height != header.height());
+                self.batches.forget(header.height());
                 (live, Write::Deliver { header: (&header).into(), chunks, manifests })
             }
             Event::Load { height } => {
@@ -260,18 +250,5 @@ impl Driver {
                 (false, Write::Neighbours(keys))
             }
         })
-    }
-
-    /// Adds a chunk to its block's batch, and returns the batch if it is to be written now.
-    fn batch(&mut self, height: u64, offset: usize, bytes: Bytes) -> Option<Vec<(usize, Bytes)>> {
-        let Some(batch) = self.batches.iter_mut().find(|batch| batch.height == height) else {
-            self.batches.insert(0, Batch { height, chunks: Vec::new() });
-            self.batches.truncate(MAX_BATCHES);
-            // The first chunk goes at once, because it has the file created and its directory synced.
-            return Some(vec![(offset, bytes)]);
-        };
-        batch.chunks.push((offset, bytes));
-        let len: usize = batch.chunks.iter().map(|(_, chunk)| chunk.len()).sum();
-        (len >= WRITE_AHEAD_BYTES).then(|| std::mem::take(&mut batch.chunks))
     }
 }

@@ -1,14 +1,18 @@
 //! Block files. A file's existence means nothing: the log alone says what was delivered.
 //!
-//! The block's bytes come first, so that each chunk can be written as soon as it is decoded. The
-//! header's hash covers them. The manifests follow, under a checksum of their own:
+//! The block's bytes come first, in the order in which its chunks were decoded, so that each sync
+//! along the way is one run on the disk. The header's hash covers them. Under a checksum of
+//! their own follow the places of the chunks in the file, and the manifests:
 //!
 //! ```text
-//! bytes | checksum 32 | length of the rest 4 | { length 4 | manifest }
+//! bytes | checksum 32 | length of the rest 4 | length 4 | { start 4 | end 4 } | { length 4 | manifest }
 //! ```
+//!
+//! A block that the node signs is in order, because it must be readable before the rest is there.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::{io, ptr};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::{io, ptr, slice};
 
 use bytes::{Buf, BufMut, Bytes};
 use parking_lot::{Condvar, Mutex};
@@ -29,9 +33,10 @@ pub fn file_name(height: u64) -> String {
 /// A block's file while it is being written. After any error it must be dropped.
 pub struct Draft {
     file: Box<dyn Writable>,
-    /// What the file holds, by offset. The final write compares with it, so it neither repeats a
-    /// chunk nor has to trust that the early ones were of the same block.
-    written: BTreeMap<usize, Bytes>,
+    /// What the file holds, each with its offset in the block. The final write compares with it, so
+    /// it neither repeats a chunk nor has to trust that the early ones were of the same block.
+    parts: Vec<(usize, Bytes)>,
+    len: usize,
 }
 
 impl Draft {
@@ -39,68 +44,109 @@ impl Draft {
     pub fn create(disk: &dyn Disk, height: u64) -> io::Result<Self> {
         let file = disk.open(&file_name(height))?;
         disk.sync_dir(BLOCKS)?;
-        Ok(Self { file, written: BTreeMap::new() })
+        Ok(Self { file, parts: Vec::new(), len: 0 })
     }
 
-    /// Writes `chunk`, unless the file has it already.
-    pub fn write(&mut self, offset: usize, chunk: &Bytes) -> io::Result<()> {
-        let end = offset + chunk.len();
-        let before = self.written.range(..=offset).next_back();
-        let there = before.and_then(|(start, bytes)| bytes.get(offset - start..end - start));
-        if chunk.is_empty() || there.is_some_and(|there| ptr::eq(there, &**chunk) || there == chunk)
-        {
-            return Ok(());
+    /// Adds a chunk that may be the block's, unless there is one for its offset.
+    pub fn write_ahead(&mut self, offset: usize, chunk: &Bytes) -> io::Result<()> {
+        let is_known = self.parts.iter().any(|(start, _)| *start == offset);
+        if is_known { Ok(()) } else { self.append(offset, chunk) }
+    }
+
+    /// Makes the file begin with the bytes of these chunks and no others. A single one is in order.
+    pub fn complete(&mut self, chunks: &[Bytes]) -> io::Result<()> {
+        let offsets =
+            chunks.iter().scan(0, |next, chunk| Some(std::mem::replace(next, *next + chunk.len())));
+        let all: Vec<_> = offsets.zip(chunks).collect();
+        let (held, mut missing): (Vec<_>, Vec<_>) =
+            all.iter().partition(|(offset, chunk)| self.holds(*offset, chunk));
+        if held.iter().map(|(_, chunk)| chunk.len()).sum::<usize>() != self.len {
+            (self.parts, self.len, missing) = (Vec::new(), 0, all);
         }
-        self.written.retain(|&start, bytes| start >= end || start + bytes.len() <= offset);
-        self.file.write_at(offset, chunk)?;
-        self.written.insert(offset, chunk.clone());
-        Ok(())
+        missing.into_iter().try_for_each(|(offset, chunk)| self.append(offset, chunk))
     }
 
-    pub fn write_manifests(&self, header: &Header, manifests: &[Bytes]) -> io::Result<()> {
+    /// Follows [`Self::complete`].
+    pub fn write_trailer(&self, header: &Header, manifests: &[Bytes]) -> io::Result<()> {
         let mut body = Vec::new();
-        for manifest in manifests {
-            body.put_u32_le(manifest.len() as u32);
-            body.put_slice(manifest);
-        }
-        let trailer =
-            [checksum(header, &body).as_slice(), &(body.len() as u32).to_le_bytes(), &body]
-                .concat();
+        put_counted(&mut body, &self.places());
+        manifests.iter().for_each(|manifest| put_counted(&mut body, manifest));
+        let mut trailer = checksum(header, &body).as_bytes().to_vec();
+        put_counted(&mut trailer, &body);
         self.file.write_at(header.size, &trailer)
     }
 
     pub fn sync(&self) -> io::Result<()> {
         self.file.sync()
     }
+
+    fn holds(&self, offset: usize, chunk: &[u8]) -> bool {
+        self.parts.iter().any(|(start, part)| {
+            let there = offset.checked_sub(*start).and_then(|at| part.get(at..at + chunk.len()));
+            there.is_some_and(|there| ptr::eq(there, chunk) || there == chunk)
+        })
+    }
+
+    fn append(&mut self, offset: usize, chunk: &Bytes) -> io::Result<()> {
+        self.file.write_at(self.len, chunk)?;
+        self.parts.push((offset, chunk.clone()));
+        self.len += chunk.len();
+        Ok(())
+    }
+
+    fn places(&self) -> Vec<u8> {
+        let (mut places, mut start) = (Vec::new(), 0);
+        for (offset, part) in &self.parts {
+            places.push((*offset, [start, start + part.len() as u32]));
+            start += part.len() as u32;
+        }
+        places.sort_unstable();
+        places.into_iter().flat_map(|(_, place)| place).flat_map(u32::to_le_bytes).collect()
+    }
 }
 
-/// The block's bytes, and whatever follows them, if they are the ones that `header` names.
-pub fn read_bytes(disk: &dyn Disk, header: &Header) -> io::Result<(Bytes, Bytes)> {
-    let mut bytes = Bytes::from(disk.read(&file_name(header.height), max_file_len(header.size))?);
-    if !bytes.get(..header.size).is_some_and(|block| blake3::hash(block) == header.hash) {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, "its bytes do not match its hash"));
-    }
-    let rest = bytes.split_off(header.size);
-    Ok((bytes, rest))
+/// The bytes of a block that this node has signed, if they are the ones that `header` names.
+pub fn read_signed(disk: &dyn Disk, header: &Header) -> io::Result<Bytes> {
+    checked(header, disk.read(&file_name(header.height), header.size)?.into())
 }
 
 /// The block's bytes and manifests, if both are intact.
 pub fn read(disk: &dyn Disk, header: &Header) -> io::Result<(Bytes, Vec<Bytes>)> {
-    let (bytes, trailer) = read_bytes(disk, header)?;
-    let damaged =
-        || io::Error::new(io::ErrorKind::InvalidData, "its manifests do not match their checksum");
-    Ok((bytes, parse_manifests(header, trailer).ok_or_else(damaged)?))
+    let name = file_name(header.height);
+    let trailer =
+        disk.read_parts(&name, slice::from_ref(&(header.size..max_file_len(header.size))))?;
+    let (places, manifests) = parse_trailer(header, trailer.into())
+        .ok_or_else(|| damaged("its manifests do not match their checksum"))?;
+    Ok((checked(header, disk.read_parts(&name, &places)?.into())?, manifests))
 }
 
-fn parse_manifests(header: &Header, mut trailer: Bytes) -> Option<Vec<Bytes>> {
+fn checked(header: &Header, bytes: Bytes) -> io::Result<Bytes> {
+    let matches = blake3::hash(&bytes) == header.hash;
+    matches.then_some(bytes).ok_or_else(|| damaged("its bytes do not match its hash"))
+}
+
+fn damaged(how: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, how)
+}
+
+fn parse_trailer(header: &Header, mut trailer: Bytes) -> Option<(Vec<Range<usize>>, Vec<Bytes>)> {
     let mut expected = [0; 32];
     trailer.try_copy_to_slice(&mut expected).ok()?;
     let mut body = take_counted(&mut trailer).filter(|body| checksum(header, body) == expected)?;
+    let (mut listed, mut places) = (take_counted(&mut body)?, Vec::new());
+    while let (Ok(start), Ok(end)) = (listed.try_get_u32_le(), listed.try_get_u32_le()) {
+        places.push(start as usize..end as usize);
+    }
     let mut manifests = Vec::new();
     while !body.is_empty() {
         manifests.push(take_counted(&mut body)?);
     }
-    Some(manifests)
+    (places.iter().map(Range::len).sum::<usize>() == header.size).then_some((places, manifests))
+}
+
+fn put_counted(out: &mut Vec<u8>, bytes: &[u8]) {
+    out.put_u32_le(bytes.len() as u32);
+    out.put_slice(bytes);
 }
 
 fn take_counted(bytes: &mut Bytes) -> Option<Bytes> {
@@ -108,8 +154,8 @@ fn take_counted(bytes: &mut Bytes) -> Option<Bytes> {
     (len <= bytes.len()).then(|| bytes.split_to(len))
 }
 
-fn checksum(header: &Header, manifests: &[u8]) -> blake3::Hash {
-    blake3::Hasher::new().update(&header.signed).update(manifests).finalize()
+fn checksum(header: &Header, body: &[u8]) -> blake3::Hash {
+    blake3::Hasher::new().update(&header.signed).update(body).finalize()
 }
 
 /// The open drafts. One thread at a time works on a height's file, and heights never wait for each other.

@@ -1,9 +1,11 @@
 //! The few file operations that the store needs, so that a test can supply a disk that fails.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::slice;
 
 use super::{BLOCKS, EVIDENCE, OpenError};
 
@@ -14,8 +16,8 @@ use super::{BLOCKS, EVIDENCE, OpenError};
 pub trait Disk: Send + Sync {
     /// Opens a file for writing and leaves its contents alone. It is created if it is missing.
     fn open(&self, name: &str) -> io::Result<Box<dyn Writable>>;
-    /// The first `most` bytes of a file, or all if it has fewer.
-    fn read(&self, name: &str, most: usize) -> io::Result<Vec<u8>>;
+    /// These parts of a file, one after another, each cut short where the file ends.
+    fn read_parts(&self, name: &str, parts: &[Range<usize>]) -> io::Result<Vec<u8>>;
     /// The names in a directory, each with the length of its file.
     fn list(&self, dir: &str) -> io::Result<Vec<(String, u64)>>;
     /// Gives a file another name in the same directory, replacing any file of that name at once.
@@ -24,6 +26,13 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes the names in a directory durable.
     fn sync_dir(&self, dir: &str) -> io::Result<()>;
+    /// A hint that a synced file is not worth keeping in memory.
+    fn uncache(&self, _name: &str) {}
+
+    /// The first `most` bytes of a file, or all if it has fewer.
+    fn read(&self, name: &str, most: usize) -> io::Result<Vec<u8>> {
+        self.read_parts(name, slice::from_ref(&(0..most)))
+    }
 
     /// Replaces a file with one that holds `bytes`, so that a power loss leaves one or the other.
     /// The new one is certain only once its directory is synced.
@@ -78,11 +87,15 @@ impl Disk for Directory {
         Ok(Box::new(OpenFile { file, path }))
     }
 
-    fn read(&self, name: &str, most: usize) -> io::Result<Vec<u8>> {
-        let file = File::open(self.root.join(name))?;
-        let len = file.metadata()?.len().min(most as u64);
-        let mut bytes = Vec::with_capacity(len as usize);
-        file.take(len).read_to_end(&mut bytes)?;
+    fn read_parts(&self, name: &str, parts: &[Range<usize>]) -> io::Result<Vec<u8>> {
+        let mut file = File::open(self.root.join(name))?;
+        let end = usize::try_from(file.metadata()?.len()).unwrap_or(usize::MAX);
+        let len = |part: &Range<usize>| part.end.min(end).saturating_sub(part.start);
+        let mut bytes = Vec::with_capacity(parts.iter().map(len).sum());
+        for part in parts {
+            file.seek(SeekFrom::Start(part.start as u64))?;
+            (&file).take(len(part) as u64).read_to_end(&mut bytes)?;
+        }
         Ok(bytes)
     }
 
@@ -107,6 +120,13 @@ impl Disk for Directory {
 
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
         File::open(self.root.join(dir))?.sync_all()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn uncache(&self, name: &str) {
+        if let Ok(file) = File::open(self.root.join(name)) {
+            let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+        }
     }
 }
 

@@ -45,6 +45,9 @@ const BLOCKS: &str = "blocks";
 const EVIDENCE: &str = "evidence";
 /// A draft holds on to its chunks, so this bounds memory if a block is neither finished nor discarded.
 const MAX_DRAFTS: usize = 16;
+/// How many of the newest blocks stay in the system's cache, beside the one being written. That one
+/// gets the pages of an older block: in a virtual machine, fresh ones can cost 25 ms a block.
+const CACHED_BLOCKS: usize = 2;
 
 /// Why a data directory cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -151,8 +154,8 @@ impl Store {
         });
         self.damaged.lock().extend(found.lost.iter().map(|header| header.height));
         for header in signed {
-            match blocks::read_bytes(&*self.disk, &header) {
-                Ok((bytes, _)) => found.unfinished.push((header, bytes)),
+            match blocks::read_signed(&*self.disk, &header) {
+                Ok(bytes) => found.unfinished.push((header, bytes)),
                 Err(error) => {
                     error!(header.height, %error, "a signed block is lost; publish the same bytes again")
                 }
@@ -188,7 +191,7 @@ impl Store {
         self.drafts.with(height, |draft| {
             if !self.file_is_needed(height) {
                 let _ = self.edit(height, draft, |draft| {
-                    chunks.iter().try_for_each(|(offset, chunk)| draft.write(*offset, chunk))?;
+                    chunks.iter().try_for_each(|(at, chunk)| draft.write_ahead(*at, chunk))?;
                     if time_to_sync() { draft.sync() } else { Ok(()) }
                 });
             }
@@ -215,7 +218,12 @@ impl Store {
         };
         self.drafts.with(height, |draft| {
             check(&self.ledger())?;
-            self.edit(height, draft, |draft| draft.write(0, bytes).and_then(|()| draft.sync()))?;
+            if !self.is_intact(height) {
+                self.edit(height, draft, |draft| {
+                    draft.complete(std::slice::from_ref(bytes))?;
+                    draft.sync()
+                })?;
+            }
             let mut log = self.log.lock();
             let is_new = check(&self.ledger())?;
             if is_new { self.append(&mut log, Fact::Signed(header.clone())) } else { Ok(()) }
@@ -239,14 +247,10 @@ impl Store {
                     "another block was delivered at this height",
                 ));
             }
-            if known.is_none() || self.damaged.lock().contains(&height) {
+            if !self.is_intact(height) {
                 self.edit(height, draft, |draft| {
-                    let mut offset = 0;
-                    for chunk in chunks {
-                        draft.write(offset, chunk)?;
-                        offset += chunk.len();
-                    }
-                    draft.write_manifests(header, manifests)?;
+                    draft.complete(chunks)?;
+                    draft.write_trailer(header, manifests)?;
                     draft.sync()
                 })?;
                 self.damaged.lock().remove(&height);
@@ -374,10 +378,20 @@ impl Store {
         draft: &mut Option<Draft>,
         work: impl FnOnce(&mut Draft) -> io::Result<()>,
     ) -> io::Result<()> {
-        let opened = draft.take().map_or_else(|| Draft::create(&*self.disk, height), Ok);
+        // A record in doubt may rely on the file, whose bytes this work may put in another order.
+        if self.log_in_doubt.load(Ordering::SeqCst) {
+            self.make_room(&mut self.log.lock())?;
+        }
+        let opened = draft.take().map_or_else(|| self.new_draft(height), Ok);
         opened
             .and_then(|opened| work(draft.insert(opened)))
             .inspect_err(|_| self.abandon(height, draft))
+    }
+
+    fn new_draft(&self, height: u64) -> io::Result<Draft> {
+        let older = self.ledger().heights().rev().filter(|&held| held < height).nth(CACHED_BLOCKS);
+        older.inspect(|&older| self.disk.uncache(&blocks::file_name(older)));
+        Draft::create(&*self.disk, height)
     }
 
     fn abandon(&self, height: u64, draft: &mut Option<Draft>) {
@@ -391,8 +405,13 @@ impl Store {
 
     /// Whether a record relies on the height's file, which then must not be changed or removed.
     fn file_is_needed(&self, height: u64) -> bool {
+        self.is_intact(height)
+            || self.ledger().signed(height).is_some()
+            || self.log_in_doubt.load(Ordering::SeqCst)
+    }
+
+    fn is_intact(&self, height: u64) -> bool {
         let ledger = self.ledger();
-        let intact = ledger.delivered(height).is_some() && !self.damaged.lock().contains(&height);
-        intact || ledger.signed(height).is_some() || self.log_in_doubt.load(Ordering::SeqCst)
+        ledger.delivered(height).is_some() && !self.damaged.lock().contains(&height)
     }
 }

@@ -167,7 +167,7 @@ impl Label {
     const CHECKSUM_KEY: &[u8; 32] = b"rhizome v1 data directory label.";
 
     pub fn new(network: [u8; 32], key: [u8; 32]) -> Self {
-        Self { format: 2, network, key }
+        Self { format: 3, network, key }
     }
 
     /// The key for the checksums of this owner's records.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -145,10 +146,11 @@ impl Disk for FakeDisk {
         Ok(Box::new(Handle(self.clone(), id)))
     }
 
-    fn read(&self, name: &str, most: usize) -> io::Result<Vec<u8>> {
+    fn read_parts(&self, name: &str, parts: &[Range<usize>]) -> io::Result<Vec<u8>> {
         let state = self.0.lock();
         let id = *state.names.get(name).ok_or(io::ErrorKind::NotFound)?;
-        Ok(state.files[id].visible.iter().copied().take(most).collect())
+        let read = |part: &Range<_>| state.files[id].visible.iter().take(part.end).skip(part.start);
+        Ok(parts.iter().flat_map(read).copied().collect())
     }
 
     fn list(&self, dir: &str) -> io::Result<Vec<(String, u64)>> {
