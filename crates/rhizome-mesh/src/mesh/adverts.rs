@@ -16,6 +16,8 @@ const KEEP_ROUTES: Duration = Duration::from_secs(5);
 const MAX_ROUTES: usize = 16;
 /// The bits that one lane of an 8 MiB block takes at 30 % loss. Only ratios of prices matter.
 const LANE_BITS: u32 = 108_000_000 / LANES as u32;
+/// Relaying costs CPU too, so a node with wider links than this offers itself no cheaper.
+const MOST_MBIT_OFFERED: u32 = 300;
 
 impl<S: Suite> Mesh<S> {
     pub(super) fn hear_advert(&mut self, now: Time, slot: Slot, advert: Advert) {
@@ -69,7 +71,8 @@ impl<S: Suite> Mesh<S> {
         }
         self.routes.retain(|_, routes| now - routes.needed_at < KEEP_ROUTES);
 
-        let lane_time = LANE_BITS / self.config.uplink_mbit.min(self.config.downlink_mbit);
+        let mbit = self.config.uplink_mbit.min(self.config.downlink_mbit);
+        let lane_time = LANE_BITS / mbit.min(MOST_MBIT_OFFERED);
         let mut adverts = Vec::new();
         for (&producer, routes) in self.routes.iter_mut().filter(|(_, routes)| routes.is_due(now)) {
             if producer != self.me
