@@ -211,3 +211,38 @@ fn a_block_whose_record_is_in_doubt_is_not_discarded() {
         Witness::default().look(&open(&disk));
     }
 }
+
+/// A second try puts the chunks in order, and must not do so under the first try's record.
+#[test]
+fn a_block_whose_record_is_in_doubt_is_not_rearranged() {
+    for (at, later) in (0..12).flat_map(|at| (0..24).map(move |later| (at, later))) {
+        let (disk, block) = (FakeDisk::default(), TestBlock::at(1));
+        let store = open(&disk);
+        store.write_ahead(1, &[block.chunk(2), block.chunk(0)], || true);
+        for (operations, failure) in [(at, Failure::Once), (later, Failure::Forever)] {
+            disk.fail_after(operations, failure);
+            let _ = block.deliver(&store);
+        }
+        disk.heal();
+        Witness::default().look(&open(&disk));
+    }
+}
+
+#[test]
+fn signing_leaves_a_block_readable_whatever_order_its_chunks_came_in() {
+    for was_delivered in [false, true] {
+        let (disk, block) = (FakeDisk::default(), TestBlock::at(1));
+        let store = open(&disk);
+        store.write_ahead(1, &[3, 1, 2, 0].map(|index| block.chunk(index)), || true);
+        if was_delivered {
+            block.deliver(&store).unwrap();
+        }
+        store.sign(&block.header, &block.bytes).unwrap();
+        disk.lose_power(Survivors::None);
+        let (store, found) = try_open(&disk).unwrap();
+        match was_delivered {
+            true => block.assert_held(&store),
+            false => assert_eq!(found.unfinished, [(block.header, block.bytes)]),
+        }
+    }
+}
