@@ -11,15 +11,24 @@ There are two questions in this: which heights are still open, and which block l
 
 A block that leaves now closes the lower heights of its own producer only. That is sound when the roster deals each
 height to one producer, since nobody else can sign those. When it does not, all producers share one floor as before:
-with a floor each, a second producer could get a pruned height delivered again. The same happens if a new roster
-deals old heights to someone else, so a floor whose height has changed hands becomes everyone's. That alone was not
-enough. From two producers to four, both floors can stay with their owners while the heights just below them do not, and the
-test had passed by the luck of where the floors stood. So the blocks that are still kept are witnesses too.
+with a floor each, a second producer could get a pruned height delivered again.
+
+A new roster can deal old heights to someone else. At first a floor whose height had changed hands became everyone's. But if a
+runaway had had whole blocks delivered and pruned, that closed every height up to its last, and removing it stopped the network. So
+a floor on disk now names a *seat*, not a key: the length of a turn, the number of producers, which turn of the round, and since when.
+That means the same under every roster. In the test, a runaway uses the 100 even heights from 20 on and is removed. Of the next 200
+heights 192 were refused; now it is those 100. A seat starts anew at each power of two, so one leap to 2^62 closes nothing
+below. A block that the roster has disowned closes its own height only, and if it lies above all the rest it is the first to leave.
+
+We considered listing every pruned height, which a runaway can make as long as it likes, and not delivering blocks that are
+ahead, which needs a sure knowledge of the present that no node has (see below). An embedder's schedule has no seats, and keeps the old
+rule. There the blocks that are still kept are witnesses too, because a floor can stay with its owner by luck while the heights below it do not.
 
 A producer with an empty disk has no floor of its own, and among thousands its last block has long left everyone's
 window. So it refuses to sign a height that would have no place in the window.
 
-The floors cost one log record for each producer: 1.5 MB for 3,000.
+The floors cost one log record for each seat: 1.5 MB for 3,000. Once there are twice as many as producers, those below
+what most producers have had pruned become one shared floor.
 
 ## Which block leaves
 
@@ -49,16 +58,40 @@ producer's newest. So the 224 places (1.8 GiB at 8 MiB) are given out in this or
 3. Whatever is least far behind its own producer's newest.
 
 Hostile producers can take the 64, and their turns in 128 heights each. Sixty with turns of one leave 100 places. A returning node
-is owed 64, and 30 more are published in its minute. With turns of two they leave 40, and with turns of three none: see
-[the threats](../docs/threats.md#what-is-not-defended). A producer is served at first only while it has fewer than eight places for each that
+is owed 64, and 30 more are published in its minute. With turns of two they left 40, and with turns of three none: see
+[below](#a-crowd-of-producers). A producer is served at first only while it has fewer than eight places for each that
 is free, so two with very long turns still leave a few.
 
-The rule needs no clock and no count of producers. It looks only at the set of headers, so an empty node reaches the same
+This rule needs no clock and no count of producers. It looks only at the set of headers, so an empty node reaches the same
 answer as any other, and none asks for ever for a block that it would drop.
 
 The store used to prune by a rule of its own. Now the mesh tells it, so there is one rule. That costs a record and a
 sync for each block, when the next header arrives and not on the way to a delivery. The log keeps twice as many records
 to make up for it.
+
+## A crowd of producers
+
+No rule that looks only at headers can do better. Sixty producers that sign their next turns look exactly like a later time at
+which all the others are dead. We looked for one rule that would replace everything above, and argued these through without building them:
+
+| Rule | What is wrong with it |
+|---|---|
+| Refuse what is far beyond the other producers | When the honest pause, the limit must lift or a lone survivor could not go on. The runaways then become the present, for good. |
+| The present is where most producers' newest blocks are | Hostile producers in every other seat pull that point ahead by all their turns. An empty node has seen fewer honest producers than there are hostile ones. |
+| The present may advance only so fast | Once it has been captured, honest blocks no longer move it, and the allowance all goes to the runaways. |
+| Keep the last blocks to arrive, one turn of each producer | Delivery never stops, but one burst of sixty turns empties the window. |
+
+What an honest producer does and a runaway does not is wait. So among more than 50 producers, a live block is *in turn* if its producer
+has had no other turn since a third of all producers last passed it. The present is the newest such block of the hindmost producer
+heard in the last 15 s, and it stays there in a pause. Before any other claim, places go to the 96 blocks up to the present, the next 24,
+and the last 24 that came in turn. Those last are what keeps delivery going when the present is wrong, and the next honest block puts it right.
+
+With 60 of 3,000 signing ahead in turns of 2, 3, 4 and 32, at least 94 honest blocks now stay. That is a test of the window alone, with real headers and no network.
+It adds a rule and removes none, and the window is no larger.
+
+Two things had to follow. A starting node may drop honest headers before it has heard where the present is, so those are asked for
+again. And a producer refused any height that would have had no place by the old rule, in case it had signed it before it lost its disk. It now also signs if
+the height is above all that it knew when it started, or if a quorum of its neighbours hold 64 of the 128 heights below.
 
 ## What the flood costs
 

@@ -330,6 +330,27 @@ fn several_runaways_among_rotating_producers_hold_no_other_up() {
     }
 }
 
+/// Between them they have more turns in 128 heights each than a window has places. A node comes
+/// back with an empty disk among them.
+#[test]
+#[ignore = "takes minutes; .ci/run includes it"]
+fn runaways_with_long_turns_among_a_crowd_of_producers_hold_no_other_up() {
+    let scenario = r#"
+        nodes = 52
+        producers = 52
+        turn = 80
+        blocks = 12
+        group = [
+            { count = 4, among = "node:10 node:20 node:21 node:40", hostile = "runaway" },
+            { count = 1, among = "node:30", name = "wiped" },
+        ]
+        fault = [{ do = "kill", nodes = "wiped", disk = "empty", at_s = 5, for_s = 8 }]
+    "#;
+    let scenario = Scenario::parse(scenario).unwrap();
+    let played = survive(&Scenario { block_sizes: vec![SMALL_BLOCK], ..scenario }, Hollow);
+    played.assert_held(&["catch-up", "footprint"]);
+}
+
 #[test]
 fn a_mix_of_every_kind_causes_no_wrong_answer() {
     let hostile = Kind::RELAYS.len() as f64 / 40.0;

@@ -49,5 +49,7 @@ pub use mesh::{Mesh, Outgoing, Transmit};
 pub use report::{Confirmation, Counters, NotReady, PeerStatus, PublishError, Status};
 pub use rhizome_codec::prepare_spares;
 pub use rhizome_link::{PeerId, Time};
-pub use roster::{Member, MemberFault, Owner, Roster, RosterError, Schedule, SuccessionError};
+pub use roster::{
+    Member, MemberFault, Owner, Roster, RosterError, Rotation, Schedule, Seat, SuccessionError,
+};
 pub use suite::{Ristretto, Suite};

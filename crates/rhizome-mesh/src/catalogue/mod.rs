@@ -3,6 +3,8 @@
 //! The window is a number of blocks, not a span of heights, so a header for a far-future height
 //! takes one place in it and moves nothing else.
 
+mod crowd;
+mod floors;
 mod present;
 #[cfg(test)]
 mod tests;
@@ -16,6 +18,8 @@ use rhizome_link::{PeerId, Time};
 
 pub(crate) use window::capacity;
 
+use self::crowd::Crowd;
+use self::floors::Floors;
 use crate::wire::Holdings;
 use crate::{Owner, Recovered, Roster, SignedHeader};
 
@@ -51,21 +55,11 @@ pub(crate) struct Listing {
     announced_at: Option<Time>,
 }
 
-/// The highest of one producer's heights that have left the window.
-#[derive(Clone, Copy, Default)]
-struct Floor {
-    listed: u64,
-    /// Of those that had been delivered or signed here.
-    on_disk: u64,
-}
-
 pub(crate) struct Catalogue {
     listings: BTreeMap<u64, Listing>,
     roster: Arc<Roster>,
-    /// No height up to this one is listed again, whoever signs it.
-    floor: u64,
-    /// The same for each producer that has had heights of its own.
-    floors: BTreeMap<[u8; 32], Floor>,
+    floors: Floors,
+    crowd: Crowd,
     /// Whatever is missing up to here, and not listed, has been reported.
     passed: u64,
     /// The highest height that has left without having been delivered.
@@ -87,9 +81,9 @@ impl Catalogue {
         });
         let mut catalogue = Catalogue {
             listings: listings.collect(),
-            roster,
-            floor: 0,
-            floors: BTreeMap::new(),
+            roster: Arc::clone(&roster),
+            floors: Floors::default(),
+            crowd: Crowd::default(),
             passed: 0,
             highest_missed: 0,
             ceiling: u64::MAX,
@@ -97,17 +91,18 @@ impl Catalogue {
             version: 0,
         };
         for pruned in &recovered.pruned {
-            catalogue.close(pruned.owner, pruned.height, true);
+            catalogue.floors.prune(&roster, pruned.owner, pruned.height);
             catalogue.passed = catalogue.passed.max(pruned.passed);
         }
-        catalogue.close_redealt();
+        catalogue.set_roster(roster);
         catalogue.ceiling = catalogue.find_ceiling();
         catalogue
     }
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
+        let kept = self.listings.iter().filter(|(_, listing)| listing.delivered);
+        self.floors.follow(&roster, kept.map(|(&at, it)| (at, it.header.fields().producer)));
         self.roster = roster;
-        self.close_redealt();
     }
 
     pub fn passed(&self) -> u64 {
@@ -146,9 +141,14 @@ impl Catalogue {
 
     /// Whether a floor has passed this height.
     pub fn is_closed(&self, height: u64) -> bool {
-        height <= self.floor
-            || matches!(self.roster.owner_of(height), Owner::Producer(key)
-                if self.floors.get(&key).is_some_and(|floor| height <= floor.listed))
+        // A header may have been crowded out before the node knew where the present is.
+        (self.floors.has_dropped(&self.roster, height) && !self.is_just_past(height))
+            || self.floors.has_pruned(&self.roster, height)
+    }
+
+    /// Whether a producer's headers have come so fast that some left before their blocks came.
+    pub fn has_overflowed(&self, producer: &[u8; 32]) -> bool {
+        self.floors.has_overflowed(producer)
     }
 
     pub fn insert(&mut self, now: Time, header: SignedHeader) {
@@ -189,16 +189,19 @@ impl Catalogue {
     }
 
     /// The newest heights, and whether each is held. If they are too scattered for one frame, it
-    /// is the producer with the most that goes short.
+    /// is the producer with the most that goes short, and never of a current block.
     pub fn heights(&self) -> Vec<(u64, bool)> {
-        let placed = self.newest_first().zip(window::places(TOLD_BLOCKS, self.owners()));
+        let placed = self.newest_first().zip(self.places(TOLD_BLOCKS));
         let listed = placed.filter_map(|(it, has_place)| (has_place && !it.disowned).then_some(it));
         let (mut heights, mut owners): (Vec<_>, Vec<_>) = listed
             .map(|it| ((it.header.height(), it.state == State::Held), self.owner(it)))
             .unzip();
+        let current = self.current();
         while !Holdings::fit(&heights) {
             let mut shares = BTreeMap::new();
-            for (index, owner) in owners.iter().enumerate() {
+            let spare =
+                |&(index, _): &(usize, _)| current.binary_search(&heights[index].0).is_err();
+            for (index, owner) in owners.iter().enumerate().filter(spare) {
                 let (share, oldest) = shares.entry(owner).or_insert((0, 0));
                 (*share, *oldest) = (*share + 1, index);
             }

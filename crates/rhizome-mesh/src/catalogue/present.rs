@@ -8,9 +8,9 @@ use rhizome_link::Time;
 use super::{Catalogue, Listing};
 
 /// For this long after its last new header, a producer is taken to be at work on its next height.
-const AT_WORK_FOR: Duration = Duration::from_secs(15);
+pub(super) const AT_WORK_FOR: Duration = Duration::from_secs(15);
 /// The longest step from one height to the next that is taken for turns that were skipped.
-const LONGEST_STEP: u64 = 16;
+pub(super) const LONGEST_STEP: u64 = 16;
 
 impl Catalogue {
     /// Above this height a block may be still to come, however far some producers have run ahead.
@@ -20,8 +20,11 @@ impl Catalogue {
 
     /// Notes that a listed block has been announced as live.
     pub fn note_live(&mut self, now: Time, height: u64) {
-        if let Some(listing) = self.listings.get_mut(&height) {
-            listing.announced_at.get_or_insert(now);
+        if let Some(listing) = self.listings.get_mut(&height).filter(|it| it.announced_at.is_none())
+        {
+            listing.announced_at = Some(now);
+            let producer = listing.header.fields().producer;
+            self.note_turn(now, producer, height);
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rhizome_link::Time;
 
 use super::{Catalogue, Listing, State};
-use crate::{Event, Owner, Pruned};
+use crate::{Event, Owner, Pruned, Seat};
 
 /// A producer may claim one more place while it holds fewer than this many for each that is still
 /// free. So however long its turns, it leaves some to the rest.
@@ -28,25 +28,39 @@ pub(crate) fn capacity(retain: usize) -> usize {
 
 /// On what ground a block is kept. Places are given out in this order.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Claim {
+pub(super) enum Claim {
+    /// Among a [crowd](super::crowd) of producers, it is near the present or has just come in turn.
+    Current,
     /// It is among the highest `retain / 2`, or within `retain` heights of its producer's newest.
     Recent,
     /// It is among the highest `retain`.
     High,
     /// It is so many heights behind its producer's newest.
     Behind(u64),
+    /// It is above all that the present roster admits.
+    Stranded,
 }
 
-/// Which of these blocks, given from the highest down, have a place.
-pub(super) fn places(retain: usize, blocks: impl Iterator<Item = (u64, Owner)>) -> Vec<bool> {
-    let (mut newest, mut claims) = (BTreeMap::new(), Vec::new());
-    for (rank, (height, owner)) in blocks.enumerate() {
+/// Which of these blocks, given from the highest down, have a place. Some may have a `special` claim.
+pub(super) fn places(
+    retain: usize,
+    blocks: impl Iterator<Item = (u64, Owner)>,
+    special: impl Fn(u64) -> Option<Claim>,
+) -> Vec<bool> {
+    let (mut newest, mut claims, mut rank) = (BTreeMap::new(), Vec::new(), 0);
+    for (index, (height, owner)) in blocks.enumerate() {
+        let special = special(height);
+        if special == Some(Claim::Stranded) {
+            claims.push((Claim::Stranded, index, owner));
+            continue;
+        }
         let claim = match *newest.entry(owner).or_insert(height) - height {
             behind if rank < retain / 2 || behind < retain as u64 => Claim::Recent,
             _ if rank < retain => Claim::High,
             behind => Claim::Behind(behind),
         };
-        claims.push((claim, rank, owner));
+        claims.push((special.unwrap_or(claim), index, owner));
+        rank += 1;
     }
     claims.sort_unstable();
 
@@ -54,10 +68,10 @@ pub(super) fn places(retain: usize, blocks: impl Iterator<Item = (u64, Owner)>) 
     let mut places = vec![false; claims.len()];
     // The second round gives out what the first held back for producers that did not need it.
     for per_free_place in [SHARE_PER_FREE_PLACE, retain] {
-        for &(_, rank, owner) in &claims {
+        for &(_, index, owner) in &claims {
             let share: &mut usize = shares.entry(owner).or_default();
-            if !places[rank] && *share < retain.min(free * per_free_place) {
-                (places[rank], *share, free) = (true, *share + 1, free - 1);
+            if !places[index] && *share < retain.min(free * per_free_place) {
+                (places[index], *share, free) = (true, *share + 1, free - 1);
             }
         }
     }
@@ -68,6 +82,7 @@ impl Catalogue {
     /// Drops the listings that have no place, and returns their heights. `events` gets the gaps
     /// and then the blocks to be pruned, so that no crash leaves a floor above a silent gap.
     pub fn trim(&mut self, now: Time, me: [u8; 32], events: &mut impl Extend<Event>) -> Vec<u64> {
+        let folded = self.floors.fold(&self.roster, self.passed);
         let leaving = self.leaving();
         let mut gaps = Vec::new();
         for &height in leaving.iter().filter(|height| !self.listings[height].delivered) {
@@ -79,41 +94,64 @@ impl Catalogue {
 
         for &height in &leaving {
             let Some(listing) = self.listings.remove(&height) else { continue };
-            let owner = self.owner(&listing);
-            let on_disk = listing.delivered || listing.header.fields().producer == me;
-            self.close(owner, height, on_disk);
-            events.extend(on_disk.then_some(Event::Prune(Pruned {
-                height,
-                owner,
-                passed: self.passed,
-            })));
+            if listing.delivered || listing.header.fields().producer == me {
+                // Under the present roster, the heights below a disowned block may be another's.
+                let seat = match listing.disowned {
+                    true => Some(Seat::from_height(height)),
+                    false => self.roster.seat_of(height),
+                };
+                let owner = seat.map_or(self.owner(&listing), Owner::Seat);
+                self.floors.prune(&self.roster, owner, height);
+                events.extend([Event::Prune(Pruned { height, owner, passed: self.passed })]);
+            } else if !listing.disowned {
+                self.floors.drop_header(self.owner(&listing), height);
+            }
             self.version += 1;
+        }
+        if let Some(height) = folded.filter(|&up_to| self.listings.range(..=up_to).count() == 0) {
+            let (owner, passed) = (Owner::Anyone, self.passed);
+            events.extend([Event::Prune(Pruned { height, owner, passed })]);
         }
         self.ceiling = self.find_ceiling();
         leaving
     }
 
-    /// Whether a block that is not listed would be kept.
+    /// Whether a block that is not listed would be kept, whenever it had come.
     pub fn has_place_for(&self, height: u64) -> bool {
         let mut blocks: Vec<_> = self.owners().collect();
         let rank = blocks.partition_point(|block| block.0 > height);
         blocks.insert(rank, (height, self.roster.owner_of(height)));
-        places(self.retain, blocks.into_iter())[rank]
+        let top = self.top().max(height);
+        places(self.retain, blocks.into_iter(), |it| (it > top).then_some(Claim::Stranded))[rank]
+    }
+
+    /// Whether each listing has a place, from the highest down.
+    pub(super) fn places(&self, retain: usize) -> Vec<bool> {
+        let (top, current) = (self.top(), self.current());
+        places(retain, self.owners(), |height| match current.binary_search(&height) {
+            _ if height > top => Some(Claim::Stranded),
+            found => found.ok().map(|_| Claim::Current),
+        })
+    }
+
+    /// The highest listed height that the present roster admits.
+    fn top(&self) -> u64 {
+        self.newest_first().find(|it| !it.disowned).map_or(0, |listing| listing.header.height())
     }
 
     /// Each listed height and whose it is, from the highest down.
-    pub(super) fn owners(&self) -> impl Iterator<Item = (u64, Owner)> {
+    fn owners(&self) -> impl Iterator<Item = (u64, Owner)> {
         self.listings.iter().rev().map(|(&height, listing)| (height, self.owner(listing)))
     }
 
     /// Lowest first.
     fn leaving(&self) -> Vec<u64> {
-        if self.listings.len() <= self.retain && self.listings.range(..=self.floor).count() == 0 {
+        let floor = self.floors.shared;
+        if self.listings.len() <= self.retain && self.listings.range(..=floor).count() == 0 {
             return Vec::new();
         }
-        let listed = self.listings.iter().rev().zip(places(self.retain, self.owners()));
-        let leaving =
-            listed.filter(|&((&height, _), has_place)| height <= self.floor || !has_place);
+        let listed = self.listings.iter().rev().zip(self.places(self.retain));
+        let leaving = listed.filter(|&((&height, _), has_place)| height <= floor || !has_place);
         let mut leaving: Vec<_> = leaving.map(|(listed, _)| listed).rev().collect();
         // The disk has the last word on a block that it has been given, so no floor may pass that.
         let mut waiting = Vec::new();
@@ -127,9 +165,12 @@ impl Catalogue {
     /// Moves `passed` up to the highest `retain` blocks, or beyond any that leave from among them,
     /// and notes what was missed on the way.
     fn pass(&mut self, now: Time, leaving: &[u64], gaps: &mut Vec<(u64, u64)>) {
-        let Some(&edge) = self.listings.keys().nth_back(self.retain - 1) else { return };
-        let beyond = leaving.last().and_then(|&last| self.listings.keys().find(|&&it| it > last));
-        let edge = beyond.map_or(edge, |&beyond| beyond.max(edge));
+        let top = self.top();
+        let mut heights = self.listings.range(..=top).map(|(&height, _)| height);
+        let Some(edge) = heights.clone().nth_back(self.retain - 1) else { return };
+        let last = leaving.iter().rfind(|&&height| height <= top);
+        let beyond = last.and_then(|&last| heights.find(|&height| height > last));
+        let edge = beyond.map_or(edge, |beyond| beyond.max(edge));
         if edge <= self.passed {
             return;
         }
@@ -154,39 +195,8 @@ impl Catalogue {
             self.passed = height;
         }
         if shared {
-            self.floor = self.floor.max(self.passed);
+            self.floors.shared = self.floors.shared.max(self.passed);
         }
-    }
-
-    /// Whether a producer's headers have come so fast that some left before their blocks came.
-    pub fn has_overflowed(&self, producer: &[u8; 32]) -> bool {
-        self.floors.get(producer).is_some_and(|floor| floor.listed > floor.on_disk)
-    }
-
-    /// Refuses an owner's heights up to this one from now on.
-    pub(super) fn close(&mut self, owner: Owner, height: u64, on_disk: bool) {
-        if let Owner::Producer(key) = owner {
-            let floor = self.floors.entry(key).or_default();
-            floor.listed = floor.listed.max(height);
-            floor.on_disk = floor.on_disk.max(if on_disk { height } else { 0 });
-        }
-        // A new roster may have dealt the past to others, who must not get it delivered again.
-        if owner == Owner::Anyone || (on_disk && self.roster.owner_of(height) != owner) {
-            self.floor = self.floor.max(height);
-        }
-    }
-
-    /// Raises the shared floor if the roster has dealt the past anew. A floor's own height may have
-    /// stayed with its producer by chance, so the blocks that are still kept are witnesses too.
-    pub(super) fn close_redealt(&mut self) {
-        let pruned = self.floors.iter().map(|(&key, floor)| (floor.on_disk, key));
-        let pruned = pruned.filter(|&(height, _)| height > 0);
-        let kept = self.listings.iter().filter(|(_, listing)| listing.delivered);
-        let kept = kept.map(|(&height, it)| (height, it.header.fields().producer));
-        let redealt = (pruned.clone().chain(kept))
-            .filter(|&(height, key)| self.roster.owner_of(height) != Owner::Producer(key));
-        let up_to = redealt.max().min(pruned.max());
-        self.floor = self.floor.max(up_to.map_or(0, |(height, _)| height));
     }
 
     /// Where the far future begins, if all producers share one floor, the far future has had its

@@ -80,7 +80,9 @@ impl<S: Suite> Mesh<S> {
             listed.find(|header| header.producer == key).map_or(0, |header| header.height);
         let signing = self.producing.signing.last().copied().unwrap_or(0);
         // Below the window, no neighbour could have told it that it had signed this height before.
-        let is_open = self.catalogue.lacks(height) && self.catalogue.has_place_for(height);
+        let is_open = self.catalogue.lacks(height)
+            && (self.catalogue.has_place_for(height)
+                || (self.catalogue.may_be_current(height) && self.would_have_heard_of(height)));
         if height <= newest_own.max(signing) || !is_open {
             return Err(PublishError::BadHeight);
         }

@@ -14,7 +14,7 @@ use toml::Spanned;
 use self::schedule::OwnSchedule;
 pub use self::{
     member::{Member, MemberFault},
-    schedule::{Owner, Schedule},
+    schedule::{Owner, Rotation, Schedule, Seat},
     succession::SuccessionError,
 };
 

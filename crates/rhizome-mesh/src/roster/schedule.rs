@@ -1,5 +1,6 @@
 //! Who may produce which height.
 
+use std::num::{NonZeroU32, NonZeroU64};
 use std::{borrow::Cow, fmt, sync::Arc};
 
 use rhizome_link::PeerId;
@@ -32,6 +33,45 @@ pub enum Owner {
     Anyone,
     /// Only the producer with this key may sign it.
     Producer([u8; 32]),
+    /// Whoever has this seat.
+    Seat(Seat),
+}
+
+/// Turns among a fixed number of producers, whoever they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rotation {
+    /// The first height that it covers. Turns are counted from height 1 all the same.
+    pub since: u64,
+    /// Heights in one turn.
+    pub length: NonZeroU64,
+    /// Turns in one round.
+    pub seats: NonZeroU32,
+}
+
+/// One producer's heights in a [`Rotation`], which can be told without the roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Seat {
+    /// The turns that it is part of.
+    pub rotation: Rotation,
+    /// Which turn of each round it has.
+    pub index: u32,
+}
+
+impl Rotation {
+    pub(crate) fn seat_at(self, height: u64) -> Option<Seat> {
+        let turn = height.checked_sub(1).filter(|_| height >= self.since)? / self.length;
+        Some(Seat { rotation: self, index: (turn % NonZeroU64::from(self.seats)) as u32 })
+    }
+}
+
+impl Seat {
+    /// A seat that has no height below this one.
+    pub(crate) fn from_height(since: u64) -> Seat {
+        Seat {
+            rotation: Rotation { since, length: NonZeroU64::MIN, seats: NonZeroU32::MIN },
+            index: 0,
+        }
+    }
 }
 
 /// See [`Roster::with_schedule`].
@@ -88,6 +128,24 @@ impl Roster {
             }
         };
         key.map_or(Owner::Anyone, Owner::Producer)
+    }
+
+    /// The seat that has a height, if the roster's own turns deal it to one producer among several.
+    pub(crate) fn seat_of(&self, height: u64) -> Option<Seat> {
+        let (None, Schedule::Turns { length }, true) =
+            (&self.own_schedule, self.schedule, self.deals_heights())
+        else {
+            return None;
+        };
+        let with_terms = if self.has_terms { &self.producers[..] } else { &[] };
+        let changes = with_terms.iter().map(|&id| self.member(id)).flat_map(|member| {
+            [member.first_height, member.last_height.and_then(|last| last.checked_add(1))]
+        });
+        // It also starts anew at each power of two, so that a great leap does not close all below.
+        let doubled = 1 << height.checked_ilog2()?;
+        let since = changes.flatten().filter(|&change| change <= height).fold(doubled, u64::max);
+        let seats = NonZeroU32::new(self.in_office(height).len() as u32)?;
+        Rotation { since, length: NonZeroU64::new(length)?, seats }.seat_at(height)
     }
 
     /// At most `most` distinct producers that may sign a block after `newest_height`, soonest first.

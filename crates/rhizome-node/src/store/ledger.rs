@@ -110,6 +110,9 @@ impl Ledger {
                 if highest.is_none_or(|highest| highest.height <= pruned.height) {
                     self.pruned.insert(pruned.owner, record.index);
                 }
+                if pruned.owner == Owner::Anyone {
+                    self.forget_floors_below(record.floor);
+                }
             }
             Fact::CutOff(cut_off) => drop(self.cut_offs.insert(cut_off.key, record.index)),
             Fact::Lifted { key } => drop(self.cut_offs.remove(key)),
@@ -119,6 +122,12 @@ impl Ledger {
         self.delivered.retain(|&height, _| height > record.floor);
         self.signed.retain(|&height, _| height > record.floor);
         self.records.insert(record.index, record);
+    }
+
+    fn forget_floors_below(&mut self, floor: u64) {
+        let mut pruned = std::mem::take(&mut self.pruned);
+        pruned.retain(|_, index| self.prune(index).is_none_or(|pruned| pruned.height >= floor));
+        self.pruned = pruned;
     }
 
     fn forget_old(&mut self) {

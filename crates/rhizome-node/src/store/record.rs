@@ -8,7 +8,7 @@
 //! ```
 
 use bytes::{Buf, BufMut, Bytes};
-use rhizome_mesh::{CutOff, Owner, Pruned};
+use rhizome_mesh::{CutOff, Owner, Pruned, Rotation, Seat};
 
 pub const SLOT: usize = 512;
 const CHECKSUM: usize = 16;
@@ -90,11 +90,22 @@ impl Record {
             }
             Fact::Signed(header) => put_header(&mut slot, 3, header),
             Fact::Pruned(Pruned { height, owner, passed }) => {
-                slot.put_u8(if *owner == Owner::Anyone { 7 } else { 8 });
+                slot.put_u8(match owner {
+                    Owner::Anyone => 7,
+                    Owner::Producer(_) => 8,
+                    Owner::Seat(_) => 9,
+                });
                 slot.put_u64_le(*height);
                 slot.put_u64_le(*passed);
-                if let Owner::Producer(key) = owner {
-                    slot.put_slice(key);
+                match owner {
+                    Owner::Anyone => {}
+                    Owner::Producer(key) => slot.put_slice(key),
+                    Owner::Seat(Seat { rotation, index }) => {
+                        slot.put_u64_le(rotation.since);
+                        slot.put_u64_le(rotation.length.get());
+                        slot.put_u32_le(rotation.seats.get());
+                        slot.put_u32_le(*index);
+                    }
                 }
             }
             Fact::CutOff(CutOff { key, reason, bad_pieces }) => {
@@ -128,10 +139,14 @@ impl Record {
             }),
             5 => Fact::Lifted { key: array(body)? },
             6 => Fact::Skipped { from: number(body)?, to: number(body)? },
-            kind @ (7 | 8) => Fact::Pruned(Pruned {
+            kind @ 7..=9 => Fact::Pruned(Pruned {
                 height: number(body)?,
                 passed: number(body)?,
-                owner: if kind == 7 { Owner::Anyone } else { Owner::Producer(array(body)?) },
+                owner: match kind {
+                    7 => Owner::Anyone,
+                    8 => Owner::Producer(array(body)?),
+                    _ => Owner::Seat(seat(body)?),
+                },
             }),
             _ => return None,
         };
@@ -209,6 +224,15 @@ fn header(body: &mut &[u8]) -> Option<Header> {
         hash: array(body)?,
         signed: Bytes::copy_from_slice(tail(body)?),
     })
+}
+
+fn seat(body: &mut &[u8]) -> Option<Seat> {
+    let rotation = Rotation {
+        since: number(body)?,
+        length: number(body)?.try_into().ok()?,
+        seats: body.try_get_u32_le().ok()?.try_into().ok()?,
+    };
+    Some(Seat { rotation, index: body.try_get_u32_le().ok()? })
 }
 
 fn number(body: &mut &[u8]) -> Option<u64> {

@@ -91,6 +91,7 @@ impl<S: Suite> Mesh<S> {
         self.catching_up.quorum_at = self.catching_up.quorum_at.min(now);
         if self.catching_up.synced_at.is_none() && !pending {
             self.catching_up.synced_at = Some(now);
+            self.catching_up.synced_to = self.status().newest_known.unwrap_or(0);
             self.catching_up.tell_soon();
         }
     }
@@ -121,6 +122,19 @@ impl<S: Suite> Mesh<S> {
         }
         let answered = self.peers.iter().filter(|(_, peer)| peer.holdings.is_some()).count();
         Err(NotReady::Syncing { answered: answered.min(self.quorum() - 1), needed: self.quorum() })
+    }
+
+    /// Whether a block from before this node's start would be listed, though runaways have filled
+    /// the window above it: nothing was so high then, or a quorum still holds many just below it.
+    pub(in crate::mesh) fn would_have_heard_of(&self, height: u64) -> bool {
+        let retain = self.config.retain_blocks;
+        let is_widely_held = |&below: &u64| {
+            let told = self.peers.iter().filter_map(|(_, peer)| peer.holdings.as_ref());
+            told.filter(|told| told.0.holds(below)).count() >= self.quorum()
+        };
+        let just_below = height.saturating_sub(retain as u64)..height;
+        height > self.catching_up.synced_to
+            || just_below.filter(is_widely_held).count() >= retain / 2
     }
 
     pub(in crate::mesh) fn is_on_offer(&self, height: u64) -> bool {

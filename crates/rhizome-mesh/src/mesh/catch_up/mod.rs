@@ -29,6 +29,8 @@ pub(super) struct CatchingUp {
     quorum_at: Time,
     /// When this node first knew how far the mesh had got.
     synced_at: Option<Time>,
+    /// The highest height that it knew of then.
+    synced_to: u64,
     told_version: u64,
     tell_at: Time,
     repeats: u8,
@@ -62,6 +64,7 @@ impl CatchingUp {
             first_answer: Time::MAX,
             quorum_at: Time::MAX,
             synced_at: None,
+            synced_to: u64::MAX,
             told_version: 0,
             tell_at: now,
             repeats: 0,

@@ -1,6 +1,6 @@
 //! What the store keeps, for how long, and what it says about the rest.
 
-use rhizome_mesh::{CutOff, Owner, Pruned};
+use rhizome_mesh::{CutOff, Owner, Pruned, Rotation, Seat};
 
 use super::{TestBlock, delivered, entries, open, story};
 use crate::entry::CursorError;
@@ -24,6 +24,20 @@ fn a_pruned_height_is_never_delivered_again() {
     (1..=50).for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
     assert_eq!(store.ledger().seq(), 50);
     assert_eq!(store.read(47), Err(ReadError::NotHeld));
+}
+
+#[test]
+fn a_seats_floor_is_remembered_until_the_shared_one_passes_it() {
+    let (disk, store) = delivered([]);
+    let (length, seats) = (4.try_into().unwrap(), 3.try_into().unwrap());
+    let seat = |index| Owner::Seat(Seat { rotation: Rotation { since: 2, length, seats }, index });
+    let floors = [(5, seat(1)), (900, seat(2)), (100, Owner::Anyone)]
+        .map(|(height, owner)| Pruned { height, owner, passed: 1 });
+    floors.into_iter().for_each(|pruned| store.prune(pruned).unwrap());
+    (0..20).for_each(|key| store.lift_cut_off([key; 32]).unwrap());
+
+    let remembered = open(&disk).ledger().pruned();
+    assert_eq!(floors.map(|floor| remembered.contains(&floor)), [false, true, true]);
 }
 
 #[test]

@@ -1,5 +1,9 @@
 //! The window when producers take turns, and some of them sign all their future ones.
 
+mod crowds;
+mod rosters;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,21 +13,28 @@ use rhizome_link::Time;
 use super::window::places;
 use super::{Catalogue, State};
 use crate::wire::{Frame, Holdings};
-use crate::{Event, Header, Identity, Member, Owner, Recovered, Ristretto, Roster, Schedule};
+use crate::{
+    Event, Header, Identity, Member, Owner, Pruned, Recovered, Ristretto, Roster, Schedule,
+    SignedHeader,
+};
+
+fn identity(number: u16) -> Identity {
+    Identity::from_secret(blake3::hash(&number.to_le_bytes()).into())
+}
 
 /// Producers 1 to `producers` take turns, and 1 has height 1.
 fn roster(producers: u8) -> Arc<Roster> {
-    let member = |n| {
-        let address = ([127, 0, 0, n], 7400).into();
-        Member::producer(&Identity::from_secret([n; 32]), address, 1500).unwrap()
-    };
-    let members = (1..=producers).map(member).collect();
-    Arc::new(Roster::new("test", 1500, 1000, Schedule::Turns { length: 1 }, members).unwrap())
+    roster_of(1..=producers.into(), 1)
+}
+
+fn roster_of(producers: impl Iterator<Item = u16>, length: u64) -> Arc<Roster> {
+    let member = |n| Member::producer(&identity(n), ([127, 0, 0, 1], n).into(), 1500).unwrap();
+    let members = producers.map(member).collect();
+    Arc::new(Roster::new("test", 1500, 1000, Schedule::Turns { length }, members).unwrap())
 }
 
 /// A node among producers that take turns.
 struct Node {
-    producers: u8,
     catalogue: Catalogue,
     now: Time,
     gaps: Vec<(u64, u64)>,
@@ -36,16 +47,50 @@ impl Node {
     }
 
     fn among(producers: u8, retain: usize) -> Node {
+        Node::with(roster(producers), retain)
+    }
+
+    fn with(roster: Arc<Roster>, retain: usize) -> Node {
         let (now, disk) = (Time::ZERO, Recovered::default());
-        let catalogue = Catalogue::new(now, &disk, roster(producers), retain);
-        Node { producers, catalogue, now, gaps: vec![], disk }
+        let catalogue = Catalogue::new(now, &disk, roster, retain);
+        Node { catalogue, now, gaps: vec![], disk }
+    }
+
+    /// What a disk remembers of the pruned blocks: each owner's highest, above the shared floor.
+    fn remembered(&self) -> Vec<Pruned> {
+        let mut pruned = self.disk.pruned.clone();
+        pruned.sort_by_key(|pruned| pruned.height);
+        let highest: BTreeMap<_, _> = pruned.into_iter().map(|it| (it.owner, it)).collect();
+        let floor = highest.get(&Owner::Anyone).map_or(0, |pruned| pruned.height);
+        highest.into_values().filter(|pruned| pruned.height >= floor).collect()
+    }
+
+    fn change_roster(&mut self, roster: Arc<Roster>, restart: bool) {
+        let held: Vec<_> = self.catalogue.newest_first().map(|it| it.header.clone()).collect();
+        let is_disowned = |header: &&SignedHeader| {
+            let producer = roster.find(&header.fields().producer);
+            producer.is_none_or(|id| !roster.may_produce(id, header.height()))
+        };
+        let disowned: Vec<_> = held.iter().filter(is_disowned).map(SignedHeader::height).collect();
+        if restart {
+            let disk = Recovered { held, pruned: self.remembered(), ..Recovered::default() };
+            self.catalogue = Catalogue::new(self.now, &disk, roster, self.catalogue.retain);
+        } else {
+            self.catalogue.set_roster(roster);
+        }
+        self.catalogue.set_disowned(&disowned);
+        self.trim();
     }
 
     /// Half a second passes, and a block is listed and perhaps delivered.
     fn hear(&mut self, height: u64, state: State) {
-        assert!(self.catalogue.lacks(height), "height {height} is refused");
-        let seat = (height - 1) % u64::from(self.producers);
-        let identity = Identity::from_secret([1 + seat as u8; 32]);
+        self.now += Duration::from_millis(500);
+        self.hear_at_once(height, state);
+    }
+
+    fn header(&self, height: u64) -> SignedHeader {
+        let roster = &self.catalogue.roster;
+        let identity = identity(roster.member(roster.upcoming(height - 1, 1)[0]).address.port());
         let header = Header {
             network: [0; 32],
             producer: identity.key(),
@@ -56,10 +101,18 @@ impl Node {
             generators: [0; 32],
             hash: [0; 32],
         };
-        self.now += Duration::from_millis(500);
-        self.catalogue.insert(self.now, header.sign::<Ristretto>(&identity));
+        header.sign::<Ristretto>(&identity)
+    }
+
+    fn hear_at_once(&mut self, height: u64, state: State) {
+        assert!(self.catalogue.lacks(height), "height {height} is refused");
+        self.catalogue.insert(self.now, self.header(height));
         self.catalogue.set_state(height, state);
         self.catalogue.note_live(self.now, height);
+        self.trim();
+    }
+
+    fn trim(&mut self) {
         let mut events = Vec::new();
         self.catalogue.trim(self.now, [0; 32], &mut events);
         for event in events {
@@ -103,9 +156,9 @@ fn a_pruned_height_stays_closed_after_a_restart_even_if_it_is_dealt_to_another()
     let mut node = Node::new(8);
     for height in 1..=72 {
         node.hear(height, State::Held);
-        // A disk remembers the blocks that it holds, and only the last that each producer lost.
+        // A disk remembers the blocks that it holds, and only the last that each owner lost.
         let held = node.catalogue.newest_first().map(|listing| listing.header.clone()).collect();
-        let pruned = node.disk.pruned.iter().rev().take(2).copied().collect();
+        let pruned = node.remembered();
         let disk = Recovered { held, pruned, ..Recovered::default() };
         for producers in 1..=4 {
             let restarted = Catalogue::new(Time::ZERO, &disk, roster(producers), 8);
@@ -139,7 +192,7 @@ fn shares(newest_first: impl Iterator<Item = (usize, u32)>) -> [usize; 3] {
     let (classes, producers): (Vec<_>, Vec<_>) = newest_first.unzip();
     let blocks = (1..u64::MAX).rev().zip(producers.into_iter().map(|it| producer(it.into())));
     let mut shares = [0; 3];
-    for (class, has_place) in classes.into_iter().zip(places(128, blocks)) {
+    for (class, has_place) in classes.into_iter().zip(places(128, blocks, |_| None)) {
         shares[class] += usize::from(has_place);
     }
     shares
@@ -155,7 +208,8 @@ fn kept_of_honest(producers: u64, hostile: u64, turn: u64, rounds_apart: u64) ->
         heights.extend((1..=hostile * turn).map(|at| present + ahead * rounds_apart * round + at));
     }
     heights.reverse();
-    let places = places(128, heights.iter().map(|&height| (height, producer(in_turn(height)))));
+    let places =
+        places(128, heights.iter().map(|&height| (height, producer(in_turn(height)))), |_| None);
     assert!(places.iter().filter(|&&has_place| has_place).count() <= 224);
     let honest = heights.into_iter().zip(places).filter(|&(height, _)| in_turn(height) >= hostile);
     honest.take_while(|&(_, has_place)| has_place).count()
@@ -178,7 +232,7 @@ fn two_percent_of_thousands_of_producers_leave_the_others_94_blocks() {
 fn the_last_blocks_of_thousands_of_dead_producers_leave_the_living_their_newest_64() {
     let living = (0..200).map(|age| (3000 * (200 - age), producer(0)));
     let dead = (1..3000).rev().map(|height| (height, producer(height)));
-    assert!(places(128, living.chain(dead))[..64].iter().all(|&has_place| has_place));
+    assert!(places(128, living.chain(dead), |_| None)[..64].iter().all(|&has_place| has_place));
 }
 
 #[test]
