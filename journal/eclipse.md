@@ -120,3 +120,10 @@ A neighbour that has had nothing from the rest of the mesh, when others have had
 three quarters of its credit for that block. In twelve simulated seeds that block's p99 fell from 1,001 to 949 ms on average,
 and the target did not move. The simulator never showed anything as slow as the real run, so this may not be the whole cause.
 The one real run after the change held, at 1,081 ms. Two lying neighbours could make a slow honest one seem stranded, which costs time only.
+
+## Framing a root
+
+Statuses count pieces and manifests before they are checked. In a test, 40 junk pieces and a forged manifest made an honest root claim a
+generation that had not been sent, and the producer replaced it as a liar. Forgiving a claim that is withdrawn would let real liars off.
+Reporting only proven rank to the producer would make it send top-ups that nobody needs. So a node holds back one thing: that a
+generation is whole, if none of it came from the producer, until its pieces and manifest are checked.

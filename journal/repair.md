@@ -124,6 +124,12 @@ failed. One had earned that by being paused. It came back, exchanged pieces, and
 its seat too. Now a seat is freed only by silence, a cut-off, or the node expelling the peer for what it did on that link.
 The seed passed again on later code without this, by a shift of timing, so we proved the fix on the commit that failed.
 
+A test with one node among thirteen scripted peers showed two more. The seats went with the block when it left memory, 1.5 s after
+the last order, and a newcomer was then served from disk while the block was still live. A block now stays for its 4 s. And
+pieces that a peer without a seat sent unasked were used. They are now checked, so that a polluter is still cut off, and then dropped.
+We left it that a silent or expelled peer frees its seat: the promise allows replacements after a fault, and a node
+that had to keep twelve withholders would miss the block.
+
 ## A fault that was not one
 
 Three fault mixes had a block take 3.7-6.7 s after many nodes had gone down, and we took it for slow

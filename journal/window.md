@@ -126,5 +126,8 @@ above the newest block of the hindmost producer that was heard from in the last 
 lagging, nobody waits for it once a third of all producers, or the window, are ahead of it. A producer that is
 silent for longer looks dead, and its turns are reported; if it comes back, its blocks are delivered.
 
+A hole was reported at the second of two looks 20 s apart, and an offer could hide it for three tries before that: up to 56 s in the audit, against a
+limit of 60. A node now looks every second and reports a hole that is 20 s old, counting from before any offer hid it. A test holds that to 40 s.
+
 `GET` used to ask only whether a header was listed, and so said "being fetched" for ever of a block that the same node
 had reported as a gap. It now says 410 once the gap is in the log, unless a neighbour that is still believed offers the block.

@@ -6,6 +6,7 @@
 
 mod catch_up;
 mod clean;
+mod confirmed;
 mod cut_off;
 mod detail;
 mod fair;
@@ -84,6 +85,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
         limits: vec![
             ("neighbours", neighbours::judge(&history)),
             ("footprint", footprint::judge(&history, &usage)),
+            ("confirmed", confirmed::judge(&history)),
         ],
         warnings,
     }

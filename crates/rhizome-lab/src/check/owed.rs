@@ -5,7 +5,7 @@ use crate::plan::NodeId;
 use crate::record::Outcome;
 
 /// A node must have been running and reachable for this long before a publish...
-const SETTLED: u64 = 4 * SECOND;
+pub(super) const SETTLED: u64 = 4 * SECOND;
 /// ...and stay so for this long after it.
 pub(super) const DEADLINE: u64 = 1_500 * MILLISECOND;
 /// How long after a partition begins its grace lasts.

@@ -128,6 +128,23 @@ fn a_surplus_breaks_lean_at_twenty_percent_loss_only() {
 }
 
 #[test]
+fn a_producer_that_has_its_copies_and_does_not_confirm_breaks_it() {
+    let unconfirmed = || {
+        Run::new(4, 3).edit(|record| {
+            if let Fact::Published { height: 2, outcome, .. } = &mut record.fact {
+                *outcome = Outcome::Unknown;
+            }
+        })
+    };
+    Run::new(4, 3).holds("confirmed");
+    unconfirmed().breaks("confirmed", "did not confirm block 2");
+    unconfirmed().kill(1, 23.0).breaks("confirmed", "did not confirm block 2");
+    unconfirmed().kill(1, 23.0).kill(2, 23.0).holds("confirmed");
+    unconfirmed().kill(0, 23.0).holds("confirmed");
+    unconfirmed().omit(|node, height| node > 1 && height == 2).holds("confirmed");
+}
+
+#[test]
 fn a_greedy_node_breaks_the_footprint() {
     let run = |cpu_ms, rss_mib| {
         let usage = Fact::Usage { node: 1, cpu_ms, rss_mib: Some(rss_mib), disk_mib: None };

@@ -175,6 +175,23 @@ fn blocks_that_trickle_do_not_hold_up_catch_up() {
 }
 
 #[test]
+fn a_block_that_trickles_does_not_keep_a_starting_node_from_being_ready() {
+    let mut world = World::<Hollow>::new(128);
+    world.restart(1, false);
+    let (header, bytes) = hostile_block::<Hollow>(1, 8 * MIB);
+    let offer = Frame::Holdings(Holdings { synced: true, heights: vec![(1, true)] }).to_vec();
+    for second in 0..30 {
+        world.send(0, 1, &offer);
+        world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
+        let part = Part::new::<Hollow>(&header, &bytes, second as usize);
+        world.send(0, 1, &part.piece_frames::<Hollow>(&[0; 32], 1, second)[0]);
+        world.run(1000);
+        assert!(second != 10 || world.nodes[1].mesh.readiness(world.now).is_err());
+    }
+    assert_eq!(world.nodes[1].mesh.readiness(world.now), Ok(()));
+}
+
+#[test]
 fn failed_blocks_that_are_announced_as_live_again_do_not_hold_up_catch_up() {
     catches_up_despite(|world, (header, _)| {
         let round = world.now.as_nanos() / 500_000_000;
@@ -253,6 +270,43 @@ fn a_neighbour_that_claims_to_hold_a_lost_block_does_not_silence_its_gap() {
         world.run(1000);
     }
     assert_eq!(world.nodes[1].gaps, [(1, 1)]);
+}
+
+/// A node has a minute to report it.
+#[test]
+fn a_lost_block_is_reported_within_40_s_whenever_it_is_lost_and_offered() {
+    for (lost_at_s, offered_every_s) in [(0, 1), (9, 1), (12, 1), (21, 1), (3, 19)] {
+        let mut world = World::<Hollow>::new(128);
+        world.run(lost_at_s * 1000);
+        world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
+        world.publish(0, 2, 1000);
+        for second in 0..40 {
+            let heights = vec![(1, second % offered_every_s == 0)];
+            world.send(0, 1, &Frame::Holdings(Holdings { synced: true, heights }).to_vec());
+            world.run(1000);
+        }
+        assert_eq!(world.nodes[1].gaps, [(1, 1)], "lost at {lost_at_s} s");
+    }
+}
+
+#[test]
+fn junk_cannot_make_an_honest_root_claim_what_the_producer_has_not_sent() {
+    let mut world = World::<Hollow>::new(128);
+    world.run(3000);
+    world.publish(0, 1, 8 * MIB);
+    world.run(20);
+    let (header, bytes) = world.blocks[0].clone();
+    let part = Part::new::<Hollow>(&header, &bytes, 200);
+    let mut forged = part.manifest_frame();
+    *forged.last_mut().unwrap() ^= 1;
+    // Its workers are busy for a moment.
+    world.nodes[1].jobs_wait = true;
+    part.piece_frames::<Hollow>(&[0; 32], 40, 0).iter().for_each(|junk| world.send(0, 1, junk));
+    world.send(0, 1, &forged);
+    world.run(40);
+    world.nodes[1].jobs_wait = false;
+    world.run(1500);
+    assert!(world.nodes[1].delivered.contains_key(&1) && trust(&world)[0] > 0.5);
 }
 
 #[test]

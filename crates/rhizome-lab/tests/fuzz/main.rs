@@ -5,6 +5,7 @@ mod frames;
 mod mesh;
 #[path = "../../../../fuzz/replay.rs"]
 mod replay;
+mod seats;
 mod spares;
 mod world;
 

@@ -38,6 +38,8 @@ pub(crate) struct Generation<S: Suite> {
     /// When its supplier first said that it had most of it.
     pub claimed_at: Time,
     pub last_arrival: Option<Arrival>,
+    /// A piece of it has come from the producer itself.
+    pub is_dealt: bool,
 }
 
 pub(crate) enum Stock<S: Suite> {
@@ -100,6 +102,7 @@ impl<S: Suite> Generation<S> {
             offered_at: Time::MAX,
             claimed_at: Time::MAX,
             last_arrival: None,
+            is_dealt: false,
         }
     }
 

@@ -180,6 +180,10 @@ impl<S: Suite> Mesh<S> {
                 }
             };
             let Some(block) = find(&mut self.blocks, origin.block) else { continue };
+            let slot = self.peers.slot_of(origin.sender);
+            if origin.ticket.is_none() && slot.is_some_and(|slot| block.shuts_out(now, slot)) {
+                continue;
+            }
             let state = &mut block.generations[origin.generation];
             // What seemed surplus is not, if false pieces had taken its place and are gone now.
             let ticket = origin.ticket.or_else(|| state.count(S::row_coefficients(&piece)));

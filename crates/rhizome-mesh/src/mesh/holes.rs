@@ -4,6 +4,7 @@
 //! is a gap. The rest was skipped, unless a producer lost its disk before its header got out. Nobody
 //! can tell those two apart, so a skip is reported too, as such. A block that turns up is delivered.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rhizome_link::Time;
@@ -12,17 +13,24 @@ use super::Mesh;
 use crate::catalogue::State;
 use crate::{Event, Suite};
 
-/// A hole is reported at the second look that finds it unchanged: well inside the minute that a
-/// node has to catch up. The hole below a far-future height shrinks with each honest block.
-const LOOK_EVERY: Duration = Duration::from_secs(20);
+/// A hole is reported once it is this old and unchanged: well inside the minute that a node has to
+/// catch up. The hole below a far-future height shrinks with each honest block.
+const REPORT_AFTER: Duration = Duration::from_secs(20);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// An offer is only a neighbour's word. After this many tries in vain it no longer hides a hole.
 const BELIEVE_FOR_TRIES: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Holes {
     next_look: Time,
-    /// The first and last height of each at the last look, and whether it has been reported.
-    seen: Vec<((u64, u64), bool)>,
+    /// By first and last height. One that an offer hides for a while does not start afresh.
+    seen: BTreeMap<(u64, u64), Hole>,
+}
+
+struct Hole {
+    first_seen: Time,
+    last_seen: Time,
+    is_reported: bool,
 }
 
 impl<S: Suite> Mesh<S> {
@@ -31,12 +39,14 @@ impl<S: Suite> Mesh<S> {
             return;
         }
         self.holes.next_look = now + LOOK_EVERY;
-        let (frontier, earlier) =
-            (self.catalogue.frontier(now), std::mem::take(&mut self.holes.seen));
+        self.holes.seen.retain(|_, hole| now - hole.last_seen <= REPORT_AFTER);
+        let frontier = self.catalogue.frontier(now);
         for (from, to) in self.find_holes() {
-            let reported = earlier.iter().find(|(hole, _)| *hole == (from, to)).map(|hole| hole.1);
-            let is_due = reported == Some(false) && to <= frontier;
-            if is_due {
+            let new = Hole { first_seen: now, last_seen: now, is_reported: false };
+            let hole = self.holes.seen.entry((from, to)).or_insert(new);
+            hole.last_seen = now;
+            if !hole.is_reported && now - hole.first_seen >= REPORT_AFTER && to <= frontier {
+                hole.is_reported = true;
                 let named = self.header(to + 1).map_or(to, |next| next.fields().previous);
                 let last_block = named.max(self.catalogue.before(to + 1)).max(from - 1);
                 if last_block >= from {
@@ -46,7 +56,6 @@ impl<S: Suite> Mesh<S> {
                     self.events.push_back(Event::Skipped { from: last_block + 1, to });
                 }
             }
-            self.holes.seen.push(((from, to), is_due || reported == Some(true)));
         }
     }
 

@@ -29,21 +29,27 @@ impl<S: Suite> Mesh<S> {
         let producer = self.committer_of(header.fields())?;
         loop {
             let bytes: usize = self.blocks.values().map(|block| block.header.block_len()).sum();
-            let room = self.blocks.len() < MAX_BLOCKS && bytes + header.block_len() <= MAX_BYTES;
+            if self.blocks.len() < MAX_BLOCKS && bytes + header.block_len() <= MAX_BYTES {
+                break;
+            }
             let others = self
                 .blocks
                 .values()
                 .filter(|block| block.own.is_none() || block.stage == Stage::Stored);
             // The producer with the most makes room, so that its headers cannot oust another's block.
             let share = |producer| others.clone().filter(|it| it.producer == producer).count();
+            // Likewise the neighbour that deals in the most stored blocks.
+            let stored = others.clone().filter(|block| block.stage == Stage::Stored);
+            let greed = |slot| stored.clone().filter(|it| it.dealings.get(slot).is_some()).count();
             let idlest = others.clone().min_by_key(|block| {
                 let used_at = block.progress_at.max(block.wanted_at);
-                (Reverse(share(block.producer)), block.stage != Stage::Stored, used_at)
+                let is_stored = block.stage == Stage::Stored;
+                let users = block.dealings.iter().filter(|_| is_stored);
+                let least_greed = users.map(|(slot, _)| greed(slot)).min().unwrap_or(usize::MAX);
+                (Reverse(share(block.producer)), !is_stored, Reverse(least_greed), used_at)
             });
-            match idlest {
-                Some(idlest) if !room => self.close_block(now, idlest.id.height),
-                _ => break,
-            }
+            let Some(idlest) = idlest else { break };
+            self.close_block(now, idlest.id.height);
         }
         self.attempts = self.attempts.wrapping_add(1);
         let id = BlockId { height: header.height(), attempt: self.attempts };
@@ -61,7 +67,8 @@ impl<S: Suite> Mesh<S> {
         for (&height, block) in &self.blocks {
             let idle = now - block.progress_at.max(block.wanted_at);
             match block.stage {
-                Stage::Stored if idle >= LINGER => closed.push(height),
+                // While it is live it stays for the sake of its twelve seats.
+                Stage::Stored if idle >= LINGER && block.age(now).is_none() => closed.push(height),
                 Stage::Gathering
                     if now - block.progress_at >= GIVE_UP_AFTER && block.own.is_none() =>
                 {

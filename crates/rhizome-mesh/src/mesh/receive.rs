@@ -85,8 +85,11 @@ impl<S: Suite> Mesh<S> {
             return false;
         }
 
+        // A thirteenth peer's pieces are not used, but it answers for them like anyone.
+        let is_seated = !block.shuts_out(now, slot);
         let state = &mut block.generations[generation];
-        let ticket = state.count(S::coefficients(&piece));
+        state.is_dealt |= peer.id == block.producer;
+        let ticket = is_seated.then(|| state.count(S::coefficients(&piece))).flatten();
         let urgent = ticket.is_some() && !state.wanted_by.is_empty();
         let origin = Origin { sender: peer.id, block: block.id, generation, ticket };
         let unchecked = Unchecked { origin, binding: head.binding, piece, arrived: now };
@@ -109,7 +112,8 @@ impl<S: Suite> Mesh<S> {
             block.dealings_with(slot).useful += 1;
             block.recount(now, generation);
         }
-        if head.last_run && !block.is_whole(generation) && self.config.tuning.feedback {
+        if is_seated && head.last_run && !block.is_whole(generation) && self.config.tuning.feedback
+        {
             let dealings = block.dealings_with(slot);
             let earlier = dealings.awaited.replace((generation, peer.inbox.run_ends_at()));
             if earlier.is_some_and(|earlier| earlier.0 != generation) {

@@ -121,6 +121,7 @@ impl<S: Suite> Mesh<S> {
             held.for_each(|spare| haves[spare] = Have::default());
         }
         let undealt = block.own.is_some() && hide_undealt(now, block, &mut haves);
+        let unproven = id == block.producer && hide_unproven(block, &mut haves);
         let first = if block.lacking() > 0 { 0 } else { block.sources() };
         for (generation, have) in haves.iter_mut().enumerate().skip(first) {
             if block.generations[generation].is_ordered_from(slot) && block.wants(generation) {
@@ -128,7 +129,7 @@ impl<S: Suite> Mesh<S> {
             }
         }
 
-        let unfinished = block.lacking() > 0 || undealt;
+        let unfinished = block.lacking() > 0 || undealt || unproven;
         let quiet = now - block.progress_at > QUIET;
         let dealings = block.dealings_with(slot);
         let unaware = dealings.heard.is_none() && age.is_some();
@@ -245,6 +246,19 @@ fn date_by_neighbour<S: Suite>(
         let expected = block.header.fields().pace * generation as u32 + since_dealt;
         block.dealings_with(slot).lags.note(lane, in_ms(age) - in_ms(expected));
     }
+}
+
+/// Tells the producer that a generation from others is whole only once that is proven. Else junk
+/// could make this node claim one that is not out yet, which is a lie. Returns whether it hid any.
+fn hide_unproven<S: Suite>(block: &Transfer<S>, haves: &mut [Have]) -> bool {
+    let mut hid = false;
+    for (have, state) in haves.iter_mut().zip(&block.generations) {
+        if !state.is_dealt && have.is_whole(state.shape.pieces) {
+            *have = Have::new(state.proven_rank(), state.manifest.is_some(), false);
+            hid |= !have.is_whole(state.shape.pieces);
+        }
+    }
+    hid
 }
 
 /// Has the producer own up only to generations that it has dealt, or should have by now. Else its

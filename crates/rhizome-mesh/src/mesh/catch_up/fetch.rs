@@ -15,6 +15,9 @@ const MAX_FETCH_BYTES: usize = 64 << 20;
 /// A fetch gives way to another producer's after this many times what those bytes should take.
 const OVERDUE_FACTOR: u32 = 10;
 
+/// Even the slowest link brings more pieces of a block than this in a second.
+const TRICKLE: u64 = 10;
+
 impl<S: Suite> Mesh<S> {
     pub(super) fn start_fetches(&mut self, now: Time) {
         while let Some(height) = self.next_fetch(now) {
@@ -82,6 +85,13 @@ impl<S: Suite> Mesh<S> {
             (MAX_FETCH_BYTES as u64 * 8 / u64::from(self.config.downlink_mbit)) << failures.min(8);
         let allowed = (Duration::from_micros(micros) * OVERDUE_FACTOR).max(LIVE_FOR * 2);
         block.stage == Stage::Gathering && block.own.is_none() && now - block.opened_at > allowed
+    }
+
+    /// Whether an attempt is only being kept alive.
+    pub(super) fn trickles(&self, now: Time, block: &Transfer<S>) -> bool {
+        let pieces = block.haves.iter().map(|have| have.rank() as u64);
+        self.is_overdue(now, block)
+            && pieces.sum::<u64>() < TRICKLE * (now - block.opened_at).as_secs()
     }
 
     /// Whether this node knows of a block at this height and is yet to store it.

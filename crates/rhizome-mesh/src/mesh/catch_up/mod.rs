@@ -7,10 +7,10 @@ mod fetch;
 mod learn;
 mod serve;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rhizome_link::Time;
+use rhizome_link::{PeerId, Time};
 
 use super::Mesh;
 use crate::{NotReady, Suite};
@@ -34,7 +34,8 @@ pub(super) struct CatchingUp {
     told_version: u64,
     tell_at: Time,
     repeats: u8,
-    loading: BTreeSet<u64>,
+    /// The blocks that are being read from disk, and for whom.
+    loading: BTreeMap<u64, PeerId>,
     pub courtesy: Courtesy,
 }
 
@@ -59,7 +60,7 @@ impl Courtesy {
 
 impl CatchingUp {
     pub fn new(now: Time) -> CatchingUp {
-        let loading = BTreeSet::new();
+        let loading = BTreeMap::new();
         CatchingUp {
             first_answer: Time::MAX,
             quorum_at: Time::MAX,
@@ -94,8 +95,8 @@ impl<S: Suite> Mesh<S> {
         self.synced()?;
         let to_be_had = self.catalogue.newest_first().filter(|listing| {
             let height = listing.header.height();
-            let live = self.blocks.get(&height).filter(|block| block.age(now).is_some());
-            let missed = match live {
+            let block = self.blocks.get(&height);
+            let missed = match block.filter(|block| block.age(now).is_some()) {
                 // One that was on its way before this node came was missed, however young it is.
                 // Its age cannot tell, because no header is believed to be old.
                 Some(block) => Some(block.opened_at) <= self.catching_up.synced_at,
@@ -103,7 +104,8 @@ impl<S: Suite> Mesh<S> {
             };
             // A block that nobody can supply must not keep a node unready for ever, nor take the
             // place of one that somebody can.
-            listing.delivered || (missed && listing.failures < 2)
+            let trickles = block.is_some_and(|block| self.trickles(now, block));
+            listing.delivered || (missed && listing.failures < 2 && !trickles)
         });
         match to_be_had.take(READY_WINDOW).filter(|listing| !listing.delivered).count() {
             0 => Ok(()),

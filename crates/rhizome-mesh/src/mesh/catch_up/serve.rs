@@ -32,17 +32,18 @@ impl<S: Suite> Mesh<S> {
         let loading = &mut self.catching_up.loading;
         if haves.any(|(have, _)| have.is_wanted())
             && loading.len() < MAX_LOADS
-            && !loading.contains(&height)
-            && self.peers.get_mut(slot).is_some_and(|peer| peer.loads.take(now))
+            && !loading.contains_key(&height)
+            && let Some(peer) = self.peers.get_mut(slot)
+            && peer.loads.take(now)
         {
-            loading.insert(height);
+            loading.insert(height, peer.id);
             self.events.push_back(Event::Load { height });
         }
     }
 
     /// The disk's answer to [`Event::Load`]. A block that is missing or damaged is fetched again.
     pub fn handle_loaded(&mut self, now: Time, height: u64, stored: Option<Block>) {
-        self.catching_up.loading.remove(&height);
+        let asker = self.catching_up.loading.remove(&height).and_then(|id| self.peers.slot_of(id));
         let Some(listing) =
             self.catalogue.get(height).filter(|listing| listing.state == State::Held)
         else {
@@ -66,6 +67,9 @@ impl<S: Suite> Mesh<S> {
             state.manifest = Manifest::parse(&block.header, generation, manifest);
             state.stock = Stock::Decoded(S::chunk(&bytes, geometry, generation));
             block.recount(now, generation);
+        }
+        if let Some(slot) = asker {
+            block.dealings_with(slot);
         }
         (block.stage, block.decoded) = (Stage::Stored, geometry.sources());
     }

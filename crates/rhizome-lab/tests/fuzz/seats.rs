@@ -1,0 +1,212 @@
+//! One honest producer among thirteen bare overlays, to see whom it exchanges a block's pieces with.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rhizome_lab::hostile::LabSuite;
+use rhizome_lab::{plan::BlockPlan, sim::Hollow};
+use rhizome_link::Class;
+use rhizome_mesh::overlay::Overlay;
+use rhizome_mesh::wire::{Frame, Have};
+use rhizome_mesh::{
+    Block, Config, Event, Identity, Member, Mesh, PeerId, Recovered, SignedHeader, Time,
+};
+
+use crate::frames::{self, Part};
+use crate::world::{IDENTITIES, ROSTER, draft, roster_of};
+
+const HUB: PeerId = PeerId(0);
+const OTHERS: u8 = 13;
+
+struct Star {
+    now: Time,
+    hub: Mesh<Hollow>,
+    others: Vec<Overlay>,
+    stored: BTreeMap<u64, Block>,
+    /// The heights that the hub has read from its disk.
+    loads: Vec<u64>,
+}
+
+fn address(node: u8) -> SocketAddr {
+    ([127, 0, 0, 1], 1 + u16::from(node)).into()
+}
+
+impl Star {
+    /// The hub has eleven neighbours, and the last two overlays keep away.
+    fn new() -> Star {
+        let identity = |node: u8| Identity::from_secret([1 + node; 32]);
+        let member = |node| {
+            Member::producer(&identity(node), address(node), ROSTER.mtu()).expect("a fit MTU")
+        };
+        let (now, roster) = (Time::ZERO, roster_of((0..=OTHERS).map(member).collect()));
+        let other = |node: u8| {
+            let (me, roster) = (PeerId(node.into()), Arc::clone(&roster));
+            let mut it =
+                Overlay::new(now, &identity(node), me, roster, &[HUB], 1 << 30, [node; 32]);
+            let first = u32::from(node <= 11);
+            (first..=OTHERS.into())
+                .map(PeerId)
+                .filter(|&id| id != me)
+                .for_each(|id| it.ban(now, id));
+            it
+        };
+        let others = (1..=OTHERS).map(other).collect();
+        let config = Config {
+            identity: identity(0),
+            roster,
+            uplink_mbit: 300,
+            downlink_mbit: 300,
+            retain_blocks: 128,
+            publish_quorum: 0,
+            publish_copies: 0,
+            tuning: Default::default(),
+        };
+        let hub =
+            Mesh::new(now, config, Recovered::default(), [0; 32]).expect("a sound configuration");
+        let mut star = Star { now, hub, others, stored: BTreeMap::new(), loads: Vec::new() };
+        star.run(10_000);
+        assert_eq!(star.hub.status().neighbours, 11);
+        star
+    }
+
+    fn run(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.now += Duration::from_millis(1);
+            let (now, mut out) = (self.now, Vec::new());
+            self.hub.handle_timeout(now);
+            while let Some(job) = self.hub.poll_job(now) {
+                self.hub.handle_done(now, job.run());
+            }
+            while let Some(event) = self.hub.poll_event() {
+                match event {
+                    Event::Signed { header, .. } => {
+                        self.hub.handle_saved(now, header.height(), true)
+                    }
+                    Event::Complete { block, .. } => {
+                        self.hub.handle_stored(now, block.header.height(), true);
+                        self.stored.insert(block.header.height(), block);
+                    }
+                    Event::Load { height } => {
+                        self.loads.push(height);
+                        self.hub.handle_loaded(now, height, self.stored.get(&height).cloned());
+                    }
+                    _ => {}
+                }
+            }
+            while let Some(transmit) = self.hub.poll_transmit(now, &mut out) {
+                let other = &mut self.others[usize::from(transmit.to.port() - 2)];
+                for datagram in out.chunks_mut(transmit.segment_size) {
+                    other.handle_datagram(now, address(0), datagram);
+                }
+            }
+            for (other, node) in self.others.iter_mut().zip(1..) {
+                other.handle_timeout(now);
+                while other.poll_change().is_some() {}
+                let mut out = Vec::new();
+                while other.poll_transmit(now, &mut out).is_some() {
+                    self.hub.handle_datagram(now, address(node), &mut std::mem::take(&mut out));
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, node: u8, payload: &[u8]) {
+        let (other, mut datagram) = (&mut self.others[usize::from(node - 1)], Vec::new());
+        other.seal(self.now, HUB, Class::Bulk, payload, &mut datagram).expect("a link");
+        self.hub.handle_datagram(self.now, address(node), &mut datagram);
+    }
+
+    /// Whether an overlay gets pieces when it orders a block.
+    fn is_served(&mut self, node: u8, header: &SignedHeader) -> bool {
+        let sent =
+            |hub: &Mesh<Hollow>| hub.counters().pieces_produced + hub.counters().pieces_relayed;
+        let before = sent(&self.hub);
+        for wanted in [true, true, false] {
+            let status = frames::status(header, Have::new(0, true, wanted));
+            self.send(node, &Frame::Status(status).to_vec());
+            self.run(3);
+        }
+        sent(&self.hub) > before
+    }
+
+    /// One overlay leaves in good order, and another takes its slot.
+    fn swap(&mut self, leaves: usize, comes: usize) {
+        self.others[leaves - 1].ban(self.now, HUB);
+        self.others[comes - 1].unban(HUB);
+        let has_joined = |star: &mut Star| star.others[comes - 1].binding_key(HUB).is_some();
+        assert!((0..300).any(|_| (self.run(10), has_joined(self)).1), "it does not get in");
+        self.run(10);
+    }
+}
+
+#[test]
+fn a_live_block_that_twelve_peers_have_finished_with_is_not_served_to_a_thirteenth() {
+    let mut star = Star::new();
+    let (at, size) = (Duration::ZERO, 1000);
+    star.hub
+        .publish(1, Hollow::<true>::block(&BlockPlan { at, height: 1, size, producer: 0 }, 1))
+        .unwrap();
+    star.run(10);
+    let (header, born) = (star.hub.header(1).unwrap().clone(), star.now);
+    assert!((1..=11).all(|node| star.is_served(node, &header)));
+    star.swap(1, 12);
+    assert!(star.is_served(12, &header));
+    star.swap(3, 13);
+    while star.now - born < Duration::from_millis(3000) {
+        star.run(1);
+    }
+    assert!(!star.is_served(13, &header));
+
+    // Whoever still lacks it by now is catching up.
+    star.run(1500);
+    assert!(star.is_served(13, &header));
+}
+
+#[test]
+fn pieces_that_a_thirteenth_peer_sends_unasked_are_not_used() {
+    let mut star = Star::new();
+    let (header, bytes) = draft::<Hollow>(1, 1, 30_000);
+    let header = header.sign::<Hollow>(&IDENTITIES[1]);
+    let part = Part::new::<Hollow>(&header, &bytes, 0);
+    star.send(1, &frames::live_header(&header));
+    star.run(5);
+    star.send(1, &part.manifest_frame());
+    let completes = |star: &mut Star, node: u8, pieces: u8| {
+        let key = star.others[usize::from(node - 1)].binding_key(HUB).unwrap();
+        let frames = part.piece_frames::<Hollow>(&key, pieces, star.now.as_nanos());
+        frames.iter().for_each(|frame| star.send(node, frame));
+        star.run(50);
+        !star.stored.is_empty()
+    };
+    assert!((1..=11).all(|node| !completes(&mut star, node, 1)));
+    star.swap(1, 12);
+    assert!(!completes(&mut star, 12, 1));
+    star.swap(3, 13);
+    assert!(!completes(&mut star, 13, 40));
+    assert!(completes(&mut star, 2, 40));
+}
+
+#[test]
+fn a_neighbour_that_orders_many_stored_blocks_does_not_push_anothers_out_of_memory() {
+    let mut star = Star::new();
+    for height in 1..=30 {
+        star.hub.publish(height, draft::<Hollow>(0, height, 16 << 20).1).unwrap();
+        star.run(1500);
+    }
+    star.run(5000);
+    let order = |star: &mut Star, node: u8, height: u64| {
+        let status = frames::status(star.hub.header(height).unwrap(), Have::new(31, true, true));
+        star.send(node, &Frame::Status(status).to_vec());
+    };
+    for _ in 0..25 {
+        order(&mut star, 1, 1);
+        for _ in 0..10 {
+            (2..=30).for_each(|height| order(&mut star, 2, height));
+            star.run(20);
+        }
+    }
+    assert!(star.loads.len() > 30);
+    assert_eq!(star.loads.iter().filter(|&&height| height == 1).count(), 1);
+}
