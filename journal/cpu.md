@@ -126,3 +126,56 @@ An idle relay was not measured again. It runs no jobs and gathers nothing, so no
 The simulator now charges the new costs of decoding and mixing, the disk write and one `GET`, and 1.7 times its table where it was
 1.5. The factor was fitted to the first row. On the same plan as the second it gives 218 ms, a p50 of 640 and a p99 of 728, where the
 devnet's were 692 to 702 and 761 to 826.
+
+## A second look: 372 ms, and whole blocks late
+
+Two hours later the same command gave 372 ms a block on the idle Xeon, with a p50 of 764 ms and a p99 of 957. Each block arrived
+nearly everywhere at once, but some 250 ms later than others. We suspected a regression and a stalling producer. It was neither.
+
+**The CPU is the host's doing.** We ran old and new nodes in one devnet, every other node of each kind: those of `e3713ac` took 361 ms and
+the newer ones 352. One devnet of 16 nodes took 240 ms, and a minute later 364 (with a profiler on half of them, but the others took
+341). An idle relay went from 0.9 to 1.4 % of a core in that minute, on the same 185 or so wake-ups a second. Here a bare sleep and wake costs
+40 to 75 µs of CPU and a page fault 2 to 4, and a loop of IFMA instructions takes a quarter longer on 32 threads than on 16. We cannot see
+what else the host runs. [On 100 machines](../docs/machines.md) a relay took 214 ms where the simulator charges 218, so its costs stay as they are.
+
+**The late blocks were the disk's.** In a run with slow blocks, storing one took 66 ms at the median and 151 at p99, and in a profile the
+slow blocks were those whose writers were busy with the kernel's request queue. [Writing chunks in the order in which they come](storage.md#forty-nodes-on-one-disk) cured that.
+
+**The producer does not stall.** This is a block's time outside the mesh, in devnets of 40 and of 16 nodes:
+
+| | ms |
+|---|---|
+| Upload, by subtraction | 5 to 13 |
+| Hash, sign and sync, with the first commitments made meanwhile | 8 to 17 |
+| From there to the first manifest or piece on the wire | 0.2 to 0.4 |
+| The uplink idle in the next 400 ms | 0 to 13, and never over 1 in the first 240 |
+| At a receiver: restoring a dozen generations, on average | 7.6 |
+| Hashing | 4.3 |
+| Storing, median of 16 nodes and of 40 | 1.9 and 6.2 |
+
+Hashing ahead or restoring on two workers might each win 3 ms, and we left them.
+
+**Nodes with wide links took on too much.** Routes price a neighbour by the time that a lane takes on its link, so in `uneven-bandwidth` a node
+with 1,000 Mbit/s sent five or six times the block, and once used 0.26 of a core. Now no node offers itself cheaper than one with 300 Mbit/s.
+Orders for late generations still go to whoever can send soonest, so under overload such a node is still used: it sent 6.8 blocks in one run on a saturated machine.
+
+On an idle EPYC with AVX2, 40 nodes, `6e3a559` and `a9f9aaa` in turns:
+
+| | Before | After |
+|---|---|---|
+| Target: p50, ms | 756, 729, 716 | 682, 716, 707 |
+| p99 | 881, 876, 804 | **723, 760, 771** |
+| CPU a block, median node | 402, 371, 363 | 355, 382, 371 |
+| `uneven-bandwidth`: most sent, in blocks | 5.9, 6.4, 5.0 | 4.0, 4.2, 4.6 |
+| Its busiest node, in cores | 0.22, 0.22, 0.20 | 0.20, 0.20, 0.20 |
+| Its p99, ms | 1,201, 1,256, 1,224 | 1,274, 1,245, 1,207 |
+
+Nothing else helped. Each of these ran on half the nodes of a devnet:
+
+- **Prefetching** rows, chunks and commitments. The profile's hottest instructions are loads from memory, so we expected 10 ms. With the halves
+  swapped between two runs, it took 1.2 % more and 2.5 % less.
+- **Huge pages**, again: 394 ms against 387, with 16 page faults a block against 1,700. The first block cost 581 against 450.
+- **Touching 50 MB of heap at the start** took the first block's page faults from 7,100 to 4,500, and no CPU that we could see.
+
+We also tried one buffer for all runs of pieces, and tighter loops for unpacking a chunk and for the check's weighted sum. Profiles before and after showed
+no gain beyond the noise, so none was kept.

@@ -39,6 +39,32 @@ whole step from a verified block to the event took 3.3 ms at the median and 8.9 
 deliveries). One sync would do if the block's file carried the record. We did not try it: it can
 save only that 0.3 ms, and a lost block file would then be a lost delivery.
 
+## Forty nodes on one disk
+
+That script was too kind. Lanes differ by a tenth of a second, so generations arrive far out of order, and each mebibyte was scattered
+over the file. In a devnet of 40 nodes the disk's queue filled, and whole blocks were late by up to 150 ms. A second script had forty
+processes write in such an order, three blocks for each row:
+
+| | Disk requests a block | From the last chunk to the synced log, median ms | CPU, ms |
+|---|---|---|---|
+| Each chunk at its offset | 139 to 152 | 88, 40, 54 | 49, 14, 20 |
+| The same, with `fallocate` | 141 to 145 | 48, 36, 51 | 20, 13, 21 |
+| **Appended as they come** | 28 to 32 | 32, 29, 33 | 9, 6, 8 |
+| The same, with `fallocate` | 26 to 29 | 39, 40, 43 | 6, 8, 7 |
+| The same, with `O_DIRECT` | 36 to 37 | 36, 41, 29 | 3, 4, 3 |
+| With `O_DIRECT` and one sync at the end | 24 to 25 | 45, 41, 34 | 2, 3, 3 |
+
+So a file now holds chunks in the order in which they came, and a table of their places. `O_DIRECT` is cheaper still, but the client's
+read would then go to the disk. The 30 ms that remain looked like bandwidth, forty last mebibytes at once, so batches shrink towards a block's end.
+In the devnet the last step went from 66 ms at the median and 151 at p99 to 6 and 26.
+
+The price is that writing a block again no longer leaves the same file. So a record in doubt is settled before any file is touched, and
+signing leaves a delivered block alone. Each has a test that fails without it.
+
+In one profile the writer then still spent 25 ms a block on getting fresh pages, as the producer does below; in others, 3 to 10. Now the store drops an older block from the
+system's cache as it begins a new one, which can have its pages, and that line of the profile fell to 4 ms. Blocks older than the
+last three are read from the disk.
+
 ## The producer
 
 Writing and syncing 8 MiB took 37 ms, and we first blamed the disk. It was the page cache: 32 ms
