@@ -87,11 +87,14 @@ heard in the last 15 s, and it stays there in a pause. Before any other claim, p
 and the last 24 that came in turn. Those last are what keeps delivery going when the present is wrong, and the next honest block puts it right.
 
 With 60 of 3,000 signing ahead in turns of 2, 3, 4 and 32, at least 94 honest blocks now stay. That is a test of the window alone, with real headers and no network.
-It adds a rule and removes none, and the window is no larger.
+Simulated, five runaways among 52 producers, with turns of 8 and a window of 16, left four owed deliveries undone before, and none now.
+Four with turns of 80 and the full window broke nothing even before. The new rule replaces no other, and the window is no larger.
 
 Two things had to follow. A starting node may drop honest headers before it has heard where the present is, so those are asked for
 again. And a producer refused any height that would have had no place by the old rule, in case it had signed it before it lost its disk. It now also signs if
-the height is above all that it knew when it started, or if a quorum of its neighbours hold 64 of the 128 heights below.
+the height is above all that it knew when it started, or if a quorum of its neighbours hold half of the 128 heights below.
+That is weaker than the old rule in two corners: hostile producers that own so many of those heights can sign them late, and when two
+thirds of all producers are dead the present stops, and blocks a little above it leave while those below stay.
 
 ## What the flood costs
 

@@ -330,21 +330,25 @@ fn several_runaways_among_rotating_producers_hold_no_other_up() {
     }
 }
 
-/// Between them they have more turns in 128 heights each than a window has places. A node comes
-/// back with an empty disk among them.
+/// One turn of each comes to more heights than this small window has places. A relay, and
+/// then the producer at work, come back with empty disks among them.
 #[test]
-#[ignore = "takes minutes; .ci/run includes it"]
+#[ignore = "takes most of a minute; .ci/run includes it"]
 fn runaways_with_long_turns_among_a_crowd_of_producers_hold_no_other_up() {
     let scenario = r#"
         nodes = 52
         producers = 52
-        turn = 80
-        blocks = 12
+        turn = 8
+        blocks = 10
+        retain_blocks = 16
         group = [
-            { count = 4, among = "node:10 node:20 node:21 node:40", hostile = "runaway" },
+            { count = 5, among = "node:10 node:20 node:21 node:22 node:40", hostile = "runaway" },
             { count = 1, among = "node:30", name = "wiped" },
         ]
-        fault = [{ do = "kill", nodes = "wiped", disk = "empty", at_s = 5, for_s = 8 }]
+        fault = [
+            { do = "kill", nodes = "wiped", disk = "empty", at_s = 9, for_s = 4 },
+            { do = "kill", nodes = "node:0", disk = "empty", at_s = 7.5, for_s = 0.3 },
+        ]
     "#;
     let scenario = Scenario::parse(scenario).unwrap();
     let played = survive(&Scenario { block_sizes: vec![SMALL_BLOCK], ..scenario }, Hollow);

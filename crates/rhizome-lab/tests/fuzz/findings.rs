@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use rhizome_lab::{hostile::LabSuite, sim::Hollow};
 use rhizome_mesh::wire::{Frame, Have, Holdings};
-use rhizome_mesh::{Header, Member, NotReady, PeerId, Ristretto, Roster, Schedule, SignedHeader};
+use rhizome_mesh::{
+    Header, Identity, Member, NotReady, PeerId, PublishError, Ristretto, Roster, Schedule,
+    SignedHeader,
+};
 
 use crate::frames::{self, Part};
 use crate::world::{HONEST, IDENTITIES, ROSTER, World, draft, roster_of};
@@ -363,6 +366,45 @@ fn signs_while_behind_on(turn: u64) -> bool {
 fn a_producer_that_signs_faster_than_headers_spread_keeps_no_other_from_starting() {
     assert!(signs_while_behind_on(3));
     assert!(!signs_while_behind_on(1), "it may have signed those heights itself");
+}
+
+#[test]
+fn a_wiped_producer_among_a_crowd_signs_below_the_window_only_where_a_quorum_holds_the_past() {
+    let identity = |seat: u64| Identity::from_secret([1 + seat as u8; 32]);
+    let member = |seat| {
+        let address = ([127, 0, 0, 1], 1 + seat as u16).into();
+        Member::producer(&identity(seat), address, ROSTER.mtu()).unwrap()
+    };
+    let members: Vec<_> = (0..240).map(member).collect();
+    let turns = Schedule::Turns { length: 1 };
+    let roster = Roster::new("fuzz", ROSTER.mtu(), MIB, turns, members.clone()).unwrap();
+    let mut world = World::<Hollow>::new(128);
+    (world.roster, world.publish_quorum) = (roster.into(), 2);
+    world.restart(0, false);
+    world.nodes[1].deaf = true;
+    world.run(5000);
+    for height in (1000..1240).filter(|height| height % 240 != 1) {
+        let seat = (height - 1) % 240;
+        let Member { key, generators, .. } = &members[seat as usize];
+        let generators = Header::name_generators(&world.roster, generators);
+        let header = Header { producer: *key, generators, ..draft::<Hollow>(0, height, 1000).0 };
+        let header = header.sign::<Hollow>(&identity(seat));
+        world.send(0, 0, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
+        world.run(1);
+    }
+    let nothing_new = Frame::Holdings(Holdings { synced: true, heights: vec![] }).to_vec();
+    (0..2).for_each(|which| world.send(which, 0, &nothing_new));
+    world.run(200);
+    let mut signs_if_held_by = |holders: usize| {
+        for which in 0..2 {
+            let heights = (380..=480).rev().map(|height| (height, which < holders)).collect();
+            world.send(which, 0, &Frame::Holdings(Holdings { synced: true, heights }).to_vec());
+        }
+        world.nodes[0].mesh.publish(481, draft::<Hollow>(0, 481, 1000).1)
+    };
+    assert_eq!(signs_if_held_by(0), Err(PublishError::BadHeight));
+    assert_eq!(signs_if_held_by(1), Err(PublishError::BadHeight));
+    assert_eq!(signs_if_held_by(2), Ok(()));
 }
 
 #[test]

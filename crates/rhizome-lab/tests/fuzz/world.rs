@@ -189,7 +189,7 @@ impl<S: LabSuite> World<S> {
     fn deliver(&mut self, from: usize, to: SocketAddr, datagram: &mut [u8]) {
         let to = usize::from(to.port() - 1);
         match self.nodes.get_mut(to) {
-            None if to == 4 => {}
+            None if to >= 4 => {}
             Some(node) if node.deaf => {}
             Some(node) => node.mesh.handle_datagram(self.now, address(from), datagram),
             None => {

@@ -221,7 +221,7 @@ fn a_skipped_turn_is_not_reported_as_missed() {
 }
 
 #[test]
-#[ignore = "waits 40 s for a node to give up on the heights"]
+#[ignore = "waits 20 s for a node to give up on the heights"]
 fn a_skipped_turn_is_in_time_reported_as_skipped() {
     let network = Network::ready(2);
     network.spread([1, 4]);

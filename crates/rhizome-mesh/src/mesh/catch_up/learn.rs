@@ -125,16 +125,16 @@ impl<S: Suite> Mesh<S> {
     }
 
     /// Whether a block from before this node's start would be listed, though runaways have filled
-    /// the window above it: nothing was so high then, or a quorum still holds many just below it.
+    /// the window above it: nothing was so high then, or a quorum still holds half of those below it.
     pub(in crate::mesh) fn would_have_heard_of(&self, height: u64) -> bool {
         let retain = self.config.retain_blocks;
         let is_widely_held = |&below: &u64| {
             let told = self.peers.iter().filter_map(|(_, peer)| peer.holdings.as_ref());
             told.filter(|told| told.0.holds(below)).count() >= self.quorum()
         };
-        let just_below = height.saturating_sub(retain as u64)..height;
-        height > self.catching_up.synced_to
-            || just_below.filter(is_widely_held).count() >= retain / 2
+        let just_below = height.saturating_sub(retain as u64).max(1)..height;
+        let half = (just_below.clone().count() / 2).max(1);
+        height > self.catching_up.synced_to || just_below.filter(is_widely_held).count() >= half
     }
 
     pub(in crate::mesh) fn is_on_offer(&self, height: u64) -> bool {
