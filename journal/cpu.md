@@ -170,11 +170,16 @@ On an idle EPYC with AVX2, 40 nodes, `6e3a559` and `a9f9aaa` in turns:
 | Its busiest node, in cores | 0.22, 0.22, 0.20 | 0.20, 0.20, 0.20 |
 | Its p99, ms | 1,201, 1,256, 1,224 | 1,274, 1,245, 1,207 |
 
+**On the Xeon at its slowest the footprint still breaks, and now at the producer.** With an idle relay at 2.4 % of a core and the median node at 482 ms a block,
+the producer of `uneven-bandwidth` used 0.25 of a core, and that of a plain devnet of 24 nodes 0.26. Its 7,000 commitments each take a multiplication in dalek's
+constant-time scalar code, about 95 ms a block by the benchmark. Doing them eight at a time is the next thing to try. Our curve lanes take variable time, so they will not do as they are.
+
 Nothing else helped. Each of these ran on half the nodes of a devnet:
 
 - **Prefetching** rows, chunks and commitments. The profile's hottest instructions are loads from memory, so we expected 10 ms. With the halves
   swapped between two runs, it took 1.2 % more and 2.5 % less.
 - **Huge pages**, again: 394 ms against 387, with 16 page faults a block against 1,700. The first block cost 581 against 450.
+- **Whole-program optimisation in one unit** took 0.1 and 1.4 % less, and seven minutes to build.
 - **Touching 50 MB of heap at the start** took the first block's page faults from 7,100 to 4,500, and no CPU that we could see.
 
 We also tried one buffer for all runs of pieces, and tighter loops for unpacking a chunk and for the check's weighted sum. Profiles before and after showed
