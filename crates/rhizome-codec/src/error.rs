@@ -11,7 +11,7 @@ pub enum GeometryError {
     /// The width is zero, or above [`MAX_WIDTH`](crate::MAX_WIDTH).
     #[error("a piece width of {0} elements is out of range")]
     Width(usize),
-    /// They would be over [`MAX_SPARES`](crate::MAX_SPARES) or a quarter of the block, or its pieces
+    /// They would be over [`MAX_SPARES`](crate::MAX_SPARES) or a third of the block, or its pieces
     /// are too narrow to have any.
     #[error("this block cannot have {0} spare generations")]
     Spares(usize),

@@ -16,7 +16,7 @@ pub const MAX_BLOCK_LEN: usize = 64 << 20;
 pub const MAX_WIDTH: usize = 280;
 
 /// The most spare generations in a block. The work of using them grows with the square of this.
-pub const MAX_SPARES: usize = 32;
+pub const MAX_SPARES: usize = 64;
 
 /// A narrower piece may have no room for a generation's commitments and their signature.
 const MIN_SPARE_WIDTH: usize = 35;
@@ -54,7 +54,7 @@ impl Geometry {
 
     /// The most spares that a block of this length and width may have.
     pub fn most_spares(&self) -> usize {
-        let most = (self.block_len / self.spare_len() / 4).min(MAX_SPARES);
+        let most = (self.block_len / self.spare_len() / 3).min(MAX_SPARES);
         if self.width >= MIN_SPARE_WIDTH { most } else { 0 }
     }
 

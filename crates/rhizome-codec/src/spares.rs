@@ -13,7 +13,9 @@ use crate::{Geometry, MAX_SPARES, SpareError};
 
 /// The code works on runs of 32 symbols of GF(2^16): their low bytes, and then their high bytes.
 pub(crate) const RUN_BYTES: usize = 64;
-const _: () = assert!(MAX_SPARES <= RUN_BYTES / 2, "`weights` needs a symbol for each spare");
+const RUN_SYMBOLS: usize = RUN_BYTES / 2;
+/// Room for one symbol for each spare.
+const UNIT_BYTES: usize = MAX_SPARES.div_ceil(RUN_SYMBOLS) * RUN_BYTES;
 
 /// So many bytes of every generation are worked on at once, which keeps them in the cache.
 const STRIPE_BYTES: usize = 64 * RUN_BYTES;
@@ -119,18 +121,18 @@ fn weights<T>(
     sources: &[Option<T>],
     spares: impl Iterator<Item = usize>,
 ) -> Result<Vec<Vec<GfElement>>, SpareError> {
-    let mut decoder = ReedSolomonDecoder::new(geometry.sources(), geometry.spares(), RUN_BYTES)?;
+    let mut decoder = ReedSolomonDecoder::new(geometry.sources(), geometry.spares(), UNIT_BYTES)?;
     for (index, _) in present(sources) {
-        decoder.add_original_shard(index, [0; RUN_BYTES])?;
+        decoder.add_original_shard(index, [0; UNIT_BYTES])?;
     }
     for (symbol, index) in spares.enumerate() {
-        let mut unit = [0; RUN_BYTES];
-        unit[symbol] = 1;
+        let mut unit = [0; UNIT_BYTES];
+        unit[symbol / RUN_SYMBOLS * RUN_BYTES + symbol % RUN_SYMBOLS] = 1;
         decoder.add_recovery_shard(index, unit)?;
     }
     let log = &tables::get_exp_log().log;
-    let logarithms = |(_, run): (usize, &[u8])| {
-        let symbols = run.iter().zip(&run[RUN_BYTES / 2..]);
+    let logarithms = |(_, runs): (usize, &[u8])| {
+        let symbols = runs.chunks(RUN_BYTES).flat_map(|run| run.iter().zip(&run[RUN_SYMBOLS..]));
         symbols.map(|(&low, &high)| log[usize::from(u16::from_le_bytes([low, high]))]).collect()
     };
     Ok(decoder.decode()?.restored_original_iter().map(logarithms).collect())

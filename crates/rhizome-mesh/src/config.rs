@@ -100,6 +100,8 @@ pub struct Tuning {
     pub generation_step_ms: f32,
     /// How far a pulled generation is put back for each neighbour that has been sent it.
     pub copy_ms: f32,
+    /// How far forward in a send queue the last pieces of a generation go.
+    pub top_up_ms: f32,
     /// How far back a neighbour goes that seems to pass nothing on.
     pub dead_end_ms: f32,
     /// Whether a relay mixes before it has decoded.
@@ -139,6 +141,8 @@ pub struct Tuning {
     pub check_batch: usize,
     /// How many generations the producer's manifests start ahead of its pieces.
     pub manifest_lead: usize,
+    /// Whether the producer makes up for lanes that fail with more spares in the others.
+    pub reserve: bool,
     /// Spare generations for each source generation, if that is not to follow the loss.
     pub spare_share: Option<f32>,
 }
@@ -168,11 +172,12 @@ impl Default for Tuning {
             margin_far: 0.45,
             margin_trunk: 1.6,
             margin_root: 0.3,
-            margin_partial: -0.3,
+            margin_partial: -0.8,
             manifest_risk: 0.08,
             repair_rounds: 3.0,
             generation_step_ms: 0.1,
             copy_ms: 150.0,
+            top_up_ms: 100.0,
             dead_end_ms: 400.0,
             recode_early: true,
             cut_through: true,
@@ -189,9 +194,10 @@ impl Default for Tuning {
             top_up_wait_ms: 70.0,
             lazy_check_ms: 25.0,
             gather_ms: 2.0,
-            prompt_generations: 40,
+            prompt_generations: 20,
             check_batch: 20,
             manifest_lead: 100,
+            reserve: true,
             spare_share: None,
         }
     }

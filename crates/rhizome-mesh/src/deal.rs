@@ -16,11 +16,17 @@ use crate::block::{Dealings, Generation, Supply, Transfer};
 use crate::config::in_ms;
 use crate::overlay::MAX_NEIGHBOURS;
 use crate::peer::{Peer, Slot, SlotSet, Slots};
+use crate::routes::Routes;
+use crate::wire::LANES;
 
 /// A generation has spread once one in this many of the producer's neighbours has it from others.
 const WITNESS_SHARE: usize = 3;
 /// What relays may add to the links' delays before a generation is overdue, in milliseconds.
 const RELAYING_MS: f32 = 150.0;
+/// The same until the first other neighbour has it.
+const FIRST_RELAYS_MS: f32 = 80.0;
+/// A root is failing with this share of its starting credit, whoever vouches for its generations.
+const FAILING: f32 = 0.2;
 /// The penalty, in milliseconds, at which a neighbour starts a block with half its credit.
 const HALF_CREDIT_MS: f32 = 60.0;
 /// How many generations' worth of evidence that starting credit counts for.
@@ -53,6 +59,8 @@ struct Dealt {
     root: Option<Slot>,
     at: Time,
     spread_at: Option<Time>,
+    /// Some neighbour has it from another.
+    escaped: bool,
     /// When the first of the random picks had it.
     seen_afar_at: Option<Time>,
 }
@@ -61,6 +69,12 @@ pub(crate) struct Deal {
     dealt: Vec<Option<Dealt>>,
     /// Roots are judged by these alone, because a spare goes no further than it is needed.
     sources: usize,
+    /// How many generations should get into the mesh.
+    enough: usize,
+    /// How many are being dealt for that. The rest are spares in reserve.
+    released: usize,
+    /// The roots whose generations mostly do not spread.
+    failing: SlotSet,
     /// The chance that what each neighbour is given gets any further.
     credit: [f32; MAX_NEIGHBOURS],
     /// How many generations each has been sent that were already out.
@@ -76,10 +90,14 @@ pub(crate) struct Deal {
 }
 
 impl Deal {
-    pub fn new(geometry: Geometry, is_first: bool) -> Deal {
+    pub fn new(geometry: Geometry, spares: usize, is_first: bool) -> Deal {
+        let enough = geometry.sources() + spares.min(geometry.spares());
         Deal {
             dealt: vec![None; geometry.generations()],
             sources: geometry.sources(),
+            enough,
+            released: enough,
+            failing: SlotSet::default(),
             credit: [1.0; MAX_NEIGHBOURS],
             copies: [0; MAX_NEIGHBOURS],
             suspects: SlotSet::default(),
@@ -94,8 +112,13 @@ impl Deal {
         match &mut self.dealt[generation] {
             Some(_) => self.copies[slot] += 1,
             first => {
-                *first =
-                    Some(Dealt { root: Some(slot), at: now, spread_at: None, seen_afar_at: None })
+                *first = Some(Dealt {
+                    root: Some(slot),
+                    at: now,
+                    spread_at: None,
+                    escaped: false,
+                    seen_afar_at: None,
+                })
             }
         }
     }
@@ -113,6 +136,7 @@ impl Deal {
 
     pub fn forget(&mut self, slot: Slot) {
         self.liars.set(slot, false);
+        self.failing.set(slot, false);
         self.copies[slot] = 0;
         for dealt in self.dealt.iter_mut().flatten() {
             dealt.root.take_if(|root| *root == slot);
@@ -139,6 +163,7 @@ impl Deal {
             if self.has_lied(slot) {
                 self.picks.set(slot, false);
                 self.credit[slot] = 0.0;
+                self.failing.set(slot, true);
                 continue;
             }
             let prior = HALF_CREDIT_MS / (HALF_CREDIT_MS + peer.penalty);
@@ -152,7 +177,31 @@ impl Deal {
             let had_time = began.is_some_and(|at| now - at > peer.link.min_rtt + FED_WITHIN);
             let share = if had_time && stranded.contains(slot) { STRANDED } else { 1.0 };
             self.credit[slot] = share * good / all;
+            let limit = allowed - RELAYING_MS + FIRST_RELAYS_MS + in_ms(peer.link.min_rtt);
+            let due = self.dealt_to(slot).filter(|dealt| in_ms(now - dealt.at) > limit);
+            let stuck: i32 = due.map(|dealt| if dealt.escaped { -1 } else { 1 }).sum();
+            self.failing.set(slot, stuck >= 2 || self.credit[slot] < FAILING * prior);
         }
+    }
+
+    pub fn released(&self) -> usize {
+        self.released
+    }
+
+    /// Makes up for the generations that are stuck, or will be. A spare in a sound lane reaches
+    /// everyone unasked, where a second copy has to be pulled at every hop. Returns whether there
+    /// are more to deal.
+    pub fn release_reserve(&mut self, routes: &Routes) -> bool {
+        let is_sound = |root: Option<Slot>| root.is_some_and(|root| !self.failing.contains(root));
+        let gets_out = |&generation: &usize| match self.dealt[generation] {
+            Some(dealt) if dealt.spread_at.is_some() => true,
+            Some(dealt) if dealt.root != routes.root(generation % LANES) => false,
+            _ => is_sound(routes.root(generation % LANES)),
+        };
+        let last = (0..self.dealt.len()).filter(gets_out).nth(self.enough - 1);
+        let before = self.released;
+        self.released = before.max(last.map_or(self.dealt.len(), |last| last + 1));
+        self.released > before
     }
 
     /// For each root, how many milliseconds longer than they should its generations took to spread.
@@ -238,6 +287,7 @@ impl<S: Suite> Transfer<S> {
             others += usize::from(with.heard.is_some());
             witnesses += usize::from(with.supplies[generation].have.is_whole(state.shape.pieces));
         }
+        dealt.escaped |= witnesses > 0;
         if witnesses * WITNESS_SHARE >= others {
             dealt.spread_at.get_or_insert(now);
         }

@@ -223,7 +223,7 @@ impl Supplier<'_> {
             // The longest way still to go is served first.
             let arrived = dealings.pieces_sent as f32 * (1.0 - peer.link.loss_out);
             let generations = (arrived / GENERATION_PIECES as f32) as usize;
-            let greedy = generations > block.generations.len().max(LANES) / 2;
+            let greedy = generations > block.sources().max(LANES) * 5 / 9;
             // What goes to a neighbour that passes nothing on, or owns up to nothing, ends there.
             let dead_end = dealings.keeps_back() || generations > dealings.whole + LANES;
             let pulled = self.routes.is_some_and(|routes| {
@@ -233,8 +233,10 @@ impl Supplier<'_> {
             let sent_to = block.generations[generation].sent_to;
             let top_up = dealings.supplies[generation].have.rank() > 0 || sent_to.contains(slot);
             let copies = if pulled && !top_up { sent_to.len() } else { 0 };
-            step - self.reach_ms(generation, slot, peer)
-                + copies as f32 * self.tuning.copy_ms
+            // A few pieces finish a whole generation, and may themselves have to be sent again.
+            let nearly_whole = dealings.supplies[generation].have.rank() > GENERATION_PIECES / 2;
+            step - self.reach_ms(generation, slot, peer) + copies as f32 * self.tuning.copy_ms
+                - if nearly_whole { self.tuning.top_up_ms } else { 0.0 }
                 + if dead_end { self.tuning.dead_end_ms } else { 0.0 }
                 + if greedy { GREED_MS } else { 0.0 }
                 - if dealings.pieces_sent < 2 * GENERATION_PIECES { FIRST_MS } else { 0.0 }

@@ -143,15 +143,23 @@ impl<S: Suite> Mesh<S> {
         loss / self.peers.len().max(1) as f32
     }
 
-    /// Adds the spares. Every node receives them, so there are many only when loss makes many
-    /// generations late: 2 % on clean links, 6 % at 20 % loss and 11 % from 30 %.
-    fn with_spares(&self, geometry: Geometry) -> Geometry {
+    /// How many spares are sent in any case. Every node receives them, so there are many only when
+    /// loss makes many generations late: 2 % on clean links, 6 % at 20 % loss and 11 % from 30 %.
+    fn usual_spares(&self, geometry: Geometry) -> usize {
         let share = (FEWEST_SPARES + self.mean_loss().powi(2)).min(MOST_SPARES);
         let spares = match self.config.tuning.spare_share {
             Some(share) => geometry.sources() as f32 * share,
             None => geometry.sources().saturating_sub(UNHURRIED) as f32 * share,
-        } as usize;
-        geometry.with_spares(spares.min(geometry.most_spares())).unwrap_or(geometry)
+        };
+        (spares as usize).min(geometry.most_spares())
+    }
+
+    /// Adds the usual spares, and as many more as may be, in reserve.
+    fn with_spares(&self, geometry: Geometry) -> Geometry {
+        let usual = self.usual_spares(geometry);
+        let reserve = self.config.tuning.reserve && usual > 0;
+        let spares = if reserve { geometry.most_spares() } else { usual };
+        geometry.with_spares(spares).unwrap_or(geometry)
     }
 
     /// How long a generation and its manifest will take, going by the links' mean loss.
@@ -169,8 +177,9 @@ impl<S: Suite> Mesh<S> {
     /// Starts on the first commitments, which the time that the disk takes would otherwise waste.
     fn open_own(&mut self, now: Time, header: SignedHeader, bytes: Bytes) {
         let is_first = self.producing.is_signing(header.height());
+        let geometry = header.fields().geometry;
+        let deal = Deal::new(geometry, self.usual_spares(geometry), is_first);
         if let Some(block) = self.new_transfer(now, header) {
-            let deal = Deal::new(block.header.fields().geometry, is_first);
             block.own = Some(Own { bytes, spares: Vec::new(), next_commit: 0, deal });
             block.stage = Stage::Saving;
             self.commit_ahead(now);
@@ -223,7 +232,7 @@ impl<S: Suite> Mesh<S> {
             let sent = block.born.map_or(0, |born| (now - born).div_duration_f32(each) as usize);
             let until = (sent + self.config.tuning.manifest_lead.max(1))
                 .min(own.next_commit + MAX_COMMITS_AT_ONCE)
-                .min(geometry.generations());
+                .min(own.deal.released());
             for generation in own.next_commit..until {
                 let Some(chunk) = own.chunk::<S>(geometry, generation) else { break };
                 let identity = &self.config.identity;
@@ -246,7 +255,7 @@ impl<S: Suite> Mesh<S> {
     /// Whether a block of its own has generations yet to commit to. Spares come after it is whole.
     pub(super) fn is_committing(&self) -> bool {
         self.blocks.values().any(|block| {
-            block.own.as_ref().is_some_and(|own| own.next_commit < block.generations.len())
+            block.own.as_ref().is_some_and(|own| own.next_commit < own.deal.released())
         })
     }
 
@@ -259,6 +268,11 @@ impl<S: Suite> Mesh<S> {
             let drawn = self.overlay.neighbours().filter(|&(_, role)| role == Role::Pick);
             drawn.filter_map(|(id, _)| self.peers.slot_of(id)).for_each(|at| picks.set(at, true));
             own.deal.review(now, &self.peers, picks, stranded);
+            if let Some(routes) = self.routes.get(&self.me)
+                && own.deal.release_reserve(routes)
+            {
+                self.next_review = now;
+            }
             self.peers.iter_mut().for_each(|(_, peer)| peer.outbox.forget(block.id));
             for (_, dealings) in block.dealings.iter_mut() {
                 dealings.supplies.iter_mut().for_each(|supply| supply.queued = false);

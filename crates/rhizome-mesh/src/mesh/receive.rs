@@ -67,8 +67,8 @@ impl<S: Suite> Mesh<S> {
             return false;
         };
         let tuning = &self.config.tuning;
-        block.is_ending |= block.born.is_some()
-            && generation + tuning.prompt_generations >= block.generations.len();
+        block.is_ending |=
+            block.born.is_some() && generation + tuning.prompt_generations >= block.sources();
         self.gathering_until = if block.is_ending { now } else { now + ms(tuning.gather_ms) };
 
         let state = &block.generations[generation];

@@ -58,7 +58,7 @@ impl<S: Suite> Mesh<S> {
     pub(super) fn review_orders(&mut self, now: Time) -> bool {
         let live_arriving = self.blocks.values().any(|block| {
             block.own.is_none()
-                && block.lacking() * TAIL_DIVISOR > block.generations.len()
+                && block.lacking() * TAIL_DIVISOR > block.sources()
                 && block.age(now).is_some_and(|age| age < YIELD_FOR)
         });
         let live_arriving = self.catching_up.courtesy.yields(now, live_arriving);
