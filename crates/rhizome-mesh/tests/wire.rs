@@ -103,7 +103,7 @@ fn a_header_with_more_spares_than_it_may_have_is_malformed() {
         assert_eq!(std::mem::replace(&mut bytes[86], spares), 15);
         SignedHeader::parse(&bytes).is_ok()
     };
-    assert_eq!([0, 32, 33, 255].map(with_spares), [true, true, false, false]);
+    assert_eq!([0, 64, 65, 255].map(with_spares), [true, true, false, false]);
 }
 
 #[test]

@@ -144,6 +144,6 @@ fn a_header_cannot_ask_for_spares_out_of_proportion() {
         assert_eq!(geometry.with_spares(most + 1), Err(GeometryError::Spares(most + 1)));
         geometry.with_spares(most).unwrap().spares()
     };
-    assert_eq!([1, 4 * 42_304 - 1, 4 * 42_304].map(|len| most(len, WIDTH)), [0, 0, 1]);
+    assert_eq!([1, 3 * 42_304 - 1, 3 * 42_304].map(|len| most(len, WIDTH)), [0, 0, 1]);
     assert_eq!([34, 35].map(|width| most(MAX_BLOCK_LEN, width)), [0, MAX_SPARES]);
 }

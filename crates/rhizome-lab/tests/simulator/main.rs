@@ -5,6 +5,7 @@ mod fault_mixes;
 mod faults;
 mod fidelity;
 mod hollow;
+mod reserve;
 mod scenario_files;
 
 use rhizome_lab::check;

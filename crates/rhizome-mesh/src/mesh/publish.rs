@@ -25,7 +25,8 @@ const MAX_COMMITS_AT_ONCE: usize = 64;
 
 /// Spare generations for each source generation.
 const FEWEST_SPARES: f32 = 0.02;
-const MOST_SPARES: f32 = 0.11;
+const SPARES_PER_SQUARED_LOSS: f32 = 0.7;
+const MOST_SPARES: f32 = 0.083;
 /// This many get none. A small block has time in hand, and few bytes to spread its other costs over.
 const UNHURRIED: usize = 16;
 
@@ -144,9 +145,10 @@ impl<S: Suite> Mesh<S> {
     }
 
     /// How many spares are sent in any case. Every node receives them, so there are many only when
-    /// loss makes many generations late: 2 % on clean links, 6 % at 20 % loss and 11 % from 30 %.
+    /// loss makes many generations late: 2 % on clean links, 5 % at 20 % loss and 8 % from 30 %.
     fn usual_spares(&self, geometry: Geometry) -> usize {
-        let share = (FEWEST_SPARES + self.mean_loss().powi(2)).min(MOST_SPARES);
+        let for_loss = SPARES_PER_SQUARED_LOSS * self.mean_loss().powi(2);
+        let share = (FEWEST_SPARES + for_loss).min(MOST_SPARES);
         let spares = match self.config.tuning.spare_share {
             Some(share) => geometry.sources() as f32 * share,
             None => geometry.sources().saturating_sub(UNHURRIED) as f32 * share,
