@@ -92,9 +92,13 @@ Four with turns of 80 and the full window broke nothing even before. The new rul
 
 Two things had to follow. A starting node may drop honest headers before it has heard where the present is, so those are asked for
 again. And a producer refused any height that would have had no place by the old rule, in case it had signed it before it lost its disk. It now also signs if
-the height is above all that it knew when it started, or if a quorum of its neighbours hold half of the 128 heights below.
-That is weaker than the old rule in two corners: hostile producers that own so many of those heights can sign them late, and when two
-thirds of all producers are dead the present stops, and blocks a little above it leave while those below stay.
+the height is above all that it knew when it started.
+
+For a while (`7df2237`) it also signed if a quorum of its neighbours held half of the 128 heights below, so that a producer could restart
+in the midst of such an attack. We took that out, because it could sign a height twice: hostile producers that own so many of those heights
+can sign them late, and when two thirds of all producers are dead the present stops, and blocks a little above it leave while those below
+stay. A node cannot tell an old disk from a good one, so **a producer that restarts while a crowd of runaways fills the window refuses to sign**
+until they are off the roster. That costs its turns, and never a right answer.
 
 ## What the flood costs
 

@@ -369,7 +369,7 @@ fn a_producer_that_signs_faster_than_headers_spread_keeps_no_other_from_starting
 }
 
 #[test]
-fn a_wiped_producer_among_a_crowd_signs_below_the_window_only_where_a_quorum_holds_the_past() {
+fn a_wiped_producer_among_a_crowd_never_signs_below_the_window_whatever_its_neighbours_hold() {
     let identity = |seat: u64| Identity::from_secret([1 + seat as u8; 32]);
     let member = |seat| {
         let address = ([127, 0, 0, 1], 1 + seat as u16).into();
@@ -404,7 +404,7 @@ fn a_wiped_producer_among_a_crowd_signs_below_the_window_only_where_a_quorum_hol
     };
     assert_eq!(signs_if_held_by(0), Err(PublishError::BadHeight));
     assert_eq!(signs_if_held_by(1), Err(PublishError::BadHeight));
-    assert_eq!(signs_if_held_by(2), Ok(()));
+    assert_eq!(signs_if_held_by(2), Err(PublishError::BadHeight));
 }
 
 #[test]

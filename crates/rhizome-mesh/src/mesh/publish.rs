@@ -83,7 +83,7 @@ impl<S: Suite> Mesh<S> {
         // Below the window, no neighbour could have told it that it had signed this height before.
         let is_open = self.catalogue.lacks(height)
             && (self.catalogue.has_place_for(height)
-                || (self.catalogue.may_be_current(height) && self.would_have_heard_of(height)));
+                || (self.catalogue.may_be_current(height) && self.is_new_since_start(height)));
         if height <= newest_own.max(signing) || !is_open {
             return Err(PublishError::BadHeight);
         }

@@ -124,17 +124,10 @@ impl<S: Suite> Mesh<S> {
         Err(NotReady::Syncing { answered: answered.min(self.quorum() - 1), needed: self.quorum() })
     }
 
-    /// Whether a block from before this node's start would be listed, though runaways have filled
-    /// the window above it: nothing was so high then, or a quorum still holds half of those below it.
-    pub(in crate::mesh) fn would_have_heard_of(&self, height: u64) -> bool {
-        let retain = self.config.retain_blocks;
-        let is_widely_held = |&below: &u64| {
-            let told = self.peers.iter().filter_map(|(_, peer)| peer.holdings.as_ref());
-            told.filter(|told| told.0.holds(below)).count() >= self.quorum()
-        };
-        let just_below = height.saturating_sub(retain as u64).max(1)..height;
-        let half = (just_below.clone().count() / 2).max(1);
-        height > self.catching_up.synced_to || just_below.filter(is_widely_held).count() >= half
+    /// Whether nothing was so high when this node started. Then it cannot have signed the height
+    /// before, even if runaways have filled the window above it since.
+    pub(in crate::mesh) fn is_new_since_start(&self, height: u64) -> bool {
+        height > self.catching_up.synced_to
     }
 
     pub(in crate::mesh) fn is_on_offer(&self, height: u64) -> bool {
