@@ -25,8 +25,8 @@ const MAX_COMMITS_AT_ONCE: usize = 64;
 
 /// Spare generations for each source generation.
 const FEWEST_SPARES: f32 = 0.02;
-const SPARES_PER_SQUARED_LOSS: f32 = 0.7;
-const MOST_SPARES: f32 = 0.083;
+const SPARES_PER_SQUARED_LOSS: f32 = 0.5;
+const MOST_SPARES: f32 = 0.06;
 /// This many get none. A small block has time in hand, and few bytes to spread its other costs over.
 const UNHURRIED: usize = 16;
 
@@ -145,7 +145,7 @@ impl<S: Suite> Mesh<S> {
     }
 
     /// How many spares are sent in any case. Every node receives them, so there are many only when
-    /// loss makes many generations late: 2 % on clean links, 5 % at 20 % loss and 8 % from 30 %.
+    /// loss makes many generations late: 2 % on clean links, 4 % at 20 % loss and 6 % from 30 %.
     fn usual_spares(&self, geometry: Geometry) -> usize {
         let for_loss = SPARES_PER_SQUARED_LOSS * self.mean_loss().powi(2);
         let share = (FEWEST_SPARES + for_loss).min(MOST_SPARES);
