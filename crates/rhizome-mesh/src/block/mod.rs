@@ -75,6 +75,7 @@ pub(crate) struct Transfer<S: Suite> {
     pub stage: Stage,
     pub spares: Spares,
     sources: usize,
+    /// The sources, then all the spares that the header names, of which most never come.
     pub generations: Vec<Generation<S>>,
     /// What statuses say of each generation, kept together because they are sent so often.
     pub haves: Vec<Have>,

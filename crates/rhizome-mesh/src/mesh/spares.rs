@@ -1,7 +1,8 @@
 //! Making a block's spare generations, and finishing a block with them.
 //!
 //! Each generation comes by its own route, and a node that needed them all would wait for the worst.
-//! So the producer sends a few more, and any that are as many as the block's own will do.
+//! So the producer sends a few more, and any that are as many as the block's own will do. The
+//! header names many more, which [`crate::deal`] keeps in reserve and which mostly never come.
 
 use rand::RngExt;
 use rhizome_link::Time;

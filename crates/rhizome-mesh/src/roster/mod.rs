@@ -18,7 +18,7 @@ pub use self::{
     succession::SuccessionError,
 };
 
-/// What surrounds a piece in a packet: IPv6 and UDP headers, the link's seal and the frame header.
+/// What surrounds a piece in a packet: IPv6 and UDP headers, the link's seal and the longest head.
 const PIECE_OVERHEAD: usize = 48 + 24 + 19;
 
 /// The members of one network and the settings that they must share.

@@ -33,7 +33,7 @@ pub enum Owner {
     Anyone,
     /// Only the producer with this key may sign it.
     Producer([u8; 32]),
-    /// Whoever has this seat.
+    /// Whoever has this seat. Only a [`Pruned`](crate::Pruned) names one, as it outlives rosters.
     Seat(Seat),
 }
 
