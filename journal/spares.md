@@ -92,5 +92,5 @@ the same bytes buy as spares.
 
 A node's time is now the producer's 405 ms, plus its *mean* lane, plus 50 to 85 of queues. On a large far
 continent, such as Europe from Sydney, the uplinks are the limit: they are idle until 200 ms, and then each
-has 450 ms of sending to do. Only fewer bytes will help there. Packing elements into 253 bits and
-shortening the piece's head would save about 1.6 %, which we have not built.
+has 450 ms of sending to do. Only fewer bytes will help there. We have since [packed the pieces and halved the spares](bytes.md),
+with [a reserve](reserve.md) behind them.
