@@ -63,6 +63,23 @@ fn any_damaged_byte_of_a_block_is_noticed_and_repaired_without_a_second_delivery
     assert_eq!(story(&store), "1");
 }
 
+/// A read can fail for want of a file descriptor, and the file may be the last copy of its block.
+#[test]
+fn a_repair_that_is_never_finished_leaves_the_file_as_it_was() {
+    for gives_up in [false, true] {
+        let (disk, store) = delivered([1]);
+        disk.rename("blocks/1", "blocks/away").unwrap();
+        assert_eq!(store.read(1), Err(ReadError::Damaged));
+        disk.rename("blocks/away", "blocks/1").unwrap();
+
+        match gives_up {
+            true => store.discard(1),
+            false => store.write_ahead(1, &[TestBlock::at(1).chunk(2)], || true),
+        }
+        TestBlock::at(1).assert_held(&open(&disk));
+    }
+}
+
 #[test]
 fn a_missing_or_short_block_file_is_found_at_the_start() {
     let (disk, _) = delivered(1..=3);

@@ -102,6 +102,17 @@ fn pruning_reports_the_missed_heights_that_it_passes() {
 }
 
 #[test]
+fn the_end_of_turns_does_not_report_delivered_heights_as_missed() {
+    let (_, store) = delivered([]);
+    for height in 1..=40 {
+        TestBlock::at(height).deliver(&store).unwrap();
+        store.prune(Pruned { height, owner: Owner::Producer([7; 32]), passed: height }).unwrap();
+    }
+    (41..=44).for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
+    assert_eq!(store.gaps(), 0, "{}", story(&store));
+}
+
+#[test]
 fn pruning_does_not_report_heights_that_the_producer_skipped() {
     let (_, store) = delivered([]);
     for (previous, height) in [(0, 10), (12, 20), (20, 30), (30, 40), (40, 50), (50, 60)] {
