@@ -274,9 +274,12 @@ impl Store {
         if pruned.owner == Owner::Anyone {
             let ledger = self.ledger();
             let mut after = ledger.floor();
+            // While producers took turns the floor lay still, and those records may be long gone.
+            let in_turns = ledger.pruned().into_iter().filter(|it| it.owner != Owner::Anyone);
+            let passed = in_turns.map(|it| it.passed).max().unwrap_or(0);
             let heights = ledger.heights().take_while(|&height| height <= pruned.height);
             for header in heights.filter_map(|height| ledger.delivered(height)) {
-                missed.push((after + 1, header.previous.min(header.height - 1)));
+                missed.push((after.max(passed) + 1, header.previous.min(header.height - 1)));
                 after = header.height;
                 gone.extend((after < pruned.height).then_some(after));
             }
@@ -403,9 +406,10 @@ impl Store {
         }
     }
 
-    /// Whether a record relies on the height's file, which then must not be changed or removed.
+    /// Whether a record relies on the height's file, which then only a whole block may replace.
+    /// That goes for a damaged one too: perhaps it was only the read that failed.
     fn file_is_needed(&self, height: u64) -> bool {
-        self.is_intact(height)
+        self.ledger().delivered(height).is_some()
             || self.ledger().signed(height).is_some()
             || self.log_in_doubt.load(Ordering::SeqCst)
     }
