@@ -85,6 +85,21 @@ def on_time(h):
             f"p99 {1e3 * rank(everyone, 0.99):.0f}, max {1e3 * max(everyone):.0f} ms")
 
 
+def lost_roots(h):
+    """Shows that the killed nodes were the producer's neighbours. `on_time` judges these blocks with the rest."""
+    lines = []
+    for roots in h.of["roots"]:
+        height, t = roots["height"], h.first_put[roots["height"]]["began"]
+        if not set(roots["nodes"]) <= set(h.neighbours(PRODUCER, roots["t"], roots["t"])[0]):
+            yield f"{roots['nodes']} were not all the producer's neighbours"
+        others = [node for node in h.honest if node != PRODUCER and h.is_up(node, t - 4, t + 1.5)]
+        counts = [[it["count"] for it in h.of["restored"] if (it["node"], it.get("around")) == (node, height)] for node in others]
+        lines.append(f"{len(roots['nodes'])} with {roots['share']:.0%} of its traffic, {1e3 * (t - roots['t']):.0f} ms before: "
+                     f"max {1e3 * (max(h.delivered_at(node, t, height) for node in others) - t):.0f} ms, "
+                     f"median node restored {rank([count[-1] - count[0] for count in counts], 0.5):.0f}")
+    return "; ".join(lines)
+
+
 def catch_up(h):
     waits = []
     for node in h.honest:
@@ -103,6 +118,9 @@ def catch_up(h):
 
 def mended(h):
     waits = []
+    for damage in h.of["damage"]:
+        if not damage["before"] or damage["before"] == damage["after"]:
+            yield f"{h.when(damage)}: '{damage['how']}' spoiled nothing in {damage['height']}"
     for start in h.of["start"]:
         for height in start["damaged"]:
             served = [get["t"] for get in h.of["get"] if (get["node"], get["height"], get["status"])
@@ -149,6 +167,8 @@ def copies(h):
                 yield f"{h.when(put)} confirmed {put['height']} with files on {put['holders']}"
         if put.get("alone") and (put["status"], put["answer"].get("error")) != (503, "unconfirmed"):
             yield f"{h.when(put)} was cut off, and answered {put['status']} {put['answer']}"
+        if put["answer"].get("error") == "unconfirmed" and h.is_up(PRODUCER, put["began"] - 4, put["t"]):
+            yield f"{h.when(put)} did not confirm {put['height']}, with the network in reach"
     alone = [f"{put['status']} after {put['t'] - put['began']:.1f} s" for put in h.of["put"] if put.get("alone")]
     return f"with only real nodes in reach, confirmations by other files: {dict(sorted((+fewest).items()))}; cut off: {alone}"
 
@@ -174,17 +194,41 @@ def unconfirmed(h):
     return f"{fates}"
 
 
-def manifests(h):
-    """What a node restored from spares it must store as the producer signed it, or it cannot serve catch-up."""
-    versions = defaultdict(Counter)
-    for disk in h.of["manifests"]:
-        for height, tail in disk["tails"].items():
-            versions[height][tail] += 1
-    for height, tails in versions.items():
-        if len(tails) > 1:
-            yield f"the disks have {len(tails)} versions of the manifests of {height}"
-    return (f"{sum(tails.total() for tails in versions.values())} files; "
-            f"the running nodes had restored {sum(node['count'] for node in h.of['restored']):.0f} generations")
+def files(h):
+    """Each block that a node serves is whole in its file, with the producer's manifests even if it was restored from spares."""
+    versions, shuffled = defaultdict(Counter), 0
+    for disk in h.of["files"]:
+        served = {get["height"] for get in h.of["get"] if (get["node"], get["why"], get["status"]) == (disk["node"], "sweep", 200)}
+        for height in served:
+            if disk["files"].get(str(height), {}).get("sha256") != h.blocks[height]["sha256"]:
+                yield f"node {disk['node']} served {height}, but its file holds something else"
+        for height, file in disk["files"].items():
+            versions[height][file["manifests"]] += 1
+            shuffled += not file["in_order"]
+    for height, manifests in versions.items():
+        if len(manifests) > 1:
+            yield f"the disks have {len(manifests)} versions of the manifests of {height}"
+    restored = sum(node["count"] for node in h.of["restored"] if "around" not in node)
+    return (f"{sum(manifests.total() for manifests in versions.values())} files, {shuffled} of them out of order; "
+            f"the running nodes had restored {restored:.0f} generations")
+
+
+def prompt_gaps(h):
+    """A node that stays up reports a lost or skipped height within 40 s of the next block."""
+    waits = defaultdict(list)
+    lost = {height for height in h.first_put if not any(height in heights for heights in h.delivered.values())}
+    for height in lost | set(range(1, max(h.first_put))) - set(h.first_put):
+        passed = min(put["t"] for later, put in h.confirmed.items() if later > height)
+        for node in h.honest:
+            if h.is_up(node, passed - 4, passed + 40):
+                disk = h.disk(node, passed)
+                skips = [event["t"] for event in h.streamed[disk]
+                         if event["event"] == "skipped" and event["first"] <= height <= event["last"]]
+                wait = min([h.gaps(disk).get(height, math.inf), *skips]) - passed
+                waits["lost" if height in lost else "skipped"].append(wait)
+                if wait > 40:
+                    yield f"node {node} reported {height} after {wait:.1f} s"
+    return "; ".join(f"{len(some)} {kind}, after {min(some):.1f} to {max(some):.1f} s" for kind, some in waits.items())
 
 
 def answers(h):
@@ -346,8 +390,8 @@ def api(h):
     return f"{len(h.of['api'])} cases"
 
 
-CHECKS = [right_bytes, once, cursors, on_time, catch_up, mended, no_silent_gap, copies, unconfirmed, manifests,
-          answers, ready, one_block, fair, cut_off, clean, neighbours, lean, footprint, api]
+CHECKS = [right_bytes, once, cursors, on_time, lost_roots, catch_up, mended, no_silent_gap, prompt_gaps, copies, unconfirmed,
+          files, answers, ready, one_block, fair, cut_off, clean, neighbours, lean, footprint, api]
 
 
 def judge(check, history):

@@ -82,9 +82,10 @@ class Client:
         self.note("get", began=began, took=took, height=height, status=status, answer=answer, **labels)
         return status
 
-    def count_restored(self):
+    def count_restored(self, **labels):
         lines = self.ask("GET", "/metrics")[1].decode().splitlines()
-        self.note("restored", count=sum(float(line.split()[-1]) for line in lines if re.match(r"rhizome_\w*restored", line)))
+        counts = [float(line.split()[-1]) for line in lines if re.match(r"rhizome_\w*restored", line)]
+        self.note("restored", count=sum(counts), **labels)
 
     def reread(self):
         """Reads the whole log again, until it has been silent for a second."""

@@ -30,6 +30,8 @@ HOSTILE = {13: ["--kind", f"polluter@{FIRST + 9}", "--target=0"], 14: ["--kind",
 OBSERVER = {15: ["--kind", "observer"]}
 # The seconds of the blocks whose confirmation the producer dies at, its disk afterwards, and whether it gets the bytes again.
 PRODUCER_DEATHS = {48: ("intact", False), 76: ("old", False), 96: ("empty", True)}
+# The seconds of the blocks just before which the producer's busiest neighbours die, and how many do.
+ROOT_DEATHS = {106: 3, 140: 4}
 
 
 class Run:
@@ -37,7 +39,7 @@ class Run:
         self.bed, self.journal = bed, journal
         self.clients = [Client(node, bed.host(node), journal) for node in HONEST]
         self.newest = multiprocessing.Value("i", 0, lock=False)
-        self.sizes, self.end = {}, None
+        self.end = None
         self.timeline = sched.scheduler(time.time)
 
     def now(self):
@@ -51,7 +53,7 @@ class Run:
         client.watch(self.newest, probing=client.node != UNPROMPTED)
 
     def make(self, height, size):
-        block, self.sizes[height] = os.urandom(size), size
+        block, self.bed.sizes[height] = os.urandom(size), size
         self.journal.note("block", height=height, size=size, sha256=hashlib.sha256(block).hexdigest(),
                           blake3=blake3 and blake3(block).hexdigest())
         return block
@@ -98,6 +100,19 @@ class Run:
         if again:
             self.confirm(height, block, why="again")
 
+    def lose_roots(self, height, block, count, sent_before):
+        """Kills the nodes to which the producer sent most of the last block, and publishes at once."""
+        sent = [now - before for now, before in zip(self.bed.sent(PRODUCER), sent_before)]
+        roots = sorted(set(HONEST) - {PRODUCER, UNPROMPTED}, key=lambda node: -sent[node])[:count]
+        others = [client for client in self.clients[1:] if client.node not in roots]
+        count_restored = lambda: [client.count_restored(around=height) for client in others]
+        count_restored()
+        self.journal.note("roots", height=height, nodes=roots, share=sum(sent[node] for node in roots) / sum(sent))
+        for killing in [spawn(self.restart, node, 3) for node in roots]:
+            killing.join()
+        self.timeline.enter(1.7, 0, spawn, (count_restored,))
+        self.confirm(height, block)
+
     def publish_alone(self, height, block):
         self.bed.loss(0.3, (PRODUCER,))
         self.clients[PRODUCER].put(height, block, why="publish", timed=False, alone=True)
@@ -109,11 +124,16 @@ class Run:
         """Publishes in order, as a validator would. After a crash it tries to get a second block signed."""
         for size in [*SMALL, 16 * MIB]:
             self.confirm(*self.next_block(-WARM_UP + 5, size))
+        sent = []
         for second in range(0, BLOCKS * INTERVAL, INTERVAL):
+            height, block = self.next_block(second)
+            sent.append(self.bed.sent(PRODUCER))
             if second in PRODUCER_DEATHS:
-                self.die_once_confirmed(*self.next_block(second), *PRODUCER_DEATHS[second])
+                self.die_once_confirmed(height, block, *PRODUCER_DEATHS[second])
+            elif second in ROOT_DEATHS:
+                self.lose_roots(height, block, ROOT_DEATHS[second], sent[-2])
             else:
-                self.confirm(*self.next_block(second))
+                self.confirm(height, block)
         time.sleep(1)
         self.try_api()
         self.bed.keep_lab_peers_from(PRODUCER)
@@ -209,7 +229,7 @@ class Run:
             for height in range(1, self.newest.value + 1):
                 client.get(height, why="sweep")
             client.count_restored()
-            self.bed.note_manifests(client.node, self.sizes)
+            self.bed.note_files(client.node)
 
         for thread in [spawn(sweep, client) for client in running]:
             thread.join()

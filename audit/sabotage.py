@@ -25,6 +25,10 @@ def plus(field, amount):
     return lambda record: [{**record, field: record[field] + amount}]
 
 
+def in_file(**fields):
+    return lambda record: [{**record, "files": {**record["files"], "130": {**record["files"]["130"], **fields}}}]
+
+
 def lies(h):
     delivery = {"node": 8, "event": "delivered", "height": 130}
     add = lambda **fields: change("event", delivery, lambda record: [record, {**record, **fields}])
@@ -55,7 +59,12 @@ def lies(h):
         (check.unconfirmed, "503 for ever", change("get", {"why": "sweep", "height": lost}, to(status=503, answer={}))),
         (check.unconfirmed, "one node alone has it", add(height=lost)),
         (check.unconfirmed, "410 without a gap", change("get", {"height": 130}, to(status=410, answer={"error": "gap"}))),
-        (check.manifests, "other manifests", change("manifests", {}, to(tails={"130": "0"}))),
+        (check.files, "other manifests", change("files", {}, in_file(manifests="0"))),
+        (check.files, "other bytes in a file", change("files", {}, in_file(sha256="0"))),
+        (check.prompt_gaps, "a gap 41 s later", change("event", {"event": "gap"}, plus("t", 41), False)),
+        (check.lost_roots, "no neighbour was killed", change("roots", {}, to(nodes=[0]))),
+        (check.mended, "harmless damage", change("damage", {}, lambda r: [{**r, "after": r["before"]}])),
+        (check.copies, "unconfirmed for no reason", change("put", {"height": 66}, to(status=503, answer={"error": "unconfirmed"}))),
         (check.one_block, "a rival is unconfirmed", change("put", {"why": "rival"}, to(status=503, answer={"error": "unconfirmed"}))),
         (check.answers, "404 while catching up", change("get", {"node": 1, "status": 503}, to(status=404, height=90))),
         (check.answers, "an answer after 5 s", change("get", {"why": "sweep"}, to(took=5.1))),

@@ -1,7 +1,6 @@
 """Real node processes behind wire.c, and the faults that can be done to them."""
 
 import ctypes
-import hashlib
 import mmap
 import os
 import random
@@ -11,6 +10,8 @@ import subprocess
 import tomllib
 from contextlib import suppress
 from pathlib import Path
+
+import blockfile
 
 # One-way milliseconds between Europe, North America, East Asia and Oceania.
 DELAY_MS = [[10, 50, 115, 140], [50, 20, 80, 95], [115, 80, 20, 65], [140, 95, 65, 10]]
@@ -30,7 +31,7 @@ class Testbed:
     def __init__(self, binary, work, out, journal, nodes, lab_peers):
         self.binary, self.work, self.out, self.journal = binary, work, out, journal
         self.nodes, self.lab_peers, self.processes = range(nodes), lab_peers, {}
-        self.severed, self.unfinished = [], set()
+        self.severed, self.unfinished, self.sizes = [], set(), {}
         self.subnet = random.randrange(1, 255)
         (work / "addresses").write_text("".join(f"{self.host(n)}:7000\n" for n in self.nodes))
         subprocess.run([binary, "init", "--dir", work / "net", "--addresses", work / "addresses"],
@@ -85,7 +86,7 @@ class Testbed:
             shutil.rmtree(data, ignore_errors=True)
         if disk == "old":
             data.with_name("old").rename(data)
-        damaged = damage(data, self.unfinished) if disk == "damaged" else []
+        damaged = self.damage(node) if disk == "damaged" else []
         if disk == "torn":
             for log in data.glob("deliveries.*"):
                 with open(log, "ab") as file:
@@ -133,17 +134,29 @@ class Testbed:
                 found += [node] * ((self.data(node) / f"blocks/{height}").stat().st_size > size)
         return found
 
-    def note_manifests(self, node, sizes):
-        """Notes a hash of what follows the bytes in each block's file."""
-        tails = {}
-        for height, size in sizes.items():
-            with suppress(FileNotFoundError), open(self.data(node) / f"blocks/{height}", "rb") as file:
-                file.seek(size)
-                tails[height] = hashlib.sha256(file.read()).hexdigest()
-        self.journal.note("manifests", node=node, tails=tails)
+    def note_files(self, node):
+        """Notes what each block's file holds, read without the node's help."""
+        files = {height: blockfile.describe(self.data(node) / f"blocks/{height}", size) for height, size in self.sizes.items()}
+        self.journal.note("files", node=node, files={height: file for height, file in files.items() if file})
+
+    def damage(self, node):
+        """Spoils the middle of one copy of the log, and some recent blocks, each in its own way."""
+        file = lambda height: self.data(node) / f"blocks/{height}"
+        recent = sorted(set(self.sizes) - self.unfinished)[-2 * len(blockfile.DAMAGES):]
+        whole = {height: found for height in recent if (found := blockfile.describe(file(height), self.sizes[height]))}
+        other, *damaged = list(whole)[-len(blockfile.DAMAGES) - 2:-1]
+        for height, (name, spoil) in zip(damaged, blockfile.DAMAGES.items()):
+            spoil(file(height), self.sizes[height], file(other))
+            self.journal.note("damage", node=node, height=height, how=name, before=whole[height],
+                              after=blockfile.describe(file(height), self.sizes[height]))
+        blockfile.flip(self.data(node) / "deliveries.log")
+        return damaged
+
+    def sent(self, node):
+        return [self.links[(node * MAX_NODES + to) * 6 + SENT] for to in self.nodes]
 
     def sent_by(self, node):
-        return sum(self.links[(node * MAX_NODES + to) * 6 + SENT] for to in self.nodes)
+        return sum(self.sent(node))
 
     def usage(self, node, **labels):
         process = self.processes[node]
@@ -163,26 +176,10 @@ class Testbed:
 
     def traffic(self):
         """Notes the bytes that each node has sent to each, so far."""
-        self.journal.note("traffic", sent=[[self.links[(a * MAX_NODES + b) * 6 + SENT] for b in self.nodes]
-                                           for a in self.nodes])
+        self.journal.note("traffic", sent=[self.sent(node) for node in self.nodes])
 
     def close(self):
         self.journal.note("closed")
         for process in [*self.processes.values(), self.wire]:
             process.kill()
             process.wait()
-
-
-def damage(data, unfinished):
-    """Spoils the middle of one copy of the log, and four recent blocks, each in its own way."""
-    files = sorted((file for file in data.glob("blocks/*") if file.name.isdigit()), key=lambda file: int(file.name))
-    files = [file for file in files if int(file.name) not in unfinished]
-    flipped, short, gone, swapped = files[-5:-1]
-    for file in flipped, data / "deliveries.log":
-        content = bytearray(file.read_bytes())
-        content[len(content) // 2] ^= 1
-        file.write_bytes(content)
-    os.truncate(short, 1000)
-    gone.unlink()
-    shutil.copy(files[-6], swapped)
-    return [int(file.name) for file in files[-5:-1]]
