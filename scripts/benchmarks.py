@@ -20,6 +20,7 @@ MIB = 1 << 20
 # Each seed comes with its own producer, from the best placed to the worst.
 PRODUCERS = [(11, "Frankfurt"), (12, "Washington"), (13, "Singapore"), (14, "Sydney")]
 FULL = "--nodes 3000 --blocks 10"
+GENEROUS = "spare_share=0.1,margin_urgent=1.2,patience_ms=200"
 SMALL = "--nodes 1000 --blocks 3"
 
 
@@ -50,7 +51,7 @@ IDEAS = {
 }
 SECTIONS = {
     "target": each("30 % loss", f"{FULL} --hostile 0.02", 4),
-    "thrift": each("4 % spares", f"{FULL} --hostile 0.02 --tune spare_share=0.04", 1),
+    "generous": each("More spares and margins", f"{FULL} --hostile 0.02 --tune {GENEROUS}", 4)[::3],
     "lean": each("20 % loss", f"{FULL} --hostile 0.02 --loss 0.2"),
     "narrow": each("200 Mbit/s", f"{FULL} --hostile 0.02 --mbit 200")
     + [run for mbit in (150, 125) for run in each(f"{mbit} Mbit/s", f"{FULL} --hostile 0.02 --mbit {mbit}", 1)],
