@@ -25,8 +25,9 @@ const WITNESS_SHARE: usize = 3;
 const RELAYING_MS: f32 = 150.0;
 /// The same until the first other neighbour has it.
 const FIRST_RELAYS_MS: f32 = 80.0;
-/// A root is failing with this share of its starting credit, whoever vouches for its generations.
-const FAILING: f32 = 0.2;
+/// The reserve is not touched until the deal is within this many generations of its end. By then a
+/// root that was only slow has caught up, and a release cannot be taken back.
+const RESERVE_LEAD: usize = 48;
 /// The penalty, in milliseconds, at which a neighbour starts a block with half its credit.
 const HALF_CREDIT_MS: f32 = 60.0;
 /// How many generations' worth of evidence that starting credit counts for.
@@ -180,7 +181,7 @@ impl Deal {
             let limit = allowed - RELAYING_MS + FIRST_RELAYS_MS + in_ms(peer.link.min_rtt);
             let due = self.dealt_to(slot).filter(|dealt| in_ms(now - dealt.at) > limit);
             let stuck: i32 = due.map(|dealt| if dealt.escaped { -1 } else { 1 }).sum();
-            self.failing.set(slot, stuck >= 2 || self.credit[slot] < FAILING * prior);
+            self.failing.set(slot, stuck >= 2);
         }
     }
 
@@ -192,9 +193,12 @@ impl Deal {
     /// everyone unasked, where a second copy has to be pulled at every hop. Returns whether there
     /// are more to deal.
     pub fn release_reserve(&mut self, routes: &Routes) -> bool {
+        if self.dealt[self.enough.saturating_sub(RESERVE_LEAD)..].iter().all(Option::is_none) {
+            return false;
+        }
         let is_sound = |root: Option<Slot>| root.is_some_and(|root| !self.failing.contains(root));
         let gets_out = |&generation: &usize| match self.dealt[generation] {
-            Some(dealt) if dealt.spread_at.is_some() => true,
+            Some(dealt) if dealt.escaped || dealt.spread_at.is_some() => true,
             Some(dealt) if dealt.root != routes.root(generation % LANES) => false,
             _ => is_sound(routes.root(generation % LANES)),
         };

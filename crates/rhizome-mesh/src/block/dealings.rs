@@ -123,6 +123,10 @@ impl Dealings {
         1 + self.served + self.useful.div_ceil(GENERATION_PIECES)
     }
 
+    pub fn has_half(&self) -> bool {
+        self.whole * 2 >= self.sources
+    }
+
     pub fn has_all(&self) -> bool {
         self.whole >= self.sources
     }

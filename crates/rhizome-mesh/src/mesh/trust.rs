@@ -264,7 +264,7 @@ impl Conduct {
             return if served > 0 { Conduct::Good } else { Conduct::Untried };
         }
         // An honest relay that was itself kept waiting says so, and gets the block elsewhere.
-        let hid = block_came && dealings.whole * 2 < dealings.supplies.len();
+        let hid = block_came && !dealings.has_half();
         let kept = if hid { stalls } else { withheld };
         let luck = dealings.luck();
         if kept > luck {
