@@ -44,8 +44,16 @@ The worst of the six with a withholder went from 1,034 to 780.
 
 We first reused the credit that the producer already keeps, which falls when a generation is slow to reach a third of its
 neighbours. That released the whole reserve in every block of some honest runs. Near neighbours are leaves and are served last, so a
-busy mesh looks like a failing root, and more spares made it busier. Whether *any* other neighbour has a generation tells the two apart. A second
-hostile neighbour can vouch for the first, so a credit that is nearly gone still counts too.
+busy mesh looks like a failing root, and more spares made it busier. Whether *any* other neighbour has a generation tells the two apart.
+
+## The same mistake, on real machines
+
+A second hostile neighbour can vouch for the first, so we still counted a credit that was nearly gone. No simulation minded. Then 1,000
+nodes on busy machines [broke `lean`](../docs/machines.md), and what they received followed what the producer sent. When the whole mesh is slow, every
+root's credit goes. A root that was slow for a moment also cost the whole release, since that cannot be taken back.
+
+Now credit does not count, and nothing is released until the deal is nearly over. With 40 real nodes squeezed onto 16 cores at 20 % loss, old and new side by
+side, the median node received 1.54 and 1.62 before, and 1.47 and 1.41 after. Two neighbours that vouch for each other now get no reserve, only the second copies.
 
 ## What it does not do
 
