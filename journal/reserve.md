@@ -53,7 +53,8 @@ nodes on busy machines [broke `lean`](../docs/machines.md), and what they receiv
 root's credit goes. A root that was slow for a moment also cost the whole release, since that cannot be taken back.
 
 Now credit does not count, and nothing is released until the deal is nearly over. With 40 real nodes squeezed onto 16 cores at 20 % loss, old and new side by
-side, the median node received 1.54 and 1.62 before, and 1.47 and 1.41 after. Two neighbours that vouch for each other now get no reserve, only the second copies.
+side, the median node received 1.54 and 1.62 before, and 1.47 and 1.41 after. The run of 1,000 nodes then received 1.29 where it had 1.42.
+It was not free: that run's p99 rose from 954 to 1,055 on other machines, and the simulated one from Sydney from 772 to 796, each in one run. Two neighbours that vouch for each other now get no reserve, only the second copies.
 
 ## What it does not do
 
