@@ -23,7 +23,8 @@ pub struct CutOff {
     pub key: [u8; 32],
     /// What it did.
     pub reason: String,
-    /// How many of its pieces were found bad.
+    /// How many of its pieces were being checked when one failed. The search stops at the first bad
+    /// one, so all of them count as bad.
     pub bad_pieces: u32,
 }
 

@@ -74,7 +74,8 @@ pub struct CutOffPeer {
     pub address: Option<SocketAddr>,
     /// What it did.
     pub reason: String,
-    /// How many of its pieces were found bad.
+    /// How many of its pieces were being checked when one failed. The search stops at the first bad
+    /// one, so all of them count as bad.
     pub bad_pieces: u32,
 }
 

@@ -445,3 +445,23 @@ fn headers_of_lost_blocks_do_not_make_a_node_ready_without_an_older_block() {
     let readiness = world.nodes[1].mesh.readiness(world.now);
     assert!(matches!(readiness, Err(NotReady::CatchingUp { missing: 1 })), "{readiness:?}");
 }
+
+#[test]
+fn a_cut_off_counts_every_piece_of_the_failed_check() {
+    for (sent, examined) in [(1, 1), (7, 7), (30, 20)] {
+        let mut world = World::<Hollow>::new(128);
+        let (header, bytes) = hostile_block::<Hollow>(1, MIB);
+        let part = Part::new::<Hollow>(&header, &bytes, 0);
+        world.send(0, 1, &frames::live_header(&header));
+        world.settle();
+        world.send(0, 1, &part.manifest_frame());
+        world.settle();
+        world.guilty[0] = true;
+        for mut frame in part.piece_frames::<Hollow>(&link_key(&world, 0, 1), sent, 0) {
+            Hollow::<true>::shift(&mut frame, header.fields().geometry.width(), 1);
+            world.send(0, 1, &frame);
+        }
+        assert!(world.run_until(100, |world| !world.nodes[1].cut_offs.is_empty()));
+        assert_eq!(world.nodes[1].cut_offs[0].bad_pieces, examined, "of {sent} sent");
+    }
+}

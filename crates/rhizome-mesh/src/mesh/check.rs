@@ -29,8 +29,9 @@ const MAX_GENERATORS: usize = 8;
 
 pub(super) struct Checking<S: Suite> {
     running: usize,
-    /// Who has pieces in a running check. By roster id, so that a new link changes nothing.
-    senders: Vec<PeerId>,
+    /// How many pieces each sender has in running checks. By roster id, so that a new link changes
+    /// nothing.
+    senders: BTreeMap<PeerId, u32>,
     /// What neighbours left unchecked when they went.
     parting: VecDeque<Unchecked<S>>,
     pub generators: BTreeMap<PeerId, Arc<LazyGenerators<S>>>,
@@ -42,7 +43,7 @@ impl<S: Suite> Default for Checking<S> {
     fn default() -> Self {
         Checking {
             running: 0,
-            senders: Vec::new(),
+            senders: BTreeMap::new(),
             parting: VecDeque::new(),
             generators: BTreeMap::new(),
             headers: Vec::new(),
@@ -63,7 +64,7 @@ impl<S: Suite> Mesh<S> {
         let laziness = ms(self.config.tuning.lazy_check_ms);
         let waiting = self.peers.iter().filter_map(|(_, peer)| Some((peer, peer.inbox.front()?)));
         waiting
-            .filter(|(peer, _)| !self.checking.senders.contains(&peer.id))
+            .filter(|(peer, _)| !self.checking.senders.contains_key(&peer.id))
             .map(|(peer, first)| {
                 (peer.inbox.check_at(self.batch(), laziness), first.origin.block.height)
             })
@@ -82,7 +83,7 @@ impl<S: Suite> Mesh<S> {
         let mut suspects = Vec::new();
         for (_, peer) in self.peers.iter_mut() {
             let due = peer.inbox.check_at(batch, laziness) <= now;
-            if self.checking.senders.contains(&peer.id)
+            if self.checking.senders.contains_key(&peer.id)
                 || !(due || peer.inbox.would_join(now, batch))
             {
                 continue;
@@ -96,9 +97,6 @@ impl<S: Suite> Mesh<S> {
                 && let Some(unchecked) = peer.inbox.pop()
             {
                 suspects.extend(suspect(block, unchecked));
-            }
-            if suspects.len() > before {
-                self.checking.senders.push(peer.id);
             }
         }
 
@@ -127,14 +125,13 @@ impl<S: Suite> Mesh<S> {
                 _ => drop(parting.pop_front()),
             }
         };
-        if self.checking.running >= MAX_CHECKS || self.checking.senders.contains(&sender) {
+        if self.checking.running >= MAX_CHECKS || self.checking.senders.contains_key(&sender) {
             return None;
         }
         let alike =
             |next: &mut Unchecked<S>| (next.origin.sender, next.origin.block) == (sender, block.id);
         let pieces = std::iter::from_fn(|| parting.pop_front_if(alike)).take(batch);
         let suspects: Vec<_> = pieces.filter_map(|piece| suspect(block, piece)).collect();
-        self.checking.senders.extend(suspects.first().map(|_| sender));
         let producer = block.producer;
         Some(self.check_task(producer, suspects))
     }
@@ -142,6 +139,9 @@ impl<S: Suite> Mesh<S> {
     fn check_task(&mut self, producer: PeerId, suspects: Vec<Suspect<S>>) -> Task<S> {
         self.checking.running += 1;
         self.counters.checks += 1;
+        for suspect in &suspects {
+            *self.checking.senders.entry(suspect.origin.sender).or_default() += 1;
+        }
         let generators = self.generators_of(producer);
         Task::Check { generators, suspects, seed: self.secret_rng.random() }
     }
@@ -162,13 +162,14 @@ impl<S: Suite> Mesh<S> {
         verdicts: Vec<(Origin, Verdict<S>)>,
     ) {
         self.checking.running -= 1;
-        self.checking.senders.retain(|sender| !senders.contains(sender));
         for (origin, _) in
             verdicts.iter().filter(|(_, verdict)| matches!(verdict, Verdict::Invalid))
         {
             self.counters.bad_pieces += 1;
-            self.cut_off(now, origin);
+            let examined = self.checking.senders.get(&origin.sender).copied().unwrap_or(1);
+            self.cut_off(now, origin, examined);
         }
+        self.checking.senders.retain(|sender, _| !senders.contains(sender));
 
         let mut risen = Vec::new();
         for (origin, verdict) in verdicts {
