@@ -20,7 +20,7 @@ fn main() -> Outcome<()> {
     let named: Vec<String> = std::env::args().skip(1).collect();
     let mut kinds: Vec<&str> = named.iter().map(String::as_str).collect();
     if kinds.is_empty() {
-        kinds = [&["observer"], Kind::RELAYS, Kind::PRODUCERS].concat();
+        kinds = [&["observer"], Kind::RELAYS, Kind::UNDEALT, Kind::PRODUCERS].concat();
     }
     println!("| Kind | Alone: p50 | p99 | Sent | CPU | 2 %: p50 | p99 | Broken |");
     println!("|---|--:|--:|--:|--:|--:|--:|---|");

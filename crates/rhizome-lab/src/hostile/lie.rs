@@ -16,6 +16,8 @@ const FALSE_QUEUE: Duration = Duration::from_millis(60);
 const FALSE_QUEUE_FOR: Duration = Duration::from_millis(1000);
 const MAX_HELD: usize = 8192;
 const FALSE_AGE: Duration = Duration::from_millis(3700);
+/// Nearly the longest round trip at which a link stays up.
+const FALSE_RTT: Duration = Duration::from_millis(2300);
 const HEADER_COPIES: usize = 4;
 /// How often a flapping route changes.
 const FLAP_MS: u64 = 100;
@@ -51,6 +53,16 @@ impl<S: LabSuite> Tactic<S> for ClaimAge {
                 scene.send(peer, &Frame::Header { age: Some(FALSE_AGE), header });
             }
         }
+    }
+}
+
+/// Makes its neighbours measure a long round trip, so that they take any header which it is the
+/// first to bring for more than a second old.
+pub(super) struct FeignDistance;
+
+impl<S: LabSuite> Tactic<S> for FeignDistance {
+    fn tick(&mut self, scene: &mut Scene<S>) {
+        scene.mesh.feign_rtt(FALSE_RTT);
     }
 }
 

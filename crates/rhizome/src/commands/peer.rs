@@ -29,5 +29,5 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = Config::load(&args.config)?;
     let records = File::options().create(true).append(true).open(&args.records);
     let records = records.with_context(|| format!("cannot open {}", args.records.display()))?;
-    match run_live(&config, &Part { kind: args.kind, target: args.target }, records)? {}
+    match run_live(&config, &Part::alone(args.kind, args.target), records)? {}
 }
