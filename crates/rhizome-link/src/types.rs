@@ -21,6 +21,17 @@ impl fmt::Display for PeerId {
     }
 }
 
+/// Why a link ended, or a dial failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CloseReason {
+    /// One end no longer heard the other.
+    TimedOut,
+    /// The peer chose to end it.
+    Closed,
+    /// The peer made a new session, as after a restart. [`Event::Up`](crate::Event::Up) comes next.
+    Replaced,
+}
+
 /// The two kinds of sealed packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {

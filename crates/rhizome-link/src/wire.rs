@@ -30,6 +30,10 @@ const CONTROL: u8 = 6;
 const BULK: u8 = 7;
 const CLOSE: u8 = 8;
 
+pub(crate) fn network_tag(network_id: &[u8; 32]) -> NetworkTag {
+    std::array::from_fn(|i| network_id[i])
+}
+
 /// Whether a datagram is a probe or its echo, which lead to no session.
 #[inline]
 pub fn is_probe(datagram: &[u8]) -> bool {
@@ -97,7 +101,7 @@ pub(crate) struct Report {
     /// The sender has had no echo for a while, and asks for frequent reports.
     pub doubt: bool,
     /// A byte that belongs to the layer above.
-    pub note: u8,
+    pub beacon: u8,
 }
 
 impl Report {
@@ -116,7 +120,7 @@ impl Report {
             loss: reader.byte()?,
             samples: reader.byte()?,
             doubt: reader.byte()? & 1 != 0,
-            note: reader.byte()?,
+            beacon: reader.byte()?,
         };
         Ok((report, reader.0))
     }
@@ -128,7 +132,7 @@ impl Report {
         bytes[4..8].copy_from_slice(&self.clock.to_le_bytes());
         bytes[8..12].copy_from_slice(&self.echo.to_le_bytes());
         bytes[12..14].copy_from_slice(&self.held.to_le_bytes());
-        bytes[14..].copy_from_slice(&[self.loss, self.samples, self.doubt.into(), self.note]);
+        bytes[14..].copy_from_slice(&[self.loss, self.samples, self.doubt.into(), self.beacon]);
         bytes
     }
 }
@@ -155,7 +159,7 @@ pub(crate) struct Initiation {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Message {
     Probe { sender: Key, ticket: Ticket },
-    Echo { sender: Key, ticket: Ticket, note: u8, linked: bool },
+    Echo { sender: Key, ticket: Ticket, beacon: u8, linked: bool },
     Initiation(Initiation),
     Response { mac1: Mac, answer: [u8; ANSWER_LEN] },
     Cookie { mac1: Mac, cookie: Mac },
@@ -184,7 +188,7 @@ impl Message {
             ECHO => Message::Echo {
                 sender: reader.take()?,
                 ticket: reader.ticket()?,
-                note: reader.byte()?,
+                beacon: reader.byte()?,
                 linked: reader.byte()? != 0,
             },
             INITIATION => Message::Initiation(Initiation {
@@ -206,9 +210,9 @@ impl Message {
                 let sent = ticket.sent_nanos.to_le_bytes();
                 [&[PROBE, VERSION][..], &network, &sender, &sent, &ticket.proof].concat()
             }
-            Message::Echo { sender, ticket, note, linked } => {
+            Message::Echo { sender, ticket, beacon, linked } => {
                 let sent = ticket.sent_nanos.to_le_bytes();
-                [&[ECHO][..], &sender, &sent, &ticket.proof, &[note, u8::from(linked)]].concat()
+                [&[ECHO][..], &sender, &sent, &ticket.proof, &[beacon, u8::from(linked)]].concat()
             }
             Message::Initiation(Initiation { sender, call, mac1, mac2 }) => {
                 [&[INITIATION, VERSION][..], &network, &sender, &call, &mac1, &mac2].concat()

@@ -44,7 +44,7 @@ impl Squat {
         };
         let mut endpoint = Endpoint::new(scene.now, config);
         // It looks open to all, and too short of neighbours to be evicted.
-        endpoint.set_note(Note { degree: 2, open: true, starved: false, served: true }.into());
+        endpoint.set_beacon(Note { degree: 2, open: true, starved: false, served: true }.into());
         endpoint
     }
 }

@@ -1,9 +1,9 @@
-//! What an endpoint is told, and what it tells.
+//! An endpoint's configuration and events.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use crate::PeerId;
+use crate::{CloseReason, PeerId};
 
 /// What an [`Endpoint`](super::Endpoint) needs to know about its own node.
 #[derive(Clone)]
@@ -35,17 +35,6 @@ pub struct Contact {
     pub link_key: [u8; 32],
 }
 
-/// Why a link ended, or a dial came to nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Parting {
-    /// One end no longer heard the other.
-    Silent,
-    /// The peer chose to end it.
-    Dismissed,
-    /// The peer made a new session, as after a restart. [`Event::Up`] comes next.
-    Replaced,
-}
-
 /// Something that the owner of an endpoint should know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -64,14 +53,14 @@ pub enum Event {
         /// The other end.
         peer: PeerId,
         /// Why.
-        parting: Parting,
+        reason: CloseReason,
     },
     /// A dial is over and no link came of it.
     DialFailed {
         /// Who was dialled.
         peer: PeerId,
         /// Why.
-        parting: Parting,
+        reason: CloseReason,
     },
     /// A probe was answered. Only someone who saw the probe can have done so, but nothing here is
     /// signed: take it as a hint.
@@ -80,8 +69,8 @@ pub enum Event {
         peer: PeerId,
         /// The round trip.
         rtt: Duration,
-        /// The peer's note.
-        note: u8,
+        /// The peer's beacon.
+        beacon: u8,
         /// Whether the peer believes that it has a link with us.
         linked: bool,
     },

@@ -1,20 +1,30 @@
-//! Ending a link so that the peer hears of it, even at heavy loss.
+//! Links that we have closed, kept until the peer must have noticed.
+//!
+//! This is QUIC's closing state (RFC 9000, section 10.2.1): only the close packet is kept, and it
+//! is sent again, at a limited rate, to a peer that goes on sending. The keys are gone, so those
+//! packets cannot be authenticated. The reply is therefore never larger than what caused it.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::{Endpoint, Event, Parting};
+use super::outbox::Outbox;
+use crate::Time;
+use crate::link::COPIES;
 use crate::wire::{Header, Index, Sealed};
-use crate::{PeerId, Time};
 
-const COPIES: u8 = 3;
-/// By then the peer has given up on the link anyway.
+/// By then the peer's own timeout has ended the link.
 const LINGER: Duration = Duration::from_secs(2);
 const REPEAT_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_FAREWELLS: usize = 32;
+const CAPACITY: usize = 32;
 
-/// A closed link's last packet, repeated to a peer that goes on sending.
-pub(super) struct Farewell {
+#[derive(Default)]
+pub(super) struct Closing {
+    /// Oldest first.
+    links: VecDeque<Closed>,
+}
+
+struct Closed {
     index: Index,
     to: SocketAddr,
     packet: Vec<u8>,
@@ -22,45 +32,62 @@ pub(super) struct Farewell {
     sent_at: Time,
 }
 
-impl Endpoint {
-    /// Ends the link with this peer, and any handshake. No event follows.
-    pub fn close(&mut self, now: Time, peer: PeerId) {
-        self.forget_handshakes(peer);
-        if let Some(slot) = self.links.slot_of_peer(peer) {
-            self.part(now, slot, Parting::Dismissed);
+impl Closing {
+    /// Sends a link's close packet and keeps it.
+    pub fn insert(
+        &mut self,
+        now: Time,
+        index: Index,
+        to: SocketAddr,
+        packet: Vec<u8>,
+        outbox: &mut Outbox,
+    ) {
+        outbox.send(to, packet.clone(), COPIES);
+        if self.links.len() == CAPACITY {
+            self.links.pop_front();
         }
+        self.links.push_back(Closed { index, to, packet, closed_at: now, sent_at: now });
     }
 
-    pub(super) fn give_up(&mut self, now: Time, slot: usize) {
-        let peer = self.part(now, slot, Parting::Silent);
-        self.counters.links_lost += 1;
-        self.events.push_back(Event::Down { peer, parting: Parting::Silent });
-    }
-
-    fn part(&mut self, now: Time, slot: usize, parting: Parting) -> PeerId {
-        let (index, link) = self.links.remove(slot);
-        let (peer, to) = (link.peer, link.address);
-        let packet = link.close(parting);
-        self.outbox.send(to, packet.clone(), COPIES);
-        if self.farewells.len() == MAX_FAREWELLS {
-            self.farewells.pop_front();
-        }
-        self.farewells.push_back(Farewell { index, to, packet, closed_at: now, sent_at: now });
-        peer
-    }
-
-    pub(super) fn repeat_farewell(&mut self, now: Time, header: Header, len: usize) {
-        if let Some(farewell) = self.farewells.iter_mut().find(|it| it.index == header.index)
+    /// Repeats the close if this packet, of `len` bytes, belongs to a closed link.
+    pub fn handle_packet(&mut self, now: Time, header: Header, len: usize, outbox: &mut Outbox) {
+        if let Some(link) = self.links.iter_mut().find(|link| link.index == header.index)
             && header.kind != Sealed::Close
-            && len >= farewell.packet.len()
-            && now - farewell.sent_at >= REPEAT_INTERVAL
+            && len >= link.packet.len()
+            && now - link.sent_at >= REPEAT_INTERVAL
         {
-            farewell.sent_at = now;
-            self.outbox.send(farewell.to, farewell.packet.clone(), 1);
+            link.sent_at = now;
+            outbox.send(link.to, link.packet.clone(), 1);
         }
     }
 
-    pub(super) fn forget_farewells(&mut self, now: Time) {
-        while self.farewells.pop_front_if(|it| now - it.closed_at > LINGER).is_some() {}
+    pub fn expire(&mut self, now: Time) {
+        while self.links.pop_front_if(|link| now - link.closed_at > LINGER).is_some() {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_close_is_repeated_slowly_without_amplification_and_not_for_ever() {
+        let (mut closing, mut outbox) = (Closing::default(), Outbox::new([0; 6]));
+        let sent = |outbox: &mut Outbox| std::iter::from_fn(|| outbox.pop(&mut Vec::new())).count();
+        closing.insert(Time::ZERO, [7; 3], ([127, 0, 0, 1], 1).into(), vec![0; 25], &mut outbox);
+        assert_eq!(sent(&mut outbox), usize::from(COPIES));
+
+        let mut replies = |ms, kind, len| {
+            let now = Time::ZERO + Duration::from_millis(ms);
+            closing.expire(now);
+            closing.handle_packet(now, Header { kind, index: [7; 3], number: 0 }, len, &mut outbox);
+            sent(&mut outbox)
+        };
+        assert_eq!(replies(100, Sealed::Bulk, 25), 1);
+        assert_eq!(replies(110, Sealed::Bulk, 25), 0, "too soon");
+        assert_eq!(replies(200, Sealed::Bulk, 24), 0, "the reply would be larger");
+        assert_eq!(replies(300, Sealed::Close, 25), 0, "two ends would answer each other");
+        assert_eq!(replies(1900, Sealed::Control, 42), 1);
+        assert_eq!(replies(2100, Sealed::Control, 42), 0, "expired");
     }
 }

@@ -1,36 +1,69 @@
-//! Bringing a link up: initiation, response, then one sealed packet each way.
+//! Sessions that are being set up: initiation, response, then one sealed packet each way.
 //!
-//! Neither end takes a link for up until a packet has authenticated under the new keys. A replayed
-//! initiation is answered, but nobody can use the answer, so it disturbs no link and we need no
-//! timestamps. Only the dialler repeats itself, and the responder sends one datagram for each that
-//! it gets.
+//! This is WireGuard's handshake (Donenfeld, NDSS 2017, section 5.4) with the Noise pattern KK, and
+//! with key confirmation in place of timestamps. Invariants:
 //!
-//! When two nodes dial each other at once, the one with the greater key holds no answers to the other
-//! for as long as its own dial lasts. So only one of the two sessions can ever come up.
+//! - A session leaves here only when a packet has authenticated under its keys. A replayed
+//!   initiation gets a response that nobody can use, so it disturbs no link.
+//! - Only the dialler retransmits. The responder sends at most one datagram for each that it gets.
+//! - When two nodes dial each other at once, the one with the greater key holds no response to the
+//!   other for as long as its own dial lasts. So only one of the two sessions can come up.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::RngExt;
+use rand::rngs::StdRng;
 
-use super::{Contact, Endpoint, Event, Parting};
-use crate::guard::Admission;
-use crate::link::{Link, Opened};
-use crate::noise::Call;
-use crate::wire::{ANSWER_LEN, Header, Index, Initiation, Mac, Message};
-use crate::{Class, Dropped, Incoming, PeerId, Time};
+use super::api::{Config, Contact};
+use super::guard::{Admission, Guard};
+use super::links::Links;
+use super::outbox::Outbox;
+use crate::link::{COPIES, Link, Opened};
+use crate::noise::{Call, Noise, link_key};
+use crate::wire::{ANSWER_LEN, Header, Index, Initiation, Key, Mac, Message};
+use crate::{Class, Counters, Dropped, PeerId, Time};
 
-/// Each step opens with this many copies, and one more follows at every tick.
-const COPIES: u8 = 3;
-const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
-/// How often one response is sent again for further copies of its initiation.
+/// How long a dial, or a response that has not been confirmed, lasts.
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// How many times one response is sent again for further copies of its initiation.
 const MAX_REPEATS: u8 = 32;
-/// The guard's budgets take about a second to fill this, so a flood cannot push out an honest
-/// caller within its round trip.
-const MAX_ANSWERS: usize = 256;
+/// The guard admits 250 initiations a second, so a flood takes about a second to fill this and
+/// cannot evict an honest dialler within its round trip.
+const MAX_RESPONSES: usize = 256;
+
+pub(super) struct Handshakes {
+    dials: Vec<Dial>,
+    /// Oldest first.
+    responses: VecDeque<Response>,
+    key: Key,
+    noise: Noise,
+    guard: Guard,
+    uplink_bits_per_s: u64,
+}
+
+/// What a handshake borrows from its endpoint.
+pub(super) struct Context<'a> {
+    /// Read only to give a new session an index that no link has.
+    pub links: &'a Links,
+    pub outbox: &'a mut Outbox,
+    pub counters: &'a mut Counters,
+    pub rng: &'a mut StdRng,
+    pub beacon: u8,
+}
+
+/// A finished handshake.
+pub(super) struct Confirmed<'a> {
+    pub link: Box<Link>,
+    /// The peer's greeting, if it was the dialler.
+    pub greeting: Option<u8>,
+    /// The packet that confirmed the keys. A close is a refusal.
+    pub first_packet: Opened<'a>,
+}
 
 /// A handshake that we began.
-pub(super) struct Dial {
+struct Dial {
     peer: PeerId,
     address: SocketAddr,
     index: Index,
@@ -40,19 +73,15 @@ pub(super) struct Dial {
 }
 
 enum Stage {
-    /// `deaf` holds forged responses to one a tick.
-    Calling {
-        call: Call,
-        deaf: bool,
-    },
-    Confirming {
-        link: Box<Link>,
-        since: Time,
-    },
+    /// Waiting for the response. Only one is tried for each tick, so that forged ones cost little
+    /// curve arithmetic.
+    Initiating { call: Call, tried_response: bool },
+    /// Waiting for the responder's first sealed packet.
+    Confirming { link: Box<Link>, since: Time },
 }
 
-/// A handshake that we answered, and that may be a replay.
-pub(super) struct Answer {
+/// A handshake that we responded to, and that may be a replay.
+struct Response {
     index: Index,
     mac1: Mac,
     answer: [u8; ANSWER_LEN],
@@ -62,41 +91,54 @@ pub(super) struct Answer {
     since: Time,
 }
 
-impl Endpoint {
-    /// Starts a handshake, which ends in [`Event::Up`] or [`Event::DialFailed`]. The peer gets
-    /// `greeting` with its own `Up`. False, and nothing follows, if there is already a link or a
-    /// dial to this peer, or too many dials.
-    pub fn dial(&mut self, now: Time, contact: &Contact, greeting: u8) -> bool {
+impl Handshakes {
+    /// `mac_secret` keys the cookies.
+    pub fn new(config: &Config, mac_secret: [u8; 32]) -> Handshakes {
+        Handshakes {
+            dials: Vec::new(),
+            responses: VecDeque::new(),
+            key: link_key(&config.link_secret),
+            noise: Noise::new(config.link_secret, &config.network_id),
+            guard: Guard::new(config.network_id, mac_secret),
+            uplink_bits_per_s: config.uplink_bits_per_s,
+        }
+    }
+
+    /// How many dials are under way.
+    pub fn dials(&self) -> usize {
+        self.dials.len()
+    }
+
+    /// Sends an initiation. False if this peer is being dialled already, or its key is unusable.
+    pub fn dial(&mut self, now: Time, contact: &Contact, greeting: u8, cx: &mut Context) -> bool {
         let &Contact { peer, address, link_key } = contact;
-        if self.links.get(peer).is_some()
-            || self.is_dialling(peer)
-            || self.dials.len() >= self.max_links
-        {
+        if self.is_dialling(peer) {
             return false;
         }
-        let index = self.unused_index();
-        let Some((call, bytes)) = self.noise.call(&link_key, self.rng.random(), index, greeting)
+        let index = self.unused_index(cx);
+        let Some((call, bytes)) = self.noise.call(&link_key, cx.rng.random(), index, greeting)
         else {
             return false;
         };
-        self.counters.handshakes += 1;
+        cx.counters.handshakes += 1;
         if self.key > link_key {
-            self.answers.retain(|answer| answer.link.peer != peer);
+            self.responses.retain(|response| response.link.peer() != peer);
         }
         let mac1 = self.guard.mac1(&link_key, &self.key, &bytes);
         let initiation = Initiation { sender: self.key, call: bytes, mac1, mac2: [0; 16] };
-        let stage = Stage::Calling { call, deaf: false };
-        self.dials.push(Dial { peer, address, index, initiation, started: now, stage });
-        self.send_step(now, self.dials.len() - 1, COPIES);
-        self.tick_briskly(now);
+        let stage = Stage::Initiating { call, tried_response: false };
+        let mut dial = Dial { peer, address, index, initiation, started: now, stage };
+        dial.transmit(now, COPIES, cx);
+        self.dials.push(dial);
         true
     }
 
-    pub(super) fn handle_initiation(
+    pub fn handle_initiation(
         &mut self,
         now: Time,
         contact: &Contact,
         initiation: &Initiation,
+        cx: &mut Context,
     ) -> Result<(), Dropped> {
         let &Contact { peer, address, link_key } = contact;
         let mac1 = initiation.mac1;
@@ -106,180 +148,264 @@ impl Endpoint {
         if self.key > link_key && self.is_dialling(peer) {
             return Ok(());
         }
-        let reply = if let Some(known) = self.answers.iter_mut().find(|it| it.mac1 == mac1) {
+        let reply = if let Some(known) = self.responses.iter_mut().find(|it| it.mac1 == mac1) {
             known.repeats_left = known.repeats_left.checked_sub(1).ok_or(Dropped::Overload)?;
             Message::Response { mac1, answer: known.answer }
         } else {
             match self.guard.admit(now, peer, initiation) {
-                Admission::Answer => self.answer(now, contact, initiation)?,
+                Admission::Respond => self.respond(now, contact, initiation, cx)?,
                 Admission::Challenge { cookie } => {
-                    self.counters.cookies_sent += 1;
+                    cx.counters.cookies_sent += 1;
                     Message::Cookie { mac1, cookie }
                 }
                 Admission::Ignore => return Err(Dropped::Overload),
             }
         };
-        self.outbox.send(address, reply.to_bytes(self.network), 1);
+        cx.outbox.send_message(address, reply, 1);
         Ok(())
     }
 
-    fn answer(
-        &mut self,
-        now: Time,
-        contact: &Contact,
-        &Initiation { ref call, mac1, .. }: &Initiation,
-    ) -> Result<Message, Dropped> {
-        self.counters.handshakes += 1;
-        let index = self.unused_index();
-        let answered = self.noise.answer(&contact.link_key, self.rng.random(), index, call);
-        let (session, greeting, answer) = answered.ok_or(Dropped::Forged)?;
-        let link = Link::new(now, contact.peer, contact.address, session, self.uplink_bits_per_s);
-        if self.answers.len() == MAX_ANSWERS {
-            self.answers.pop_front();
-        }
-        let (link, repeats_left) = (Box::new(link), MAX_REPEATS);
-        self.answers.push_back(Answer {
-            index,
-            mac1,
-            answer,
-            repeats_left,
-            greeting,
-            link,
-            since: now,
-        });
-        Ok(Message::Response { mac1, answer })
-    }
-
-    pub(super) fn handle_response(
+    pub fn handle_response(
         &mut self,
         now: Time,
         mac1: &Mac,
         answer: &[u8; ANSWER_LEN],
+        cx: &mut Context,
     ) -> Result<(), Dropped> {
-        let at = self.dial_named(mac1)?;
+        let at = self.find_dial(mac1)?;
         let dial = &mut self.dials[at];
-        let Stage::Calling { call, deaf: deaf @ false } = &mut dial.stage else {
+        let Stage::Initiating { call, tried_response: tried @ false } = &mut dial.stage else {
             return Ok(());
         };
-        *deaf = true;
+        *tried = true;
         let session = call.finish(answer).ok_or(Dropped::Forged)?;
         let link = Link::new(now, dial.peer, dial.address, session, self.uplink_bits_per_s);
         dial.stage = Stage::Confirming { link: Box::new(link), since: now };
-        self.send_step(now, at, COPIES);
+        dial.transmit(now, COPIES, cx);
         Ok(())
     }
 
-    /// The next tick's copy of the initiation will show the cookie.
-    pub(super) fn handle_cookie(&mut self, mac1: &Mac, cookie: &Mac) -> Result<(), Dropped> {
-        let at = self.dial_named(mac1)?;
+    /// Stores a cookie, which the next retransmission of the initiation will prove.
+    pub fn handle_cookie(&mut self, mac1: &Mac, cookie: &Mac) -> Result<(), Dropped> {
+        let at = self.find_dial(mac1)?;
         self.dials[at].initiation.mac2 = self.guard.mac2(cookie, mac1);
         Ok(())
     }
 
-    /// Takes a sealed packet that belongs to no link that is up.
-    pub(super) fn handle_first_packet<'a>(
+    /// Finishes the handshake that this sealed packet belongs to, if the packet is authentic.
+    pub fn confirm<'a>(
         &mut self,
         now: Time,
         header: Header,
         datagram: &'a mut [u8],
-    ) -> Result<Option<Incoming<'a>>, Dropped> {
-        if self.links.all().len() >= self.max_links {
-            return Err(Dropped::Overload);
-        }
-        let index = header.index;
-        let (opened, mut link, since, greeting) = if let Some(at) =
-            self.answers.iter().position(|answer| answer.index == index)
-        {
-            let opened = self.answers[at].link.open(now, header, datagram, &mut self.counters)?;
-            let answer = self.answers.remove(at).ok_or(Dropped::NoSession)?;
-            (opened, answer.link, answer.since, Some(answer.greeting))
-        } else {
-            let at = self.dials.iter().position(|dial| dial.index == index);
-            let at = at.ok_or(Dropped::NoSession)?;
-            let Stage::Confirming { link, .. } = &mut self.dials[at].stage else {
-                return Err(Dropped::NoSession);
+        counters: &mut Counters,
+    ) -> Result<Confirmed<'a>, Dropped> {
+        let (first_packet, mut link, since, greeting) =
+            if let Some(at) = self.responses.iter().position(|it| it.index == header.index) {
+                let opened = self.responses[at].link.open(now, header, datagram, counters)?;
+                let response = self.responses.remove(at).ok_or(Dropped::NoSession)?;
+                (opened, response.link, response.since, Some(response.greeting))
+            } else {
+                let at = self.dials.iter().position(|dial| dial.index == header.index);
+                let at = at.ok_or(Dropped::NoSession)?;
+                let Stage::Confirming { link, .. } = &mut self.dials[at].stage else {
+                    return Err(Dropped::NoSession);
+                };
+                let opened = link.open(now, header, datagram, counters)?;
+                let Stage::Confirming { link, since } = self.dials.swap_remove(at).stage else {
+                    return Err(Dropped::NoSession);
+                };
+                (opened, link, since, None)
             };
-            let opened = link.open(now, header, datagram, &mut self.counters)?;
-            let Stage::Confirming { link, since } = self.dials.swap_remove(at).stage else {
-                return Err(Dropped::NoSession);
-            };
-            (opened, link, since, None)
-        };
-        let peer = link.peer;
-        let incoming = match opened {
-            Opened::Payload(incoming) => incoming,
-            Opened::Close(parting) => {
-                if greeting.is_none() {
-                    self.events.push_back(Event::DialFailed { peer, parting });
-                }
-                return Ok(None);
-            }
-        };
-        self.forget_handshakes(peer);
-        if let Some(slot) = self.links.slot_of_peer(peer) {
-            self.links.remove(slot);
-            self.events.push_back(Event::Down { peer, parting: Parting::Replaced });
-        }
         link.establish(now, now - since);
-        link.owed = COPIES;
-        self.keepalives_owed = true;
-        self.links.insert(index, *link);
-        self.counters.links_up += 1;
-        self.events.push_back(Event::Up { peer, greeting });
-        self.tick_briskly(now);
-        Ok(Some(incoming))
+        Ok(Confirmed { link, greeting, first_packet })
     }
 
-    pub(super) fn tick_handshakes(&mut self, now: Time) {
-        while self.answers.pop_front_if(|answer| now - answer.since > DIAL_TIMEOUT).is_some() {}
-        for dial in self.dials.extract_if(.., |dial| now - dial.started > DIAL_TIMEOUT) {
-            self.events.push_back(Event::DialFailed { peer: dial.peer, parting: Parting::Silent });
+    /// Retransmits for each dial, and returns the peers whose dials have timed out.
+    pub fn tick(&mut self, now: Time, cx: &mut Context) -> Vec<PeerId> {
+        while self.responses.pop_front_if(|response| now - response.since > TIMEOUT).is_some() {}
+        let timed_out = self.dials.extract_if(.., |dial| now - dial.started > TIMEOUT);
+        let timed_out = timed_out.map(|dial| dial.peer).collect();
+        for dial in &mut self.dials {
+            dial.transmit(now, 1, cx);
         }
-        for at in 0..self.dials.len() {
-            self.send_step(now, at, 1);
-        }
+        timed_out
     }
 
-    pub(super) fn forget_handshakes(&mut self, peer: PeerId) {
+    /// Abandons every handshake with this peer.
+    pub fn forget(&mut self, peer: PeerId) {
         self.dials.retain(|dial| dial.peer != peer);
-        self.answers.retain(|answer| answer.link.peer != peer);
+        self.responses.retain(|response| response.link.peer() != peer);
     }
 
-    fn send_step(&mut self, now: Time, at: usize, copies: u8) {
-        let dial = &mut self.dials[at];
-        match &mut dial.stage {
-            Stage::Calling { deaf, .. } => {
-                *deaf = false;
-                let datagram = Message::Initiation(dial.initiation).to_bytes(self.network);
-                self.outbox.send(dial.address, datagram, copies);
-            }
-            Stage::Confirming { link, .. } => {
-                for _ in 0..copies {
-                    let mut packet = Vec::new();
-                    link.seal(now, Class::Control, self.note, &[], &mut packet);
-                    self.outbox.send(dial.address, packet, 1);
-                }
-            }
+    fn respond(
+        &mut self,
+        now: Time,
+        contact: &Contact,
+        &Initiation { ref call, mac1, .. }: &Initiation,
+        cx: &mut Context,
+    ) -> Result<Message, Dropped> {
+        cx.counters.handshakes += 1;
+        let index = self.unused_index(cx);
+        let answered = self.noise.answer(&contact.link_key, cx.rng.random(), index, call);
+        let (session, greeting, answer) = answered.ok_or(Dropped::Forged)?;
+        let link = Link::new(now, contact.peer, contact.address, session, self.uplink_bits_per_s);
+        if self.responses.len() == MAX_RESPONSES {
+            self.responses.pop_front();
         }
+        self.responses.push_back(Response {
+            index,
+            mac1,
+            answer,
+            repeats_left: MAX_REPEATS,
+            greeting,
+            link: Box::new(link),
+            since: now,
+        });
+        Ok(Message::Response { mac1, answer })
     }
 
     fn is_dialling(&self, peer: PeerId) -> bool {
         self.dials.iter().any(|dial| dial.peer == peer)
     }
 
-    fn dial_named(&self, mac1: &Mac) -> Result<usize, Dropped> {
+    fn find_dial(&self, mac1: &Mac) -> Result<usize, Dropped> {
         self.dials.iter().position(|dial| dial.initiation.mac1 == *mac1).ok_or(Dropped::NoSession)
     }
 
-    fn unused_index(&mut self) -> Index {
+    fn unused_index(&self, cx: &mut Context) -> Index {
         loop {
-            let index = self.rng.random();
-            if self.links.slot_of_index(index).is_none()
+            let index = cx.rng.random();
+            if !cx.links.uses_index(index)
                 && self.dials.iter().all(|dial| dial.index != index)
-                && self.answers.iter().all(|answer| answer.index != index)
+                && self.responses.iter().all(|response| response.index != index)
             {
                 return index;
             }
         }
+    }
+}
+
+impl Dial {
+    /// Sends the message of the current stage.
+    fn transmit(&mut self, now: Time, copies: u8, cx: &mut Context) {
+        match &mut self.stage {
+            Stage::Initiating { tried_response, .. } => {
+                *tried_response = false;
+                cx.outbox.send_message(self.address, Message::Initiation(self.initiation), copies);
+            }
+            Stage::Confirming { link, .. } => {
+                for _ in 0..copies {
+                    let mut packet = Vec::new();
+                    link.seal(now, Class::Control, cx.beacon, &[], &mut packet);
+                    cx.outbox.send(self.address, packet, 1);
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::wire::network_tag;
+
+    const NETWORK: [u8; 32] = [9; 32];
+    const NOW: Time = Time::ZERO;
+
+    struct Side {
+        handshakes: Handshakes,
+        contact: Contact,
+        counters: Counters,
+        rng: StdRng,
+    }
+
+    impl Side {
+        fn new(id: u8) -> Side {
+            let config = Config {
+                link_secret: [id; 32],
+                network_id: NETWORK,
+                uplink_bits_per_s: 1_000_000,
+                max_links: 4,
+                seed: [id; 32],
+            };
+            let address = ([127, 0, 0, id], 1).into();
+            Side {
+                handshakes: Handshakes::new(&config, [id; 32]),
+                contact: Contact {
+                    peer: PeerId(id.into()),
+                    address,
+                    link_key: link_key(&[id; 32]),
+                },
+                counters: Counters::default(),
+                rng: StdRng::from_seed(config.seed),
+            }
+        }
+
+        /// Returns the datagrams that `action` sends.
+        fn act(&mut self, action: impl FnOnce(&mut Handshakes, &mut Context)) -> Vec<Vec<u8>> {
+            let (links, outbox) = (&Links::new(1_000_000), &mut Outbox::new(network_tag(&NETWORK)));
+            let Side { handshakes, counters, rng, .. } = self;
+            action(handshakes, &mut Context { links, outbox, counters, rng, beacon: 0 });
+            let next = || {
+                let mut datagram = Vec::new();
+                outbox.pop(&mut datagram).map(|_| datagram)
+            };
+            std::iter::from_fn(next).collect()
+        }
+
+        fn dial(&mut self, to: &Side) -> Vec<u8> {
+            self.act(|it, cx| assert!(it.dial(NOW, &to.contact, 5, cx))).remove(0)
+        }
+
+        fn receive(&mut self, from: &Side, datagram: &[u8]) -> Vec<Vec<u8>> {
+            self.act(|it, cx| match Message::parse(datagram, network_tag(&NETWORK)).unwrap() {
+                Message::Initiation(first) => {
+                    it.handle_initiation(NOW, &from.contact, &first, cx).unwrap()
+                }
+                Message::Response { mac1, answer } => {
+                    it.handle_response(NOW, &mac1, &answer, cx).unwrap()
+                }
+                other => panic!("unexpected {other:?}"),
+            })
+        }
+
+        fn confirm(&mut self, mut packet: Vec<u8>) -> Result<Option<u8>, Dropped> {
+            let header = Header::parse(&packet).unwrap();
+            Ok(self.handshakes.confirm(NOW, header, &mut packet, &mut self.counters)?.greeting)
+        }
+    }
+
+    #[test]
+    fn only_an_authentic_packet_finishes_a_handshake_and_only_once() {
+        let (mut a, mut b) = (Side::new(1), Side::new(2));
+        let initiation = a.dial(&b);
+        let response = b.receive(&a, &initiation);
+        assert_eq!(b.receive(&a, &initiation), response, "a copy gets the same response");
+        let packet = a.receive(&b, &response[0]).remove(0);
+
+        let mut forged = packet.clone();
+        *forged.last_mut().unwrap() ^= 1;
+        assert_eq!(b.confirm(forged), Err(Dropped::Forged));
+        assert_eq!(b.confirm(packet.clone()), Ok(Some(5)));
+        assert_eq!(b.confirm(packet), Err(Dropped::NoSession));
+    }
+
+    #[test]
+    fn of_two_crossed_dials_only_one_gets_a_response() {
+        let (mut a, mut b) = (Side::new(1), Side::new(2));
+        let (from_a, from_b) = (a.dial(&b), b.dial(&a));
+        assert_eq!(a.receive(&b, &from_b).len() + b.receive(&a, &from_a).len(), 1);
+    }
+
+    #[test]
+    fn a_dial_is_retransmitted_until_it_times_out() {
+        let (mut a, b) = (Side::new(1), Side::new(2));
+        let initiation = a.dial(&b);
+        assert_eq!(a.act(|it, cx| assert_eq!(it.tick(NOW + TIMEOUT, cx), [])), [initiation]);
+        let sent = a.act(|it, cx| assert_eq!(it.tick(NOW + 2 * TIMEOUT, cx), [b.contact.peer]));
+        assert!(sent.is_empty());
     }
 }

@@ -1,7 +1,9 @@
-//! Datagrams that wait for `poll_transmit`.
+//! A bounded queue of the endpoint's own datagrams, which `poll_transmit` drains.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+
+use crate::wire::{Message, NetworkTag};
 
 const CAPACITY: usize = 512;
 
@@ -11,12 +13,20 @@ struct Queued {
     copies: u8,
 }
 
-#[derive(Default)]
 pub(super) struct Outbox {
     queue: VecDeque<Queued>,
+    network: NetworkTag,
 }
 
 impl Outbox {
+    pub fn new(network: NetworkTag) -> Outbox {
+        Outbox { queue: VecDeque::new(), network }
+    }
+
+    pub fn send_message(&mut self, to: SocketAddr, message: Message, copies: u8) {
+        self.send(to, message.to_bytes(self.network), copies);
+    }
+
     /// A full outbox drops the datagram, as the network might have.
     pub fn send(&mut self, to: SocketAddr, datagram: Vec<u8>, copies: u8) {
         if self.queue.len() < CAPACITY && copies > 0 {

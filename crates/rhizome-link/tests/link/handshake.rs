@@ -1,7 +1,7 @@
 //! Links coming up, or rightly not.
 
 use rand::RngExt;
-use rhizome_link::{Config, Dropped, Endpoint, Event, Parting, VERSION};
+use rhizome_link::{CloseReason, Config, Dropped, Endpoint, Event, VERSION};
 
 use crate::net::{Net, config, contact, id, ms, quantile};
 
@@ -57,7 +57,10 @@ fn a_restarted_peer_replaces_its_session() {
         net.run_until(ms(500), |net| net.linked(0, 1));
         let peer = id(restarted);
         let up = Event::Up { peer, greeting: Some(40 + restarted as u8) };
-        assert_eq!(net.nodes[other].events, [Event::Down { peer, parting: Parting::Replaced }, up]);
+        assert_eq!(
+            net.nodes[other].events,
+            [Event::Down { peer, reason: CloseReason::Replaced }, up]
+        );
         assert_ne!(net.nodes[other].endpoint.binding_key(peer), old_key);
     }
 }
@@ -69,7 +72,7 @@ fn a_refused_caller_hears_so_and_never_sees_a_link() {
         net.nodes[1].refuses = true;
         net.dial(0, 1);
         net.run(ms(1000));
-        let refusal = Event::DialFailed { peer: id(1), parting: Parting::Dismissed };
+        let refusal = Event::DialFailed { peer: id(1), reason: CloseReason::Closed };
         assert_eq!(net.nodes[0].events, [refusal]);
     }
 }
@@ -88,7 +91,7 @@ fn another_network_version_or_key_is_counted_and_gets_no_answer() {
         net.inject(1, &initiation);
         net.run(ms(2500));
         assert!(net.tap.unwrap().iter().all(|datagram| datagram.from == 0));
-        let failure = Event::DialFailed { peer: id(1), parting: Parting::Silent };
+        let failure = Event::DialFailed { peer: id(1), reason: CloseReason::TimedOut };
         assert_eq!(net.nodes[0].events, [failure]);
         *net.nodes[1].endpoint.counters()
     };
@@ -104,10 +107,10 @@ fn another_network_version_or_key_is_counted_and_gets_no_answer() {
 #[test]
 fn a_probe_gives_the_round_trip_and_the_note_without_a_session() {
     let mut net = Net::new(2, ms(80), 0.0, 1);
-    net.nodes[1].endpoint.set_note(9);
+    net.nodes[1].endpoint.set_beacon(9);
     net.act(0, |endpoint, now| endpoint.probe(now, &contact(1), 1));
     net.run(ms(100));
-    let [Event::Echo { peer, rtt, note: 9, linked: false }] = net.nodes[0].events[..] else {
+    let [Event::Echo { peer, rtt, beacon: 9, linked: false }] = net.nodes[0].events[..] else {
         panic!("{:?}", net.nodes[0].events);
     };
     assert_eq!((peer, rtt.as_millis()), (id(1), 80));

@@ -1,6 +1,6 @@
 //! Links staying up through loss, and going down when they should.
 
-use rhizome_link::{BULK_OVERHEAD, CONTROL_OVERHEAD, Class, Event, Parting};
+use rhizome_link::{BULK_OVERHEAD, CONTROL_OVERHEAD, Class, CloseReason, Event};
 
 use crate::net::{Net, contact, id, ms};
 
@@ -21,8 +21,14 @@ fn a_path_that_fails_one_way_or_both_is_down_at_both_ends() {
         let took = net.run_until(ms(1750), |net| net.nodes.iter().all(|it| !it.events.is_empty()));
         println!("{cut:?} mute: down at both ends after {took:?}");
         assert!(took > ms(1000));
-        assert_eq!(net.nodes[0].events, [Event::Down { peer: id(1), parting: Parting::Silent }]);
-        assert_eq!(net.nodes[1].events, [Event::Down { peer: id(0), parting: Parting::Silent }]);
+        assert_eq!(
+            net.nodes[0].events,
+            [Event::Down { peer: id(1), reason: CloseReason::TimedOut }]
+        );
+        assert_eq!(
+            net.nodes[1].events,
+            [Event::Down { peer: id(0), reason: CloseReason::TimedOut }]
+        );
     }
 }
 
@@ -32,7 +38,7 @@ fn a_close_gets_through_heavy_loss() {
         let mut net = Net::star(2, ms(20), 0.4, seed);
         net.act(0, |endpoint, now| endpoint.close(now, id(1)));
         net.run(ms(1000));
-        assert_eq!(net.nodes[1].events, [Event::Down { peer: id(0), parting: Parting::Dismissed }]);
+        assert_eq!(net.nodes[1].events, [Event::Down { peer: id(0), reason: CloseReason::Closed }]);
     }
 }
 

@@ -48,7 +48,7 @@ fn the_wire_format_matches_its_document() {
     exchange.print("key A", &contact(0).link_key);
     exchange.print("key B", &contact(1).link_key);
     exchange.print("ephemeral", &ephemeral);
-    exchange.nodes[1].set_note(0x1b);
+    exchange.nodes[1].set_beacon(0x1b);
     exchange.nodes[0].probe(exchange.now, &contact(1), 1);
     exchange.pass_next("probe", 0);
     exchange.pass_next("echo", 1);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rhizome_link::{Parting, PeerId, Time};
+use rhizome_link::{CloseReason, PeerId, Time};
 
 use super::neighbours::Neighbour;
 use super::{MAX_NEIGHBOURS, Note, Overlay, PLENTY, Request, Role};
@@ -35,16 +35,16 @@ impl Overlay {
         }
     }
 
-    pub(super) fn handle_down(&mut self, now: Time, peer: PeerId, parting: Parting) {
-        match parting {
-            Parting::Replaced => {}
-            Parting::Silent => {
+    pub(super) fn handle_down(&mut self, now: Time, peer: PeerId, reason: CloseReason) {
+        match reason {
+            CloseReason::Replaced => {}
+            CloseReason::TimedOut => {
                 if let Some(neighbour) = self.neighbours.remove(peer) {
                     self.lost.add(now, peer, neighbour.role == Role::Pick);
                     self.search.start_by(now + super::lost::HEAD_START);
                 }
             }
-            Parting::Dismissed => {
+            CloseReason::Closed => {
                 self.neighbours.remove(peer);
                 self.pool.avoid(peer, now + AVOID_FULL);
                 self.search.start_by(now);
@@ -52,9 +52,9 @@ impl Overlay {
         }
     }
 
-    pub(super) fn handle_refusal(&mut self, now: Time, peer: PeerId, parting: Parting) {
+    pub(super) fn handle_refusal(&mut self, now: Time, peer: PeerId, reason: CloseReason) {
         self.end_dial(peer);
-        let wait = if parting == Parting::Silent { AVOID_SILENT } else { AVOID_FULL };
+        let wait = if reason == CloseReason::TimedOut { AVOID_SILENT } else { AVOID_FULL };
         self.pool.avoid(peer, now + wait);
     }
 
@@ -125,7 +125,7 @@ impl Overlay {
     }
 
     fn note_of(&self, peer: PeerId) -> Note {
-        self.endpoint.note(peer).map(Note::from).unwrap_or_default()
+        self.endpoint.beacon(peer).map(Note::from).unwrap_or_default()
     }
 }
 

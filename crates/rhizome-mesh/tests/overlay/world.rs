@@ -140,7 +140,7 @@ impl World {
             seed: self.rng.random(),
         };
         let mut endpoint = Endpoint::new(self.now, config);
-        endpoint.set_note(Note { degree: 1, open: true, starved: false, served: true }.into());
+        endpoint.set_beacon(Note { degree: 1, open: true, starved: false, served: true }.into());
         self.nodes[node].program = Program::Hostile(Box::new(endpoint));
         self.flush(node);
     }

@@ -1,0 +1,83 @@
+//! Denial-of-service protection for handshakes, after WireGuard (Donenfeld, NDSS 2017, section 5.3).
+//!
+//! `mac1` rejects, for the cost of one hash, senders that do not know the responder's key. Once
+//! initiations arrive faster than an honest mesh makes them, the sender must also return a cookie.
+//! A cookie goes only to the roster address of the key that was named, so it proves who is asking,
+//! and each peer can then be rate limited.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::cipher::{constant_time_eq, mac};
+use crate::wire::{CALL_LEN, Initiation, Key, Mac};
+use crate::{Budget, PeerId, Time};
+
+/// A cookie is valid in the period in which it was made, and in the next.
+const COOKIE_PERIOD: Duration = Duration::from_secs(8);
+/// Under load, the least time between two handshakes of one peer.
+const PEER_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What to do with an initiation whose `mac1` is good.
+pub(super) enum Admission {
+    Respond,
+    Challenge { cookie: Mac },
+    Ignore,
+}
+
+pub(super) struct Guard {
+    network_id: [u8; 32],
+    secret: [u8; 32],
+    /// Handshakes done without a cookie.
+    unproven: Budget,
+    /// Handshakes done for a valid cookie.
+    proven: Budget,
+    /// Cookies sent. With the limit on echoes, strangers can make us send about 13 Mbit/s at most.
+    challenges: Budget,
+    /// Who was served on a cookie within the last [`PEER_INTERVAL`]; `proven` bounds its length.
+    served: VecDeque<(Time, PeerId)>,
+}
+
+impl Guard {
+    pub fn new(network_id: [u8; 32], secret: [u8; 32]) -> Guard {
+        Guard {
+            network_id,
+            secret,
+            unproven: Budget::new(Duration::from_millis(20), 32),
+            proven: Budget::new(Duration::from_millis(5), 32),
+            challenges: Budget::new(Duration::from_micros(50), 128),
+            served: VecDeque::new(),
+        }
+    }
+
+    pub fn mac1(&self, responder: &Key, sender: &Key, call: &[u8; CALL_LEN]) -> Mac {
+        mac(&self.network_id, &[b"mac1", responder, sender, call])
+    }
+
+    pub fn mac2(&self, cookie: &Mac, mac1: &Mac) -> Mac {
+        mac(&self.network_id, &[b"mac2", cookie, mac1])
+    }
+
+    pub fn admit(&mut self, now: Time, peer: PeerId, initiation: &Initiation) -> Admission {
+        if self.unproven.take(now) {
+            return Admission::Respond;
+        }
+        let cookie = self.cookie(now, &initiation.sender);
+        let shows =
+            |cookie| constant_time_eq(&self.mac2(cookie, &initiation.mac1), &initiation.mac2);
+        if !shows(&cookie) && !shows(&self.cookie(now - COOKIE_PERIOD, &initiation.sender)) {
+            let affordable = self.challenges.take(now);
+            return if affordable { Admission::Challenge { cookie } } else { Admission::Ignore };
+        }
+        while self.served.pop_front_if(|(at, _)| now - *at >= PEER_INTERVAL).is_some() {}
+        if self.served.iter().any(|&(_, served)| served == peer) || !self.proven.take(now) {
+            return Admission::Ignore;
+        }
+        self.served.push_back((now, peer));
+        Admission::Respond
+    }
+
+    fn cookie(&self, now: Time, sender: &Key) -> Mac {
+        let period = (now - Time::ZERO).as_secs() / COOKIE_PERIOD.as_secs();
+        mac(&self.secret, &[b"cookie", &period.to_le_bytes(), sender])
+    }
+}
