@@ -122,6 +122,8 @@ pub enum Event {
     CutOff(CutOff),
     /// One producer signed two conflicting headers or manifests. Keep them.
     Evidence {
+        /// The producer's key.
+        producer: [u8; 32],
         /// The height concerned.
         height: u64,
         /// The one that this node went with.

@@ -103,7 +103,8 @@ impl<S: Suite> Mesh<S> {
             {
                 let [first, second] =
                     [first, &header].map(|h| Bytes::copy_from_slice(h.as_bytes()));
-                self.events.push_back(Event::Evidence { height, first, second });
+                let producer = header.fields().producer;
+                self.events.push_back(Event::Evidence { producer, height, first, second });
             }
         } else if self.catalogue.lacks(height) && !self.producing.is_signing(height) {
             self.catalogue.insert(now, header);

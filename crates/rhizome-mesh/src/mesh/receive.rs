@@ -217,7 +217,8 @@ impl<S: Suite> Mesh<S> {
                 && !std::mem::replace(&mut listing.disputed, true)
             {
                 let (first, second) = (first.bytes().clone(), manifest.bytes().clone());
-                self.events.push_back(Event::Evidence { height: id.height, first, second });
+                let (producer, height) = (block.header.fields().producer, id.height);
+                self.events.push_back(Event::Evidence { producer, height, first, second });
             }
             return;
         }

@@ -9,14 +9,15 @@ use rhizome_link::Time;
 use rhizome_mesh::{Allowance, Block, Event, Mesh, Ristretto};
 use tracing::{debug, warn};
 
+use super::backlog::Note;
 use super::batches::Batches;
 use super::confirming::{Confirming, Verdict};
 use super::mailbox::Mailbox;
 use super::publishing::{Publisher, Publishing};
 use super::socket::Socket;
-use super::writer::{Note, Write, Writer};
+use super::writer::{Write, Writer};
 use super::{Message, Read, Shared, Vitals};
-use crate::store::Store;
+use crate::store::{Evidence, Store};
 use crate::{BlockError, NotReady};
 
 pub struct Driver {
@@ -237,13 +238,15 @@ impl Driver {
                 );
                 (true, Write::Note(Note::CutOff(cut_off)))
             }
-            Event::Evidence { height, first, second } => {
+            Event::Evidence { producer, height, first, second } => {
                 self.vitals.equivocations += 1;
                 warn!(
+                    producer = hex::encode(producer),
                     height,
                     "a producer signed two conflicting things; see the `evidence` directory"
                 );
-                (false, Write::Evidence { height, first, second })
+                let evidence = Evidence { producer, height, first, second };
+                (false, Write::Note(Note::Evidence(evidence)))
             }
             Event::Neighbours(keys) => {
                 debug!(count = keys.len(), "the neighbours have changed");

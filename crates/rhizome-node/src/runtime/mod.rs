@@ -12,6 +12,7 @@
 //! The packet thread never waits for the disk or a worker: everything comes back to it as a
 //! [`Message`]. It runs brief jobs itself, within an [`Allowance`](rhizome_mesh::Allowance).
 
+mod backlog;
 mod batches;
 mod confirming;
 mod driver;

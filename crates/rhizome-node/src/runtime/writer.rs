@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rhizome_mesh::{CutOff, Pruned};
 use tokio::sync::oneshot;
 use tracing::{error, info, warn};
 
+use super::backlog::{Backlog, Note};
 use super::queue::Queue;
 use super::{Message, Shared};
 use crate::store::{Header, Store};
@@ -22,7 +22,6 @@ use crate::store::{Header, Store};
 const MAX_WAITING_BYTES: usize = 96 << 20;
 /// Writing ahead only saves time, so it gives way much sooner.
 const MAX_WAITING_BYTES_FOR_AHEAD: usize = 32 << 20;
-const MAX_UNRECORDED_NOTES: usize = 4096;
 const RETRY_NOTES_EVERY: Duration = Duration::from_secs(1);
 
 pub enum Write {
@@ -32,21 +31,14 @@ pub enum Write {
     Deliver { header: Header, chunks: Vec<Bytes>, manifests: Vec<Bytes> },
     Note(Note),
     Lift { key: [u8; 32], reply: oneshot::Sender<io::Result<()>> },
-    Evidence { height: u64, first: Bytes, second: Bytes },
     Neighbours(Vec<[u8; 32]>),
-}
-
-/// What the mesh says only once, so that it is retried here until it is on disk.
-pub enum Note {
-    Gap { from: u64, to: u64 },
-    Skipped { from: u64, to: u64 },
-    Prune(Pruned),
-    CutOff(CutOff),
 }
 
 #[derive(Default)]
 pub struct Writer {
-    queue: Queue<Write>,
+    /// `None` only wakes the thread, which looks at the backlog after every item.
+    queue: Queue<Option<Write>>,
+    backlog: Mutex<Backlog>,
     waiting_bytes: AtomicUsize,
     busy_since: Mutex<Option<Instant>>,
 }
@@ -63,16 +55,16 @@ impl Write {
 }
 
 impl Writer {
-    /// Queues `write`, or drops it if too much is waiting. A dropped block is answered as a failure.
+    /// Queues `write`. If too much is waiting, a block is refused as a failure; a note never is.
     pub fn push(&self, shared: &Shared, write: Write) {
         let limit = match write {
+            Write::Note(note) => return self.push_note(note),
             Write::Ahead { .. } => MAX_WAITING_BYTES_FOR_AHEAD,
-            Write::Note(_) => MAX_WAITING_BYTES * 2,
             _ => MAX_WAITING_BYTES,
         };
         if self.waiting_bytes.load(Ordering::Relaxed) < limit {
             self.waiting_bytes.fetch_add(write.weight(), Ordering::Relaxed);
-            return self.queue.push(write);
+            return self.queue.push(Some(write));
         }
         let too_slow = io::Error::other("the disk is too slow to keep up");
         match write {
@@ -83,9 +75,17 @@ impl Writer {
         }
     }
 
+    fn push_note(&self, note: Note) {
+        let mut backlog = self.backlog.lock();
+        if backlog.is_empty() {
+            self.queue.push(None);
+        }
+        backlog.push(note);
+    }
+
     /// Blocks that are still waiting are dropped: nobody was told of them, and they can be had again.
     pub fn close(&self) {
-        self.queue.close(|write| matches!(write, Write::Note(_) | Write::Evidence { .. }));
+        self.queue.close(Option::is_none);
     }
 
     pub fn waiting_bytes(&self) -> usize {
@@ -101,16 +101,23 @@ impl Writer {
         let mut notes = VecDeque::new();
         while let Ok(write) = self.queue.pop((!notes.is_empty()).then_some(RETRY_NOTES_EVERY)) {
             *self.busy_since.lock() = Some(Instant::now());
-            if let Some(write) = write {
+            if let Some(write) = write.flatten() {
                 let weight = write.weight();
                 self.write(shared, write, &mut notes);
                 self.waiting_bytes.fetch_sub(weight, Ordering::Relaxed);
             }
-            if let Err(error) = record(&shared.store, &mut notes) {
+            if let Err(error) = self.record_backlog(&shared.store, &mut notes) {
                 error!(%error, waiting = notes.len(), "cannot record a gap, a pruning or a cut-off");
             }
             *self.busy_since.lock() = None;
         }
+    }
+
+    /// `taken` is what an earlier call took from the backlog and failed to record.
+    fn record_backlog(&self, store: &Store, taken: &mut VecDeque<Note>) -> io::Result<()> {
+        record(store, taken)?;
+        *taken = self.backlog.lock().take();
+        record(store, taken)
     }
 
     fn write(&self, shared: &Shared, write: Write, notes: &mut VecDeque<Note>) {
@@ -134,9 +141,10 @@ impl Writer {
                 report_stored(shared, &header, result);
                 tidy(store);
             }
-            Write::Note(note) => notes.extend((notes.len() < MAX_UNRECORDED_NOTES).then_some(note)),
+            Write::Note(note) => self.push_note(note),
             Write::Lift { key, reply } => {
-                let result = record(store, notes).and_then(|()| store.lift_cut_off(key));
+                let result =
+                    self.record_backlog(store, notes).and_then(|()| store.lift_cut_off(key));
                 if result.is_ok() {
                     info!(key = hex::encode(key), "lifted a cut-off");
                     shared.packets.send(Message::Lifted { key });
@@ -144,17 +152,13 @@ impl Writer {
                 let _ = reply.send(result);
                 tidy(store);
             }
-            Write::Evidence { height, first, second } => {
-                if let Err(error) = store.keep_evidence(height, &first, &second) {
-                    error!(height, %error, "cannot keep the evidence against a producer");
-                }
-            }
             // Without the hint a restart only takes a little longer to find neighbours.
             Write::Neighbours(keys) => drop(store.remember_neighbours(&keys)),
         }
     }
 }
 
+/// Records notes in order, and leaves in `notes` the one that fails and those after it.
 fn record(store: &Store, notes: &mut VecDeque<Note>) -> io::Result<()> {
     while let Some(note) = notes.front() {
         match note {
@@ -162,6 +166,10 @@ fn record(store: &Store, notes: &mut VecDeque<Note>) -> io::Result<()> {
             Note::Skipped { from, to } => store.record_skipped(*from, *to)?,
             Note::Prune(pruned) => store.prune(*pruned)?,
             Note::CutOff(cut_off) => store.record_cut_off(cut_off)?,
+            // It has a directory of its own, whose troubles must not hold up the log.
+            Note::Evidence(evidence) => store.keep_evidence(evidence).unwrap_or_else(|error| {
+                error!(evidence.height, %error, "cannot keep the evidence against a producer");
+            }),
         }
         notes.pop_front();
         tidy(store);
@@ -193,5 +201,35 @@ fn note_health(shared: &Shared, header: &Header, error: Option<&io::Error>) {
     // A refusal to replace one block with another says nothing about the disk.
     if error.is_none_or(|error| error.kind() != io::ErrorKind::AlreadyExists) {
         *shared.disk_error.lock() = error.map(io::Error::to_string);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rhizome_mesh::CutOff;
+
+    use super::*;
+    use crate::{Config, Layout, Node};
+
+    #[tokio::test]
+    async fn what_the_mesh_reports_while_the_disk_hangs_is_recorded_once_it_answers() {
+        let dir = tempfile::tempdir().unwrap();
+        let address = ([127, 123, rand::random(), 1], rand::random_range(20_000..30_000));
+        let files = Layout::new([address.into()], 1).write(dir.path()).unwrap();
+        let node = Node::start(Config::load(&files[0].config).unwrap()).unwrap();
+        let shared = &node.0.shared;
+        let report = |note| shared.live.push(shared, Write::Note(note));
+        let cut_off = CutOff { key: [7; 32], reason: "bad piece".into(), bad_pieces: 1 };
+
+        // The writer needs the ledger for its first write, so this stalls it as a hung disk would.
+        let stall = shared.store.ledger();
+        (1..=50_000).for_each(|height| report(Note::Gap { from: height, to: height }));
+        report(Note::CutOff(cut_off.clone()));
+        drop(stall);
+        node.stop().await;
+
+        let ledger = shared.store.ledger();
+        assert_eq!(Vec::from_iter(ledger.cut_offs()), [&cut_off]);
+        assert_eq!(ledger.unreported(1, 50_001), [(50_001, 50_001)]);
     }
 }

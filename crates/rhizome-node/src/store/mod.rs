@@ -3,7 +3,7 @@
 //! ```text
 //! deliveries.log, deliveries.mirror   what was delivered, missed, signed, pruned and cut off
 //! blocks/HEIGHT                       a block's bytes and manifests
-//! evidence/HEIGHT                     two conflicting things that one producer signed
+//! evidence/PRODUCER-HEIGHT            two conflicting things that one producer signed
 //! neighbours                          whom to dial first
 //! ```
 //!
@@ -40,6 +40,7 @@ use self::ledger::Ledger;
 use self::log::Log;
 use self::record::Fact;
 pub use self::record::{Header, Label};
+pub use self::side_files::{EVIDENCE_PER_PRODUCER, Evidence};
 
 const BLOCKS: &str = "blocks";
 const EVIDENCE: &str = "evidence";

@@ -2,27 +2,39 @@
 
 use std::io;
 
+use bytes::Bytes;
+
 use super::{EVIDENCE, Store};
 
 const NEIGHBOURS: &str = "neighbours";
 const MAX_REMEMBERED_NEIGHBOURS: usize = 64;
-/// The first cases are kept, so that a producer cannot push out the evidence against it with more.
-const MAX_EVIDENCE_FILES: usize = 256;
+/// One case proves a producer's guilt, so a few are plenty. The room is each producer's own, and the
+/// first cases stay, so that none can crowd out the evidence against another or against itself.
+pub const EVIDENCE_PER_PRODUCER: usize = 8;
+
+/// Two conflicting things that one producer signed.
+#[derive(Debug, PartialEq)]
+pub struct Evidence {
+    pub producer: [u8; 32],
+    pub height: u64,
+    pub first: Bytes,
+    pub second: Bytes,
+}
 
 impl Store {
-    /// Keeps two conflicting things that one producer signed, one to a line in hex, in `evidence/HEIGHT`.
-    pub fn keep_evidence(&self, height: u64, first: &[u8], second: &[u8]) -> io::Result<()> {
-        let kept = self.evidence()?;
-        if kept.len() < MAX_EVIDENCE_FILES && !kept.contains(&height) {
+    /// Keeps both parts, one to a line in hex, in `evidence/PRODUCER-HEIGHT`.
+    pub fn keep_evidence(&self, evidence: &Evidence) -> io::Result<()> {
+        let Evidence { producer, height, first, second } = evidence;
+        let prefix = format!("{}-", hex::encode(producer));
+        let files = self.disk.list(EVIDENCE)?;
+        let kept: Vec<u64> =
+            files.iter().filter_map(|(name, _)| name.strip_prefix(&prefix)?.parse().ok()).collect();
+        if kept.len() < EVIDENCE_PER_PRODUCER && !kept.contains(height) {
             let text = format!("{}\n{}\n", hex::encode(first), hex::encode(second));
-            self.disk.replace(&format!("{EVIDENCE}/{height}"), text.as_bytes())?;
+            self.disk.replace(&format!("{EVIDENCE}/{prefix}{height}"), text.as_bytes())?;
             self.disk.sync_dir(EVIDENCE)?;
         }
         Ok(())
-    }
-
-    fn evidence(&self) -> io::Result<Vec<u64>> {
-        Ok(self.disk.list(EVIDENCE)?.iter().filter_map(|(name, _)| name.parse().ok()).collect())
     }
 
     /// Notes whom to dial first after a restart. It is only a hint, so it is not synced.

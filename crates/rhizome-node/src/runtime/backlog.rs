@@ -1,0 +1,173 @@
+//! What the mesh reports only once, from then until a writer takes it.
+//!
+//! A refused block can be fetched again, but nothing would bring back a refused gap or cut-off. So
+//! the backlog refuses none, however long the disk hangs or fails, and is bounded in other ways:
+//!
+//! - cut-offs by the roster, and prunings by the blocks on disk;
+//! - evidence by what the store would keep of each producer;
+//! - gaps and skips, of which a hostile producer can cause any number, by merging neighbours into
+//!   wider gaps. A gap may cover heights that had no block, and a block that turns up in one is
+//!   still delivered, so a client is told too much and never too little.
+
+use std::collections::VecDeque;
+
+use rhizome_mesh::{CutOff, Owner, Pruned};
+use tracing::warn;
+
+use crate::store::{EVIDENCE_PER_PRODUCER, Evidence};
+
+/// Several times what a node reports when it returns after a whole window, which stays exact.
+const MAX_RANGES: usize = 1024;
+
+/// Something to record, in the order in which the mesh reported it.
+#[derive(Debug, PartialEq)]
+pub enum Note {
+    Gap { from: u64, to: u64 },
+    Skipped { from: u64, to: u64 },
+    Prune(Pruned),
+    CutOff(CutOff),
+    Evidence(Evidence),
+}
+
+#[derive(Default)]
+pub struct Backlog {
+    notes: VecDeque<Note>,
+    /// How many of the notes are gaps and skips.
+    ranges: usize,
+}
+
+impl Backlog {
+    pub fn is_empty(&self) -> bool {
+        self.notes.is_empty()
+    }
+
+    pub fn push(&mut self, note: Note) {
+        match &note {
+            Note::Gap { .. } | Note::Skipped { .. } => self.ranges += 1,
+            // It lets go of everything below it, and so does the work of the earlier ones.
+            Note::Prune(Pruned { height, owner: Owner::Anyone, .. }) => self.notes.retain(
+                |it| !matches!(it, Note::Prune(it) if it.owner == Owner::Anyone && it.height <= *height),
+            ),
+            Note::Evidence(Evidence { producer, .. }) => {
+                let is_alike =
+                    |it: &&Note| matches!(it, Note::Evidence(it) if it.producer == *producer);
+                if self.notes.iter().filter(is_alike).count() >= EVIDENCE_PER_PRODUCER {
+                    return;
+                }
+            }
+            Note::Prune(_) | Note::CutOff(_) => {}
+        }
+        self.notes.push_back(note);
+        if self.ranges > MAX_RANGES {
+            self.merge_ranges();
+        }
+    }
+
+    pub fn take(&mut self) -> VecDeque<Note> {
+        std::mem::take(self).notes
+    }
+
+    /// Halves the ranges by closing the narrower half of the spaces between them. They go to the
+    /// front, because a gap must be on disk before a pruning that came after it.
+    fn merge_ranges(&mut self) {
+        let mut ranges = Vec::with_capacity(self.ranges);
+        self.notes.retain(|note| {
+            let (Note::Gap { from, to } | Note::Skipped { from, to }) = note else { return true };
+            ranges.push((*from, *to));
+            false
+        });
+        ranges.sort_unstable();
+        let space = |low: &(u64, u64), high: &(u64, u64)| high.0.saturating_sub(low.1);
+        let mut spaces: Vec<_> = ranges.windows(2).map(|pair| space(&pair[0], &pair[1])).collect();
+        let median = *spaces.select_nth_unstable(MAX_RANGES / 2).1;
+        ranges.dedup_by(|high, low| {
+            let is_near = space(low, high) <= median;
+            if is_near {
+                low.1 = low.1.max(high.1);
+            }
+            is_near
+        });
+        warn!(left = ranges.len(), "the disk is far behind, so gaps and skips are merged");
+        self.ranges = ranges.len();
+        ranges
+            .into_iter()
+            .rev()
+            .for_each(|(from, to)| self.notes.push_front(Note::Gap { from, to }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pruned(height: u64, owner: Owner) -> Note {
+        Note::Prune(Pruned { height, owner, passed: height })
+    }
+
+    #[test]
+    fn notes_come_out_as_they_went_in_while_there_is_room() {
+        let range = |at: u64| match at % 2 {
+            0 => Note::Gap { from: at, to: at },
+            _ => Note::Skipped { from: at, to: at },
+        };
+        let notes = || (1..=MAX_RANGES as u64).rev().map(range).chain([pruned(1, Owner::Anyone)]);
+        let mut backlog = Backlog::default();
+        for _ in 0..2 {
+            notes().for_each(|note| backlog.push(note));
+            assert_eq!(backlog.take(), VecDeque::from_iter(notes()));
+        }
+    }
+
+    #[test]
+    fn a_flood_of_ranges_takes_bounded_room_and_every_height_stays_reported() {
+        let far = 1 << 60;
+        let starts = || (1..20_000).flat_map(|step: u64| [step * step, far + step * 7 % 9973 * 50]);
+        let mut backlog = Backlog::default();
+        backlog.push(pruned(1, Owner::Anyone));
+        for from in starts() {
+            let to = from + from % 90;
+            backlog.push(if from < far {
+                Note::Gap { from, to }
+            } else {
+                Note::Skipped { from, to }
+            });
+            assert!(backlog.notes.len() <= MAX_RANGES + 1);
+        }
+        let notes = backlog.take();
+        let reports = |low: u64, high: u64| {
+            notes.iter().any(|note| match *note {
+                Note::Gap { from, to } => from <= low && high <= to,
+                Note::Skipped { from, to } => (from, to) == (low, high),
+                _ => false,
+            })
+        };
+        assert!(starts().all(|from| reports(from, from + from % 90)));
+        assert!(!reports(far / 2, far / 2), "the widest space is the last to be closed");
+        assert!(notes[0] != pruned(1, Owner::Anyone) && notes.contains(&pruned(1, Owner::Anyone)));
+    }
+
+    #[test]
+    fn only_a_pruning_of_everything_below_replaces_earlier_ones() {
+        let (anyone, one) = (Owner::Anyone, Owner::Producer([1; 32]));
+        let mut backlog = Backlog::default();
+        for (height, owner) in [(1, one), (2, anyone), (9, anyone), (3, one), (4, anyone)] {
+            backlog.push(pruned(height, owner));
+        }
+        let left = [pruned(1, one), pruned(9, anyone), pruned(3, one), pruned(4, anyone)];
+        assert_eq!(backlog.take(), left);
+    }
+
+    #[test]
+    fn evidence_is_bounded_for_each_producer() {
+        let against = |producer, height| {
+            let (first, second) = ("one".into(), "two".into());
+            Note::Evidence(Evidence { producer: [producer; 32], height, first, second })
+        };
+        let mut backlog = Backlog::default();
+        (1..1000).for_each(|height| backlog.push(against(1, height)));
+        backlog.push(against(2, 1000));
+        let notes = backlog.take();
+        assert_eq!(notes.len(), EVIDENCE_PER_PRODUCER + 1);
+        assert_eq!(notes.back(), Some(&against(2, 1000)));
+    }
+}
