@@ -7,10 +7,11 @@ mod error;
 mod metrics;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use axum::extract::{Path, Request, State};
+use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -115,7 +116,27 @@ fn router(context: Arc<Context>) -> Router {
                 "this route does not take that method",
             )
         })
+        .layer(middleware::from_fn_with_state(context.clone(), refuse_foreign_host))
         .with_state(context)
+}
+
+/// Defeats DNS rebinding. Without a token the API trusts whoever can reach it on loopback, and a web
+/// page can, by making its own name resolve there. But the browser then sends that name as `Host`.
+async fn refuse_foreign_host(State(context): Ctx, request: Request, next: Next) -> Response {
+    let mut hosts = request.headers().get_all(header::HOST).iter();
+    if context.token.is_some() || hosts.all(|host| names_loopback(host.as_bytes())) {
+        return next.run(request).await;
+    }
+    let message = "without a token, this API answers only to `localhost` and loopback addresses";
+    Refusal::new(StatusCode::MISDIRECTED_REQUEST, "foreign_host", message).into_response()
+}
+
+fn names_loopback(host: &[u8]) -> bool {
+    Authority::try_from(host).is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name.eq_ignore_ascii_case("localhost")
+            || name.parse::<IpAddr>().is_ok_and(|ip| ip.to_canonical().is_loopback())
+    })
 }
 
 async fn authorize(State(context): Ctx, request: Request, next: Next) -> Response {

@@ -202,4 +202,20 @@ fn a_token_guards_all_but_the_probes() {
         200
     );
     assert_eq!(node.get("/livez").status, 200);
+    assert_eq!(node.request("GET", "/livez", &[("host", "node.example")], &[]).status, 200);
+}
+
+/// A web page can reach a loopback API by making its own name resolve to 127.0.0.1.
+#[test]
+fn an_api_without_a_token_refuses_requests_that_name_another_host() {
+    let network = Network::ready(2);
+    let node = &network.nodes[0];
+    for host in ["evil.example", "localhost.evil.example:7400", "0.0.0.0:7400", "[::2]", "a b"] {
+        for (method, path) in [("PUT", "/v1/blocks/1"), ("GET", "/v1/status"), ("GET", "/readyz")] {
+            node.request(method, path, &[("host", host)], b"").assert_error(421, "foreign_host");
+        }
+    }
+    for host in ["localhost", "LOCALHOST:7400", "127.0.0.1:1", "127.8.9.1", "[::1]:7400"] {
+        assert_eq!(node.request("GET", "/v1/status", &[("host", host)], b"").status, 200, "{host}");
+    }
 }
