@@ -5,6 +5,7 @@
 //! [`check`] draws its [`report`] from those records alone, so a simulated run, a run on one
 //! machine and a run on a thousand are judged by the same code.
 
+pub mod batch;
 pub mod check;
 pub mod devnet;
 pub mod hostile;

@@ -1,5 +1,7 @@
 //! `rhizome sim`
 
+mod batch;
+
 use std::fs::File;
 use std::io::{self, BufWriter, IsTerminal};
 use std::num::NonZeroUsize;
@@ -12,6 +14,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use rhizome_lab::batch::parse_seeds;
 use rhizome_lab::check;
 use rhizome_lab::map::Map;
 use rhizome_lab::report::{self, Report};
@@ -21,7 +24,10 @@ use rhizome_mesh::Tuning;
 
 /// Play a scenario in deterministic virtual time with the real protocol code, and judge the promises.
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
+    #[command(subcommand)]
+    command: Option<batch::Command>,
     #[command(flatten)]
     options: Options,
     /// How many threads to use; by default one for each core. The run is the same on any number
@@ -47,22 +53,17 @@ pub struct Args {
     counters: bool,
     /// In place of a scenario, draw a small mesh and its faults from a seed, or from each of
     /// FIRST..LAST
-    #[arg(long, value_name = "SEEDS", value_parser = seeds, conflicts_with_all = [
+    #[arg(long, value_name = "SEEDS", value_parser = parse_seeds, conflicts_with_all = [
         "scenario", "nodes", "blocks", "block_size", "loss", "mbit", "hostile", "cities",
         "producer_city", "seed", "hostile_kinds", "attacker",
     ])]
     fault_mix: Option<RangeInclusive<u64>>,
 }
 
-fn seeds(text: &str) -> Result<RangeInclusive<u64>, String> {
-    let (first, last) = text.split_once("..").unwrap_or((text, text));
-    match (first.parse(), last.parse()) {
-        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
-        _ => Err("expected a seed, or FIRST..LAST".into()),
-    }
-}
-
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    if let Some(command) = args.command {
+        return batch::run(command);
+    }
     let tuning: Tuning = toml::from_str(&args.tune.join("\n")).context("bad --tune")?;
     let threads = args.threads.or(thread::available_parallelism().ok()).map_or(1, usize::from);
     let chosen = [

@@ -1,0 +1,45 @@
+//! `rhizome sim batch` and `rhizome sim compare`.
+#![cfg(test)]
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+const CASE: &str = "small.toml --seeds 1..12 --producer-cities Frankfurt,Tokyo";
+
+/// The exit code and the standard output of `rhizome sim ARGS`.
+fn sim(dir: &Path, args: &str) -> (Option<i32>, String) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_rhizome"));
+    let output = command.arg("sim").args(args.split(' ')).current_dir(dir).output().unwrap();
+    (output.status.code(), String::from_utf8(output.stdout).unwrap())
+}
+
+#[test]
+fn a_batch_passes_against_itself_and_fails_when_it_is_slower() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    fs::create_dir(dir.join("cases")).unwrap();
+    let scenario = "nodes = 6\nblocks = 2\nblock_sizes = [1000000]\nwarmup_s = 5";
+    fs::write(dir.join("cases/small.toml"), scenario).unwrap();
+    fs::write(dir.join("cases/suite.txt"), format!("# One case.\n\n{CASE} # Tiny.\n")).unwrap();
+
+    let mut joined = String::new();
+    for part in ["1/2", "2/2"] {
+        let args = format!("batch --suite cases/suite.txt --part {part} --save part");
+        assert_eq!(sim(dir, &args).0, Some(0));
+        joined += &fs::read_to_string(dir.join("part")).unwrap();
+    }
+    fs::write(dir.join("baseline"), joined).unwrap();
+
+    let (code, table) = sim(dir, &format!("batch cases/{CASE} --against baseline"));
+    assert_eq!(code, Some(0), "{table}");
+    assert!(table.contains("12 pairs of runs, of which 12 are identical"), "{table}");
+
+    let (code, table) =
+        sim(dir, &format!("batch cases/{CASE} --mbit 20 --against baseline --save slow"));
+    assert_eq!(code, Some(1), "{table}");
+    assert!(table.contains("REGRESSION small: p99"), "{table}");
+    assert_eq!(sim(dir, "compare baseline slow"), (code, table));
+
+    assert_eq!(sim(dir, "batch cases/small.toml --seeds 13 --against baseline").0, Some(2));
+}
