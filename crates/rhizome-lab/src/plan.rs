@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::map::{City, Map};
-use crate::network::{Conditions, LinkRule};
+use crate::network::{Bottleneck, Buffer, Conditions, Flow, Line, LinkRule};
 use crate::record::{Fact, Record, Setting};
 
 /// A node's position in the roster. Producers come first.
@@ -23,8 +23,6 @@ pub struct Plan {
     pub seed: u64,
     /// The largest IP packet.
     pub mtu: usize,
-    /// How much time's worth of packets waits at a rate cap before more are dropped.
-    pub queue: Duration,
     /// How many blocks each node keeps.
     pub retain_blocks: usize,
     /// The cities.
@@ -43,6 +41,8 @@ pub struct Plan {
     /// Exceptions for some links or some time. Later rules win. The link model applies them by
     /// itself.
     pub link_rules: Vec<LinkRule>,
+    /// The lines that several nodes share, in the order in which a packet meets them.
+    pub bottlenecks: Vec<Bottleneck>,
     /// Partitions, in order and never overlapping. The link model applies them by itself.
     pub partitions: Vec<Partition>,
     /// What the driver must do to nodes, in order of time.
@@ -59,12 +59,41 @@ pub struct Plan {
 pub struct NodePlan {
     /// Its position in the map's list.
     pub city: usize,
-    /// Its rate caps at the start, which are all that the node is told.
+    /// Its rate caps at the start.
     pub caps: Caps,
     /// Its rate caps from later times on, in order. The link model applies them by itself.
     pub later_caps: Vec<(Duration, Caps)>,
+    /// The ceilings in its configuration, if it has any.
+    pub told: Option<Caps>,
+    /// What its line does with packets beyond its caps.
+    pub buffer: Buffer,
+    /// Other people's traffic on its uplink.
+    pub uplink_traffic: Vec<Flow>,
+    /// Other people's traffic on its downlink.
+    pub downlink_traffic: Vec<Flow>,
     /// How it behaves.
     pub role: Role,
+}
+
+impl NodePlan {
+    /// Its line outwards.
+    pub fn uplink(&self) -> Line {
+        self.line(|caps| caps.uplink_mbit, &self.uplink_traffic)
+    }
+
+    /// Its line inwards.
+    pub fn downlink(&self) -> Line {
+        self.line(|caps| caps.downlink_mbit, &self.downlink_traffic)
+    }
+
+    fn line(&self, mbit: fn(Caps) -> u32, cross_traffic: &[Flow]) -> Line {
+        Line {
+            mbit: mbit(self.caps),
+            later_mbit: self.later_caps.iter().map(|&(at, caps)| (at, mbit(caps))).collect(),
+            buffer: self.buffer,
+            cross_traffic: cross_traffic.to_vec(),
+        }
+    }
 }
 
 /// A node's rate caps, counted in IP bytes.

@@ -8,6 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::network::FlowKind;
 use crate::plan::{Caps, Disk, Ending, NodeId, Role};
 
 /// One fact and its time.
@@ -104,10 +105,54 @@ pub enum Fact {
     // Totals from the first publish to the end. Several of one kind for one node add up.
     /// IP bytes, counted outside the node.
     Traffic { node: NodeId, received_bytes: u64, sent_bytes: u64 },
+    /// What the nodes sent into a queue or policer until the fourth block's time, and from then on.
+    Queued { queue: QueueId, first_blocks: Offered, later_blocks: Offered },
+    /// What a flow of somebody else's sent into a queue, for so long while blocks were published.
+    CrossTraffic { queue: QueueId, kind: FlowKind, offered: Offered, for_us: u64 },
     /// Pieces that a node relayed, and how many of them mixed two or more pieces below full rank.
     Relayed { node: NodeId, pieces: u64, mixed_before_decode: u64 },
     /// A node's CPU time, and the peaks of its memory and disk where they are known.
     Usage { node: NodeId, cpu_ms: f64, rss_mib: Option<f64>, disk_mib: Option<f64> },
+}
+
+/// A queue or policer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum QueueId {
+    /// At a node's own line, outwards.
+    Uplink(NodeId),
+    /// At a node's own line, inwards.
+    Downlink(NodeId),
+    /// At one direction of a bottleneck.
+    Shared(String),
+}
+
+impl fmt::Display for QueueId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Uplink(node) => write!(f, "node {node} uplink"),
+            Self::Downlink(node) => write!(f, "node {node} downlink"),
+            Self::Shared(name) => f.write_str(name),
+        }
+    }
+}
+
+/// What was sent into a queue, and what became of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offered {
+    /// All IP bytes.
+    pub bytes: u64,
+    /// Those that were dropped.
+    pub dropped_bytes: u64,
+    /// The longest that any of the others took to get through.
+    pub longest_wait_us: u64,
+}
+
+impl Offered {
+    /// The share that was dropped.
+    pub fn dropped_share(&self) -> f64 {
+        self.dropped_bytes as f64 / self.bytes.max(1) as f64
+    }
 }
 
 /// Where a run took place. Every figure is labelled with it.

@@ -1,8 +1,9 @@
 //! The link model does to packets what a scenario says.
 
 use rhizome_lab::map::Map;
-use rhizome_lab::network::{Downlink, Flight, Network, Uplink};
+use rhizome_lab::network::{Downlink, Flight, Network, Queue, Uplink};
 use rhizome_lab::plan::{NodeId, Plan};
+use rhizome_lab::record::Fact;
 use rhizome_lab::scenario::Scenario;
 
 const MS: u64 = 1_000_000;
@@ -131,4 +132,85 @@ fn rules_and_partitions_hit_only_their_links_and_times() {
         assert_eq!([lost((0, 1), 900), lost((0, 1), 1000), lost((0, 1), 2000)], [0.0, 1.0, 0.0]);
         assert_eq!([lost((1, 0), 1000), lost((0, 2), 1000)], [0.0, 0.0]);
     }
+}
+
+#[test]
+fn reordered_packets_can_be_held_for_any_time_up_to_a_limit() {
+    let arrivals = |links| flights(&plan(links), (0, 1), 0, 10_000).into_iter().flatten();
+    let late = arrivals("links = { loss = 0, reorder = 0.3, reorder_ms = 4 }");
+    let held =
+        arrivals("links.loss = 0").zip(late).map(|(plain, late)| late.arrives - plain.arrives);
+    let mut by_ms = [0; 4];
+    held.filter(|&ns| ns > 0).for_each(|ns| by_ms[(ns / MS) as usize] += 1);
+    assert!(by_ms.iter().all(|count| (650..850).contains(count)), "{by_ms:?}");
+}
+
+#[test]
+fn a_policer_passes_its_burst_at_once_and_then_only_its_rate() {
+    let mut downlink = Downlink::new(&plan("mbit = 120\npolicer_kb = 150"), 1);
+    let mut passed =
+        |at| (0..1000).filter_map(|_| downlink.receive(at * MS, FULL)).collect::<Vec<_>>();
+    assert_eq!(passed(0), [0; 100]);
+    assert_eq!(passed(2), [2 * MS; 20]);
+    assert_eq!(passed(1000).len(), 100);
+}
+
+#[test]
+fn a_packet_meets_the_bottlenecks_on_its_way_in_order_and_takes_no_longer() {
+    let plan = plan(
+        "producer_city = 'Paris'
+         group = [{ among = 'node:1 node:2', city = 'Tokyo' }]
+         bottleneck = [
+             { name = 'rack', site = 'node:1 node:2', mbit = 10 },
+             { name = 'ocean', route = ['city:Paris', 'all'], mbit = 10 },
+         ]",
+    );
+    let network = Network::new(&plan);
+    let way = |from, to| {
+        let (mut met, mut elapsed) = (Vec::new(), 0);
+        loop {
+            let leg = network.leg(from, to, met.len());
+            elapsed += leg.delay_ns;
+            let Some(index) = leg.bottleneck else { break };
+            let percent = (elapsed as f64 * 100.0 / network.delay_ns(from, to) as f64).round();
+            met.push((plan.bottlenecks[index].name.as_str(), percent));
+        }
+        assert_eq!(elapsed, network.delay_ns(from, to));
+        met
+    };
+    assert_eq!(way(0, 1), [("ocean outward", 50.0), ("rack inward", 100.0)]);
+    assert_eq!(way(2, 0), [("rack outward", 0.0), ("ocean inward", 50.0)]);
+    assert_eq!(way(1, 2), []);
+}
+
+/// The Mbit/s that a flow gets through 100 Mbit/s, beside a node that sends a steady rate.
+fn cross_traffic(flow: &str, node_mbit: u64, more: &str) -> f64 {
+    let plan = plan(&format!(
+        "blocks = 16
+         bottleneck = [{{ name = 'pipe', site = 'node:0', mbit = 100 }}]
+         fault = [{{ do = 'traffic', bottleneck = 'pipe', flow = {flow} }}, {more}]"
+    ));
+    let mut queue = Queue::shared(&plan, 0);
+    for packet in 0..node_mbit * 2500 {
+        queue.pass(packet * 12 * MS / node_mbit, 1500);
+    }
+    let Some(Fact::CrossTraffic { offered, for_us, .. }) = queue.facts().pop() else { panic!() };
+    (offered.bytes - offered.dropped_bytes) as f64 * 8.0 / for_us as f64
+}
+
+#[test]
+fn tcp_fills_what_is_left_of_a_line_and_is_starved_by_a_sender_that_does_not_yield() {
+    for flow in ["'cubic'", "'bbr'"] {
+        let [alone, beside, starved] = [0, 50, 397].map(|mbit| cross_traffic(flow, mbit, ""));
+        assert!((90.0..=100.5).contains(&alone), "{flow} {alone}");
+        assert!((42.0..60.0).contains(&beside), "{flow} {beside}");
+        assert!(starved < 3.0, "{flow} {starved}");
+    }
+}
+
+#[test]
+fn a_fixed_rate_gets_no_more_than_a_bottleneck_whose_rate_changes() {
+    assert_eq!(cross_traffic("{ mbit = 60 }", 0, "").round(), 60.0);
+    let narrowed = "{ do = 'bottleneck', name = 'pipe', mbit = 20, at_s = 5, for_s = 15 }";
+    assert_eq!(cross_traffic("{ mbit = 60 }", 0, narrowed).round(), 40.0);
 }

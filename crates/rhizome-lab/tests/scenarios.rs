@@ -96,6 +96,16 @@ fn the_bound_is_one_block_through_a_lossy_uplink_plus_the_delay() {
 }
 
 #[test]
+fn what_a_node_is_told_is_apart_from_what_its_line_is() {
+    let groups = "[[group]]\namong = 'node:1'\ntold = 'caps'\nuplink_mbit = 50\n\
+                  [[group]]\namong = 'node:2'\ntold = 1000";
+    let plan = plan(&format!("mbit = 100\ntold = 'nothing'\n{groups}")).unwrap();
+    let uplink =
+        |node| (plan.node(node).caps.uplink_mbit, plan.node(node).told.map(|it| it.uplink_mbit));
+    assert_eq!([0, 1, 2].map(uplink), [(100, None), (50, Some(50)), (100, Some(1000))]);
+}
+
+#[test]
 fn mistakes_are_refused_and_named() {
     let pause = "[[fault]]\ndo = 'pause'\nnodes = 'node:1'\n";
     for (text, named) in [
@@ -110,6 +120,9 @@ fn mistakes_are_refused_and_named() {
         ("[[fault]]\ndo = 'kill'\nnodes = 'nobody'", "nobody"),
         ("[[fault]]\ndo = 'kill'\nnodes = 'node:40'", "node:40"),
         (&format!("{pause}disk = 'old'"), "disk"),
+        ("told = 'lies'", "told"),
+        ("[[bottleneck]]\nname = 'pipe'\nmbit = 1", "site or a route"),
+        ("[[fault]]\ndo = 'traffic'\nbottleneck = 'pipe'\nflow = 'bbr'", "pipe"),
         (&pause.repeat(2), "same time"),
     ] {
         let error = plan(text).map(drop).expect_err(text).to_string();

@@ -19,6 +19,7 @@ mod neighbours;
 mod on_time;
 mod once;
 mod owed;
+mod queues;
 mod right_bytes;
 
 use self::history::History;
@@ -69,6 +70,8 @@ pub fn judge(mut records: Vec<Record>) -> Report {
         mixed_before_decode: (relayed > 0).then(|| mixed as f64 / relayed as f64),
         cpu_ms_per_block: usage.cpu_ms_per_block(&history),
         rss_mib: usage.rss_mib(),
+        queues: queues::uses(&history),
+        cross_traffic: queues::cross_traffic(&history),
         slowest_catch_up_ms,
         clock_offset_ms: clock_offset_us.map(|us| us as f64 / 1e3),
         clock_error_ms: clock_error_us.map(|us| us as f64 / 1e3),

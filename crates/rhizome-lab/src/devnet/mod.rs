@@ -94,8 +94,8 @@ impl<'a> Devnet<'a> {
         for ((node, planned), addresses) in layout.nodes.iter_mut().zip(&plan.nodes).zip(&addresses)
         {
             node.settings.listen = Some(addresses.listen);
-            node.settings.uplink_mbit = Some(planned.caps.uplink_mbit);
-            node.settings.downlink_mbit = Some(planned.caps.downlink_mbit);
+            node.settings.uplink_mbit = planned.told.map(|caps| caps.uplink_mbit);
+            node.settings.downlink_mbit = planned.told.map(|caps| caps.downlink_mbit);
             node.settings.retain_blocks = Some(plan.retain_blocks);
         }
         let laid_out = layout.write(workspace.path())?.into_iter().zip(&plan.nodes);
@@ -243,6 +243,7 @@ impl<'a> Devnet<'a> {
                 disk_mib: Some(disk::size_mib(&process.files.data_dir)),
             });
         }
+        self.shaper.queue_facts().into_iter().for_each(|fact| recorder.note(fact));
         let (summary, warnings) =
             machine.verdict(self.plan, &self.shaper, &self.addresses, nodes_cpu);
         say(&summary);

@@ -19,8 +19,10 @@ pub struct Conditions {
     pub burst_ms: f64,
     /// The delay wanders by up to this much, without changing the order of packets.
     pub jitter_ms: f64,
-    /// The share of packets that are held back for 10 ms, so that others pass them.
+    /// The share of packets that are held back, so that others pass them.
     pub reorder: f64,
+    /// If not zero, each of those is held for a random time up to this long, instead of for 10 ms.
+    pub reorder_ms: f64,
     /// The share of packets that arrive twice.
     pub duplicate: f64,
 }
@@ -57,6 +59,7 @@ pub struct Change {
     pub burst_ms: Option<f64>,
     pub jitter_ms: Option<f64>,
     pub reorder: Option<f64>,
+    pub reorder_ms: Option<f64>,
     pub duplicate: Option<f64>,
 }
 
@@ -69,6 +72,7 @@ impl Change {
             burst_ms: self.burst_ms.unwrap_or(before.burst_ms),
             jitter_ms: self.jitter_ms.unwrap_or(before.jitter_ms),
             reorder: self.reorder.unwrap_or(before.reorder),
+            reorder_ms: self.reorder_ms.unwrap_or(before.reorder_ms),
             duplicate: self.duplicate.unwrap_or(before.duplicate),
         }
     }

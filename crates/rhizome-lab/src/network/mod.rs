@@ -1,18 +1,22 @@
 //! The link model that the simulator and the devnet's shaper share.
 //!
 //! A packet waits at its sender's rate cap, may then be lost, travels, and waits at its receiver's
-//! rate cap. The model is in three parts so that threads share nothing that changes:
+//! rate cap. On its way it may wait at bottlenecks that it shares with other nodes' packets. The
+//! model is in parts so that threads share little that changes:
 //!
 //! - [`Network`] never changes. It holds the plan's whole timeline, and gives the [`Path`] between
 //!   two nodes at a time.
-//! - An [`Uplink`] belongs to one sender and says when, if ever, a packet reaches the far end.
+//! - An [`Uplink`] belongs to one sender and says when, if ever, a packet ends its first [`Leg`].
+//! - A [`Queue`] at each bottleneck says when, if ever, it begins the next.
 //! - A [`Downlink`] belongs to one receiver and says when, if ever, the packet is handed over.
 //!
 //! Nothing is stored for a pair of nodes: a link's own loss, its outages and its jitter are hashes
 //! of the pair and the time. Times are nanoseconds since the plan's start.
 
-mod cap;
 mod conditions;
+mod cross_traffic;
+mod line;
+mod queue;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -20,14 +24,19 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 
-use self::cap::Cap;
 pub use self::conditions::{Change, Conditions, LinkRule, NodeSet};
+pub use self::cross_traffic::{Flow, FlowKind};
+pub use self::line::{Bottleneck, Buffer, Line, Position};
+pub use self::queue::Queue;
 use crate::plan::{NodeId, Plan};
+use crate::record::{Fact, QueueId};
 
 /// The IPv4 and UDP headers of each datagram.
 pub const IP_OVERHEAD: usize = 28;
 /// How long a reordered packet is held back.
 const REORDER_NS: u64 = 10_000_000;
+/// So much of a path's delay is shared evenly among its legs, so that each takes some time.
+const LOCAL_NS: u64 = 500_000;
 /// Jitter drifts between values drawn at least this far apart in time.
 const JITTER_STEP_NS: u64 = 20_000_000;
 
@@ -41,6 +50,7 @@ pub struct Network {
     conditions: Conditions,
     rules: Vec<LinkRule>,
     partitions: Vec<(Range<u64>, Sides)>,
+    bottlenecks: Vec<Bottleneck>,
 }
 
 impl Network {
@@ -61,13 +71,35 @@ impl Network {
             conditions: plan.conditions,
             rules: plan.link_rules.clone(),
             partitions: partitions.collect(),
+            bottlenecks: plan.bottlenecks.clone(),
         }
+    }
+
+    /// How many nodes there are.
+    pub fn nodes(&self) -> usize {
+        self.city_of.len()
     }
 
     /// The least time that a packet takes from one node to another.
     #[inline]
     pub fn delay_ns(&self, from: NodeId, to: NodeId) -> u64 {
         self.delays_ns[self.city_of[from as usize] * self.cities + self.city_of[to as usize]]
+    }
+
+    /// The leg of the way from one node to another that follows so many bottlenecks. The legs'
+    /// delays add up to [`delay_ns`](Self::delay_ns).
+    #[inline]
+    pub fn leg(&self, from: NodeId, to: NodeId, passed: usize) -> Leg {
+        let whole = self.delay_ns(from, to);
+        let crossed = || self.bottlenecks.iter().enumerate().filter(|it| it.1.is_between(from, to));
+        let legs = crossed().count() as u64 + 1;
+        let least = whole.min(LOCAL_NS) / legs;
+        let mut stops = crossed().zip(1..).map(|((index, bottleneck), number)| {
+            (index, number * least + bottleneck.position.share_of(whole - legs * least))
+        });
+        let start = stops.by_ref().take(passed).last().map_or(0, |(_, reached)| reached);
+        let (bottleneck, end) = stops.next().unzip();
+        Leg { delay_ns: end.unwrap_or(whole) - start, bottleneck }
     }
 
     /// One direction of one link, as it is now. One path serves a whole run of packets.
@@ -84,7 +116,7 @@ impl Network {
             if loss > 0.0 && loss < 1.0 { (conditions.burst_ms * 1e6) as u64 } else { 0 };
         Path {
             key,
-            delay_ns: self.delay_ns(from, to),
+            first_leg: self.leg(from, to, 0),
             loss: Chance::new(loss),
             burst_ns,
             burst_period_ns: if burst_ns == 0 {
@@ -94,6 +126,7 @@ impl Network {
             },
             jitter_ns: (conditions.jitter_ms * 1e6) as u64,
             reorder: Chance::new(conditions.reorder),
+            reorder_ns: (conditions.reorder_ms * 1e6) as u64,
             duplicate: Chance::new(conditions.duplicate),
         }
     }
@@ -133,20 +166,35 @@ impl Sides {
     }
 }
 
+/// A stretch of a packet's way, from one queue to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leg {
+    /// How long it takes.
+    pub delay_ns: u64,
+    /// Which of the plan's bottlenecks it ends at; `None` for the receiver's downlink.
+    pub bottleneck: Option<usize>,
+}
+
 /// One direction of one link at one moment.
 #[derive(Clone, Copy, Debug)]
 pub struct Path {
     key: u64,
-    delay_ns: u64,
+    first_leg: Leg,
     loss: Chance,
     burst_ns: u64,
     burst_period_ns: u64,
     jitter_ns: u64,
     reorder: Chance,
+    reorder_ns: u64,
     duplicate: Chance,
 }
 
 impl Path {
+    /// Where a [`Flight`] on this path ends.
+    pub fn first_leg(&self) -> Leg {
+        self.first_leg
+    }
+
     /// Each period has one outage, at a random place. It keeps clear of the period's end, so that
     /// two outages never join into one longer than the scenario says.
     fn in_outage(&self, at: u64) -> bool {
@@ -166,10 +214,10 @@ impl Path {
     }
 }
 
-/// When a packet reaches its receiver's downlink.
+/// When a packet reaches the first bottleneck on its way, or else its receiver's downlink.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Flight {
-    /// Never earlier than the time of sending plus [`Network::delay_ns`].
+    /// Never earlier than the time of sending plus the delay of [`Path::first_leg`].
     pub arrives: u64,
     /// A second copy arrives with it.
     pub duplicated: bool,
@@ -202,7 +250,7 @@ impl Tally {
 /// The sender's half of the model.
 #[derive(Clone, Debug)]
 pub struct Uplink {
-    cap: Cap,
+    queue: Queue,
     mtu: usize,
     rng: Xoshiro256PlusPlus,
     tally: Tally,
@@ -211,27 +259,24 @@ pub struct Uplink {
 impl Uplink {
     /// One node's uplink, with its own stream of randomness.
     pub fn new(plan: &Plan, node: NodeId) -> Self {
-        let later = plan.node(node).later_caps.iter().map(|(at, caps)| (*at, caps.uplink_mbit));
         Self {
-            cap: Cap::new(plan.node(node).caps.uplink_mbit, later, plan.queue),
+            queue: Queue::new(plan, QueueId::Uplink(node), &plan.node(node).uplink()),
             mtu: plan.mtu,
             rng: Xoshiro256PlusPlus::seed_from_u64(hash(!plan.seed, node.into())),
             tally: Tally::default(),
         }
     }
 
-    /// Lets packets be offered out of the order of their times, as long as each link's are in
-    /// order, without wasting the capacity that the earlier ones would have used.
-    pub fn out_of_order(mut self) -> Self {
-        self.cap.remember_gaps();
-        self
+    /// See [`Queue::out_of_order`].
+    pub fn out_of_order(self) -> Self {
+        Self { queue: self.queue.out_of_order(), ..self }
     }
 
     /// Sends one datagram of `payload` bytes. `None` if it is dropped or lost.
     #[inline]
     pub fn send(&mut self, now: u64, path: &Path, payload: usize) -> Option<Flight> {
         let ip_bytes = payload + IP_OVERHEAD;
-        let passed = if ip_bytes <= self.mtu { self.cap.pass(now, ip_bytes) } else { None };
+        let passed = if ip_bytes <= self.mtu { self.queue.pass(now, ip_bytes) } else { None };
         let left = self.tally.count(passed, ip_bytes)?;
         let lost =
             if path.burst_ns == 0 { path.loss.hits(&mut self.rng) } else { path.in_outage(left) };
@@ -239,9 +284,13 @@ impl Uplink {
             return None;
         }
         let jitter = if path.jitter_ns == 0 { 0 } else { path.jitter(left) };
-        let held = if path.reorder.hits(&mut self.rng) { REORDER_NS } else { 0 };
+        let held = match (path.reorder.hits(&mut self.rng), path.reorder_ns) {
+            (false, _) => 0,
+            (true, 0) => REORDER_NS,
+            (true, most) => self.rng.next_u64() % most,
+        };
         Some(Flight {
-            arrives: left + path.delay_ns + jitter + held,
+            arrives: left + path.first_leg.delay_ns + jitter + held,
             duplicated: path.duplicate.hits(&mut self.rng),
         })
     }
@@ -250,21 +299,25 @@ impl Uplink {
     pub fn tally(&self) -> Tally {
         self.tally
     }
+
+    /// See [`Queue::facts`].
+    pub fn facts(&mut self) -> Vec<Fact> {
+        self.queue.facts()
+    }
 }
 
 /// The receiver's half of the model.
 #[derive(Clone, Debug)]
 pub struct Downlink {
-    cap: Cap,
+    queue: Queue,
     tally: Tally,
 }
 
 impl Downlink {
     /// One node's downlink.
     pub fn new(plan: &Plan, node: NodeId) -> Self {
-        let later = plan.node(node).later_caps.iter().map(|(at, caps)| (*at, caps.downlink_mbit));
         Self {
-            cap: Cap::new(plan.node(node).caps.downlink_mbit, later, plan.queue),
+            queue: Queue::new(plan, QueueId::Downlink(node), &plan.node(node).downlink()),
             tally: Tally::default(),
         }
     }
@@ -274,12 +327,17 @@ impl Downlink {
     #[inline]
     pub fn receive(&mut self, arrives: u64, payload: usize) -> Option<u64> {
         let ip_bytes = payload + IP_OVERHEAD;
-        self.tally.count(self.cap.pass(arrives, ip_bytes), ip_bytes)
+        self.tally.count(self.queue.pass(arrives, ip_bytes), ip_bytes)
     }
 
     /// What the node has received.
     pub fn tally(&self) -> Tally {
         self.tally
+    }
+
+    /// See [`Queue::facts`].
+    pub fn facts(&mut self) -> Vec<Fact> {
+        self.queue.facts()
     }
 }
 

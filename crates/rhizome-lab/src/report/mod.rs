@@ -14,11 +14,14 @@ use serde_json::{Map, Value, json};
 
 use self::detail::Detail;
 use crate::check;
-use crate::record::{Record, Setting};
+use crate::network::FlowKind;
+use crate::record::{Offered, QueueId, Record, Setting};
 use crate::scenario::Options;
 
 /// How many counter-examples a finding spells out.
 const EXAMPLES: usize = 8;
+/// How many of the queues at nodes' own lines a report lists.
+const OWN_QUEUES_LISTED: usize = 4;
 
 /// The outcome of a run. Figures are over honest nodes, and `None` where nothing was measured.
 #[derive(Clone, Debug)]
@@ -43,6 +46,10 @@ pub struct Report {
     pub cpu_ms_per_block: Option<Spread>,
     /// A node's peak memory.
     pub rss_mib: Option<Spread>,
+    /// The queues and policers, those that dropped most first.
+    pub queues: Vec<QueueUse>,
+    /// How other people's flows fared beside the nodes.
+    pub cross_traffic: Vec<CrossTraffic>,
     /// The longest that a node took to get the blocks that it had missed.
     pub slowest_catch_up_ms: Option<f64>,
     /// The largest offset that a recorder measured in its clock. Its records are corrected for it.
@@ -72,6 +79,32 @@ pub struct Latency {
     pub by_continent: BTreeMap<String, Spread>,
     /// As `overall`, for each height.
     pub by_block: BTreeMap<u64, Spread>,
+}
+
+/// What the nodes sent into one queue or policer.
+#[derive(Clone, Debug)]
+pub struct QueueUse {
+    /// Which.
+    pub queue: QueueId,
+    /// During the first three blocks.
+    pub first_blocks: Offered,
+    /// Afterwards.
+    pub later_blocks: Offered,
+}
+
+/// One flow of cross traffic, from the first block to the last.
+#[derive(Clone, Debug, Serialize)]
+pub struct CrossTraffic {
+    /// The queue that it shared.
+    pub queue: String,
+    /// How it set its rate.
+    pub kind: FlowKind,
+    /// What it got through.
+    pub mbit: f64,
+    /// The share of its packets that were dropped.
+    pub loss: f64,
+    /// The longest that one of them waited.
+    pub longest_wait_ms: f64,
 }
 
 /// A distribution in brief. Percentiles are by nearest rank, so each is a value that really
@@ -194,6 +227,20 @@ impl Report {
             .findings()
             .map(|(name, finding)| ((*name).into(), json!(finding.reasons)))
             .collect();
+        let offered = |offered: Offered| {
+            json!({
+                "offered_bytes": offered.bytes,
+                "dropped": offered.dropped_share(),
+                "longest_wait_ms": offered.longest_wait_us as f64 / 1e3,
+            })
+        };
+        let queues = self.notable_queues().map(|it| {
+            json!({
+                "queue": it.queue.to_string(),
+                "first_blocks": offered(it.first_blocks),
+                "later_blocks": offered(it.later_blocks),
+            })
+        });
         json!({
             "setting": self.setting,
             "nodes": self.nodes,
@@ -205,6 +252,8 @@ impl Report {
             "mixed_before_decode": self.mixed_before_decode,
             "cpu_ms_per_block": spread(self.cpu_ms_per_block),
             "rss_mib": spread(self.rss_mib),
+            "queues": queues.collect::<Vec<_>>(),
+            "cross_traffic": self.cross_traffic,
             "slowest_catch_up_ms": self.slowest_catch_up_ms,
             "clock_offset_ms": self.clock_offset_ms,
             "clock_error_ms": self.clock_error_ms,
@@ -228,6 +277,17 @@ impl Report {
             io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display()))
         })?;
         writeln!(io::stderr(), "The report is also a page: {}", path.display())
+    }
+
+    /// Every shared queue, and the few at nodes' own lines that dropped most.
+    fn notable_queues(&self) -> impl Iterator<Item = &QueueUse> {
+        let mut own = 0;
+        self.queues.iter().filter(move |it| {
+            let is_shared = matches!(it.queue, QueueId::Shared(_));
+            own += usize::from(!is_shared);
+            let dropped = it.first_blocks.dropped_bytes + it.later_blocks.dropped_bytes;
+            is_shared || (own <= OWN_QUEUES_LISTED && dropped > 0)
+        })
     }
 
     fn findings(&self) -> impl Iterator<Item = &(&'static str, Finding)> {

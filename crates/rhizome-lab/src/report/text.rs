@@ -2,7 +2,8 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Report, Spread, Verdict};
+use super::{CrossTraffic, QueueUse, Report, Spread, Verdict};
+use crate::network::FlowKind;
 
 /// Of a longer run only the slowest blocks are listed.
 const BLOCKS_LISTED: usize = 10;
@@ -59,6 +60,8 @@ impl Display for Report {
                 .map_or(Ok(()), |value| writeln!(f, "{name:<28}{:>9} {unit}", figure(value, 0)))?;
         }
 
+        self.write_queues(f)?;
+
         writeln!(f)?;
         for (name, finding) in self.findings() {
             let verdict = if finding.verdict == Verdict::Broken {
@@ -82,6 +85,44 @@ impl Display for Report {
                 "A promise broke."
             }
         )
+    }
+}
+
+impl Report {
+    fn write_queues(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if self.notable_queues().next().is_some() {
+            writeln!(
+                f,
+                "\n{:<28}{:>9}{:>9}{:>9}{:>9}",
+                "dropped by queues", "MB in", "at first", "later", "wait, ms"
+            )?;
+        }
+        for QueueUse { queue, first_blocks: first, later_blocks: later } in self.notable_queues() {
+            writeln!(
+                f,
+                "  {:<26}{:>9.0}{:>7.1} %{:>7.1} %{:>9}",
+                queue.to_string(),
+                (first.bytes + later.bytes) as f64 / 1e6,
+                first.dropped_share() * 100.0,
+                later.dropped_share() * 100.0,
+                first.longest_wait_us.max(later.longest_wait_us) / 1000,
+            )?;
+        }
+        for CrossTraffic { queue, kind, mbit, loss, longest_wait_ms } in &self.cross_traffic {
+            let name = match kind {
+                FlowKind::Mbit(_) => "A fixed rate",
+                FlowKind::Ping => "Ping",
+                FlowKind::Cubic => "Cubic",
+                FlowKind::Bbr => "BBR",
+            };
+            writeln!(
+                f,
+                "{name} through {queue} got {mbit:.1} Mbit/s, lost {:.1} % and waited up to \
+                 {longest_wait_ms:.0} ms.",
+                loss * 100.0
+            )?;
+        }
+        Ok(())
     }
 }
 

@@ -1,6 +1,7 @@
 //! Scenario files: what a run should be like, leaving the details to a seed. `scenarios/README.md`
 //! is the guide.
 
+mod lines;
 mod options;
 mod place;
 mod resolve;
@@ -10,10 +11,11 @@ use std::path::PathBuf;
 
 use serde::Deserialize;
 
+pub use self::lines::{Bottleneck, Told};
 pub use self::options::Options;
 use crate::hostile::Kind;
 use crate::map::MapError;
-use crate::network::Change;
+use crate::network::{Change, FlowKind};
 use crate::plan::{Disk, NodeId};
 
 /// A scenario as it is written. The default is the project's target on a small mesh, without
@@ -35,6 +37,10 @@ pub struct Scenario {
     pub mbit: u32,
     /// The length of the queue at each rate cap.
     pub queue_ms: f64,
+    /// If set, each rate cap is a policer that lets a burst of this size through, and has no queue.
+    pub policer_kb: Option<u64>,
+    /// What each node is told of its rates.
+    pub told: Told,
     /// How long the mesh has to form. All other times count from the end of this.
     pub warmup_s: f64,
     /// How many blocks each node keeps.
@@ -62,6 +68,9 @@ pub struct Scenario {
     /// Nodes that differ from the others.
     #[serde(rename = "group")]
     pub groups: Vec<Group>,
+    /// Lines that several nodes share.
+    #[serde(rename = "bottleneck")]
+    pub bottlenecks: Vec<Bottleneck>,
     /// What happens during the run.
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
@@ -75,6 +84,8 @@ impl Default for Scenario {
             mtu: 1500,
             mbit: 300,
             queue_ms: 25.0,
+            policer_kb: None,
+            told: Told::Caps,
             warmup_s: 20.0,
             retain_blocks: 128,
             producers: 1,
@@ -88,6 +99,7 @@ impl Default for Scenario {
             hostile_kinds: Vec::new(),
             links: Change::default(),
             groups: Vec::new(),
+            bottlenecks: Vec::new(),
             faults: Vec::new(),
         }
     }
@@ -116,6 +128,12 @@ pub struct Group {
     pub uplink_mbit: Option<u32>,
     /// Their downlink cap.
     pub downlink_mbit: Option<u32>,
+    /// The length of the queues at their caps.
+    pub queue_ms: Option<f64>,
+    /// Makes their caps policers, with this burst.
+    pub policer_kb: Option<u64>,
+    /// What they are told of their rates.
+    pub told: Option<Told>,
     /// Makes them hostile, with this behaviour.
     pub hostile: Option<String>,
     /// Makes them observers.
@@ -175,6 +193,27 @@ pub enum FaultKind {
         uplink_mbit: Option<u32>,
         /// The new downlink cap.
         downlink_mbit: Option<u32>,
+    },
+    /// A bottleneck's rate changes, both ways.
+    Bottleneck {
+        /// Its name.
+        name: String,
+        /// The new rate.
+        mbit: u32,
+    },
+    /// Somebody else sends through a bottleneck, or through each of some nodes' own lines.
+    Traffic {
+        /// A bottleneck's name.
+        bottleneck: Option<String>,
+        /// A selection.
+        nodes: Option<String>,
+        /// It flows into the nodes, the site or the route's first side, and not out.
+        #[serde(default)]
+        inward: bool,
+        /// How it sets its rate.
+        flow: FlowKind,
+        /// Its round trip while the queue is empty; by default 80 ms.
+        round_trip_ms: Option<f64>,
     },
 }
 

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use super::{Scenario, ScenarioError};
+use super::{Scenario, ScenarioError, Told};
 use crate::map::Map;
 use crate::plan::Plan;
 
@@ -26,6 +26,15 @@ pub struct Options {
     /// Each node's rate cap, up and down, in Mbit/s
     #[arg(long)]
     pub mbit: Option<u32>,
+    /// How much waits at each rate cap before packets are dropped
+    #[arg(long, conflicts_with = "policer_kb")]
+    pub queue_ms: Option<f64>,
+    /// Make each rate cap a policer that lets a burst of this size through
+    #[arg(long)]
+    pub policer_kb: Option<u64>,
+    /// What nodes are told of their rates: `nothing`, their real `caps`, or a ceiling in Mbit/s
+    #[arg(long)]
+    pub told: Option<Told>,
     /// The share of nodes that are hostile, rounded up, of mixed kinds
     #[arg(long)]
     pub hostile: Option<f64>,
@@ -67,6 +76,11 @@ impl Options {
         scenario.block_sizes = self.block_size.map_or(scenario.block_sizes, |size| vec![size]);
         scenario.links.loss = self.loss.or(scenario.links.loss);
         scenario.mbit = self.mbit.unwrap_or(scenario.mbit);
+        if let Some(queue_ms) = self.queue_ms {
+            (scenario.queue_ms, scenario.policer_kb) = (queue_ms, None);
+        }
+        scenario.policer_kb = self.policer_kb.or(scenario.policer_kb);
+        scenario.told = self.told.unwrap_or(scenario.told);
         scenario.hostile = self.hostile.unwrap_or(scenario.hostile);
         scenario.producer_city = self.producer_city.clone().or(scenario.producer_city);
         scenario.seed = self.seed.unwrap_or(scenario.seed);

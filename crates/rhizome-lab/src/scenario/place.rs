@@ -5,14 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 
-use super::{Group, Scenario, ScenarioError, invalid, within};
+use super::lines::buffer;
+use super::{Group, Scenario, ScenarioError, Told, invalid, within};
 use crate::hostile::Kind;
 use crate::map::{Map, same_name};
+use crate::network::Bottleneck;
 use crate::plan::{Caps, NodeId, NodePlan, Role};
 
-/// The nodes of a scenario and the names that they go by.
+/// The nodes and bottlenecks of a scenario, and the names that they go by.
 pub(super) struct Placement<'a> {
     pub(super) nodes: Vec<NodePlan>,
+    pub(super) bottlenecks: Vec<Bottleneck>,
+    told: Vec<Told>,
     map: &'a Map,
     producers: usize,
     groups: BTreeMap<String, Vec<NodeId>>,
@@ -27,9 +31,21 @@ impl<'a> Placement<'a> {
         rng: &mut impl Rng,
     ) -> Result<Self, ScenarioError> {
         let caps = Caps { uplink_mbit: rate(scenario.mbit)?, downlink_mbit: scenario.mbit };
-        let node = |city| NodePlan { city, caps, later_caps: Vec::new(), role: Role::Honest };
+        let buffer = buffer(Some(scenario.queue_ms), scenario.policer_kb)?.expect("one is set");
+        let node = |city| NodePlan {
+            city,
+            caps,
+            later_caps: Vec::new(),
+            told: None,
+            buffer,
+            uplink_traffic: Vec::new(),
+            downlink_traffic: Vec::new(),
+            role: Role::Honest,
+        };
         let mut placement = Self {
             nodes: spread(scenario.nodes, map, rng).into_iter().map(node).collect(),
+            bottlenecks: Vec::new(),
+            told: vec![scenario.told; scenario.nodes],
             map,
             producers: scenario.producers,
             groups: BTreeMap::new(),
@@ -53,6 +69,16 @@ impl<'a> Placement<'a> {
         for (&node, kind) in hostile[..count].iter().zip(kinds.iter().cycle()) {
             placement.nodes[node as usize].role = placement.hostile_role(node, kind, None)?;
         }
+        for (node, told) in placement.nodes.iter_mut().zip(&placement.told) {
+            node.told = told.of(node.caps)?;
+        }
+        for (index, shared) in scenario.bottlenecks.iter().enumerate() {
+            if scenario.bottlenecks[..index].iter().any(|other| other.name == shared.name) {
+                return Err(invalid(format!("two bottlenecks are called `{}`", shared.name)));
+            }
+            placement.bottlenecks.extend(shared.directions(&placement, buffer)?);
+        }
+        placement.bottlenecks.sort_by_key(|bottleneck| bottleneck.position);
         Ok(placement)
     }
 
@@ -138,6 +164,8 @@ impl<'a> Placement<'a> {
             let node = &mut self.nodes[*member as usize];
             node.city = city.unwrap_or(node.city);
             node.caps = changed_caps(node.caps, group.uplink_mbit, group.downlink_mbit)?;
+            node.buffer = buffer(group.queue_ms, group.policer_kb)?.unwrap_or(node.buffer);
+            self.told[*member as usize] = group.told.unwrap_or(self.told[*member as usize]);
             match (hostile, group.observer) {
                 (Some(_), true) => {
                     return Err(invalid("a group cannot be both hostile and observing"));
@@ -189,7 +217,7 @@ pub(super) fn changed_caps(
     })
 }
 
-fn rate(mbit: u32) -> Result<u32, ScenarioError> {
+pub(super) fn rate(mbit: u32) -> Result<u32, ScenarioError> {
     within("a rate in Mbit/s", mbit, 1..=100_000)
 }
 

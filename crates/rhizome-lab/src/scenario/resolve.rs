@@ -36,7 +36,6 @@ impl Scenario {
         Ok(Plan {
             seed: self.seed,
             mtu: within("mtu", self.mtu, 1280..=9000)?,
-            queue: seconds("queue_ms", self.queue_ms / 1e3)?,
             retain_blocks: within("retain_blocks", self.retain_blocks, 1..=100_000)?,
             nodes: placement.nodes,
             producers: self.producers,
@@ -45,6 +44,7 @@ impl Scenario {
             conditions: checked(self.links)?
                 .applied_to(Conditions { loss: DEFAULT_LOSS, ..Conditions::default() }),
             link_rules: timeline.link_rules,
+            bottlenecks: placement.bottlenecks,
             partitions: timeline.partitions,
             steps: timeline.steps,
             quiet,

@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use super::place::{Placement, changed_caps};
+use super::lines::direction_name;
+use super::place::{Placement, changed_caps, rate};
 use super::{Fault, FaultKind, Outage, ScenarioError, invalid, within};
-use crate::network::{Change, LinkRule};
+use crate::network::{Change, Flow, FlowKind, LinkRule};
 use crate::plan::{Action, Disk, Ending, NodeId, Partition, Step};
 
 const FOREVER: Duration = Duration::MAX;
 const MAX_SECONDS: f64 = 1e6;
 const DEFAULT_DISK_AGE_S: f64 = 6.0;
+const DEFAULT_ROUND_TRIP_MS: f64 = 80.0;
 
 /// New uplink and downlink caps, for some time.
 type CapChange = (Range<Duration>, Option<u32>, Option<u32>);
@@ -26,6 +28,8 @@ pub(super) struct Timeline {
     /// When each node is stopped or paused.
     absences: BTreeMap<NodeId, Vec<Range<Duration>>>,
     cap_changes: BTreeMap<NodeId, Vec<CapChange>>,
+    /// The new rates of each bottleneck that has any.
+    rate_changes: BTreeMap<usize, Vec<(Range<Duration>, u32)>>,
 }
 
 impl Timeline {
@@ -49,13 +53,18 @@ impl Timeline {
         }
         for (&node, changes) in &timeline.cap_changes {
             let node = &mut placement.nodes[node as usize];
-            let times: BTreeSet<_> =
-                changes.iter().flat_map(|(during, ..)| [during.start, during.end]).collect();
-            for at in times.into_iter().filter(|&at| at != FOREVER) {
+            for at in turning_points(changes.iter().map(|(during, ..)| during)) {
                 let mut in_force = changes.iter().filter(|(during, ..)| during.contains(&at));
                 let caps = in_force
                     .try_fold(node.caps, |caps, &(_, up, down)| changed_caps(caps, up, down))?;
                 node.later_caps.push((at, caps));
+            }
+        }
+        for (&index, changes) in &timeline.rate_changes {
+            let line = &mut placement.bottlenecks[index].line;
+            for at in turning_points(changes.iter().map(|(during, _)| during)) {
+                let in_force = changes.iter().rfind(|(during, _)| during.contains(&at));
+                line.later_mbit.push((at, in_force.map_or(line.mbit, |&(_, mbit)| mbit)));
             }
         }
         Ok(timeline)
@@ -65,7 +74,7 @@ impl Timeline {
         &mut self,
         kind: &FaultKind,
         during: Range<Duration>,
-        placement: &Placement,
+        placement: &mut Placement,
     ) -> Result<(), ScenarioError> {
         self.note_change(&during);
         match kind {
@@ -108,6 +117,22 @@ impl Timeline {
                         *downlink_mbit,
                     ));
                 }
+            }
+            FaultKind::Bottleneck { name, mbit } => {
+                for inward in [false, true] {
+                    let changes = self.rate_changes.entry(find(placement, name, inward)?);
+                    changes.or_default().push((during.clone(), rate(*mbit)?));
+                }
+            }
+            &FaultKind::Traffic { ref bottleneck, ref nodes, inward, flow, round_trip_ms } => {
+                let ms = round_trip_ms.unwrap_or(DEFAULT_ROUND_TRIP_MS);
+                let round_trip =
+                    Duration::from_secs_f64(within("round_trip_ms", ms, 0.1..=1e4)? / 1e3);
+                if let FlowKind::Mbit(mbit) = flow {
+                    rate(mbit)?;
+                }
+                let flow = Flow { during, kind: flow, round_trip };
+                add_traffic(flow, bottleneck.as_deref(), nodes.as_deref(), inward, placement)?;
             }
         }
         Ok(())
@@ -163,6 +188,43 @@ impl Timeline {
     }
 }
 
+fn add_traffic(
+    flow: Flow,
+    bottleneck: Option<&str>,
+    nodes: Option<&str>,
+    inward: bool,
+    placement: &mut Placement,
+) -> Result<(), ScenarioError> {
+    match (bottleneck, nodes) {
+        (Some(name), None) => {
+            let index = find(placement, name, inward)?;
+            placement.bottlenecks[index].line.cross_traffic.push(flow);
+        }
+        (None, Some(nodes)) => {
+            for node in placement.select(nodes)? {
+                let node = &mut placement.nodes[node as usize];
+                let flows =
+                    if inward { &mut node.downlink_traffic } else { &mut node.uplink_traffic };
+                flows.push(flow.clone());
+            }
+        }
+        _ => return Err(invalid("traffic needs either a bottleneck or nodes")),
+    }
+    Ok(())
+}
+
+/// One direction of a bottleneck.
+fn find(placement: &Placement, name: &str, inward: bool) -> Result<usize, ScenarioError> {
+    let wanted = direction_name(name, inward);
+    let found = placement.bottlenecks.iter().position(|bottleneck| bottleneck.name == wanted);
+    found.ok_or_else(|| invalid(format!("there is no bottleneck `{name}`")))
+}
+
+/// Each time at which one of some changes begins or ends, in order.
+fn turning_points<'a>(changes: impl Iterator<Item = &'a Range<Duration>>) -> BTreeSet<Duration> {
+    changes.flat_map(|during| [during.start, during.end]).filter(|&at| at != FOREVER).collect()
+}
+
 pub(super) fn seconds(name: &str, value: f64) -> Result<Duration, ScenarioError> {
     Ok(Duration::from_secs_f64(within(name, value, 0.0..=MAX_SECONDS)?))
 }
@@ -174,6 +236,7 @@ pub(super) fn checked(change: Change) -> Result<Change, ScenarioError> {
         ("burst_ms", change.burst_ms, 10_000.0),
         ("jitter_ms", change.jitter_ms, 10_000.0),
         ("reorder", change.reorder, 1.0),
+        ("reorder_ms", change.reorder_ms, 10_000.0),
         ("duplicate", change.duplicate, 1.0),
     ];
     for (name, value, most) in limits {

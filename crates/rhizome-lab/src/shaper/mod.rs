@@ -4,7 +4,7 @@
 //! sends to a peer's roster address arrives here, waits as long as the model says, and goes on to
 //! the peer from the *sender's* roster address. So each socket sees all that is meant for one node,
 //! and a thread that owns some sockets holds those packets from start to finish. Threads meet only
-//! at the senders' uplinks, once for each run of datagrams.
+//! at the senders' uplinks, once for each run of datagrams, and at shared bottlenecks.
 
 mod lateness;
 mod shard;
@@ -22,8 +22,9 @@ use quinn_udp::UdpSocketState;
 pub use self::lateness::Lateness;
 use self::shard::Shard;
 use crate::lock;
-use crate::network::{Downlink, Network, Tally, Uplink};
+use crate::network::{Downlink, Network, Queue, Tally, Uplink};
 use crate::plan::{NodeId, Plan};
+use crate::record::Fact;
 
 /// What each socket asks for. The kernel grants no more than `net.core.rmem_max`.
 const SOCKET_BUFFER: usize = 4 << 20;
@@ -67,6 +68,7 @@ struct Shared {
     start: Instant,
     network: Network,
     ports: Vec<Port>,
+    bottlenecks: Vec<Mutex<Queue>>,
     by_listen_address: HashMap<SocketAddr, NodeId>,
     lateness: Mutex<Lateness>,
     stop: AtomicBool,
@@ -100,6 +102,9 @@ impl Shaper {
             network: Network::new(plan),
             by_listen_address: ports.iter().map(|port| port.listen).zip(0..).collect(),
             ports,
+            bottlenecks: (0..plan.bottlenecks.len())
+                .map(|index| Queue::shared(plan, index).out_of_order().into())
+                .collect(),
             lateness: Mutex::default(),
             stop: AtomicBool::new(false),
         });
@@ -121,6 +126,17 @@ impl Shaper {
     pub fn traffic(&self, node: NodeId) -> (Tally, Tally) {
         let port = &self.shared.ports[node as usize];
         (lock(&port.uplink).tally(), lock(&port.downlink).tally())
+    }
+
+    /// What every queue has done, once the run is over.
+    pub fn queue_facts(&self) -> Vec<Fact> {
+        let Shared { ports, bottlenecks, .. } = &*self.shared;
+        let own = |port: &Port| [lock(&port.uplink).facts(), lock(&port.downlink).facts()].concat();
+        ports
+            .iter()
+            .flat_map(own)
+            .chain(bottlenecks.iter().flat_map(|it| lock(it).facts()))
+            .collect()
     }
 
     /// How late the shaper has been since the last call.

@@ -17,7 +17,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::Shared;
 use crate::lock;
-use crate::network::nanos;
+use crate::network::{IP_OVERHEAD, Leg, nanos};
 use crate::plan::NodeId;
 
 const TICK_NS: u64 = 1_000_000;
@@ -35,14 +35,23 @@ const MAX_STAMP_AGE: Duration = Duration::from_secs(1);
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Packet {
     due: u64,
+    /// The node whose address it bears.
     from: NodeId,
+    /// Counts the packets to its receiver, since a policer lets many go at the same instant.
+    number: u64,
+    /// The node whose path it takes.
+    sender: NodeId,
+    /// How many bottlenecks it has passed, and the one at which it is due.
+    passed: usize,
+    bottleneck: Option<usize>,
     bytes: Vec<u8>,
 }
 
 /// What is on its way to one node. The senders' caps and the longest delay bound it.
 struct Inbound {
     node: NodeId,
-    /// Due at the node's downlink.
+    packets: u64,
+    /// Due at a bottleneck or at the node's downlink.
     flying: BinaryHeap<Reverse<Packet>>,
     /// Due at the node itself.
     queued: VecDeque<Packet>,
@@ -62,7 +71,8 @@ pub(super) struct Shard<'a> {
 impl<'a> Shard<'a> {
     pub(super) fn new(shared: &'a Shared, nodes: impl Iterator<Item = NodeId> + Clone) -> Self {
         let socket = |node| PollFd::new(&shared.ports[node as usize].socket, PollFlags::IN);
-        let inbound = |node| Inbound { node, flying: BinaryHeap::new(), queued: VecDeque::new() };
+        let inbound =
+            |node| Inbound { node, packets: 0, flying: BinaryHeap::new(), queued: VecDeque::new() };
         Self {
             shared,
             sockets: nodes.clone().map(socket).collect(),
@@ -118,22 +128,31 @@ impl<'a> Shard<'a> {
             let (now, wall) =
                 (shared.start.elapsed(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
             for (run, buffer) in runs[..count].iter().zip(&buffers) {
-                let Some(&from) = shared.by_listen_address.get(&run.addr) else { continue };
+                let Some(&sender) = shared.by_listen_address.get(&run.addr) else { continue };
                 let age = run
                     .timestamp
                     .map(|stamp| wall.saturating_sub(stamp))
                     .filter(|age| *age < MAX_STAMP_AGE);
                 let sent = nanos(now.saturating_sub(age.unwrap_or_default()));
-                let path = shared.network.path(sent, from, inbound.node);
-                let mut uplink = lock(&shared.ports[from as usize].uplink);
+                let path = shared.network.path(sent, sender, inbound.node);
+                let mut uplink = lock(&shared.ports[sender as usize].uplink);
                 for datagram in buffer[..run.len].chunks(run.stride.max(1)) {
                     let spoofed = super::unwrap_spoofed(datagram, shared.ports.len());
-                    let (from, datagram) = spoofed.unwrap_or((from, datagram));
+                    let (from, datagram) = spoofed.unwrap_or((sender, datagram));
                     let Some(flight) = uplink.send(sent, &path, datagram.len()) else { continue };
                     for _ in 0..=usize::from(flight.duplicated) {
                         let mut bytes = spare.pop().unwrap_or_default();
                         datagram.clone_into(&mut bytes);
-                        inbound.flying.push(Reverse(Packet { due: flight.arrives, from, bytes }));
+                        inbound.packets += 1;
+                        inbound.flying.push(Reverse(Packet {
+                            due: flight.arrives,
+                            from,
+                            number: inbound.packets,
+                            sender,
+                            passed: 0,
+                            bottleneck: path.first_leg().bottleneck,
+                            bytes,
+                        }));
                     }
                 }
             }
@@ -143,18 +162,36 @@ impl<'a> Shard<'a> {
         }
     }
 
-    /// Puts what has arrived through one node's downlink, and sends on what has come out of it.
+    /// Puts what has arrived through a bottleneck or one node's downlink, and sends on what has
+    /// come out of the downlink.
     fn hand_over(&mut self, index: usize) {
         let horizon = self.now() + TICK_NS / 2;
-        let Inbound { node, flying, queued } = &mut self.inbound[index];
+        let Inbound { node, flying, queued, .. } = &mut self.inbound[index];
         let port = &self.shared.ports[*node as usize];
         let mut downlink = lock(&port.downlink);
         while flying.peek().is_some_and(|first| first.0.due <= horizon)
             && let Some(Reverse(packet)) = flying.pop()
         {
-            match downlink.receive(packet.due, packet.bytes.len()) {
-                Some(due) => queued.push_back(Packet { due, ..packet }),
-                None => self.spare.push(packet.bytes),
+            let Packet { due, sender, passed, bottleneck, .. } = packet;
+            let size = packet.bytes.len();
+            let left = match bottleneck {
+                Some(index) => lock(&self.shared.bottlenecks[index]).pass(due, size + IP_OVERHEAD),
+                None => downlink.receive(due, size),
+            };
+            match (left, bottleneck) {
+                (Some(left), Some(_)) => {
+                    let passed = passed + 1;
+                    let Leg { delay_ns, bottleneck } =
+                        self.shared.network.leg(sender, *node, passed);
+                    flying.push(Reverse(Packet {
+                        due: left + delay_ns,
+                        passed,
+                        bottleneck,
+                        ..packet
+                    }));
+                }
+                (Some(due), None) => queued.push_back(Packet { due, ..packet }),
+                (None, _) => self.spare.push(packet.bytes),
             }
         }
         drop(downlink);

@@ -1,8 +1,8 @@
 //! The simulator: plays a plan with the real protocol code, packet by packet, in virtual time.
 //!
 //! Each node is a `host` with a `port` on the link model, a `store` and a `client`, on which a
-//! `process` drives the mesh and pays for its work from the table in `costs`. The `engine` runs the
-//! hosts in parallel, and gives the same run on any number of threads. With the [`Hollow`] suite
+//! `process` drives the mesh and pays for its work from the table in `costs`. Each shared bottleneck
+//! is a `router`. The `engine` runs hosts and routers in parallel, and gives the same run on any number of threads. With the [`Hollow`] suite
 //! pieces have coefficients but no payloads, which is what makes thousands of nodes affordable.
 //!
 //! ```
@@ -25,6 +25,7 @@ mod host;
 mod player;
 mod port;
 mod process;
+mod router;
 mod store;
 pub mod trace;
 mod world;
@@ -39,6 +40,7 @@ use self::engine::Engine;
 pub use self::fault_mix::fault_mix;
 pub use self::hollow::{Hollow, HollowPiece};
 use self::host::Host;
+use self::router::{Router, Station};
 use self::world::World;
 use crate::hostile::{LabSuite, UnknownKind};
 use crate::plan::Plan;
@@ -99,7 +101,7 @@ pub struct Run {
     pub packets: u64,
     /// How much virtual time passed.
     pub length: Duration,
-    /// Covers all records, and every datagram that arrived with its time.
+    /// Covers what clients saw, and every datagram that arrived with its time.
     pub hash: Hash,
 }
 
@@ -131,10 +133,15 @@ fn simulate_with<S: LabSuite>(plan: &Plan, settings: &Settings) -> Result<Run, S
     if !S::PAYLOADS && world.parts.iter().flatten().any(|part| part.kind.needs_payloads()) {
         return Err(SimError::NeedsPayloads);
     }
-    let hosts = plan.ids().map(|node| Host::new(&world, node)).collect();
-    let cities: Vec<usize> = plan.nodes.iter().map(|node| node.city).collect();
-    let delay = |from, to| plan.map.delay(from, to);
-    let mut engine = Engine::new(hosts, &cities, delay, settings.threads);
+    let (cities, bottlenecks) = (plan.map.cities().len(), 0..plan.bottlenecks.len());
+    let hosts =
+        plan.ids().map(|node| (Station::Host(Host::new(&world, node)), plan.node(node).city));
+    let routers = bottlenecks
+        .map(|index| (Station::Router(Router::new(plan, &world.network, index)), cities + index));
+    let (stations, places): (Vec<_>, Vec<_>) = hosts.chain(routers).unzip();
+    let delays = router::least_delays(plan, &world.network);
+    let delay = |from: usize, to: usize| Duration::from_nanos(delays[from][to]);
+    let mut engine = Engine::new(stations, &places, delay, settings.threads);
 
     let (mut reached, mut end) = (Duration::ZERO, plan.end);
     while reached < end {
@@ -142,8 +149,12 @@ fn simulate_with<S: LabSuite>(plan: &Plan, settings: &Settings) -> Result<Run, S
         engine.run_until(Time::ZERO + reached);
         (settings.progress)(reached);
         if reached > plan.quiet {
-            let heights: Vec<_> = engine.actors().flat_map(|host| host.saved().to_vec()).collect();
-            if engine.actors().all(|host| host.has_settled(&heights)) {
+            let heights: Vec<_> = engine
+                .actors()
+                .filter_map(Station::host)
+                .flat_map(|host| host.saved().to_vec())
+                .collect();
+            if engine.actors().filter_map(Station::host).all(|host| host.has_settled(&heights)) {
                 end = end.min(reached + LINGER);
             }
         }
@@ -151,7 +162,7 @@ fn simulate_with<S: LabSuite>(plan: &Plan, settings: &Settings) -> Result<Run, S
     Ok(gather(plan, engine.actors().collect(), end))
 }
 
-fn gather<S: LabSuite>(plan: &Plan, mut hosts: Vec<&mut Host<S>>, length: Duration) -> Run {
+fn gather<S: LabSuite>(plan: &Plan, mut stations: Vec<&mut Station<S>>, length: Duration) -> Run {
     let mut run = Run {
         records: plan.records(Setting::Simulated, S::PAYLOADS, 0),
         trace: Vec::new(),
@@ -161,13 +172,19 @@ fn gather<S: LabSuite>(plan: &Plan, mut hosts: Vec<&mut Host<S>>, length: Durati
         hash: Hash([0; 32]),
     };
     let mut hasher = blake3::Hasher::new();
-    hosts.sort_by_key(|host| host.node());
-    for host in hosts {
+    stations.sort_by_key(|station| station.index());
+    for host in stations.iter_mut().filter_map(|station| station.host()) {
         host.finish(Time::ZERO + length, &mut run);
         hasher.update(&host.digest().to_le_bytes());
     }
     run.records.push(record(Time::ZERO + length, Fact::Ended));
     hasher.update(&serde_json::to_vec(&run.records).expect("records are plain data"));
+    // These follow from the datagrams, which the hash covers already.
+    let queue_facts = stations.into_iter().flat_map(|station| match station {
+        Station::Host(host) => host.queue_facts(),
+        Station::Router(router) => router.facts(),
+    });
+    run.records.extend(queue_facts.map(|fact| record(Time::ZERO + length, fact)));
     Run { hash: Hash(hasher.finalize().into()), ..run }
 }
 

@@ -9,8 +9,9 @@ use rhizome_link::Time;
 use rhizome_mesh::Transmit;
 
 use super::engine::Post;
-use crate::network::{Downlink, Network, Tally, Uplink};
+use crate::network::{Downlink, Leg, Network, Tally, Uplink};
 use crate::plan::{NodeId, Plan};
+use crate::record::Fact;
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 const PORT: u16 = 7000;
@@ -35,10 +36,13 @@ pub(super) struct Burst {
     /// When the next datagram arrives.
     arrives: u64,
     from: NodeId,
+    to: NodeId,
+    /// How many bottlenecks it has passed.
+    passed: u16,
     /// The node whose address it bears, which a hostile sender may choose.
     source: NodeId,
-    /// Counts the sender's bursts, to break ties the same way in every run.
-    number: u32,
+    /// The actor that posted it and its number there, to break ties the same way in every run.
+    serial: (NodeId, u32),
     segment_size: u16,
     omitted: u16,
     read: u32,
@@ -47,13 +51,52 @@ pub(super) struct Burst {
 }
 
 impl Burst {
-    fn key(&self) -> (u64, NodeId, u32) {
-        (self.arrives, self.from, self.number)
+    fn key(&self) -> (u64, (NodeId, u32)) {
+        (self.arrives, self.serial)
     }
 
-    fn wire_size(&self) -> usize {
+    /// When the next datagram arrives.
+    pub fn arrives(&self) -> Time {
+        Time::from_nanos(self.arrives)
+    }
+
+    /// The size of each datagram on the wire.
+    pub fn wire_size(&self) -> usize {
         usize::from(self.segment_size + self.omitted)
     }
+
+    fn datagram(&mut self) -> &mut [u8] {
+        &mut self.bytes[self.read as usize + STAMP_BYTES..][..self.segment_size.into()]
+    }
+
+    /// Moves on to the next datagram, if there is one.
+    pub fn advance(&mut self) -> bool {
+        self.read += (STAMP_BYTES + usize::from(self.segment_size)) as u32;
+        let stamp = self.bytes[self.read as usize..].first_chunk();
+        stamp.map(|&stamp| self.arrives = u64::from_ne_bytes(stamp)).is_some()
+    }
+
+    /// Sends the next datagram on from a bottleneck that it has `left`, and says to which actor.
+    pub fn forward(
+        &mut self,
+        left: u64,
+        serial: (NodeId, u32),
+        network: &Network,
+        buffers: &mut Buffers,
+    ) -> (usize, Self) {
+        let passed = self.passed + 1;
+        let leg = network.leg(self.from, self.to, passed.into());
+        let arrives = left + leg.delay_ns;
+        let mut bytes = buffers.take_spare();
+        bytes.extend_from_slice(&arrives.to_ne_bytes());
+        bytes.extend_from_slice(self.datagram());
+        (actor_at(leg, self.to, network), Self { arrives, passed, serial, read: 0, bytes, ..*self })
+    }
+}
+
+/// The actor at the end of a leg. The routers come after the nodes.
+fn actor_at(leg: Leg, to: NodeId, network: &Network) -> usize {
+    leg.bottleneck.map_or(to as usize, |index| network.nodes() + index)
 }
 
 impl Ord for Burst {
@@ -86,9 +129,23 @@ pub(super) struct Buffers {
     spare: Vec<Vec<u8>>,
 }
 
+impl Buffers {
+    fn take_spare(&mut self) -> Vec<u8> {
+        let mut bytes = self.spare.pop().unwrap_or_default();
+        bytes.clear();
+        bytes
+    }
+
+    /// Keeps the memory of a burst that has been read to its end.
+    pub fn recycle(&mut self, spent: Burst) {
+        if self.spare.len() < MAX_SPARE_BUFFERS {
+            self.spare.push(spent.bytes);
+        }
+    }
+}
+
 pub(super) struct Port {
     node: NodeId,
-    nodes: NodeId,
     uplink: Uplink,
     downlink: Downlink,
     inbox: BinaryHeap<Reverse<Burst>>,
@@ -102,7 +159,6 @@ impl Port {
     pub fn new(plan: &Plan, node: NodeId) -> Self {
         Self {
             node,
-            nodes: plan.ids().end,
             uplink: Uplink::new(plan, node),
             downlink: Downlink::new(plan, node),
             inbox: BinaryHeap::new(),
@@ -122,7 +178,9 @@ impl Port {
         buffers: &mut Buffers,
         post: &mut Post<Burst>,
     ) {
-        let Some(to) = node_at(transmit.to).filter(|&to| to < self.nodes) else { return };
+        let Some(to) = node_at(transmit.to).filter(|&to| (to as usize) < network.nodes()) else {
+            return;
+        };
         let (now, size) = (now.as_nanos(), transmit.segment_size);
         let path = network.path(now, self.node, to);
         assert!(buffers.outgoing.len().is_multiple_of(size), "a burst's datagrams are of one size");
@@ -137,8 +195,7 @@ impl Port {
         buffers.survivors.sort_unstable();
         let Some(&(arrives, _)) = buffers.survivors.first() else { return };
 
-        let mut bytes = buffers.spare.pop().unwrap_or_default();
-        bytes.clear();
+        let mut bytes = buffers.take_spare();
         bytes.reserve(buffers.survivors.len() * (STAMP_BYTES + size));
         for &(arrives, start) in &buffers.survivors {
             bytes.extend_from_slice(&arrives.to_ne_bytes());
@@ -148,10 +205,21 @@ impl Port {
         // Whatever passed the uplink is within the MTU, so the sizes fit.
         let (segment_size, omitted) = (size as u16, transmit.omitted as u16);
         let source = as_if_from.unwrap_or(self.node);
-        let (from, number) = (self.node, self.bursts_sent);
+        let (from, serial) = (self.node, (self.node, self.bursts_sent));
         post.push((
-            to as usize,
-            Burst { arrives, from, source, number, segment_size, omitted, read: 0, bytes },
+            actor_at(path.first_leg(), to, network),
+            Burst {
+                arrives,
+                from,
+                to,
+                passed: 0,
+                source,
+                serial,
+                segment_size,
+                omitted,
+                read: 0,
+                bytes,
+            },
         ));
     }
 
@@ -185,27 +253,17 @@ impl Port {
             }
 
             let burst = &mut first.0;
-            let unread = &mut burst.bytes[burst.read as usize + STAMP_BYTES..];
-            let (datagram, rest) = unread.split_at_mut(burst.segment_size.into());
+            let (source, datagram) = (address(burst.source), burst.datagram());
             if let Some(handover) = handover.filter(|_| buffered < SOCKET_BUFFER_BYTES) {
                 buffered += size;
                 // A sealed datagram ends in a tag, which depends on all of it.
                 let tag = datagram.last_chunk().map_or(0, |&tag| u64::from_le_bytes(tag));
                 self.digest = (self.digest.rotate_left(29) ^ tag ^ handover)
                     .wrapping_mul(0x9e37_79b9_7f4a_7c15);
-                handle(address(burst.source), datagram, size);
+                handle(source, datagram, size);
             }
-            match rest.first_chunk() {
-                Some(&stamp) => {
-                    burst.arrives = u64::from_ne_bytes(stamp);
-                    burst.read += (STAMP_BYTES + datagram.len()) as u32;
-                }
-                None => {
-                    let Reverse(spent) = PeekMut::pop(first);
-                    if buffers.spare.len() < MAX_SPARE_BUFFERS {
-                        buffers.spare.push(spent.bytes);
-                    }
-                }
+            if !burst.advance() {
+                buffers.recycle(PeekMut::pop(first).0);
             }
         }
     }
@@ -216,6 +274,11 @@ impl Port {
 
     pub fn received(&self) -> Tally {
         self.downlink.tally()
+    }
+
+    /// What its two queues have done, once the run is over.
+    pub fn facts(&mut self) -> Vec<Fact> {
+        [self.uplink.facts(), self.downlink.facts()].concat()
     }
 
     /// A running hash of every datagram handed over, and its time.

@@ -1,5 +1,6 @@
 //! The protocol in the simulator, and the simulator itself.
 
+mod bottlenecks;
 mod delivery;
 mod fault_mixes;
 mod faults;

@@ -55,7 +55,7 @@ pub struct Args {
     /// FIRST..LAST
     #[arg(long, value_name = "SEEDS", value_parser = parse_seeds, conflicts_with_all = [
         "scenario", "nodes", "blocks", "block_size", "loss", "mbit", "hostile", "cities",
-        "producer_city", "seed", "hostile_kinds", "attacker",
+        "producer_city", "seed", "hostile_kinds", "attacker", "queue_ms", "policer_kb", "told",
     ])]
     fault_mix: Option<RangeInclusive<u64>>,
 }
