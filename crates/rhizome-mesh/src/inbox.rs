@@ -9,7 +9,8 @@ use crate::Suite;
 use crate::job::{BlockId, Origin};
 use crate::manifest::Binding;
 
-/// The most unchecked pieces kept of one neighbour.
+/// With this many unchecked pieces of one neighbour, only those that raise the rank of a generation
+/// with a manifest are kept. The block's size bounds those.
 const MAX_PIECES: usize = 1024;
 /// The most frames kept for blocks whose header has not been seen.
 const MAX_ORPHANS: usize = 256;

@@ -110,6 +110,9 @@ pub(crate) struct Peer<S: Suite> {
     pub statuses: Budget,
     /// Stored blocks that it may make this node read.
     pub loads: Budget,
+    /// Generations that it is sent once more after it has had too much. It may be a glutton, but it
+    /// may also have had to drop what it was sent, so it is slowed down and never refused.
+    pub rations: Budget,
     /// Forged or malformed frames that it may send before it is replaced.
     pub nonsense: Budget,
     /// Useless pieces and repeated manifests that it may send before it is replaced.
@@ -141,6 +144,7 @@ impl<S: Suite> Peer<S> {
             replies: Budget::per_second(500, 200),
             statuses: Budget::per_second(4_000, 4_000),
             loads: Budget::per_second(8, 8),
+            rations: Budget::per_second(16, 256),
             nonsense: Budget::per_second(1, 16),
             surplus: Budget::per_second(4_000, 16_000),
         }

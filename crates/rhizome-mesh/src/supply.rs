@@ -127,9 +127,8 @@ impl Supplier<'_> {
         if supply.is_pooling() {
             return Burst { manifests: 0, pieces: supply.owed.into() };
         }
-        // No honest neighbour needs this much.
-        let sated = supply.sent == u8::MAX || dealings.wasted > 8 * MAX_WASTED;
-        if !supply.have.is_wanted() || state.manifest.is_none() || sated {
+        if !supply.have.is_wanted() || state.manifest.is_none() || dealings.needs_ration(generation)
+        {
             return Burst::default();
         }
         let rank = state.proven_rank();

@@ -7,6 +7,7 @@ mod mesh;
 mod replay;
 mod seats;
 mod spares;
+mod starvation;
 mod world;
 
 #[test]

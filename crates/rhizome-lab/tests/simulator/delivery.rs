@@ -5,7 +5,7 @@ use rhizome_lab::record::Fact;
 use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::Arithmetic;
 
-use crate::{assert_held, play};
+use crate::{assert_held, play, scenario};
 
 /// Elements in a piece at an MTU of 1,500.
 const WIDTH: usize = 42;
@@ -31,6 +31,17 @@ fn a_byte_a_piece_and_a_generation_plus_a_byte_arrive_under_many_seeds() {
     let generation = largest(|geometry| geometry.generations() == 1);
     for seed in 1..=20 {
         assert_delivered(seed, 4 + seed as usize, vec![1, piece, generation + 1]);
+    }
+}
+
+#[test]
+fn links_that_are_faster_than_the_checks_do_not_make_pieces_travel_twice() {
+    for mbit in [3_000, 10_000] {
+        let scenario = scenario(&format!(
+            "nodes = 4\nblocks = 6\nmbit = {mbit}\nlinks.loss = 0\n\
+             group = [{{ among = 'all', city = 'Paris' }}]"
+        ));
+        assert_held(&scenario, &play(&scenario, Arithmetic::Hollow, 1), &["on-time", "lean"]);
     }
 }
 

@@ -16,6 +16,9 @@ pub(crate) const STATUS_GAP: Duration = Duration::from_millis(2);
 /// Three times what a generation takes at 30 % loss, and nearly twice what it takes at 60 %.
 const WASTEFUL: u8 = 150;
 
+/// A neighbour that has had more generations than this three times over is rationed.
+const MOST_WASTED: usize = 8;
+
 /// The neighbour's side of one generation.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Supply {
@@ -33,6 +36,8 @@ pub(crate) struct Supply {
     pub pooled: u8,
     /// All datagrams sent, saturating.
     pub sent: u8,
+    /// Datagrams that it may still be sent although it has had too many.
+    pub ration: u8,
     /// It has an entry in the neighbour's outbox.
     pub queued: bool,
 }
@@ -123,6 +128,13 @@ impl Dealings {
         1 + self.served + self.useful.div_ceil(GENERATION_PIECES)
     }
 
+    /// Whether it has had far more than an honest neighbour usually needs, and has no ration left of
+    /// this generation.
+    pub fn needs_ration(&self, generation: usize) -> bool {
+        let supply = &self.supplies[generation];
+        (supply.sent == u8::MAX || self.wasted > MOST_WASTED) && supply.ration == 0
+    }
+
     pub fn has_half(&self) -> bool {
         self.whole * 2 >= self.sources
     }
@@ -141,6 +153,7 @@ impl Dealings {
         let supply = &mut self.supplies[generation];
         let flying = if manifests { &mut supply.manifests_flying } else { &mut supply.flying };
         *flying = flying.saturating_add(count);
+        supply.ration = supply.ration.saturating_sub(count);
         let before = supply.sent;
         supply.sent = before.saturating_add(count);
         self.wasted += usize::from(before < WASTEFUL && supply.sent >= WASTEFUL);

@@ -80,7 +80,11 @@ impl<S: Suite> Mesh<S> {
 
         // A block that was read from disk, or made here, has no commitments to check against.
         let checkable = state.manifest.is_none() || state.commitments.is_some();
-        if !checkable || peer.inbox.is_full() || !is_bound(block, generation, peer, head.binding) {
+        // A link may be faster than the checks. A piece that is needed waits its turn all the same,
+        // because dropping it would only have it sent again into the same queue.
+        let is_needed = state.have().has_manifest() && state.rank() < state.shape.pieces;
+        let has_room = is_needed || !peer.inbox.is_full();
+        if !checkable || !has_room || !is_bound(block, generation, peer, head.binding) {
             self.counters.dropped_pieces += 1;
             return false;
         }
@@ -93,7 +97,9 @@ impl<S: Suite> Mesh<S> {
         let urgent = ticket.is_some() && !state.wanted_by.is_empty();
         let origin = Origin { sender: peer.id, block: block.id, generation, ticket };
         let unchecked = Unchecked { origin, binding: head.binding, piece, arrived: now };
-        if state.manifest.is_some() {
+        if ticket.is_none() && peer.inbox.is_full() {
+            self.counters.dropped_pieces += 1;
+        } else if state.manifest.is_some() {
             peer.inbox.push(unchecked, urgent);
         } else {
             peer.inbox.await_manifest(unchecked);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
 
 use super::order::MAX_DISTANCE;
@@ -66,6 +67,13 @@ impl<S: Suite> Mesh<S> {
             }
             if have.is_wanted() {
                 block.wanted_at = now;
+                let dealings = block.dealings_with(slot);
+                if dealings.needs_ration(generation)
+                    && dealings.supplies[generation].flying == 0
+                    && peer.rations.take(now)
+                {
+                    dealings.supplies[generation].ration = GENERATION_PIECES as u8;
+                }
                 supplier.offer(block, generation, slot, peer);
             }
         }

@@ -6,6 +6,7 @@ mod api;
 mod bad_input;
 mod commands;
 mod copies;
+mod fast_links;
 mod faults;
 mod membership;
 mod monitoring;

@@ -1,0 +1,53 @@
+//! An honest neighbour gets its block, however fast the link and whatever it had to drop.
+
+use rhizome_lab::sim::Hollow;
+use rhizome_mesh::PeerId;
+use rhizome_mesh::wire::{Frame, Have, Status};
+
+use crate::frames;
+use crate::world::{HONEST, World};
+
+const BLOCK: usize = 8 << 20;
+const HOSTILE: PeerId = PeerId(HONEST as u32);
+
+#[test]
+fn a_node_whose_checks_lag_behind_its_link_keeps_what_arrives_and_gets_the_block() {
+    let mut world = World::<Hollow>::new(128);
+    world.run(3000);
+    world.publish(0, 1, BLOCK);
+    world.nodes[1].jobs_wait = true;
+    for _ in 0..10_000 {
+        world.run(3);
+        world.run_job(1, 0);
+    }
+    let (sent, dropped) = (
+        world.nodes[0].mesh.counters().pieces_produced,
+        world.nodes[1].mesh.counters().dropped_pieces,
+    );
+    assert!(world.nodes[1].delivered.contains_key(&1), "{dropped} of {sent} pieces were dropped");
+    assert!(dropped * 20 < sent, "{dropped} of {sent} pieces were dropped");
+}
+
+/// To a sender, a neighbour whose socket overflows looks the same as one that lies about its ranks.
+#[test]
+fn a_neighbour_that_has_been_sent_far_too_much_is_rationed_and_not_refused() {
+    let mut world = World::<Hollow>::new(128);
+    world.run(3000);
+    world.publish(0, 1, BLOCK);
+    world.run(1000);
+    let header = world.blocks[0].0.clone();
+    let mut pieces_in = |seconds: u64| {
+        let before = world.nodes[0].mesh.counters().pieces_produced;
+        for _ in 0..seconds * 50 {
+            let through = world.nodes[0].mesh.overlay().next_number(HOSTILE) as u32 - 1;
+            let status = Status { through, ..frames::status(&header, Have::new(0, true, true)) };
+            world.send(0, 0, &Frame::Status(status).to_vec());
+            world.run(20);
+        }
+        world.nodes[0].mesh.counters().pieces_produced - before
+    };
+    let in_a_block = (BLOCK / 1200) as u64;
+    pieces_in(10);
+    let ration = pieces_in(20);
+    assert!((in_a_block..4 * in_a_block).contains(&ration), "{ration} pieces in 20 s");
+}
