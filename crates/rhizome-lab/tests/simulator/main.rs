@@ -8,6 +8,7 @@ mod fidelity;
 mod hollow;
 mod reserve;
 mod scenario_files;
+mod window;
 
 use rhizome_lab::check;
 use rhizome_lab::map::Map;

@@ -26,7 +26,7 @@ use crate::{Owner, Recovered, Roster, SignedHeader};
 /// The longest wait before another try at a block that could not be fetched.
 const MAX_BACKOFF: Duration = Duration::from_secs(16);
 /// Neighbours are told of the blocks that a node would keep if it retained this many.
-const TOLD_BLOCKS: usize = 160;
+pub(crate) const TOLD_BLOCKS: usize = 160;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum State {
@@ -40,6 +40,8 @@ pub(crate) enum State {
 
 pub(crate) struct Listing {
     pub header: SignedHeader,
+    /// The highest height below it that may have had a block. Those in between were skipped.
+    pub previous: u64,
     pub state: State,
     /// It is in the delivery log, even if its bytes have since been lost.
     pub delivered: bool,
@@ -157,6 +159,13 @@ impl Catalogue {
         self.ceiling = self.find_ceiling();
     }
 
+    /// Takes a second witness's word that there may have been a block at `previous`.
+    pub fn raise_previous(&mut self, height: u64, previous: u64) {
+        if let Some(listing) = self.listings.get_mut(&height) {
+            listing.previous = listing.previous.max(previous);
+        }
+    }
+
     pub fn set_state(&mut self, height: u64, state: State) {
         if let Some(listing) = self.listings.get_mut(&height) {
             listing.state = state;
@@ -217,6 +226,7 @@ impl Listing {
     fn new(now: Time, header: SignedHeader) -> Listing {
         let state = State::Missing(Time::ZERO);
         Listing {
+            previous: header.fields().previous,
             header,
             state,
             delivered: false,

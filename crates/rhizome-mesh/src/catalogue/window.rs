@@ -80,17 +80,18 @@ pub(super) fn places(
 
 impl Catalogue {
     /// Drops the listings that have no place, and returns their heights. `events` gets the gaps
-    /// and then the blocks to be pruned, so that no crash leaves a floor above a silent gap.
+    /// and skips, then the blocks to be pruned, so that no crash leaves a floor above a silent gap.
     pub fn trim(&mut self, now: Time, me: [u8; 32], events: &mut impl Extend<Event>) -> Vec<u64> {
         let folded = self.floors.fold(&self.roster, self.passed);
         let leaving = self.leaving();
-        let mut gaps = Vec::new();
+        let (mut gaps, mut skips) = (Vec::new(), Vec::new());
         for &height in leaving.iter().filter(|height| !self.listings[height].delivered) {
             gaps.extend((height <= self.passed).then_some((height, height)));
             self.highest_missed = self.highest_missed.max(height);
         }
-        self.pass(now, &leaving, &mut gaps);
+        self.pass(now, &leaving, &mut gaps, &mut skips);
         events.extend(gaps.into_iter().map(|(from, to)| Event::Gap { from, to }));
+        events.extend(skips.into_iter().map(|(from, to)| Event::Skipped { from, to }));
 
         for &height in &leaving {
             let Some(listing) = self.listings.remove(&height) else { continue };
@@ -163,8 +164,14 @@ impl Catalogue {
     }
 
     /// Moves `passed` up to the highest `retain` blocks, or beyond any that leave from among them,
-    /// and notes what was missed on the way.
-    fn pass(&mut self, now: Time, leaving: &[u64], gaps: &mut Vec<(u64, u64)>) {
+    /// and notes every height on the way that was missed or skipped.
+    fn pass(
+        &mut self,
+        now: Time,
+        leaving: &[u64],
+        gaps: &mut Vec<(u64, u64)>,
+        skips: &mut Vec<(u64, u64)>,
+    ) {
         let top = self.top();
         let mut heights = self.listings.range(..=top).map(|(&height, _)| height);
         let Some(edge) = heights.clone().nth_back(self.retain - 1) else { return };
@@ -181,8 +188,7 @@ impl Catalogue {
                 break;
             }
             let leaves = leaving.binary_search(&height).is_ok();
-            let previous =
-                listing.header.fields().previous.max(self.highest_missed).min(height - 1);
+            let previous = listing.previous.max(self.highest_missed).min(height - 1);
             let lost = if leaves && !listing.delivered { height } else { previous };
             if lost > self.passed {
                 let from = gaps.pop_if(|gap| gap.1 == self.passed);
@@ -191,6 +197,10 @@ impl Catalogue {
             if height == edge || (shared && !leaves) {
                 self.passed = self.passed.max(previous);
                 break;
+            }
+            let reported = lost.max(self.passed);
+            if reported < height - 1 {
+                skips.push((reported + 1, height - 1));
             }
             self.passed = height;
         }

@@ -108,8 +108,9 @@ impl<S: Suite> Mesh<S> {
             }
         } else if self.catalogue.lacks(height) && !self.producing.is_signing(height) {
             self.catalogue.insert(now, header);
-            if born.is_some() {
-                self.catalogue.note_live(now, height);
+            match born {
+                Some(_) => self.catalogue.note_live(now, height),
+                None => self.catalogue.raise_previous(height, self.previous_by_neighbours(height)),
             }
             self.trim_catalogue(now);
             if born.is_some() && self.take_on_credit(now, height) {

@@ -47,7 +47,7 @@ impl<S: Suite> Mesh<S> {
             hole.last_seen = now;
             if !hole.is_reported && now - hole.first_seen >= REPORT_AFTER && to <= frontier {
                 hole.is_reported = true;
-                let named = self.header(to + 1).map_or(to, |next| next.fields().previous);
+                let named = self.catalogue.get(to + 1).map_or(to, |next| next.previous);
                 let last_block = named.max(self.catalogue.before(to + 1)).max(from - 1);
                 if last_block >= from {
                     self.events.push_back(Event::Gap { from, to: last_block });

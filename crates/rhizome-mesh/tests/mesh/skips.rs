@@ -11,9 +11,13 @@ use rhizome_mesh::{
 use crate::{address, config, identity};
 
 fn start(held: Vec<SignedHeader>) -> Mesh<Ristretto> {
+    start_with_window(128, held)
+}
+
+fn start_with_window(retain_blocks: usize, held: Vec<SignedHeader>) -> Mesh<Ristretto> {
     let member = Member::producer(&identity(1), address(1), 1500).unwrap();
     let roster = Arc::new(Roster::new("test", 1500, 1000, Schedule::Any, vec![member]).unwrap());
-    let config = Config { retain_blocks: 128, publish_quorum: 0, ..config(1, &roster) };
+    let config = Config { retain_blocks, publish_quorum: 0, ..config(1, &roster) };
     Mesh::new(Time::ZERO, config, Recovered { held, ..Recovered::default() }, [2; 32]).unwrap()
 }
 
@@ -53,4 +57,10 @@ fn only_heights_up_to_a_block_that_is_known_to_have_existed_count_as_missed() {
 
     let without_the_second = [1, 5].map(|height| mesh.header(height).unwrap().clone());
     assert_eq!(run(&mut start(without_the_second.into()), &[]), ["gap 2-2", "skipped 3-4"]);
+}
+
+#[test]
+fn a_skip_is_reported_even_if_the_window_passes_it_within_seconds() {
+    let heights: Vec<_> = [1, 2].into_iter().chain(5..=20).collect();
+    assert_eq!(run(&mut start_with_window(8, Vec::new()), &heights), ["skipped 3-4"]);
 }

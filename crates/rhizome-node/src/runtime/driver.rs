@@ -230,7 +230,7 @@ impl Driver {
             }
             Event::Prune(pruned) => (true, Write::Note(Note::Prune(pruned))),
             Event::Gap { from, to } => (true, Write::Note(Note::Gap { from, to })),
-            Event::Skipped { from, to } => (false, Write::Note(Note::Skipped { from, to })),
+            Event::Skipped { from, to } => (true, Write::Note(Note::Skipped { from, to })),
             Event::CutOff(cut_off) => {
                 warn!(
                     peer = hex::encode(cut_off.key),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use rhizome_link::Time;
 
-use crate::catalogue::capacity;
+use crate::catalogue::{TOLD_BLOCKS, capacity};
 use crate::peer::Slot;
 use crate::wire::{Frame, Holdings, MAX_ASKED};
 use crate::{Mesh, NotReady, Owner, Suite};
@@ -128,6 +128,19 @@ impl<S: Suite> Mesh<S> {
     /// before, even if runaways have filled the window above it since.
     pub(in crate::mesh) fn is_new_since_start(&self, height: u64) -> bool {
         height > self.catching_up.synced_to
+    }
+
+    /// The highest height below this one that may have had a block, going by neighbours' holdings.
+    /// A header's `previous` is one producer's word, which must not pass missed blocks off as
+    /// skipped. Below the end of a full window, any height may have had one.
+    pub(in crate::mesh) fn previous_by_neighbours(&self, height: u64) -> u64 {
+        let window = self.config.retain_blocks.min(TOLD_BLOCKS);
+        let told = self.peers.iter().filter_map(|(_, peer)| peer.holdings.as_ref());
+        let previous = told.filter_map(|(Holdings { heights, .. }, _)| {
+            let listed = heights.iter().take(window).map(|it| it.0).find(|&lower| lower < height);
+            listed.or((heights.len() >= window).then_some(height - 1))
+        });
+        previous.max().unwrap_or(0)
     }
 
     pub(in crate::mesh) fn is_on_offer(&self, height: u64) -> bool {
