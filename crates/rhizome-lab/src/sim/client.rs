@@ -98,8 +98,10 @@ impl Client {
     pub fn refused(&mut self, now: Time, error: PublishError) {
         use PublishError::{Busy, InProgress, NotReady};
         if let Some(call) = self.signing.take() {
-            self.not_before = now + PUBLISH_RETRY;
-            self.end(call, Outcome::Refused, matches!(error, NotReady(_) | Busy | InProgress));
+            // Like the real client, it pauses only before it repeats a call.
+            let again = matches!(error, NotReady(_) | Busy | InProgress);
+            self.not_before = if again { now + PUBLISH_RETRY } else { now };
+            self.end(call, Outcome::Refused, again);
         }
     }
 

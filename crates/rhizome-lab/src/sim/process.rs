@@ -180,7 +180,7 @@ impl<S: LabSuite> Process<S> {
         }
         let client = &mut machine.client;
         let Some((block, hash, bytes)) = client.take_upload(now) else { return };
-        let is_signing = match self.mesh.publish(block.height, bytes.clone()) {
+        let is_signing = match self.mesh.publish(clock, block.height, bytes.clone()) {
             Err(PublishError::Taken { hash: signed }) if signed == hash.0 => {
                 self.mesh.publish_again(clock, block.height, bytes)
             }

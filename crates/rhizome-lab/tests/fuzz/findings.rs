@@ -400,7 +400,7 @@ fn a_wiped_producer_among_a_crowd_never_signs_below_the_window_whatever_its_neig
             let heights = (380..=480).rev().map(|height| (height, which < holders)).collect();
             world.send(which, 0, &Frame::Holdings(Holdings { synced: true, heights }).to_vec());
         }
-        world.nodes[0].mesh.publish(481, draft::<Hollow>(0, 481, 1000).1)
+        world.nodes[0].mesh.publish(world.now, 481, draft::<Hollow>(0, 481, 1000).1)
     };
     assert_eq!(signs_if_held_by(0), Err(PublishError::BadHeight));
     assert_eq!(signs_if_held_by(1), Err(PublishError::BadHeight));

@@ -146,7 +146,11 @@ fn a_live_block_that_twelve_peers_have_finished_with_is_not_served_to_a_thirteen
     let mut star = Star::new();
     let (at, size) = (Duration::ZERO, 1000);
     star.hub
-        .publish(1, Hollow::<true>::block(&BlockPlan { at, height: 1, size, producer: 0 }, 1))
+        .publish(
+            star.now,
+            1,
+            Hollow::<true>::block(&BlockPlan { at, height: 1, size, producer: 0 }, 1),
+        )
         .unwrap();
     star.run(10);
     let (header, born) = (star.hub.header(1).unwrap().clone(), star.now);
@@ -192,7 +196,7 @@ fn pieces_that_a_thirteenth_peer_sends_unasked_are_not_used() {
 fn a_neighbour_that_orders_many_stored_blocks_does_not_push_anothers_out_of_memory() {
     let mut star = Star::new();
     for height in 1..=30 {
-        star.hub.publish(height, draft::<Hollow>(0, height, 16 << 20).1).unwrap();
+        star.hub.publish(star.now, height, draft::<Hollow>(0, height, 16 << 20).1).unwrap();
         star.run(1500);
     }
     star.run(5000);

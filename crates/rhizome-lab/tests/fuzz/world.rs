@@ -174,7 +174,7 @@ impl<S: LabSuite> World<S> {
     }
 
     pub fn publish(&mut self, node: usize, height: u64, size: usize) {
-        let _ = self.nodes[node].mesh.publish(height, draft::<S>(node, height, size).1);
+        let _ = self.nodes[node].mesh.publish(self.now, height, draft::<S>(node, height, size).1);
         self.settle();
     }
 

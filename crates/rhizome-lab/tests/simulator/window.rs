@@ -15,6 +15,11 @@ fn survive(text: &str, exercised: &[&str]) -> Run {
     run
 }
 
+fn delivered(run: &Run, by: u32) -> BTreeSet<u64> {
+    let rows = run.trace.iter().filter(|row| row.node == by && row.latency.is_some());
+    rows.map(|row| row.height).collect()
+}
+
 #[test]
 fn a_header_that_denies_the_blocks_before_it_hides_no_gap() {
     let run = survive(include_str!("../../../../scenarios/attacks/silent-gap.toml"), &["once"]);
@@ -28,4 +33,20 @@ fn a_header_that_denies_the_blocks_before_it_hides_no_gap() {
     let missed: BTreeSet<_> = missed.map(|row| (row.node, row.height)).collect();
     assert!(missed.len() > 50, "the nodes were away for longer than the window");
     assert_eq!(missed.difference(&gaps).next(), None);
+}
+
+#[test]
+fn a_producer_that_was_frozen_or_cut_off_signs_no_turn_that_the_window_has_left_behind() {
+    for fault in ["do = 'pause', nodes = 'node:3'", "do = 'partition', sides = ['node:3', 'all']"] {
+        let run = survive(
+            &format!(
+                "nodes = 8\nproducers = 5\nturn = 3\nblocks = 60\nblock_sizes = [3000]\n\
+                 retain_blocks = 16\nwarmup_s = 10\nfault = [{{ {fault}, at_s = 6.2, for_s = 90 }}]"
+            ),
+            &["on-time"],
+        );
+        let (own, others) = (delivered(&run, 3), delivered(&run, 7));
+        assert_eq!(own.difference(&others).collect::<Vec<_>>(), [&0; 0], "{fault}");
+        assert!(others.contains(&55), "it takes its turns again");
+    }
 }

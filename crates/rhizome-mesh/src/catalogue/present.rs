@@ -35,6 +35,15 @@ impl Catalogue {
         heights.clone().zip(heights.skip(1)).any(|(near, far)| far - near > LONGEST_STEP)
     }
 
+    /// Whether the mesh is half a window beyond this height, so that a block signed for it now could
+    /// leave the window before it has spread. Hostile producers may run ahead, so it takes the word of
+    /// more than a third of all producers, and never of one alone.
+    pub fn is_left_behind(&self, height: u64) -> bool {
+        let far_ahead = self.listings.range(height..).skip(self.retain / 2);
+        let ahead: BTreeSet<_> = far_ahead.map(|(_, listing)| self.owner(listing)).collect();
+        ahead.len() > (self.roster.producers().len() / 3).max(1)
+    }
+
     /// The newest height of the hindmost producer that is at work, or `u64::MAX` if it is alone.
     /// Once a third of all producers are ahead of one, or the window is, nobody waits for it.
     fn rear(&self, now: Time, heard_at: impl Fn(&Listing) -> Option<Time>) -> u64 {

@@ -35,7 +35,7 @@ struct Hole {
 
 impl<S: Suite> Mesh<S> {
     pub(super) fn report_holes(&mut self, now: Time) {
-        if now < self.holes.next_look || self.synced().is_err() {
+        if now < self.holes.next_look || self.synced(now).is_err() {
             return;
         }
         self.holes.next_look = now + LOOK_EVERY;

@@ -39,7 +39,7 @@ fn a_node_decodes_a_block_only_from_relays_that_never_held_full_rank() {
     for tick in 0..9_000 {
         let now = Time::ZERO + Duration::from_millis(tick);
         if tick == 5_000 {
-            meshes[PRODUCER].publish(1, Bytes::from(block.clone())).unwrap();
+            meshes[PRODUCER].publish(now, 1, Bytes::from(block.clone())).unwrap();
         }
         let mut datagrams = Vec::new();
         for (node, mesh) in meshes.iter_mut().enumerate() {

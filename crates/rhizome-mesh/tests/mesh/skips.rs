@@ -29,7 +29,7 @@ fn run(mesh: &mut Mesh<Ristretto>, heights: &[u64]) -> Vec<String> {
         if tick % 10 == 0
             && let Some(&height) = heights.next()
         {
-            mesh.publish(height, Bytes::from("block")).unwrap();
+            mesh.publish(now, height, Bytes::from("block")).unwrap();
         }
         mesh.handle_timeout(now);
         while let Some(job) = mesh.poll_job(now) {

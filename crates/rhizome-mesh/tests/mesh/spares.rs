@@ -50,7 +50,7 @@ impl Net {
         let mut block = vec![0; len];
         net.rng.fill_bytes(&mut block);
         let block = Bytes::from(block);
-        net.meshes[PRODUCER].publish(1, block.clone()).unwrap();
+        net.meshes[PRODUCER].publish(net.now, 1, block.clone()).unwrap();
         (net, block)
     }
 

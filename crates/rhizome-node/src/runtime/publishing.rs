@@ -62,7 +62,7 @@ impl Publishing {
             }
             return;
         }
-        let answer = match to.mesh.publish(height, bytes.clone()) {
+        let answer = match to.mesh.publish(now, height, bytes.clone()) {
             Ok(()) => {
                 // The disk need not wait while the block is hashed and signed.
                 to.shared.live.push(to.shared, Write::Ahead { height, chunks: vec![(0, bytes)] });

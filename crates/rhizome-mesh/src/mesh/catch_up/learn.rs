@@ -19,10 +19,21 @@ const BACK_UP_WITHIN: Duration = Duration::from_secs(3);
 /// After this long, neighbours that have only just started themselves count towards the quorum.
 /// Otherwise no network could ever begin.
 const TRUST_UNSYNCED_AFTER: Duration = Duration::from_secs(2);
+/// A node that has heard no holdings for this long, because it was frozen or cut off, no longer
+/// knows how far the mesh has got.
+const OUT_OF_TOUCH_AFTER: Duration = TELL_EVERY.saturating_mul(5);
+/// How long a node that was frozen may go on reading what reached its socket meanwhile.
+const BACKLOG_TAKES: Duration = Duration::from_millis(250);
 
 impl<S: Suite> Mesh<S> {
     pub(in crate::mesh) fn hear_holdings(&mut self, now: Time, slot: Slot, holdings: Holdings) {
-        if let Some(peer) = self.peers.get_mut(slot) {
+        if self.is_out_of_touch(now) {
+            self.catching_up.start_over(now + BACKLOG_TAKES);
+            self.peers.iter_mut().for_each(|(_, peer)| peer.holdings = None);
+        }
+        self.catching_up.heard_at = now;
+        if let Some(peer) = self.peers.get_mut(slot).filter(|_| now >= self.catching_up.fresh_from)
+        {
             let since = peer.holdings.as_ref().map_or(now, |old| old.1);
             peer.holdings = Some((holdings, since));
             self.catching_up.first_answer = self.catching_up.first_answer.min(now);
@@ -91,7 +102,8 @@ impl<S: Suite> Mesh<S> {
         self.catching_up.quorum_at = self.catching_up.quorum_at.min(now);
         if self.catching_up.synced_at.is_none() && !pending {
             self.catching_up.synced_at = Some(now);
-            self.catching_up.synced_to = self.status().newest_known.unwrap_or(0);
+            let newest = self.status().newest_known.unwrap_or(0);
+            self.catching_up.synced_to = self.catching_up.synced_to.min(newest);
             self.catching_up.tell_soon();
         }
     }
@@ -116,12 +128,22 @@ impl<S: Suite> Mesh<S> {
     }
 
     /// Whether this node knows how far the mesh has got.
-    pub(in crate::mesh) fn synced(&self) -> Result<(), NotReady> {
-        if self.catching_up.synced_at.is_some() || self.quorum() == 0 {
+    pub(in crate::mesh) fn synced(&self, now: Time) -> Result<(), NotReady> {
+        if self.quorum() == 0 {
+            return Ok(());
+        } else if self.is_out_of_touch(now) {
+            return Err(NotReady::Syncing { answered: 0, needed: self.quorum() });
+        } else if self.catching_up.synced_at.is_some() {
             return Ok(());
         }
         let answered = self.peers.iter().filter(|(_, peer)| peer.holdings.is_some()).count();
         Err(NotReady::Syncing { answered: answered.min(self.quorum() - 1), needed: self.quorum() })
+    }
+
+    /// Whether the mesh may have moved on unseen. It cannot do so without its only producer.
+    fn is_out_of_touch(&self, now: Time) -> bool {
+        now - self.catching_up.heard_at >= OUT_OF_TOUCH_AFTER
+            && self.config.roster.producers() != [self.me]
     }
 
     /// Whether nothing was so high when this node started. Then it cannot have signed the height

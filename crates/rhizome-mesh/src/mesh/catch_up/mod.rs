@@ -23,13 +23,17 @@ const LONGEST_YIELD: Duration = Duration::from_secs(3);
 const READY_WINDOW: usize = 64;
 
 pub(super) struct CatchingUp {
+    /// When holdings were last heard, or `Time::MAX` before the first.
+    heard_at: Time,
+    /// Holdings that are read before this time may be as old as a pause, and are ignored.
+    fresh_from: Time,
     /// When the first neighbour said what it knows.
     first_answer: Time,
     /// When a quorum first had nothing more to tell.
     quorum_at: Time,
-    /// When this node first knew how far the mesh had got.
+    /// When this node learnt how far the mesh had got, after its start or its last absence.
     synced_at: Option<Time>,
-    /// The highest height that it knew of then.
+    /// The highest height that it knew of, the first time.
     synced_to: u64,
     told_version: u64,
     tell_at: Time,
@@ -62,6 +66,8 @@ impl CatchingUp {
     pub fn new(now: Time) -> CatchingUp {
         let loading = BTreeMap::new();
         CatchingUp {
+            heard_at: Time::MAX,
+            fresh_from: now,
             first_answer: Time::MAX,
             quorum_at: Time::MAX,
             synced_at: None,
@@ -72,6 +78,12 @@ impl CatchingUp {
             loading,
             courtesy: Courtesy::default(),
         }
+    }
+
+    /// Forgets how far the mesh had got, to learn it again as after a start.
+    fn start_over(&mut self, fresh_from: Time) {
+        (self.first_answer, self.quorum_at, self.synced_at) = (Time::MAX, Time::MAX, None);
+        self.fresh_from = fresh_from;
     }
 
     pub fn tell_soon(&mut self) {
@@ -92,7 +104,7 @@ impl<S: Suite> Mesh<S> {
         if self.peers.len() == 0 && self.config.roster.len() > 1 {
             return Err(NotReady::NoNeighbours);
         }
-        self.synced()?;
+        self.synced(now)?;
         let to_be_had = self.catalogue.newest_first().filter(|listing| {
             let height = listing.header.height();
             let block = self.blocks.get(&height);
