@@ -50,3 +50,13 @@ fn a_producer_that_was_frozen_or_cut_off_signs_no_turn_that_the_window_has_left_
         assert!(others.contains(&55), "it takes its turns again");
     }
 }
+
+#[test]
+fn a_node_that_was_away_for_less_than_the_window_misses_nothing() {
+    let run = survive(
+        "nodes = 6\nblocks = 50\nblock_sizes = [1_000_000]\nmbit = 40\nretain_blocks = 32\n\
+         warmup_s = 10\nfault = [{ do = 'stop', nodes = 'node:3', at_s = 5, for_s = 58 }]",
+        &["once"],
+    );
+    assert_eq!(delivered(&run, 3), (1..=50).collect());
+}

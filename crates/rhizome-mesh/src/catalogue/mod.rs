@@ -223,6 +223,11 @@ impl Catalogue {
 }
 
 impl Listing {
+    /// Whether this node never heard of it as a live block.
+    pub fn was_missed(&self) -> bool {
+        self.announced_at.is_none()
+    }
+
     fn new(now: Time, header: SignedHeader) -> Listing {
         let state = State::Missing(Time::ZERO);
         Listing {

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 
+use super::READY_WINDOW;
 use crate::block::{LIVE_FOR, Stage, Transfer};
-use crate::catalogue::State;
+use crate::catalogue::{Listing, State};
 use crate::{Mesh, SignedHeader, Suite};
 
 /// The most missed blocks, and bytes of them, that are fetched at once.
@@ -14,6 +15,14 @@ const MAX_FETCHES: usize = 12;
 const MAX_FETCH_BYTES: usize = 64 << 20;
 /// A fetch gives way to another producer's after this many times what those bytes should take.
 const OVERDUE_FACTOR: u32 = 10;
+
+/// So many blocks at the old end of the window are fetched first, before neighbours prune them.
+const EXPIRING: usize = 4;
+/// That must leave the newest 64 on course to arrive within this time. They are promised within a
+/// minute, which includes finding neighbours.
+const NEWEST_WITHIN: Duration = Duration::from_secs(45);
+/// They may lag by this much, since none arrives before several have been started.
+const HEAD_START: Duration = Duration::from_secs(4);
 
 /// Even the slowest link brings more pieces of a block than this in a second.
 const TRICKLE: u64 = 10;
@@ -54,8 +63,9 @@ impl<S: Suite> Mesh<S> {
         }
     }
 
-    /// The newest missing block of the producer whose blocks have failed least. One that signs
-    /// blocks and never sends them must not use up the turns of the others.
+    /// A missing block of the producer whose blocks have failed least: the oldest that is expiring,
+    /// or else the newest. One that signs blocks and never sends them must not use up the turns of
+    /// the others.
     fn next_fetch(&self, now: Time) -> Option<u64> {
         let mut failures = BTreeMap::new();
         for listing in
@@ -64,8 +74,35 @@ impl<S: Suite> Mesh<S> {
             *failures.entry(&listing.header.fields().producer).or_insert(0) +=
                 u64::from(listing.failures);
         }
-        let next = self.fetchable(now).min_by_key(|header| failures.get(&header.fields().producer));
+        let expiring = self.expiring(now);
+        let next = self.fetchable(now).min_by_key(|header| {
+            let rank = expiring.iter().position(|&height| height == header.height());
+            (failures.get(&header.fields().producer), rank.unwrap_or(EXPIRING))
+        });
         next.map(SignedHeader::height)
+    }
+
+    /// The missed heights that neighbours will prune next, oldest first, if there is time for them.
+    pub(in crate::mesh) fn expiring(&self, now: Time) -> Vec<u64> {
+        let is_awaited = |listing: &&Listing| {
+            !listing.delivered && self.is_within_reach(listing.header.height())
+        };
+        let window = self.catalogue.newest_first().take(self.config.retain_blocks);
+        let old_end = window.skip(self.config.retain_blocks.saturating_sub(EXPIRING));
+        let mut heights: Vec<_> = old_end.filter(is_awaited).map(|it| it.header.height()).collect();
+        heights.reverse();
+        if heights.is_empty() {
+            return heights;
+        }
+        // The newest are on course while waiting / 64 <= time left / NEWEST_WITHIN.
+        let missed = self.catalogue.newest_first().filter(|listing| listing.was_missed());
+        let newest: Vec<_> = missed.take(READY_WINDOW).filter(is_awaited).collect();
+        let since = newest.iter().map(|listing| listing.listed_at).min().unwrap_or(now);
+        let needed = NEWEST_WITHIN * newest.len() as u32 / READY_WINDOW as u32;
+        if now - since + needed > NEWEST_WITHIN + HEAD_START {
+            heights.clear();
+        }
+        heights
     }
 
     /// The missing blocks that could be fetched now, newest first.

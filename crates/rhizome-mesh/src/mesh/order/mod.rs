@@ -64,7 +64,11 @@ impl<S: Suite> Mesh<S> {
         let live_arriving = self.catching_up.courtesy.yields(now, live_arriving);
         let stormy = self.is_stormy(now);
         let mut arriving = false;
-        for block in self.blocks.values_mut().rev().filter(|block| block.lacking() > 0) {
+        // The downlink goes to live blocks first, then to the others in the order of their opening.
+        let mut blocks: Vec<_> =
+            self.blocks.values_mut().rev().filter(|block| block.lacking() > 0).collect();
+        blocks.sort_by_key(|block| block.age(now).is_none().then_some(block.opened_at));
+        for block in blocks {
             arriving = true;
             let live = block.age(now).is_some();
             if block.own.is_some() || block.stage != Stage::Gathering {
