@@ -111,8 +111,8 @@ pub enum BlockError {
         /// The oldest height above it that the node holds, if it holds any.
         oldest: Option<u64>,
     },
-    /// The height was reported as a gap, and no neighbour offers a block for it.
-    #[error("this height was reported as a gap, and no neighbour has it")]
+    /// The node lacks the block and no neighbour offers it. If it turns up, it is still delivered.
+    #[error("this node lacks the block, and no neighbour has it")]
     Missed {
         /// The oldest height above it that the node holds, if it holds any.
         oldest: Option<u64>,

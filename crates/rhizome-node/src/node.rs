@@ -122,12 +122,15 @@ impl Node {
         let _turn = self.0.reads.acquire().await;
         let (reply, answer) = oneshot::channel();
         self.0.shared.reads.push(Read::ForClient { height, reply });
+        let oldest = || store.ledger().heights().find(|&held| held > height);
+        let is_lost = move |driver: &mut Driver| driver.mesh.is_unobtainable(driver.now(), height);
         match answer.await.map_err(|_| Stopped)? {
             Ok(bytes) => Ok(bytes),
+            Err(ReadError::Damaged) if self.ask(is_lost).await? => {
+                Err(BlockError::Missed { oldest: oldest() })
+            }
             Err(ReadError::Damaged) => Err(BlockError::Fetching),
-            Err(ReadError::NotHeld) => Err(BlockError::TooOld {
-                oldest: store.ledger().heights().find(|&held| held > height),
-            }),
+            Err(ReadError::NotHeld) => Err(BlockError::TooOld { oldest: oldest() }),
         }
     }
 
@@ -269,6 +272,35 @@ mod tests {
         // The mesh would do this after 20 to 40 s.
         relay.0.shared.store.record_gap(1, 1).unwrap();
         assert!(matches!(relay.block(1).await, Err(BlockError::Missed { oldest: None })));
+    }
+
+    #[tokio::test]
+    async fn a_block_that_nobody_has_is_given_up_on_before_its_gap_is_reported() {
+        let dir = tempfile::tempdir().unwrap();
+        let subnet = rand::random();
+        let addresses = (1..=2)
+            .map(|host| ([127, 123, subnet, host], rand::random_range(20_000..30_000)).into());
+        let files = Layout::new(addresses, 1).write(dir.path()).unwrap();
+        let config = |index: usize| Config::load(&files[index].config).unwrap();
+        let producer =
+            Node::start(Config { uplink_mbit: 1, publish_copies: 0, ..config(0) }).unwrap();
+        let relay = Node::start(config(1)).unwrap();
+        let is_fetching = async || matches!(relay.block(1).await, Err(BlockError::Fetching));
+        let story = async {
+            producer.ready().await.unwrap();
+            relay.ready().await.unwrap();
+            producer.publish(1, vec![7; 8 << 20]).await.unwrap();
+            while !is_fetching().await {
+                sleep(Duration::from_millis(20)).await;
+            }
+            producer.stop().await;
+            while is_fetching().await {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(Duration::from_secs(60), story).await.unwrap();
+        assert!(matches!(relay.block(1).await, Err(BlockError::Missed { oldest: None })));
+        assert_eq!(relay.0.shared.store.gaps(), 0);
     }
 
     #[tokio::test]

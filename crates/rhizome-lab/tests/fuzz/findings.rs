@@ -293,6 +293,26 @@ fn a_lost_block_is_reported_within_40_s_whenever_it_is_lost_and_offered() {
 }
 
 #[test]
+fn a_height_that_nobody_offers_is_known_to_be_unobtainable_within_5_s() {
+    let mut world = World::<Hollow>::new(128);
+    world.publish(0, 1, 1000);
+    // Of 2 there is no header, 3 and 4 have no pieces, and only 4 is offered.
+    for height in [3, 4] {
+        world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(height, MIB).0));
+    }
+    let offer = Frame::Holdings(Holdings { synced: true, heights: vec![(4, true)] });
+    world.send(0, 1, &offer.to_vec());
+    let mut unobtainable_after = |ms| {
+        world.run(ms);
+        let mesh = &world.nodes[1].mesh;
+        (1..=5).filter(|&height| mesh.is_unobtainable(world.now, height)).collect::<Vec<_>>()
+    };
+    assert_eq!(unobtainable_after(1000), [0; 0]);
+    assert_eq!(unobtainable_after(2000), [2, 3]);
+    assert_eq!(unobtainable_after(2000), [2, 3]);
+}
+
+#[test]
 fn junk_cannot_make_an_honest_root_claim_what_the_producer_has_not_sent() {
     let mut world = World::<Hollow>::new(128);
     world.run(3000);

@@ -126,6 +126,11 @@ impl Catalogue {
         self.listings.get_mut(&height)
     }
 
+    /// The lowest listing from this height up.
+    pub fn at_or_above(&self, height: u64) -> Option<&Listing> {
+        self.listings.range(height..).next().map(|(_, listing)| listing)
+    }
+
     pub fn newest_first(&self) -> impl Iterator<Item = &Listing> {
         self.listings.values().rev()
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rhizome_link::Time;
 
 use super::Mesh;
+use crate::block::Stage;
 use crate::catalogue::State;
 use crate::{Event, Suite};
 
@@ -19,6 +20,8 @@ const REPORT_AFTER: Duration = Duration::from_secs(20);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// An offer is only a neighbour's word. After this many tries in vain it no longer hides a hole.
 const BELIEVE_FOR_TRIES: u32 = 3;
+/// In this time a neighbour that holds a block says so twice, and one that has pieces sends some.
+const OFFERED_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Holes {
@@ -74,6 +77,27 @@ impl<S: Suite> Mesh<S> {
         edges.push(passed);
         let apart = edges.windows(2).filter(|edges| edges[0] - edges[1] > 1);
         apart.map(|edges| (edges[1] + 1, edges[0] - 1)).chain(holes).collect()
+    }
+
+    /// Whether there was a block at this height, or may have been, and it cannot be had just now:
+    /// no neighbour offers it, and no piece of it is coming. This is known long before the gap is
+    /// reported, which waits in case the block turns up.
+    pub fn is_unobtainable(&self, now: Time, height: u64) -> bool {
+        let Some(next) = self.catalogue.at_or_above(height) else { return false };
+        let has_existed = next.header.height() == height
+            || (height <= next.previous && height <= self.catalogue.frontier(now));
+        let is_coming = self.blocks.get(&height).is_some_and(|block| {
+            block.stage != Stage::Gathering || now - block.progress_at < OFFERED_WITHIN
+        });
+        let is_offered = match self.catalogue.get(height) {
+            Some(_) => self.is_within_reach(height),
+            None => self.is_on_offer(height),
+        };
+        has_existed
+            && !is_coming
+            && !is_offered
+            && now - next.listed_at >= OFFERED_WITHIN
+            && self.synced(now).is_ok()
     }
 
     /// Whether there is reason to expect a listed block: this node has all of it, or a neighbour

@@ -64,7 +64,8 @@ impl Driver {
             return None;
         }
         let oldest = ledger.heights().find(|&held| held > height);
-        let given_up = ledger.has_settled(height) && !self.mesh.is_within_reach(height);
+        let given_up = (ledger.has_settled(height) && !self.mesh.is_within_reach(height))
+            || self.mesh.is_unobtainable(self.now(), height);
         Some(match readiness {
             _ if self.mesh.is_closed(height) => BlockError::TooOld { oldest },
             _ if ledger.signed(height).is_some() => BlockError::Fetching,
