@@ -195,6 +195,29 @@ fn a_block_that_trickles_does_not_keep_a_starting_node_from_being_ready() {
 }
 
 #[test]
+fn a_node_is_not_ready_without_a_block_that_most_neighbours_hold_however_slowly_it_comes() {
+    for pieces_a_second in [0, 1] {
+        let mut world = World::<Hollow>::new(128);
+        world.restart(1, false);
+        let (header, bytes) = hostile_block::<Hollow>(1, 8 * MIB);
+        let offer = Frame::Holdings(Holdings { synced: true, heights: vec![(1, true)] }).to_vec();
+        for second in 0..30 {
+            (0..2).for_each(|which| world.send(which, 1, &offer));
+            world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
+            let part = Part::new::<Hollow>(&header, &bytes, second as usize);
+            for piece in
+                part.piece_frames::<Hollow>(&[0; 32], 1, second).iter().take(pieces_a_second)
+            {
+                world.send(0, 1, piece);
+            }
+            world.run(1000);
+        }
+        let readiness = world.nodes[1].mesh.readiness(world.now);
+        assert_eq!(readiness, Err(NotReady::CatchingUp { missing: 1 }));
+    }
+}
+
+#[test]
 fn failed_blocks_that_are_announced_as_live_again_do_not_hold_up_catch_up() {
     catches_up_despite(|world, (header, _)| {
         let round = world.now.as_nanos() / 500_000_000;

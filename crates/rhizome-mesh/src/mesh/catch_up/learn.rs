@@ -166,8 +166,12 @@ impl<S: Suite> Mesh<S> {
     }
 
     pub(in crate::mesh) fn is_on_offer(&self, height: u64) -> bool {
-        self.peers
-            .iter()
-            .any(|(_, peer)| peer.holdings.as_ref().is_some_and(|told| told.0.holds(height)))
+        self.offers(height) > 0
+    }
+
+    /// How many neighbours say that they hold this block.
+    pub(super) fn offers(&self, height: u64) -> usize {
+        let told = self.peers.iter().filter_map(|(_, peer)| peer.holdings.as_ref());
+        told.filter(|(holdings, _)| holdings.holds(height)).count()
     }
 }

@@ -115,9 +115,10 @@ impl<S: Suite> Mesh<S> {
                 None => self.is_on_offer(height),
             };
             // A block that nobody can supply must not keep a node unready for ever, nor take the
-            // place of one that somebody can.
-            let trickles = block.is_some_and(|block| self.trickles(now, block));
-            listing.delivered || (missed && listing.failures < 2 && !trickles)
+            // place of one that somebody can. But a hostile few cannot fake the offers of most
+            // neighbours: if such a block does not come, the trouble is this node's own.
+            let fails = listing.failures >= 2 || block.is_some_and(|it| self.trickles(now, it));
+            listing.delivered || (missed && (!fails || self.offers(height) * 2 > self.peers.len()))
         });
         match to_be_had.take(READY_WINDOW).filter(|listing| !listing.delivered).count() {
             0 => Ok(()),
