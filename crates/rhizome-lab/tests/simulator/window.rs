@@ -52,6 +52,16 @@ fn a_producer_that_was_frozen_or_cut_off_signs_no_turn_that_the_window_has_left_
 }
 
 #[test]
+fn a_producer_with_a_backlog_does_not_push_its_own_blocks_out_before_they_have_spread() {
+    let run = survive(
+        "nodes = 10\nblocks = 24\nblock_sizes = [3000]\nretain_blocks = 8\nwarmup_s = 10\n\
+         fault = [{ do = 'stop', nodes = 'producers', at_s = 5, for_s = 40 }]",
+        &["on-time"],
+    );
+    (0..10).for_each(|node| assert_eq!(delivered(&run, node), (1..=24).collect(), "at {node}"));
+}
+
+#[test]
 fn a_node_that_was_away_for_less_than_the_window_misses_nothing() {
     let run = survive(
         "nodes = 6\nblocks = 50\nblock_sizes = [1_000_000]\nmbit = 40\nretain_blocks = 32\n\

@@ -119,11 +119,18 @@ impl Catalogue {
 
     /// Whether a block that is not listed would be kept, whenever it had come.
     pub fn has_place_for(&self, height: u64) -> bool {
-        let mut blocks: Vec<_> = self.owners().collect();
-        let rank = blocks.partition_point(|block| block.0 > height);
-        blocks.insert(rank, (height, self.roster.owner_of(height)));
-        let top = self.top().max(height);
-        places(self.retain, blocks.into_iter(), |it| (it > top).then_some(Claim::Stranded))[rank]
+        !self.without_place(&[height]).contains(&height)
+    }
+
+    /// The heights that would have no place, if these were listed too.
+    pub fn without_place(&self, added: &[u64]) -> Vec<u64> {
+        let mut blocks: BTreeMap<_, _> = self.owners().collect();
+        blocks.extend(added.iter().map(|&height| (height, self.roster.owner_of(height))));
+        let top = added.iter().copied().fold(self.top(), u64::max);
+        let blocks = blocks.iter().rev().map(|(&height, &owner)| (height, owner));
+        let places =
+            places(self.retain, blocks.clone(), |it| (it > top).then_some(Claim::Stranded));
+        blocks.zip(places).filter(|(_, has_place)| !has_place).map(|(block, _)| block.0).collect()
     }
 
     /// Whether each listing has a place, from the highest down.

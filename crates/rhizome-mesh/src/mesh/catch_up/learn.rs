@@ -170,7 +170,7 @@ impl<S: Suite> Mesh<S> {
     }
 
     /// How many neighbours say that they hold this block.
-    pub(super) fn offers(&self, height: u64) -> usize {
+    pub(in crate::mesh) fn offers(&self, height: u64) -> usize {
         let told = self.peers.iter().filter_map(|(_, peer)| peer.holdings.as_ref());
         told.filter(|(holdings, _)| holdings.holds(height)).count()
     }
