@@ -68,8 +68,10 @@ pub enum Fact {
     /// A `delivered` event. The same `seq` again after [`Fact::LogOpened`] is a re-reading, not a
     /// delivery.
     Delivered { node: NodeId, seq: u64, height: u64, size: u64, hash: Hash },
-    /// A `gap` or `skipped` event, both ends included.
+    /// A `gap` event, both ends included: these heights may have had blocks that the node missed.
     Gap { node: NodeId, from: u64, to: u64 },
+    /// A `skipped` event, both ends included: these heights have no blocks, as far as the node knows.
+    Skipped { node: NodeId, from: u64, to: u64 },
     /// A request for a block, at the time it began, and how long its answer took to begin.
     Fetched { node: NodeId, height: u64, took_us: u64, answer: Answer },
     /// A node's neighbours, as it lists them. Read before each partition, to know who gets its

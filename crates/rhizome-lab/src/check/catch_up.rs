@@ -1,6 +1,6 @@
 //! `catch-up`: within 60 s of a start, resume or heal a node has the 64 blocks that were newest
 //! then, as long as a reachable honest node holds them. Requests get bytes or an explicit error
-//! within 5 s, and no gap is silent.
+//! within 5 s, and no gap is silent or passed off as a skip.
 
 use std::ops::Range;
 
@@ -38,6 +38,7 @@ pub(super) fn judge(history: &History) -> (Finding, Option<f64>) {
             recoveries.extend(check.recovery(id, node, at, &mut breaches));
         }
         breaches.extend(check.silent_gap(id, node));
+        breaches.extend(check.false_skip(id, node));
     }
     breaches.extend(
         history.records.iter().filter_map(|record| check.bad_answer(record.at_us, &record.fact)),
@@ -111,12 +112,27 @@ impl Check<'_> {
         let (height, _) = self.blocks.iter().find(|&&(height, call)| {
             call.at <= last_minute.start
                 && node.delivered(height, disk).is_none()
-                && !node.reported_gap(height, disk)
+                && !node.gaps.name(height, disk)
+                && !node.skips.name(height, disk)
                 && self.blocks.iter().any(|&(later, call)| {
                     later >= height && self.has_holder(id, later, call, &last_minute)
                 })
         })?;
         Some(format!("node {id} neither delivered block {height} nor reported it as a gap"))
+    }
+
+    /// A block that a node has called skipped and, given a full minute, has neither delivered nor
+    /// called a gap. If every disk that had the block is lost, nobody can know that there was one.
+    fn false_skip(&self, id: NodeId, node: &Node) -> Option<String> {
+        let last_minute = self.history.end.checked_sub(DEADLINE)?..self.history.end;
+        let disk = node.disk_since(last_minute.end);
+        let (height, _) = self.blocks.iter().find(|&&(height, call)| {
+            node.skips.name(height, disk)
+                && node.delivered(height, disk).is_none()
+                && !node.gaps.name(height, disk)
+                && self.has_holder(id, height, call, &last_minute)
+        })?;
+        Some(format!("node {id} called block {height} skipped"))
     }
 
     fn bad_answer(&self, at: u64, fact: &Fact) -> Option<String> {

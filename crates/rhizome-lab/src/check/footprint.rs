@@ -55,16 +55,15 @@ pub(super) fn judge(history: &History, usage: &Usage) -> Finding {
     let strained =
         history.has_faults(&busy) || history.nodes.values().any(|node| node.role.is_hostile());
     let (max_cores, max_rss_mib) = if strained { UNDER_STRAIN } else { AT_EASE };
+    let blocks: Vec<_> = history.honest_calls().map(|calls| calls[0]).collect();
     // A run may end as soon as its last block has arrived, before that block's 2 s are over.
     let span_ms = (busy.end.saturating_sub(busy.start) as f64 / 1e3)
-        .max(history.blocks.len() as f64 * TARGET_INTERVAL_MS);
+        .max(blocks.len() as f64 * TARGET_INTERVAL_MS);
     let mut breaches = Vec::new();
     let (mut judged, mut most_cores) = (0, 0.0_f64);
-    for (&node, used) in
-        usage.0.iter().filter(|_| history.load_in_envelope() && !history.blocks.is_empty())
-    {
-        if !history.blocks.values().all(|block| history.way_in_envelope(block.first(), node, &busy))
-        {
+    let steady = history.load_in_envelope() && !blocks.is_empty();
+    for (&node, used) in usage.0.iter().filter(|_| steady) {
+        if !blocks.iter().all(|&call| history.way_in_envelope(call, node, &busy)) {
             continue;
         }
         let cores = used.cpu_ms / span_ms;

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use super::history::History;
+use super::history::{Block, History};
 use crate::plan::NodeId;
 use crate::record::Fact;
 use crate::report::{Distribution, Finding};
 
-const MAX_RATIO: f64 = 1.4;
+pub(super) const MAX_RATIO: f64 = 1.4;
 const MAX_LOSS: f64 = 0.2;
 const MIN_MEAN_BLOCK_SIZE: u64 = 1 << 20;
 
@@ -22,8 +22,15 @@ pub(super) struct Traffic {
 
 impl Traffic {
     pub(super) fn new(history: &History) -> Self {
-        let blocks: Vec<_> = history.blocks.values().filter_map(|block| block.accepted()).collect();
+        // A hostile producer's word is no proof that its block ever travelled.
+        let travelled = |(&height, block): (&u64, &Block)| {
+            let was_delivered = || history.first_delivery(height).is_some();
+            block.accepted().filter(|call| history.is_honest(call.producer) || was_delivered())
+        };
+        let blocks: Vec<_> = history.blocks.iter().filter_map(travelled).collect();
         let total: u64 = blocks.iter().map(|call| call.size).sum();
+        let honest: Vec<_> =
+            blocks.iter().filter(|call| history.is_honest(call.producer)).collect();
         let mut nodes = BTreeMap::<NodeId, (f64, f64)>::new();
         for record in history.records {
             if let Fact::Traffic { node, received_bytes, sent_bytes } = record.fact
@@ -39,7 +46,7 @@ impl Traffic {
             || nodes.iter().filter(|(node, _)| blocks.iter().any(|call| call.producer != **node));
         let busy = history.busy_time();
         let in_envelope =
-            |node| blocks.iter().all(|&call| history.way_in_envelope(call, node, &busy));
+            |node| honest.iter().all(|&&call| history.way_in_envelope(call, node, &busy));
         Self {
             received: receivers().map(|(_, ratios)| ratios.0).collect(),
             sent: nodes.values().map(|ratios| ratios.1).collect(),
@@ -47,7 +54,8 @@ impl Traffic {
                 .filter(|(node, _)| in_envelope(**node))
                 .map(|(_, r)| r.0)
                 .collect(),
-            mean_block_size: total / blocks.len().max(1) as u64,
+            mean_block_size: honest.iter().map(|call| call.size).sum::<u64>()
+                / honest.len().max(1) as u64,
         }
     }
 }

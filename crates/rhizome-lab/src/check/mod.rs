@@ -4,6 +4,7 @@
 //! and what each disk held. Each promise then has a file of its own that looks for a
 //! counter-example.
 
+mod arrives;
 mod catch_up;
 mod clean;
 mod confirmed;
@@ -52,7 +53,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
             _ => {}
         }
     }
-    let missing = owed.iter().filter(|delivery| delivery.ms.is_infinite()).count();
+    let missing = owed.iter().filter(|delivery| !delivery.happened()).count();
     if missing > 0 {
         warnings.push(format!("{missing} owed deliveries never happened"));
     }
@@ -65,6 +66,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
         blocks: history.blocks.len(),
         detail: detail::gather(&history, &owed, &latency_ms),
         latency_ms,
+        missing,
         received_ratio: traffic.received.spread(),
         sent_ratio: traffic.sent.spread(),
         mixed_before_decode: (relayed > 0).then(|| mixed as f64 / relayed as f64),
@@ -89,6 +91,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
             ("neighbours", neighbours::judge(&history)),
             ("footprint", footprint::judge(&history, &usage)),
             ("confirmed", confirmed::judge(&history)),
+            ("arrives", arrives::judge(&history, &owed)),
         ],
         warnings,
     }

@@ -9,8 +9,6 @@ use super::{finding, spread};
 use crate::report::{Finding, Latency, Spread};
 
 pub(super) const P99_MS: f64 = (DEADLINE / MILLISECOND) as f64;
-const MAX_MS: f64 = 6_000.0;
-const GRACED_MAX_MS: f64 = 15_000.0;
 /// With fewer blocks than this a node has no p99 of its own.
 const BLOCKS_FOR_P99: usize = 100;
 
@@ -46,10 +44,10 @@ pub(super) fn judge(history: &History, owed: &[Owed]) -> Finding {
         }
     }
 
-    for &&Owed { node, height, ms, graced, .. } in &promised {
+    for &delivery @ &Owed { node, height, ms, .. } in &promised {
         if ms.is_infinite() {
             breaches.push(format!("node {node} never delivered block {height}"));
-        } else if ms > if graced { GRACED_MAX_MS } else { MAX_MS } {
+        } else if ms > delivery.longest_ms() {
             breaches.push(format!("node {node} took {ms:.0} ms for block {height}"));
         }
     }

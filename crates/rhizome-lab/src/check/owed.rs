@@ -10,6 +10,9 @@ pub(super) const SETTLED: u64 = 4 * SECOND;
 pub(super) const DEADLINE: u64 = 1_500 * MILLISECOND;
 /// How long after a partition begins its grace lasts.
 const GRACE: u64 = 10 * SECOND;
+/// No delivery inside the envelope may take longer, without and with a partition's grace.
+const LONGEST_MS: f64 = 6_000.0;
+const LONGEST_GRACED_MS: f64 = 15_000.0;
 const MAX_LOSS: f64 = 0.3;
 /// By default a producer signs once this many peers have answered, or half the roster if less.
 const QUORUM: usize = 3;
@@ -18,6 +21,8 @@ const QUORUM: usize = 3;
 pub(super) struct Owed {
     pub(super) node: NodeId,
     pub(super) height: u64,
+    /// The call that started the clock.
+    pub(super) call: Call,
     /// From the start of the publish call until a client saw it; infinite if none did.
     pub(super) ms: f64,
     /// Inside the envelope, at 30 % loss or less.
@@ -26,14 +31,25 @@ pub(super) struct Owed {
     pub(super) graced: bool,
 }
 
+impl Owed {
+    pub(super) fn happened(&self) -> bool {
+        self.ms.is_finite()
+    }
+
+    /// The longest that it may take inside the envelope.
+    pub(super) fn longest_ms(&self) -> f64 {
+        if self.graced { LONGEST_GRACED_MS } else { LONGEST_MS }
+    }
+}
+
 /// Every owed delivery. A producer's delivery to itself is left out, because it would flatter the
 /// figures.
 pub(super) fn deliveries(history: &History) -> Vec<Owed> {
     let steady = history.load_in_envelope();
     let mut owed = Vec::new();
     for (&height, block) in &history.blocks {
-        let calls: Vec<_> =
-            block.calls.iter().filter(|call| !had_to_refuse(history, call)).collect();
+        let is_excused = |call| had_to_refuse(history, call) || was_cut_short(history, call);
+        let calls: Vec<_> = block.calls.iter().filter(|call| !is_excused(call)).collect();
         for (id, node) in history.honest() {
             // A refusal by a producer that has been up for long enough does not stop the clock.
             let is_owed = |call: &&Call| {
@@ -48,6 +64,7 @@ pub(super) fn deliveries(history: &History) -> Vec<Owed> {
             owed.push(Owed {
                 node: id,
                 height,
+                call,
                 ms: delivered.map_or(f64::INFINITY, |at| at.saturating_sub(call.at) as f64 / 1e3),
                 promised: steady
                     && history.way_in_envelope(call, id, &flight)
@@ -59,6 +76,11 @@ pub(super) fn deliveries(history: &History) -> Vec<Owed> {
         }
     }
     owed
+}
+
+/// Whether the run ended before a call had its answer, and before its deadline.
+fn was_cut_short(history: &History, call: &Call) -> bool {
+    call.outcome == Outcome::Unknown && call.at + DEADLINE > history.end
 }
 
 /// Whether a call was refused by a producer that, since its restart, has never had a quorum within

@@ -26,20 +26,9 @@ pub struct Api {
 #[derive(Deserialize)]
 #[serde(untagged)]
 pub(super) enum Event {
-    Delivered {
-        cursor: String,
-        seq: u64,
-        height: u64,
-        size: u64,
-        hash: Hash,
-    },
-    Gap {
-        cursor: String,
-        #[serde(alias = "first")]
-        from: u64,
-        #[serde(alias = "last")]
-        to: u64,
-    },
+    Delivered { cursor: String, seq: u64, height: u64, size: u64, hash: Hash },
+    Gap { cursor: String, from: u64, to: u64 },
+    Skipped { cursor: String, first: u64, last: u64 },
 }
 
 #[derive(Deserialize)]

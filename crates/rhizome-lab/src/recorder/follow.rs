@@ -98,6 +98,10 @@ impl Follower {
                     self.shared.note(Fact::Gap { node, from, to });
                     *last_cursor = Some(cursor);
                 }
+                Ok(Event::Skipped { cursor, first, last }) => {
+                    self.shared.note(Fact::Skipped { node, from: first, to: last });
+                    *last_cursor = Some(cursor);
+                }
                 // A node that is killed may leave an event unfinished.
                 Err(error) if error.is_eof() => {}
                 Err(error) => self

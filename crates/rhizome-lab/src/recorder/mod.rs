@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 pub use self::api::Api;
 pub use self::clock::Clock;
 use self::follow::Follower;
+use crate::lock;
 use crate::plan::{BlockPlan, NodeId};
 use crate::record::{Fact, Record};
 
@@ -39,6 +40,8 @@ struct Shared {
     first_seen: Mutex<BTreeMap<u64, Instant>>,
     /// How many blocks are still to be published.
     unpublished: AtomicUsize,
+    /// By producer and height: when each unanswered call began, and its record if it stays so.
+    calls_under_way: Mutex<BTreeMap<(NodeId, u64), (Instant, Fact)>>,
     finished: AtomicBool,
 }
 
@@ -52,6 +55,7 @@ impl Recorder {
             ids: keys.into_iter().zip(0..).collect(),
             first_seen: Mutex::default(),
             unpublished: AtomicUsize::new(0),
+            calls_under_way: Mutex::default(),
             finished: AtomicBool::new(false),
         };
         Self { shared: Arc::new(shared), records, followers: Vec::new() }
@@ -103,6 +107,11 @@ impl Recorder {
                 scope.spawn(|| follower.audit());
             }
         });
+        // Their blocks may have been delivered, and would then seem to have come from nowhere.
+        for (began, fact) in std::mem::take(&mut *lock(&self.shared.calls_under_way)).into_values()
+        {
+            self.shared.note_at(began, fact);
+        }
         self.records.try_iter().collect()
     }
 }

@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use super::Shared;
 use super::api::Api;
+use crate::lock;
 use crate::plan::{BlockPlan, PUBLISH_RETRY};
-use crate::record::{Fact, Hash};
+use crate::record::{Fact, Hash, Outcome};
 
 /// A block's bytes are made this long before its time, when the last block is out of the way.
 const PREPARATION: Duration = Duration::from_millis(200);
@@ -66,8 +67,18 @@ fn call(shared: &Shared, api: &Api, block: &BlockPlan, seed: u64, due: Instant) 
     let (node, height, size, hash) =
         (block.producer, block.height, block.size as u64, Hash::of(&bytes));
     thread::sleep(due.saturating_duration_since(Instant::now()));
-    let began = Instant::now();
+    let fact = |outcome| Fact::Published { node, height, size, hash, outcome };
+    {
+        let mut under_way = lock(&shared.calls_under_way);
+        if shared.is_finished() {
+            return false;
+        }
+        under_way.insert((node, height), (Instant::now(), fact(Outcome::Unknown)));
+    }
     let (outcome, try_again) = api.publish(height, &bytes);
-    shared.note_at(began, Fact::Published { node, height, size, hash, outcome });
+    let mut under_way = lock(&shared.calls_under_way);
+    if let Some((began, _)) = under_way.remove(&(node, height)) {
+        shared.note_at(began, fact(outcome));
+    }
     try_again
 }

@@ -36,6 +36,8 @@ pub struct Report {
     pub blocks: usize,
     /// From publish to delivery.
     pub latency_ms: Latency,
+    /// How many owed deliveries never happened.
+    pub missing: usize,
     /// IP bytes in, over the sum of block sizes.
     pub received_ratio: Option<Spread>,
     /// IP bytes out, over the sum of block sizes.
@@ -204,6 +206,23 @@ impl Report {
     /// Whether nothing was broken.
     pub fn held(&self) -> bool {
         self.findings().all(|(_, finding)| finding.verdict != Verdict::Broken)
+    }
+
+    /// The run in one sentence. It has `Held` only if blocks were judged for time and none went
+    /// missing, since a run that merely broke nothing may have shown nothing.
+    fn conclusion(&self) -> (Verdict, String) {
+        let broken = self.findings().filter(|(_, finding)| finding.verdict == Verdict::Broken);
+        let broken: Vec<_> = broken.map(|(name, _)| *name).collect();
+        let but = |doubt: &str| (Verdict::NotExercised, format!("No promise broke, but {doubt}"));
+        if !broken.is_empty() {
+            (Verdict::Broken, format!("A promise broke: {}", broken.join(", ")))
+        } else if self.missing > 0 {
+            but("some owed deliveries never happened, which the links could not have carried")
+        } else if self.verdict("on-time") != Some(Verdict::Held) {
+            but("this run did not exercise on-time")
+        } else {
+            (Verdict::Held, "Every promise that this run exercised held".into())
+        }
     }
 
     /// The report for programs. An infinite or unmeasured figure is `null`.

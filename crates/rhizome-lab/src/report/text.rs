@@ -76,15 +76,7 @@ impl Display for Report {
         }
         writeln!(f)?;
         self.warnings.iter().try_for_each(|warning| writeln!(f, "Warning: {warning}."))?;
-        writeln!(
-            f,
-            "{}",
-            if self.held() {
-                "Every promise that this run exercised held."
-            } else {
-                "A promise broke."
-            }
-        )
+        writeln!(f, "{}.", self.conclusion().1)
     }
 }
 

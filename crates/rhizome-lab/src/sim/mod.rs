@@ -149,12 +149,12 @@ fn simulate_with<S: LabSuite>(plan: &Plan, settings: &Settings) -> Result<Run, S
         engine.run_until(Time::ZERO + reached);
         (settings.progress)(reached);
         if reached > plan.quiet {
-            let heights: Vec<_> = engine
-                .actors()
-                .filter_map(Station::host)
-                .flat_map(|host| host.saved().to_vec())
-                .collect();
-            if engine.actors().filter_map(Station::host).all(|host| host.has_settled(&heights)) {
+            let hosts: Vec<_> = engine.actors().filter_map(Station::host).collect();
+            // A gap that a node reports too readily must not end the run before it is found out.
+            let with_holder = |&height| (height, hosts.iter().any(|host| host.holds(height)));
+            let heights = hosts.iter().flat_map(|host| host.saved());
+            let blocks: Vec<_> = heights.map(with_holder).collect();
+            if hosts.iter().all(|host| host.has_settled(&blocks)) {
                 end = end.min(reached + LINGER);
             }
         }

@@ -276,9 +276,8 @@ impl<S: LabSuite> Process<S> {
             Event::Load { height } => {
                 self.mesh.handle_loaded(clock, height, store.read(height).cloned());
             }
-            Event::Gap { from, to } | Event::Skipped { from, to } => {
-                store.note_gap(self.node, from..=to)
-            }
+            Event::Gap { from, to } => store.note_gap(self.node, from..=to),
+            Event::Skipped { from, to } => store.note_skip(self.node, from..=to),
             Event::CutOff(cut_off) => store.cut_offs.push(cut_off),
             Event::Neighbours(keys) => store.neighbours = keys,
             Event::Chunk { .. } | Event::Discard { .. } | Event::Evidence { .. } => {}

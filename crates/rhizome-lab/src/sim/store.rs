@@ -13,7 +13,7 @@ use crate::record::{Fact, Hash};
 
 #[derive(Clone, Default)]
 pub(super) struct Store {
-    /// Deliveries and gaps, as a client reads them.
+    /// Deliveries, gaps and skips, as a client reads them.
     log: Vec<Fact>,
     deliveries: u64,
     blocks: BTreeMap<u64, (Arc<Block>, Health)>,
@@ -71,9 +71,14 @@ impl Store {
         self.blocks.values().any(|(_, health)| *health == Health::Damaged)
     }
 
-    /// Whether the log says that a height was delivered or can no longer be had.
-    pub fn has_settled(&self, height: u64) -> bool {
-        self.blocks.contains_key(&height) || self.unreported(height..=height).is_empty()
+    /// Whether the log says that a height was delivered or, unless the block `is_held` by some node
+    /// after all, that it can no longer be had.
+    pub fn has_settled(&self, height: u64, is_held: bool) -> bool {
+        self.log.iter().rev().any(|fact| match *fact {
+            Fact::Delivered { height: delivered, .. } => delivered == height,
+            Fact::Gap { from, to, .. } => !is_held && (from..=to).contains(&height),
+            _ => false,
+        })
     }
 
     pub fn block_len(&self, height: u64) -> usize {
@@ -142,7 +147,15 @@ impl Store {
         self.log.extend(gaps.into_iter().map(|(from, to)| Fact::Gap { node, from, to }));
     }
 
-    /// The stretches of some heights that the log is silent on, both ends included.
+    /// Logs heights without a block, unless that was done before a restart.
+    pub fn note_skip(&mut self, node: NodeId, heights: RangeInclusive<u64>) {
+        let skip = Fact::Skipped { node, from: *heights.start(), to: *heights.end() };
+        if !self.log.contains(&skip) {
+            self.log.push(skip);
+        }
+    }
+
+    /// The stretches of some heights that are not logged as delivered or missed, both ends included.
     fn unreported(&self, heights: RangeInclusive<u64>) -> Vec<(u64, u64)> {
         let span = |fact: &Fact| match *fact {
             Fact::Delivered { height, .. } => Some((height, height)),

@@ -1,5 +1,6 @@
 //! Each check can fail: a history that keeps every promise is spoilt in one way at a time.
 
+mod envelope;
 mod history;
 mod hostility;
 mod page;

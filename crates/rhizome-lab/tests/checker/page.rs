@@ -92,6 +92,13 @@ fn a_record_cannot_put_markup_on_the_page() {
 }
 
 #[test]
+fn the_headline_is_green_only_if_blocks_were_judged_for_time() {
+    let is_green = |run: Run| run.report().to_html().contains(r#""verdict":"held""#);
+    assert!(is_green(Run::new(4, 2)));
+    assert!(!is_green(Run::new(4, 2).add(1.0, Fact::Links { loss: 0.5, burst_ms: 0.0 })));
+}
+
+#[test]
 fn the_page_is_small_even_for_three_thousand_nodes() {
     let bytes = Run::new(3_000, 30).report().to_html().len();
     assert!(bytes < 100_000, "{bytes}");

@@ -2,7 +2,7 @@
 
 use rhizome_lab::plan::Disk;
 use rhizome_lab::record::{Answer, Fact, Outcome};
-use rhizome_lab::report::Verdict::NotExercised;
+use rhizome_lab::report::Verdict::{Broken, NotExercised};
 
 use crate::history::{Run, published};
 
@@ -45,6 +45,25 @@ fn a_resume_and_a_heal_start_the_clock_too() {
 #[test]
 fn a_silent_gap_breaks_it() {
     wiped().reread(2, 210.0, &heights(7)).breaks("catch-up", "neither delivered block 1");
+}
+
+#[test]
+fn a_block_that_is_called_skipped_breaks_it_unless_the_node_puts_that_right() {
+    let skip = Fact::Skipped { node: 2, from: 1, to: 6 };
+    let skipped = || wiped().reread(2, 210.0, &heights(7)).add(210.0, skip.clone());
+    skipped().breaks("catch-up", "node 2 called block 1 skipped");
+    skipped().add(230.0, gap(5)).breaks("catch-up", "node 2 called block 6 skipped");
+    skipped().add(230.0, gap(6)).holds("catch-up");
+    skipped().add(230.0, gap(5)).deliver(2, 65, 6, 240.0).holds("catch-up");
+}
+
+#[test]
+fn a_block_that_no_disk_remembers_may_be_called_skipped() {
+    let lost = || Run::new(4, 3).omit(|_, height| height == 2).restart(0, 22.1, 23.0, Disk::Empty);
+    lost().breaks("catch-up", "neither delivered block 2");
+    let skip = |run: Run, node| run.add(50.0, Fact::Skipped { node, from: 2, to: 2 });
+    let report = (0..4).fold(lost().reread(0, 25.0, &[1, 3]), skip).report();
+    assert_ne!(report.verdict("catch-up"), Some(Broken), "{report}");
 }
 
 #[test]

@@ -21,6 +21,8 @@ impl Report {
         let mut run = self.to_json();
         run["detail"] = json!(self.detail);
         run["order"] = self.findings().map(|(name, _)| *name).collect();
+        let (verdict, sentence) = self.conclusion();
+        run["conclusion"] = json!({ "verdict": verdict.as_str(), "sentence": sentence });
         run["land"] = LAND.into();
         // Names and warnings come from records, and must not be able to close the script element.
         let run = run.to_string().replace('<', "\\u003c");

@@ -18,7 +18,8 @@ function drawHeadlines() {
   };
   const { count, p50, p99, p99_without_grace: ungraced, bound } = latency;
   if (count) {
-    headline(ms(p99), `p99, against a deadline of ${ms(deadline)}`, isLate(p99) ? "bad" : "good");
+    const style = isLate(p99) ? "bad" : run.promises["on-time"] === "held" ? "good" : "";
+    headline(ms(p99), `p99, against a deadline of ${ms(deadline)}`, style);
     if (ungraced !== p99) headline(ms(ungraced), "p99 without partition grace");
     headline(ms(p50), "median delivery");
   }
@@ -39,11 +40,10 @@ function drawPromises() {
     add(row, "span", { class: style }, `${mark} ${verdicts[name]}`);
     for (const reason of run.reasons[name]) add(finding, "small", {}, reason);
   }
-  const broken = run.order.filter((name) => verdicts[name] === "broken");
-  byId("outcome").className = broken.length ? "bad" : "good";
-  byId("outcome").textContent = broken.length
-    ? `✗ Broken: ${broken.join(", ")}`
-    : "✓ Every promise that this run exercised held";
+  const [mark, style] = looks[run.conclusion.verdict];
+  add(byId("outcome"), "span", { class: style }, `${mark} ${run.conclusion.sentence}`);
+  const untried = run.order.filter((name) => run.promises[name] === "not exercised");
+  if (untried.length) add(byId("outcome"), "small", {}, ` · not exercised: ${untried.join(", ")}`);
 }
 
 function drawBytes() {

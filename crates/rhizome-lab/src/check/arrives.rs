@@ -1,0 +1,117 @@
+//! Outside the envelope no time is promised, but blocks still arrive wherever the links can carry
+//! them.
+//!
+//! The way to a node is modelled as one queue that serves the blocks owed to it in order. A mesh
+//! may choose another order, so for each time that this queue is busy the node must deliver as many
+//! bytes as the queue got through. Under a light load that is every block.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::finding;
+use super::history::{History, MILLISECOND, SECOND};
+use super::lean::MAX_RATIO;
+use super::owed::Owed;
+use crate::plan::{Caps, NodeId};
+use crate::report::Finding;
+
+pub(super) fn judge(history: &History, owed: &[Owed]) -> Finding {
+    let mut by_node = BTreeMap::<NodeId, Vec<&Owed>>::new();
+    owed.iter().for_each(|delivery| by_node.entry(delivery.node).or_default().push(delivery));
+    let links = Links::new(history);
+    let mut breaches = Vec::new();
+    for (node, mut deliveries) in by_node {
+        if deliveries.iter().all(|delivery| delivery.promised || delivery.happened()) {
+            continue;
+        }
+        deliveries.sort_by_key(|delivery| delivery.call.at);
+        for period in busy_periods(&links, &deliveries) {
+            let size = |it: &Queued| it.delivery.call.size;
+            let due: u64 = period.iter().filter(|it| it.is_due).map(size).sum();
+            let got: u64 = period.iter().filter(|it| it.delivery.happened()).map(size).sum();
+            let missed = period.iter().filter(|it| it.is_due && !it.delivery.happened());
+            let missed = missed.map(|it| it.delivery).find(|delivery| !delivery.promised);
+            breaches.extend(missed.filter(|_| got < due).map(|&Owed { height, .. }| {
+                format!("node {node} never delivered block {height}, which its links could carry")
+            }));
+        }
+    }
+    let arrived = owed.iter().filter(|delivery| !delivery.promised && delivery.happened()).count();
+    let summary = format!("{arrived} deliveries outside the envelope");
+    finding(arrived, breaches, summary, "nothing was delivered outside the envelope")
+}
+
+/// An owed block in the queue.
+struct Queued<'a> {
+    delivery: &'a Owed,
+    /// The queue got it through with the longest deadline of `on-time` to spare, before the run
+    /// ended or a fault came between the producer and the node.
+    is_due: bool,
+}
+
+/// Splits one node's deliveries, given in order of time, wherever the queue runs empty.
+fn busy_periods<'a>(links: &Links, deliveries: &[&'a Owed]) -> Vec<Vec<Queued<'a>>> {
+    let (mut periods, mut period, mut free_at) = (Vec::new(), Vec::new(), 0);
+    for &delivery in deliveries {
+        let (call, history) = (delivery.call, links.history);
+        if free_at <= call.at {
+            periods.push(std::mem::take(&mut period));
+        }
+        free_at = links.carried_by(delivery, free_at.max(call.at));
+        let allowed = call.at..free_at + delivery.longest_ms() as u64 * MILLISECOND;
+        let is_due =
+            allowed.end <= history.end && history.joined(call.producer, delivery.node, &allowed);
+        period.push(Queued { delivery, is_due });
+    }
+    periods.push(period);
+    periods
+}
+
+/// What the links can carry, second by second from the first publish.
+struct Links<'a> {
+    history: &'a History<'a>,
+    /// The running honest nodes' uplinks together, for each node that they must supply, in Mbit/s.
+    shared_uplink: Vec<f64>,
+}
+
+impl<'a> Links<'a> {
+    fn new(history: &'a History<'a>) -> Self {
+        let mut links = Self { history, shared_uplink: Vec::new() };
+        for start in history.busy_time().step_by(SECOND as usize) {
+            let second = start..start + SECOND;
+            let running = history.honest().filter(|(_, node)| node.runs(&second));
+            let uplinks = running.map(|(id, _)| links.cap(id, &second, |caps| caps.uplink_mbit));
+            let (nodes, sum) = uplinks.fold((0, 0.0), |(nodes, sum), it| (nodes + 1, sum + it));
+            links.shared_uplink.push(sum / f64::from((nodes - 1).max(1)));
+        }
+        links
+    }
+
+    /// When a block that sets out at `start` is through, or else the end of the run. It takes the
+    /// overhead that `lean` allows, at the rate of the narrowest of the producer's uplink, the
+    /// shared uplink and the node's downlink, less the loss of the worst link.
+    fn carried_by(&self, delivery: &Owed, start: u64) -> u64 {
+        let (origin, end) = (self.history.busy_time().start, self.history.end);
+        let (mut bits, mut now) = (8.0 * MAX_RATIO * delivery.call.size as f64, start);
+        while now < end {
+            let index = (now - origin) / SECOND;
+            let rest = now..origin + (index + 1) * SECOND;
+            // 1 Mbit/s is 1 bit per microsecond.
+            let rate = self.shared_uplink[index as usize]
+                .min(self.cap(delivery.call.producer, &rest, |caps| caps.uplink_mbit))
+                .min(self.cap(delivery.node, &rest, |caps| caps.downlink_mbit))
+                * (1.0 - self.history.worst_links(&rest).0);
+            let room = rate * (rest.end - now) as f64;
+            if bits <= room {
+                return now + (bits / rate) as u64;
+            }
+            (bits, now) = (bits - room, rest.end);
+        }
+        end
+    }
+
+    /// The lowest that one of a node's caps is during a time.
+    fn cap(&self, node: NodeId, during: &Range<u64>, which: fn(Caps) -> u32) -> f64 {
+        self.history.caps(node, during).map(which).min().unwrap_or(u32::MAX).into()
+    }
+}
