@@ -1,7 +1,10 @@
 //! Whole scenarios drawn from a seed: a small mesh, its links, its blocks and what goes wrong.
 //!
 //! A seed first picks which kinds of trouble it has at all, so that some runs meet one kind many
-//! times and others meet everything at once. Changing anything here changes what old seeds mean.
+//! times and others meet everything at once.
+//!
+//! Seeds that once broke a promise are kept as regression tests, so what a seed draws must never
+//! change. To draw something new, add an [`Edition`].
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -9,14 +12,43 @@ use rand::{RngExt, SeedableRng};
 
 use crate::network::Change;
 use crate::plan::Disk;
-use crate::scenario::{Fault, FaultKind, Outage, Scenario};
+use crate::scenario::{Fault, FaultKind, Group, Outage, Scenario};
 
-/// From one byte, past the edges of a piece and a generation, to a few lanes' worth.
-const BLOCK_SIZES: [usize; 8] = [1, 1_000, 1_324, 20_000, 42_337, 100_000, 300_000, 1_000_000];
 const BLOCK_INTERVAL_S: f64 = 2.0;
+/// From one byte, past the edges of a piece and a generation, to a few lanes' worth.
+const BLOCK_SIZES: &[usize] = &[1, 1_000, 1_324, 20_000, 42_337, 100_000, 300_000, 1_000_000];
+/// A run that fills the window is long, so it has small blocks and fewer nodes.
+const SMALL_BLOCK_SIZES: &[usize] = &[1, 3_000, 50_000];
 /// Blinks that no timer notices, absences around the timeouts, and long ones.
-const LENGTHS_S: [f64; 6] = [0.05, 0.3, 1.0, 3.0, 6.0, 15.0];
-const DISKS: [Disk; 5] = [Disk::Intact, Disk::Intact, Disk::Old, Disk::Empty, Disk::Damaged];
+const LENGTHS_S: &[f64] = &[0.05, 0.3, 1.0, 3.0, 6.0, 15.0];
+/// The last three reach the edge of a window of 8 or 16 blocks, or go well past it.
+const WINDOW_LENGTHS_S: &[f64] = &[0.3, 3.0, 15.0, 40.0, 70.0];
+const DISKS: &[Disk] = &[Disk::Intact, Disk::Intact, Disk::Old, Disk::Empty, Disk::Damaged];
+
+/// The hostile relays of the second edition. The lab's own list grows, and this one must not.
+#[rustfmt::skip]
+const RELAYS: &[&str] = &[
+    "polluter", "rare-polluter", "last-polluter", "surplus-polluter", "canceller", "poisoner",
+    "useless", "unmixable", "withholder", "slow", "teaser", "swallower", "turncoat", "rank-liar",
+    "age-liar", "far-liar", "loss-liar", "queue-liar", "lure", "sinkhole", "undercutter", "burden",
+    "half-burden", "flapper", "dialler", "flooder", "replayer", "spoofer", "glutton", "misbinder",
+    "forger",
+];
+/// Its hostile producers: those that keep to their turn. Against producers that sign future turns
+/// nothing is promised unless nodes are told the height that the consensus has reached.
+const PRODUCERS: &[&str] =
+    &["equivocator", "framer", "false-spares", "trapdoor-forger", "misdater"];
+
+/// What a seed may draw. The same seed means unrelated scenarios in different editions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Edition {
+    /// Crashes, pauses, partitions and changing links, among honest nodes and with few blocks.
+    #[value(name = "1")]
+    First,
+    /// Also hostile nodes, more producers, a window that fills, and heavy reordering.
+    #[value(name = "2")]
+    Second,
+}
 
 #[derive(Clone, Copy)]
 enum Trouble {
@@ -29,47 +61,110 @@ enum Trouble {
 }
 
 /// The scenario that `seed` stands for. Its links stay inside the envelope of the promises.
-pub fn fault_mix(seed: u64) -> Scenario {
-    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-    let nodes = rng.random_range(5..=24);
-    let blocks = rng.random_range(4..=10);
-    let mut draw = Draw { rng, away: vec![Vec::new(); nodes], partitions: Vec::new() };
-
-    use Trouble::*;
-    let mut kinds = [Stop, Kill, PowerLoss, Pause, Partition, Links];
-    kinds.shuffle(&mut draw.rng);
-    let kinds = &kinds[..draw.rng.random_range(1..=kinds.len())];
-    let faults = (0..draw.rng.random_range(1..=8)).filter_map(|_| {
-        let kind = draw.pick(kinds);
-        draw.fault(kind, blocks)
-    });
-    Scenario {
-        faults: faults.collect(),
+pub fn fault_mix(edition: Edition, seed: u64) -> Scenario {
+    let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let draw = |reorder| Draw { rng, reorder, away: Vec::new(), cuts: Vec::new() };
+    let base = Scenario {
         seed,
-        nodes,
-        blocks,
-        mtu: draw.pick(&[1280, 1500, 1500]),
-        mbit: draw.pick(&[200, 300, 1000]),
         warmup_s: 10.0,
-        producers: draw.pick(&[1, 1, 2, 3]),
-        turn: draw.pick(&[1, 3]),
-        block_sizes: (0..blocks).map(|_| draw.pick(&BLOCK_SIZES)).collect(),
         block_intervals_s: vec![BLOCK_INTERVAL_S],
-        links: draw.links(),
         ..Scenario::default()
+    };
+    match edition {
+        Edition::First => draw(&[0.0, 0.0, 0.05]).first_edition(base),
+        Edition::Second => draw(&[0.0, 0.0, 0.05, 0.3]).second_edition(base),
     }
 }
 
 struct Draw {
     rng: Xoshiro256PlusPlus,
+    /// The shares of packets that a link may hold back.
+    reorder: &'static [f64],
     /// When each node is stopped or frozen.
     away: Vec<Vec<(f64, f64)>>,
-    partitions: Vec<(f64, f64)>,
+    /// When the network is partitioned.
+    cuts: Vec<(f64, f64)>,
 }
 
 impl Draw {
+    fn first_edition(mut self, base: Scenario) -> Scenario {
+        let nodes = self.nodes(24);
+        let blocks = self.rng.random_range(4..=10);
+        Scenario {
+            nodes,
+            blocks,
+            faults: self.faults(blocks, LENGTHS_S),
+            mtu: self.pick(&[1280, 1500, 1500]),
+            mbit: self.pick(&[200, 300, 1000]),
+            producers: self.pick(&[1, 1, 2, 3]),
+            turn: self.pick(&[1, 3]),
+            block_sizes: (0..blocks).map(|_| self.pick(BLOCK_SIZES)).collect(),
+            links: self.links(),
+            ..base
+        }
+    }
+
+    fn second_edition(mut self, base: Scenario) -> Scenario {
+        let window_fills = self.rng.random_bool(1.0 / 3.0);
+        let nodes = self.nodes(if window_fills { 16 } else { 24 });
+        let (retain_blocks, blocks, sizes, lengths_s) = if window_fills {
+            let retain = self.pick(&[8, 16]);
+            (
+                retain,
+                2 * retain + self.rng.random_range(0..=12),
+                SMALL_BLOCK_SIZES,
+                WINDOW_LENGTHS_S,
+            )
+        } else {
+            (base.retain_blocks, self.rng.random_range(4..=10), BLOCK_SIZES, LENGTHS_S)
+        };
+        let producers = self.pick(&[1, 2, 3, 5]);
+        Scenario {
+            nodes,
+            blocks,
+            retain_blocks,
+            producers,
+            faults: self.faults(blocks, lengths_s),
+            mtu: self.pick(&[1280, 1500, 1500]),
+            mbit: self.pick(&[200, 300, 1000]),
+            turn: self.pick(&[1, 1, 3, 20]),
+            block_sizes: (0..blocks).map(|_| self.pick(sizes)).collect(),
+            links: self.links(),
+            groups: self.hostile_nodes(producers, blocks),
+            ..base
+        }
+    }
+
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         *choices.choose(&mut self.rng).expect("no list of choices is empty")
+    }
+
+    fn nodes(&mut self, most: usize) -> usize {
+        let nodes = self.rng.random_range(5..=most);
+        self.away = vec![Vec::new(); nodes];
+        nodes
+    }
+
+    /// In half of all runs, up to a tenth of the nodes are hostile, rounded up. Some behave well at
+    /// first, and some sit beside the first producer, which is always honest.
+    fn hostile_nodes(&mut self, producers: usize, blocks: usize) -> Vec<Group> {
+        let nodes = self.away.len();
+        let count =
+            if self.rng.random() { self.rng.random_range(1..=nodes.div_ceil(10)) } else { 0 };
+        let mut members: Vec<usize> = (1..nodes).collect();
+        members.shuffle(&mut self.rng);
+        let group = |&node: &usize| {
+            let kinds = if node < producers && self.rng.random() { PRODUCERS } else { RELAYS };
+            let turns_at =
+                if self.rng.random_bool(0.25) { self.rng.random_range(1..=blocks) } else { 0 };
+            Group {
+                among: Some(selection(&[node])),
+                hostile: Some(format!("{}@{turns_at}", self.pick(kinds))),
+                beside: self.rng.random_bool(0.25).then(|| selection(&[0])),
+                ..Group::default()
+            }
+        };
+        members[..count].iter().map(group).collect()
     }
 
     fn links(&mut self) -> Change {
@@ -80,18 +175,31 @@ impl Draw {
             loss_spread: Some(self.pick(&[0.0, loss.min(0.3 - loss)])),
             burst_ms: Some(self.pick(&[0.0, 0.0, 0.0, 20.0, 150.0])),
             jitter_ms: Some(self.pick(&[0.0, 0.0, 5.0])),
-            reorder: Some(self.pick(&[0.0, 0.0, 0.05])),
+            reorder: Some(self.pick(self.reorder)),
             duplicate: Some(self.pick(&[0.0, 0.0, 0.02])),
         }
     }
 
+    /// Up to eight faults, of some of the kinds.
+    fn faults(&mut self, blocks: usize, lengths_s: &[f64]) -> Vec<Fault> {
+        use Trouble::*;
+        let mut kinds = [Stop, Kill, PowerLoss, Pause, Partition, Links];
+        kinds.shuffle(&mut self.rng);
+        let kinds = &kinds[..self.rng.random_range(1..=kinds.len())];
+        let faults = (0..self.rng.random_range(1..=8)).filter_map(|_| {
+            let kind = self.pick(kinds);
+            self.fault(kind, blocks, lengths_s)
+        });
+        faults.collect()
+    }
+
     /// `None` if it would collide with an earlier fault.
-    fn fault(&mut self, trouble: Trouble, blocks: usize) -> Option<Fault> {
+    fn fault(&mut self, trouble: Trouble, blocks: usize, lengths_s: &[f64]) -> Option<Fault> {
         // Most of what can go wrong does so in a block's first moments.
         let reach_s = self.pick(&[0.03, 0.4, BLOCK_INTERVAL_S]);
         let at_s = self.rng.random_range(0..blocks) as f64 * BLOCK_INTERVAL_S
             + self.rng.random_range(0.0..reach_s);
-        let for_s = self.pick(&LENGTHS_S) * self.rng.random_range(0.7..1.3);
+        let for_s = self.pick(lengths_s) * self.rng.random_range(0.7..1.3);
         let span = (at_s, at_s + for_s);
         let kind = match trouble {
             Trouble::Stop => FaultKind::Stop(self.outage(span)?),
@@ -99,7 +207,7 @@ impl Draw {
             Trouble::PowerLoss => FaultKind::PowerLoss(self.outage(span)?),
             Trouble::Pause => FaultKind::Pause { nodes: self.victims(span)? },
             Trouble::Partition => {
-                reserve(&mut self.partitions, span).then_some(())?;
+                reserve(&mut self.cuts, span).then_some(())?;
                 let mut sides = vec![selection(&self.some_nodes()), "all".into()];
                 if self.rng.random_bool(0.25) {
                     sides.insert(1, selection(&self.some_nodes()));
@@ -116,7 +224,7 @@ impl Draw {
     }
 
     fn outage(&mut self, span: (f64, f64)) -> Option<Outage> {
-        Some(Outage { nodes: self.victims(span)?, disk: self.pick(&DISKS), ..Outage::default() })
+        Some(Outage { nodes: self.victims(span)?, disk: self.pick(DISKS), ..Outage::default() })
     }
 
     fn victims(&mut self, span: (f64, f64)) -> Option<String> {

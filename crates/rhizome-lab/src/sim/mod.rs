@@ -37,7 +37,7 @@ use rhizome_link::Time;
 use rhizome_mesh::{Ristretto, RosterError, Tuning};
 
 use self::engine::Engine;
-pub use self::fault_mix::fault_mix;
+pub use self::fault_mix::{Edition, fault_mix};
 pub use self::hollow::{Hollow, HollowPiece};
 use self::host::Host;
 use self::router::{Router, Station};

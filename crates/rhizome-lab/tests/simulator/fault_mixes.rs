@@ -1,13 +1,17 @@
 //! Fault mixes drawn whole from seeds. `rhizome sim --fault-mix 1..2000` runs more of them, and
 //! `rhizome sim --fault-mix SEED` shows one.
 
+use std::iter::repeat;
+
 use rhizome_lab::check;
 use rhizome_lab::map::Map;
-use rhizome_lab::sim::{Arithmetic, fault_mix};
+use rhizome_lab::sim::{Arithmetic, Edition, fault_mix};
 
 use crate::play;
 
-/// Every seed that has ever broken a promise, under what was wrong.
+const EDITIONS: [Edition; 2] = [Edition::First, Edition::Second];
+
+/// Every seed of the first edition that has ever broken a promise, under what was wrong.
 #[rustfmt::skip]
 const ONCE_FAILED: &[u64] = &[
     // Every copy of a block was lost with its producer's disk, and no node reported the gap.
@@ -26,8 +30,10 @@ const ONCE_FAILED: &[u64] = &[
     632, 790, 984,
 ];
 
-fn assert_all_hold(seeds: impl IntoIterator<Item = u64>, arithmetic: Arithmetic) {
-    let breaches = |seed| check::judge(play(&fault_mix(seed), arithmetic, 1).records).breaches();
+fn assert_all_hold(edition: Edition, seeds: impl IntoIterator<Item = u64>) {
+    let breaches = |seed| {
+        check::judge(play(&fault_mix(edition, seed), Arithmetic::Full, 1).records).breaches()
+    };
     let mut broken: Vec<_> = seeds.into_iter().map(|seed| (seed, breaches(seed))).collect();
     broken.retain(|(_, breaches)| !breaches.is_empty());
     assert!(broken.is_empty(), "{broken:#?}");
@@ -35,21 +41,50 @@ fn assert_all_hold(seeds: impl IntoIterator<Item = u64>, arithmetic: Arithmetic)
 
 #[test]
 fn the_first_fault_mixes_break_no_promise() {
-    assert_all_hold(1..=20, Arithmetic::Full);
+    assert_all_hold(Edition::First, 1..=20);
 }
 
 #[test]
 fn seeds_that_once_failed_break_no_promise() {
-    assert_all_hold(ONCE_FAILED.iter().copied(), Arithmetic::Full);
+    assert_all_hold(Edition::First, ONCE_FAILED.iter().copied());
 }
 
 #[test]
 fn every_seed_gives_a_valid_plan_with_a_fault() {
-    for seed in 1..=2_000 {
-        let plan = fault_mix(seed).resolve(Map::built_in()).unwrap();
+    for (edition, seed) in EDITIONS.into_iter().flat_map(|it| repeat(it).zip(1..=2_000)) {
+        let plan = fault_mix(edition, seed).resolve(Map::built_in()).unwrap();
         assert!(
             plan.steps.len() + plan.partitions.len() + plan.link_rules.len() > 0,
             "seed {seed}"
         );
     }
+}
+
+/// If this fails, the kept seeds no longer test what they were kept for.
+#[test]
+fn what_a_seed_draws_never_changes() {
+    let digest = |edition| {
+        let mut hasher = blake3::Hasher::new();
+        for seed in 1..=200 {
+            let plan = fault_mix(edition, seed).resolve(Map::built_in()).unwrap();
+            let nodes = Vec::from_iter(plan.nodes.iter().map(|node| (node.city, &node.role)));
+            let links = (plan.conditions.loss, plan.conditions.reorder, plan.retain_blocks);
+            let drawn = (nodes, links, &plan.blocks, &plan.steps, &plan.partitions);
+            hasher.update(format!("{drawn:?}").as_bytes());
+        }
+        hasher.finalize().to_hex()[..8].to_owned()
+    };
+    assert_eq!(EDITIONS.map(digest), ["38fc86c8", "aad39eb1"]);
+}
+
+#[test]
+fn the_second_edition_mixes_hostile_nodes_producers_full_windows_and_reordering() {
+    let has_everything = |seed: &u64| {
+        let plan = fault_mix(Edition::Second, *seed).resolve(Map::built_in()).unwrap();
+        plan.nodes.iter().any(|node| node.role.is_hostile())
+            && plan.producers > 2
+            && plan.blocks.len() >= 2 * plan.retain_blocks
+            && plan.conditions.reorder > 0.0
+    };
+    assert!((1..=1_000).filter(has_everything).count() > 20);
 }

@@ -18,8 +18,8 @@ use rhizome_lab::batch::parse_seeds;
 use rhizome_lab::check;
 use rhizome_lab::map::Map;
 use rhizome_lab::report::{self, Report};
-use rhizome_lab::scenario::Options;
-use rhizome_lab::sim::{self, Arithmetic, Settings, trace};
+use rhizome_lab::scenario::{Options, Scenario};
+use rhizome_lab::sim::{self, Arithmetic, Edition, Settings, trace};
 use rhizome_mesh::Tuning;
 
 /// Play a scenario in deterministic virtual time with the real protocol code, and judge the promises.
@@ -58,6 +58,9 @@ pub struct Args {
         "producer_city", "seed", "hostile_kinds", "attacker", "queue_ms", "policer_kb", "told",
     ])]
     fault_mix: Option<RangeInclusive<u64>>,
+    /// What the fault mixes may draw. An edition never changes, so a seed keeps its meaning
+    #[arg(long, value_name = "NUMBER", default_value = "1", requires = "fault_mix")]
+    edition: Edition,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -76,12 +79,18 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plan = match args.fault_mix {
         None => args.options.plan()?,
         Some(seeds) if seeds.start() == seeds.end() => {
-            let scenario = sim::fault_mix(*seeds.start());
-            eprintln!("{} nodes, {:?}", scenario.nodes, scenario.links);
+            let scenario = sim::fault_mix(args.edition, *seeds.start());
+            let Scenario { nodes, producers, turn, blocks, retain_blocks, links, .. } = &scenario;
+            eprintln!("{nodes} nodes, {producers} producers with turns of {turn}");
+            eprintln!("{blocks} blocks, of which {retain_blocks} are kept\n{links:?}");
+            scenario.groups.iter().for_each(|group| eprintln!("{group:?}"));
             scenario.faults.iter().for_each(|fault| eprintln!("{fault:?}"));
             scenario.resolve(Map::built_in())?
         }
-        Some(seeds) => return sweep(seeds, chosen.unwrap_or(Arithmetic::Full), &tuning, threads),
+        Some(seeds) => {
+            let arithmetic = chosen.unwrap_or(Arithmetic::Full);
+            return sweep(args.edition, seeds, arithmetic, &tuning, threads);
+        }
     };
     let create = |path| File::create(path).with_context(|| format!("cannot create {path:?}"));
     let trace_file = args.trace.as_ref().map(create).transpose()?;
@@ -113,13 +122,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 /// Runs many fault mixes, one to a thread, and prints those that break a promise.
 fn sweep(
+    edition: Edition,
     seeds: RangeInclusive<u64>,
     arithmetic: Arithmetic,
     tuning: &Tuning,
     threads: usize,
 ) -> anyhow::Result<ExitCode> {
     let judge = |seed| -> anyhow::Result<Report> {
-        let plan = sim::fault_mix(seed).resolve(Map::built_in())?;
+        let plan = sim::fault_mix(edition, seed).resolve(Map::built_in())?;
         let settings = Settings { tuning: tuning.clone(), ..Settings::default() };
         Ok(check::judge(sim::simulate(&plan, arithmetic, &settings)?.records))
     };
