@@ -28,7 +28,8 @@ fill up before remote nodes' dials arrived, which turned out not to be a problem
 at the same degrees just as soon. We kept it because it gives nearer links (13 ms against 20), fewer
 handshakes (13.5 a node against 22.2) and under a third of the evictions.
 
-What `OverlayTuning` does, at 1,000 nodes after 10 s:
+What the shape's parameters do, at 1,000 nodes after 10 s (a *pick* is a random outbound neighbour; their
+number was a setting then, and is a constant now because no deployment or test varied it):
 
 | Change from target 11, 1.5 picks, closest of 60 | Nodes with 10 / 11 / 12 | Mean round trip of all links |
 |---|---|---|

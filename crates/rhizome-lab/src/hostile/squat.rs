@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rhizome_link::{Class, Config, Contact, Endpoint, Event, PeerId};
-use rhizome_mesh::overlay::{Note, Request, eligible};
+use rhizome_mesh::overlay::{Beacon, DialReason, eligible};
 use rhizome_mesh::wire::{Entry, Frame, Holdings};
 use rhizome_mesh::{Roster, Transmit};
 
@@ -21,7 +21,7 @@ const TELL_EVERY_MS: u64 = 500;
 const DISTANCE_MS: u16 = 400;
 
 /// Takes the mesh off the wire and holds as many links as it can get. On each it claims a route, so
-/// that the victim does not know that it is starved, and that no block was ever made.
+/// that the victim does not know that it lacks one, and that no block was ever made.
 #[derive(Default)]
 pub(super) struct Squat {
     endpoint: Option<Endpoint>,
@@ -44,7 +44,9 @@ impl Squat {
         };
         let mut endpoint = Endpoint::new(scene.now, config);
         // It looks open to all, and too short of neighbours to be evicted.
-        endpoint.set_beacon(Note { degree: 2, open: true, starved: false, served: true }.into());
+        endpoint.set_beacon(
+            Beacon { degree: 2, has_vacancy: true, needs_route: false, receiving: true }.into(),
+        );
         endpoint
     }
 }
@@ -78,8 +80,9 @@ impl<S: LabSuite> Tactic<S> for Squat {
         if self.dial.is_due(now, DIAL_EVERY_MS) {
             let anyone = self.reachable.choose(&mut scene.rng).copied();
             for peer in scene.target.into_iter().chain(anyone) {
-                let request = if scene.rng.random() { Request::Pick } else { Request::Needy };
-                endpoint.dial(now, &contact(&scene.config.roster, peer), request as u8);
+                let reason =
+                    if scene.rng.random() { DialReason::Random } else { DialReason::Urgent };
+                endpoint.dial(now, &contact(&scene.config.roster, peer), reason as u8);
             }
         }
         if self.tell.is_due(now, TELL_EVERY_MS) {

@@ -76,7 +76,7 @@ impl<S: Suite> Mesh<S> {
         let mut adverts = Vec::new();
         for (&producer, routes) in self.routes.iter_mut().filter(|(_, routes)| routes.is_due(now)) {
             if producer != self.me
-                && let Some(one_way) = self.overlay.range(now, producer)
+                && let Some(one_way) = self.overlay.producer_delay(now, producer)
             {
                 routes.set_range(one_way, &self.config.tuning);
             }
@@ -105,10 +105,10 @@ impl<S: Suite> Mesh<S> {
             // Orders placed here are the neighbour's own word, and count for little.
             let worth: f32 =
                 lanes.map(|(placed, served)| placed as f32 + served.min(4) as f32 / 2.0).sum();
-            self.overlay.set_worth(peer.id, worth / (1.0 + peer.penalty));
+            self.overlay.set_utility(peer.id, worth / (1.0 + peer.penalty));
         }
         let fed = nothing_expected || self.routes.values().any(|routes| routes.reaches_producer());
         let starved = self.trust.is_starved(now, fed);
-        self.overlay.set_starved(now, starved);
+        self.overlay.set_needs_route(now, starved);
     }
 }

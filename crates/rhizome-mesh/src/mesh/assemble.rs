@@ -89,7 +89,7 @@ impl<S: Suite> Mesh<S> {
         self.promised.retain(|promise| promise.height != id.height);
         self.counters.caught_up_blocks += u64::from(block.born.is_none());
         if block.age(now).is_some() {
-            self.overlay.note_served(now);
+            self.overlay.record_live_block(now);
         }
         self.store(id.height);
     }

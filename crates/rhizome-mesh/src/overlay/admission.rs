@@ -1,136 +1,163 @@
-//! Who gets a slot when a link comes up, and who makes way.
+//! Whether a link that has come up gets a slot, and which neighbour is evicted for it.
+//!
+//! Dials have priorities as in HyParView (Leitão et al., DSN 2007), where a node with few neighbours
+//! must be accepted. Here anyone may claim a priority falsely, so, much as in Bitcoin Core:
+//!
+//! - A peer's dial evicts only a [`Role::NearInbound`] neighbour that has enough others.
+//! - Those evictions are rate limited over all peers, and back off exponentially for each.
 
 use std::time::Duration;
 
-use rhizome_link::{CloseReason, PeerId, Time};
+use rhizome_link::{Budget, PeerId, Time};
 
-use super::neighbours::Neighbour;
-use super::{MAX_NEIGHBOURS, Note, Overlay, PLENTY, Request, Role};
+use super::neighbours::{
+    HEALTHY_DEGREE, MAX_NEIGHBOURS, MAX_RANDOM_OUTBOUND, Neighbour, Neighbours, Role,
+};
+use super::pool::{Eligible, Pool};
+use super::signals::{Beacon, DialReason};
 
-/// How long to leave alone a peer that had no room for us.
-const AVOID_FULL: Duration = Duration::from_secs(5);
-/// How long to leave alone a peer that answered a probe but not a dial.
-const AVOID_SILENT: Duration = Duration::from_secs(30);
+/// Twice the most that a node draws, so that an honest draw is seldom refused.
+const MAX_RANDOM_INBOUND: usize = 2 * MAX_RANDOM_OUTBOUND;
 
-impl Overlay {
-    pub(super) fn handle_up(&mut self, now: Time, peer: PeerId, greeting: Option<u8>) {
-        self.search.forget(peer);
-        self.lost.forget(peer);
-        if !self.pool.get_mut(peer).is_some_and(|standing| standing.sessions.take(now)) {
-            self.pool.avoid(peer, now + AVOID_FULL);
-            return self.dismiss(now, peer);
-        }
-        if let Some(neighbour) = self.neighbours.get_mut(peer) {
-            neighbour.worth = 0.0;
-            return self.neighbours.rejoin(peer);
-        }
-        // When dials crossed, theirs may be the one that came up. We wanted the peer all the same.
-        let role = match self.end_dial(peer) {
-            Some(role) => self.seat_own(now, role).then_some(role),
-            None => self.seat_caller(now, peer, Request::parse(greeting.unwrap_or_default())),
-        };
-        match role {
-            Some(role) => self.neighbours.add(now, peer, role),
-            None => self.endpoint.close(now, peer),
-        }
+/// A slot for a new link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Admitted {
+    pub role: Role,
+    /// The neighbour that must be dropped first.
+    pub evict: Option<PeerId>,
+}
+
+pub(super) struct Admission {
+    evictions: Budget,
+}
+
+impl Admission {
+    pub fn new() -> Admission {
+        Admission { evictions: Budget::new(Duration::from_secs(1), 3) }
     }
 
-    pub(super) fn handle_down(&mut self, now: Time, peer: PeerId, reason: CloseReason) {
-        match reason {
-            CloseReason::Replaced => {}
-            CloseReason::TimedOut => {
-                if let Some(neighbour) = self.neighbours.remove(peer) {
-                    self.lost.add(now, peer, neighbour.role == Role::Pick);
-                    self.search.start_by(now + super::lost::HEAD_START);
-                }
-            }
-            CloseReason::Closed => {
-                self.neighbours.remove(peer);
-                self.pool.avoid(peer, now + AVOID_FULL);
-                self.search.start_by(now);
-            }
-        }
-    }
-
-    pub(super) fn handle_refusal(&mut self, now: Time, peer: PeerId, reason: CloseReason) {
-        self.end_dial(peer);
-        let wait = if reason == CloseReason::TimedOut { AVOID_SILENT } else { AVOID_FULL };
-        self.pool.avoid(peer, now + wait);
-    }
-
-    /// Whether we would grant a [`Request::Vacancy`].
-    pub(super) fn is_open(&self) -> bool {
-        self.committed() < MAX_NEIGHBOURS && self.neighbours.incoming() < self.tuning.most_incoming
-    }
-
-    /// Finds a slot for a peer that we dialled.
-    fn seat_own(&mut self, now: Time, role: Role) -> bool {
-        self.search.succeeded();
-        if role == Role::Pick && self.neighbours.count(Role::Pick) >= self.picks {
-            // A lost pick is back, so its stand-in goes.
-            let newest = self.neighbours.iter().rfind(|it| it.role == Role::Pick).map(|it| it.peer);
-            newest.into_iter().for_each(|stand_in| self.dismiss(now, stand_in));
-        }
-        if self.neighbours.len() == MAX_NEIGHBOURS && (role == Role::Pick || self.starved) {
-            let reluctance = |neighbour: &Neighbour| {
-                let note = self.note_of(neighbour.peer);
-                let may_feed_us = self.starved && !note.starved;
-                (may_feed_us, neighbour.role == Role::Picker, usize::from(note.degree) <= PLENTY)
+    /// Decides on a peer that we dialled to fill `role`.
+    pub fn outbound(
+        role: Role,
+        needs_route: bool,
+        neighbours: &Neighbours,
+        beacon_of: impl Fn(PeerId) -> Beacon,
+    ) -> Option<Admitted> {
+        let random = role == Role::RandomOutbound;
+        let evict = if random && neighbours.random_slots_are_filled() {
+            // A lost random neighbour is back, so the one that replaced it goes.
+            neighbours.in_role(role).next_back().map(|newest| newest.peer)
+        } else if neighbours.degree() < MAX_NEIGHBOURS {
+            None
+        } else if random || needs_route {
+            // Reasons to keep a neighbour, strongest first. Utility decides among equals.
+            let protection = |neighbour: &Neighbour| {
+                let beacon = beacon_of(neighbour.peer);
+                let may_give_us_a_route = needs_route && !beacon.needs_route;
+                (may_give_us_a_route, neighbour.role == Role::RandomInbound, !can_spare_us(beacon))
             };
-            let others = || self.neighbours.iter().filter(|it| it.role != Role::Pick);
-            let least = others().map(reluctance).min();
-            let victim = least_worth(others().filter(|it| Some(reluctance(it)) == least));
-            victim.into_iter().for_each(|victim| self.dismiss(now, victim));
-        }
-        self.neighbours.len() < MAX_NEIGHBOURS
+            let others = || neighbours.iter().filter(|it| it.role != Role::RandomOutbound);
+            let least = others().map(protection).min()?;
+            Some(least_useful(others().filter(|it| protection(it) == least))?)
+        } else {
+            return None;
+        };
+        Some(Admitted { role, evict })
     }
 
-    /// Finds a slot for a peer that dialled us.
-    fn seat_caller(&mut self, now: Time, peer: PeerId, request: Request) -> Option<Role> {
-        let standing = self.pool.get(peer)?;
-        let shunned = now < standing.shunned_until && !self.is_desperate();
-        if shunned || !(standing.in_circle || self.search.is_lonely(now)) {
+    /// Decides on a peer that dialled us.
+    pub fn inbound(
+        &mut self,
+        now: Time,
+        dialler: Eligible,
+        reason: DialReason,
+        neighbours: &Neighbours,
+        pool: &mut Pool,
+        beacon_of: impl Fn(PeerId) -> Beacon,
+    ) -> Option<Admitted> {
+        let role = match reason {
+            DialReason::Urgent => Role::NearInbound,
+            DialReason::Random if dialler.may_draw_us => Role::RandomInbound,
+            DialReason::Random | DialReason::Vacancy => {
+                let admitted = Admitted { role: Role::NearInbound, evict: None };
+                return neighbours.has_vacancy().then_some(admitted);
+            }
+        };
+        if role == Role::RandomInbound && neighbours.in_role(role).count() >= MAX_RANDOM_INBOUND {
             return None;
         }
-        let most_pickers = 2 * self.tuning.random_picks.ceil() as usize;
-        let role = match request {
-            Request::Vacancy => return self.is_open().then_some(Role::Guest),
-            Request::Pick if !standing.may_pick_us => return self.is_open().then_some(Role::Guest),
-            Request::Pick if self.neighbours.count(Role::Picker) >= most_pickers => return None,
-            Request::Pick => Role::Picker,
-            Request::Needy => Role::Guest,
-        };
-        let room =
-            self.taken() < MAX_NEIGHBOURS && self.neighbours.incoming() < self.tuning.most_incoming;
-        (room || self.evict_for(now, peer)).then_some(role)
-    }
-
-    /// Anyone can claim to be in need, so evictions are rationed: over all, and ever more tightly
-    /// for a caller that keeps asking.
-    fn evict_for(&mut self, now: Time, caller: PeerId) -> bool {
-        let can_spare = |neighbour: &&Neighbour| {
-            neighbour.role == Role::Guest
-                && usize::from(self.note_of(neighbour.peer).degree) > PLENTY
-        };
-        let victim = least_worth(self.neighbours.iter().filter(can_spare));
-        let (Some(victim), Some(standing)) = (victim, self.pool.get_mut(caller)) else {
-            return false;
-        };
-        if !standing.deserves_favour(now) || !self.evictions.take(now) {
-            return false;
+        if neighbours.has_room() {
+            return Some(Admitted { role, evict: None });
         }
-        standing.count_favour(now);
-        self.dismiss(now, victim);
-        true
-    }
-
-    fn note_of(&self, peer: PeerId) -> Note {
-        self.endpoint.beacon(peer).map(Note::from).unwrap_or_default()
+        let candidates = neighbours.in_role(Role::NearInbound);
+        let victim = least_useful(candidates.filter(|it| can_spare_us(beacon_of(it.peer))))?;
+        if !pool.may_evict_for(now, dialler.peer) || !self.evictions.take(now) {
+            return None;
+        }
+        pool.record_eviction_for(now, dialler.peer);
+        Some(Admitted { role, evict: Some(victim) })
     }
 }
 
-/// Of equals the oldest, which has had its chance to be of use.
-fn least_worth<'a>(neighbours: impl Iterator<Item = &'a Neighbour>) -> Option<PeerId> {
-    let least = neighbours.min_by(|a, b| a.worth.total_cmp(&b.worth).then(a.since.cmp(&b.since)));
+fn can_spare_us(beacon: Beacon) -> bool {
+    usize::from(beacon.degree) > HEALTHY_DEGREE
+}
+
+/// Among equals the oldest, which has had the most time to become useful.
+fn least_useful<'a>(neighbours: impl Iterator<Item = &'a Neighbour>) -> Option<PeerId> {
+    let least =
+        neighbours.min_by(|a, b| a.utility.total_cmp(&b.utility).then(a.since.cmp(&b.since)));
     least.map(|neighbour| neighbour.peer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::fixtures::{at_ms, neighbours, pool};
+    use super::super::pool::Leniency;
+    use super::*;
+
+    /// Peers 2 to 13, of which 10 to 13 are near inbound.
+    fn full() -> Neighbours {
+        use Role::*;
+        neighbours(&[(RandomOutbound, 1), (NearOutbound, 5), (RandomInbound, 2), (NearInbound, 4)])
+    }
+
+    fn degree(degree: u8) -> impl Fn(PeerId) -> Beacon {
+        move |_| Beacon { degree, ..Beacon::default() }
+    }
+
+    #[test]
+    fn a_dial_evicts_only_with_priority_within_the_limits_and_where_it_does_no_harm() {
+        let (mut admission, mut pool, mut neighbours) = (Admission::new(), pool(30), full());
+        neighbours.set_utility(PeerId(10), 1.0);
+        let mut evicted = |peer, reason, their_degree| {
+            let now = at_ms(0);
+            let dialler = pool.acceptable(now, PeerId(peer), Leniency::default()).unwrap();
+            admission
+                .inbound(now, dialler, reason, &neighbours, &mut pool, degree(their_degree))?
+                .evict
+        };
+        assert_eq!(evicted(20, DialReason::Vacancy, 12), None);
+        assert_eq!(evicted(20, DialReason::Urgent, 10), None, "it would need an eviction itself");
+        assert_eq!(evicted(20, DialReason::Urgent, 11), Some(PeerId(11)));
+        assert_eq!(evicted(20, DialReason::Urgent, 11), None, "this peer must back off");
+        assert!(evicted(21, DialReason::Random, 11).is_some());
+        assert!(evicted(22, DialReason::Urgent, 11).is_some());
+        assert_eq!(evicted(23, DialReason::Urgent, 11), None, "the limit for all peers");
+    }
+
+    #[test]
+    fn a_node_that_needs_a_route_gives_up_a_neighbour_that_has_none() {
+        let beacon_of = |peer| Beacon { needs_route: peer == PeerId(8), ..degree(12)(peer) };
+        let decide =
+            |needs_route| Admission::outbound(Role::NearOutbound, needs_route, &full(), beacon_of);
+        assert_eq!(decide(false), None);
+        assert_eq!(decide(true).unwrap().evict, Some(PeerId(8)));
+    }
+
+    #[test]
+    fn a_returning_random_neighbour_displaces_its_replacement() {
+        let admitted = Admission::outbound(Role::RandomOutbound, false, &full(), degree(12));
+        assert_eq!(admitted.unwrap().evict, Some(PeerId(2)));
+    }
 }

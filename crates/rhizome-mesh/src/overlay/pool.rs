@@ -1,4 +1,13 @@
-//! The members that may become our neighbours, and what we hold against each.
+//! The members that may become our neighbours, and our history with each.
+//!
+//! Hostile members can dial everyone, and sixty of them could fill any node's slots. So a hash of
+//! two members' keys decides whether they may link, and attackers reach only their share of any
+//! node's pool. Constraining the neighbour set by something that the attacker does not choose is
+//! the standard defence against eclipse attacks (Castro et al., "Secure routing for structured
+//! peer-to-peer overlay networks", OSDI 2002). The sizes are weighed in `journal/neighbours.md` and
+//! `journal/eclipse.md`.
+//!
+//! Invariant: both ends of a pair compute the same answers from the roster alone.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,88 +16,96 @@ use rhizome_link::{Budget, Contact, PeerId, Time};
 
 use crate::Roster;
 
-/// How many members, on average, are eligible for one node in a roster larger than this.
+/// How many members are eligible for one node, on average, in a roster larger than this.
 const POOL_SIZE: u64 = 256;
-/// How many of those it may pick at random, and how many may pick it.
-const PICK_POOL_SIZE: u64 = 40;
-
-/// How many of its pool a producer links with while it can find enough of them.
+/// How many of those it may draw at random, and how many may draw it.
+const RANDOM_POOL_SIZE: u64 = 40;
+/// The part of its pool that a producer prefers, and keeps to while enough of it answers.
 ///
-/// Whoever is eligible and moves next door gets a slot. For a relay that costs little, but 2 % of a
-/// pool is five on average, and five false roots make a block late for everyone.
-const CIRCLE_SIZE: u64 = 64;
+/// Any eligible member that moves close enough gets a slot. That costs a relay little, but a
+/// producer's neighbours are the first hop of every block. With 2 % hostile members there are
+/// 5.1 in a whole pool and 1.3 in this part of it.
+const PRODUCER_POOL_SIZE: u64 = POOL_SIZE / 4;
 
-/// After a favour the same peer waits this long for the next, and four times longer each time.
-const FAVOUR_WAIT: Duration = Duration::from_secs(10);
-const LONGEST_FAVOUR_WAIT: Duration = Duration::from_secs(640);
+/// After the n-th eviction for one peer's sake, the next must wait `10 s * 4^(n - 1)`, up to 640 s.
+const EVICTION_BACKOFF: Duration = Duration::from_secs(10);
+const MAX_EVICTION_BACKOFF: Duration = Duration::from_secs(640);
 
 /// Whether these two members may link. Both ends get the same answer.
-///
-/// Hostile nodes can dial everyone, and sixty of them could fill any node's slots. A hash of each
-/// pair of keys admits only 256 members per node, so they can reach only their share of those.
 pub fn eligible(roster: &Roster, a: PeerId, b: PeerId) -> bool {
-    is_among(POOL_SIZE, roster, a, b)
+    is_within(POOL_SIZE, roster, a, b)
 }
 
-/// Whether each is among the `size` members, on average, that come first for the other.
-fn is_among(size: u64, roster: &Roster, a: PeerId, b: PeerId) -> bool {
+/// True with probability `size / members`. A pair within one size is within every larger one.
+fn is_within(size: u64, roster: &Roster, a: PeerId, b: PeerId) -> bool {
     let members = roster.len() as u64;
     if a == b || members <= size {
         return a != b;
     }
     let mut keys = [roster.member(a).key, roster.member(b).key];
     keys.sort_unstable();
-    let hash = blake3::keyed_hash(&roster.network_id(), keys.as_flattened());
-    let lot = u64::from_le_bytes(std::array::from_fn(|i| hash.as_bytes()[i]));
-    lot < u64::MAX / members * size
+    hash_word(roster, keys, 0) < u64::MAX / members * size
 }
 
-/// Whether `picker` may have `picked` as one of its random neighbours.
+/// Whether `dialler` may have `responder` as a random outbound neighbour.
 ///
-/// A pick must be let in, and picks are the only long links. If anyone could claim to be one, those
-/// who dial everyone would take all such places, and the graph would come apart into regions.
-fn may_pick(roster: &Roster, picker: PeerId, picked: PeerId) -> bool {
+/// A random dial must be accepted, and random links are the only long ones. If anyone could claim
+/// to have drawn a node, attackers would take all those slots and the graph would split by region.
+fn may_draw(roster: &Roster, dialler: PeerId, responder: PeerId) -> bool {
     let pool = (roster.len() as u64).min(POOL_SIZE);
-    let keys = [roster.member(picker).key, roster.member(picked).key];
+    let keys = [roster.member(dialler).key, roster.member(responder).key];
+    // Word 1 is independent of word 0, which made the pair eligible.
+    hash_word(roster, keys, 1) % pool < RANDOM_POOL_SIZE
+}
+
+fn hash_word(roster: &Roster, keys: [[u8; 32]; 2], word: usize) -> u64 {
     let hash = blake3::keyed_hash(&roster.network_id(), keys.as_flattened());
-    // Other bytes than those that made the pair eligible.
-    let lot = u64::from_le_bytes(std::array::from_fn(|i| hash.as_bytes()[8 + i]));
-    lot % pool < PICK_POOL_SIZE
+    u64::from_le_bytes(std::array::from_fn(|i| hash.as_bytes()[8 * word + i]))
 }
 
-pub(super) struct Standing {
+/// Which of its rules a node sets aside because it cannot find neighbours otherwise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Leniency {
+    /// A producer links with its whole pool.
+    pub whole_pool: bool,
+    /// Peers that are avoided or shunned are tried again. Bans hold.
+    pub ignore_history: bool,
+}
+
+/// What follows from the roster about one eligible member.
+#[derive(Clone, Copy)]
+pub(super) struct Eligible {
     pub peer: PeerId,
-    /// Whether we link with it even when we could find others.
-    pub in_circle: bool,
-    /// Whether we may draw it at random, and whether it may draw us.
-    pub pickable: bool,
-    pub may_pick_us: bool,
+    pub we_may_draw: bool,
+    pub may_draw_us: bool,
     /// On our own IP address, and so likely to fail when we do.
-    pub sibling: bool,
-    pub banned: bool,
-    /// It turned us away or did not answer, so we do not dial it.
-    pub avoided_until: Time,
-    /// It was useless, so we neither dial it nor let it in.
-    pub shunned_until: Time,
-    /// Each new session makes the layer above start afresh, which a peer must not get at will.
-    pub sessions: Budget,
-    next_favour: Time,
-    favours: u8,
+    pub same_host: bool,
+    /// False for the members that a producer links with only if it must.
+    preferred: bool,
 }
 
-impl Standing {
-    /// Whether we would drop another neighbour for this peer's sake.
-    pub fn deserves_favour(&self, now: Time) -> bool {
-        now >= self.next_favour
-    }
+struct History {
+    banned: bool,
+    /// It refused us or did not answer, so we do not dial it.
+    avoided_until: Time,
+    /// It was useless, so we neither dial it nor accept it.
+    shunned_until: Time,
+    /// Each new session resets the layer above, which a peer must not be able to do at will.
+    sessions: Budget,
+    next_eviction: Time,
+    evictions: u8,
+}
 
-    pub fn count_favour(&mut self, now: Time) {
-        if now - self.next_favour > LONGEST_FAVOUR_WAIT {
-            self.favours = 0;
+impl Default for History {
+    fn default() -> History {
+        History {
+            banned: false,
+            avoided_until: Time::ZERO,
+            shunned_until: Time::ZERO,
+            sessions: Budget::new(Duration::from_secs(2), 6),
+            next_eviction: Time::ZERO,
+            evictions: 0,
         }
-        let wait = FAVOUR_WAIT * 4u32.pow(self.favours.into());
-        self.favours += u8::from(wait < LONGEST_FAVOUR_WAIT);
-        self.next_favour = now + wait;
     }
 }
 
@@ -96,73 +113,52 @@ pub(super) struct Pool {
     roster: Arc<Roster>,
     me: PeerId,
     /// Sorted by peer.
-    members: Vec<Standing>,
+    members: Vec<(Eligible, History)>,
 }
 
 impl Pool {
     pub fn new(roster: Arc<Roster>, me: PeerId) -> Pool {
-        let my_ip = roster.member(me).address.ip();
-        let standing = |peer| Standing {
+        let own = roster.member(me);
+        let describe = |peer| Eligible {
             peer,
-            in_circle: !roster.member(me).producer || is_among(CIRCLE_SIZE, &roster, me, peer),
-            pickable: may_pick(&roster, me, peer),
-            may_pick_us: may_pick(&roster, peer, me),
-            sibling: roster.member(peer).address.ip() == my_ip,
-            banned: false,
-            avoided_until: Time::ZERO,
-            shunned_until: Time::ZERO,
-            sessions: Budget::new(Duration::from_secs(2), 6),
-            next_favour: Time::ZERO,
-            favours: 0,
+            we_may_draw: may_draw(&roster, me, peer),
+            may_draw_us: may_draw(&roster, peer, me),
+            same_host: roster.member(peer).address.ip() == own.address.ip(),
+            preferred: !own.producer || is_within(PRODUCER_POOL_SIZE, &roster, me, peer),
         };
-        let members = roster.ids().filter(|&peer| eligible(&roster, me, peer)).map(standing);
-        Pool { members: members.collect(), roster, me }
+        let peers = roster.ids().filter(|&peer| eligible(&roster, me, peer));
+        let members = peers.map(|peer| (describe(peer), History::default())).collect();
+        Pool { members, roster, me }
     }
 
     /// Changes to a roster in which keys have kept their ids. Returns the peers that are no longer
-    /// eligible, or no longer to be reached as they were.
+    /// eligible, or whose address or link key has changed.
     pub fn set_roster(&mut self, roster: Arc<Roster>) -> Vec<PeerId> {
         let old = std::mem::replace(self, Pool::new(roster, self.me));
         let mut gone = Vec::new();
-        for mut standing in old.members {
-            let peer = standing.peer;
+        for (Eligible { peer, .. }, mut history) in old.members {
             let (before, after) = (old.roster.member(peer), self.roster.member(peer));
             let moved = (before.address, before.link_key) != (after.address, after.link_key);
             if moved {
-                standing.avoided_until = Time::ZERO;
+                history.avoided_until = Time::ZERO;
             }
             if moved || self.get(peer).is_none() {
                 gone.push(peer);
             }
-            if let Some(new) = self.get_mut(peer) {
-                let Standing { sibling, in_circle, pickable, may_pick_us, .. } = *new;
-                *new = Standing { sibling, in_circle, pickable, may_pick_us, ..standing };
+            if let Some(new) = self.history_mut(peer) {
+                *new = history;
             }
         }
         gone
     }
 
-    /// The eligible members that are not banned.
-    pub fn allowed(&self) -> impl Iterator<Item = &Standing> {
-        self.members.iter().filter(|member| !member.banned)
+    pub fn roster(&self) -> &Roster {
+        &self.roster
     }
 
-    pub fn get(&self, peer: PeerId) -> Option<&Standing> {
-        Some(&self.members[self.position(peer)?])
-    }
-
-    pub fn get_mut(&mut self, peer: PeerId) -> Option<&mut Standing> {
-        self.position(peer).map(|at| &mut self.members[at])
-    }
-
-    pub fn allows(&self, peer: PeerId) -> bool {
-        self.get(peer).is_some_and(|member| !member.banned)
-    }
-
-    pub fn avoid(&mut self, peer: PeerId, until: Time) {
-        if let Some(member) = self.get_mut(peer) {
-            member.avoided_until = until;
-        }
+    /// Whether this node is a producer.
+    pub fn produces(&self) -> bool {
+        self.roster.member(self.me).producer
     }
 
     pub fn contact(&self, peer: PeerId) -> Contact {
@@ -170,24 +166,142 @@ impl Pool {
         Contact { peer, address: member.address, link_key: member.link_key }
     }
 
-    /// The owner of this key, if we talk to it at all. Anyone may probe a producer.
+    /// The owner of this link key, if we answer it at all. Probes between a producer and any
+    /// member are answered, for [`ranging`](super::ranging).
     pub fn admit(&self, link_key: &[u8; 32], probe: bool) -> Option<Contact> {
         let peer = self.roster.find_link_key(link_key)?;
-        let produces = |peer| self.roster.member(peer).producer;
-        let ranging = probe && self.get(peer).is_none() && (produces(peer) || produces(self.me));
+        let with_producer = self.roster.member(peer).producer || self.produces();
+        let ranging = probe && with_producer && self.get(peer).is_none();
         (ranging || self.allows(peer)).then(|| self.contact(peer))
     }
 
-    /// Whether the node whose pool this is produces.
-    pub fn produces(&self) -> bool {
-        self.roster.member(self.me).producer
+    pub fn is_eligible(&self, peer: PeerId) -> bool {
+        self.get(peer).is_some()
     }
 
-    pub fn roster(&self) -> &Roster {
-        &self.roster
+    /// Whether the peer is eligible and not banned.
+    pub fn allows(&self, peer: PeerId) -> bool {
+        self.get(peer).is_some_and(|(_, history)| !history.banned)
+    }
+
+    /// The members that are eligible and not banned.
+    pub fn allowed(&self) -> impl Iterator<Item = PeerId> {
+        self.unbanned().map(|(member, _)| member.peer)
+    }
+
+    /// The members that are eligible and neither banned nor shunned.
+    pub fn unshunned(&self, now: Time) -> impl Iterator<Item = PeerId> {
+        self.unbanned().filter(move |it| now >= it.1.shunned_until).map(|it| it.0.peer)
+    }
+
+    /// The members that we would dial.
+    pub fn dialable(&self, now: Time, leniency: Leniency) -> impl Iterator<Item = &Eligible> {
+        self.unbanned().filter_map(move |(member, history)| {
+            let wait_is_over = now >= history.avoided_until.max(history.shunned_until);
+            let in_reach = member.preferred || leniency.whole_pool;
+            (in_reach && (wait_is_over || leniency.ignore_history)).then_some(member)
+        })
+    }
+
+    /// The member, if we would accept a dial from it.
+    pub fn acceptable(&self, now: Time, peer: PeerId, leniency: Leniency) -> Option<Eligible> {
+        let (member, history) = self.get(peer)?;
+        let wait_is_over = now >= history.shunned_until;
+        let in_reach = member.preferred || leniency.whole_pool;
+        (in_reach && (wait_is_over || leniency.ignore_history)).then_some(*member)
+    }
+
+    pub fn set_banned(&mut self, peer: PeerId, banned: bool) {
+        if let Some(history) = self.history_mut(peer) {
+            history.banned = banned;
+        }
+    }
+
+    /// Stops us from dialling the peer for a while.
+    pub fn avoid(&mut self, peer: PeerId, until: Time) {
+        if let Some(history) = self.history_mut(peer) {
+            history.avoided_until = until;
+        }
+    }
+
+    /// Stops us from dialling or accepting the peer for a while.
+    pub fn shun(&mut self, peer: PeerId, until: Time) {
+        if let Some(history) = self.history_mut(peer) {
+            history.shunned_until = until;
+        }
+    }
+
+    /// Whether the peer's rate limit allows it another session. If so, it is counted.
+    pub fn take_session(&mut self, now: Time, peer: PeerId) -> bool {
+        self.history_mut(peer).is_some_and(|history| history.sessions.take(now))
+    }
+
+    /// Whether the backoff allows dropping a neighbour for this peer's sake.
+    pub fn may_evict_for(&self, now: Time, peer: PeerId) -> bool {
+        self.get(peer).is_some_and(|(_, history)| now >= history.next_eviction)
+    }
+
+    pub fn record_eviction_for(&mut self, now: Time, peer: PeerId) {
+        let Some(history) = self.history_mut(peer) else { return };
+        if now - history.next_eviction > MAX_EVICTION_BACKOFF {
+            history.evictions = 0;
+        }
+        let wait = EVICTION_BACKOFF * 4u32.pow(history.evictions.into());
+        history.evictions += u8::from(wait < MAX_EVICTION_BACKOFF);
+        history.next_eviction = now + wait;
+    }
+
+    fn unbanned(&self) -> impl Iterator<Item = &(Eligible, History)> {
+        self.members.iter().filter(|(_, history)| !history.banned)
+    }
+
+    fn get(&self, peer: PeerId) -> Option<&(Eligible, History)> {
+        Some(&self.members[self.position(peer)?])
+    }
+
+    fn history_mut(&mut self, peer: PeerId) -> Option<&mut History> {
+        self.position(peer).map(|at| &mut self.members[at].1)
     }
 
     fn position(&self, peer: PeerId) -> Option<usize> {
-        self.members.binary_search_by_key(&peer, |member| member.peer).ok()
+        self.members.binary_search_by_key(&peer, |(member, _)| member.peer).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::fixtures::{at_ms, pool};
+    use super::*;
+
+    #[test]
+    fn evictions_for_one_peer_back_off_to_a_limit_and_recover() {
+        let (mut pool, peer) = (pool(4), PeerId(2));
+        let mut now = 1000;
+        for (idle_s, wait_s) in [(0, 10), (0, 40), (0, 160), (0, 640), (0, 640), (641, 10)] {
+            now += idle_s * 1000;
+            pool.record_eviction_for(at_ms(now), peer);
+            now += wait_s * 1000;
+            assert!(!pool.may_evict_for(at_ms(now - 1), peer));
+            assert!(pool.may_evict_for(at_ms(now), peer));
+        }
+    }
+
+    #[test]
+    fn leniency_sets_aside_avoiding_and_shunning_but_no_ban() {
+        let (mut pool, now) = (pool(5), at_ms(0));
+        let (avoided, shunned, banned) = (PeerId(2), PeerId(3), PeerId(4));
+        pool.avoid(avoided, at_ms(10));
+        pool.shun(shunned, at_ms(10));
+        pool.set_banned(banned, true);
+        let (strict, lenient) =
+            (Leniency::default(), Leniency { whole_pool: true, ignore_history: true });
+        let dialable = |now, leniency| -> Vec<_> {
+            pool.dialable(now, leniency).map(|it| it.peer.0).collect()
+        };
+        assert_eq!(dialable(now, strict), [0]);
+        assert_eq!(dialable(now, lenient), [0, 2, 3]);
+        assert_eq!(dialable(at_ms(10), strict), [0, 2, 3]);
+        assert!(pool.acceptable(now, avoided, strict).is_some());
+        assert!(pool.acceptable(now, shunned, strict).is_none());
     }
 }

@@ -1,61 +1,62 @@
-//! The two bytes that overlays exchange: the greeting of a dial, and the note in reports and echoes.
+//! The two bytes that overlays exchange through the link layer: the reason for a dial, which is its
+//! greeting, and the beacon in every link report and echo. Neither can be verified.
 
 /// Why a node is dialling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
-pub enum Request {
+pub enum DialReason {
     /// It would like a free slot, if there is one.
     Vacancy = 0,
-    /// We are one of its random picks, which must get in or the graph could fall apart.
-    Pick = 1,
-    /// It has few neighbours, or none of any use.
-    Needy = 2,
+    /// It drew the responder at random. Random links keep the graph connected, so this may evict.
+    Random = 1,
+    /// It has few neighbours, or none with a route to a producer. This may evict too.
+    Urgent = 2,
 }
 
-impl Request {
-    pub(super) fn parse(greeting: u8) -> Request {
+impl DialReason {
+    pub(super) fn parse(greeting: u8) -> DialReason {
         match greeting {
-            1 => Request::Pick,
-            2 => Request::Needy,
-            _ => Request::Vacancy,
+            1 => DialReason::Random,
+            2 => DialReason::Urgent,
+            _ => DialReason::Vacancy,
         }
     }
 }
 
-/// What a node says about itself. Nothing vouches for it.
+/// What a node says about itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Note {
+pub struct Beacon {
     /// How many neighbours it has.
     pub degree: u8,
-    /// Whether it would grant a [`Request::Vacancy`].
-    pub open: bool,
+    /// Whether it would accept a dial for a [`DialReason::Vacancy`].
+    pub has_vacancy: bool,
     /// Whether it lacks a route to a producer.
-    pub starved: bool,
-    /// Whether it has just had a live block.
-    pub served: bool,
+    pub needs_route: bool,
+    /// Whether it has received a live block in the last few seconds.
+    pub receiving: bool,
 }
 
 const DEGREE: u8 = 0x0f;
-const OPEN: u8 = 0x10;
-const STARVED: u8 = 0x20;
-const SERVED: u8 = 0x40;
+const HAS_VACANCY: u8 = 0x10;
+const NEEDS_ROUTE: u8 = 0x20;
+const RECEIVING: u8 = 0x40;
 
-impl From<u8> for Note {
-    fn from(byte: u8) -> Note {
-        Note {
+impl From<u8> for Beacon {
+    fn from(byte: u8) -> Beacon {
+        Beacon {
             degree: byte & DEGREE,
-            open: byte & OPEN != 0,
-            starved: byte & STARVED != 0,
-            served: byte & SERVED != 0,
+            has_vacancy: byte & HAS_VACANCY != 0,
+            needs_route: byte & NEEDS_ROUTE != 0,
+            receiving: byte & RECEIVING != 0,
         }
     }
 }
 
-impl From<Note> for u8 {
-    fn from(note: Note) -> u8 {
-        note.degree.min(DEGREE)
-            | (u8::from(note.open) * OPEN)
-            | (u8::from(note.starved) * STARVED)
-            | (u8::from(note.served) * SERVED)
+impl From<Beacon> for u8 {
+    fn from(beacon: Beacon) -> u8 {
+        beacon.degree.min(DEGREE)
+            | (u8::from(beacon.has_vacancy) * HAS_VACANCY)
+            | (u8::from(beacon.needs_route) * NEEDS_ROUTE)
+            | (u8::from(beacon.receiving) * RECEIVING)
     }
 }

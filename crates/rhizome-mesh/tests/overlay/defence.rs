@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rhizome_mesh::overlay::{OverlayTuning, Request, Role, eligible};
+use rhizome_mesh::overlay::{DialReason, OverlayTuning, Role, eligible};
 
 use crate::graph::mean;
 use crate::world::{World, id, ms};
@@ -27,7 +27,7 @@ fn an_ineligible_caller_gets_no_answer() {
     let callers: Vec<_> = (1..40).collect();
     for &caller in &callers {
         world.corrupt(caller);
-        world.dial_everyone(caller, Request::Needy);
+        world.dial_everyone(caller, DialReason::Urgent);
     }
     world.run(ms(3000));
     let admitted = callers.into_iter().filter(|&node| eligible(&world.roster, id(0), id(node)));
@@ -41,7 +41,7 @@ fn nor_does_one_that_calls_as_a_producer_starts() {
     world.start(0, &[]);
     for caller in 1..200 {
         world.corrupt(caller);
-        world.dial_everyone(caller, Request::Needy);
+        world.dial_everyone(caller, DialReason::Urgent);
     }
     for _ in 0..30 {
         world.run(ms(100));
@@ -100,7 +100,7 @@ fn a_node_with_only_false_neighbours_learns_from_strangers_that_blocks_flow() {
     assert_eq!(world.nodes[victim].joined, before);
 
     for _ in 0..2 {
-        others().for_each(|node| world.act(node, |overlay, now| overlay.note_served(now)));
+        others().for_each(|node| world.act(node, |overlay, now| overlay.record_live_block(now)));
         world.run(ms(2000));
     }
     assert!(world.mutual(victim).any(|peer| peer < HONEST));
@@ -116,21 +116,22 @@ fn callers_who_get_in_first_cannot_take_every_slot() {
     let victim = world.contact(0);
     for round in 0..20 {
         for hostile in 100..120 {
-            let request = [Request::Needy, Request::Pick][(round + hostile) % 2];
+            let reason = [DialReason::Urgent, DialReason::Random][(round + hostile) % 2];
             world.attack(hostile, |endpoint, now| {
-                endpoint.dial(now, &victim, request as u8);
+                endpoint.dial(now, &victim, reason as u8);
             });
         }
         world.run(ms(500));
     }
-    let own =
-        world.links().filter(|link| link.0 == 0 && matches!(link.2, Role::Pick | Role::Chosen));
+    let own = world
+        .links()
+        .filter(|link| link.0 == 0 && matches!(link.2, Role::RandomOutbound | Role::NearOutbound));
     assert!(own.count() >= 3);
     assert!(world.mutual(0).any(|node| node < 100));
 }
 
 #[test]
-fn false_claims_of_need_cause_little_churn_and_spare_the_picks() {
+fn false_claims_of_need_cause_little_churn_and_spare_the_random_links() {
     const HONEST: usize = 60;
     let mut world = World::new(HONEST + 3, 0.3, 3, |node| node as u32);
     world.tuning = OverlayTuning { target: 12, ..OverlayTuning::default() };
@@ -139,13 +140,14 @@ fn false_claims_of_need_cause_little_churn_and_spare_the_picks() {
     let honest_links = |world: &World| -> BTreeSet<_> {
         world.links().filter(|&(a, b, _)| a < b && b < HONEST).map(|(a, b, _)| (a, b)).collect()
     };
-    let picks: Vec<_> = world.links().filter(|link| link.2 == Role::Pick).collect();
+    let random_links: Vec<_> =
+        world.links().filter(|link| link.2 == Role::RandomOutbound).collect();
     (HONEST..HONEST + 3).for_each(|node| world.corrupt(node));
 
     // The attackers vanish, wait for their slots to be filled, and plead again.
     let (mut links, mut broken) = (honest_links(&world), Vec::new());
     for _ in 0..30 {
-        (HONEST..HONEST + 3).for_each(|node| world.dial_everyone(node, Request::Needy));
+        (HONEST..HONEST + 3).for_each(|node| world.dial_everyone(node, DialReason::Urgent));
         world.run(ms(1000));
         for hostile in HONEST..HONEST + 3 {
             world.stop(hostile);
@@ -160,25 +162,26 @@ fn false_claims_of_need_cause_little_churn_and_spare_the_picks() {
     println!("honest links broken each 4 s: {broken:?}; {late:.2} a node in the second minute");
     assert!(broken[0] > 0, "the attack never bit");
     assert!(late < 2.0);
-    assert!(picks.iter().all(|pick| world.links().any(|link| link == *pick)));
+    assert!(random_links.iter().all(|random| world.links().any(|link| link == *random)));
     let honest_degree = |node| world.mutual(node).filter(|&other| other < HONEST).count() as f64;
     assert!(mean(world.honest().map(honest_degree)) > 8.5);
 }
 
 #[test]
-fn the_neighbour_of_least_worth_makes_way() {
+fn the_neighbour_of_least_utility_is_evicted() {
     let mut world = World::new(41, 0.0, 4, |node| node as u32);
     world.tuning = OverlayTuning { target: 12, ..OverlayTuning::default() };
     (0..40).for_each(|node| world.start(node, &[]));
     world.run(ms(15_000));
-    let guests_of =
-        |node| world.links().filter(move |link| link.0 == node && link.2 == Role::Guest);
-    let host =
-        (0..40).find(|&node| world.degree(node) == 12 && guests_of(node).count() >= 3).unwrap();
-    let cheapest = guests_of(host).last().unwrap().1;
+    let near_inbound_of =
+        |node| world.links().filter(move |link| link.0 == node && link.2 == Role::NearInbound);
+    let host = (0..40)
+        .find(|&node| world.degree(node) == 12 && near_inbound_of(node).count() >= 3)
+        .unwrap();
+    let cheapest = near_inbound_of(host).last().unwrap().1;
     for peer in world.nodes[host].joined.clone() {
         world.act(host, |overlay, _| {
-            overlay.set_worth(id(peer), if peer == cheapest { 1.0 } else { 2.0 })
+            overlay.set_utility(id(peer), if peer == cheapest { 1.0 } else { 2.0 })
         });
     }
     let mut expected = world.nodes[host].joined.clone();
@@ -187,7 +190,9 @@ fn the_neighbour_of_least_worth_makes_way() {
 
     world.corrupt(40);
     let contact = world.contact(host);
-    world.attack(40, |endpoint, now| assert!(endpoint.dial(now, &contact, Request::Needy as u8)));
+    world.attack(40, |endpoint, now| {
+        assert!(endpoint.dial(now, &contact, DialReason::Urgent as u8))
+    });
     world.run(ms(1000));
     assert_eq!(world.nodes[host].joined, expected);
 }

@@ -12,7 +12,8 @@ fn forms_a_full_and_stable_graph(size: usize, loss: f64) {
         world.run(ms(1000));
         println!("{second} s: degrees {:?}, {} departures", world.degrees(), world.departures());
     }
-    let (near, random) = (world.mean_rtt_ms(Role::Chosen), world.mean_rtt_ms(Role::Pick));
+    let (near, random) =
+        (world.mean_rtt_ms(Role::NearOutbound), world.mean_rtt_ms(Role::RandomOutbound));
     println!("depth {:?}, {:.3} of links random", world.depth(), world.random_share());
     println!("mean round trip: near {near:.0} ms, random {random:.0} ms");
     let handshakes = world.honest().map(|node| world.overlay(node).counters().handshakes as f64);
@@ -84,12 +85,12 @@ fn nodes_that_start_one_by_one_form_no_cliques() {
 #[test]
 fn tuning_can_make_every_link_random() {
     let mut world = World::new(150, 0.3, 1, |node| node as u32);
-    world.tuning = OverlayTuning { closest_of: 1, target: 12, ..OverlayTuning::default() };
+    world.tuning = OverlayTuning { closest_of: 1, target: 12 };
     (0..150).for_each(|node| world.start(node, &[]));
     world.run(ms(10_000));
     println!("{:?}", world.degrees());
     assert!(world.share_with(12) > 0.9);
-    assert!(world.mean_rtt_ms(Role::Chosen) > 0.8 * world.mean_rtt_ms(Role::Pick));
+    assert!(world.mean_rtt_ms(Role::NearOutbound) > 0.8 * world.mean_rtt_ms(Role::RandomOutbound));
 }
 
 #[test]

@@ -65,7 +65,11 @@ impl World {
     }
 
     pub fn random_share(&self) -> f64 {
-        mean(self.links().map(|link| f64::from(matches!(link.2, Role::Pick | Role::Picker))))
+        mean(
+            self.links().map(|link| {
+                f64::from(matches!(link.2, Role::RandomOutbound | Role::RandomInbound))
+            }),
+        )
     }
 }
 

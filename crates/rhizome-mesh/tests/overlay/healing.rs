@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rhizome_link::PeerId;
-use rhizome_mesh::overlay::{OverlayTuning, Request};
+use rhizome_mesh::overlay::{DialReason, OverlayTuning};
 
 use crate::world::{World, id, ms};
 
@@ -45,7 +45,7 @@ fn a_late_node_gets_in_although_everyone_is_full() {
     // Three squatters take whatever slots were left over.
     for squatter in 61..64 {
         world.corrupt(squatter);
-        world.dial_everyone(squatter, Request::Vacancy);
+        world.dial_everyone(squatter, DialReason::Vacancy);
     }
     world.run(ms(3000));
     assert!(world.honest().all(|node| world.nodes[node].joined.len() == 12));
@@ -125,7 +125,7 @@ fn a_partition_is_mended_soon_after_it_heals() {
 }
 
 #[test]
-fn a_starved_node_finds_strangers_who_are_fed() {
+fn a_node_without_a_route_finds_members_that_have_one() {
     // Two halves that have never met, so neither has lost anyone.
     let mut world = World::new(60, 0.3, 6, |node| node as u32);
     for node in 0..60 {
@@ -135,7 +135,7 @@ fn a_starved_node_finds_strangers_who_are_fed() {
     world.run(ms(15_000));
     (1..60)
         .step_by(2)
-        .for_each(|node| world.act(node, |overlay, now| overlay.set_starved(now, true)));
+        .for_each(|node| world.act(node, |overlay, now| overlay.set_needs_route(now, true)));
     world.run(ms(3000));
     let before = world.departures();
     world.run(ms(10_000));

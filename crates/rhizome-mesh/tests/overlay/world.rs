@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_link::{Config, Contact, Endpoint, Event, PeerId, Time};
-use rhizome_mesh::overlay::{Change, MAX_NEIGHBOURS, Note, Overlay, OverlayTuning, Request};
+use rhizome_mesh::overlay::{Beacon, Change, DialReason, MAX_NEIGHBOURS, Overlay, OverlayTuning};
 use rhizome_mesh::{Identity, Member, Roster, Schedule};
 
 /// Europe, North America, Asia, South America and Oceania.
@@ -140,7 +140,9 @@ impl World {
             seed: self.rng.random(),
         };
         let mut endpoint = Endpoint::new(self.now, config);
-        endpoint.set_beacon(Note { degree: 1, open: true, starved: false, served: true }.into());
+        endpoint.set_beacon(
+            Beacon { degree: 1, has_vacancy: true, needs_route: false, receiving: true }.into(),
+        );
         self.nodes[node].program = Program::Hostile(Box::new(endpoint));
         self.flush(node);
     }
@@ -183,10 +185,10 @@ impl World {
         self.flush(node);
     }
 
-    pub fn dial_everyone(&mut self, hostile: usize, request: Request) {
+    pub fn dial_everyone(&mut self, hostile: usize, reason: DialReason) {
         for victim in self.honest().map(|node| self.contact(node)).collect::<Vec<_>>() {
             self.attack(hostile, |endpoint, now| {
-                assert!(endpoint.dial(now, &victim, request as u8))
+                assert!(endpoint.dial(now, &victim, reason as u8))
             });
         }
     }

@@ -1,0 +1,48 @@
+//! What the unit tests of the overlay's parts share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rhizome_link::{PeerId, Time};
+
+use super::neighbours::{Neighbours, Role};
+use super::pool::Pool;
+use crate::{Identity, Member, Roster, Schedule};
+
+pub fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub fn at_ms(millis: u64) -> Time {
+    Time::ZERO + ms(millis)
+}
+
+pub fn rng() -> StdRng {
+    StdRng::seed_from_u64(1)
+}
+
+/// The pool of relay 1, in a roster whose member 0 produces.
+pub fn pool(members: u8) -> Pool {
+    let member = |i| {
+        let (identity, address) = (Identity::from_secret([i; 32]), ([10, 0, 1, i], 7000).into());
+        match i {
+            0 => Member::producer(&identity, address, 1500).expect("a usual MTU"),
+            _ => Member::relay(&identity, address),
+        }
+    };
+    let members = (0..members).map(member).collect();
+    let roster = Roster::new("test", 1500, 1 << 20, Schedule::Any, members);
+    Pool::new(Arc::new(roster.expect("a valid roster")), PeerId(1))
+}
+
+/// A table with one random slot and so many neighbours in each role, numbered from 2, oldest first.
+pub fn neighbours(roles: &[(Role, usize)]) -> Neighbours {
+    let mut neighbours = Neighbours::new(1);
+    let roles = roles.iter().flat_map(|&(role, count)| std::iter::repeat_n(role, count));
+    for (peer, role) in (2..).zip(roles) {
+        neighbours.add(at_ms(peer.into()), PeerId(peer), role);
+    }
+    neighbours
+}
