@@ -8,7 +8,7 @@ cure that, but make coefficients grow faster, which costs 4 bytes a piece for ea
 target was under 0.5 % of useless pieces, counted while the receiver lacks something that the sender holds.
 
 All figures are simulated on coefficients alone: a line of eight relays with 30 % loss on each hop. A relay learns its
-rows a burst at a time, and sends 1.43 pieces for each. `cargo bench -p rhizome-codec -- mixing` runs the chosen design.
+rows a burst at a time, and sends 1.43 pieces for each. `cargo bench -p rhizome-codec -- recoding` runs the chosen design.
 
 ## What we tried
 

@@ -12,7 +12,7 @@ impl Coefficients {
     /// The widest packing.
     pub const MAX_BITS: u8 = 16;
 
-    /// Source piece `index`, unmixed.
+    /// Source piece `index`, uncoded.
     ///
     /// # Panics
     /// If `index` is 32 or more.
@@ -99,8 +99,8 @@ impl Coefficients {
                 *value = (words[place / 4] >> (place as u8 % 4 * bits)) as i16;
             }
         }
-        let spare = Self::MAX_BITS - bits;
-        let coefficients = Self(values.map(|value| value << spare >> spare));
+        let unused = Self::MAX_BITS - bits;
+        let coefficients = Self(values.map(|value| value << unused >> unused));
         if coefficients.is_zero() {
             return Err(ParseError::ZeroVector);
         }

@@ -11,23 +11,23 @@ pub enum GeometryError {
     /// The width is zero, or above [`MAX_WIDTH`](crate::MAX_WIDTH).
     #[error("a piece width of {0} elements is out of range")]
     Width(usize),
-    /// They would be over [`MAX_SPARES`](crate::MAX_SPARES) or a third of the block, or its pieces
+    /// They would be over [`MAX_PARITY`](crate::MAX_PARITY) or a third of the block, or its pieces
     /// are too narrow to have any.
-    #[error("this block cannot have {0} spare generations")]
-    Spares(usize),
+    #[error("this block cannot have {0} parity generations")]
+    Parity(usize),
 }
 
-/// Why spare generations cannot be made or used.
+/// Why parity generations cannot be made or used.
 #[derive(Clone, Copy, Debug, Error, PartialEq)]
-pub enum SpareError {
+pub enum ParityError {
     /// A generation or a note is not of the size that the geometry allows.
     #[error("the generations do not fit the geometry")]
     Shape,
-    /// There are too few generations, or the geometry has no spares.
+    /// There are too few generations, or the geometry has no parity generations.
     #[error(transparent)]
     Code(#[from] reed_solomon_simd::Error),
-    /// The spares were not made from these generations.
-    #[error("the spares belong to another block")]
+    /// The parity generations were not made from these generations.
+    #[error("the parity generations belong to another block")]
     Inconsistent,
 }
 

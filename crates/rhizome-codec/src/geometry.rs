@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::field::ELEMENT_BYTES;
-use crate::spares::RUN_BYTES;
+use crate::parity::RUN_BYTES;
 use crate::{Coefficients, GeometryError};
 
 /// The most source pieces in a generation.
@@ -15,20 +15,22 @@ pub const MAX_BLOCK_LEN: usize = 64 << 20;
 /// The most elements in a piece: enough to fill a 9,000-byte jumbo frame.
 pub const MAX_WIDTH: usize = 280;
 
-/// The most spare generations in a block. The work of using them grows with the square of this.
-pub const MAX_SPARES: usize = 64;
+/// The most parity generations in a block. The work of using them grows with the square of this.
+pub const MAX_PARITY: usize = 64;
 
 /// A narrower piece may have no room for a generation's commitments and their signature.
-const MIN_SPARE_WIDTH: usize = 35;
+const MIN_PARITY_WIDTH: usize = 35;
 
-/// The cut of one block: a pure function of its length, the piece width and the number of spares.
+/// The cut of one block: a pure function of its length, the piece width and the number of parity
+/// generations.
 ///
-/// The *source* generations hold the block's bytes, and any [spares](crate::make_spares) follow them.
+/// The *source* generations hold the block's bytes, and any [parity
+/// generations](crate::make_parity) follow them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Geometry {
     block_len: usize,
     width: usize,
-    spares: usize,
+    parity: usize,
 }
 
 impl Geometry {
@@ -40,22 +42,22 @@ impl Geometry {
         if !(1..=MAX_WIDTH).contains(&width) {
             return Err(GeometryError::Width(width));
         }
-        Ok(Self { block_len, width, spares: 0 })
+        Ok(Self { block_len, width, parity: 0 })
     }
 
-    /// Adds spare generations. Each source generation then gives up one piece, to leave room in
-    /// the spares for its note.
-    pub fn with_spares(self, spares: usize) -> Result<Self, GeometryError> {
-        if spares > self.most_spares() {
-            return Err(GeometryError::Spares(spares));
+    /// Adds parity generations. Each source generation then gives up one piece, to leave room in
+    /// the parity generations for its note.
+    pub fn with_parity(self, parity: usize) -> Result<Self, GeometryError> {
+        if parity > self.max_parity() {
+            return Err(GeometryError::Parity(parity));
         }
-        Ok(Self { spares, ..self })
+        Ok(Self { parity, ..self })
     }
 
-    /// The most spares that a block of this length and width may have.
-    pub fn most_spares(&self) -> usize {
-        let most = (self.block_len / self.spare_len() / 3).min(MAX_SPARES);
-        if self.width >= MIN_SPARE_WIDTH { most } else { 0 }
+    /// The most parity generations that a block of this length and width may have.
+    pub fn max_parity(&self) -> usize {
+        let most = (self.block_len / self.parity_len() / 3).min(MAX_PARITY);
+        if self.width >= MIN_PARITY_WIDTH { most } else { 0 }
     }
 
     /// The greatest width whose pieces fit in so many bytes, even with the widest coefficients.
@@ -80,14 +82,14 @@ impl Geometry {
         self.block_len.div_ceil(self.source_len())
     }
 
-    /// How many spare generations follow them.
-    pub fn spares(&self) -> usize {
-        self.spares
+    /// How many parity generations follow them.
+    pub fn parity_count(&self) -> usize {
+        self.parity
     }
 
     /// How many generations there are of both kinds.
     pub fn generations(&self) -> usize {
-        self.sources() + self.spares
+        self.sources() + self.parity
     }
 
     /// Source pieces in a generation: 1 to 32, or 0 past the last.
@@ -97,8 +99,8 @@ impl Geometry {
 
     /// How many bytes a generation of either kind holds.
     pub fn chunk_len(&self, generation: usize) -> usize {
-        let is_spare = (self.sources()..self.generations()).contains(&generation);
-        if is_spare { self.spare_len() } else { self.bytes(generation).len() }
+        let is_parity = (self.sources()..self.generations()).contains(&generation);
+        if is_parity { self.parity_len() } else { self.bytes(generation).len() }
     }
 
     /// The part of the block that a generation holds; empty past the block's end.
@@ -109,11 +111,11 @@ impl Geometry {
 
     /// The bytes in every source generation but the last.
     pub(crate) fn source_len(&self) -> usize {
-        (GENERATION_PIECES - usize::from(self.spares > 0)) * piece_capacity(self.width)
+        (GENERATION_PIECES - usize::from(self.parity > 0)) * piece_capacity(self.width)
     }
 
-    /// The bytes in a spare: as many whole runs of the code as a generation can hold.
-    pub(crate) fn spare_len(&self) -> usize {
+    /// The bytes in a parity generation: as many whole runs of the code as a generation can hold.
+    pub(crate) fn parity_len(&self) -> usize {
         GENERATION_PIECES * piece_capacity(self.width) / RUN_BYTES * RUN_BYTES
     }
 }

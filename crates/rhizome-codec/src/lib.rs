@@ -1,4 +1,4 @@
-//! Random linear network coding whose pieces can be checked and mixed without decoding.
+//! Random linear network coding whose pieces can be verified and recoded without decoding.
 //!
 //! A block is cut into *generations* of up to 32 source pieces ([`Geometry`], [`Source`]). A source
 //! piece is a row `x` of ristretto255 scalars, and the producer publishes its commitment `<x, G>`
@@ -6,11 +6,11 @@
 //! [`Coefficients`] `c` and the payload `y = Σ cᵢ xᵢ`. Commitments are linear, so anyone can
 //! [`verify`] that `<y, G> = Σ cᵢ Cᵢ`. Only that check makes a [`VerifiedPiece`], and the
 //! [`Recoder`] and [`decode`] take nothing else. Across generations there is an ordinary erasure
-//! code: [`make_spares`] and [`restore`].
+//! code: [`make_parity`] and [`restore`].
 //!
-//! [`Rank`] and [`Mix`] work on coefficients alone, so a simulator can run them without payloads.
-//! The crate does no I/O and takes its randomness as an argument. `docs/security.md` has the
-//! soundness argument.
+//! [`Rank`] and [`Combination`] work on coefficients alone, so a simulator can run them without
+//! payloads. The crate does no I/O and takes its randomness as an argument. `docs/security.md` has
+//! the soundness argument.
 //!
 //! # A producer, a relay that never decodes, and a receiver
 //!
@@ -47,8 +47,8 @@
 //! let (mut rank, mut receiver) = (Rank::new(pieces), Recoder::new());
 //! while !rank.is_full() {
 //!     receive(source.recode(rng), &mut relay_rank, &mut relay)?;
-//!     if let Some((mixed, _)) = relay.recode(rng) {
-//!         receive(mixed, &mut rank, &mut receiver)?;
+//!     if let Some((recoded, _)) = relay.recode(rng) {
+//!         receive(recoded, &mut rank, &mut receiver)?;
 //!     }
 //! }
 //! let bytes = decode(receiver.rows(), geometry.bytes(0).len())?;
@@ -57,35 +57,35 @@
 //! ```
 
 mod coefficients;
+mod combination;
 mod commit;
 mod decode;
 mod error;
 mod field;
 mod geometry;
 mod kernel;
-mod mix;
 mod multiscalar;
 mod packing;
+mod parity;
 mod payloads;
 mod piece;
 mod rank;
 mod recode;
 mod source;
-mod spares;
 mod verify;
 
 pub use coefficients::Coefficients;
+pub use combination::Combination;
 pub use commit::{Commitments, Generators, POINT_BYTES, Trapdoor};
 pub use decode::decode;
-pub use error::{DecodeError, GeometryError, ParseError, SpareError};
+pub use error::{DecodeError, GeometryError, ParityError, ParseError};
 pub use field::ELEMENT_BYTES;
-pub use geometry::{GENERATION_PIECES, Geometry, MAX_BLOCK_LEN, MAX_SPARES, MAX_WIDTH};
+pub use geometry::{GENERATION_PIECES, Geometry, MAX_BLOCK_LEN, MAX_PARITY, MAX_WIDTH};
 pub use kernel::Kernel;
-pub use mix::Mix;
 pub use packing::{edit_payload, payload_len};
+pub use parity::{Share, make_parity, prepare_parity, restore};
 pub use piece::Piece;
 pub use rank::Rank;
 pub use recode::Recoder;
 pub use source::Source;
-pub use spares::{Share, make_spares, prepare_spares, restore};
 pub use verify::{Claim, Verdict, VerifiedPiece, verify};

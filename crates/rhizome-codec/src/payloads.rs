@@ -1,13 +1,13 @@
-//! Doing to payloads what a [`Mix`] did to their coefficients.
+//! Doing to payloads what a [`Combination`] did to their coefficients.
 //!
 //! A sender makes pieces in runs. The rows are put into vector form once for a run.
 
 use std::cell::RefCell;
 
+use crate::combination::MAX_WEIGHT;
 use crate::kernel::Lines;
-use crate::mix::MAX_WEIGHT;
 use crate::packing::{pack, payload_len};
-use crate::{ELEMENT_BYTES, GENERATION_PIECES, Mix};
+use crate::{Combination, ELEMENT_BYTES, GENERATION_PIECES};
 
 thread_local! {
     /// Kept between runs, so that it stays in the cache. It is 60 KB at an MTU of 1,500.
@@ -16,24 +16,24 @@ thread_local! {
     static SUMS: RefCell<Vec<u8>> = RefCell::default();
 }
 
-/// Writes each mix of the rows that `load` fills in to its place among the `payloads`.
+/// Writes each combination of the rows that `load` fills in to its place among the `payloads`.
 pub(crate) fn write(
     width: usize,
     load: impl FnOnce(&mut Lines),
-    mixes: &[Mix],
+    combinations: &[Combination],
     payloads: &mut [&mut [u8]],
 ) {
     assert!(
-        payloads.len() == mixes.len()
+        payloads.len() == combinations.len()
             && payloads.iter().all(|payload| payload.len() == payload_len(width)),
-        "each mix needs room for one payload"
+        "each combination needs room for one payload"
     );
-    let terms: Vec<_> = mixes.iter().map(Terms::new).collect();
+    let terms: Vec<_> = combinations.iter().map(Terms::new).collect();
     let terms: Vec<_> = terms.iter().map(Terms::lists).collect();
     SUMS.with_borrow_mut(|room| {
         let len = width * ELEMENT_BYTES;
-        room.resize(room.len().max(mixes.len() * len), 0);
-        let mut sums: Vec<_> = room.chunks_mut(len).take(mixes.len()).collect();
+        room.resize(room.len().max(combinations.len() * len), 0);
+        let mut sums: Vec<_> = room.chunks_mut(len).take(combinations.len()).collect();
         ROWS.with_borrow_mut(|rows| {
             rows.extend_to(width);
             load(rows);
@@ -50,12 +50,13 @@ struct Terms {
 }
 
 impl Terms {
-    fn new(mix: &Mix) -> Self {
+    fn new(combination: &Combination) -> Self {
         let mut terms = Self { rows: [[0; MAX_WEIGHT]; 2], counts: [0; 2] };
-        let most = mix.multipliers.iter().fold(0, |most, by| by.unsigned_abs().max(most));
+        let most = combination.multipliers.iter().fold(0, |most, by| by.unsigned_abs().max(most));
         for times in 0..most as i16 {
             for (list, sign) in [1, -1].into_iter().enumerate() {
-                let taken = |row: usize| u32::from(mix.multipliers[row].wrapping_mul(sign) > times);
+                let taken =
+                    |row: usize| u32::from(combination.multipliers[row].wrapping_mul(sign) > times);
                 let mut rows = (0..GENERATION_PIECES).fold(0, |rows, row| rows | taken(row) << row);
                 while rows != 0 {
                     terms.rows[list][terms.counts[list]] = rows.trailing_zeros() as u8;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::field::{self, Element};
 use crate::packing::{pack, payload_len, unpack};
-use crate::{Coefficients, MAX_WIDTH, Mix, ParseError};
+use crate::{Coefficients, Combination, MAX_WIDTH, ParseError};
 
 /// Coefficients, and a payload that claims to be that combination of a generation's source pieces.
 ///
@@ -57,9 +57,9 @@ impl Piece {
         pack(plain.as_flattened(), &mut out[start..]);
     }
 
-    /// The piece for a mix, whose payload `write` supplies.
-    pub(crate) fn mixed(
-        mix: &Mix,
+    /// The piece for a combination, whose payload `write` supplies.
+    pub(crate) fn combined(
+        combination: &Combination,
         pieces: usize,
         width: usize,
         write: impl FnOnce(&mut [u8]),
@@ -67,6 +67,6 @@ impl Piece {
         let mut bytes = vec![0; payload_len(width)];
         write(&mut bytes);
         let payload = unpack(&bytes, width);
-        Self { coefficients: mix.coefficients, pieces, payload }
+        Self { coefficients: combination.coefficients, pieces, payload }
     }
 }

@@ -3,7 +3,7 @@
 use rand::Rng;
 
 use crate::kernel::Lines;
-use crate::{Coefficients, GENERATION_PIECES, Mix, Piece, VerifiedPiece, payloads};
+use crate::{Coefficients, Combination, GENERATION_PIECES, Piece, VerifiedPiece, payloads};
 
 /// The verified pieces that a node holds of one generation.
 ///
@@ -12,7 +12,7 @@ use crate::{Coefficients, GENERATION_PIECES, Mix, Piece, VerifiedPiece, payloads
 #[derive(Clone, Debug, Default)]
 pub struct Recoder {
     rows: Vec<VerifiedPiece>,
-    /// The rows' coefficients again, side by side as [`Mix::draw`] wants them.
+    /// The rows' coefficients again, side by side as [`Combination::draw`] wants them.
     coefficients: Vec<Coefficients>,
 }
 
@@ -55,29 +55,31 @@ impl Recoder {
     /// A fresh random combination, and how many rows went into it. `None` while empty.
     pub fn recode(&self, rng: &mut (impl Rng + ?Sized)) -> Option<(Piece, u32)> {
         let (pieces, width) = self.rows.first()?.shape();
-        let mix = self.draw(rng)?;
-        let piece =
-            Piece::mixed(&mix, pieces, width, |out| self.write_payloads(&[mix], &mut [out]));
-        Some((piece, mix.rows_mixed()))
+        let combination = self.draw(rng)?;
+        let piece = Piece::combined(&combination, pieces, width, |out| {
+            self.write_payloads(&[combination], &mut [out])
+        });
+        Some((piece, combination.rows_combined()))
     }
 
     /// Chooses a fresh random combination, for [`write_payloads`](Self::write_payloads). `None`
     /// while empty.
-    pub fn draw(&self, rng: &mut (impl Rng + ?Sized)) -> Option<Mix> {
-        Mix::draw(&self.coefficients, rng)
+    pub fn draw(&self, rng: &mut (impl Rng + ?Sized)) -> Option<Combination> {
+        Combination::draw(&self.coefficients, rng)
     }
 
-    /// Writes the payloads of mixes that it has drawn. A run of them costs far less than each alone.
+    /// Writes the payloads of combinations that it has drawn. A run of them costs far less than
+    /// each alone.
     ///
     /// # Panics
-    /// Unless there is a place of a payload's length for each mix.
-    pub fn write_payloads(&self, mixes: &[Mix], payloads: &mut [&mut [u8]]) {
+    /// Unless there is a place of a payload's length for each combination.
+    pub fn write_payloads(&self, combinations: &[Combination], payloads: &mut [&mut [u8]]) {
         let Some((_, width)) = self.rows.first().map(VerifiedPiece::shape) else { return };
         let load = |lines: &mut Lines| {
             for (line, row) in self.rows.iter().take(GENERATION_PIECES).enumerate() {
                 lines.load(line, row.payload());
             }
         };
-        payloads::write(width, load, mixes, payloads);
+        payloads::write(width, load, combinations, payloads);
     }
 }

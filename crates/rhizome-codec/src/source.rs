@@ -5,7 +5,7 @@ use rand::Rng;
 use crate::field::{self, Element};
 use crate::geometry::piece_capacity;
 use crate::kernel::Lines;
-use crate::{Coefficients, GENERATION_PIECES, MAX_WIDTH, Mix, Piece, payloads};
+use crate::{Coefficients, Combination, GENERATION_PIECES, MAX_WIDTH, Piece, payloads};
 
 /// Whole bytes in an element. The piece's last bytes fill the four bits above them, two elements
 /// to a byte, so that packing is a copy and not a shift.
@@ -31,34 +31,35 @@ impl Source {
 
     /// A fresh random combination.
     pub fn recode(&self, rng: &mut (impl Rng + ?Sized)) -> Piece {
-        let mix = Mix::of_source(self.pieces(), rng);
+        let combination = Combination::of_source(self.pieces(), rng);
         let load = |lines: &mut Lines| {
             self.rows().enumerate().for_each(|(line, row)| lines.load(line, row))
         };
-        let write = |out: &mut [u8]| payloads::write(self.width, load, &[mix], &mut [out]);
-        Piece::mixed(&mix, self.pieces(), self.width, write)
+        let write = |out: &mut [u8]| payloads::write(self.width, load, &[combination], &mut [out]);
+        Piece::combined(&combination, self.pieces(), self.width, write)
     }
 
-    /// Writes the payloads of a run of [`Mix::of_source`], straight from the generation's bytes.
+    /// Writes the payloads of a run of [`Combination::of_source`], straight from the generation's
+    /// bytes.
     ///
     /// # Panics
     /// As [`from_bytes`](Self::from_bytes) does, and unless there is a place of a payload's length
-    /// for each mix.
+    /// for each combination.
     pub fn write_payloads(
         bytes: &[u8],
         pieces: usize,
         width: usize,
-        mixes: &[Mix],
+        combinations: &[Combination],
         payloads: &mut [&mut [u8]],
     ) {
         let load = |lines: &mut Lines| {
             for_each_row(bytes, pieces, width, |line, row| lines.load(line, row))
         };
-        payloads::write(width, load, mixes, payloads);
+        payloads::write(width, load, combinations, payloads);
     }
 
-    /// Each source piece, unmixed. If all of them verify, so does every mix.
-    pub fn unmixed(&self) -> impl Iterator<Item = Piece> {
+    /// Each source piece, uncoded. If all of them verify, so does every combination.
+    pub fn systematic(&self) -> impl Iterator<Item = Piece> {
         self.rows().enumerate().map(|(index, row)| Piece {
             coefficients: Coefficients::unit(index),
             pieces: self.pieces(),

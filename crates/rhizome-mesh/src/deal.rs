@@ -92,7 +92,7 @@ pub(crate) struct Deal {
 
 impl Deal {
     pub fn new(geometry: Geometry, spares: usize, is_first: bool) -> Deal {
-        let enough = geometry.sources() + spares.min(geometry.spares());
+        let enough = geometry.sources() + spares.min(geometry.parity_count());
         Deal {
             dealt: vec![None; geometry.generations()],
             sources: geometry.sources(),

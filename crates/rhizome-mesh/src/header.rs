@@ -52,7 +52,7 @@ impl Header {
         bytes.put_u64(self.previous);
         bytes.put_u32(self.geometry.block_len() as u32);
         bytes.put_u16(self.geometry.width() as u16);
-        bytes.put_u8(self.geometry.spares() as u8);
+        bytes.put_u8(self.geometry.parity_count() as u8);
         bytes.put_u32(self.pace.as_micros() as u32);
         bytes.put_slice(&self.generators);
         bytes.put_slice(&self.hash);
@@ -65,7 +65,7 @@ impl Header {
 fn parse_geometry(rest: &mut &[u8]) -> Result<Geometry, Malformed> {
     let (len, width, spares) = (rest.try_get_u32()?, rest.try_get_u16()?, rest.try_get_u8()?);
     let geometry = Geometry::new(len as usize, width.into());
-    geometry.and_then(|geometry| geometry.with_spares(spares.into())).map_err(|_| Malformed)
+    geometry.and_then(|geometry| geometry.with_parity(spares.into())).map_err(|_| Malformed)
 }
 
 fn digest(body: &[u8]) -> [u8; 32] {

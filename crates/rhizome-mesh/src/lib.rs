@@ -47,7 +47,7 @@ pub use job::{Allowance, Done, Job, Work};
 pub use manifest::{Binding, Manifest};
 pub use mesh::{Mesh, Outgoing, Transmit};
 pub use report::{Confirmation, Counters, NotReady, PeerStatus, PublishError, Status};
-pub use rhizome_codec::prepare_spares;
+pub use rhizome_codec::prepare_parity;
 pub use rhizome_link::{PeerId, Time};
 pub use roster::{
     Member, MemberFault, Owner, Roster, RosterError, Rotation, Schedule, Seat, SuccessionError,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use rhizome_codec::{Geometry, Share, make_spares};
+use rhizome_codec::{Geometry, Share, make_parity};
 use rhizome_mesh::wire::{Advert, Entry, Frame, Have, Holdings, LANES, PieceHead, Receipt, Status};
 use rhizome_mesh::{Header, Identity, Manifest, Ristretto, SignedHeader};
 
@@ -15,7 +15,7 @@ fn producer() -> Identity {
 }
 
 fn geometry(len: usize, spares: usize) -> Geometry {
-    Geometry::new(len, 42).and_then(|it| it.with_spares(spares)).expect("a valid geometry")
+    Geometry::new(len, 42).and_then(|it| it.with_parity(spares)).expect("a valid geometry")
 }
 
 fn header() -> SignedHeader {
@@ -92,18 +92,18 @@ fn spares_are_as_the_document_says() {
         note: vec![generation as u8; 96],
     };
     let sources: Vec<_> = (0..geometry.sources()).map(share).collect();
-    let hash = blake3::hash(&make_spares(geometry, &sources).unwrap().concat());
+    let hash = blake3::hash(&make_parity(geometry, &sources).unwrap().concat());
     assert!(PROTOCOL.contains(&*hash.to_hex()), "docs/protocol.md lacks {hash}");
 }
 
 #[test]
 fn a_header_with_more_spares_than_it_may_have_is_malformed() {
-    let with_spares = |spares| {
+    let with_parity = |spares| {
         let mut bytes = header().as_bytes().to_vec();
         assert_eq!(std::mem::replace(&mut bytes[86], spares), 15);
         SignedHeader::parse(&bytes).is_ok()
     };
-    assert_eq!([0, 64, 65, 255].map(with_spares), [true, true, false, false]);
+    assert_eq!([0, 64, 65, 255].map(with_parity), [true, true, false, false]);
 }
 
 #[test]

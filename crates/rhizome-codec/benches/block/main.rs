@@ -4,9 +4,9 @@
 //! of several runs, taken in turns so that a busy spell on the machine hits all contenders alike.
 
 mod baseline;
-mod mixing;
+mod parity;
+mod recoding;
 mod relay;
-mod spares;
 mod units;
 
 use std::error::Error;
@@ -87,8 +87,8 @@ fn main() -> Outcome {
         ("relay", relay_against_rlnc),
         ("sizes", other_sizes),
         ("commit", commit_against_multiscalar),
-        ("mixing", mixing::report),
-        ("spares", spares::report),
+        ("recoding", recoding::report),
+        ("parity", parity::report),
         ("units", units::report),
     ];
     for (name, part) in parts {

@@ -28,7 +28,7 @@ struct Datagram {
     bytes: Vec<u8>,
 }
 
-/// The datagrams of each check: dense pieces, mixed by the producer and again by one relay.
+/// The datagrams of each check: dense pieces, recoded by the producer and again by one relay.
 pub struct Traffic(Vec<Vec<Datagram>>);
 
 impl Traffic {
@@ -115,7 +115,8 @@ impl fmt::Display for Times {
     }
 }
 
-/// Relays the block once. Every piece sent is a dense mix of a full rank, which is the dearest kind.
+/// Relays the block once. Every piece sent is a dense combination of a full rank, which is the
+/// dearest kind.
 pub fn run(block: &Block, traffic: &Traffic, rng: &mut StdRng) -> Outcome<Times> {
     let (width, mut times, mut wire) = (block.width, Times::default(), Vec::new());
     let commitments: Vec<_> = timed(&mut times.decompress, || {
@@ -172,15 +173,18 @@ pub fn run(block: &Block, traffic: &Traffic, rng: &mut StdRng) -> Outcome<Times>
 
 /// Replaces `wire` with fresh pieces, as a node makes them.
 fn write_run(held: &Recoder, count: usize, width: usize, wire: &mut Vec<u8>, rng: &mut StdRng) {
-    let mixes: Vec<_> = (0..count).filter_map(|_| held.draw(rng)).collect();
+    let combinations: Vec<_> = (0..count).filter_map(|_| held.draw(rng)).collect();
     wire.clear();
-    for mix in &mixes {
-        mix.coefficients.write(held.len(), BURST_BITS, wire);
+    for combination in &combinations {
+        combination.coefficients.write(held.len(), BURST_BITS, wire);
         wire.resize(wire.len() + payload_len(width), 0);
     }
     let start = Coefficients::encoded_len(held.len(), BURST_BITS);
     let pieces = wire.chunks_mut(Piece::encoded_len(held.len(), width, BURST_BITS));
-    held.write_payloads(&mixes, &mut pieces.map(|piece| &mut piece[start..]).collect::<Vec<_>>());
+    held.write_payloads(
+        &combinations,
+        &mut pieces.map(|piece| &mut piece[start..]).collect::<Vec<_>>(),
+    );
 }
 
 /// One coefficient width for a whole burst, as when it is sent with segmentation offload.

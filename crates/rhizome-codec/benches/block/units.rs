@@ -60,18 +60,19 @@ pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
     let mut run = vec![0; 32 * payload_len(width)];
     for count in [1, 8, 32] {
         row(&format!("Source::write_payloads, a run of {count}"), 1, |g| {
-            let mixes: Vec<_> = (0..count).map(|_| Mix::of_source(32, rng)).collect();
+            let combinations: Vec<_> =
+                (0..count).map(|_| Combination::of_source(32, rng)).collect();
             let mut payloads: Vec<_> = run.chunks_mut(payload_len(width)).take(count).collect();
-            Source::write_payloads(block.bytes(g), 32, width, &mixes, &mut payloads);
+            Source::write_payloads(block.bytes(g), 32, width, &combinations, &mut payloads);
         });
     }
     for rank in [4, 16, 32] {
         let mut partial = Recoder::new();
         held[0].rows()[..rank].iter().for_each(|row| partial.push(row.clone()));
         row(&format!("Recoder::write_payloads, {rank} of rank {rank}"), 1, |_| {
-            let mixes: Vec<_> = (0..rank).filter_map(|_| partial.draw(rng)).collect();
+            let combinations: Vec<_> = (0..rank).filter_map(|_| partial.draw(rng)).collect();
             let mut payloads: Vec<_> = run.chunks_mut(payload_len(width)).take(rank).collect();
-            partial.write_payloads(&mixes, &mut payloads);
+            partial.write_payloads(&combinations, &mut payloads);
         });
     }
     row("Piece::parse", 32, |_| repeat(32, || Piece::parse(&wire, 32, width)));
@@ -86,11 +87,11 @@ pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
         assert!(rows[g].iter().any(|row| rank.insert(row) && rank.is_full()));
     });
     for rank in [2, 16, 32] {
-        row(&format!("Mix::draw at rank {rank}"), 32, |g| {
-            repeat(32, || Mix::draw(&rows[g][..rank], rng))
+        row(&format!("Combination::draw at rank {rank}"), 32, |g| {
+            repeat(32, || Combination::draw(&rows[g][..rank], rng))
         });
     }
-    row("Mix::of_source", 32, |_| repeat(32, || Mix::of_source(32, rng)));
+    row("Combination::of_source", 32, |_| repeat(32, || Combination::of_source(32, rng)));
     row("Coefficients::write and parse", 32, |g| {
         for row in &rows[g][..32] {
             wire.clear();

@@ -39,7 +39,8 @@ pub(super) struct Tableau {
 }
 
 impl Tableau {
-    /// Makes all the exchanges that it can. The smallest rows go first, since they cost the fewest bits.
+    /// Makes all the exchanges that it can. The smallest rows go first, since they cost the fewest
+    /// bits.
     pub fn new<'a>(rows: impl ExactSizeIterator<Item = &'a Coefficients>) -> Self {
         let size = rows.len();
         let mut tableau = Self {
@@ -155,7 +156,7 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
-    use crate::Mix;
+    use crate::Combination;
 
     /// Any unknowns, and the payloads that they give, must satisfy the tableau in exact integers.
     fn assert_exact(rows: &[Coefficients], rng: &mut StdRng) -> usize {
@@ -199,10 +200,11 @@ mod tests {
     }
 
     #[test]
-    fn mixes_of_a_source_leave_next_to_nothing_for_the_field() {
+    fn combinations_of_a_source_leave_next_to_nothing_for_the_field() {
         let rng = &mut StdRng::seed_from_u64(2);
         for _ in 0..100 {
-            let rows: Vec<_> = (0..32).map(|_| Mix::of_source(32, rng).coefficients).collect();
+            let rows: Vec<_> =
+                (0..32).map(|_| Combination::of_source(32, rng).coefficients).collect();
             assert!(assert_exact(&rows, rng) >= 28);
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! `A` holds small integers, and a product with one of those costs a fifth of one between field
 //! elements. So [`exchange`] inverts as much of `A` as it can in exact integers, which is nearly
-//! all of it unless the rows have been mixed many times over. [`eliminate`] solves in the field for
+//! all of it unless the rows have been recoded many times over. [`eliminate`] solves in the field for
 //! the few unknowns that are left, and the rest follow from them.
 
 mod eliminate;
@@ -35,8 +35,8 @@ struct Scratch {
 /// Recovers a generation of `byte_len` bytes from as many independent rows as it has pieces. Further
 /// rows are ignored.
 ///
-/// It succeeds only if [`Source::from_bytes`](crate::Source::from_bytes) on the bytes gives the same source, so a node that
-/// encodes them again later sends pieces that still verify.
+/// It succeeds only if [`Source::from_bytes`](crate::Source::from_bytes) on the bytes gives the
+/// same source, so a node that encodes them again later sends pieces that still verify.
 pub fn decode(rows: &[VerifiedPiece], byte_len: usize) -> Result<Vec<u8>, DecodeError> {
     let (pieces, width) = rows.first().ok_or(DecodeError::TooFewRows)?.shape();
     let rows = rows.get(..pieces).ok_or(DecodeError::TooFewRows)?;

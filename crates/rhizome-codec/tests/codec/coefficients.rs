@@ -1,4 +1,4 @@
-//! Packing, rank and mixing: the part that needs no payload.
+//! Packing, rank and recoding: the part that needs no payload.
 
 use rand::RngExt;
 
@@ -52,12 +52,17 @@ fn rank_agrees_with_schoolbook_elimination_on_every_kernel() {
                 (rng.random_range(1..=16), [0.05, 0.2, 1.0][rng.random_range(0..3)]);
             let (mut rank, mut model, mut rows) = (Rank::new(pieces), Model::default(), Vec::new());
             for _ in 0..100 {
-                let dependent = Mix::draw(&rows, rng).filter(|_| rng.random_bool(0.4));
-                let row = dependent
-                    .map_or_else(|| random_row(pieces, bits, density, rng), |mix| mix.coefficients);
+                let dependent = Combination::draw(&rows, rng).filter(|_| rng.random_bool(0.4));
+                let row = dependent.map_or_else(
+                    || random_row(pieces, bits, density, rng),
+                    |combination| combination.coefficients,
+                );
                 let innovative = rank.insert(&row);
                 assert_eq!(innovative, model.insert(&row), "{kernel:?}");
-                assert!(!(innovative && dependent.is_some()), "a mix of known rows was called new");
+                assert!(
+                    !(innovative && dependent.is_some()),
+                    "a combination of known rows was called new"
+                );
                 assert_eq!((rank.rank(), rank.is_full()), (model.0.len(), model.0.len() == pieces));
                 rows.extend(innovative.then_some(row));
             }
@@ -74,7 +79,7 @@ fn a_mix_is_exactly_the_sum_that_it_states_and_never_zero() {
             let (count, pieces, bits) =
                 (rng.random_range(0..=32), rng.random_range(1..=32), rng.random_range(1..=16));
             let rows: Vec<_> = (0..count).map(|_| random_row(pieces, bits, 0.8, rng)).collect();
-            let Some(mix) = Mix::draw(&rows, rng) else {
+            let Some(combination) = Combination::draw(&rows, rng) else {
                 assert!(
                     rows.iter().all(|row| *row == coefficients(&[])),
                     "there was something to send"
@@ -85,11 +90,11 @@ fn a_mix_is_exactly_the_sum_that_it_states_and_never_zero() {
                 i32::from(row.as_array()[j]) * i32::from(times)
             };
             let sum = std::array::from_fn(|j| {
-                rows.iter().zip(&mix.multipliers).map(|t| term(t, j)).sum()
+                rows.iter().zip(&combination.multipliers).map(|t| term(t, j)).sum()
             });
-            assert_eq!(mix.coefficients.as_array().map(i32::from), sum);
+            assert_eq!(combination.coefficients.as_array().map(i32::from), sum);
             assert_ne!(sum, [0; 32]);
-            assert!(mix.multipliers[count..].iter().all(|&times| times == 0));
+            assert!(combination.multipliers[count..].iter().all(|&times| times == 0));
         }
     }
 }
@@ -100,10 +105,10 @@ fn a_receiver_that_lacks_only_the_newest_row_gets_it_from_any_mix() {
     for _ in 0..100 {
         let (mut sender, mut receiver, mut rows) = (Rank::new(32), Rank::new(32), Vec::new());
         while !sender.is_full() {
-            let row = Mix::of_source(32, rng).coefficients;
+            let row = Combination::of_source(32, rng).coefficients;
             if sender.insert(&row) {
                 rows.push(row);
-                assert!(receiver.insert(&Mix::draw(&rows, rng).unwrap().coefficients));
+                assert!(receiver.insert(&Combination::draw(&rows, rng).unwrap().coefficients));
             }
         }
     }
@@ -117,16 +122,16 @@ fn a_few_mixes_of_a_few_rows_are_nearly_always_independent() {
     for (count, from_source) in
         [(1, false), (2, false), (3, false), (1, true), (2, true), (5, true), (12, true)]
     {
-        let mut mix = || {
+        let mut combination = || {
             if from_source {
-                Some(Mix::of_source(count, rng))
+                Some(Combination::of_source(count, rng))
             } else {
-                Mix::draw(&units[..count], rng)
+                Combination::draw(&units[..count], rng)
             }
         };
         let falls_short = |_: &u32| {
             let mut rank = Rank::new(count);
-            !(0..count).all(|_| rank.insert(&mix().unwrap().coefficients))
+            !(0..count).all(|_| rank.insert(&combination().unwrap().coefficients))
         };
         let short = (0..2000).filter(falls_short).count();
         assert!(short < 200, "{short} of 2,000 at rank {count}");

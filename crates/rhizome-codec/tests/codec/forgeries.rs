@@ -76,7 +76,7 @@ fn the_right_payload_with_wrong_coefficients_is_caught() {
 fn errors_that_cancel_are_caught_from_one_sender_or_two() {
     let rng = &mut rng(3);
     let generation = Generation::random(32, WIDTH, rng);
-    let [a, b] = [(); 2].map(|()| Mix::of_source(32, rng).coefficients);
+    let [a, b] = [(); 2].map(|()| Combination::of_source(32, rng).coefficients);
     let error = Scalar::from_bytes_mod_order(rng.random());
     let opposite = [spoiled(&generation, &a, error), spoiled(&generation, &b, -error)];
     let swapped = [
@@ -96,7 +96,7 @@ fn errors_that_cancel_are_caught_from_one_sender_or_two() {
 fn pieces_of_another_generation_are_caught() {
     let rng = &mut rng(4);
     let [ours, theirs, shorter] = [32, 32, 31].map(|pieces| Generation::random(pieces, WIDTH, rng));
-    let same = Mix::of_source(32, rng).coefficients;
+    let same = Combination::of_source(32, rng).coefficients;
     // Each piece is valid for the other's generation, so the two would pass if generations were pooled.
     let claims = vec![ours.claim(0, theirs.piece(&same)), theirs.claim(1, ours.piece(&same))];
     assert_eq!(judge(&ours.generators, claims, rng), "II");
@@ -125,10 +125,12 @@ fn a_batch_across_generations_names_the_first_bad_piece_of_each_bad_sender_and_n
         for _ in 0..80 {
             let (generation, sender) =
                 (&generations[rng.random_range(0..3)], rng.random_range(0..4));
-            let mix = Mix::of_source(generation.source.pieces(), rng).coefficients;
+            let combination = Combination::of_source(generation.source.pieces(), rng).coefficients;
             let forged = sender != 0 && rng.random_bool(bad_share);
-            claims
-                .push(generation.claim(sender, spoiled(generation, &mix, u8::from(forged).into())));
+            claims.push(
+                generation
+                    .claim(sender, spoiled(generation, &combination, u8::from(forged).into())),
+            );
             bad.push((sender, forged));
         }
         let expected =
@@ -157,9 +159,9 @@ fn whoever_knows_the_logarithms_can_forge_and_a_decoded_source_exposes_it() {
         generation.rows.iter().flat_map(|row| point(row[0] + two * row[1])).collect();
     generation.commitments = Commitments::parse(&commitments).unwrap();
 
-    let mix = coefficients(&[1, 1]);
-    let honest = generation.payload(&mix);
-    let forged = generation.assemble(&mix, &[honest[0] + two, honest[1] - Scalar::ONE]);
+    let combination = coefficients(&[1, 1]);
+    let honest = generation.payload(&combination);
+    let forged = generation.assemble(&combination, &[honest[0] + two, honest[1] - Scalar::ONE]);
     assert!(!generation.source.matches(&forged));
     assert_eq!(judge(&generation.generators, vec![generation.claim(0, forged)], rng), "v");
 }

@@ -3,8 +3,8 @@
 mod bad_input;
 mod coefficients;
 mod forgeries;
+mod parity;
 mod round_trips;
-mod spares;
 
 use curve25519_dalek::Scalar;
 use rand::rngs::StdRng;

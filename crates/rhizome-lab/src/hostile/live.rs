@@ -42,7 +42,7 @@ pub fn run_live(
     part: &Part,
     mut testimony: impl Write,
 ) -> io::Result<Infallible> {
-    rhizome_codec::prepare_spares();
+    rhizome_codec::prepare_parity();
     let peer = Peer::new(Time::ZERO, node.for_mesh(), Recovered::default(), rand::random(), part);
     let socket = UdpSocket::bind(node.listen)?;
     let udp = UdpSocketState::new((&socket).into())?;

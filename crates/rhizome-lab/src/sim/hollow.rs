@@ -9,7 +9,9 @@
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use rand::{CryptoRng, Rng};
-use rhizome_codec::{Coefficients, GENERATION_PIECES, Geometry, Mix, POINT_BYTES, payload_len};
+use rhizome_codec::{
+    Coefficients, Combination, GENERATION_PIECES, Geometry, POINT_BYTES, payload_len,
+};
 use rhizome_mesh::suite::{Claim, Shape, Share, Undecodable, Verdict};
 use rhizome_mesh::{Manifest, SignedHeader, Suite};
 
@@ -74,7 +76,7 @@ impl<const CHECKED: bool> LabSuite for Hollow<CHECKED> {
 
     fn encode(chunk: &Bytes, shape: Shape, count: usize, rng: &mut impl Rng) -> Vec<HollowPiece> {
         let (generation, pieces) = (i64::from(number(chunk)), shape.pieces as u8);
-        let mixes = (0..count).map(|_| Mix::of_source(shape.pieces, rng).coefficients);
+        let mixes = (0..count).map(|_| Combination::of_source(shape.pieces, rng).coefficients);
         let piece = |coefficients| HollowPiece {
             coefficients,
             payload: generation * weigh(&coefficients),
@@ -202,14 +204,14 @@ impl<const CHECKED: bool> Suite for Hollow<CHECKED> {
         &row.coefficients
     }
 
-    fn draw(rows: &Vec<HollowPiece>, rng: &mut impl Rng) -> Option<Mix> {
+    fn draw(rows: &Vec<HollowPiece>, rng: &mut impl Rng) -> Option<Combination> {
         let first = rows.first()?;
         let all: [_; GENERATION_PIECES] =
             std::array::from_fn(|row| rows.get(row).unwrap_or(first).coefficients);
-        Mix::draw(&all[..rows.len().min(GENERATION_PIECES)], rng)
+        Combination::draw(&all[..rows.len().min(GENERATION_PIECES)], rng)
     }
 
-    fn mix_rows(rows: &Vec<HollowPiece>, mixes: &[Mix], payloads: &mut [&mut [u8]]) {
+    fn mix_rows(rows: &Vec<HollowPiece>, mixes: &[Combination], payloads: &mut [&mut [u8]]) {
         for (mix, payload) in mixes.iter().zip(payloads) {
             let terms = rows.iter().zip(mix.multipliers);
             let terms = terms.map(|(row, multiplier)| row.payload.wrapping_mul(multiplier.into()));
@@ -217,7 +219,7 @@ impl<const CHECKED: bool> Suite for Hollow<CHECKED> {
         }
     }
 
-    fn mix_chunk(chunk: &Bytes, _: Shape, mixes: &[Mix], payloads: &mut [&mut [u8]]) {
+    fn mix_chunk(chunk: &Bytes, _: Shape, mixes: &[Combination], payloads: &mut [&mut [u8]]) {
         for (mix, payload) in mixes.iter().zip(payloads) {
             let mixed = i64::from(number(chunk)) * weigh(&mix.coefficients);
             payload.copy_from_slice(&mixed.to_le_bytes());
@@ -236,7 +238,7 @@ impl<const CHECKED: bool> Suite for Hollow<CHECKED> {
     }
 
     /// The spares go on counting.
-    fn make_spares(geometry: Geometry, sources: &[Share]) -> Vec<Bytes> {
+    fn make_parity(geometry: Geometry, sources: &[Share]) -> Vec<Bytes> {
         let spare = |generation| Self::chunk(&sources[0].chunk, geometry, generation);
         (geometry.sources()..geometry.generations()).map(spare).collect()
     }
@@ -258,7 +260,7 @@ impl<const CHECKED: bool> Suite for Hollow<CHECKED> {
     }
 
     /// With one word to a generation, one piece settles it.
-    fn unmixed(chunk: &Bytes, shape: Shape) -> Vec<HollowPiece> {
+    fn systematic(chunk: &Bytes, shape: Shape) -> Vec<HollowPiece> {
         let coefficients = Coefficients::unit(0);
         let payload = i64::from(number(chunk)) * weigh(&coefficients);
         vec![HollowPiece { coefficients, payload, pieces: shape.pieces as u8 }]

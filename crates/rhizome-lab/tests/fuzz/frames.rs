@@ -34,7 +34,7 @@ pub fn spares<S: LabSuite>(header: &SignedHeader, bytes: &Bytes, noted: &Bytes) 
         chunk: S::chunk(bytes, geometry, source),
         note: Part::new::<S>(header, noted, source).manifest.bytes().clone(),
     };
-    S::make_spares(geometry, &(0..geometry.sources()).map(share).collect::<Vec<_>>())
+    S::make_parity(geometry, &(0..geometry.sources()).map(share).collect::<Vec<_>>())
 }
 
 /// One generation of a block, and its manifest.

@@ -109,13 +109,13 @@ impl<S: LabSuite> Script<'_, S> {
     }
 
     /// Signs any header at all, and perhaps a hash that no bytes have.
-    fn sign_header(&mut self, bits: u8, with_spares: bool) {
+    fn sign_header(&mut self, bits: u8, with_parity: bool) {
         let (producer, height) = (HONEST + self.which, self.height());
-        let size = self.size() + if with_spares { LEAST_WITH_SPARES } else { 0 };
+        let size = self.size() + if with_parity { LEAST_WITH_SPARES } else { 0 };
         let (honest, bytes) = draft::<S>(producer, height, size);
-        let spares = if with_spares { honest.geometry.most_spares() } else { 0 };
+        let spares = if with_parity { honest.geometry.max_parity() } else { 0 };
         let header = Header {
-            geometry: honest.geometry.with_spares(spares).expect("no more than the most"),
+            geometry: honest.geometry.with_parity(spares).expect("no more than the most"),
             previous: self.height().min(honest.previous),
             pace: Duration::from_micros(u64::from(u32::MAX) >> (bits & 0x3f)),
             hash: if bits & 0x80 == 0 { honest.hash } else { [0; 32] },

@@ -25,7 +25,7 @@ struct Scene {
 impl Scene {
     fn new() -> Scene {
         let (header, bytes) = draft::<S>(HONEST, 1, 150_000);
-        let geometry = header.geometry.with_spares(1).expect("room for a spare");
+        let geometry = header.geometry.with_parity(1).expect("room for a spare");
         let header = Header { geometry, ..header }.sign::<S>(&IDENTITIES[HONEST]);
         let mut other = bytes.to_vec();
         other[geometry.bytes(MISSING).start + 20_000] ^= 1;

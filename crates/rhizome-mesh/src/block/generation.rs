@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::Rng;
-use rhizome_codec::{Coefficients, Mix, Rank};
+use rhizome_codec::{Coefficients, Combination, Rank};
 use rhizome_link::Time;
 
 use crate::job::Opened;
@@ -157,24 +157,24 @@ impl<S: Suite> Generation<S> {
     }
 
     /// Chooses fresh mixes, and says how many of them take in several rows below full rank.
-    pub fn draw(&self, count: usize, rng: &mut impl Rng) -> (Vec<Mix>, usize) {
+    pub fn draw(&self, count: usize, rng: &mut impl Rng) -> (Vec<Combination>, usize) {
         match &self.stock {
             Stock::Empty => (Vec::new(), 0),
             Stock::Decoded(_) => {
-                ((0..count).map(|_| Mix::of_source(self.shape.pieces, rng)).collect(), 0)
+                ((0..count).map(|_| Combination::of_source(self.shape.pieces, rng)).collect(), 0)
             }
             Stock::Partial(rows) => {
                 let mut mixes = Vec::with_capacity(count);
                 mixes.extend((0..count).map_while(|_| S::draw(&rows.proven, rng)));
                 let early = self.proven_rank() < self.shape.pieces;
-                let combined = mixes.iter().filter(|mix| early && mix.rows_mixed() > 1).count();
+                let combined = mixes.iter().filter(|mix| early && mix.rows_combined() > 1).count();
                 (mixes, combined)
             }
         }
     }
 
     /// Writes the payloads of the mixes that were just drawn.
-    pub fn mix(&self, mixes: &[Mix], payloads: &mut [&mut [u8]]) {
+    pub fn mix(&self, mixes: &[Combination], payloads: &mut [&mut [u8]]) {
         match &self.stock {
             Stock::Empty => {}
             Stock::Decoded(chunk) => S::mix_chunk(chunk, self.shape, mixes, payloads),

@@ -11,8 +11,8 @@ impl<S: Suite> Transfer<S> {
     /// How many generations, from the first, are worth ordering. Spares only save time, and are
     /// not stored.
     pub fn orderable(&self, now: Time) -> usize {
-        let with_spares = self.age(now).is_some() && self.spares != Spares::False;
-        if with_spares { self.generations.len() } else { self.sources }
+        let with_parity = self.age(now).is_some() && self.spares != Spares::False;
+        if with_parity { self.generations.len() } else { self.sources }
     }
 
     /// Whether its orders for a generation stand. A node that has enough can work out any source

@@ -172,7 +172,7 @@ impl<S: Suite> Job<S> {
                 Outcome::Decoded { block, generation, chunk: S::decode(&rows, shape) }
             }
             Task::Spares { block, geometry, sources } => {
-                Outcome::Spares { block, spares: S::make_spares(geometry, &sources) }
+                Outcome::Spares { block, spares: S::make_parity(geometry, &sources) }
             }
             Task::Restore(restore) => {
                 Outcome::Restored { block: restore.block, found: restore.run() }

@@ -41,7 +41,8 @@ impl<S: Suite> Restore<S> {
         let mut claims = Vec::new();
         for Restored { generation, opened, chunk } in &found {
             let commitments = opened.commitments.as_deref()?;
-            let pieces = S::unmixed(chunk, Shape::of(self.header.fields().geometry, *generation));
+            let pieces =
+                S::systematic(chunk, Shape::of(self.header.fields().geometry, *generation));
             claims.extend(pieces.into_iter().map(|piece| Claim { sender: 0, commitments, piece }));
         }
         let verdicts = S::verify(self.generators.get()?, claims, &mut StdRng::from_seed(self.seed));

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use rhizome_codec::{Coefficients, Mix, payload_len};
+use rhizome_codec::{Coefficients, Combination, payload_len};
 use rhizome_link::{BULK_OVERHEAD, CONTROL_OVERHEAD, Class, PeerId, Time};
 
 use super::{Mesh, find, supplier};
@@ -215,7 +215,7 @@ fn manifest_frame<S: Suite>(block: &Transfer<S>, generation: usize) -> Option<Ve
 fn piece_frames<S: Suite>(
     head: PieceHead,
     state: &Generation<S>,
-    mixes: &[Mix],
+    mixes: &[Combination],
 ) -> Option<Vec<u8>> {
     let bits = mixes.iter().map(|mix| mix.coefficients.bits()).max()?;
     let shape = state.shape;

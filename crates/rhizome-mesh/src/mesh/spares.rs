@@ -17,7 +17,7 @@ impl<S: Suite> Mesh<S> {
     pub(super) fn make_spares_if_ready(&mut self, id: BlockId) {
         let Some(block) = find(&mut self.blocks, id) else { return };
         let geometry = block.header.fields().geometry;
-        if geometry.spares() > 0 && block.decoded == geometry.sources() {
+        if geometry.parity_count() > 0 && block.decoded == geometry.sources() {
             let sources = block.generations.iter().filter_map(|state| state.share()).collect();
             self.tasks.push_back(Task::Spares { block: id, geometry, sources });
         }

@@ -9,7 +9,7 @@ mod ristretto;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use rand::{CryptoRng, Rng};
-use rhizome_codec::{Coefficients, Geometry, Mix};
+use rhizome_codec::{Coefficients, Combination, Geometry};
 
 pub use ristretto::Ristretto;
 
@@ -128,20 +128,20 @@ pub trait Suite: Sized + 'static {
     /// The mix that a row is.
     fn row_coefficients(row: &Self::Verified) -> &Coefficients;
     /// Chooses a fresh mix of the rows.
-    fn draw(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<Mix>;
+    fn draw(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<Combination>;
     /// Writes the payloads of these mixes of the rows. On the wire each follows its coefficients.
-    fn mix_rows(recoder: &Self::Recoder, mixes: &[Mix], payloads: &mut [&mut [u8]]);
+    fn mix_rows(recoder: &Self::Recoder, mixes: &[Combination], payloads: &mut [&mut [u8]]);
     /// The same for mixes of a chunk's source pieces.
-    fn mix_chunk(chunk: &Bytes, shape: Shape, mixes: &[Mix], payloads: &mut [&mut [u8]]);
+    fn mix_chunk(chunk: &Bytes, shape: Shape, mixes: &[Combination], payloads: &mut [&mut [u8]]);
     /// Recovers a chunk from a full set of rows.
     fn decode(rows: &[Self::Verified], shape: Shape) -> Result<Bytes, Undecodable>;
 
     /// The chunks of the spare generations.
-    fn make_spares(geometry: Geometry, sources: &[Share]) -> Vec<Bytes>;
+    fn make_parity(geometry: Geometry, sources: &[Share]) -> Vec<Bytes>;
     /// The source generations that `held` lacks, unchecked.
     fn restore(header: &SignedHeader, held: &[Option<Share>]) -> Option<Vec<(usize, Share)>>;
     /// Pieces of a chunk that all verify only if every mix of it would.
-    fn unmixed(chunk: &Bytes, shape: Shape) -> Vec<Self::Piece>;
+    fn systematic(chunk: &Bytes, shape: Shape) -> Vec<Self::Piece>;
 
     /// How many bytes shorter than a real piece this suite's are.
     fn omitted_from_piece(_shape: Shape) -> usize {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use rand::{CryptoRng, Rng};
 use rhizome_codec as codec;
-use rhizome_codec::{Coefficients, DecodeError, Geometry, Mix, POINT_BYTES, Source};
+use rhizome_codec::{Coefficients, Combination, DecodeError, Geometry, POINT_BYTES, Source};
 
 use super::{Claim, Shape, Share, Suite, Undecodable, Verdict};
 use crate::SignedHeader;
@@ -115,20 +115,20 @@ impl Suite for Ristretto {
         row.coefficients()
     }
 
-    fn draw(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<Mix> {
+    fn draw(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<Combination> {
         recoder.draw(rng)
     }
 
-    fn mix_rows(recoder: &Self::Recoder, mixes: &[Mix], payloads: &mut [&mut [u8]]) {
+    fn mix_rows(recoder: &Self::Recoder, mixes: &[Combination], payloads: &mut [&mut [u8]]) {
         recoder.write_payloads(mixes, payloads);
     }
 
-    fn mix_chunk(chunk: &Bytes, shape: Shape, mixes: &[Mix], payloads: &mut [&mut [u8]]) {
+    fn mix_chunk(chunk: &Bytes, shape: Shape, mixes: &[Combination], payloads: &mut [&mut [u8]]) {
         Source::write_payloads(chunk, shape.pieces, shape.width, mixes, payloads);
     }
 
-    fn make_spares(geometry: Geometry, sources: &[Share]) -> Vec<Bytes> {
-        let spares = codec::make_spares(geometry, sources).unwrap_or_default();
+    fn make_parity(geometry: Geometry, sources: &[Share]) -> Vec<Bytes> {
+        let spares = codec::make_parity(geometry, sources).unwrap_or_default();
         spares.into_iter().map(Bytes::from).collect()
     }
 
@@ -138,8 +138,8 @@ impl Suite for Ristretto {
         Some(restored.map(|(generation, restored)| (generation, share(restored))).collect())
     }
 
-    fn unmixed(chunk: &Bytes, shape: Shape) -> Vec<Self::Piece> {
-        source(chunk, shape).unmixed().collect()
+    fn systematic(chunk: &Bytes, shape: Shape) -> Vec<Self::Piece> {
+        source(chunk, shape).systematic().collect()
     }
 
     fn decode(rows: &[Self::Verified], shape: Shape) -> Result<Bytes, Undecodable> {

@@ -138,7 +138,7 @@ pub fn start(config: Config) -> Result<Arc<Shared>, StartError> {
     );
 
     let unchecked = found.held.iter().map(|header| header.height).collect();
-    rhizome_mesh::prepare_spares();
+    rhizome_mesh::prepare_parity();
     let mesh = Mesh::new(Time::ZERO, mesh_config, recovered(&store, found), rand::random())?;
 
     let (packets, mailbox) = mailbox().map_err(StartError::Threads)?;

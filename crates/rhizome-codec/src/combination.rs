@@ -18,25 +18,26 @@ const FEW_BITS: u8 = 8;
 /// When a source uses them, having no earlier growth to fear.
 const FEW_PIECES: RangeInclusive<usize> = 2..=12;
 
-/// The most that the magnitudes of a mix's multipliers add up to.
+/// The most that the magnitudes of a combination's multipliers add up to.
 pub(crate) const MAX_WEIGHT: usize = 4 * *FEW_PIECES.end();
 
 type Multipliers = [i16; GENERATION_PIECES];
 
 /// How much of each row to take, and the coefficients that result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Mix {
+pub struct Combination {
     /// One for each row, from −4 to 4.
     pub multipliers: [i16; GENERATION_PIECES],
     /// The result, which is never zero.
     pub coefficients: Coefficients,
 }
 
-impl Mix {
-    /// A random mix of up to 32 rows, given in order of arrival. `None` if there is nothing to mix.
+impl Combination {
+    /// A random combination of up to 32 rows, given in order of arrival. `None` if there is nothing
+    /// to combine.
     ///
     /// The last row always takes part, because it is the one that a receiver is surest to lack. The
-    /// exception is when rows are too large to add up: then fewer are mixed, down to a single one
+    /// exception is when rows are too large to add up: then fewer are combined, down to a single one
     /// picked at random, so that every dimension can still be sent.
     pub fn draw(rows: &[Coefficients], rng: &mut (impl Rng + ?Sized)) -> Option<Self> {
         let rows = &rows[..rows.len().min(GENERATION_PIECES)];
@@ -58,7 +59,7 @@ impl Mix {
         }
     }
 
-    /// A random mix of a generation's source pieces.
+    /// A random combination of a generation's source pieces.
     ///
     /// # Panics
     /// Unless `pieces` is 1 to 32.
@@ -71,7 +72,7 @@ impl Mix {
 
     /// How many rows take part.
     #[inline]
-    pub fn rows_mixed(&self) -> u32 {
+    pub fn rows_combined(&self) -> u32 {
         self.multipliers.iter().map(|&multiplier| u32::from(multiplier != 0)).sum()
     }
 
@@ -81,18 +82,19 @@ impl Mix {
         let others = (0..rows.len()).rev().filter(|&row| row != first);
         let mut order = std::iter::once(first).chain(others);
         let first = order.find(|&row| !rows[row].is_zero())?;
-        let mut mix = Self { multipliers: [0; GENERATION_PIECES], coefficients: rows[first] };
-        mix.multipliers[first] = 1;
+        let mut combination =
+            Self { multipliers: [0; GENERATION_PIECES], coefficients: rows[first] };
+        combination.multipliers[first] = 1;
         for row in order.filter(|&row| drawn[row] != 0) {
             for sign in [drawn[row].signum(), -drawn[row].signum()] {
-                let sum = sum_if_it_fits(&[mix.coefficients, rows[row]], &[1, sign]);
+                let sum = sum_if_it_fits(&[combination.coefficients, rows[row]], &[1, sign]);
                 if let Some(coefficients) = sum.filter(|sum| !sum.is_zero()) {
-                    (mix.coefficients, mix.multipliers[row]) = (coefficients, sign);
+                    (combination.coefficients, combination.multipliers[row]) = (coefficients, sign);
                     break;
                 }
             }
         }
-        Some(mix)
+        Some(combination)
     }
 }
 

@@ -1,4 +1,4 @@
-//! What spare generations cost the producer, and a node that finishes a block with them.
+//! What parity generations cost the producer, and a node that finishes a block with them.
 
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
@@ -6,11 +6,11 @@ use rhizome_codec::*;
 
 use crate::{BLOCK_LEN, Block, Outcome, timed};
 
-const SPARES: usize = 15;
+const PARITY: usize = 15;
 const RUNS: usize = 40;
 
 pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
-    let geometry = Geometry::new(BLOCK_LEN, block.width)?.with_spares(SPARES)?;
+    let geometry = Geometry::new(BLOCK_LEN, block.width)?.with_parity(PARITY)?;
     let source = |generation, chunk: &[u8]| {
         Source::from_bytes(chunk, geometry.pieces(generation), block.width)
     };
@@ -20,18 +20,20 @@ pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
     };
     let mut all: Vec<_> = (0..geometry.sources()).map(share).collect();
 
-    let (mut preparing, mut making, mut spares) = (0.0, f64::MAX, Vec::new());
-    timed(&mut preparing, prepare_spares);
+    let (mut preparing, mut making, mut parity) = (0.0, f64::MAX, Vec::new());
+    timed(&mut preparing, prepare_parity);
     for _ in 0..RUNS {
         let mut ms = 0.0;
-        spares = timed(&mut ms, || make_spares(geometry, &all))?;
+        parity = timed(&mut ms, || make_parity(geometry, &all))?;
         making = making.min(ms);
     }
-    all.extend(spares.into_iter().map(|chunk| Share { chunk, note: Vec::new() }));
-    println!("\n{SPARES} spares in ms: {making:.2} to make, after {preparing:.1} for the tables");
+    all.extend(parity.into_iter().map(|chunk| Share { chunk, note: Vec::new() }));
+    println!(
+        "\n{PARITY} parity generations in ms: {making:.2} to make, after {preparing:.1} for the tables"
+    );
 
     println!("{:>8}{:>10}{:>10}", "missing", "restore", "check");
-    for missing in [1, 4, 8, 12, SPARES] {
+    for missing in [1, 4, 8, 12, PARITY] {
         let (mut restoring, mut checking) = (f64::MAX, f64::MAX);
         for _ in 0..RUNS {
             let mut held: Vec<_> = all.iter().cloned().map(Some).collect();
@@ -46,7 +48,7 @@ pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
                 let mut claims = Vec::new();
                 for ((generation, share), commitments) in restored.iter().zip(&commitments) {
                     let claim = |piece| Claim { sender: 0, commitments, piece };
-                    claims.extend(source(*generation, &share.chunk).unmixed().map(claim));
+                    claims.extend(source(*generation, &share.chunk).systematic().map(claim));
                 }
                 verify(&block.generators, claims, rng)
             });

@@ -5,7 +5,7 @@
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use rhizome_codec::{Coefficients, GENERATION_PIECES, Mix, Rank};
+use rhizome_codec::{Coefficients, Combination, GENERATION_PIECES, Rank};
 
 use crate::{Block, Outcome, judge};
 
@@ -59,7 +59,7 @@ pub fn report(_: &Block, rng: &mut StdRng) -> Outcome {
 fn chain(relays: Relays, tally: &mut Tally, rng: &mut StdRng) -> Outcome {
     let (mut rank, mut rows) = (Rank::new(GENERATION_PIECES), Vec::new());
     while !rank.is_full() {
-        let row = Mix::of_source(GENERATION_PIECES, rng).coefficients;
+        let row = Combination::of_source(GENERATION_PIECES, rng).coefficients;
         rows.extend(rank.insert(&row).then_some(row));
     }
     for _ in 0..RELAYS {
@@ -85,19 +85,19 @@ fn hop(
         if rank.rank() == learnt || rng.random_bool(LOSS) {
             continue;
         }
-        let mix = if relays.decode && learnt == rows.len() {
-            Mix::of_source(learnt, rng)
+        let combination = if relays.decode && learnt == rows.len() {
+            Combination::of_source(learnt, rng)
         } else {
-            Mix::draw(&rows[..learnt], rng).ok_or("nothing to mix")?
+            Combination::draw(&rows[..learnt], rng).ok_or("nothing to combine")?
         };
         let last = rank.rank() + 1 == rows.len();
-        let innovative = rank.insert(&mix.coefficients);
-        received.extend(innovative.then_some(mix.coefficients));
+        let innovative = rank.insert(&combination.coefficients);
+        received.extend(innovative.then_some(combination.coefficients));
         tally.arrived += 1;
         tally.useless += u32::from(!innovative);
         tally.arrived_last += u32::from(last);
         tally.useless_last += u32::from(last && !innovative);
-        tally.bits += u32::from(mix.coefficients.bits());
+        tally.bits += u32::from(combination.coefficients.bits());
     }
     Ok(received)
 }

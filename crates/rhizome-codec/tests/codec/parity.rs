@@ -1,4 +1,4 @@
-//! Spare generations: any of a block's generations stand in for any others.
+//! Parity generations: any of a block's generations stand in for any others.
 
 use rand::RngExt;
 use rand::seq::index::sample;
@@ -16,10 +16,10 @@ struct Coded {
 
 impl Coded {
     /// A block of so many source generations, of which the last holds `last` bytes or is full.
-    fn new(width: usize, sources: usize, last: usize, spares: usize, rng: &mut StdRng) -> Coded {
+    fn new(width: usize, sources: usize, last: usize, parity: usize, rng: &mut StdRng) -> Coded {
         let full = 31 * (width * 63 / 2);
         let block = random_bytes((sources - 1) * full + last.min(full), rng);
-        let geometry = Geometry::new(block.len(), width).and_then(|it| it.with_spares(spares));
+        let geometry = Geometry::new(block.len(), width).and_then(|it| it.with_parity(parity));
         let geometry = geometry.expect("a valid geometry");
         assert_eq!(geometry.sources(), sources);
         let share = |generation| {
@@ -30,8 +30,8 @@ impl Coded {
             }
         };
         let mut all: Vec<_> = (0..sources).map(share).collect();
-        let spares = make_spares(geometry, &all).expect("sound sources");
-        all.extend(spares.into_iter().map(|chunk| Share { chunk, note: Vec::new() }));
+        let parity = make_parity(geometry, &all).expect("sound sources");
+        all.extend(parity.into_iter().map(|chunk| Share { chunk, note: Vec::new() }));
         Coded { geometry, all }
     }
 
@@ -74,7 +74,7 @@ fn blocks_of_any_width_and_ending_are_restored_with_their_notes() {
     for width in [35, 36, 37, 38, WIDTH, 139, MAX_WIDTH] {
         for last in [1, 4095, 4096, 4097, usize::MAX] {
             let coded = Coded::new(width, 10, last, 2, rng);
-            assert!((10..12).all(|spare| coded.geometry.pieces(spare) == GENERATION_PIECES));
+            assert!((10..12).all(|shard| coded.geometry.pieces(shard) == GENERATION_PIECES));
             assert!((0..12).all(|it| coded.geometry.chunk_len(it) == coded.all[it].chunk.len()));
             [[0, 9], [9, 10], [3, 11]].iter().for_each(|lost| coded.assert_restores(lost));
         }
@@ -82,28 +82,28 @@ fn blocks_of_any_width_and_ending_are_restored_with_their_notes() {
 }
 
 #[test]
-fn the_most_spares_stand_in_for_as_many_sources() {
+fn the_most_parity_stand_in_for_as_many_sources() {
     let rng = &mut rng(3);
-    for spares in [15, 17, MAX_SPARES] {
-        let coded = Coded::new(WIDTH, 205, rng.random_range(1..40_000), spares, rng);
-        coded.assert_restores(&sample(rng, 205, spares).into_vec());
-        coded.assert_restores(&sample(rng, 205 + spares, spares).into_vec());
+    for parity in [15, 17, MAX_PARITY] {
+        let coded = Coded::new(WIDTH, 205, rng.random_range(1..40_000), parity, rng);
+        coded.assert_restores(&sample(rng, 205, parity).into_vec());
+        coded.assert_restores(&sample(rng, 205 + parity, parity).into_vec());
     }
 }
 
 #[test]
-fn spares_and_what_is_restored_are_what_the_plain_code_gives_even_from_false_spares() {
+fn parity_and_what_is_restored_are_what_the_plain_code_gives_even_from_false_parity() {
     let rng = &mut rng(4);
     let mut coded = Coded::new(WIDTH, 30, 777, 5, rng);
     let shards: Vec<_> = (0..30).map(|source| coded.shard(source)).collect();
-    let spares: Vec<_> = coded.all[30..].iter().map(|spare| spare.chunk.clone()).collect();
-    assert!(reed_solomon_simd::encode(30, 5, &shards) == Ok(spares));
+    let parity: Vec<_> = coded.all[30..].iter().map(|shard| shard.chunk.clone()).collect();
+    assert!(reed_solomon_simd::encode(30, 5, &shards) == Ok(parity));
 
     let lost = [2, 16, 17, 30, 33];
     rng.fill_bytes(&mut coded.all[32].chunk[..20_000]);
     let sources = shards.iter().enumerate().filter(|(source, _)| !lost.contains(source));
-    let spares = [1, 2, 4].map(|spare| (spare, &coded.all[30 + spare].chunk));
-    let plain = reed_solomon_simd::decode(30, 5, sources, spares).unwrap();
+    let parity = [1, 2, 4].map(|shard| (shard, &coded.all[30 + shard].chunk));
+    let plain = reed_solomon_simd::decode(30, 5, sources, parity).unwrap();
     let restored = restore(coded.geometry, &coded.without(&lost)).unwrap();
     assert_eq!(restored.len(), 3);
     for (source, Share { chunk, .. }) in restored {
@@ -121,29 +121,29 @@ fn generations_that_do_not_fit_are_refused() {
         restore(geometry, &Coded { geometry, all }.without(&[4])).err()
     };
     assert_eq!(spoilt(|_| ()), None);
-    assert_eq!(spoilt(|all| all.truncate(11)), Some(SpareError::Shape));
-    assert_eq!(spoilt(|all| all.push(Share::default())), Some(SpareError::Shape));
-    assert_eq!(spoilt(|all| all[10].chunk.truncate(64)), Some(SpareError::Shape));
-    assert_eq!(spoilt(|all| all[10].chunk.push(0)), Some(SpareError::Shape));
-    assert_eq!(spoilt(|all| all[0].chunk.push(0)), Some(SpareError::Shape));
-    assert_eq!(spoilt(|all| all[0].note.resize(1323, 0)), Some(SpareError::Shape));
-    assert_eq!(spoilt(|all| all[10].chunk.fill(0xa5)), Some(SpareError::Inconsistent));
+    assert_eq!(spoilt(|all| all.truncate(11)), Some(ParityError::Shape));
+    assert_eq!(spoilt(|all| all.push(Share::default())), Some(ParityError::Shape));
+    assert_eq!(spoilt(|all| all[10].chunk.truncate(64)), Some(ParityError::Shape));
+    assert_eq!(spoilt(|all| all[10].chunk.push(0)), Some(ParityError::Shape));
+    assert_eq!(spoilt(|all| all[0].chunk.push(0)), Some(ParityError::Shape));
+    assert_eq!(spoilt(|all| all[0].note.resize(1323, 0)), Some(ParityError::Shape));
+    assert_eq!(spoilt(|all| all[10].chunk.fill(0xa5)), Some(ParityError::Inconsistent));
 
-    assert!(matches!(restore(geometry, &coded.without(&[0, 1, 11])), Err(SpareError::Code(_))));
-    assert!(matches!(make_spares(geometry, &coded.all[..9]), Err(SpareError::Code(_))));
-    assert_eq!(make_spares(geometry, &coded.all).err(), Some(SpareError::Shape));
-    let plain = geometry.with_spares(0).unwrap();
-    assert!(make_spares(plain, &coded.all[..plain.sources()]).is_err());
+    assert!(matches!(restore(geometry, &coded.without(&[0, 1, 11])), Err(ParityError::Code(_))));
+    assert!(matches!(make_parity(geometry, &coded.all[..9]), Err(ParityError::Code(_))));
+    assert_eq!(make_parity(geometry, &coded.all).err(), Some(ParityError::Shape));
+    let plain = geometry.with_parity(0).unwrap();
+    assert!(make_parity(plain, &coded.all[..plain.sources()]).is_err());
 }
 
 #[test]
-fn a_header_cannot_ask_for_spares_out_of_proportion() {
+fn a_header_cannot_ask_for_parity_out_of_proportion() {
     let most = |len, width| {
         let geometry = Geometry::new(len, width).unwrap();
-        let most = geometry.most_spares();
-        assert_eq!(geometry.with_spares(most + 1), Err(GeometryError::Spares(most + 1)));
-        geometry.with_spares(most).unwrap().spares()
+        let most = geometry.max_parity();
+        assert_eq!(geometry.with_parity(most + 1), Err(GeometryError::Parity(most + 1)));
+        geometry.with_parity(most).unwrap().parity_count()
     };
     assert_eq!([1, 3 * 42_304 - 1, 3 * 42_304].map(|len| most(len, WIDTH)), [0, 0, 1]);
-    assert_eq!([34, 35].map(|width| most(MAX_BLOCK_LEN, width)), [0, MAX_SPARES]);
+    assert_eq!([34, 35].map(|width| most(MAX_BLOCK_LEN, width)), [0, MAX_PARITY]);
 }
