@@ -264,6 +264,28 @@ fn false_spares_get_nobody_blamed_and_the_block_comes_without_them() {
 }
 
 #[test]
+fn a_feigned_round_trip_gets_no_honest_neighbour_expelled() {
+    let scenario = Scenario::parse(include_str!("../../../scenarios/attacks/deafener.toml"));
+    let small =
+        Scenario { nodes: 16, blocks: 3, block_sizes: vec![SMALL_BLOCK], ..scenario.unwrap() };
+    let played = survive(&small, Hollow);
+    assert_eq!(played.count("expelled"), 0);
+    let plain = play(&Scenario { groups: Vec::new(), ..small }, Hollow);
+    assert!(played.count("control_bytes") > 2 * plain.count("control_bytes"), "no duds spread");
+}
+
+#[test]
+#[ignore = "takes minutes; .ci/run includes it"]
+fn duds_at_the_target_load_evict_no_block_and_get_nobody_expelled() {
+    for scenario in [
+        include_str!("../../../scenarios/attacks/deafener.toml"),
+        include_str!("../../../scenarios/attacks/evictor.toml"),
+    ] {
+        assert_eq!(survive(&Scenario::parse(scenario).unwrap(), Hollow).count("expelled"), 0);
+    }
+}
+
+#[test]
 fn far_future_blocks_do_not_push_real_ones_out_of_the_window() {
     let small = attack("far-future", Full);
     let played = survive(&Scenario { blocks: 24, retain_blocks: 8, ..small }, Hollow);

@@ -57,7 +57,16 @@ impl Part {
     }
 
     pub fn of_chunk<S: LabSuite>(header: &SignedHeader, chunk: Bytes, generation: usize) -> Part {
-        let (geometry, identity) = (header.fields().geometry, producer_of(header));
+        Part::signed_by::<S>(producer_of(header), header, chunk, generation)
+    }
+
+    pub fn signed_by<S: LabSuite>(
+        identity: &Identity,
+        header: &SignedHeader,
+        chunk: Bytes,
+        generation: usize,
+    ) -> Part {
+        let geometry = header.fields().geometry;
         let trapdoor = S::trapdoor(&identity.trapdoor_seed(), geometry.width());
         let commitments = S::commit(&trapdoor, &chunk, Shape::of(geometry, generation));
         let manifest = Manifest::sign::<S>(identity, header, generation, commitments);

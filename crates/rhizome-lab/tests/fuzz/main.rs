@@ -2,6 +2,7 @@
 
 mod findings;
 mod frames;
+mod memory;
 mod mesh;
 #[path = "../../../../fuzz/replay.rs"]
 mod replay;

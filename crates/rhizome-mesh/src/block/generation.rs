@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::Rng;
-use rhizome_codec::{Coefficients, Combination, Rank};
+use rhizome_codec::{Coefficients, Combination, Rank, payload_len};
 use rhizome_link::Time;
 
 use crate::job::Opened;
@@ -12,6 +12,10 @@ use crate::peer::{Slot, SlotSet};
 use crate::suite::{Shape, Share};
 use crate::wire::Have;
 use crate::{Manifest, Suite};
+
+/// About what an opened manifest takes in memory, and the bookkeeping of an undecoded generation.
+const COMMITMENTS_BYTES: usize = 7 << 10;
+const ROWS_BYTES: usize = 4 << 10;
 
 pub(crate) struct Generation<S: Suite> {
     pub shape: Shape,
@@ -113,6 +117,13 @@ impl<S: Suite> Generation<S> {
             Stock::Partial(rows) => rows.rank.rank(),
             Stock::Decoded(_) => self.shape.pieces,
         }
+    }
+
+    /// About how many bytes it takes, counting pieces that are still to be checked.
+    pub fn memory(&self) -> usize {
+        let commitments = self.commitments.as_ref().map_or(0, |_| COMMITMENTS_BYTES);
+        let rows = if matches!(self.stock, Stock::Partial(_)) { ROWS_BYTES } else { 0 };
+        commitments + rows + self.rank() * payload_len(self.shape.width)
     }
 
     pub fn is_ordered_from(&self, slot: Slot) -> bool {

@@ -153,6 +153,11 @@ impl<S: Suite> Transfer<S> {
         self.sources
     }
 
+    /// About how many bytes it takes, for what has arrived of it.
+    pub fn memory(&self) -> usize {
+        self.generations.iter().map(Generation::memory).sum()
+    }
+
     /// How many more generations it needs.
     pub fn lacking(&self) -> usize {
         match self.spares {

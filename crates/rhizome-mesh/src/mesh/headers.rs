@@ -17,7 +17,8 @@ use crate::{Event, Header, SignedHeader, Suite};
 /// The most headers of one neighbour that workers check at once.
 const MAX_IN_CHECK: usize = 32;
 /// The most age that a live header is believed to have. An honest one crosses the world in less,
-/// and a false age would make everyone who hears it treat the block as stale.
+/// and a false age would make everyone who hears it treat the block as stale. The same holds for
+/// the time that it took from the neighbour, which can feign a long round trip.
 const MAX_AGE: Duration = Duration::from_millis(200);
 /// Until this long after a neighbour has left, its pieces may still be on their way.
 const PARTING_TAKES: Duration = Duration::from_millis(500);
@@ -42,8 +43,8 @@ impl<S: Suite> Mesh<S> {
     ) {
         let Some(peer) = self.peers.get(slot) else { return };
         let from = peer.id;
-        let born =
-            age.filter(|&age| age < LIVE_FOR).map(|age| now - (age.min(MAX_AGE) + peer.one_way()));
+        let way = peer.one_way().min(MAX_AGE);
+        let born = age.filter(|&age| age < LIVE_FOR).map(|age| now - (age.min(MAX_AGE) + way));
         let Ok(header) = SignedHeader::parse(bytes) else { return self.note_nonsense(now, from) };
         let height = header.height();
 

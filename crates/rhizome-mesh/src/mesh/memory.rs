@@ -11,7 +11,8 @@ use crate::catalogue::State;
 use crate::job::BlockId;
 use crate::{Event, SignedHeader, Suite};
 
-/// The most blocks in memory, and the most bytes of them, before the idlest makes room.
+/// The most blocks in memory, and the most bytes that they may take. Bytes are counted at each
+/// upkeep, so they can be over by what arrives between two.
 const MAX_BLOCKS: usize = 48;
 const MAX_BYTES: usize = 160 << 20;
 /// How long a stored block stays in memory after a neighbour last wanted any of it.
@@ -27,33 +28,42 @@ impl<S: Suite> Mesh<S> {
         header: SignedHeader,
     ) -> Option<&mut Transfer<S>> {
         let producer = self.committer_of(header.fields())?;
+        self.make_room(now, MAX_BLOCKS - 1);
+        self.attempts = self.attempts.wrapping_add(1);
+        let id = BlockId { height: header.height(), attempt: self.attempts };
+        Some(self.blocks.entry(id.height).or_insert(Transfer::new(now, id, header, producer)))
+    }
+
+    /// Closes blocks until at most `most` are left, and what has arrived of them fits in memory. The
+    /// length that a header claims costs its producer nothing, so it counts for nothing.
+    fn make_room(&mut self, now: Time, most: usize) {
         loop {
-            let bytes: usize = self.blocks.values().map(|block| block.header.block_len()).sum();
-            if self.blocks.len() < MAX_BLOCKS && bytes + header.block_len() <= MAX_BYTES {
-                break;
-            }
             let others = self
                 .blocks
                 .values()
                 .filter(|block| block.own.is_none() || block.stage == Stage::Stored);
+            let bytes: usize = others.clone().map(Transfer::memory).sum();
+            if self.blocks.len() <= most && bytes <= MAX_BYTES {
+                break;
+            }
             // The producer with the most makes room, so that its headers cannot oust another's block.
             let share = |producer| others.clone().filter(|it| it.producer == producer).count();
             // Likewise the neighbour that deals in the most stored blocks.
             let stored = others.clone().filter(|block| block.stage == Stage::Stored);
             let greed = |slot| stored.clone().filter(|it| it.dealings.get(slot).is_some()).count();
-            let idlest = others.clone().min_by_key(|block| {
-                let used_at = block.progress_at.max(block.wanted_at);
+            let first_to_go = others.clone().min_by_key(|block| {
                 let is_stored = block.stage == Stage::Stored;
                 let users = block.dealings.iter().filter(|_| is_stored);
                 let least_greed = users.map(|(slot, _)| greed(slot)).min().unwrap_or(usize::MAX);
-                (Reverse(share(block.producer)), !is_stored, Reverse(least_greed), used_at)
+                // One piece makes an unfinished block look busy, so those go by age. To oust one, an
+                // attacker has to fill the whole memory after it began.
+                let used_at = block.progress_at.max(block.wanted_at);
+                let since = if is_stored { used_at } else { block.opened_at };
+                (Reverse(share(block.producer)), !is_stored, Reverse(least_greed), since)
             });
-            let Some(idlest) = idlest else { break };
-            self.close_block(now, idlest.id.height);
+            let Some(block) = first_to_go else { break };
+            self.close_block(now, block.id.height);
         }
-        self.attempts = self.attempts.wrapping_add(1);
-        let id = BlockId { height: header.height(), attempt: self.attempts };
-        Some(self.blocks.entry(id.height).or_insert(Transfer::new(now, id, header, producer)))
     }
 
     /// Drops the pieces and blocks that have waited too long, and offers refused ones to the disk again.
@@ -80,6 +90,7 @@ impl<S: Suite> Mesh<S> {
         }
         closed.into_iter().for_each(|height| self.close_block(now, height));
         retried.into_iter().for_each(|height| self.store(height));
+        self.make_room(now, MAX_BLOCKS);
     }
 
     /// Lets go of what has left the window, and reports what was never delivered.
