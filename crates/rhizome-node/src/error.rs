@@ -69,6 +69,14 @@ pub enum PublishError {
     /// The height lies behind the newest, so the node cannot rule out that it was signed before.
     #[error("the network has moved past this height")]
     TooOld,
+    /// The height is more than [`Node::MAX_STEP`](crate::Node::MAX_STEP) above the last known one.
+    #[error(
+        "this height is far above the last known one, {previous}, and no lower one could ever be signed after it; say so if the leap is meant"
+    )]
+    Leap {
+        /// The highest known height below it, or 0.
+        previous: u64,
+    },
     /// The node cannot yet rule out that the height was signed before.
     #[error("not ready to sign: {0}")]
     NotReady(NotReady),

@@ -53,6 +53,10 @@ pub struct Deliveries {
 }
 
 impl Node {
+    /// How far above the last known height [`publish`](Self::publish) signs. That leaves room for
+    /// rounds or authors in a height's low bits, and catches a time or a hash that is taken for one.
+    pub const MAX_STEP: u64 = 1 << 20;
+
     /// Opens the data directory, binds the UDP socket and starts looking for neighbours.
     pub fn start(config: Config) -> Result<Self, StartError> {
         config.check()?;
@@ -71,7 +75,18 @@ impl Node {
         height: u64,
         bytes: impl Into<Bytes>,
     ) -> Result<Published, PublishError> {
-        let published = self.sign(height, bytes.into()).await?;
+        let published = self.sign(height, bytes.into(), false).await?;
+        self.confirm(height).await.map(|()| published)
+    }
+
+    /// Like [`publish`](Self::publish), however far above the last known height this one is, as at
+    /// the start of an epoch. There is no way back: this key never signs a lower height again.
+    pub async fn publish_leap(
+        &self,
+        height: u64,
+        bytes: impl Into<Bytes>,
+    ) -> Result<Published, PublishError> {
+        let published = self.sign(height, bytes.into(), true).await?;
         self.confirm(height).await.map(|()| published)
     }
 
@@ -87,11 +102,21 @@ impl Node {
     }
 
     /// The first half, after which the block is on this disk and on its way.
-    pub(crate) async fn sign(&self, height: u64, bytes: Bytes) -> Result<Published, PublishError> {
+    pub(crate) async fn sign(
+        &self,
+        height: u64,
+        bytes: Bytes,
+        may_leap: bool,
+    ) -> Result<Published, PublishError> {
         let size = bytes.len();
         let _turn = self.0.calls.acquire().await;
         let (reply, answer) = oneshot::channel();
-        self.0.shared.packets.send(Message::Publish { height, bytes: bytes.clone(), reply });
+        self.0.shared.packets.send(Message::Publish {
+            height,
+            bytes: bytes.clone(),
+            may_leap,
+            reply,
+        });
         match answer.await.map_err(|_| Stopped)?? {
             Outcome::Signed { hash } => Ok(Published { height, hash, size, is_new: true }),
             Outcome::Taken { hash } if blake3::hash(&bytes) == hash => {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rhizome_mesh::{Counters, PeerStatus, Time};
 use serde::Serialize;
 
+use crate::Node;
 use crate::runtime::{Driver, SocketCounters, Vitals};
 
 /// What a node holds, and how it is doing.
@@ -27,6 +28,8 @@ pub struct Status {
     pub members: usize,
     /// Whether the roster lets it sign blocks.
     pub producer: bool,
+    /// Why it cannot sign what its client asks for, if waiting will not help.
+    pub signing_error: Option<String>,
     /// Seconds since it started.
     pub uptime_s: u64,
     /// Whether it has neighbours, has caught up and can store blocks.
@@ -113,6 +116,7 @@ impl Status {
             roster_error: driver.roster_error.clone(),
             members: roster.len(),
             producer: roster.find(&driver.key).is_some_and(|id| roster.member(id).producer),
+            signing_error: signing_error(driver),
             uptime_s: driver.started.elapsed().as_secs(),
             ready: reason.is_none(),
             reason: reason.map(|reason| reason.to_string()),
@@ -130,6 +134,20 @@ impl Status {
             last_block_s: vitals.last_stored.map(seconds_since),
             last_foreign_header_s: vitals.last_foreign_header.map(seconds_since),
         }
+    }
+}
+
+fn signing_error(driver: &Driver) -> Option<String> {
+    match (driver.mesh.newest_signed(), driver.vitals.refused_height) {
+        (Some(signed), _) if u64::MAX - signed < Node::MAX_STEP => {
+            Some(format!("it has signed height {signed}, and has next to no height left"))
+        }
+        (Some(signed), Some(refused)) if refused < signed => {
+            Some(format!("it refused to sign height {refused}, having signed {signed}"))
+        }
+        (_, refused) => refused.map(|refused| {
+            format!("it refused to sign height {refused}, which the network has moved past")
+        }),
     }
 }
 

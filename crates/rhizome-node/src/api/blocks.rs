@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
-use axum::extract::{Path, State};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures_util::StreamExt;
+use serde::Deserialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -26,6 +28,12 @@ const READ_BACK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Bounds the bytes of the blocks that are on their way from or to clients.
 pub struct Room(Arc<Semaphore>);
+
+#[derive(Deserialize)]
+pub struct PutOptions {
+    #[serde(default)]
+    leap: bool,
+}
 
 /// Keeps its room until the last byte is sent.
 struct Download {
@@ -65,6 +73,7 @@ pub async fn get(
 pub async fn put(
     State(context): Ctx,
     Path(height): Path<String>,
+    options: Result<Query<PutOptions>, QueryRejection>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse, Refusal> {
@@ -88,7 +97,10 @@ pub async fn put(
     let bytes = timeout(UPLOAD_PATIENCE, receive(body, capacity)).await.map_err(too_slow)??;
 
     let height = parse_height(&height)?;
-    let publishing = context.node.sign(height, bytes.ok_or(PublishError::TooLarge { max })?.into());
+    let options =
+        options.map_err(|error| Refusal::new(StatusCode::BAD_REQUEST, "bad_query", error))?;
+    let bytes = bytes.ok_or(PublishError::TooLarge { max })?;
+    let publishing = context.node.sign(height, bytes.into(), options.leap);
     let published = timeout(SYNC_PATIENCE, publishing).await.map_err(|_| undecided())??;
     drop(room);
     context.node.confirm(height).await?;

@@ -53,6 +53,9 @@ impl From<PublishError> for Refusal {
                 refusal(StatusCode::CONFLICT, "conflict").with("hash", hex::encode(hash))
             }
             PublishError::TooOld => refusal(StatusCode::CONFLICT, "too_old"),
+            PublishError::Leap { previous } => {
+                refusal(StatusCode::UNPROCESSABLE_ENTITY, "leap").with("previous", *previous)
+            }
             PublishError::TooLarge { max } => {
                 refusal(StatusCode::PAYLOAD_TOO_LARGE, "too_large").with("max", *max)
             }

@@ -18,7 +18,7 @@ use super::socket::Socket;
 use super::writer::{Write, Writer};
 use super::{Message, Read, Shared, Vitals};
 use crate::store::{Evidence, Store};
-use crate::{BlockError, NotReady};
+use crate::{BlockError, Node, NotReady, PublishError};
 
 pub struct Driver {
     pub shared: Arc<Shared>,
@@ -176,8 +176,13 @@ impl Driver {
             &mut Publisher { mesh: &mut self.mesh, shared: &self.shared, vitals: &mut self.vitals };
         match message {
             Message::Done(done) => self.mesh.handle_done(now, done),
-            Message::Publish { height, bytes, reply } => {
-                self.publishing.begin(now, publisher, height, bytes, reply)
+            Message::Publish { height, bytes, may_leap, reply } => {
+                match publisher.mesh.step_from(now, height) {
+                    Some(previous) if height - previous > Node::MAX_STEP && !may_leap => {
+                        drop(reply.send(Err(PublishError::Leap { previous })));
+                    }
+                    _ => self.publishing.begin(now, publisher, height, bytes, reply),
+                }
             }
             Message::Repeat(block, reply) => self.publishing.repeat(now, publisher, block, reply),
             Message::Saved { height, result } => {

@@ -64,7 +64,7 @@ pub enum Message {
     Loaded { height: u64, block: Option<Block> },
     Lifted { key: [u8; 32] },
     Repeat(Repeat, Reply),
-    Publish { height: u64, bytes: Bytes, reply: Reply },
+    Publish { height: u64, bytes: Bytes, may_leap: bool, reply: Reply },
     Ask(Box<dyn FnOnce(&mut Driver) + Send>),
     Stop,
 }

@@ -64,6 +64,7 @@ impl Publishing {
         }
         let answer = match to.mesh.publish(now, height, bytes.clone()) {
             Ok(()) => {
+                to.vitals.refused_height = None;
                 // The disk need not wait while the block is hashed and signed.
                 to.shared.live.push(to.shared, Write::Ahead { height, chunks: vec![(0, bytes)] });
                 self.0.insert(
@@ -79,7 +80,10 @@ impl Publishing {
                 Err(PublishError::TooLarge { max: to.mesh.roster().max_block_size() })
             }
             Err(Refused::BadHeight) if height == 0 => Err(PublishError::BadHeight),
-            Err(Refused::BadHeight) => Err(PublishError::TooOld),
+            Err(Refused::BadHeight) => {
+                to.vitals.refused_height = Some(height);
+                Err(PublishError::TooOld)
+            }
             Err(Refused::NotReady(reason)) => Err(PublishError::NotReady(reason.into())),
             Err(Refused::Busy | Refused::InProgress) => Err(PublishError::Busy),
         };

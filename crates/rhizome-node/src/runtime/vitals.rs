@@ -16,6 +16,8 @@ pub struct Vitals {
     pub recent: VecDeque<Duration>,
     /// From the call to publish until the block is signed and synced.
     pub signing: Histogram,
+    /// The last height that was refused as too old, unless a block has been signed since.
+    pub refused_height: Option<u64>,
     pub last_stored: Option<Time>,
     /// Pairs of conflicting things that a producer signed.
     pub equivocations: u64,

@@ -17,11 +17,15 @@ pub struct Args {
     /// The block's height [default: the one after the newest that the node knows of].
     #[arg(long)]
     height: Option<u64>,
+    /// Sign even if the height is more than 2^20 above the last known one. No lower height can
+    /// ever be signed afterwards.
+    #[arg(long, requires = "height")]
+    leap: bool,
     #[command(flatten)]
     client: Client,
 }
 
-pub fn run(Args { file, height, client }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { file, height, leap, client }: Args) -> anyhow::Result<ExitCode> {
     let mut bytes = Vec::new();
     if file.as_os_str() == "-" {
         io::copy(&mut io::stdin(), &mut bytes)?;
@@ -34,13 +38,17 @@ pub fn run(Args { file, height, client }: Args) -> anyhow::Result<ExitCode> {
             client.get_json("/v1/status")?["newest_height"].as_u64().unwrap_or(0).saturating_add(1)
         }
     };
-    let answer = client.send(Method::PUT, &format!("/v1/blocks/{height}"), &bytes);
-    let is_unconfirmed = |error: &anyhow::Error| {
-        error.downcast_ref::<Refusal>().is_some_and(|refusal| refusal.error == "unconfirmed")
-    };
-    // Without the height, a second try would publish the same bytes as another block.
-    let hint = format!("block {height} is not confirmed; to try again, give `--height {height}`");
-    let answer = answer.map_err(|e| if is_unconfirmed(&e) { e.context(hint) } else { e });
+    let answer = client.send(Method::PUT, &format!("/v1/blocks/{height}?leap={leap}"), &bytes);
+    let answer = answer.map_err(|error| match error.downcast_ref::<Refusal>() {
+        // Without the height, a second try would publish the same bytes as another block.
+        Some(refusal) if refusal.error == "unconfirmed" => error.context(format!(
+            "block {height} is not confirmed; to try again, give `--height {height}`"
+        )),
+        Some(refusal) if refusal.error == "leap" => {
+            error.context(format!("if you do mean height {height}, give `--leap`"))
+        }
+        _ => error,
+    });
     println!("{}", answer?.read_to_string()?);
     Ok(ExitCode::SUCCESS)
 }

@@ -57,6 +57,7 @@ fn own_problems(status: &Value) -> Vec<String> {
             number("members") - 1
         ));
     }
+    problems.extend(status["signing_error"].as_str().map(str::to_owned));
     if let Some(error) = status["roster_error"].as_str() {
         problems.push(format!("its last roster was refused: {error}"));
     }

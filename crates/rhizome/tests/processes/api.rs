@@ -219,3 +219,26 @@ fn an_api_without_a_token_refuses_requests_that_name_another_host() {
         assert_eq!(node.request("GET", "/v1/status", &[("host", host)], b"").status, 200, "{host}");
     }
 }
+
+#[test]
+fn a_leap_in_height_is_refused_unless_the_request_says_that_it_means_it() {
+    let network = Network::ready(3);
+    let [producer, relay, _] = &network.nodes[..] else { unreachable!() };
+    let leap = |height: u64| {
+        producer.request("PUT", &format!("/v1/blocks/{height}?leap=true"), &[], &block(height))
+    };
+    producer.publish(u64::MAX, &block(1)).assert_error(422, "leap");
+    assert_eq!(producer.publish(1, &block(1)).status, 201);
+    // Heights need not be dense.
+    let (sparse, epoch) = (1 + (1 << 20), 1 << 40);
+    assert_eq!(producer.put(sparse + 1, &block(1)).assert_error(422, "leap")["previous"], 1);
+    assert_eq!(producer.put(sparse, &block(sparse)).status, 201);
+
+    producer.put(epoch, &block(epoch)).assert_error(422, "leap");
+    relay.put(epoch, &block(epoch)).assert_error(403, "not_producer");
+    producer.request("PUT", "/v1/blocks/9?leap=yes", &[], b"x").assert_error(400, "bad_query");
+    assert_eq!(leap(epoch).status, 201);
+    assert_eq!(producer.put(epoch, &block(epoch)).status, 200);
+    assert_eq!(producer.put(epoch + 1, &block(epoch + 1)).status, 201);
+    relay.await_blocks([1, sparse, epoch, epoch + 1]);
+}

@@ -127,3 +127,32 @@ fn watch_goes_on_across_a_restart_with_nothing_missed_or_repeated() {
             .collect::<Vec<_>>()
     );
 }
+
+#[test]
+fn status_does_not_call_a_producer_healthy_that_can_no_longer_sign() {
+    let mut network = Network::ready(3);
+    let dir = tempfile::tempdir().unwrap();
+    let file = dir.path().join("block");
+    fs::write(&file, "block").unwrap();
+    let publish = |node: &Node, args: &[&str]| {
+        client(node, &[&["publish", file.to_str().unwrap()], args].concat())
+    };
+    let status = |node: &Node| text(&mut client(node, &["status"]));
+    let producer = &network.nodes[0];
+
+    // Its client's heights are now far behind.
+    assert_eq!(producer.publish(1_000_000, b"a slip").status, 201);
+    producer.put(2, b"block").assert_error(409, "too_old");
+    assert!(status(producer).contains("refused to sign height 2"), "{}", status(producer));
+    output(&mut publish(producer, &[]));
+    assert!(!status(producer).contains("refused"), "{}", status(producer));
+
+    let last = u64::MAX.to_string();
+    assert_refused(&mut publish(producer, &["--height", &last]), "--leap");
+    output(&mut publish(producer, &["--height", &last, "--leap"]));
+    network.nodes[0].kill();
+    network.nodes[0].start();
+    network.nodes[0].await_ready();
+    let status = status(&network.nodes[0]);
+    assert!(status.contains("DEGRADED") && status.contains("no height left"), "{status}");
+}
