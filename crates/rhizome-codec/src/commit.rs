@@ -148,14 +148,6 @@ impl Commitments {
     }
 }
 
-impl PartialEq for Commitments {
-    fn eq(&self, other: &Self) -> bool {
-        self.encoded == other.encoded
-    }
-}
-
-impl Eq for Commitments {}
-
 impl fmt::Debug for Commitments {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Commitments").field("len", &self.len()).finish_non_exhaustive()

@@ -1,11 +1,13 @@
 //! No forged piece passes, and only its sender is blamed.
 
-use rand::RngExt;
+use std::convert::Infallible;
+
+use rand::{CryptoRng, RngExt, TryCryptoRng, TryRng};
 
 use super::*;
 
 /// One letter for each verdict: valid, invalid or dropped.
-fn verdicts(generators: &Generators, claims: Vec<Claim<'_>>, rng: &mut StdRng) -> String {
+fn verdicts(generators: &Generators, claims: Vec<Claim<'_>>, rng: &mut impl CryptoRng) -> String {
     let letter = |verdict: &Verdict| match verdict {
         Verdict::Valid(_) => 'v',
         Verdict::Invalid => 'I',
@@ -89,6 +91,64 @@ fn errors_that_cancel_are_caught_from_one_sender_or_two() {
                 vec![generation.claim(0, first.clone()), generation.claim(other, second.clone())];
             assert_eq!(judge(&generation.generators, claims, rng), verdicts);
         }
+    }
+}
+
+/// Gives these two words in turn.
+struct Scripted([u64; 2]);
+
+impl TryRng for Scripted {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        self.try_next_u64().map(|word| word as u32)
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        self.0.swap(0, 1);
+        Ok(self.0[1])
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
+        rand::rand_core::utils::fill_bytes_via_next_word(bytes, || self.try_next_u64())
+    }
+}
+
+impl TryCryptoRng for Scripted {}
+
+/// Opposite errors pass only if their weights are equal. So each random bit whose change gets them
+/// caught is a bit that a forger has to guess.
+#[test]
+fn a_forger_has_to_guess_40_bits_and_no_weight_is_zero() {
+    let generation = Generation::random(2, WIDTH, &mut rng(8));
+    let forged = [Scalar::ONE, -Scalar::ONE]
+        .map(|error| generation.claim(0, spoiled(&generation, &coefficients(&[1, 1]), error)));
+    let judged = |claims: &[Claim<'_>], words: [u64; 2]| {
+        verdicts(&generation.generators, claims.to_vec(), &mut Scripted(words))
+    };
+    assert_eq!(judged(&forged, [5, 5]), "vv", "the script must decide the weights");
+    let bits = (0..64).filter(|bit| judged(&forged, [0, 1 << bit]) == "Id").count();
+    assert!(bits >= 40, "only {bits} bits");
+    for word in [0, 1 << 24, u64::MAX] {
+        assert_eq!(judged(&forged[..1], [word; 2]), "I");
+    }
+}
+
+/// A check that failed valid pieces would still end in the right verdicts, only far more slowly.
+#[test]
+fn a_valid_batch_takes_one_equation() {
+    let generation = Generation::random(32, WIDTH, &mut rng(9));
+    let claim =
+        |sender| generation.claim(sender, generation.source.recode(&mut rng(sender.into())));
+    for kernel in Kernel::available() {
+        kernel.select();
+        let (mut used, mut expected) = (rng(10), rng(10));
+        assert_eq!(
+            verdicts(&generation.generators, (0..5).map(claim).collect(), &mut used),
+            "vvvvv"
+        );
+        let _weights: [u64; 5] = std::array::from_fn(|_| expected.next_u64());
+        assert_eq!(used.next_u64(), expected.next_u64());
     }
 }
 

@@ -15,7 +15,7 @@ use rhizome_link::Class;
 use rhizome_mesh::overlay::Overlay;
 use rhizome_mesh::{
     Block, Config, CutOff, Event, Header, Identity, Job, Member, Mesh, PeerId, Pruned, Recovered,
-    Roster, Schedule, SignedHeader, Time,
+    Roster, Schedule, SignedHeader, Time, Tuning,
 };
 
 pub const HONEST: usize = 2;
@@ -83,6 +83,7 @@ pub struct World<S: LabSuite> {
     /// What nodes start with.
     pub roster: Arc<Roster>,
     pub publish_quorum: usize,
+    pub tuning: Tuning,
     retain_blocks: usize,
     starts: u8,
 }
@@ -98,6 +99,7 @@ impl<S: LabSuite> World<S> {
             blocks: Vec::new(),
             roster: ROSTER.clone(),
             publish_quorum: 0,
+            tuning: Tuning::default(),
             retain_blocks,
             starts: 0,
         };
@@ -137,7 +139,7 @@ impl<S: LabSuite> World<S> {
             retain_blocks: self.retain_blocks,
             publish_quorum: self.publish_quorum,
             publish_copies: 2,
-            tuning: Default::default(),
+            tuning: self.tuning.clone(),
         };
         Mesh::new(self.now, config, recovered, self.seed()).expect("a sound configuration")
     }

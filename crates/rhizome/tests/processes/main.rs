@@ -8,6 +8,7 @@ mod commands;
 mod copies;
 mod fast_links;
 mod faults;
+mod hostile;
 mod membership;
 mod monitoring;
 mod network;

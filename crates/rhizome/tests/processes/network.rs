@@ -90,10 +90,21 @@ impl Node {
     }
 
     pub fn start_as(&mut self, command: &mut Command) {
+        self.spawn(command);
+        eventually("the API answers", || self.send("GET", "/livez", &[], &[]).ok());
+    }
+
+    /// Starts one of the lab's hostile peers in this node's place. It has no API.
+    pub fn start_hostile(&mut self, kind: &str) {
+        let mut command = rhizome(["peer", "--kind", kind, "--records", "/dev/null", "--config"]);
+        command.arg(&self.files.config);
+        self.spawn(&mut command);
+    }
+
+    fn spawn(&mut self, command: &mut Command) {
         assert!(self.process.is_none());
         let log = File::options().create(true).append(true).open(self.log_file()).unwrap();
         self.process = Some(command.stderr(log).spawn().unwrap());
-        eventually("the API answers", || self.send("GET", "/livez", &[], &[]).ok());
     }
 
     pub fn signal(&self, signal: Signal) {

@@ -4,6 +4,10 @@ mod crashes;
 mod damage;
 mod fake_disk;
 pub mod fuzz;
+#[cfg(test)]
+mod real_disk;
+#[cfg(test)]
+mod records;
 mod retention;
 
 use std::io;

@@ -1,0 +1,154 @@
+//! What each kind of record means, also after a restart.
+
+use std::io;
+
+use rhizome_mesh::{CutOff, Owner, Pruned};
+
+use super::fake_disk::Survivors;
+use super::{FakeDisk, HISTORY, TestBlock, delivered, entries, open, story, try_open};
+use crate::store::disk::Disk;
+use crate::store::log::{LOG, MIRROR};
+use crate::store::record::SLOT;
+use crate::store::{Directory, Header, Label, Store};
+
+fn prune_up_to(store: &Store, height: u64) {
+    store.prune(Pruned { height, owner: Owner::Anyone, passed: height }).unwrap();
+}
+
+#[test]
+fn a_skip_is_reported_once_and_never_as_a_gap() {
+    let (disk, store) = delivered([1]);
+    store.record_skipped(2, 4).unwrap();
+    store.record_gap(5, 6).unwrap();
+    assert_eq!(store.gaps(), 1);
+    disk.lose_power(Survivors::None);
+
+    let store = open(&disk);
+    assert_eq!(story(&store), "1 skipped(2-4) gap(5-6)");
+    store.record_skipped(2, 4).unwrap();
+    store.record_skipped(7, 7).unwrap();
+    assert_eq!(story(&store), "1 skipped(2-4) gap(5-6) skipped(7-7)");
+    assert_eq!(store.gaps(), 0);
+}
+
+#[test]
+fn a_lifted_cut_off_stays_lifted() {
+    let (disk, store) = delivered([]);
+    let cut_off = |key| CutOff { key: [key; 32], reason: "bad piece".into(), bad_pieces: 20 };
+    (1..=2).for_each(|key| store.record_cut_off(&cut_off(key)).unwrap());
+    store.lift_cut_off([1; 32]).unwrap();
+    disk.lose_power(Survivors::None);
+    assert_eq!(Vec::from_iter(open(&disk).ledger().cut_offs()), [&cut_off(2)]);
+}
+
+/// The first block's signature is forgotten with it, so only the floor stands in the way.
+#[test]
+fn a_pruned_height_is_never_signed_again() {
+    let (disk, store) = delivered([]);
+    let (first, other) = (TestBlock::at(1), TestBlock::version(1, 1));
+    store.sign(&first.header, &first.bytes).unwrap();
+    prune_up_to(&store, 1);
+    for store in [store, open(&disk)] {
+        let error = store.sign(&other.header, &other.bytes).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::AlreadyExists);
+        assert_eq!(store.ledger().unfinished().count(), 0);
+    }
+}
+
+#[test]
+fn a_header_that_is_too_long_for_a_record_is_refused() {
+    let (_, store) = delivered([]);
+    let block = TestBlock::at(1);
+    let header = Header { signed: block.bytes.clone(), ..block.header };
+    assert!(store.sign(&header, &block.bytes).is_err());
+    assert!(store.deliver(&header, &[block.bytes], &[]).is_err());
+}
+
+#[test]
+fn a_pruning_of_everything_below_removes_every_file_below() {
+    let (disk, store) = delivered(1..=3);
+    prune_up_to(&store, 2);
+    let names = disk.list("blocks").unwrap().into_iter().map(|(name, _)| name);
+    assert_eq!(Vec::from_iter(names), ["3"]);
+}
+
+#[test]
+fn the_mirror_alone_has_every_record_once_the_store_is_tidied() {
+    let (disk, store) = delivered([]);
+    for height in 1..=3 {
+        TestBlock::at(height).deliver(&store).unwrap();
+    }
+    let before = disk.operations();
+    store.tidy().unwrap();
+    assert_eq!(disk.operations(), before, "a mirror that is synced needs no more");
+    disk.lose_power(Survivors::None);
+    disk.remove(LOG).unwrap();
+    assert_eq!(story(&open(&disk)), "1 2 3");
+}
+
+/// It must do so without rewriting the log, which a full disk would refuse.
+#[test]
+fn a_restart_goes_on_after_the_last_record() {
+    let (disk, _) = delivered([]);
+    disk.set_full(true);
+    for height in 1..=HISTORY / 2 {
+        open(&disk).record_gap(2 * height, 2 * height).unwrap();
+    }
+    assert_eq!(entries(&open(&disk), None).unwrap().len() as u64, HISTORY / 2);
+    assert!(open(&disk).record_gap(1, 1).is_err(), "every spare slot is used");
+}
+
+#[test]
+fn another_nodes_records_are_not_believed() {
+    let (theirs, _) = delivered(1..=2);
+    let ours = FakeDisk::default();
+    let start = || Store::open(ours.clone(), Label::new([1; 32], [3; 32]), HISTORY, [0; 32]);
+    start().unwrap();
+    let records = theirs.read(LOG, usize::MAX).unwrap().split_off(SLOT);
+    for name in [LOG, MIRROR] {
+        ours.tamper(name, |bytes| drop(bytes.splice(SLOT.., records.clone())));
+    }
+    assert_eq!(story(&start().unwrap().0), "");
+}
+
+#[test]
+fn a_log_that_cannot_be_read_is_not_taken_for_an_empty_one() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::create_dir(dir.path().join(MIRROR)).unwrap();
+    let (disk, _lock) = Directory::lock(dir.path()).unwrap();
+    let error = Store::open(disk, Label::new([1; 32], [2; 32]), HISTORY, [0; 32]).err().unwrap();
+    assert!(error.to_string().contains("cannot read deliveries.mirror"), "{error}");
+}
+
+#[test]
+fn chunks_that_were_written_ahead_are_not_written_again() {
+    let operations = |ahead: &[usize]| {
+        let ((disk, store), block) = (delivered([]), TestBlock::at(1));
+        store.write_ahead(1, &Vec::from_iter(ahead.iter().map(|&at| block.chunk(at))), || false);
+        // Equal bytes count, wherever they are in memory.
+        let before = disk.operations();
+        TestBlock::at(1).deliver(&store).unwrap();
+        block.assert_held(&store);
+        disk.operations() - before
+    };
+    assert_eq!(operations(&[]) - operations(&[3, 1, 1, 2]), 3);
+}
+
+#[test]
+fn other_bytes_that_were_written_ahead_are_replaced() {
+    let ((_, store), block) = (delivered([]), TestBlock::at(1));
+    let other = TestBlock::version(1, 1);
+    store.write_ahead(1, &[0, 1, 2, 3].map(|index| other.chunk(index)), || true);
+    block.deliver(&store).unwrap();
+    block.assert_held(&store);
+}
+
+#[test]
+fn the_last_neighbours_are_remembered() {
+    let (disk, store) = delivered([]);
+    let keys = Vec::from_iter((1..=12).map(|key| [key; 32]));
+    for keys in [&keys[..], &keys[9..]] {
+        store.remember_neighbours(keys).unwrap();
+        assert_eq!(try_open(&disk).unwrap().1.neighbours, keys);
+    }
+}
