@@ -21,7 +21,8 @@
 //! ```
 //!
 //! [`Api`] serves the same handle over HTTP. [`Node::set_roster`] changes the members, and
-//! [`Roster::with_schedule`] lets the program say who produces. `examples/` has programs that run.
+//! [`Roster::with_schedule`] lets the program say who produces. [`Node::register_metrics`] adds the
+//! node's metrics to the program's own. `examples/` has programs that run.
 
 mod api;
 mod config;
@@ -29,6 +30,7 @@ mod entry;
 mod error;
 mod layout;
 mod membership;
+mod metrics;
 mod node;
 mod runtime;
 mod status;
@@ -41,7 +43,8 @@ pub use error::{BlockError, LiftError, NotReady, PublishError, ReloadError, Star
 pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
 pub use membership::Reloaded;
 pub use node::{Deliveries, Node, Published};
-pub use rhizome_mesh::{Identity, Member, Roster, Schedule};
+pub use prometheus_client;
+pub use rhizome_mesh::{Identity, Member, PeerStatus, Roster, Schedule};
 pub use runtime::SmallBuffers;
 pub use status::{CutOffPeer, Peers, Status};
 pub use store::OpenError;

@@ -8,7 +8,6 @@ use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::membership::Membership;
 use crate::runtime::{self, Driver, Message, Outcome, Read, Repeat, Shared, Write};
-use crate::status::Metrics;
 use crate::store::ReadError;
 use crate::{
     BlockError, Config, Cursor, CursorError, Entry, LiftError, NotReady, Peers, PublishError,
@@ -197,10 +196,6 @@ impl Node {
     /// The neighbours, and the peers that are cut off.
     pub async fn peers(&self) -> Result<Peers, Stopped> {
         self.ask(|driver| Peers::of(driver)).await
-    }
-
-    pub(crate) async fn metrics(&self) -> Result<Metrics, Stopped> {
-        self.ask(|driver| Metrics::of(driver)).await
     }
 
     /// Lets a peer that was cut off be a neighbour again.

@@ -1,20 +1,18 @@
 //! What a node says about itself.
 
 use std::net::SocketAddr;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use rhizome_mesh::{Counters, PeerStatus, Time};
+use rhizome_mesh::{PeerStatus, Time};
 use serde::Serialize;
 
 use crate::Node;
-use crate::runtime::{Driver, SocketCounters, Vitals};
+use crate::runtime::Driver;
 
 /// What a node holds, and how it is doing.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
     /// The version of this crate.
-    pub version: &'static str,
+    pub version: String,
     /// The node's key in the roster.
     #[serde(with = "hex")]
     pub key: [u8; 32],
@@ -82,23 +80,6 @@ pub struct CutOffPeer {
     pub bad_pieces: u32,
 }
 
-/// Everything that `/metrics` shows, taken at one moment.
-pub(crate) struct Metrics {
-    pub status: Status,
-    pub peers: Peers,
-    pub mesh: Counters,
-    pub links: rhizome_link::Counters,
-    pub socket: SocketCounters,
-    pub socket_inode: Option<u64>,
-    pub vitals: Vitals,
-    pub gaps: u64,
-    pub worked: Duration,
-    pub jobs_waiting: usize,
-    pub reads_waiting: usize,
-    /// For the writers of live blocks and of catch-up.
-    pub bytes_waiting: [usize; 2],
-}
-
 impl Status {
     pub(crate) fn of(driver: &Driver) -> Self {
         let (mesh, roster, reason) =
@@ -109,7 +90,7 @@ impl Status {
         let ledger = driver.store().ledger();
         let held: Vec<u64> = ledger.heights().filter(|height| !damaged.contains(height)).collect();
         Self {
-            version: env!("CARGO_PKG_VERSION"),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
             key: driver.key,
             network: roster.network().to_owned(),
             roster: roster.digest(),
@@ -162,25 +143,5 @@ impl Peers {
         };
         let cut_off = driver.store().ledger().cut_offs().map(describe).collect();
         Self { neighbours: driver.mesh.peers(), cut_off }
-    }
-}
-
-impl Metrics {
-    pub fn of(driver: &Driver) -> Self {
-        let shared = &driver.shared;
-        Self {
-            status: Status::of(driver),
-            peers: Peers::of(driver),
-            mesh: driver.mesh.counters().clone(),
-            links: *driver.mesh.overlay().counters(),
-            socket: driver.socket.counters,
-            socket_inode: driver.socket.inode(),
-            vitals: driver.vitals.clone(),
-            gaps: shared.store.gaps(),
-            worked: Duration::from_micros(shared.worked_us.load(Ordering::Relaxed)),
-            jobs_waiting: shared.jobs.len(),
-            reads_waiting: shared.reads.len(),
-            bytes_waiting: [shared.live.waiting_bytes(), shared.catch_up.waiting_bytes()],
-        }
     }
 }

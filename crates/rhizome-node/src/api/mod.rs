@@ -4,7 +4,6 @@ mod blocks;
 mod connections;
 mod deliveries;
 mod error;
-mod metrics;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -17,13 +16,15 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, delete, get, post};
 use axum::{Json, Router};
+use prometheus_client::encoding::prometheus_text;
 use serde_json::json;
 use tokio::net::TcpListener;
 use tracing::info;
 
 use self::blocks::Room;
 use self::error::Refusal;
-use crate::{ApiConfig, Node};
+use crate::metrics::Snapshot;
+use crate::{ApiConfig, Node, Stopped};
 
 const OPENAPI: &str = include_str!("openapi.json");
 
@@ -88,7 +89,7 @@ fn routes() -> [(&'static str, Access, MethodRouter<Arc<Context>>); 10] {
         ("/v1/peers", Access::Token, get(peers)),
         ("/v1/peers/{key}/cut-off", Access::Token, delete(lift_cut_off)),
         ("/v1/roster/reload", Access::Token, post(reload_roster)),
-        ("/metrics", Access::Token, get(metrics::render)),
+        ("/metrics", Access::Token, get(metrics)),
         ("/livez", Access::Open, get(live)),
         ("/readyz", Access::Open, get(ready)),
         (
@@ -158,6 +159,15 @@ async fn status(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {
 
 async fn peers(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {
     Ok(Json(context.node.peers().await?))
+}
+
+async fn metrics(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {
+    let snapshot = context.node.ask(|driver| Snapshot::of(driver)).await?;
+    // Writing to a string cannot fail, so only a runtime that is shutting down ends here.
+    let Ok(Ok(text)) = tokio::task::spawn_blocking(|| snapshot.into_text()).await else {
+        return Err(Stopped.into());
+    };
+    Ok(([(header::CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], text))
 }
 
 async fn lift_cut_off(State(context): Ctx, Path(key): Path<String>) -> Result<StatusCode, Refusal> {

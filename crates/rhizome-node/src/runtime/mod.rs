@@ -45,7 +45,7 @@ use self::queue::Queue;
 pub use self::reader::Read;
 use self::socket::Socket;
 pub use self::socket::{SmallBuffers, SocketCounters, kernel_drops};
-pub use self::vitals::{Histogram, Vitals};
+pub use self::vitals::Vitals;
 pub use self::writer::Write;
 use self::writer::Writer;
 use crate::store::{Directory, Found, Header, Label, Store};

@@ -125,7 +125,7 @@ impl Publishing {
         to.mesh.handle_saved(now, height, result.is_ok());
         let Some(Waiting { first, since, hash, repeats }) = self.0.remove(&height) else { return };
         if result.is_ok() {
-            to.vitals.signing.add(now - since);
+            to.vitals.signing.observe((now - since).as_secs_f64());
             info!(height, took = ?(now - since), "signed and synced a block");
         }
         let signed_before = to.shared.store.ledger().signed(height).map(|header| header.hash);

@@ -7,7 +7,6 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use rustix::net::sockopt;
-use serde::Serialize;
 use tracing::warn;
 
 /// A tenth of a second at 300 Mbit/s, so that losing the CPU for a while loses no packets.
@@ -24,7 +23,7 @@ pub struct Socket {
 }
 
 /// What went through the UDP socket since the node started.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct SocketCounters {
     /// Datagrams that the kernel handed over, valid or not.
     pub datagrams_received: u64,

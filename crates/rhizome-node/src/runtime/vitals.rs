@@ -3,12 +3,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use prometheus_client::metrics::histogram::Histogram;
 use rhizome_link::Time;
 
 /// How many live blocks the status looks back over: about a minute's.
 const RECENT_BLOCKS: usize = 32;
+/// Closest around the deadline of 1.5 s. Nothing may take over 6 s.
+const BUCKETS_S: [f64; 14] =
+    [0.01, 0.025, 0.05, 0.1, 0.2, 0.4, 0.6, 0.8, 1.0, 1.25, 1.5, 2.0, 3.0, 6.0];
 
-#[derive(Clone, Default)]
+#[derive(Clone, Debug)]
 pub struct Vitals {
     /// From the producer's first packet until the block is synced here, for live blocks.
     pub delivery: Histogram,
@@ -25,19 +29,26 @@ pub struct Vitals {
     foreign_headers: u64,
 }
 
-#[derive(Clone, Default)]
-pub struct Histogram {
-    /// How many values were at most each bound.
-    pub at_most: [u64; Self::BOUNDS_MS.len()],
-    pub count: u64,
-    pub sum: Duration,
+impl Default for Vitals {
+    fn default() -> Self {
+        Self {
+            delivery: Histogram::new(BUCKETS_S),
+            recent: VecDeque::new(),
+            signing: Histogram::new(BUCKETS_S),
+            refused_height: None,
+            last_stored: None,
+            equivocations: 0,
+            last_foreign_header: None,
+            foreign_headers: 0,
+        }
+    }
 }
 
 impl Vitals {
     pub fn note_stored(&mut self, now: Time, age: Option<Duration>) {
         self.last_stored = Some(now);
         if let Some(age) = age {
-            self.delivery.add(age);
+            self.delivery.observe(age.as_secs_f64());
             self.recent.truncate(RECENT_BLOCKS - 1);
             self.recent.push_front(age);
         }
@@ -47,19 +58,5 @@ impl Vitals {
         if std::mem::replace(&mut self.foreign_headers, total) != total {
             self.last_foreign_header = Some(now);
         }
-    }
-}
-
-impl Histogram {
-    /// Closest around the deadline of 1.5 s. Nothing may take over 6 s.
-    pub const BOUNDS_MS: [u64; 14] =
-        [10, 25, 50, 100, 200, 400, 600, 800, 1000, 1250, 1500, 2000, 3000, 6000];
-
-    pub fn add(&mut self, value: Duration) {
-        for (count, bound) in self.at_most.iter_mut().zip(Self::BOUNDS_MS) {
-            *count += u64::from(value <= Duration::from_millis(bound));
-        }
-        self.count += 1;
-        self.sum += value;
     }
 }

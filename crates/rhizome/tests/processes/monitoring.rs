@@ -48,6 +48,20 @@ fn metrics_count_what_happened() {
     );
 }
 
+#[test]
+fn every_series_has_help_and_a_type() {
+    let network = Network::ready(2);
+    let page = String::from_utf8(network.nodes[0].get("/metrics").body).unwrap();
+    for series in scrape(&network.nodes[0]).keys() {
+        let name = series.split('{').next().unwrap();
+        let parts = ["_bucket", "_sum", "_count"];
+        let name = parts.iter().find_map(|part| name.strip_suffix(part)).unwrap_or(name);
+        for comment in ["HELP", "TYPE"] {
+            assert!(page.contains(&format!("# {comment} {name} ")), "{name} has no {comment}");
+        }
+    }
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn datagrams_that_find_the_socket_full_are_counted() {

@@ -1,0 +1,280 @@
+//! The node's Prometheus metrics.
+//!
+//! The mesh and the links count in plain integers that only the packet thread touches. A scrape asks
+//! that thread for a [`Snapshot`], so the path of a packet pays for no atomics.
+
+use std::fmt;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{
+    DescriptorEncoder, EncodeCounterValue, EncodeGaugeValue, EncodeMetric, MetricEncoder,
+    prometheus_text,
+};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::{MetricType, TypedMetric};
+use prometheus_client::registry::Registry;
+use rhizome_mesh::{Counters, PeerStatus};
+
+use crate::runtime::{Driver, Message, Shared, SocketCounters, Vitals, kernel_drops};
+use crate::{Node, Peers, Status};
+
+const PREFIX: &str = "rhizome";
+/// The packet thread waits for nothing, so one that takes this long is stuck.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+impl Node {
+    /// Adds the metrics that `/metrics` serves, all named `rhizome_*`, to a registry of the caller's.
+    ///
+    /// Encoding the registry then blocks for a moment, while the node's packet thread answers. The
+    /// registry does not keep the node running, and a node that has stopped adds nothing to it.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        let live = Live(self.0.shared.clone());
+        registry.sub_registry_with_prefix(PREFIX).register_collector(Box::new(live));
+    }
+}
+
+/// Takes a new snapshot for each scrape.
+struct Live(Arc<Shared>);
+
+impl Collector for Live {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let (reply, answer) = mpsc::channel();
+        let ask = move |driver: &mut Driver| drop(reply.send(Snapshot::of(driver)));
+        self.0.packets.send(Message::Ask(Box::new(ask)));
+        // An error would cost the embedding program all its other metrics.
+        answer.recv_timeout(PATIENCE).map_or(Ok(()), |snapshot| snapshot.encode(encoder))
+    }
+}
+
+impl fmt::Debug for Live {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Live").finish_non_exhaustive()
+    }
+}
+
+/// Everything that the metrics show, taken at one moment.
+#[derive(Debug)]
+pub(crate) struct Snapshot {
+    status: Status,
+    peers: Peers,
+    mesh: Counters,
+    links: rhizome_link::Counters,
+    socket: SocketCounters,
+    socket_inode: Option<u64>,
+    vitals: Vitals,
+    gaps: u64,
+    worked: Duration,
+    jobs_waiting: usize,
+    reads_waiting: usize,
+    /// By writer.
+    bytes_waiting: [(&'static str, usize); 2],
+}
+
+impl Snapshot {
+    pub fn of(driver: &Driver) -> Self {
+        let shared = &driver.shared;
+        Self {
+            status: Status::of(driver),
+            peers: Peers::of(driver),
+            mesh: driver.mesh.counters().clone(),
+            links: *driver.mesh.overlay().counters(),
+            socket: driver.socket.counters,
+            socket_inode: driver.socket.inode(),
+            vitals: driver.vitals.clone(),
+            gaps: shared.store.gaps(),
+            worked: Duration::from_micros(shared.worked_us.load(Ordering::Relaxed)),
+            jobs_waiting: shared.jobs.len(),
+            reads_waiting: shared.reads.len(),
+            bytes_waiting: [
+                ("live", shared.live.waiting_bytes()),
+                ("catch_up", shared.catch_up.waiting_bytes()),
+            ],
+        }
+    }
+
+    /// The Prometheus text format. It blocks, because it reads the kernel's table of sockets.
+    pub fn into_text(self) -> Result<String, fmt::Error> {
+        let (mut registry, mut text) = (Registry::with_prefix(PREFIX), String::new());
+        registry.register_collector(Box::new(self));
+        prometheus_text::encode(&mut text, &registry).map(|()| text)
+    }
+}
+
+impl Collector for Snapshot {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let page = &mut Page(encoder);
+        self.state(page)?;
+        self.blocks(page)?;
+        self.protocol(page)?;
+        self.transport(page)?;
+        self.queues(page)?;
+        self.neighbours(page)
+    }
+}
+
+/// One counter for each field of a struct, named after it. The pattern is exhaustive, so a new field
+/// does not compile until it has its help here, or is listed as shown in another way.
+macro_rules! counters {
+    ($page:expr, $value:expr => $type:ident { $($field:ident: $help:literal,)* } $(except $($other:ident),*)?) => {
+        let $type { $($field,)* $($($other: _,)*)? } = $value;
+        $($page.counter(stringify!($field), $help, $field)?;)*
+    };
+}
+
+#[rustfmt::skip] // One metric to a line or two reads as a table.
+impl Snapshot {
+    fn state(&self, page: &mut Page) -> fmt::Result {
+        let Self { status, peers, .. } = self;
+        let labels = [("version", &status.version), ("network", &status.network), ("roster", &status.roster)];
+        page.describe("info", "The version, the network and the digest of the roster.", MetricType::Gauge)?
+            .encode_family(&labels)?
+            .encode_gauge(&1)?;
+        page.gauge("ready", "1 if the node has neighbours, has caught up and can store blocks.",
+            u32::from(status.ready))?;
+        page.gauge("uptime_seconds", "Time since the node started.", status.uptime_s)?;
+        page.gauge("roster_members", "Members of the roster in force.", status.members)?;
+        page.gauge("roster_refused", "1 if the last roster that the node was given was refused.",
+            u32::from(status.roster_error.is_some()))?;
+        page.gauge("neighbours", "Links that are up.", status.neighbours)?;
+        page.gauge("peers_cut_off", "Peers that are cut off for sending bad pieces.", peers.cut_off.len())
+    }
+
+    fn blocks(&self, page: &mut Page) -> fmt::Result {
+        let Self { status, vitals, .. } = self;
+        page.gauge("newest_height", "The highest height that the node holds or has a signed header for.",
+            status.newest_height.unwrap_or(0))?;
+        page.gauge("blocks_held", "Blocks on disk.",
+            status.heights.iter().map(|(from, to)| to - from + 1).sum::<u64>())?;
+        page.gauge("blocks_missing", "Blocks that the node knows of and does not hold.", status.missing)?;
+        page.gauge("blocks_damaged", "Delivered blocks whose files await repair.", status.damaged.len())?;
+        page.counter("deliveries", "Blocks that this disk has delivered, across restarts.", status.seq)?;
+        page.counter("gaps", "Runs of heights that were missed and can no longer be had.", self.gaps)?;
+        page.counter("equivocations", "Times that a producer was seen to sign two conflicting things.",
+            vitals.equivocations)?;
+        page.metric("delivery_seconds",
+            "From the producer's first packet until a live block is verified and synced here, estimated from round trips.",
+            &vitals.delivery)?;
+        page.metric("signing_seconds",
+            "From the call to publish until the block is signed and synced, and its first packet can go.",
+            &vitals.signing)
+    }
+
+    fn protocol(&self, page: &mut Page) -> fmt::Result {
+        let mesh = &self.mesh;
+        let kinds = [
+            ("innovative", mesh.innovative_bytes),
+            ("surplus", mesh.surplus_bytes),
+            ("manifest", mesh.manifest_bytes),
+            ("control", mesh.control_bytes),
+        ];
+        page.family("received_bytes",
+            "Bytes of frames received: pieces that raised a rank, pieces that did not, manifests and the rest.",
+            "kind", kinds, ConstCounter::new)?;
+        counters!(page, *mesh => Counters {
+            pieces_produced: "Pieces sent of this node's own blocks.",
+            pieces_relayed: "Pieces sent of others' blocks.",
+            pieces_mixed_before_decode: "Relayed pieces that were recoded from two or more others below full rank.",
+            stalls: "Generations taken from a parent that was late.",
+            hedges: "Further requests for a generation because outages left little time.",
+            nearby_top_ups: "Generations finished by a nearer neighbour than their parent.",
+            route_changes: "Changes of a stripe's parent.",
+            restored_generations: "Source generations worked out from parity, rather than waited for.",
+            caught_up_blocks: "Missed blocks that were fetched later.",
+            checks: "Batches of pieces given the homomorphic check.",
+            bad_pieces: "Pieces that failed the homomorphic check.",
+            cut_offs: "Peers cut off since the start.",
+            expelled: "Neighbours replaced for their conduct.",
+            dropped_pieces: "Pieces dropped unexamined.",
+            malformed_frames: "Frames that did not parse.",
+            forgeries: "Headers and manifests with a false signature.",
+            foreign_headers: "Headers that this node's roster or schedule does not allow.",
+            producer_faults: "Generations and blocks that did not decode to what their producer signed.",
+        } except innovative_bytes, surplus_bytes, manifest_bytes, control_bytes);
+        Ok(())
+    }
+
+    fn transport(&self, page: &mut Page) -> fmt::Result {
+        counters!(page, self.socket => SocketCounters {
+            datagrams_received: "Datagrams that the kernel handed over, valid or not.",
+            datagrams_sent: "Datagrams that the kernel took.",
+            datagrams_refused: "Datagrams that the kernel would not send.",
+        });
+        if let Some(drops) = self.socket_inode.and_then(kernel_drops) {
+            page.counter("socket_drops",
+                "Datagrams that the kernel dropped because the socket's buffer was full. Linux only.", drops)?;
+        }
+        let links = &self.links;
+        page.family("datagrams_dropped", "Datagrams that arrived and were thrown away, by reason.",
+            "reason", links.drops(), ConstCounter::new)?;
+        page.counter("handshakes", "Link handshakes, as dialler or responder.", links.handshakes)?;
+        page.counter("links_lost", "Links that ended in silence.", links.links_lost)?;
+        page.counter("rate_backoffs", "Times that a standing queue cut the sending rate.", links.backoffs)
+    }
+
+    fn queues(&self, page: &mut Page) -> fmt::Result {
+        page.counter("worker_busy_seconds", "Time that workers spent verifying, decoding, hashing and committing.",
+            self.worked.as_secs_f64())?;
+        page.gauge("queued_jobs", "Jobs waiting for a worker.", self.jobs_waiting)?;
+        page.gauge("queued_reads", "Blocks waiting to be read from disk.", self.reads_waiting)?;
+        page.family("queued_write_bytes", "Bytes waiting to be written, by writer.",
+            "writer", self.bytes_waiting, ConstGauge::new)
+    }
+
+    fn neighbours(&self, page: &mut Page) -> fmt::Result {
+        let mut each = |name, help, value: fn(&PeerStatus) -> f32| {
+            let values = self.peers.neighbours.iter().map(|peer| (peer.address, value(peer)));
+            page.family(name, help, "address", values, ConstGauge::new)
+        };
+        each("neighbour_rtt_seconds", "The smoothed round trip to a neighbour.", |peer| peer.rtt_ms / 1e3)?;
+        each("neighbour_loss_in_ratio", "The share of a neighbour's packets that are lost.", |peer| peer.loss_in)?;
+        each("neighbour_loss_out_ratio", "The share of our packets to a neighbour that are lost.",
+            |peer| peer.loss_out)?;
+        each("neighbour_trust_ratio",
+            "From 1, for a neighbour that has not been late, down to 0, at which it is replaced.", |peer| peer.trust)
+    }
+}
+
+/// Shorthand for encoding values that are already known. The encoder adds `_total` to counters.
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn counter(&mut self, name: &str, help: &str, value: impl EncodeCounterValue) -> fmt::Result {
+        self.metric(name, help, &ConstCounter::new(value))
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: impl EncodeGaugeValue) -> fmt::Result {
+        self.metric(name, help, &ConstGauge::new(value))
+    }
+
+    fn metric(&mut self, name: &str, help: &str, metric: &impl EncodeMetric) -> fmt::Result {
+        metric.encode(self.describe(name, help, metric.metric_type())?)
+    }
+
+    /// One series for each value of `label`.
+    fn family<V, M: EncodeMetric + TypedMetric>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        series: impl IntoIterator<Item = (impl fmt::Display, V)>,
+        metric: fn(V) -> M,
+    ) -> fmt::Result {
+        let mut encoder = self.describe(name, help, M::TYPE)?;
+        series.into_iter().try_for_each(|(labelled, value)| {
+            metric(value).encode(encoder.encode_family(&[(label, labelled.to_string())])?)
+        })
+    }
+
+    fn describe<'s>(
+        &'s mut self,
+        name: &'s str,
+        help: &str,
+        kind: MetricType,
+    ) -> Result<MetricEncoder<'s>, fmt::Error> {
+        self.0.encode_descriptor(name, help, None, kind)
+    }
+}
