@@ -1,0 +1,37 @@
+#!/usr/bin/env bash
+# Mutation testing of the code that the safety promises rest on. Needs `cargo install cargo-mutants`.
+#
+#   scripts/mutants.sh PART quick [options of cargo-mutants, such as -j 8]
+#   scripts/mutants.sh PART slow  [...]
+#
+# PART is codec, store, verify or trust. `quick` tries every mutant against tests that take a few
+# seconds, and `slow` tries those that survived it against slower ones. What is left is listed in
+# target/mutants.PART/mutants.out/missed.txt, and journal/mutations.md explains the known survivors.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+part=${1:?which part?} pass=${2:?quick or slow?}
+shift 2
+case $part in
+  codec) package=rhizome-codec files='crates/rhizome-codec/src/{verify,commit}.rs' ;;
+  store) package=rhizome-node files='crates/rhizome-node/src/store/*.rs' ;;
+  verify) package=rhizome-lab files='crates/rhizome-mesh/src/{mesh/check.rs,inbox.rs,job/*.rs}' ;;
+  trust) package=rhizome-lab files='crates/rhizome-mesh/src/mesh/trust.rs' ;;
+  *) echo "there is no part '$part'" >&2 && exit 2 ;;
+esac
+# Which test programs to build, and which of their tests to run.
+case $part-$pass in
+  codec-quick) targets=(--lib --test=codec) tests=(verify:: forgeries:: bad_input::) ;;
+  codec-slow) targets=(--lib --test=codec) tests=() ;;
+  store-quick) targets=(--lib) tests=(store:: --skip=at_any_point) ;;
+  store-slow) targets=(--lib) tests=() ;;
+  verify-quick | trust-quick) targets=(--test=verification) tests=() ;;
+  verify-slow | trust-slow) targets=(--test=fuzz) tests=() ;;
+  *) echo "there is no pass '$pass'" >&2 && exit 2 ;;
+esac
+[[ $pass == slow ]] && set -- --iterate "$@"
+
+mkdir -p target
+exec cargo mutants --workspace --file "$files" --exclude-re 'Debug for' --profile mutants \
+  --output "target/mutants.$part" --test-package $package --cargo-arg=--package=$package \
+  "${targets[@]/#/--cargo-arg=}" "$@" -- -- "${tests[@]}"
