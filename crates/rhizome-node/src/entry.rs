@@ -45,7 +45,8 @@ pub struct Gap {
 }
 
 /// Heights that the network has moved past without a block that anyone knows of. Nothing was missed,
-/// unless a producer lost its disk in the moment between signing and sending.
+/// unless a producer lost its disk in the moment between signing and sending, or is beyond a
+/// partition. If the node learns of a block after all, a delivery or a [`Gap`] follows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Skipped {
     /// Resumes the stream after this entry.

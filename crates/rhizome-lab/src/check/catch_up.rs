@@ -131,8 +131,23 @@ impl Check<'_> {
                 && node.delivered(height, disk).is_none()
                 && !node.gaps.name(height, disk)
                 && self.has_holder(id, height, call, &last_minute)
+                && !self.was_passed_over(node, height, disk)
         })?;
         Some(format!("node {id} called block {height} skipped"))
+    }
+
+    /// Whether an honest producer that did not have a block signed a later one, up to the next that
+    /// a node delivered. To those who follow it, a producer beyond a partition looks just like one
+    /// that is down and has skipped its turn.
+    fn was_passed_over(&self, node: &Node, height: u64, disk: u64) -> bool {
+        let later = self.history.blocks.range(height + 1..);
+        let next = later.clone().find(|(later, _)| node.delivered(**later, disk).is_some());
+        let next = next.map_or(u64::MAX, |(&next, _)| next);
+        let calls = later.take_while(|(later, _)| **later <= next).flat_map(|it| it.1.signed());
+        calls.filter(|call| self.history.is_honest(call.producer)).any(|call| {
+            let producer = &self.history.nodes[&call.producer];
+            producer.delivered(height, producer.disk_since(call.at)).is_none_or(|at| at > call.at)
+        })
     }
 
     fn bad_answer(&self, at: u64, fact: &Fact) -> Option<String> {

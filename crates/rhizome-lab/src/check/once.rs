@@ -6,8 +6,9 @@
 
 use std::collections::BTreeMap;
 
+use super::confirmed::COPIES;
 use super::finding;
-use super::history::{Call, History, SECOND};
+use super::history::{Call, History, MILLISECOND, SECOND};
 use crate::plan::{Disk, NodeId};
 use crate::record::{Answer, Fact, Hash, Outcome};
 use crate::report::Finding;
@@ -17,6 +18,9 @@ use crate::report::Finding;
 const TIME_TO_READ: u64 = SECOND;
 /// A log may drop old records, but no node keeps fewer than the catch-up window.
 const RECORDS_KEPT: usize = 64;
+
+/// After this long a producer with fewer neighbours than it wants copies asks only for theirs.
+const SETTLES_FOR_FEWER: u64 = 1_500 * MILLISECOND;
 
 /// What clients have seen of one node's present disk.
 #[derive(Default)]
@@ -119,10 +123,23 @@ fn died_with_the_disk(history: &History, height: u64, call: &Call) -> bool {
     let at_the_end = history.end.saturating_sub(TIME_TO_READ)..history.end;
     let mut others = history.honest().filter(|&(id, _)| id != call.producer).peekable();
     lost_disk(call.producer)
+        && !may_rest_on_false_receipts(history, call)
         && others.peek().is_some()
         && others.all(|(id, node)| {
             node.delivered(height, 0).is_none() && !lost_disk(id) && node.runs(&at_the_end)
         })
+}
+
+/// Whether hostile nodes could have given every receipt that a call needed: there were two in reach,
+/// or one and nobody else. A receipt is only its sender's word.
+fn may_rest_on_false_receipts(history: &History, call: &Call) -> bool {
+    let only_hostile_needed = |moment: u64| {
+        let others = history.nodes.keys().copied().filter(|&id| id != call.producer);
+        let others = others.filter(|&id| history.joined(call.producer, id, &(moment..moment)));
+        let (hostile, honest): (Vec<_>, Vec<_>) = others.partition(|&id| history.is_hostile(id));
+        hostile.len() >= COPIES || (!hostile.is_empty() && honest.is_empty())
+    };
+    [call.at, call.at + SETTLES_FOR_FEWER].into_iter().any(only_hostile_needed)
 }
 
 impl Log {

@@ -1,5 +1,8 @@
 //! Which deliveries were owed, and how long each took.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use super::history::{Call, History, MILLISECOND, SECOND};
 use crate::plan::NodeId;
 use crate::record::Outcome;
@@ -48,7 +51,8 @@ pub(super) fn deliveries(history: &History) -> Vec<Owed> {
     let steady = history.load_in_envelope();
     let mut owed = Vec::new();
     for (&height, block) in &history.blocks {
-        let is_excused = |call| had_to_refuse(history, call) || was_cut_short(history, call);
+        let is_excused =
+            |call| had_to_refuse(history, height, call) || was_cut_short(history, call);
         let calls: Vec<_> = block.calls.iter().filter(|call| !is_excused(call)).collect();
         for (id, node) in history.honest() {
             // A refusal by a producer that has been up for long enough does not stop the clock.
@@ -83,25 +87,48 @@ fn was_cut_short(history: &History, call: &Call) -> bool {
     call.outcome == Outcome::Unknown && call.at + DEADLINE > history.end
 }
 
-/// Whether a call was refused by a producer that, since its restart, has never had a quorum within
-/// reach for long enough. It cannot tell an old disk from a good one, so it must not sign.
-fn had_to_refuse(history: &History, call: &Call) -> bool {
+/// Whether a call was refused by a producer that must not sign: it cannot know how far the mesh has
+/// got, or it knows that the mesh has left the height behind.
+fn had_to_refuse(history: &History, height: u64, call: &Call) -> bool {
+    call.outcome == Outcome::Refused
+        && (lacks_a_quorum(history, call) || is_stale_turn(history, height, call))
+}
+
+/// Whether a producer has never had a quorum within reach for long enough, since it restarted or
+/// was out of touch. It cannot tell an old disk from a good one, nor what it has missed.
+fn lacks_a_quorum(history: &History, call: &Call) -> bool {
+    let peers_during = |during: Range<u64>| {
+        let peers = history.honest().filter(|&(id, _)| id != call.producer);
+        peers.filter(|&(id, _)| history.joined(call.producer, id, &during)).count()
+    };
+    // Who is within reach changes only at these moments.
+    let cuts = history.partitions.iter().map(|(cut, _)| cut);
+    let faults = cuts.chain(history.nodes.values().flat_map(|node| &node.absences));
+    let moments: BTreeSet<_> = faults.flat_map(|fault| [fault.start, fault.end]).collect();
+    let is_alone_from = |&from: &u64| {
+        let changes = moments.range(from..from + SETTLED);
+        from + SETTLED <= call.at && changes.into_iter().all(|&at| peers_during(at..at) == 0)
+    };
+    let out_of_touch = moments.range(..call.at).copied().rfind(is_alone_from);
     let starts = history.nodes.get(&call.producer).into_iter().flat_map(|node| &node.starts);
     let restart = starts.map(|start| start.0).rfind(|&at| at <= call.at);
-    let (Some(restart), Outcome::Refused) = (restart, call.outcome) else { return false };
+    let Some(since) = restart.max(out_of_touch) else { return false };
 
-    let heals = history.partitions.iter().map(|(cut, _)| cut.end);
-    let returns = history.nodes.values().flat_map(|node| &node.absences).map(|away| away.end);
     let quorum = QUORUM.min(history.nodes.len() / 2);
-    // Peers come within reach only at such moments.
-    let mut moments = heals.chain(returns).chain([restart]);
-    !moments.any(|from| {
-        let window = from..from.saturating_add(SETTLED);
-        let peers = history.honest().filter(|&(id, _)| id != call.producer);
-        restart <= from
-            && window.end <= call.at
-            && peers.filter(|&(id, _)| history.joined(call.producer, id, &window)).count() >= quorum
-    })
+    let candidates = moments.range(since..).copied().chain([since]);
+    !candidates
+        .filter(|from| from.saturating_add(SETTLED) <= call.at)
+        .any(|from| peers_during(from..from + SETTLED) >= quorum)
+}
+
+/// Whether other producers had got half a window beyond a height, as when a client comes back from
+/// an outage with its old turns. A block signed now would be pruned before it had spread.
+fn is_stale_turn(history: &History, height: u64, call: &Call) -> bool {
+    let later = history.blocks.range(height..).skip(1);
+    let later = later.filter_map(|(&height, _)| history.established(height));
+    let later: Vec<_> = later.filter(|other| other.at <= call.at).collect();
+    let mut far_ahead = later.iter().skip(history.retain_blocks / 2);
+    far_ahead.any(|other| other.producer != call.producer && history.is_honest(other.producer))
 }
 
 /// Whether a partition around this time took over half of a node's neighbours. Without a record of

@@ -67,6 +67,25 @@ fn a_block_that_no_disk_remembers_may_be_called_skipped() {
 }
 
 #[test]
+fn a_skip_is_excused_only_if_the_next_producer_is_honest_and_did_not_have_the_block() {
+    // Node 1 produces block 3, and node 2 takes its word that there is no block 2.
+    let run = |lacking: &'static [u32]| {
+        Run::new(4, 3)
+            .omit(|node, height| height == 2 && lacking.contains(&node))
+            .edit(|record| {
+                if let Fact::Published { height: 3, node, .. } = &mut record.fact {
+                    *node = 1;
+                }
+            })
+            .add(50.0, Fact::Skipped { node: 2, from: 2, to: 2 })
+    };
+    let is_blamed = |run: Run| run.report().to_string().contains("node 2 called block 2 skipped");
+    assert!(is_blamed(run(&[2])));
+    assert!(!is_blamed(run(&[1, 2])));
+    assert!(is_blamed(run(&[1, 2]).hostile(1)));
+}
+
+#[test]
 fn a_request_must_get_bytes_or_a_true_and_explicit_error_within_5_s() {
     let ask = |at, height, took_us, answer| {
         let caught_up = wiped().reread(2, 210.0, &heights(7)).add(210.0, gap(6)).end(270.0);
@@ -104,4 +123,11 @@ fn a_confirmed_block_must_outlive_its_producers_disk() {
     run(9).breaks("once", "confirmed block 3 was lost");
     unconfirmed(run(9)).holds("once");
     run(9).restart(2, down, up, Disk::Empty).holds("once");
+
+    // Receipts can be false, but only as many as there are hostile nodes in reach.
+    let cut = |sides| Fact::Partitioned { sides, one_way: false };
+    run(9).hostile(1).breaks("once", "confirmed block 3 was lost");
+    run(9).hostile(1).hostile(2).holds("once");
+    run(9).hostile(1).add(23.0, cut(vec![vec![0, 1], vec![2, 3]])).holds("once");
+    run(9).hostile(1).add(23.0, cut(vec![vec![0, 1, 2], vec![3]])).breaks("once", "was lost");
 }

@@ -142,3 +142,36 @@ fn a_refusal_is_excused_only_while_a_restarted_producer_has_never_had_a_quorum_i
     run(&[0, 1, 2, 3], 0.5).breaks("on-time", "8500 ms");
     run(&[0, 1, 2], 7.0).breaks("on-time", "8500 ms");
 }
+
+#[test]
+fn a_refusal_is_excused_while_a_producer_that_was_out_of_touch_has_no_quorum() {
+    let run = |frozen_s: f64, with_producer: &[u32]| {
+        let others = (0..8).filter(|node| !with_producer.contains(node)).collect();
+        let sides = vec![with_producer.to_vec(), others];
+        let (size, hash, outcome) = (SIZE, hash(1), Outcome::Refused);
+        Run::new(8, 1)
+            .add(0.5, Fact::Partitioned { sides, one_way: false })
+            .add(1.0, Fact::Paused { node: 0 })
+            .add(1.0 + frozen_s, Fact::Resumed { node: 0 })
+            .add(12.0, Fact::Published { node: 0, height: 1, size, hash, outcome })
+            .add(15.0, Fact::Healed)
+    };
+    run(6.0, &[0, 1, 2]).holds("on-time");
+    run(6.0, &[0, 1, 2, 3]).breaks("on-time", "8500 ms");
+    run(3.0, &[0, 1, 2]).breaks("on-time", "8500 ms");
+}
+
+#[test]
+fn a_turn_may_be_refused_only_once_other_producers_are_half_a_window_beyond_it() {
+    let run = |producer, after_block| {
+        let (size, hash, outcome) = (SIZE, hash(1), Outcome::Refused);
+        let refusal = Fact::Published { node: producer, height: 1, size, hash, outcome };
+        let mut run = Run::new(4, 70).omit(|_, height| height == 1);
+        run.records.retain(|record| !matches!(record.fact, Fact::Published { height: 1, .. }));
+        let away = run.restart(producer, 10.0, published(1) + 0.1, Disk::Intact);
+        away.add(published(1), refusal.clone()).add(published(after_block) + 1.0, refusal)
+    };
+    run(1, 66).holds("on-time");
+    run(1, 65).breaks("on-time", "never delivered block 1");
+    run(0, 70).breaks("on-time", "never delivered block 1");
+}
