@@ -13,7 +13,8 @@ use crate::record::{Fact, Record, Setting};
 /// A node's position in the roster. Producers come first.
 pub type NodeId = u32;
 
-/// A client whose publish call failed tries again after this long.
+/// A client whose publish call failed tries again after this long, unless it was told that the
+/// mesh is behind: then it waits for as long as `Retry-After` says.
 pub const PUBLISH_RETRY: Duration = Duration::from_millis(250);
 
 /// One concrete run.
@@ -71,8 +72,35 @@ pub struct NodePlan {
     pub uplink_traffic: Vec<Flow>,
     /// Other people's traffic on its downlink.
     pub downlink_traffic: Vec<Flow>,
+    /// The cores that it must make do with, if they are limited.
+    pub cores: Option<Cores>,
+    /// How much longer than on a good disk each of its syncs takes.
+    pub sync_delay: Duration,
     /// How it behaves.
     pub role: Role,
+}
+
+/// Cores that some nodes share.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Cores {
+    /// The number of the first, counting all that a plan gives out.
+    pub first: usize,
+    /// How many there are. Only the simulator can give out part of one.
+    pub count: f64,
+    /// How many nodes share them.
+    pub nodes: usize,
+}
+
+impl Cores {
+    /// Their numbers.
+    pub fn numbers(self) -> Range<usize> {
+        self.first..self.first + self.count.ceil() as usize
+    }
+
+    /// What each node gets while all are busy, as they are when a block passes.
+    pub fn each(self) -> f64 {
+        self.count / self.nodes as f64
+    }
 }
 
 impl NodePlan {
@@ -253,9 +281,8 @@ impl Plan {
         self.blocks.iter().map(|block| block.size).max().unwrap_or(1)
     }
 
-    /// The p99 latency that no protocol can beat: each block once through its producer's lossy
-    /// uplink or the receiver's downlink, whichever is slower, plus the least delay between the
-    /// two.
+    /// The p99 latency that no protocol can beat: each block once through the narrowest line on its
+    /// way, at the real rates of its time, plus the least delay between the two nodes.
     pub fn bound(&self) -> Duration {
         let mut occupied: Vec<_> = self.nodes.iter().map(|node| node.city).collect();
         occupied.sort_unstable();
@@ -266,20 +293,30 @@ impl Plan {
             .collect();
         let mut times = Vec::new();
         for block in &self.blocks {
-            let least_loss = self.link_rules.iter().filter(|rule| rule.during.contains(&block.at));
-            let least_loss =
-                least_loss.map(|rule| rule.change.applied_to(self.conditions).least_loss());
-            let least_loss = least_loss.fold(self.conditions.least_loss(), f64::min);
-            let uplink = f64::from(self.node(block.producer).caps.uplink_mbit) * (1.0 - least_loss);
-            let receivers = self.ids().filter(|&id| id != block.producer).map(|id| self.node(id));
-            times.extend(receivers.filter(|node| node.role == Role::Honest).map(|node| {
-                let mbit = uplink.min(node.caps.downlink_mbit.into()).max(1e-3);
-                Duration::from_secs_f64(block.size as f64 * 8e-6 / mbit)
-                    + delays[block.producer as usize][node.city]
+            times.extend(self.transfer_times(block).map(|(node, transfer)| {
+                transfer + delays[block.producer as usize][self.node(node).city]
             }));
         }
         times.sort_unstable();
         times.get((times.len() * 99).div_ceil(100).saturating_sub(1)).copied().unwrap_or_default()
+    }
+
+    /// The least time that a block needs to get through to each honest node: through its producer's
+    /// lossy uplink, the node's downlink and any bottleneck with no way round it.
+    pub(crate) fn transfer_times(&self, block: &BlockPlan) -> impl Iterator<Item = (NodeId, Duration)> {
+        let &BlockPlan { at, size, producer, .. } = block;
+        let rules = self.link_rules.iter().filter(|rule| rule.during.contains(&at));
+        let least_loss = rules.map(|rule| rule.change.applied_to(self.conditions).least_loss());
+        let least_loss = least_loss.fold(self.conditions.least_loss(), f64::min);
+        let uplink = f64::from(self.node(producer).uplink().mbit_at(at)) * (1.0 - least_loss);
+        let unavoidable: Vec<_> = self.bottlenecks.iter().filter(|it| it.from.iter().chain(it.to.iter()).count() == self.nodes.len()).collect();
+        let receivers = self.ids().filter(move |&id| id != producer && self.node(id).role == Role::Honest);
+        receivers.map(move |node| {
+            let shared = unavoidable.iter().filter(|it| it.is_between(producer, node));
+            let rates = shared.map(|it| it.line.mbit_at(at)).chain([self.node(node).downlink().mbit_at(at)]);
+            let mbit = rates.map(f64::from).fold(uplink, f64::min).max(1e-3);
+            (node, Duration::from_secs_f64(size as f64 * 8e-6 / mbit))
+        })
     }
 
     /// The records that follow from the plan alone: the run, its nodes, and all that the link model
@@ -300,9 +337,16 @@ impl Plan {
             let (plan, city) = (self.node(node), self.city(node));
             let (city, continent) = (city.name.clone(), city.continent.clone());
             note(Duration::ZERO, Fact::Node { node, city, continent, role: plan.role.clone() });
-            note(Duration::ZERO, Fact::Capped { node, caps: plan.caps });
-            for &(at, caps) in &plan.later_caps {
+            let (up, down) = (plan.uplink(), plan.downlink());
+            for &at in up.changes().union(&down.changes()) {
+                let caps = Caps { uplink_mbit: up.fair_mbit_at(at), downlink_mbit: down.fair_mbit_at(at) };
                 note(at, Fact::Capped { node, caps });
+            }
+        }
+        for Bottleneck { name, from, to, line, .. } in &self.bottlenecks {
+            for at in line.changes() {
+                let (name, from, to) = (name.clone(), from.iter().collect(), to.iter().collect());
+                note(at, Fact::Bottleneck { name, from, to, mbit: line.fair_mbit_at(at) });
             }
         }
         let mut changes: Vec<_> =

@@ -31,8 +31,10 @@ pub enum Fact {
     Run { setting: Setting, payloads: bool, retain_blocks: usize, bound_ms: Option<f64> },
     /// A member of the roster. It runs from the beginning unless a record stops it.
     Node { node: NodeId, city: String, continent: String, role: Role },
-    /// A node's rate caps from now on.
+    /// A node's rate caps from now on, less what other people's traffic is due.
     Capped { node: NodeId, caps: Caps },
+    /// The same for a line that carries all which the nodes `from` send to the nodes `to`.
+    Bottleneck { name: String, from: Vec<NodeId>, to: Vec<NodeId>, mbit: u32 },
     /// The highest mean loss and the longest burst of any link from now on.
     Links { loss: f64, burst_ms: f64 },
     /// Adding `offset_us` to the times in this file gives the reference clock's, to within

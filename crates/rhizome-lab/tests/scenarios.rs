@@ -96,6 +96,27 @@ fn the_bound_is_one_block_through_a_lossy_uplink_plus_the_delay() {
 }
 
 #[test]
+fn the_bound_follows_the_real_rates_and_not_what_nodes_are_told() {
+    let bound = |more: &str| {
+        let two = "nodes = 2\nblocks = 1\ntold = 1000\ncities = ['Paris', 'Paris']";
+        plan(&format!("{two}\n{more}")).unwrap().bound().as_millis()
+    };
+    assert_eq!(bound(""), 320);
+    assert_eq!(bound("fault = [{ do = 'caps', nodes = 'all', uplink_mbit = 150 }]"), 639);
+    assert_eq!(bound("bottleneck = [{ name = 'rack', site = 'node:1', mbit = 100 }]"), 671);
+}
+
+#[test]
+fn every_case_for_congestion_resolves() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/internet");
+    let cases = std::fs::read_to_string(directory.join("cases.txt")).unwrap();
+    for file in cases.split_whitespace().filter(|word| word.ends_with(".toml")) {
+        let options = Options { scenario: Some(directory.join(file)), ..Options::default() };
+        options.plan().unwrap_or_else(|error| panic!("{file}: {error}"));
+    }
+}
+
+#[test]
 fn what_a_node_is_told_is_apart_from_what_its_line_is() {
     let groups = "[[group]]\namong = 'node:1'\ntold = 'caps'\nuplink_mbit = 50\n\
                   [[group]]\namong = 'node:2'\ntold = 1000";

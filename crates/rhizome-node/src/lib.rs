@@ -36,7 +36,7 @@ mod runtime;
 mod status;
 mod store;
 
-pub use api::Api;
+pub use api::{Api, RETRY_AFTER};
 pub use config::{ApiConfig, Config, ConfigError, Settings};
 pub use entry::{Cursor, CursorError, Delivery, Entry, Gap, Skipped};
 pub use error::{BlockError, LiftError, NotReady, PublishError, ReloadError, StartError, Stopped};
@@ -47,6 +47,6 @@ pub use prometheus_client;
 pub use rhizome_mesh::{Identity, Member, PeerStatus, Roster, Schedule};
 pub use runtime::SmallBuffers;
 pub use status::{CutOffPeer, Peers, Status};
-pub use store::OpenError;
 #[cfg(all(fuzzing, not(test)))]
 pub use store::tests::fuzz::check as fuzz_store;
+pub use store::{Directory, Disk, OpenError, Writable};

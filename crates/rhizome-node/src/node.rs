@@ -8,7 +8,7 @@ use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::membership::Membership;
 use crate::runtime::{self, Driver, Message, Outcome, Read, Repeat, Shared, Write};
-use crate::store::ReadError;
+use crate::store::{Directory, Disk, ReadError};
 use crate::{
     BlockError, Config, Cursor, CursorError, Entry, LiftError, NotReady, Peers, PublishError,
     StartError, Status, Stopped,
@@ -58,10 +58,24 @@ impl Node {
 
     /// Opens the data directory, binds the UDP socket and starts looking for neighbours.
     pub fn start(config: Config) -> Result<Self, StartError> {
+        Self::start_on(config, |directory| directory)
+    }
+
+    /// As [`start`](Self::start), with the data directory behind a wrapper that may measure its
+    /// operations, slow them or make them fail.
+    pub fn start_on<D: Disk + 'static>(
+        config: Config,
+        wrap: impl FnOnce(Directory) -> D,
+    ) -> Result<Self, StartError> {
         config.check()?;
         let membership = Membership::new(&config);
         let (reads, calls) = (Semaphore::new(MAX_CALLS), Semaphore::new(MAX_CALLS));
-        Ok(Self(Arc::new(Inner { shared: runtime::start(config)?, membership, reads, calls })))
+        Ok(Self(Arc::new(Inner {
+            shared: runtime::start(config, wrap)?,
+            membership,
+            reads,
+            calls,
+        })))
     }
 
     /// Signs a block, syncs it, sends it, and waits up to 10 s until [`Config::publish_copies`] other

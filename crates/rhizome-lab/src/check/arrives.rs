@@ -6,39 +6,43 @@
 //! bytes as the queue got through. Under a light load that is every block.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use super::finding;
 use super::history::{History, MILLISECOND, SECOND};
 use super::lean::MAX_RATIO;
 use super::owed::Owed;
-use crate::plan::{Caps, NodeId};
+use crate::plan::NodeId;
 use crate::report::Finding;
 
-pub(super) fn judge(history: &History, owed: &[Owed]) -> Finding {
+pub(super) fn judge(links: &Links, owed: &[Owed]) -> Finding {
+    let breaches = missed(links, owed).into_iter().map(|&Owed { node, height, .. }| {
+        format!("node {node} never delivered block {height}, which its links could carry")
+    });
+    let arrived = owed.iter().filter(|delivery| !delivery.promised && delivery.happened()).count();
+    let summary = format!("{arrived} deliveries outside the envelope");
+    finding(arrived, breaches.collect(), summary, "nothing was delivered outside the envelope")
+}
+
+/// For each node and each time that its queue was busy, the first delivery that it should have made.
+pub(super) fn missed<'a>(links: &Links, owed: &'a [Owed]) -> Vec<&'a Owed> {
     let mut by_node = BTreeMap::<NodeId, Vec<&Owed>>::new();
     owed.iter().for_each(|delivery| by_node.entry(delivery.node).or_default().push(delivery));
-    let links = Links::new(history);
     let mut breaches = Vec::new();
-    for (node, mut deliveries) in by_node {
+    for mut deliveries in by_node.into_values() {
         if deliveries.iter().all(|delivery| delivery.promised || delivery.happened()) {
             continue;
         }
         deliveries.sort_by_key(|delivery| delivery.call.at);
-        for period in busy_periods(&links, &deliveries) {
+        for period in busy_periods(links, &deliveries) {
             let size = |it: &Queued| it.delivery.call.size;
             let due: u64 = period.iter().filter(|it| it.is_due).map(size).sum();
             let got: u64 = period.iter().filter(|it| it.delivery.happened()).map(size).sum();
             let missed = period.iter().filter(|it| it.is_due && !it.delivery.happened());
             let missed = missed.map(|it| it.delivery).find(|delivery| !delivery.promised);
-            breaches.extend(missed.filter(|_| got < due).map(|&Owed { height, .. }| {
-                format!("node {node} never delivered block {height}, which its links could carry")
-            }));
+            breaches.extend(missed.filter(|_| got < due));
         }
     }
-    let arrived = owed.iter().filter(|delivery| !delivery.promised && delivery.happened()).count();
-    let summary = format!("{arrived} deliveries outside the envelope");
-    finding(arrived, breaches, summary, "nothing was delivered outside the envelope")
+    breaches
 }
 
 /// An owed block in the queue.
@@ -57,7 +61,7 @@ fn busy_periods<'a>(links: &Links, deliveries: &[&'a Owed]) -> Vec<Vec<Queued<'a
         if free_at <= call.at {
             periods.push(std::mem::take(&mut period));
         }
-        free_at = links.carried_by(delivery, free_at.max(call.at));
+        free_at = links.carried_by(delivery, free_at.max(call.at), MAX_RATIO);
         let allowed = call.at..free_at + delivery.longest_ms() as u64 * MILLISECOND;
         let is_due =
             allowed.end <= history.end && history.joined(call.producer, delivery.node, &allowed);
@@ -68,38 +72,37 @@ fn busy_periods<'a>(links: &Links, deliveries: &[&'a Owed]) -> Vec<Vec<Queued<'a
 }
 
 /// What the links can carry, second by second from the first publish.
-struct Links<'a> {
+pub(super) struct Links<'a> {
     history: &'a History<'a>,
     /// The running honest nodes' uplinks together, for each node that they must supply, in Mbit/s.
     shared_uplink: Vec<f64>,
 }
 
 impl<'a> Links<'a> {
-    fn new(history: &'a History<'a>) -> Self {
+    pub(super) fn new(history: &'a History<'a>) -> Self {
         let mut links = Self { history, shared_uplink: Vec::new() };
         for start in history.busy_time().step_by(SECOND as usize) {
             let second = start..start + SECOND;
             let running = history.honest().filter(|(_, node)| node.runs(&second));
-            let uplinks = running.map(|(id, _)| links.cap(id, &second, |caps| caps.uplink_mbit));
+            let uplinks = running.map(|(id, _)| history.caps(id, &second).map(|caps| caps.uplink_mbit).min()).map(|mbit| f64::from(mbit.unwrap_or(u32::MAX)));
             let (nodes, sum) = uplinks.fold((0, 0.0), |(nodes, sum), it| (nodes + 1, sum + it));
             links.shared_uplink.push(sum / f64::from((nodes - 1).max(1)));
         }
         links
     }
 
-    /// When a block that sets out at `start` is through, or else the end of the run. It takes the
-    /// overhead that `lean` allows, at the rate of the narrowest of the producer's uplink, the
-    /// shared uplink and the node's downlink, less the loss of the worst link.
-    fn carried_by(&self, delivery: &Owed, start: u64) -> u64 {
+    /// When a block that sets out at `start` is through, or else the end of the run. It takes
+    /// `overhead` times its size, at the rate of the shared uplink or of the narrowest line between
+    /// the producer and the node, less the loss of the worst link.
+    pub(super) fn carried_by(&self, delivery: &Owed, start: u64, overhead: f64) -> u64 {
         let (origin, end) = (self.history.busy_time().start, self.history.end);
-        let (mut bits, mut now) = (8.0 * MAX_RATIO * delivery.call.size as f64, start);
+        let (mut bits, mut now) = (8.0 * overhead * delivery.call.size as f64, start);
         while now < end {
             let index = (now - origin) / SECOND;
             let rest = now..origin + (index + 1) * SECOND;
             // 1 Mbit/s is 1 bit per microsecond.
             let rate = self.shared_uplink[index as usize]
-                .min(self.cap(delivery.call.producer, &rest, |caps| caps.uplink_mbit))
-                .min(self.cap(delivery.node, &rest, |caps| caps.downlink_mbit))
+                .min(self.history.narrowest(delivery.call.producer, delivery.node, &rest).into())
                 * (1.0 - self.history.worst_links(&rest).0);
             let room = rate * (rest.end - now) as f64;
             if bits <= room {
@@ -108,10 +111,5 @@ impl<'a> Links<'a> {
             (bits, now) = (bits - room, rest.end);
         }
         end
-    }
-
-    /// The lowest that one of a node's caps is during a time.
-    fn cap(&self, node: NodeId, during: &Range<u64>, which: fn(Caps) -> u32) -> f64 {
-        self.history.caps(node, during).map(which).min().unwrap_or(u32::MAX).into()
     }
 }

@@ -20,8 +20,9 @@ mod neighbours;
 mod on_time;
 mod once;
 mod owed;
-mod queues;
+mod polite;
 mod right_bytes;
+mod stable;
 
 use self::history::History;
 pub(crate) use self::load::load_file;
@@ -36,6 +37,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
     let owed = owed::deliveries(&history);
     let traffic = lean::Traffic::new(&history);
     let usage = footprint::Usage::new(&history);
+    let (links, queues) = (arrives::Links::new(&history), polite::queues(&history));
     let (catch_up, slowest_catch_up_ms) = catch_up::judge(&history);
 
     let (mut relayed, mut mixed, mut warnings) = (0, 0, Vec::new());
@@ -72,8 +74,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
         mixed_before_decode: (relayed > 0).then(|| mixed as f64 / relayed as f64),
         cpu_ms_per_block: usage.cpu_ms_per_block(&history),
         rss_mib: usage.rss_mib(),
-        queues: queues::uses(&history),
-        cross_traffic: queues::cross_traffic(&history),
+        cross_traffic: polite::cross_traffic(&history),
         slowest_catch_up_ms,
         clock_offset_ms: clock_offset_us.map(|us| us as f64 / 1e3),
         clock_error_ms: clock_error_us.map(|us| us as f64 / 1e3),
@@ -86,13 +87,16 @@ pub fn judge(mut records: Vec<Record>) -> Report {
             ("fair", fair::judge(&history)),
             ("catch-up", catch_up),
             ("lean", lean::judge(&history, &traffic)),
+("stable", stable::judge(&history, &links, &owed)),
+("polite", polite::judge(&queues)),
         ],
         limits: vec![
             ("neighbours", neighbours::judge(&history)),
             ("footprint", footprint::judge(&history, &usage)),
             ("confirmed", confirmed::judge(&history)),
-            ("arrives", arrives::judge(&history, &owed)),
+            ("arrives", arrives::judge(&links, &owed)),
         ],
+queues,
         warnings,
     }
 }

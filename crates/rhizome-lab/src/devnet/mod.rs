@@ -9,6 +9,7 @@ mod disk;
 mod machine;
 mod process;
 mod progress;
+mod slow_disk;
 mod workspace;
 
 use std::io;
@@ -25,6 +26,7 @@ pub use self::machine::comfortable_size;
 use self::process::Process;
 pub use self::process::tether;
 use self::progress::Progress;
+pub use self::slow_disk::SlowSyncs;
 use self::workspace::Workspace;
 use crate::check::{self, LoadError};
 use crate::plan::{Action, Ending, NodeId, Plan, Role, Step};
@@ -100,7 +102,7 @@ impl<'a> Devnet<'a> {
         }
         let laid_out = layout.write(workspace.path())?.into_iter().zip(&plan.nodes);
         let mut nodes: Vec<_> =
-            laid_out.map(|(files, node)| Process::new(program, files, &node.role)).collect();
+            laid_out.map(|(files, node)| Process::new(program, files, node)).collect();
 
         let (clock, start) = (Clock::start(), Instant::now());
         let shaper = Shaper::start(plan, &addresses, start)?;
@@ -132,6 +134,10 @@ impl<'a> Devnet<'a> {
         let plan = self.plan;
         let recorder = self.recorder();
         let mut records = plan.records(Setting::OneMachine, true, self.clock.micros(self.start));
+        if plan.nodes.iter().filter_map(|node| node.cores).any(|cores| cores.count.fract() != 0.0) {
+            let text = "on one machine nodes get whole cores, so theirs were rounded up".into();
+            recorder.note(Fact::Warning { text });
+        }
         let mut progress = Progress::new(plan, say);
         let mut measuring: Option<(Machine, Vec<Totals>)> = None;
         let mut steps = plan.steps.iter().peekable();

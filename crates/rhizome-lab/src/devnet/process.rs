@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use rhizome_node::LaidOutNode;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::plan::Role;
+use crate::plan::{NodePlan, Role};
 
 /// Nodes yield to the shaper, whose lateness would be charged to every packet. Without root the
 /// shaper cannot be raised, but they can be lowered.
@@ -26,11 +26,15 @@ const STOP_PATIENCE: Duration = Duration::from_secs(5);
 /// How much of its log a crashed node is quoted with.
 const LAST_LINES: usize = 3;
 
-/// Becomes `program`, at low priority and bound to die with `parent`, however that ends. Returns
-/// only on failure.
-pub fn tether(parent: u32, program: &Path, arguments: &[OsString]) -> io::Error {
+/// Becomes `program`, at low priority and bound to die with `parent`, however that ends. It keeps to
+/// `cores` of the parent's, if any are named. Returns only on failure.
+pub fn tether(parent: u32, cores: &[usize], program: &Path, arguments: &[OsString]) -> io::Error {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::process::set_parent_process_death_signal(Some(Signal::KILL)) {
+        return error.into();
+    }
+    #[cfg(target_os = "linux")]
+    if let Err(error) = keep_to(cores) {
         return error.into();
     }
     if std::os::unix::process::parent_id() != parent {
@@ -39,6 +43,19 @@ pub fn tether(parent: u32, program: &Path, arguments: &[OsString]) -> io::Error 
     // At the same priority the figures suffer a little, which the shaper reports.
     rustix::process::nice(NICENESS).ok();
     Command::new(program).args(arguments).exec()
+}
+
+/// A machine with too few cores gives some of them out twice.
+#[cfg(target_os = "linux")]
+fn keep_to(cores: &[usize]) -> rustix::io::Result<()> {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+    if cores.is_empty() {
+        return Ok(());
+    }
+    let (allowed, mut chosen) = (sched_getaffinity(None)?, CpuSet::new());
+    let allowed: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    cores.iter().for_each(|core| chosen.set(allowed[core % allowed.len()]));
+    sched_setaffinity(None, &chosen)
 }
 
 /// What a node has used, over all its lives.
@@ -58,7 +75,7 @@ enum State {
 pub(super) struct Process {
     pub(super) files: LaidOutNode,
     program: PathBuf,
-    role: Role,
+    plan: NodePlan,
     /// Kept until it is reaped, so that its id cannot pass to another process.
     child: Option<Child>,
     state: State,
@@ -66,9 +83,9 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub(super) fn new(program: &Path, files: LaidOutNode, role: &Role) -> Self {
-        let (program, role) = (program.into(), role.clone());
-        Self { files, program, role, child: None, state: State::Stopped, earlier: Usage::default() }
+    pub(super) fn new(program: &Path, files: LaidOutNode, plan: &NodePlan) -> Self {
+        let (program, plan) = (program.into(), plan.clone());
+        Self { files, program, plan, child: None, state: State::Stopped, earlier: Usage::default() }
     }
 
     pub(super) fn log(&self) -> PathBuf {
@@ -85,9 +102,14 @@ impl Process {
 
     pub(super) fn start(&mut self) -> io::Result<()> {
         let mut command = Command::new(&self.program);
-        command.arg("tether").arg(std::process::id().to_string()).arg(&self.program);
-        match &self.role {
-            Role::Honest => command.arg("run"),
+        let cores = self.plan.cores.into_iter().flat_map(|cores| cores.numbers());
+        command.arg("tether").args(cores.map(|core| format!("--cores={core}")));
+        command.arg(std::process::id().to_string()).arg(&self.program);
+        match &self.plan.role {
+            Role::Honest if self.plan.sync_delay.is_zero() => command.arg("run"),
+            Role::Honest => command
+                .arg("run")
+                .arg(format!("--sync-delay-us={}", self.plan.sync_delay.as_micros())),
             Role::Observer => {
                 command.args(["peer", "--kind", "observer", "--records"]).arg(self.testimony())
             }

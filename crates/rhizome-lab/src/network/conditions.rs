@@ -100,6 +100,11 @@ impl NodeSet {
     pub fn contains(&self, node: NodeId) -> bool {
         self.0.get(node as usize).is_some_and(|&member| member)
     }
+
+    /// The nodes, in order.
+    pub fn iter(&self) -> impl Iterator<Item = NodeId> {
+        (0..).zip(&self.0).filter_map(|(node, &member)| member.then_some(node))
+    }
 }
 
 impl FromIterator<NodeId> for NodeSet {

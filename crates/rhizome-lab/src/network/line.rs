@@ -1,8 +1,9 @@
 //! What limits a rate: a node's own line, or a bottleneck that several nodes share.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::{Flow, NodeSet};
+use super::{Flow, FlowKind, NodeSet};
 use crate::plan::NodeId;
 
 /// One direction of a line, over a whole run. Rates count IP bytes.
@@ -22,6 +23,27 @@ impl Line {
     /// Its rate at a time.
     pub fn mbit_at(&self, at: Duration) -> u32 {
         self.later_mbit.iter().rfind(|(from, _)| *from <= at).map_or(self.mbit, |(_, mbit)| *mbit)
+    }
+
+    /// What the nodes are due of that: fixed rates take theirs, and the nodes together count as one
+    /// TCP flow among the others.
+    pub fn fair_mbit_at(&self, at: Duration) -> u32 {
+        let (mut left, mut sharers) = (self.mbit_at(at), 1);
+        for flow in self.cross_traffic.iter().filter(|flow| flow.during.contains(&at)) {
+            match flow.kind {
+                FlowKind::Mbit(mbit) => left = left.saturating_sub(mbit),
+                FlowKind::Cubic | FlowKind::Bbr => sharers += 1,
+                FlowKind::Ping => {}
+            }
+        }
+        left / sharers
+    }
+
+    /// The start, and each time at which its rate or its cross traffic changes.
+    pub fn changes(&self) -> BTreeSet<Duration> {
+        let flows = self.cross_traffic.iter().flat_map(|it| [it.during.start, it.during.end]);
+        let rates = self.later_mbit.iter().map(|&(at, _)| at);
+        flows.chain(rates).chain([Duration::ZERO]).collect()
     }
 }
 

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use ureq::http::Response;
 use ureq::{Agent, Body, RequestBuilder};
 
+use crate::plan::PUBLISH_RETRY;
 use crate::record::{Answer, Hash, Outcome};
 
 /// Longer than any promise allows, so that slowness is seen and judged, not cut short.
@@ -58,26 +59,26 @@ impl Api {
         Self { agent: config.build().into(), address, token }
     }
 
-    /// Publishes a block, and says whether another try could end differently.
-    pub(super) fn publish(&self, height: u64, bytes: &[u8]) -> (Outcome, bool) {
+    /// Publishes a block, and says how long to wait if another try could end differently.
+    pub(super) fn publish(&self, height: u64, bytes: &[u8]) -> (Outcome, Option<Duration>) {
+        let soon = Some(PUBLISH_RETRY);
         let request = self.authorised(self.agent.put(self.url(&format!("/v1/blocks/{height}"))));
         match request.config().timeout_global(Some(BODY_PATIENCE)).build().send(bytes) {
             Ok(mut response) => match response.status().as_u16() {
-                200 | 201 => (Outcome::Accepted, false),
+                200 | 201 => (Outcome::Accepted, None),
                 // After any other 503 the block may have been signed, and may be delivered.
                 429 | 503 => match response.body_mut().read_to_string() {
-                    Ok(body) if body.contains("\"not_ready\"") || body.contains("\"busy\"") => {
-                        (Outcome::Refused, true)
-                    }
-                    _ => (Outcome::Unknown, true),
+                    Ok(body) if body.contains("\"busy\"") => (Outcome::Refused, retry_after(&response).or(soon)),
+                    Ok(body) if body.contains("\"not_ready\"") => (Outcome::Refused, soon),
+                    _ => (Outcome::Unknown, soon),
                 },
-                400..500 => (Outcome::Refused, false),
-                _ => (Outcome::Unknown, true),
+                400..500 => (Outcome::Refused, None),
+                _ => (Outcome::Unknown, soon),
             },
             Err(ureq::Error::Io(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {
-                (Outcome::Refused, true)
+                (Outcome::Refused, soon)
             }
-            Err(_) => (Outcome::Unknown, true),
+            Err(_) => (Outcome::Unknown, soon),
         }
     }
 
@@ -173,5 +174,32 @@ impl Api {
 
     fn url(&self, path: &str) -> String {
         format!("http://{}{path}", self.address)
+    }
+}
+
+fn retry_after(response: &Response<Body>) -> Option<Duration> {
+    let seconds = response.headers().get("retry-after")?.to_str().ok()?.parse().ok()?;
+    Some(Duration::from_secs(seconds))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_publisher_that_is_told_to_wait_waits_as_long_as_it_is_told() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let api = Api::new(listener.local_addr().unwrap(), None);
+        let node = std::thread::spawn(move || {
+            let (mut stream, _) = listener.accept().unwrap();
+            BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap() == "block");
+            let head = "HTTP/1.1 503 Busy\r\nRetry-After: 7\r\nContent-Length: 16\r\n\r\n";
+            write!(stream, "{head}{{\"error\":\"busy\"}}").unwrap();
+        });
+        assert_eq!(api.publish(1, b"block\n"), (Outcome::Refused, Some(Duration::from_secs(7))));
+        node.join().unwrap();
     }
 }

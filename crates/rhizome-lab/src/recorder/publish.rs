@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use super::Shared;
 use super::api::Api;
 use crate::lock;
-use crate::plan::{BlockPlan, PUBLISH_RETRY};
+use crate::plan::BlockPlan;
 use crate::record::{Fact, Hash, Outcome};
 
 /// A block's bytes are made this long before its time, when the last block is out of the way.
@@ -27,7 +27,7 @@ pub(super) fn run(
     let mut to_do: BTreeMap<_, _> = blocks.iter().map(|block| (block.height, *block)).collect();
     // The heights of the calls that are under way, and of the last if it may not be signed yet.
     let (mut pending, mut signing) = (BTreeSet::new(), None);
-    let (answer, answers) = mpsc::channel::<(BlockPlan, bool)>();
+    let (answer, answers) = mpsc::channel::<(BlockPlan, Option<Duration>)>();
     let mut not_before = start;
     while !shared.is_finished() && (!to_do.is_empty() || !pending.is_empty()) {
         let now = Instant::now();
@@ -41,12 +41,12 @@ pub(super) fn run(
             Some(Duration::ZERO) => LOOK_EVERY,
             wait => wait.unwrap_or(PREPARATION),
         };
-        if let Ok((block, try_again)) = answers.recv_timeout(wait) {
+        if let Ok((block, retry_after)) = answers.recv_timeout(wait) {
             pending.remove(&block.height);
             signing.take_if(|height| *height == block.height);
-            if try_again {
+            if let Some(wait) = retry_after {
                 to_do.insert(block.height, block);
-                not_before = Instant::now() + PUBLISH_RETRY;
+                not_before = Instant::now() + wait;
             } else {
                 shared.unpublished.fetch_sub(1, Ordering::Release);
             }
@@ -61,8 +61,8 @@ pub(super) fn run(
     }
 }
 
-/// Puts a block at a time, and says whether to try again.
-fn call(shared: &Shared, api: &Api, block: &BlockPlan, seed: u64, due: Instant) -> bool {
+/// Puts a block at a time, and says after how long to try again, if at all.
+fn call(shared: &Shared, api: &Api, block: &BlockPlan, seed: u64, due: Instant) -> Option<Duration> {
     let bytes = block.bytes(seed);
     let (node, height, size, hash) =
         (block.producer, block.height, block.size as u64, Hash::of(&bytes));
@@ -71,14 +71,14 @@ fn call(shared: &Shared, api: &Api, block: &BlockPlan, seed: u64, due: Instant) 
     {
         let mut under_way = lock(&shared.calls_under_way);
         if shared.is_finished() {
-            return false;
+            return None;
         }
         under_way.insert((node, height), (Instant::now(), fact(Outcome::Unknown)));
     }
-    let (outcome, try_again) = api.publish(height, &bytes);
+    let (outcome, retry_after) = api.publish(height, &bytes);
     let mut under_way = lock(&shared.calls_under_way);
     if let Some((began, _)) = under_way.remove(&(node, height)) {
         shared.note_at(began, fact(outcome));
     }
-    try_again
+    retry_after
 }

@@ -41,6 +41,10 @@ pub struct Scenario {
     pub policer_kb: Option<u64>,
     /// What each node is told of its rates.
     pub told: Told,
+    /// How many cores all the nodes share; by default each has all that it wants.
+    pub cores: Option<f64>,
+    /// How much longer than on a good disk each sync takes.
+    pub sync_ms: f64,
     /// How long the mesh has to form. All other times count from the end of this.
     pub warmup_s: f64,
     /// How many blocks each node keeps.
@@ -51,6 +55,8 @@ pub struct Scenario {
     pub turn: u64,
     /// Where the first producer is; by default wherever the seed puts it.
     pub producer_city: Option<String>,
+    /// The cities of the first nodes, in order.
+    pub cities: Vec<String>,
     /// How many blocks are published.
     pub blocks: usize,
     /// The size of each block in bytes. The list repeats.
@@ -86,11 +92,14 @@ impl Default for Scenario {
             queue_ms: 25.0,
             policer_kb: None,
             told: Told::Caps,
+            cores: None,
+            sync_ms: 0.0,
             warmup_s: 20.0,
             retain_blocks: 128,
             producers: 1,
             turn: 1,
             producer_city: None,
+            cities: Vec::new(),
             blocks: 10,
             block_sizes: vec![8 << 20],
             block_intervals_s: vec![2.0],
@@ -134,6 +143,10 @@ pub struct Group {
     pub policer_kb: Option<u64>,
     /// What they are told of their rates.
     pub told: Option<Told>,
+    /// How many cores they share.
+    pub cores: Option<f64>,
+    /// How much longer than on a good disk each of their syncs takes.
+    pub sync_ms: Option<f64>,
     /// Makes them hostile, with this behaviour.
     pub hostile: Option<String>,
     /// Makes them observers.

@@ -6,11 +6,12 @@ use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 
 use super::lines::buffer;
+use super::timeline::seconds;
 use super::{Group, Scenario, ScenarioError, Told, invalid, within};
 use crate::hostile::Kind;
 use crate::map::{Map, same_name};
 use crate::network::Bottleneck;
-use crate::plan::{Caps, NodeId, NodePlan, Role};
+use crate::plan::{Caps, Cores, NodeId, NodePlan, Role};
 
 /// The nodes and bottlenecks of a scenario, and the names that they go by.
 pub(super) struct Placement<'a> {
@@ -32,6 +33,7 @@ impl<'a> Placement<'a> {
     ) -> Result<Self, ScenarioError> {
         let caps = Caps { uplink_mbit: rate(scenario.mbit)?, downlink_mbit: scenario.mbit };
         let buffer = buffer(Some(scenario.queue_ms), scenario.policer_kb)?.expect("one is set");
+        let sync_delay = seconds("sync_ms", scenario.sync_ms / 1e3)?;
         let node = |city| NodePlan {
             city,
             caps,
@@ -40,6 +42,8 @@ impl<'a> Placement<'a> {
             buffer,
             uplink_traffic: Vec::new(),
             downlink_traffic: Vec::new(),
+            cores: None,
+            sync_delay,
             role: Role::Honest,
         };
         let mut placement = Self {
@@ -51,6 +55,10 @@ impl<'a> Placement<'a> {
             groups: BTreeMap::new(),
             ungrouped: (scenario.producers as NodeId..scenario.nodes as NodeId).collect(),
         };
+        for (node, city) in scenario.cities.iter().enumerate().take(scenario.nodes) {
+            placement.nodes[node].city = placement.city(city)?;
+        }
+        placement.share_cores(scenario.cores, &placement.select("all")?)?;
         if let Some(city) = &scenario.producer_city {
             placement.nodes[0].city = placement.city(city)?;
         }
@@ -166,6 +174,9 @@ impl<'a> Placement<'a> {
             node.caps = changed_caps(node.caps, group.uplink_mbit, group.downlink_mbit)?;
             node.buffer = buffer(group.queue_ms, group.policer_kb)?.unwrap_or(node.buffer);
             self.told[*member as usize] = group.told.unwrap_or(self.told[*member as usize]);
+            if let Some(sync_ms) = group.sync_ms {
+                node.sync_delay = seconds("sync_ms", sync_ms / 1e3)?;
+            }
             match (hostile, group.observer) {
                 (Some(_), true) => {
                     return Err(invalid("a group cannot be both hostile and observing"));
@@ -175,7 +186,18 @@ impl<'a> Placement<'a> {
                 (None, false) => {}
             }
         }
+        self.share_cores(group.cores, &members)?;
         self.groups.entry(group.name.clone()).or_default().extend(members);
+        Ok(())
+    }
+
+    /// Gives some nodes cores that no others have been given.
+    fn share_cores(&mut self, count: Option<f64>, nodes: &[NodeId]) -> Result<(), ScenarioError> {
+        let Some(count) = count else { return Ok(()) };
+        let taken = self.nodes.iter().filter_map(|node| Some(node.cores?.numbers().end));
+        let first = taken.max().unwrap_or(0);
+        let cores = Cores { first, count: within("cores", count, 0.01..=1e5)?, nodes: nodes.len() };
+        nodes.iter().for_each(|&node| self.nodes[node as usize].cores = Some(cores));
         Ok(())
     }
 

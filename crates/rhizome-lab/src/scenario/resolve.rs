@@ -33,7 +33,7 @@ impl Scenario {
         let last_block = blocks.last().map_or(warmup, |block| block.at);
         let quiet = last_block.max(timeline.last_change);
         let disturbed = !timeline.steps.is_empty() || !timeline.partitions.is_empty();
-        Ok(Plan {
+        let plan = Plan {
             seed: self.seed,
             mtu: within("mtu", self.mtu, 1280..=9000)?,
             retain_blocks: within("retain_blocks", self.retain_blocks, 1..=100_000)?,
@@ -50,7 +50,8 @@ impl Scenario {
             quiet,
             end: quiet + if disturbed { RECOVERY_WAIT } else { BLOCK_WAIT },
             map,
-        })
+        };
+        Ok(Plan { end: plan.end.max(backlog_ends(&plan) + BLOCK_WAIT / 2), ..plan })
     }
 
     fn block_plans(&self, first: Duration) -> Result<Vec<BlockPlan>, ScenarioError> {
@@ -78,4 +79,16 @@ impl Scenario {
         }
         Ok(blocks)
     }
+}
+
+/// When the last block would have reached the median node, at half the rate of its lines. A mesh
+/// that is offered more than it can carry needs until then.
+fn backlog_ends(plan: &Plan) -> Duration {
+    plan.blocks.iter().fold(Duration::ZERO, |free_at, block| {
+        let mut times: Vec<_> = plan.transfer_times(block).map(|(_, time)| time).collect();
+        times.sort_unstable();
+        // On links that lose everything no wait would be long enough.
+        let median = times.get(times.len() / 2).filter(|&&time| time < RECOVERY_WAIT);
+        free_at.max(block.at) + 2 * median.copied().unwrap_or_default()
+    })
 }

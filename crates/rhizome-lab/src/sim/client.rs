@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rhizome_link::Time;
 use rhizome_mesh::PublishError;
+use rhizome_node::RETRY_AFTER;
 
 use super::world::World;
 use super::{LabSuite, costs, record};
@@ -99,9 +100,13 @@ impl Client {
         use PublishError::{Busy, InProgress, NotReady};
         if let Some(call) = self.signing.take() {
             // Like the real client, it pauses only before it repeats a call.
-            let again = matches!(error, NotReady(_) | Busy | InProgress);
-            self.not_before = if again { now + PUBLISH_RETRY } else { now };
-            self.end(call, Outcome::Refused, again);
+            let pause = match error {
+                Busy => Some(RETRY_AFTER),
+                NotReady(_) | InProgress => Some(PUBLISH_RETRY),
+                _ => None,
+            };
+            self.not_before = now + pause.unwrap_or_default();
+            self.end(call, Outcome::Refused, pause.is_some());
         }
     }
 

@@ -28,6 +28,8 @@ pub(super) struct Disk {
     lanes: [Queue; 3],
     /// For each block that is arriving, how far into it the mesh has decoded and the disk written.
     drafts: BTreeMap<u64, Draft>,
+    /// How long a sync takes.
+    sync: Duration,
     pub cpu: Duration,
 }
 
@@ -45,6 +47,11 @@ struct Draft {
 }
 
 impl Disk {
+    /// A disk whose syncs take this much longer than a good one's.
+    pub fn new(sync_delay: Duration) -> Self {
+        Self { sync: SYNC + sync_delay, ..Self::default() }
+    }
+
     /// A producer writes a block while it is still being hashed and signed.
     pub fn write_ahead(&mut self, now: Time, height: u64, bytes: usize) {
         self.drafts.entry(height).or_default().written_bytes += bytes;
@@ -90,7 +97,7 @@ impl Disk {
         let (time, cpu) = costs::transfer(bytes);
         self.cpu += cpu;
         let queue = &mut self.lanes[lane as usize];
-        queue.free_at = queue.free_at.max(now) + time + SYNC * syncs;
+        queue.free_at = queue.free_at.max(now) + time + self.sync * syncs;
         queue.free_at
     }
 
@@ -122,8 +129,8 @@ impl Disk {
             {
                 true
             }
-            Ending::PowerLoss if *done > now => *done - SYNC <= now && rng.random(),
-            _ => *done - SYNC <= now,
+            Ending::PowerLoss if *done > now => *done - self.sync <= now && rng.random(),
+            _ => *done - self.sync <= now,
         });
         survivors.map(|(_, event)| event).collect()
     }
@@ -140,7 +147,7 @@ mod tests {
     fn survivals(ending: Ending, after: Duration) -> usize {
         let mut rng = StdRng::seed_from_u64(1);
         let survives = |_| {
-            let mut disk = Disk::default();
+            let mut disk = Disk::new(Duration::ZERO);
             // The record waits behind another, so that it is written only after one sync.
             disk.write_ahead(Time::ZERO, 1, 0);
             disk.submit(Time::ZERO, Event::Gap { from: 1, to: 1 }, 0, &Store::default());

@@ -10,15 +10,17 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
-use crate::network::Change;
+use crate::network::{Change, FlowKind};
 use crate::plan::Disk;
-use crate::scenario::{Fault, FaultKind, Group, Outage, Scenario};
+use crate::scenario::{Bottleneck, Fault, FaultKind, Group, Outage, Scenario, Told};
 
 const BLOCK_INTERVAL_S: f64 = 2.0;
 /// From one byte, past the edges of a piece and a generation, to a few lanes' worth.
 const BLOCK_SIZES: &[usize] = &[1, 1_000, 1_324, 20_000, 42_337, 100_000, 300_000, 1_000_000];
 /// A run that fills the window is long, so it has small blocks and fewer nodes.
 const SMALL_BLOCK_SIZES: &[usize] = &[1, 3_000, 50_000];
+/// Only large blocks fill a queue.
+const LARGE_BLOCK_SIZES: &[usize] = &[20_000, 300_000, 1_000_000, 2_000_000, 4_000_000];
 /// Blinks that no timer notices, absences around the timeouts, and long ones.
 const LENGTHS_S: &[f64] = &[0.05, 0.3, 1.0, 3.0, 6.0, 15.0];
 /// The last three reach the edge of a window of 8 or 16 blocks, or go well past it.
@@ -48,6 +50,9 @@ pub enum Edition {
     /// Also hostile nodes, more producers, a window that fills, and heavy reordering.
     #[value(name = "2")]
     Second,
+    /// Also unknown and changing rates, policers, shared lines, cross traffic and slow machines.
+    #[value(name = "3")]
+    Third,
 }
 
 #[derive(Clone, Copy)]
@@ -60,7 +65,8 @@ enum Trouble {
     Links,
 }
 
-/// The scenario that `seed` stands for. Its links stay inside the envelope of the promises.
+/// The scenario that `seed` stands for. Before the third edition its links stay inside the
+/// envelope of the promises.
 pub fn fault_mix(edition: Edition, seed: u64) -> Scenario {
     let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let draw = |reorder| Draw { rng, reorder, away: Vec::new(), cuts: Vec::new() };
@@ -73,6 +79,7 @@ pub fn fault_mix(edition: Edition, seed: u64) -> Scenario {
     match edition {
         Edition::First => draw(&[0.0, 0.0, 0.05]).first_edition(base),
         Edition::Second => draw(&[0.0, 0.0, 0.05, 0.3]).second_edition(base),
+        Edition::Third => draw(&[0.0, 0.0, 0.05, 0.3]).third_edition(base),
     }
 }
 
@@ -133,6 +140,87 @@ impl Draw {
             groups: self.hostile_nodes(producers, blocks),
             ..base
         }
+    }
+
+    fn third_edition(mut self, base: Scenario) -> Scenario {
+        let (blocks, producers) = (self.rng.random_range(6..=12), self.pick(&[1, 1, 2, 3]));
+        let has_outages = self.rng.random();
+        let mut faults = if has_outages { self.faults(blocks, LENGTHS_S) } else { Vec::new() };
+        let mut groups = self.hostile_nodes(producers, blocks);
+        groups.extend((0..self.rng.random_range(0..=2)).map(|_| self.odd_machines()));
+        let bottlenecks: Vec<_> = (0..self.rng.random_range(0..=2)).map(|number| self.bottleneck(number)).collect();
+        faults.extend((0..self.rng.random_range(0..=3)).map(|_| self.congestion(&bottlenecks, blocks)));
+        let (queue_ms, policer_kb) = self.buffer();
+        Scenario {
+            blocks,
+            producers,
+            faults,
+            groups,
+            bottlenecks,
+            queue_ms,
+            policer_kb,
+            told: self.pick(&[Told::Nothing, Told::Nothing, Told::Caps, Told::Mbit(10_000)]),
+            mbit: self.pick(&[100, 200, 300, 1000, 10_000]),
+            block_sizes: (0..blocks).map(|_| self.pick(LARGE_BLOCK_SIZES)).collect(),
+            links: Change { reorder_ms: Some(self.pick(&[2.0, 10.0])), ..self.links() },
+            ..base
+        }
+    }
+
+    /// The length of a queue, and the burst of a policer that takes its place.
+    fn buffer(&mut self) -> (f64, Option<u64>) {
+        (self.pick(&[5.0, 25.0, 250.0]), self.pick(&[None, None, None, Some(128)]))
+    }
+
+    /// Nodes with other lines, and machines that are slow but could still be on time.
+    fn odd_machines(&mut self) -> Group {
+        let nodes = self.some_nodes();
+        let (queue_ms, policer_kb) = self.buffer();
+        Group {
+            among: Some(selection(&nodes)),
+            uplink_mbit: self.pick(&[None, Some(50), Some(200), Some(1000)]),
+            downlink_mbit: self.pick(&[None, Some(50), Some(200), Some(1000)]),
+            queue_ms: Some(queue_ms),
+            policer_kb,
+            cores: self.pick(&[None, Some(0.3 * nodes.len() as f64)]),
+            sync_ms: self.pick(&[None, Some(10.0), Some(50.0)]),
+            ..Group::default()
+        }
+    }
+
+    fn bottleneck(&mut self, number: usize) -> Bottleneck {
+        let (queue_ms, policer_kb) = self.buffer();
+        let site = self.rng.random_bool(0.5).then(|| selection(&self.some_nodes()));
+        let continent = self.pick(&["continent:europe", "continent:north-america", "continent:asia"]);
+        Bottleneck {
+            name: format!("shared-{number}"),
+            route: site.is_none().then(|| [continent.into(), "all".into()]),
+            site,
+            mbit: self.pick(&[100, 300, 1000]),
+            queue_ms: Some(queue_ms),
+            policer_kb,
+        }
+    }
+
+    /// A rate that changes or somebody else's traffic, at a bottleneck or at nodes' own lines.
+    fn congestion(&mut self, bottlenecks: &[Bottleneck], blocks: usize) -> Fault {
+        let at_s = self.rng.random_range(-5.0..blocks as f64 * BLOCK_INTERVAL_S);
+        let for_s = self.pick(&[Some(1.0), Some(6.0), None]);
+        let shared = bottlenecks.choose(&mut self.rng).filter(|_| self.rng.random_bool(0.7));
+        let (shared, nodes) = (shared.map(|it| it.name.clone()), selection(&self.some_nodes()));
+        let mbit = self.pick(&[50, 100, 200]);
+        let kind = match (self.rng.random(), shared) {
+            (true, Some(name)) => FaultKind::Bottleneck { name, mbit },
+            (true, None) => FaultKind::Caps { nodes, uplink_mbit: Some(mbit), downlink_mbit: Some(mbit) },
+            (false, bottleneck) => FaultKind::Traffic {
+                nodes: bottleneck.is_none().then_some(nodes),
+                bottleneck,
+                inward: self.rng.random(),
+                flow: self.pick(&[FlowKind::Cubic, FlowKind::Bbr, FlowKind::Mbit(20)]),
+                round_trip_ms: Some(self.pick(&[10.0, 80.0])),
+            },
+        };
+        Fault { at_s: Some(at_s), for_s, kind }
     }
 
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {

@@ -79,7 +79,7 @@ impl<S: LabSuite> Process<S> {
             alarm: now,
             allowance: Allowance::default(),
             workers: workers.map(|_| Worker { free_at: now, results: VecDeque::new() }).collect(),
-            disk: Disk::default(),
+            disk: Disk::new(world.plan.node(node).sync_delay),
             cpu: Duration::ZERO,
         }
     }
@@ -104,7 +104,7 @@ impl<S: LabSuite> Process<S> {
         buffers: &mut Buffers,
         post: &mut Post<Burst>,
     ) {
-        let clock = self.clock(now);
+        let (clock, cpu_before) = (self.clock(now), self.cpu());
         let (mut datagrams, mut bytes) = (0, 0);
         machine.port.receive(now, buffers, |from, datagram, size| {
             self.mesh.handle_datagram(clock, from, datagram);
@@ -127,6 +127,10 @@ impl<S: LabSuite> Process<S> {
 
         self.cpu += reached - now;
         self.busy_until = reached;
+        // A node that is short of cores pays for the work of all its threads before it goes on.
+        if let Some(cores) = world.plan.node(self.node).cores {
+            self.busy_until = reached.max(now + (self.cpu() - cpu_before).div_f64(cores.each()));
+        }
         let run_time = |clock: Time| self.started.0 + (clock - self.started.1);
         self.gathering_until = run_time(self.mesh.gathering_until());
         let timer = run_time(self.mesh.poll_timeout()).max(self.gathering_until);

@@ -1,5 +1,6 @@
 //! Each check can fail: a history that keeps every promise is spoilt in one way at a time.
 
+mod congestion;
 mod envelope;
 mod history;
 mod hostility;
@@ -28,6 +29,8 @@ fn a_faultless_run_holds_what_it_exercises_and_no_more() {
         ("fair", Held),
         ("catch-up", NotExercised),
         ("lean", NotExercised),
+        ("stable", NotExercised),
+        ("polite", NotExercised),
     ];
     assert_eq!(verdicts, expected);
     assert_eq!(report.to_json()["latency_ms"]["p99"], 500.0);

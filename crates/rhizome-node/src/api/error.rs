@@ -1,6 +1,7 @@
 //! Every way in which the API says no, each with its status and its name.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
@@ -8,6 +9,9 @@ use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
 
 use crate::{BlockError, CursorError, LiftError, PublishError, ReloadError, Stopped};
+
+/// What the `Retry-After` of a 503 says.
+pub const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// An answer of the form `{"error": "too_old", "message": "...", ...}`.
 pub struct Refusal {
@@ -30,7 +34,9 @@ impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let mut response = (self.status, Json(self.body)).into_response();
         if self.status == StatusCode::SERVICE_UNAVAILABLE {
-            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
+            response
+                .headers_mut()
+                .insert(header::RETRY_AFTER, HeaderValue::from(RETRY_AFTER.as_secs()));
         }
         response
     }

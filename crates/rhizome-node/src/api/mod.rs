@@ -22,6 +22,7 @@ use tokio::net::TcpListener;
 use tracing::info;
 
 use self::blocks::Room;
+pub use self::error::RETRY_AFTER;
 use self::error::Refusal;
 use crate::metrics::Snapshot;
 use crate::{ApiConfig, Node, Stopped};

@@ -48,7 +48,7 @@ pub use self::socket::{SmallBuffers, SocketCounters, kernel_drops};
 pub use self::vitals::Vitals;
 pub use self::writer::Write;
 use self::writer::Writer;
-use crate::store::{Directory, Found, Header, Label, Store};
+use crate::store::{Directory, Disk, Found, Header, Label, Store};
 use crate::{Config, StartError};
 
 /// At a block every two seconds, an hour of a relay's log and 40 minutes of a producer's.
@@ -117,7 +117,10 @@ impl Shared {
     }
 }
 
-pub fn start(config: Config) -> Result<Arc<Shared>, StartError> {
+pub fn start<D: Disk + 'static>(
+    config: Config,
+    wrap: impl FnOnce(Directory) -> D,
+) -> Result<Arc<Shared>, StartError> {
     let mesh_config = config.for_mesh();
     let Config { identity, roster, data_dir, listen, .. } = config;
     let key = identity.key();
@@ -125,7 +128,7 @@ pub fn start(config: Config) -> Result<Arc<Shared>, StartError> {
     let (directory, lock) = Directory::lock(&data_dir).map_err(unusable)?;
     let label = Label::new(roster.network_id(), key);
     let (store, found) =
-        Store::open(directory, label, RECORDS_KEPT, rand::random()).map_err(unusable)?;
+        Store::open(wrap(directory), label, RECORDS_KEPT, rand::random()).map_err(unusable)?;
     let socket = Socket::bind(listen).map_err(|error| StartError::Listen(listen, error))?;
     info!(
         key = hex::encode(key),

@@ -62,7 +62,7 @@ pub struct Directory {
 
 impl Directory {
     /// Creates the directory if it is missing, and locks it for as long as the returned file is open.
-    pub fn lock(root: &Path) -> Result<(Self, File), OpenError> {
+    pub(crate) fn lock(root: &Path) -> Result<(Self, File), OpenError> {
         let root = std::path::absolute(root)?;
         let missing = root.ancestors().take_while(|dir| !dir.exists()).count();
         for dir in [BLOCKS, EVIDENCE] {

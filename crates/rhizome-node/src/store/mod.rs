@@ -34,8 +34,7 @@ use tokio::sync::watch;
 use tracing::{error, warn};
 
 use self::blocks::{Draft, Drafts};
-pub use self::disk::Directory;
-use self::disk::Disk;
+pub use self::disk::{Directory, Disk, Writable};
 use self::ledger::Ledger;
 use self::log::Log;
 use self::record::Fact;

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
+use rhizome_lab::devnet::SlowSyncs;
 use rhizome_node::{Api, Config, Node};
 use signal_hook::consts::SIGXFSZ;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -33,6 +34,9 @@ pub struct Args {
     /// Log one JSON object to a line.
     #[arg(long, env = "RHIZOME_LOG_JSON")]
     log_json: bool,
+    /// Make every sync take this much longer. The devnet plays slow disks this way.
+    #[arg(long, hide = true, default_value_t = 0)]
+    sync_delay_us: u64,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -50,20 +54,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         logs.init()
     }
 
-    tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?
-        .block_on(serve(args.options.settings()?.resolve()?))
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(
+        args.options.settings()?.resolve()?,
+        Duration::from_micros(args.sync_delay_us),
+    ))
 }
 
-async fn serve(config: Config) -> anyhow::Result<ExitCode> {
+async fn serve(config: Config, sync_delay: Duration) -> anyhow::Result<ExitCode> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // A limit on file size is then an error that the node reports, and does not end it.
     let _file_too_large = signal(SignalKind::from_raw(SIGXFSZ))?;
     let hangup = signal(SignalKind::hangup())?;
     let api = config.api.clone();
-    let node = Node::start(config)?;
+    let node = Node::start_on(config, |directory| SlowSyncs(directory, sync_delay))?;
     let api = Api::bind(&api)
         .await
         .with_context(|| format!("cannot serve the API on {}", api.address))?;

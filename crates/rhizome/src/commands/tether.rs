@@ -7,6 +7,9 @@ use std::process::ExitCode;
 /// Become a program that dies with its parent. The devnet starts its nodes this way.
 #[derive(clap::Args)]
 pub struct Args {
+    /// Run only on these of the cores that the parent may use, counted from 0
+    #[arg(long, value_delimiter = ',')]
+    cores: Vec<usize>,
     parent: u32,
     program: PathBuf,
     #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
@@ -14,5 +17,6 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    Err(rhizome_lab::devnet::tether(args.parent, &args.program, &args.arguments).into())
+    Err(rhizome_lab::devnet::tether(args.parent, &args.cores, &args.program, &args.arguments)
+        .into())
 }

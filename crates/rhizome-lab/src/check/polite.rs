@@ -1,12 +1,26 @@
-//! What the queues did to the nodes' packets and to other people's.
+//! `polite`: after the first three blocks, no queue or policer drops more than 10 % of what the
+//! nodes send into it.
 
+use super::finding;
 use super::history::History;
 use crate::record::{Fact, QueueId};
-use crate::report::{CrossTraffic, QueueUse};
+use crate::report::{CrossTraffic, Finding, QueueUse};
+
+const MOST_DROPPED: f64 = 0.1;
+
+pub(super) fn judge(queues: &[QueueUse]) -> Finding {
+    let used: Vec<_> = queues.iter().filter(|it| it.later_blocks.bytes > 0).collect();
+    let percent = |it: &QueueUse| it.later_blocks.dropped_share() * 100.0;
+    let flooded = used.iter().filter(|it| it.later_blocks.dropped_share() > MOST_DROPPED);
+    let breaches = flooded.map(|it| format!("{} dropped {:.1} %", it.queue, percent(it)));
+    let most = used.first().map_or(0.0, |it| percent(it));
+    let summary = format!("none of {} queues dropped more than {most:.1} %", used.len());
+    finding(used.len(), breaches.collect(), summary, "no queue was watched after the third block")
+}
 
 /// Every queue but those at hostile nodes' own lines, the one that dropped the largest share after
 /// the first blocks first.
-pub(super) fn uses(history: &History) -> Vec<QueueUse> {
+pub(super) fn queues(history: &History) -> Vec<QueueUse> {
     let uses = history.records.iter().filter_map(|record| match &record.fact {
         Fact::Queued { queue: QueueId::Uplink(node) | QueueId::Downlink(node), .. }
             if history.is_hostile(*node) =>

@@ -1,0 +1,133 @@
+//! `stable`: offered more than the links can carry, the mesh tells the publisher to wait, delivers
+//! at least 80 % of what they can carry, and loses no block. A node that is slower than the rest
+//! gets every block if its line can carry them.
+//!
+//! The mesh is modelled as one queue that serves each block at the rate of the way to the median
+//! node. A backlog lasts for as long as each block is offered before the last could have got
+//! through. Records do not say what a CPU could have done, so only links make a backlog here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::arrives::{self, Links};
+use super::finding;
+use super::history::{History, MILLISECOND, SECOND};
+use super::owed::{DEADLINE, Owed};
+use crate::record::Outcome;
+use crate::report::Finding;
+
+const LEAST_SHARE: f64 = 0.8;
+/// Less work than this is a burst, which the mesh may simply take.
+const LEAST_BACKLOG: u64 = 6 * SECOND;
+/// A mesh that keeps a block waiting for this long should have told its publisher.
+const LONGEST_UNTOLD: u64 = 6 * SECOND;
+
+/// The bytes that must arrive for each byte of a block: headers and manifests, and parity that
+/// grows with the loss. A mesh that is not overloaded receives about this much.
+fn overhead(loss: f64) -> f64 {
+    1.15 + loss / 2.0
+}
+
+pub(super) fn judge(history: &History, links: &Links, owed: &[Owed]) -> Finding {
+    let backlogs = backlogs(history, links, owed);
+    let mut breaches = Vec::new();
+    let mut least_share = f64::INFINITY;
+    for backlog in backlogs.iter().filter(|it| !history.has_faults(&(it.began..it.drained))) {
+        let began = history.when(backlog.began);
+        let share = backlog.share_carried();
+        least_share = least_share.min(share);
+        if share == 0.0 {
+            breaches.push(format!("of the backlog from {began}, most nodes never got some blocks"));
+        } else if share < LEAST_SHARE {
+            breaches.push(format!(
+                "in the backlog from {began} the mesh delivered {:.0} % of what its links can carry",
+                share * 100.0
+            ));
+        }
+        if !backlog.told_to_wait && backlog.longest_wait > LONGEST_UNTOLD {
+            breaches.push(format!("in the backlog from {began} nobody was told to wait"));
+        }
+    }
+
+    let heights: BTreeSet<_> = backlogs.iter().flat_map(|it| it.heights.iter().copied()).collect();
+    let busy = history.busy_time();
+    let downlink = |node| history.caps(node, &busy).map(|caps| caps.downlink_mbit).min();
+    let usual = median(history.honest().map(|(node, _)| downlink(node))).flatten();
+    let slower = history.honest().map(|(node, _)| node).filter(|&node| downlink(node) < usual);
+    let slower: BTreeSet<_> = slower.collect();
+    for &Owed { node, height, .. } in arrives::missed(links, owed) {
+        if heights.contains(&height) || slower.contains(&node) {
+            breaches.push(format!("node {node} lost block {height}, which its line could carry"));
+        }
+    }
+
+    let summary = match least_share.is_finite() {
+        true => format!("delivered {:.0} % of what the links can carry", least_share * 100.0),
+        false => format!("{} slower nodes got what their lines could carry", slower.len()),
+    };
+    let cases = slower.len() + usize::from(least_share.is_finite());
+    finding(cases, breaches, summary, "the links carried all that was offered")
+}
+
+/// Blocks that came faster than the links could carry them. Deliveries are the median node's.
+#[derive(Default)]
+struct Backlog {
+    heights: Vec<u64>,
+    began: u64,
+    /// How long the links need for its blocks, and when they could have been through with them.
+    work: u64,
+    drained: u64,
+    /// When all had been delivered, and the longest that one took.
+    delivered: u64,
+    longest_wait: u64,
+    told_to_wait: bool,
+}
+
+impl Backlog {
+    /// The last block is allowed the usual deadline to cross the mesh.
+    fn share_carried(&self) -> f64 {
+        if self.delivered == u64::MAX {
+            return 0.0;
+        }
+        self.work as f64 / self.delivered.saturating_sub(self.began + DEADLINE).max(self.work) as f64
+    }
+}
+
+fn backlogs(history: &History, links: &Links, owed: &[Owed]) -> Vec<Backlog> {
+    let mut by_height = BTreeMap::<u64, Vec<&Owed>>::new();
+    owed.iter().for_each(|delivery| by_height.entry(delivery.height).or_default().push(delivery));
+    let mut blocks = Vec::from_iter(by_height);
+    blocks.sort_by_key(|(height, _)| history.blocks[height].first().at);
+
+    let mut backlogs = Vec::<Backlog>::new();
+    for (height, deliveries) in blocks {
+        let block = &history.blocks[&height];
+        let offered = block.first().at;
+        let last = backlogs.pop_if(|backlog| offered < backlog.drained);
+        let mut backlog = last.unwrap_or(Backlog { began: offered, ..Backlog::default() });
+
+        let start = backlog.drained.max(block.signed().next().map_or(offered, |call| call.at));
+        let overhead = overhead(history.worst_links(&(start..start + 1)).0);
+        let through = median(deliveries.iter().map(|it| links.carried_by(it, start, overhead)));
+        let delivered = median(deliveries.iter().map(|it| {
+            // An infinite time becomes the largest.
+            it.call.at.saturating_add((it.ms * MILLISECOND as f64) as u64)
+        }));
+        let (through, delivered) = (through.unwrap_or(start).max(start), delivered.unwrap_or(0));
+
+        backlog.heights.push(height);
+        (backlog.work, backlog.drained) = (backlog.work + through - start, through);
+        backlog.delivered = backlog.delivered.max(delivered);
+        backlog.longest_wait = backlog.longest_wait.max(delivered.saturating_sub(offered));
+        backlog.told_to_wait |= block.calls.iter().any(|call| call.outcome == Outcome::Refused);
+        backlogs.push(backlog);
+    }
+    backlogs.retain(|backlog| backlog.heights.len() > 1 && backlog.work >= LEAST_BACKLOG);
+    backlogs
+}
+
+fn median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    let middle = values.len() / 2;
+    values.into_iter().nth(middle)
+}
