@@ -303,17 +303,27 @@ impl Plan {
 
     /// The least time that a block needs to get through to each honest node: through its producer's
     /// lossy uplink, the node's downlink and any bottleneck with no way round it.
-    pub(crate) fn transfer_times(&self, block: &BlockPlan) -> impl Iterator<Item = (NodeId, Duration)> {
+    pub(crate) fn transfer_times(
+        &self,
+        block: &BlockPlan,
+    ) -> impl Iterator<Item = (NodeId, Duration)> {
         let &BlockPlan { at, size, producer, .. } = block;
         let rules = self.link_rules.iter().filter(|rule| rule.during.contains(&at));
         let least_loss = rules.map(|rule| rule.change.applied_to(self.conditions).least_loss());
         let least_loss = least_loss.fold(self.conditions.least_loss(), f64::min);
         let uplink = f64::from(self.node(producer).uplink().mbit_at(at)) * (1.0 - least_loss);
-        let unavoidable: Vec<_> = self.bottlenecks.iter().filter(|it| it.from.iter().chain(it.to.iter()).count() == self.nodes.len()).collect();
-        let receivers = self.ids().filter(move |&id| id != producer && self.node(id).role == Role::Honest);
+        let unavoidable: Vec<_> = self
+            .bottlenecks
+            .iter()
+            .filter(|it| it.from.iter().chain(it.to.iter()).count() == self.nodes.len())
+            .collect();
+        let receivers =
+            self.ids().filter(move |&id| id != producer && self.node(id).role == Role::Honest);
         receivers.map(move |node| {
             let shared = unavoidable.iter().filter(|it| it.is_between(producer, node));
-            let rates = shared.map(|it| it.line.mbit_at(at)).chain([self.node(node).downlink().mbit_at(at)]);
+            let rates = shared
+                .map(|it| it.line.mbit_at(at))
+                .chain([self.node(node).downlink().mbit_at(at)]);
             let mbit = rates.map(f64::from).fold(uplink, f64::min).max(1e-3);
             (node, Duration::from_secs_f64(size as f64 * 8e-6 / mbit))
         })
@@ -339,7 +349,8 @@ impl Plan {
             note(Duration::ZERO, Fact::Node { node, city, continent, role: plan.role.clone() });
             let (up, down) = (plan.uplink(), plan.downlink());
             for &at in up.changes().union(&down.changes()) {
-                let caps = Caps { uplink_mbit: up.fair_mbit_at(at), downlink_mbit: down.fair_mbit_at(at) };
+                let caps =
+                    Caps { uplink_mbit: up.fair_mbit_at(at), downlink_mbit: down.fair_mbit_at(at) };
                 note(at, Fact::Capped { node, caps });
             }
         }

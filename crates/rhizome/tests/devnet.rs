@@ -94,6 +94,28 @@ fn a_polluter_beside_the_producer_is_cut_off_and_nothing_of_it_spreads() {
     assert!(live["latency_ms"]["max"].is_number(), "{live:#}");
 }
 
+/// The times here are lower limits, which a busy machine cannot break.
+#[test]
+fn real_nodes_wait_for_a_shared_bottleneck_and_for_a_slow_disk() {
+    let (_dir, mut command) = devnet(
+        "nodes = 5
+         warmup_s = 5
+         blocks = 1
+         block_sizes = [1000000]
+         links.loss = 0
+         cores = 1
+         cities = ['Paris', 'Paris', 'Miami', 'Tokyo', 'Tokyo']
+         group = [{ among = 'city:Miami', sync_ms = 700 }]
+         bottleneck = [{ name = 'rack', site = 'city:Tokyo', mbit = 10, queue_ms = 1000 }]",
+    );
+    let live = report(&mut command);
+    let ms = |continent: &str| live["latency_ms"]["by_continent"][continent]["p50"].as_f64();
+    assert!(ms("Asia") > Some(800.0) && ms("North America") > Some(700.0), "{live:#}");
+    let mut queues = live["queues"].as_array().unwrap().iter();
+    let inward = queues.find(|it| it["queue"] == "rack inward").unwrap();
+    assert!(inward["first_blocks"]["offered_bytes"].as_u64() > Some(1_000_000), "{live:#}");
+}
+
 #[test]
 fn nothing_outlives_the_devnet_however_it_ends() {
     for signal in [Signal::INT, Signal::KILL] {

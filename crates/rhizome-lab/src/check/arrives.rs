@@ -84,7 +84,9 @@ impl<'a> Links<'a> {
         for start in history.busy_time().step_by(SECOND as usize) {
             let second = start..start + SECOND;
             let running = history.honest().filter(|(_, node)| node.runs(&second));
-            let uplinks = running.map(|(id, _)| history.caps(id, &second).map(|caps| caps.uplink_mbit).min()).map(|mbit| f64::from(mbit.unwrap_or(u32::MAX)));
+            let uplinks = running
+                .map(|(id, _)| history.caps(id, &second).map(|caps| caps.uplink_mbit).min())
+                .map(|mbit| f64::from(mbit.unwrap_or(u32::MAX)));
             let (nodes, sum) = uplinks.fold((0, 0.0), |(nodes, sum), it| (nodes + 1, sum + it));
             links.shared_uplink.push(sum / f64::from((nodes - 1).max(1)));
         }

@@ -87,8 +87,8 @@ pub fn judge(mut records: Vec<Record>) -> Report {
             ("fair", fair::judge(&history)),
             ("catch-up", catch_up),
             ("lean", lean::judge(&history, &traffic)),
-("stable", stable::judge(&history, &links, &owed)),
-("polite", polite::judge(&queues)),
+            ("stable", stable::judge(&history, &links, &owed)),
+            ("polite", polite::judge(&queues)),
         ],
         limits: vec![
             ("neighbours", neighbours::judge(&history)),
@@ -96,7 +96,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
             ("confirmed", confirmed::judge(&history)),
             ("arrives", arrives::judge(&links, &owed)),
         ],
-queues,
+        queues,
         warnings,
     }
 }

@@ -88,7 +88,8 @@ impl Backlog {
         if self.delivered == u64::MAX {
             return 0.0;
         }
-        self.work as f64 / self.delivered.saturating_sub(self.began + DEADLINE).max(self.work) as f64
+        self.work as f64
+            / self.delivered.saturating_sub(self.began + DEADLINE).max(self.work) as f64
     }
 }
 

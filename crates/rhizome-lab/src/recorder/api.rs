@@ -68,7 +68,9 @@ impl Api {
                 200 | 201 => (Outcome::Accepted, None),
                 // After any other 503 the block may have been signed, and may be delivered.
                 429 | 503 => match response.body_mut().read_to_string() {
-                    Ok(body) if body.contains("\"busy\"") => (Outcome::Refused, retry_after(&response).or(soon)),
+                    Ok(body) if body.contains("\"busy\"") => {
+                        (Outcome::Refused, retry_after(&response).or(soon))
+                    }
                     Ok(body) if body.contains("\"not_ready\"") => (Outcome::Refused, soon),
                     _ => (Outcome::Unknown, soon),
                 },

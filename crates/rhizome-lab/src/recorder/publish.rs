@@ -62,7 +62,13 @@ pub(super) fn run(
 }
 
 /// Puts a block at a time, and says after how long to try again, if at all.
-fn call(shared: &Shared, api: &Api, block: &BlockPlan, seed: u64, due: Instant) -> Option<Duration> {
+fn call(
+    shared: &Shared,
+    api: &Api,
+    block: &BlockPlan,
+    seed: u64,
+    due: Instant,
+) -> Option<Duration> {
     let bytes = block.bytes(seed);
     let (node, height, size, hash) =
         (block.producer, block.height, block.size as u64, Hash::of(&bytes));

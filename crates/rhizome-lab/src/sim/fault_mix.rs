@@ -143,15 +143,20 @@ impl Draw {
     }
 
     fn third_edition(mut self, base: Scenario) -> Scenario {
+        let nodes = self.nodes(24);
         let (blocks, producers) = (self.rng.random_range(6..=12), self.pick(&[1, 1, 2, 3]));
         let has_outages = self.rng.random();
         let mut faults = if has_outages { self.faults(blocks, LENGTHS_S) } else { Vec::new() };
         let mut groups = self.hostile_nodes(producers, blocks);
         groups.extend((0..self.rng.random_range(0..=2)).map(|_| self.odd_machines()));
-        let bottlenecks: Vec<_> = (0..self.rng.random_range(0..=2)).map(|number| self.bottleneck(number)).collect();
-        faults.extend((0..self.rng.random_range(0..=3)).map(|_| self.congestion(&bottlenecks, blocks)));
+        let bottlenecks: Vec<_> =
+            (0..self.rng.random_range(0..=2)).map(|number| self.bottleneck(number)).collect();
+        faults.extend(
+            (0..self.rng.random_range(0..=3)).map(|_| self.congestion(&bottlenecks, blocks)),
+        );
         let (queue_ms, policer_kb) = self.buffer();
         Scenario {
+            nodes,
             blocks,
             producers,
             faults,
@@ -191,7 +196,8 @@ impl Draw {
     fn bottleneck(&mut self, number: usize) -> Bottleneck {
         let (queue_ms, policer_kb) = self.buffer();
         let site = self.rng.random_bool(0.5).then(|| selection(&self.some_nodes()));
-        let continent = self.pick(&["continent:europe", "continent:north-america", "continent:asia"]);
+        let continent =
+            self.pick(&["continent:europe", "continent:north-america", "continent:asia"]);
         Bottleneck {
             name: format!("shared-{number}"),
             route: site.is_none().then(|| [continent.into(), "all".into()]),
@@ -211,7 +217,9 @@ impl Draw {
         let mbit = self.pick(&[50, 100, 200]);
         let kind = match (self.rng.random(), shared) {
             (true, Some(name)) => FaultKind::Bottleneck { name, mbit },
-            (true, None) => FaultKind::Caps { nodes, uplink_mbit: Some(mbit), downlink_mbit: Some(mbit) },
+            (true, None) => {
+                FaultKind::Caps { nodes, uplink_mbit: Some(mbit), downlink_mbit: Some(mbit) }
+            }
             (false, bottleneck) => FaultKind::Traffic {
                 nodes: bottleneck.is_none().then_some(nodes),
                 bottleneck,

@@ -33,7 +33,7 @@ fn overloaded(signs_s: f64, delivers_s: f64, tells: bool) -> Run {
 #[test]
 fn an_overloaded_mesh_must_deliver_four_fifths_of_what_it_can_carry() {
     overloaded(CARRIED_S / 0.83, CARRIED_S / 0.83, true).holds("stable");
-    overloaded(CARRIED_S / 0.77, CARRIED_S / 0.77, true).breaks("stable", "delivered 78 %");
+    overloaded(CARRIED_S / 0.77, CARRIED_S / 0.77, true).breaks("stable", "delivered 79 %");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Lines that several simulated nodes share.
+//! Lines that several simulated nodes share, and slow machines.
 
 use rhizome_lab::check;
 use rhizome_lab::record::QueueId;
@@ -39,4 +39,18 @@ fn a_run_with_bottlenecks_is_the_same_on_any_number_of_threads() {
         [1, 3, 8].map(|threads| play(&scenario(SHARED), Arithmetic::Hollow, threads));
     assert_eq!([one.hash; 2], [three.hash, eight.hash]);
     assert!(one.records == three.records && one.records == eight.records);
+}
+
+#[test]
+fn a_slow_disk_and_a_share_of_a_core_delay_only_their_own_node() {
+    let latency_ms = |group: &str| {
+        let mesh = "nodes = 5\nblocks = 1\nblock_sizes = [2000000]\nwarmup_s = 5\nlinks.loss = 0";
+        let run = play(&scenario(&format!("{mesh}\n{group}")), Arithmetic::Hollow, 1);
+        [3, 4].map(|node| run.trace[node].latency.unwrap().as_millis())
+    };
+    let [usual, _] = latency_ms("");
+    for (slowness, least) in [("sync_ms = 500", usual + 500), ("cores = 0.02", 1000)] {
+        let [slow, other] = latency_ms(&format!("[[group]]\namong = 'node:3'\n{slowness}"));
+        assert!(slow > least && other < least, "{slowness}: {slow} and {other} ms");
+    }
 }

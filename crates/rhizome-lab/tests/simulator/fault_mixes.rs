@@ -5,6 +5,7 @@ use std::iter::repeat;
 
 use rhizome_lab::check;
 use rhizome_lab::map::Map;
+use rhizome_lab::plan::Plan;
 use rhizome_lab::sim::{Arithmetic, Edition, fault_mix};
 
 use crate::play;
@@ -75,6 +76,26 @@ fn what_a_seed_draws_never_changes() {
         hasher.finalize().to_hex()[..8].to_owned()
     };
     assert_eq!(EDITIONS.map(digest), ["38fc86c8", "aad39eb1"]);
+}
+
+#[test]
+fn the_third_edition_gives_valid_plans_on_real_networks_and_never_changes() {
+    let plans = (1..=500).map(|seed| fault_mix(Edition::Third, seed).resolve(Map::built_in()));
+    let plans: Vec<_> = plans.map(Result::unwrap).collect();
+    let has_everything = |plan: &&Plan| {
+        let mut lines = plan.bottlenecks.iter().map(|bottleneck| &bottleneck.line);
+        lines.any(|line| !line.cross_traffic.is_empty())
+            && plan.nodes.iter().any(|node| node.told.is_none() && node.cores.is_some())
+    };
+    assert!(plans.iter().filter(has_everything).count() > 10);
+
+    let mut hasher = blake3::Hasher::new();
+    for plan in &plans {
+        let nodes = Vec::from_iter(plan.nodes.iter().map(|node| (node.uplink(), node.sync_delay)));
+        let lines = Vec::from_iter(plan.bottlenecks.iter().map(|bottleneck| &bottleneck.line));
+        hasher.update(format!("{:?}", (nodes, lines, &plan.blocks, &plan.steps)).as_bytes());
+    }
+    assert_eq!(&hasher.finalize().to_hex()[..8], "4d5c4a5a");
 }
 
 #[test]
