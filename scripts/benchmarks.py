@@ -20,7 +20,6 @@ MIB = 1 << 20
 # Each seed comes with its own producer, from the best placed to the worst.
 PRODUCERS = [(11, "Frankfurt"), (12, "Washington"), (13, "Singapore"), (14, "Sydney")]
 FULL = "--nodes 3000 --blocks 10"
-GENEROUS = "spare_share=0.1,margin_urgent=1.2,patience_ms=200"
 SMALL = "--nodes 1000 --blocks 3"
 
 
@@ -41,17 +40,16 @@ GROWTH = {
 }
 IDEAS = {
     "Everything on": "",
-    "No spares": "--tune spare_share=0",
+    "No parity": "--tune parity_share=0",
     "Decode before sending": "--tune recode_early=false",
-    "Feedback only every 200 ms": "--tune feedback=false,status_ms=200,silence_ms=700",
+    "No fast repair": "--tune fast_repair=false",
     "Trees built when the block starts": "--tune warm_producers=0",
-    "No offers ahead of data": "--tune offers=false",
-    "One piece a sender in a check": "--tune check_batch=1",
+    "No trees: everything is pulled": "--tune push=false",
+    "One piece a sender in a check": "--tune verify_batch=1",
     "All neighbours random": "--tune overlay.closest_of=1",
 }
 SECTIONS = {
     "target": each("30 % loss", f"{FULL} --hostile 0.02", 4),
-    "generous": each("More spares and margins", f"{FULL} --hostile 0.02 --tune {GENEROUS}", 4)[::3],
     "lean": each("20 % loss", f"{FULL} --hostile 0.02 --loss 0.2"),
     "narrow": each("200 Mbit/s", f"{FULL} --hostile 0.02 --mbit 200")
     + [run for mbit in (150, 125) for run in each(f"{mbit} Mbit/s", f"{FULL} --hostile 0.02 --mbit {mbit}", 1)],

@@ -15,8 +15,8 @@ shift 2
 case $part in
   codec) package=rhizome-codec files='crates/rhizome-codec/src/{verify,commit}.rs' ;;
   store) package=rhizome-node files='crates/rhizome-node/src/store/*.rs' ;;
-  verify) package=rhizome-lab files='crates/rhizome-mesh/src/{mesh/check.rs,inbox.rs,job/*.rs}' ;;
-  trust) package=rhizome-lab files='crates/rhizome-mesh/src/mesh/trust.rs' ;;
+  verify) package=rhizome-lab files='crates/rhizome-mesh/src/{verify,job}/*.rs' ;;
+  trust) package=rhizome-lab files='crates/rhizome-mesh/src/score.rs' ;;
   *) echo "there is no part '$part'" >&2 && exit 2 ;;
 esac
 # Which test programs to build, and which of their tests to run.

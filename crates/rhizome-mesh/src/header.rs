@@ -4,15 +4,12 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use rhizome_codec::Geometry;
+use rhizome_link::PeerId;
 
-use crate::wire::{Malformed, take};
-use crate::{Identity, Roster, Suite};
+use crate::wire::{Malformed, Tag, take};
+use crate::{Backend, Identity, Roster};
 
 const BODY_BYTES: usize = 32 + 32 + 8 + 8 + 4 + 2 + 1 + 4 + 32 + 32;
-
-/// The first bytes of a header's digest. Frames carry it so that two nodes who hold different
-/// headers for one height notice. It proves nothing.
-pub type Tag = [u8; 4];
 
 /// A block's header, before signing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,8 +40,24 @@ impl Header {
         blake3::hash(&generators[..used]).into()
     }
 
+    /// The member that the header names, if the roster has the generators that it names too.
+    /// Verified against any others, an honest peer's pieces would look forged.
+    pub(crate) fn committer(&self, roster: &Roster) -> Option<PeerId> {
+        roster.find(&self.producer).filter(|&producer| {
+            self.generators == Header::name_generators(roster, &roster.member(producer).generators)
+        })
+    }
+
+    /// Whether a network with this roster admits the header, if its signature holds.
+    pub(crate) fn fits(&self, roster: &Roster) -> bool {
+        self.committer(roster).is_some_and(|producer| roster.may_produce(producer, self.height))
+            && self.network == roster.network_id()
+            && self.geometry.width() == roster.width()
+            && self.geometry.block_len() <= roster.max_block_size()
+    }
+
     /// Signs the header.
-    pub fn sign<S: Suite>(self, identity: &Identity) -> SignedHeader {
+    pub fn sign<B: Backend>(self, identity: &Identity) -> SignedHeader {
         let mut bytes = Vec::with_capacity(BODY_BYTES + 64);
         bytes.put_slice(&self.network);
         bytes.put_slice(&self.producer);
@@ -57,7 +70,7 @@ impl Header {
         bytes.put_slice(&self.generators);
         bytes.put_slice(&self.hash);
         let digest = digest(&bytes);
-        bytes.put_slice(&S::sign(identity.signing_key(), &digest));
+        bytes.put_slice(&B::sign(identity.signing_key(), &digest));
         SignedHeader { fields: self, digest, bytes: bytes.into() }
     }
 }
@@ -105,10 +118,10 @@ impl SignedHeader {
     }
 
     /// Whether the producer that it names did sign it.
-    pub fn is_signed<S: Suite>(&self) -> bool {
+    pub fn is_signed<B: Backend>(&self) -> bool {
         self.bytes
             .last_chunk()
-            .is_some_and(|signature| S::is_signed(&self.fields.producer, &self.digest, signature))
+            .is_some_and(|signature| B::is_signed(&self.fields.producer, &self.digest, signature))
     }
 
     /// Everything that was signed.

@@ -2,12 +2,10 @@
 
 use bytes::Bytes;
 
-use crate::{Identity, SignedHeader, Suite};
+use crate::wire::Binding;
+use crate::{Backend, Identity, SignedHeader};
 
 const SIGNATURE_BYTES: usize = 64;
-
-/// Ties a piece to the manifest that its sender meant. See [`Manifest::binding`].
-pub type Binding = [u8; 6];
 
 /// One generation's commitments with their signature, which may not have been checked yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,14 +16,14 @@ pub struct Manifest {
 
 impl Manifest {
     /// Signs a generation's commitments.
-    pub fn sign<S: Suite>(
+    pub fn sign<B: Backend>(
         identity: &Identity,
         header: &SignedHeader,
         generation: usize,
         mut commitments: Vec<u8>,
     ) -> Manifest {
         let digest = digest(header, generation, &commitments);
-        commitments.extend(S::sign(identity.signing_key(), &digest));
+        commitments.extend(B::sign(identity.signing_key(), &digest));
         Manifest { bytes: commitments.into(), digest }
     }
 
@@ -36,9 +34,9 @@ impl Manifest {
     }
 
     /// Whether the header's producer signed it.
-    pub fn is_signed<S: Suite>(&self, header: &SignedHeader) -> bool {
+    pub fn is_signed<B: Backend>(&self, header: &SignedHeader) -> bool {
         self.bytes.last_chunk().is_some_and(|signature| {
-            S::is_signed(&header.fields().producer, &self.digest, signature)
+            B::is_signed(&header.fields().producer, &self.digest, signature)
         })
     }
 

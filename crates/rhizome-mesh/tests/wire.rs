@@ -5,7 +5,9 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_codec::{Geometry, Share, make_parity};
-use rhizome_mesh::wire::{Advert, Entry, Frame, Have, Holdings, LANES, PieceHead, Receipt, Status};
+use rhizome_mesh::wire::{
+    Advert, Advertised, Feedback, Frame, Inventory, PieceHead, RankReport, Receipt, STRIPES,
+};
 use rhizome_mesh::{Header, Identity, Manifest, Ristretto, SignedHeader};
 
 const PROTOCOL: &str = include_str!("../../../docs/protocol.md");
@@ -42,14 +44,20 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
     let (height, tag) = (7, header.tag());
     let binding = manifest.binding(&[5; 32]);
     let head = PieceHead { height, generation: 3, binding, left: 9, last_run: true };
-    let mut haves = vec![Have::new(32, true, false); 10];
-    haves.extend([Have::new(30, true, true), Have::default()]);
+    let mut reports = vec![RankReport::new(32, true, false); 10];
+    reports.extend([RankReport::new(30, true, true), RankReport::default()]);
     let backlog = Duration::from_millis(8);
-    let mut lanes = [Entry::Nothing; LANES];
-    lanes[0] = Entry::Offer { distance: 90, hops: 4 };
-    lanes[1] = Entry::Order { tail: 20, size: 3 };
-    let advert =
-        Advert { producer: [6; 8], load: 33, trunks: 0, lane_time: 11_250, horizon: 240, lanes };
+    let mut stripes = [Advertised::Nothing; STRIPES];
+    stripes[0] = Advertised::Offer { distance: 90, hops: 4 };
+    stripes[1] = Advertised::Subscription { delay: 20, size: 3 };
+    let advert = Advert {
+        producer: [6; 8],
+        load: 33,
+        large_subtrees: 0,
+        stripe_time: 11_250,
+        tree_delay: 240,
+        stripes,
+    };
     let heights = vec![(9, false), (8, true), (7, true), (2, true)];
     let frames = [
         (
@@ -58,12 +66,15 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ),
         ("manifest", Frame::Manifest { height, tag, generation: 3, manifest: manifest.bytes() }),
         ("piece", Frame::Piece(head, &[0xee; 4])),
-        ("status", Frame::Status(Status { height, tag, through: 258, backlog, first: 0, haves })),
+        (
+            "status",
+            Frame::Feedback(Feedback { height, tag, through: 258, backlog, first: 0, reports }),
+        ),
         ("advert", Frame::Advert(Box::new(advert))),
-        ("holdings", Frame::Holdings(Holdings { synced: true, heights })),
-        ("ask", Frame::Ask(vec![7, 2])),
+        ("holdings", Frame::Inventory(Inventory { synced: true, heights })),
+        ("ask", Frame::HeaderRequest(vec![7, 2])),
         ("receipt", Frame::Receipt(Receipt { height, digest: [5; 32] })),
-        ("wanted", Frame::ReceiptWanted(Receipt { height, digest: [5; 32] })),
+        ("wanted", Frame::ReceiptRequest(Receipt { height, digest: [5; 32] })),
     ];
     let written = frames.map(|(name, frame)| {
         let bytes = frame.to_vec();
@@ -148,7 +159,7 @@ fn whatever_parses_is_written_back_with_the_same_meaning() {
 #[test]
 fn the_most_scattered_holdings_fit_the_smallest_datagram() {
     let heights = (1..=160u64).rev().map(|i| (i << 56, i % 2 == 0)).collect();
-    let bytes = Frame::Holdings(Holdings { synced: true, heights }).to_vec();
+    let bytes = Frame::Inventory(Inventory { synced: true, heights }).to_vec();
     assert!(bytes.len() + rhizome_link::CONTROL_OVERHEAD + 48 <= 1280);
     assert!(Frame::parse(&bytes).is_ok());
 }

@@ -125,7 +125,7 @@ impl Case {
             options.producer_city = Some(self.producer_cities[turn as usize].clone());
         }
         let plan = options.plan()?;
-        let settings = Settings { tuning: tuning.clone(), ..Settings::default() };
+        let settings = Settings { tuning: *tuning, ..Settings::default() };
         let simulate = || sim::simulate(&plan, Arithmetic::Hollow, &settings);
         let figures = match catch_unwind(AssertUnwindSafe(simulate)) {
             Ok(run) => Sample::of(&check::judge(run?.records)),

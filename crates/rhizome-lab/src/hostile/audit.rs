@@ -1,6 +1,6 @@
 //! The homomorphic check of every piece that a lab peer got, made apart from its own mesh.
 //!
-//! It works on the bytes as they arrived, with the real arithmetic whatever suite the mesh runs, and
+//! It works on the bytes as they arrived, with the real arithmetic whatever backend the mesh runs, and
 //! a generation at a time once the block has passed, so that it delays nobody.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,8 +11,8 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rhizome_codec::{Claim, Generators, Verdict, verify};
-use rhizome_mesh::suite::Shape;
-use rhizome_mesh::{Binding, Manifest, PeerId, Ristretto, Roster, SignedHeader, Suite, Time};
+use rhizome_mesh::backend::Shape;
+use rhizome_mesh::{Backend, Binding, Manifest, PeerId, Ristretto, Roster, SignedHeader, Time};
 
 /// How long after its first piece a generation is examined.
 const WAIT: Duration = Duration::from_millis(700);

@@ -6,12 +6,12 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rhizome_codec::Geometry;
-use rhizome_mesh::wire::{Frame, Have, Status};
+use rhizome_mesh::wire::{Feedback, Frame, RankReport};
 use rhizome_mesh::{Header, Identity, PeerId, SignedHeader, Time};
 
 use super::produce::next_turn;
 use super::scene::{Beat, Scene};
-use super::{LabSuite, Tactic};
+use super::{LabBackend, Tactic};
 
 /// How often each frame is sent, so that a copy survives the loss.
 const COPIES: usize = 4;
@@ -25,9 +25,9 @@ struct Duds {
 }
 
 impl Duds {
-    fn sign<S: LabSuite>(
+    fn sign<B: LabBackend>(
         &mut self,
-        scene: &mut Scene<S>,
+        scene: &mut Scene<B>,
         identity: &Identity,
         block_len: usize,
     ) -> Option<SignedHeader> {
@@ -45,24 +45,24 @@ impl Duds {
             hash: scene.rng.random(),
             ..latest.clone()
         };
-        Some(header.sign::<S>(identity))
+        Some(header.sign::<B>(identity))
     }
 
     /// A dud of one byte under this peer's own key.
-    fn sign_tiny<S: LabSuite>(&mut self, scene: &mut Scene<S>) -> Option<SignedHeader> {
+    fn sign_tiny<B: LabBackend>(&mut self, scene: &mut Scene<B>) -> Option<SignedHeader> {
         self.sign(scene, &scene.config.identity.clone(), 1)
     }
 }
 
 /// Announces a header as live to every neighbour, and acknowledges it as an honest node would.
-fn announce<S: LabSuite>(scene: &mut Scene<S>, header: &SignedHeader) {
-    let status = Frame::Status(Status {
+fn announce<B: LabBackend>(scene: &mut Scene<B>, header: &SignedHeader) {
+    let status = Frame::Feedback(Feedback {
         height: header.height(),
         tag: header.tag(),
         through: 0,
         backlog: Duration::ZERO,
         first: 0,
-        haves: vec![Have::default()],
+        reports: vec![RankReport::default()],
     });
     for peer in scene.neighbours().repeat(COPIES) {
         scene.send(peer, &Frame::Header { age: Some(CLAIMED_AGE), header: header.as_bytes() });
@@ -87,8 +87,8 @@ impl Deafen {
     const REST: Duration = Duration::from_millis(3500);
 }
 
-impl<S: LabSuite> Tactic<S> for Deafen {
-    fn tick(&mut self, scene: &mut Scene<S>) {
+impl<B: LabBackend> Tactic<B> for Deafen {
+    fn tick(&mut self, scene: &mut Scene<B>) {
         if scene.block_age().is_some_and(|age| age < Self::STRIKE_WITHIN)
             && scene.now >= self.rest_until
         {
@@ -117,8 +117,8 @@ impl Revive {
     const EVERY_MS: u64 = 100;
 }
 
-impl<S: LabSuite> Tactic<S> for Revive {
-    fn tick(&mut self, scene: &mut Scene<S>) {
+impl<B: LabBackend> Tactic<B> for Revive {
+    fn tick(&mut self, scene: &mut Scene<B>) {
         if !self.beat.is_due(scene.now, Self::EVERY_MS) {
             return;
         }
@@ -139,8 +139,8 @@ pub(super) struct Hop {
     beat: Beat,
 }
 
-impl<S: LabSuite> Tactic<S> for Hop {
-    fn tick(&mut self, scene: &mut Scene<S>) {
+impl<B: LabBackend> Tactic<B> for Hop {
+    fn tick(&mut self, scene: &mut Scene<B>) {
         if scene.latest.is_some()
             && self.beat.is_due(scene.now, scene.rng.random_range(1000..3000))
             && let Some(header) = self.duds.sign_tiny(scene)
@@ -163,8 +163,8 @@ impl Evict {
     const COPIES: usize = 3;
 }
 
-impl<S: LabSuite> Tactic<S> for Evict {
-    fn tick(&mut self, scene: &mut Scene<S>) {
+impl<B: LabBackend> Tactic<B> for Evict {
+    fn tick(&mut self, scene: &mut Scene<B>) {
         let Some((latest, _)) = &scene.latest else { return };
         let accomplices = &scene.accomplices;
         let leads = accomplices.keys().next() == Some(&scene.me);

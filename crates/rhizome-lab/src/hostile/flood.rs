@@ -6,11 +6,11 @@ use std::net::SocketAddr;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, RngExt};
 use rhizome_link::Class;
-use rhizome_mesh::wire::{Frame, Have, MAX_ASKED, MAX_HAVES, Status};
+use rhizome_mesh::wire::{Feedback, Frame, MAX_ASKED, MAX_REPORTS, RankReport};
 use rhizome_mesh::{Outgoing, PeerId, Transmit};
 
 use super::scene::{Beat, Raw, Scene, first_frame};
-use super::{LabSuite, TICK, Tactic};
+use super::{LabBackend, TICK, Tactic};
 
 /// How many copies of a small frame, or sends of old datagrams, go out at each tick.
 const SMALL_COPIES: usize = 8;
@@ -29,13 +29,13 @@ pub(super) struct Flood {
     latest: BTreeMap<(PeerId, u8), Outgoing>,
 }
 
-impl<S: LabSuite> Tactic<S> for Flood {
-    fn say(&mut self, _: &mut Scene<S>, outgoing: Outgoing) -> Option<Outgoing> {
+impl<B: LabBackend> Tactic<B> for Flood {
+    fn say(&mut self, _: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         self.latest.insert((outgoing.peer, *outgoing.frames.first()?), outgoing.clone());
         Some(outgoing)
     }
 
-    fn tick(&mut self, scene: &mut Scene<S>) {
+    fn tick(&mut self, scene: &mut Scene<B>) {
         let neighbours = scene.neighbours();
         self.latest.retain(|(peer, _), _| neighbours.contains(peer));
         if scene.latest.is_none() {
@@ -79,8 +79,8 @@ impl Replay {
     }
 }
 
-impl<S: LabSuite> Tactic<S> for Replay {
-    fn admit(&mut self, scene: &mut Scene<S>, from: SocketAddr, datagram: &mut [u8]) -> bool {
+impl<B: LabBackend> Tactic<B> for Replay {
+    fn admit(&mut self, scene: &mut Scene<B>, from: SocketAddr, datagram: &mut [u8]) -> bool {
         if !datagram.is_empty() && scene.rng.random_ratio(1, 4) {
             let transmit = Transmit { to: from, segment_size: datagram.len(), omitted: 0 };
             self.record(&mut scene.rng, transmit, datagram);
@@ -88,12 +88,12 @@ impl<S: LabSuite> Tactic<S> for Replay {
         true
     }
 
-    fn release(&mut self, scene: &mut Scene<S>, transmit: &Transmit, sealed: &[u8]) -> bool {
+    fn release(&mut self, scene: &mut Scene<B>, transmit: &Transmit, sealed: &[u8]) -> bool {
         self.record(&mut scene.rng, *transmit, sealed);
         true
     }
 
-    fn tick(&mut self, scene: &mut Scene<S>) {
+    fn tick(&mut self, scene: &mut Scene<B>) {
         let (neighbours, roster) = (scene.neighbours(), scene.config.roster.clone());
         for _ in 0..RESENDS {
             let Some(mut raw) = self.recorded.choose(&mut scene.rng).cloned() else { return };
@@ -124,15 +124,15 @@ pub(super) struct Gorge {
     turn: u64,
 }
 
-impl<S: LabSuite> Tactic<S> for Gorge {
-    fn say(&mut self, _: &mut Scene<S>, outgoing: Outgoing) -> Option<Outgoing> {
+impl<B: LabBackend> Tactic<B> for Gorge {
+    fn say(&mut self, _: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         match first_frame(&outgoing) {
-            Some(Frame::Status(_) | Frame::Holdings(_)) => None,
+            Some(Frame::Feedback(_) | Frame::Inventory(_)) => None,
             _ => Some(outgoing),
         }
     }
 
-    fn tick(&mut self, scene: &mut Scene<S>) {
+    fn tick(&mut self, scene: &mut Scene<B>) {
         let newest = scene.newest_height();
         if newest == 0 || !self.beat.is_due(scene.now, GLUTTON_MS) {
             return;
@@ -140,21 +140,21 @@ impl<S: LabSuite> Tactic<S> for Gorge {
         self.turn += 1;
         // It stays with an old block long enough for the disk to have read it.
         let old = newest - self.turn / 8 % newest.min(GLUTTON_WINDOW);
-        let ask = Frame::Ask((1..=newest).rev().take(MAX_ASKED).collect());
+        let ask = Frame::HeaderRequest((1..=newest).rev().take(MAX_ASKED).collect());
         for peer in scene.neighbours() {
             scene.send(peer, &ask);
             for height in [newest, old] {
                 let Some(header) = scene.mesh.header(height) else { continue };
-                let count = header.fields().geometry.generations().min(MAX_HAVES);
-                let status = Status {
+                let count = header.fields().geometry.generations().min(MAX_REPORTS);
+                let status = Feedback {
                     height,
                     tag: header.tag(),
                     through: scene.last_numbers.get(&peer).map_or(0, |&number| number as u32),
                     backlog: TICK,
                     first: 0,
-                    haves: vec![Have::new(0, false, true); count],
+                    reports: vec![RankReport::new(0, false, true); count],
                 };
-                scene.send(peer, &Frame::Status(status));
+                scene.send(peer, &Frame::Feedback(status));
             }
         }
     }

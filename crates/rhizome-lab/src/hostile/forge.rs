@@ -5,12 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use rhizome_link::Class;
-use rhizome_mesh::suite::Shape;
+use rhizome_mesh::backend::Shape;
 use rhizome_mesh::wire::{Frame, PieceHead};
 use rhizome_mesh::{Header, Outgoing, PeerId};
 
 use super::scene::{Beat, Scene, run_of};
-use super::{LabSuite, Tactic};
+use super::{LabBackend, Tactic};
 use crate::plan::BlockPlan;
 
 /// Just rarely enough that a neighbour puts up with it.
@@ -22,8 +22,8 @@ const LEAD: u16 = 8;
 #[derive(Default)]
 pub(super) struct ForgeHeaders(Beat);
 
-impl<S: LabSuite> Tactic<S> for ForgeHeaders {
-    fn tick(&mut self, scene: &mut Scene<S>) {
+impl<B: LabBackend> Tactic<B> for ForgeHeaders {
+    fn tick(&mut self, scene: &mut Scene<B>) {
         let Some((latest, _)) = &scene.latest else { return };
         if !self.0.is_due(scene.now, HEADER_EVERY_MS) {
             return;
@@ -34,7 +34,7 @@ impl<S: LabSuite> Tactic<S> for ForgeHeaders {
             hash: scene.rng.random(),
             ..latest.fields().clone()
         };
-        let header = header.sign::<S>(&scene.config.identity);
+        let header = header.sign::<B>(&scene.config.identity);
         for peer in scene.neighbours() {
             let age = Some(Duration::ZERO);
             scene.send(peer, &Frame::Header { age, header: header.as_bytes() });
@@ -45,14 +45,14 @@ impl<S: LabSuite> Tactic<S> for ForgeHeaders {
 /// Passes off each manifest that it hears as that of a later generation, to get there first.
 pub(super) struct ForgeManifests;
 
-impl<S: LabSuite> Tactic<S> for ForgeManifests {
-    fn hear(&mut self, scene: &mut Scene<S>, _: PeerId, frame: &mut Frame<'_>) {
+impl<B: LabBackend> Tactic<B> for ForgeManifests {
+    fn hear(&mut self, scene: &mut Scene<B>, _: PeerId, frame: &mut Frame<'_>) {
         let &mut Frame::Manifest { height, tag, generation, manifest } = frame else { return };
         let Some(geometry) = scene.mesh.header(height).map(|it| it.fields().geometry) else {
             return;
         };
         let generation = usize::from(generation.wrapping_add(LEAD)) % geometry.generations();
-        let omitted = S::omitted_from_manifest(Shape::of(geometry, generation));
+        let omitted = B::omitted_from_manifest(Shape::of(geometry, generation));
         let frames =
             Frame::Manifest { height, tag, generation: generation as u16, manifest }.to_vec();
         for peer in scene.neighbours() {
@@ -76,15 +76,15 @@ pub(super) struct Misbind {
     block: Option<(u64, Bytes, usize)>,
 }
 
-impl<S: LabSuite> Tactic<S> for Misbind {
-    fn tick(&mut self, scene: &mut Scene<S>) {
+impl<B: LabBackend> Tactic<B> for Misbind {
+    fn tick(&mut self, scene: &mut Scene<B>) {
         let Some((header, _)) = &scene.latest else { return };
         let (height, geometry) = (header.height(), header.fields().geometry);
         self.block.take_if(|block| block.0 != height);
         let (_, bytes, next) = self.block.get_or_insert_with(|| {
             let plan =
                 BlockPlan { at: Duration::ZERO, height, size: header.block_len(), producer: 0 };
-            (height, S::block(&plan, 0), 0)
+            (height, B::block(&plan, 0), 0)
         });
         // Its uplink has room for about four generations a tick, so it picks on two neighbours.
         let victims = scene.neighbours().into_iter();
@@ -93,12 +93,12 @@ impl<S: LabSuite> Tactic<S> for Misbind {
         for generation in (*next..geometry.generations()).take(2) {
             *next = generation + 1;
             let shape = Shape::of(geometry, generation);
-            let chunk = S::chunk(bytes, geometry, generation);
-            let pieces = S::encode(&chunk, shape, shape.pieces * 3 / 2, &mut scene.rng);
+            let chunk = B::chunk(bytes, geometry, generation);
+            let pieces = B::encode(&chunk, shape, shape.pieces * 3 / 2, &mut scene.rng);
             let (generation, binding) = (generation as u16, scene.rng.random());
             let head = PieceHead { height, generation, binding, left: 0, last_run: true };
             for &peer in victims.iter().take(2) {
-                scene.added.extend(run_of::<S>(peer, head, shape, &Vec::from_iter(&pieces)));
+                scene.added.extend(run_of::<B>(peer, head, shape, &Vec::from_iter(&pieces)));
             }
         }
     }

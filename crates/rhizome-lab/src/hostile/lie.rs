@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::RngExt;
-use rhizome_mesh::wire::{Advert, Entry, Frame, Have, LANES};
+use rhizome_mesh::wire::{Advert, Advertised, Frame, RankReport, STRIPES};
 use rhizome_mesh::{Outgoing, PeerId, SignedHeader, Time};
 
 use super::scene::{Beat, Scene, edit};
-use super::{LabSuite, Tactic};
+use super::{LabBackend, Tactic};
 
 /// The queue that a liar makes its neighbours measure, and for how much of each block.
 const FALSE_QUEUE: Duration = Duration::from_millis(60);
@@ -28,13 +28,13 @@ const FAR_MS: u16 = 0x7ffe;
 /// Neighbours turn to it when something is late, and the producer thinks that all has spread.
 pub(super) struct ClaimAll;
 
-impl<S: LabSuite> Tactic<S> for ClaimAll {
-    fn say(&mut self, _: &mut Scene<S>, outgoing: Outgoing) -> Option<Outgoing> {
+impl<B: LabBackend> Tactic<B> for ClaimAll {
+    fn say(&mut self, _: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         edit(outgoing, |frame| {
-            if let Frame::Status(status) = frame {
+            if let Frame::Feedback(status) = frame {
                 status.backlog = Duration::ZERO;
-                let unordered = status.haves.iter_mut().filter(|have| !have.is_wanted());
-                unordered.for_each(|have| *have = Have::new(usize::MAX, true, false));
+                let unordered = status.reports.iter_mut().filter(|report| !report.is_requested());
+                unordered.for_each(|report| *report = RankReport::new(usize::MAX, true, false));
             }
         })
     }
@@ -44,8 +44,8 @@ impl<S: LabSuite> Tactic<S> for ClaimAll {
 /// whom they tell, give up their standing orders and fetch the block at leisure.
 pub(super) struct ClaimAge;
 
-impl<S: LabSuite> Tactic<S> for ClaimAge {
-    fn hear(&mut self, scene: &mut Scene<S>, _: PeerId, frame: &mut Frame<'_>) {
+impl<B: LabBackend> Tactic<B> for ClaimAge {
+    fn hear(&mut self, scene: &mut Scene<B>, _: PeerId, frame: &mut Frame<'_>) {
         let &mut Frame::Header { age: Some(_), header } = frame else { return };
         if SignedHeader::parse(header).is_ok_and(|it| scene.mesh.header(it.height()).is_none()) {
             // It gains on honest relays by not checking the signature, and by sending copies.
@@ -60,8 +60,8 @@ impl<S: LabSuite> Tactic<S> for ClaimAge {
 /// first to bring for more than a second old.
 pub(super) struct FeignDistance;
 
-impl<S: LabSuite> Tactic<S> for FeignDistance {
-    fn tick(&mut self, scene: &mut Scene<S>) {
+impl<B: LabBackend> Tactic<B> for FeignDistance {
+    fn tick(&mut self, scene: &mut Scene<B>) {
         scene.mesh.feign_rtt(FALSE_RTT);
     }
 }
@@ -70,8 +70,8 @@ impl<S: LabSuite> Tactic<S> for FeignDistance {
 /// the same as a false figure.
 pub(super) struct ClaimLoss;
 
-impl<S: LabSuite> Tactic<S> for ClaimLoss {
-    fn admit(&mut self, scene: &mut Scene<S>, _: SocketAddr, _: &mut [u8]) -> bool {
+impl<B: LabBackend> Tactic<B> for ClaimLoss {
+    fn admit(&mut self, scene: &mut Scene<B>, _: SocketAddr, _: &mut [u8]) -> bool {
         scene.latest.is_none() || scene.rng.random()
     }
 }
@@ -83,8 +83,8 @@ pub(super) struct ClaimQueue {
     held: VecDeque<(Time, SocketAddr, Vec<u8>)>,
 }
 
-impl<S: LabSuite> Tactic<S> for ClaimQueue {
-    fn admit(&mut self, scene: &mut Scene<S>, from: SocketAddr, datagram: &mut [u8]) -> bool {
+impl<B: LabBackend> Tactic<B> for ClaimQueue {
+    fn admit(&mut self, scene: &mut Scene<B>, from: SocketAddr, datagram: &mut [u8]) -> bool {
         let passing = scene.block_age().is_some_and(|age| age < FALSE_QUEUE_FOR);
         if passing && self.held.len() < MAX_HELD {
             self.held.push_back((scene.now + FALSE_QUEUE, from, datagram.to_vec()));
@@ -92,15 +92,15 @@ impl<S: LabSuite> Tactic<S> for ClaimQueue {
         !passing
     }
 
-    fn say(&mut self, _: &mut Scene<S>, outgoing: Outgoing) -> Option<Outgoing> {
+    fn say(&mut self, _: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         edit(outgoing, |frame| {
-            if let Frame::Status(status) = frame {
+            if let Frame::Feedback(status) = frame {
                 status.backlog = Duration::from_secs(1);
             }
         })
     }
 
-    fn tick(&mut self, scene: &mut Scene<S>) {
+    fn tick(&mut self, scene: &mut Scene<B>) {
         while let Some((_, from, datagram)) = self.held.pop_front_if(|held| held.0 <= scene.now) {
             scene.let_in.push((from, datagram));
         }
@@ -109,11 +109,11 @@ impl<S: LabSuite> Tactic<S> for ClaimQueue {
 
 /// Rewrites the adverts that the mesh sends.
 pub(super) enum Misroute {
-    /// Every lane at no distance and no price, so that whole trees come to hang from this peer.
+    /// Every stripe at no distance and no price, so that whole trees come to hang from this peer.
     Attract,
     /// True distances less a third, and no load: a lie that no neighbour can tell from a good route.
     Undercut,
-    /// Orders this many lanes from everyone for the most and farthest nodes possible, to raise
+    /// Orders this many stripes from everyone for the most and farthest nodes possible, to raise
     /// their prices and jump their queues.
     Burden(usize),
 }
@@ -121,27 +121,27 @@ pub(super) enum Misroute {
 impl Misroute {
     fn apply(&self, advert: &mut Advert) {
         if !matches!(self, Self::Burden(_)) {
-            (advert.load, advert.lane_time) = (0, 1);
+            (advert.load, advert.stripe_time) = (0, 1);
         }
-        for (lane, entry) in advert.lanes.iter_mut().enumerate() {
+        for (stripe, entry) in advert.stripes.iter_mut().enumerate() {
             *entry = match (self, *entry) {
-                (&Self::Burden(lanes), _) if lane < lanes => {
-                    Entry::Order { tail: FAR_MS, size: u8::MAX }
+                (&Self::Burden(stripes), _) if stripe < stripes => {
+                    Advertised::Subscription { delay: FAR_MS, size: u8::MAX }
                 }
                 (Self::Burden(_), entry) => entry,
-                (_, order @ Entry::Order { .. }) => order,
-                (Self::Attract, _) => Entry::Offer { distance: 0, hops: 0 },
-                (Self::Undercut, Entry::Offer { distance, hops }) => {
-                    Entry::Offer { distance: distance - distance / 3, hops }
+                (_, order @ Advertised::Subscription { .. }) => order,
+                (Self::Attract, _) => Advertised::Offer { distance: 0, hops: 0 },
+                (Self::Undercut, Advertised::Offer { distance, hops }) => {
+                    Advertised::Offer { distance: distance - distance / 3, hops }
                 }
-                (Self::Undercut, Entry::Nothing) => Entry::Nothing,
+                (Self::Undercut, Advertised::Nothing) => Advertised::Nothing,
             };
         }
     }
 }
 
-impl<S: LabSuite> Tactic<S> for Misroute {
-    fn say(&mut self, _: &mut Scene<S>, outgoing: Outgoing) -> Option<Outgoing> {
+impl<B: LabBackend> Tactic<B> for Misroute {
+    fn say(&mut self, _: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         edit(outgoing, |frame| {
             if let Frame::Advert(advert) = frame {
                 self.apply(advert);
@@ -157,8 +157,8 @@ pub(super) struct Flap {
     offering: bool,
 }
 
-impl<S: LabSuite> Tactic<S> for Flap {
-    fn say(&mut self, _: &mut Scene<S>, outgoing: Outgoing) -> Option<Outgoing> {
+impl<B: LabBackend> Tactic<B> for Flap {
+    fn say(&mut self, _: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         edit(outgoing, |frame| {
             if let Frame::Advert(advert) = frame {
                 Misroute::Attract.apply(advert);
@@ -166,14 +166,14 @@ impl<S: LabSuite> Tactic<S> for Flap {
         })
     }
 
-    fn tick(&mut self, scene: &mut Scene<S>) {
+    fn tick(&mut self, scene: &mut Scene<B>) {
         if !self.beat.is_due(scene.now, FLAP_MS) {
             return;
         }
         self.offering = !self.offering;
         let entry = match self.offering {
-            true => Entry::Offer { distance: 0, hops: 0 },
-            false => Entry::Nothing,
+            true => Advertised::Offer { distance: 0, hops: 0 },
+            false => Advertised::Nothing,
         };
         for advert in adverts(scene, entry) {
             for peer in scene.neighbours() {
@@ -183,18 +183,18 @@ impl<S: LabSuite> Tactic<S> for Flap {
     }
 }
 
-/// For each producer that may come next, an advert with no load and this entry in every lane.
-pub(super) fn adverts<S: LabSuite>(scene: &Scene<S>, entry: Entry) -> Vec<Frame<'static>> {
+/// For each producer that may come next, an advert with no load and this entry in every stripe.
+pub(super) fn adverts<B: LabBackend>(scene: &Scene<B>, entry: Advertised) -> Vec<Frame<'static>> {
     let (roster, warm) = (&scene.config.roster, scene.config.tuning.warm_producers);
     let advert = |producer| {
         let producer = std::array::from_fn(|i| roster.member(producer).key[i]);
         Frame::Advert(Box::new(Advert {
             producer,
             load: 0,
-            trunks: 0,
-            lane_time: 1,
-            horizon: 240,
-            lanes: [entry; LANES],
+            large_subtrees: 0,
+            stripe_time: 1,
+            tree_delay: 240,
+            stripes: [entry; STRIPES],
         }))
     };
     roster.upcoming(scene.newest_height(), warm).into_iter().map(advert).collect()

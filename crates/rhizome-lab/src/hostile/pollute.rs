@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use rand::RngExt;
 use rhizome_codec::Coefficients;
 use rhizome_mesh::Outgoing;
-use rhizome_mesh::suite::Shape;
+use rhizome_mesh::backend::Shape;
 use rhizome_mesh::wire::{Frame, MAX_HEIGHTS, PieceHead};
 
 use super::scene::{Scene, edit, run_head};
-use super::{LabSuite, Tactic};
+use super::{LabBackend, Tactic};
 
 /// One piece in this many is rare.
 const RARE: u32 = 300;
@@ -30,8 +30,8 @@ pub(super) enum Pollute {
     CatchUp,
 }
 
-impl<S: LabSuite> Tactic<S> for Pollute {
-    fn say(&mut self, scene: &mut Scene<S>, mut outgoing: Outgoing) -> Option<Outgoing> {
+impl<B: LabBackend> Tactic<B> for Pollute {
+    fn say(&mut self, scene: &mut Scene<B>, mut outgoing: Outgoing) -> Option<Outgoing> {
         let Some(head) = run_head(&outgoing) else { return Some(outgoing) };
         let count = outgoing.frames.len() / outgoing.frame_len;
         let (mut bad, width) = (0, scene.shape(&head)?.width);
@@ -45,7 +45,7 @@ impl<S: LabSuite> Tactic<S> for Pollute {
                 Self::CatchUp => (head.height + 1 < scene.newest_height()).into(),
             };
             if error != 0 {
-                S::shift(frame, width, error);
+                B::shift(frame, width, error);
                 bad += 1;
             }
         }
@@ -61,8 +61,8 @@ pub(super) struct PolluteSurplus {
     sent: VecDeque<(PieceHead, Outgoing)>,
 }
 
-impl<S: LabSuite> Tactic<S> for PolluteSurplus {
-    fn say(&mut self, _: &mut Scene<S>, outgoing: Outgoing) -> Option<Outgoing> {
+impl<B: LabBackend> Tactic<B> for PolluteSurplus {
+    fn say(&mut self, _: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         if let Some(head) = run_head(&outgoing).filter(|head| head.last_run) {
             self.sent.truncate(MAX_KEPT);
             self.sent.push_front((head, outgoing.clone()));
@@ -70,15 +70,15 @@ impl<S: LabSuite> Tactic<S> for PolluteSurplus {
         Some(outgoing)
     }
 
-    fn tick(&mut self, scene: &mut Scene<S>) {
+    fn tick(&mut self, scene: &mut Scene<B>) {
         let is_whole = |(head, run): &(PieceHead, Outgoing)| {
-            scene.shape(head).is_some_and(|it| scene.have(run.peer, head).is_whole(it.pieces))
+            scene.shape(head).is_some_and(|it| scene.have(run.peer, head).is_complete(it.pieces))
         };
         let whole = self.sent.iter().position(is_whole);
         if let Some((head, mut run)) = whole.and_then(|index| self.sent.remove(index))
             && let Some(shape) = scene.shape(&head)
         {
-            run.frames.chunks_mut(run.frame_len).for_each(|frame| S::shift(frame, shape.width, 1));
+            run.frames.chunks_mut(run.frame_len).for_each(|frame| B::shift(frame, shape.width, 1));
             scene.confess(run.peer, &head, run.frames.len() / run.frame_len);
             scene.added.push_back(run);
         }
@@ -88,13 +88,14 @@ impl<S: LabSuite> Tactic<S> for PolluteSurplus {
 /// Lists heights that nobody signed, and claims to hold every block, to draw those who catch up.
 pub(super) struct FalseHoldings;
 
-impl<S: LabSuite> Tactic<S> for FalseHoldings {
-    fn say(&mut self, scene: &mut Scene<S>, outgoing: Outgoing) -> Option<Outgoing> {
+impl<B: LabBackend> Tactic<B> for FalseHoldings {
+    fn say(&mut self, scene: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         let top = scene.newest_height().saturating_add(32);
         edit(outgoing, |frame| {
-            if let Frame::Holdings(holdings) = frame {
-                holdings.synced = true;
-                holdings.heights = (1..=top).rev().take(MAX_HEIGHTS).map(|it| (it, true)).collect();
+            if let Frame::Inventory(inventory) = frame {
+                inventory.synced = true;
+                inventory.heights =
+                    (1..=top).rev().take(MAX_HEIGHTS).map(|it| (it, true)).collect();
             }
         })
     }
@@ -103,8 +104,8 @@ impl<S: LabSuite> Tactic<S> for FalseHoldings {
 /// Fills each run with copies of its first piece: all valid, and one dimension between them.
 pub(super) struct Repeat;
 
-impl<S: LabSuite> Tactic<S> for Repeat {
-    fn say(&mut self, _: &mut Scene<S>, mut outgoing: Outgoing) -> Option<Outgoing> {
+impl<B: LabBackend> Tactic<B> for Repeat {
+    fn say(&mut self, _: &mut Scene<B>, mut outgoing: Outgoing) -> Option<Outgoing> {
         if let Some(start) = run_head(&outgoing).map(PieceHead::encoded_len) {
             let (first, rest) = outgoing.frames.split_at_mut(outgoing.frame_len);
             for frame in rest.chunks_mut(first.len()) {
@@ -118,8 +119,8 @@ impl<S: LabSuite> Tactic<S> for Repeat {
 /// Multiplies valid pieces until their coefficients are at the limit, so that sums of them overflow.
 pub(super) struct Inflate;
 
-impl<S: LabSuite> Tactic<S> for Inflate {
-    fn say(&mut self, scene: &mut Scene<S>, outgoing: Outgoing) -> Option<Outgoing> {
+impl<B: LabBackend> Tactic<B> for Inflate {
+    fn say(&mut self, scene: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         let Some(head) = run_head(&outgoing) else { return Some(outgoing) };
         let Shape { pieces, width, .. } = scene.shape(&head)?;
         let mut frames = Vec::new();
@@ -134,7 +135,7 @@ impl<S: LabSuite> Tactic<S> for Inflate {
             inflated.write(pieces, Coefficients::MAX_BITS, &mut frames);
             let start = frames.len();
             frames.extend_from_slice(payload);
-            S::scale(&mut frames[start..], width, factor);
+            B::scale(&mut frames[start..], width, factor);
         }
         let frame_len = frames.len() / (outgoing.frames.len() / outgoing.frame_len);
         Some(Outgoing { frames, frame_len, ..outgoing })

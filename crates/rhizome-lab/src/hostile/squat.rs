@@ -7,12 +7,12 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rhizome_link::{Class, Config, Contact, Endpoint, Event, PeerId};
 use rhizome_mesh::overlay::{Beacon, DialReason, eligible};
-use rhizome_mesh::wire::{Entry, Frame, Holdings};
+use rhizome_mesh::wire::{Advertised, Frame, Inventory};
 use rhizome_mesh::{Roster, Transmit};
 
 use super::lie::adverts;
 use super::scene::{Beat, Scene};
-use super::{LabSuite, Tactic};
+use super::{LabBackend, Tactic};
 
 const MAX_LINKS: usize = 512;
 const DIAL_EVERY_MS: u64 = 20;
@@ -32,7 +32,7 @@ pub(super) struct Squat {
 }
 
 impl Squat {
-    fn start<S: LabSuite>(&mut self, scene: &mut Scene<S>) -> Endpoint {
+    fn start<B: LabBackend>(&mut self, scene: &mut Scene<B>) -> Endpoint {
         let (roster, me) = (&scene.config.roster, scene.me);
         self.reachable = roster.ids().filter(|&peer| eligible(roster, me, peer)).collect();
         let config = Config {
@@ -51,8 +51,8 @@ impl Squat {
     }
 }
 
-impl<S: LabSuite> Tactic<S> for Squat {
-    fn admit(&mut self, scene: &mut Scene<S>, from: SocketAddr, datagram: &mut [u8]) -> bool {
+impl<B: LabBackend> Tactic<B> for Squat {
+    fn admit(&mut self, scene: &mut Scene<B>, from: SocketAddr, datagram: &mut [u8]) -> bool {
         let roster = &scene.config.roster;
         if let Some(endpoint) = &mut self.endpoint {
             let admit = |key: &_| Some(contact(roster, roster.find_link_key(key)?));
@@ -62,11 +62,11 @@ impl<S: LabSuite> Tactic<S> for Squat {
         false
     }
 
-    fn release(&mut self, _: &mut Scene<S>, _: &Transmit, _: &[u8]) -> bool {
+    fn release(&mut self, _: &mut Scene<B>, _: &Transmit, _: &[u8]) -> bool {
         false
     }
 
-    fn tick(&mut self, scene: &mut Scene<S>) {
+    fn tick(&mut self, scene: &mut Scene<B>) {
         let now = scene.now;
         let mut endpoint = self.endpoint.take().unwrap_or_else(|| self.start(scene));
         endpoint.handle_timeout(now);
@@ -86,8 +86,8 @@ impl<S: LabSuite> Tactic<S> for Squat {
             }
         }
         if self.tell.is_due(now, TELL_EVERY_MS) {
-            let mut frames = adverts(scene, Entry::Offer { distance: DISTANCE_MS, hops: 8 });
-            frames.push(Frame::Holdings(Holdings { synced: true, heights: Vec::new() }));
+            let mut frames = adverts(scene, Advertised::Offer { distance: DISTANCE_MS, hops: 8 });
+            frames.push(Frame::Inventory(Inventory { synced: true, heights: Vec::new() }));
             for frame in frames.iter().map(Frame::to_vec) {
                 for &peer in &self.linked {
                     let mut datagram = Vec::new();
@@ -104,7 +104,7 @@ impl<S: LabSuite> Tactic<S> for Squat {
     }
 }
 
-fn flush<S: LabSuite>(scene: &mut Scene<S>, endpoint: &mut Endpoint) {
+fn flush<B: LabBackend>(scene: &mut Scene<B>, endpoint: &mut Endpoint) {
     let mut datagram = Vec::new();
     while let Some(to) = endpoint.poll_transmit(scene.now, &mut datagram) {
         scene.send_raw(to, std::mem::take(&mut datagram), None);

@@ -9,7 +9,7 @@ use rhizome_mesh::PublishError;
 use rhizome_node::RETRY_AFTER;
 
 use super::world::World;
-use super::{LabSuite, costs, record};
+use super::{LabBackend, costs, record};
 use crate::plan::{BlockPlan, NodeId, PUBLISH_RETRY, Plan, Role};
 use crate::record::{Fact, Hash, Outcome, Record};
 
@@ -59,7 +59,7 @@ impl Client {
         next.map_or(Time::MAX, |block| self.not_before.max(Time::ZERO + block.at))
     }
 
-    pub fn begin<S: LabSuite>(&mut self, now: Time, world: &World<S>) {
+    pub fn begin<B: LabBackend>(&mut self, now: Time, world: &World<B>) {
         self.signing = self.to_do.pop_first().map(|(_, block)| {
             let (bytes, hash) = world.block(&block);
             Call { block, began: now, hash, upload: Some((now + costs::upload(block.size), bytes)) }

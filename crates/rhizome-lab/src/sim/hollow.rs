@@ -1,4 +1,4 @@
-//! A suite with real coefficients and ranks, and one word in place of each payload.
+//! A backend with real coefficients and ranks, and one word in place of each payload.
 //!
 //! A generation is a single number `x`, and its source piece `i` is `x · WEIGHTS[i]`. Payloads are
 //! mixed as their coefficients are, so a piece `(c, y)` is valid exactly if `y = x · <c, WEIGHTS>`.
@@ -12,10 +12,10 @@ use rand::{CryptoRng, Rng};
 use rhizome_codec::{
     Coefficients, Combination, GENERATION_PIECES, Geometry, POINT_BYTES, payload_len,
 };
-use rhizome_mesh::suite::{Claim, Shape, Share, Undecodable, Verdict};
-use rhizome_mesh::{Manifest, SignedHeader, Suite};
+use rhizome_mesh::backend::{Claim, Shape, Share, Undecodable, Verdict};
+use rhizome_mesh::{Backend, Manifest, SignedHeader};
 
-use super::LabSuite;
+use super::LabBackend;
 use crate::plan::BlockPlan;
 
 /// Small enough that no weighted sum of coefficients overflows 32 bits.
@@ -24,12 +24,12 @@ const WEIGHTS: [i16; GENERATION_PIECES] = [
     1109, 461, 2027, 79, 1523, 811, 1259, 263, 1741, 601, 1061, 1987, 173, 1399, 929,
 ];
 
-/// The suite for large simulations. `Hollow<false>` passes every piece unchecked, to show what the
+/// The backend for large simulations. `Hollow<false>` passes every piece unchecked, to show what the
 /// check is worth.
 #[derive(Clone, Copy, Debug)]
 pub struct Hollow<const CHECKED: bool = true>;
 
-/// A piece of the [`Hollow`] suite. On the wire its payload follows its coefficients.
+/// A piece of the [`Hollow`] backend. On the wire its payload follows its coefficients.
 #[derive(Clone, Copy, Debug)]
 pub struct HollowPiece {
     coefficients: Coefficients,
@@ -65,7 +65,7 @@ fn signature(key: &[u8; 32], digest: &[u8; 32]) -> [u8; 64] {
     signature
 }
 
-impl<const CHECKED: bool> LabSuite for Hollow<CHECKED> {
+impl<const CHECKED: bool> LabBackend for Hollow<CHECKED> {
     const PAYLOADS: bool = false;
 
     fn block(block: &BlockPlan, seed: u64) -> Bytes {
@@ -109,7 +109,7 @@ fn change(bytes: &mut [u8], how: impl FnOnce(i64) -> i64) {
     }
 }
 
-impl<const CHECKED: bool> Suite for Hollow<CHECKED> {
+impl<const CHECKED: bool> Backend for Hollow<CHECKED> {
     type Generators = ();
     type Trapdoor = ();
     type Commitments = u32;

@@ -2,7 +2,7 @@
 //!
 //! Each node is a `host` with a `port` on the link model, a `store` and a `client`, on which a
 //! `process` drives the mesh and pays for its work from the table in `costs`. Each shared bottleneck
-//! is a `router`. The `engine` runs hosts and routers in parallel, and gives the same run on any number of threads. With the [`Hollow`] suite
+//! is a `router`. The `engine` runs hosts and routers in parallel, and gives the same run on any number of threads. With the [`Hollow`] backend
 //! pieces have coefficients but no payloads, which is what makes thousands of nodes affordable.
 //!
 //! ```
@@ -42,7 +42,7 @@ pub use self::hollow::{Hollow, HollowPiece};
 use self::host::Host;
 use self::router::{Router, Station};
 use self::world::World;
-use crate::hostile::{LabSuite, UnknownKind};
+use crate::hostile::{LabBackend, UnknownKind};
 use crate::plan::Plan;
 use crate::record::{Fact, Hash, Record, Setting};
 
@@ -128,9 +128,9 @@ pub fn simulate(plan: &Plan, arithmetic: Arithmetic, settings: &Settings) -> Res
     }
 }
 
-fn simulate_with<S: LabSuite>(plan: &Plan, settings: &Settings) -> Result<Run, SimError> {
-    let world = World::<S>::new(plan, &settings.tuning)?;
-    if !S::PAYLOADS && world.parts.iter().flatten().any(|part| part.kind.needs_payloads()) {
+fn simulate_with<B: LabBackend>(plan: &Plan, settings: &Settings) -> Result<Run, SimError> {
+    let world = World::<B>::new(plan, &settings.tuning)?;
+    if !B::PAYLOADS && world.parts.iter().flatten().any(|part| part.kind.needs_payloads()) {
         return Err(SimError::NeedsPayloads);
     }
     let (cities, bottlenecks) = (plan.map.cities().len(), 0..plan.bottlenecks.len());
@@ -162,9 +162,9 @@ fn simulate_with<S: LabSuite>(plan: &Plan, settings: &Settings) -> Result<Run, S
     Ok(gather(plan, engine.actors().collect(), end))
 }
 
-fn gather<S: LabSuite>(plan: &Plan, mut stations: Vec<&mut Station<S>>, length: Duration) -> Run {
+fn gather<B: LabBackend>(plan: &Plan, mut stations: Vec<&mut Station<B>>, length: Duration) -> Run {
     let mut run = Run {
-        records: plan.records(Setting::Simulated, S::PAYLOADS, 0),
+        records: plan.records(Setting::Simulated, B::PAYLOADS, 0),
         trace: Vec::new(),
         counters: BTreeMap::new(),
         packets: 0,

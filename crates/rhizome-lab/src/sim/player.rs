@@ -7,18 +7,18 @@ use rhizome_link::{Class, Time};
 use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Config, ConfigError, Mesh, Recovered, Transmit};
 
-use crate::hostile::{LabSuite, Part, Peer};
+use crate::hostile::{LabBackend, Part, Peer};
 use crate::plan::NodeId;
 use crate::record::Fact;
 
 /// The methods here take the place of the mesh's own.
 #[expect(clippy::large_enum_variant, reason = "nearly all players are nodes")]
-pub(super) enum Player<S: LabSuite> {
-    Node(Mesh<S>),
-    Peer(Box<Peer<S>>),
+pub(super) enum Player<B: LabBackend> {
+    Node(Mesh<B>),
+    Peer(Box<Peer<B>>),
 }
 
-impl<S: LabSuite> Player<S> {
+impl<B: LabBackend> Player<B> {
     pub fn new(
         now: Time,
         config: Config,
@@ -86,10 +86,10 @@ impl<S: LabSuite> Player<S> {
     }
 }
 
-impl<S: LabSuite> Deref for Player<S> {
-    type Target = Mesh<S>;
+impl<B: LabBackend> Deref for Player<B> {
+    type Target = Mesh<B>;
 
-    fn deref(&self) -> &Mesh<S> {
+    fn deref(&self) -> &Mesh<B> {
         match self {
             Self::Node(mesh) => mesh,
             Self::Peer(peer) => peer,
@@ -97,8 +97,8 @@ impl<S: LabSuite> Deref for Player<S> {
     }
 }
 
-impl<S: LabSuite> DerefMut for Player<S> {
-    fn deref_mut(&mut self) -> &mut Mesh<S> {
+impl<B: LabBackend> DerefMut for Player<B> {
+    fn deref_mut(&mut self) -> &mut Mesh<B> {
         match self {
             Self::Node(mesh) => mesh,
             Self::Peer(peer) => peer,

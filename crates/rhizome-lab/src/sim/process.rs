@@ -9,7 +9,7 @@ use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
 use rhizome_mesh::{Allowance, Done, Event, PublishError};
 
-use super::LabSuite;
+use super::LabBackend;
 use super::client::Client;
 use super::costs::{self, HAND_OVER, WAKE};
 use super::disk::Disk;
@@ -24,8 +24,8 @@ use crate::record::Fact;
 const WORKERS: usize = 2;
 const PRODUCER_WORKERS: usize = 4;
 
-pub(super) struct Process<S: LabSuite> {
-    pub mesh: Player<S>,
+pub(super) struct Process<B: LabBackend> {
+    pub mesh: Player<B>,
     node: NodeId,
     /// The run's time when the process started, and its own clock's at that moment.
     started: (Time, Time),
@@ -35,16 +35,16 @@ pub(super) struct Process<S: LabSuite> {
     /// The earliest thing to wake up for, other than the socket and the client.
     alarm: Time,
     allowance: Allowance,
-    workers: Vec<Worker<S>>,
+    workers: Vec<Worker<B>>,
     disk: Disk,
     cpu: Duration,
 }
 
 /// A job runs the moment that it is handed out, while its data is in the cache. Its result waits
 /// here until the worker would have got that far.
-struct Worker<S: LabSuite> {
+struct Worker<B: LabBackend> {
     free_at: Time,
-    results: VecDeque<(Time, Done<S>)>,
+    results: VecDeque<(Time, Done<B>)>,
 }
 
 /// The parts of a node that outlive its process.
@@ -56,13 +56,13 @@ pub(super) struct Machine {
     pub supplied: BTreeSet<(u64, NodeId)>,
 }
 
-impl<S: LabSuite> Process<S> {
+impl<B: LabBackend> Process<B> {
     /// Starts at `now`, with its own clock showing `clock`.
     pub fn start(
         now: Time,
         clock: Time,
         node: NodeId,
-        world: &World<S>,
+        world: &World<B>,
         store: &Store,
         rng: &mut impl Rng,
     ) -> Self {
@@ -99,7 +99,7 @@ impl<S: LabSuite> Process<S> {
     pub fn step(
         &mut self,
         now: Time,
-        world: &World<S>,
+        world: &World<B>,
         machine: &mut Machine,
         buffers: &mut Buffers,
         post: &mut Post<Burst>,
@@ -150,7 +150,7 @@ impl<S: LabSuite> Process<S> {
         &mut self,
         now: Time,
         ending: Ending,
-        world: &World<S>,
+        world: &World<B>,
         store: &mut Store,
         rng: &mut impl Rng,
     ) {
@@ -168,7 +168,7 @@ impl<S: LabSuite> Process<S> {
     }
 
     /// Takes in what the workers, the disk and the client have finished.
-    fn read_mailbox(&mut self, now: Time, world: &World<S>, machine: &mut Machine) {
+    fn read_mailbox(&mut self, now: Time, world: &World<B>, machine: &mut Machine) {
         let clock = self.clock(now);
         for worker in &mut self.workers {
             while let Some((_, done)) = worker.results.pop_front_if(|(done, _)| *done <= now) {
@@ -207,7 +207,7 @@ impl<S: LabSuite> Process<S> {
     fn transmit(
         &mut self,
         now: Time,
-        world: &World<S>,
+        world: &World<B>,
         machine: &mut Machine,
         buffers: &mut Buffers,
         post: &mut Post<Burst>,
@@ -247,7 +247,7 @@ impl<S: LabSuite> Process<S> {
         }
     }
 
-    fn hand_out_events(&mut self, now: Time, world: &World<S>, store: &Store) {
+    fn hand_out_events(&mut self, now: Time, world: &World<B>, store: &Store) {
         while let Some(event) = self.mesh.poll_event() {
             self.disk.submit(now, event, GENERATION_PIECES * world.piece_size(), store);
         }
@@ -259,7 +259,7 @@ impl<S: LabSuite> Process<S> {
         &mut self,
         now: Time,
         event: Event,
-        world: &World<S>,
+        world: &World<B>,
         store: &mut Store,
     ) -> Option<(u64, bool)> {
         let clock = self.clock(now);

@@ -9,7 +9,7 @@ use rhizome_link::Time;
 use super::engine::{Actor, Post};
 use super::host::Host;
 use super::port::{Buffers, Burst};
-use crate::hostile::LabSuite;
+use crate::hostile::LabBackend;
 use crate::network::{IP_OVERHEAD, Network, Queue};
 use crate::plan::{NodeId, Plan};
 use crate::record::Fact;
@@ -57,13 +57,13 @@ impl<'a> Router<'a> {
 
 /// Anything that datagrams are sent to.
 #[expect(clippy::large_enum_variant, reason = "nearly all stations are hosts")]
-pub(super) enum Station<'a, S: LabSuite> {
-    Host(Host<'a, S>),
+pub(super) enum Station<'a, B: LabBackend> {
+    Host(Host<'a, B>),
     Router(Router<'a>),
 }
 
-impl<'a, S: LabSuite> Station<'a, S> {
-    pub fn host(&mut self) -> Option<&mut Host<'a, S>> {
+impl<'a, B: LabBackend> Station<'a, B> {
+    pub fn host(&mut self) -> Option<&mut Host<'a, B>> {
         match self {
             Self::Host(host) => Some(host),
             Self::Router(_) => None,
@@ -79,7 +79,7 @@ impl<'a, S: LabSuite> Station<'a, S> {
     }
 }
 
-impl<S: LabSuite> Actor for Station<'_, S> {
+impl<B: LabBackend> Actor for Station<'_, B> {
     type Message = Burst;
     type Scratch = Buffers;
 

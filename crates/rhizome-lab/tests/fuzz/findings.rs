@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use rhizome_lab::{hostile::LabSuite, sim::Hollow};
-use rhizome_mesh::wire::{Frame, Have, Holdings};
+use rhizome_lab::{hostile::LabBackend, sim::Hollow};
+use rhizome_mesh::wire::{Frame, Inventory, RankReport};
 use rhizome_mesh::{
     Header, Identity, Member, NotReady, PeerId, PublishError, Ristretto, Roster, Schedule,
     SignedHeader,
@@ -15,21 +15,21 @@ use crate::world::{HONEST, IDENTITIES, ROSTER, World, draft, roster_of};
 
 const MIB: usize = 1 << 20;
 
-fn hostile_block<S: LabSuite>(height: u64, size: usize) -> (SignedHeader, Bytes) {
-    let (header, bytes) = draft::<S>(HONEST, height, size);
-    (header.sign::<S>(&IDENTITIES[HONEST]), bytes)
+fn hostile_block<B: LabBackend>(height: u64, size: usize) -> (SignedHeader, Bytes) {
+    let (header, bytes) = draft::<B>(HONEST, height, size);
+    (header.sign::<B>(&IDENTITIES[HONEST]), bytes)
 }
 
-fn link_key<S: LabSuite>(world: &World<S>, which: usize, node: usize) -> [u8; 32] {
+fn link_key<B: LabBackend>(world: &World<B>, which: usize, node: usize) -> [u8; 32] {
     world.hostile[which].binding_key(PeerId(node as u32)).unwrap_or_default()
 }
 
 /// Has the first hostile node send a whole block to one honest node.
-fn push<S: LabSuite>(world: &mut World<S>, node: usize, (header, bytes): &(SignedHeader, Bytes)) {
+fn push<B: LabBackend>(world: &mut World<B>, node: usize, (header, bytes): &(SignedHeader, Bytes)) {
     for generation in 0..header.fields().geometry.generations() {
-        let part = Part::new::<S>(header, bytes, generation);
+        let part = Part::new::<B>(header, bytes, generation);
         world.send(0, node, &part.manifest_frame());
-        for frame in part.piece_frames::<S>(&link_key(world, 0, node), 40, generation as u64) {
+        for frame in part.piece_frames::<B>(&link_key(world, 0, node), 40, generation as u64) {
             world.send(0, node, &frame);
         }
         world.settle();
@@ -37,7 +37,7 @@ fn push<S: LabSuite>(world: &mut World<S>, node: usize, (header, bytes): &(Signe
 }
 
 /// What each honest node thinks of the other: 1 is nothing against it, and 0 not even a neighbour.
-fn trust<S: LabSuite>(world: &World<S>) -> [f32; 2] {
+fn trust<B: LabBackend>(world: &World<B>) -> [f32; 2] {
     [0, 1].map(|node| {
         let other = ROSTER.member(PeerId(1 - node as u32)).address;
         let peers = world.nodes[node].mesh.peers();
@@ -52,8 +52,8 @@ fn a_neighbour_cannot_pin_a_producers_blocks_in_memory() {
         world.publish(0, height, 32 * MIB);
         for _ in 0..4 {
             for (header, _) in world.blocks.clone() {
-                let wanting = frames::status(&header, Have::new(32, true, true));
-                world.send(0, 0, &Frame::Status(wanting).to_vec());
+                let wanting = frames::status(&header, RankReport::new(32, true, true));
+                world.send(0, 0, &Frame::Feedback(wanting).to_vec());
             }
             world.run(500);
         }
@@ -126,11 +126,11 @@ fn a_flood_of_statuses_goes_unread() {
     world.publish(0, 1, 8 * MIB);
     world.run(1000);
     let header = world.blocks[0].0.clone();
-    let sated = Frame::Status(frames::status(&header, Have::new(32, true, true))).to_vec();
+    let sated = Frame::Feedback(frames::status(&header, RankReport::new(32, true, true))).to_vec();
     (0..20_000).for_each(|_| world.send(0, 0, &sated));
 
     let before = world.nodes[0].mesh.counters().pieces_produced;
-    let hungry = Frame::Status(frames::status(&header, Have::new(0, true, true))).to_vec();
+    let hungry = Frame::Feedback(frames::status(&header, RankReport::new(0, true, true))).to_vec();
     world.send(0, 0, &hungry);
     world.run(10);
     assert_eq!(world.nodes[0].mesh.counters().pieces_produced, before);
@@ -147,7 +147,7 @@ fn catches_up_despite(keep_busy: impl Fn(&mut World<Hollow>, &(SignedHeader, Byt
     world.run(1000);
     let baits: Vec<_> = (3..19).rev().map(|it| hostile_block::<Hollow>(it, 16 * MIB)).collect();
     let heights = baits.iter().map(|bait| (bait.0.height(), true)).collect();
-    let offer = Frame::Holdings(Holdings { synced: true, heights }).to_vec();
+    let offer = Frame::Inventory(Inventory { synced: true, heights }).to_vec();
 
     world.restart(1, true);
     world.nodes[0].deaf = true;
@@ -182,7 +182,7 @@ fn a_block_that_trickles_does_not_keep_a_starting_node_from_being_ready() {
     let mut world = World::<Hollow>::new(128);
     world.restart(1, false);
     let (header, bytes) = hostile_block::<Hollow>(1, 8 * MIB);
-    let offer = Frame::Holdings(Holdings { synced: true, heights: vec![(1, true)] }).to_vec();
+    let offer = Frame::Inventory(Inventory { synced: true, heights: vec![(1, true)] }).to_vec();
     for second in 0..30 {
         world.send(0, 1, &offer);
         world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
@@ -200,7 +200,7 @@ fn a_node_is_not_ready_without_a_block_that_most_neighbours_hold_however_slowly_
         let mut world = World::<Hollow>::new(128);
         world.restart(1, false);
         let (header, bytes) = hostile_block::<Hollow>(1, 8 * MIB);
-        let offer = Frame::Holdings(Holdings { synced: true, heights: vec![(1, true)] }).to_vec();
+        let offer = Frame::Inventory(Inventory { synced: true, heights: vec![(1, true)] }).to_vec();
         for second in 0..30 {
             (0..2).for_each(|which| world.send(which, 1, &offer));
             world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
@@ -240,7 +240,7 @@ fn neighbours_that_keep_reconnecting_cannot_keep_a_producer_from_signing() {
     let mut world = World::<Hollow>::new(128);
     world.publish_quorum = 1;
     world.restart(0, false);
-    let boast = Frame::Holdings(Holdings { synced: true, heights: vec![(77, true)] }).to_vec();
+    let boast = Frame::Inventory(Inventory { synced: true, heights: vec![(77, true)] }).to_vec();
     for step in 0..1000 {
         if step % 200 == 199 {
             world.hostile[step / 200 % 2] = world.start_hostile(step / 200 % 2);
@@ -290,7 +290,7 @@ fn a_neighbour_that_claims_to_hold_a_lost_block_does_not_silence_its_gap() {
     let mut world = World::<Hollow>::new(128);
     world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
     world.publish(0, 2, 1000);
-    let boast = Frame::Holdings(Holdings { synced: true, heights: vec![(1, true)] }).to_vec();
+    let boast = Frame::Inventory(Inventory { synced: true, heights: vec![(1, true)] }).to_vec();
     for _ in 0..60 {
         world.send(0, 1, &boast);
         world.run(1000);
@@ -308,7 +308,7 @@ fn a_lost_block_is_reported_within_40_s_whenever_it_is_lost_and_offered() {
         world.publish(0, 2, 1000);
         for second in 0..40 {
             let heights = vec![(1, second % offered_every_s == 0)];
-            world.send(0, 1, &Frame::Holdings(Holdings { synced: true, heights }).to_vec());
+            world.send(0, 1, &Frame::Inventory(Inventory { synced: true, heights }).to_vec());
             world.run(1000);
         }
         assert_eq!(world.nodes[1].gaps, [(1, 1)], "lost at {lost_at_s} s");
@@ -323,7 +323,7 @@ fn a_height_that_nobody_offers_is_known_to_be_unobtainable_within_5_s() {
     for height in [3, 4] {
         world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(height, MIB).0));
     }
-    let offer = Frame::Holdings(Holdings { synced: true, heights: vec![(4, true)] });
+    let offer = Frame::Inventory(Inventory { synced: true, heights: vec![(4, true)] });
     world.send(0, 1, &offer.to_vec());
     let mut unobtainable_after = |ms| {
         world.run(ms);
@@ -360,9 +360,9 @@ fn a_node_is_not_ready_without_a_block_that_was_still_live_when_it_came_back() {
     let mut world = World::<Hollow>::new(128);
     world.publish_quorum = 2;
     world.restart(1, false);
-    let holdings = Frame::Holdings(Holdings { synced: true, heights: vec![(1, true)] }).to_vec();
+    let inventory = Frame::Inventory(Inventory { synced: true, heights: vec![(1, true)] }).to_vec();
     for _ in 0..25 {
-        world.send(0, 1, &holdings);
+        world.send(0, 1, &inventory);
         world.run(100);
     }
     let (header, age) = (hostile_block::<Hollow>(1, MIB).0, Some(Duration::from_secs(3)));
@@ -398,7 +398,7 @@ fn signs_while_behind_on(turn: u64) -> bool {
     world.restart(0, false);
     for round in 1..100 {
         let heights = vec![(5 * round + turn, false)];
-        world.send(0, 0, &Frame::Holdings(Holdings { synced: true, heights }).to_vec());
+        world.send(0, 0, &Frame::Inventory(Inventory { synced: true, heights }).to_vec());
         world.run(100);
     }
     world.publish(0, 1, 1000);
@@ -435,13 +435,13 @@ fn a_wiped_producer_among_a_crowd_never_signs_below_the_window_whatever_its_neig
         world.send(0, 0, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
         world.run(1);
     }
-    let nothing_new = Frame::Holdings(Holdings { synced: true, heights: vec![] }).to_vec();
+    let nothing_new = Frame::Inventory(Inventory { synced: true, heights: vec![] }).to_vec();
     (0..2).for_each(|which| world.send(which, 0, &nothing_new));
     world.run(200);
     let mut signs_if_held_by = |holders: usize| {
         for which in 0..2 {
             let heights = (380..=480).rev().map(|height| (height, which < holders)).collect();
-            world.send(which, 0, &Frame::Holdings(Holdings { synced: true, heights }).to_vec());
+            world.send(which, 0, &Frame::Inventory(Inventory { synced: true, heights }).to_vec());
         }
         world.nodes[0].mesh.publish(world.now, 481, draft::<Hollow>(0, 481, 1000).1)
     };
@@ -480,9 +480,9 @@ fn headers_of_lost_blocks_do_not_make_a_node_ready_without_an_older_block() {
         world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
         world.run(1);
     }
-    let holdings = Frame::Holdings(Holdings { synced: true, heights: vec![(1, true)] }).to_vec();
+    let inventory = Frame::Inventory(Inventory { synced: true, heights: vec![(1, true)] }).to_vec();
     for _ in 0..5 {
-        world.send(0, 1, &holdings);
+        world.send(0, 1, &inventory);
         world.run(100);
     }
     let readiness = world.nodes[1].mesh.readiness(world.now);

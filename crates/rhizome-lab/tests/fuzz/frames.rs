@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::{SeedableRng, rngs::SmallRng};
-use rhizome_lab::hostile::LabSuite;
-use rhizome_mesh::suite::{Shape, Share};
-use rhizome_mesh::wire::{Frame, Have, PieceHead, Status};
+use rhizome_lab::hostile::LabBackend;
+use rhizome_mesh::backend::{Shape, Share};
+use rhizome_mesh::wire::{Feedback, Frame, PieceHead, RankReport};
 use rhizome_mesh::{Identity, Manifest, SignedHeader};
 
 use crate::world::IDENTITIES;
@@ -21,20 +21,20 @@ pub fn live_header(header: &SignedHeader) -> Vec<u8> {
 }
 
 /// A status that says the same of every generation.
-pub fn status(header: &SignedHeader, have: Have) -> Status {
-    let haves = vec![have; header.fields().geometry.generations()];
+pub fn status(header: &SignedHeader, report: RankReport) -> Feedback {
+    let reports = vec![report; header.fields().geometry.generations()];
     let (height, tag) = (header.height(), header.tag());
-    Status { height, tag, through: 0, backlog: Duration::ZERO, first: 0, haves }
+    Feedback { height, tag, through: 0, backlog: Duration::ZERO, first: 0, reports }
 }
 
 /// The spares of a block's bytes, with the manifests of the `noted` block in them.
-pub fn spares<S: LabSuite>(header: &SignedHeader, bytes: &Bytes, noted: &Bytes) -> Vec<Bytes> {
+pub fn spares<B: LabBackend>(header: &SignedHeader, bytes: &Bytes, noted: &Bytes) -> Vec<Bytes> {
     let geometry = header.fields().geometry;
     let share = |source| Share {
-        chunk: S::chunk(bytes, geometry, source),
-        note: Part::new::<S>(header, noted, source).manifest.bytes().clone(),
+        chunk: B::chunk(bytes, geometry, source),
+        note: Part::new::<B>(header, noted, source).manifest.bytes().clone(),
     };
-    S::make_parity(geometry, &(0..geometry.sources()).map(share).collect::<Vec<_>>())
+    B::make_parity(geometry, &(0..geometry.sources()).map(share).collect::<Vec<_>>())
 }
 
 /// One generation of a block, and its manifest.
@@ -47,29 +47,29 @@ pub struct Part {
 
 impl Part {
     /// Signing is deterministic, so with a block's true bytes this is its producer's own manifest.
-    pub fn new<S: LabSuite>(header: &SignedHeader, bytes: &Bytes, generation: usize) -> Part {
+    pub fn new<B: LabBackend>(header: &SignedHeader, bytes: &Bytes, generation: usize) -> Part {
         let geometry = header.fields().geometry;
         let chunk = match generation.checked_sub(geometry.sources()) {
-            Some(spare) => spares::<S>(header, bytes, bytes).swap_remove(spare),
-            None => S::chunk(bytes, geometry, generation),
+            Some(spare) => spares::<B>(header, bytes, bytes).swap_remove(spare),
+            None => B::chunk(bytes, geometry, generation),
         };
-        Part::of_chunk::<S>(header, chunk, generation)
+        Part::of_chunk::<B>(header, chunk, generation)
     }
 
-    pub fn of_chunk<S: LabSuite>(header: &SignedHeader, chunk: Bytes, generation: usize) -> Part {
-        Part::signed_by::<S>(producer_of(header), header, chunk, generation)
+    pub fn of_chunk<B: LabBackend>(header: &SignedHeader, chunk: Bytes, generation: usize) -> Part {
+        Part::signed_by::<B>(producer_of(header), header, chunk, generation)
     }
 
-    pub fn signed_by<S: LabSuite>(
+    pub fn signed_by<B: LabBackend>(
         identity: &Identity,
         header: &SignedHeader,
         chunk: Bytes,
         generation: usize,
     ) -> Part {
         let geometry = header.fields().geometry;
-        let trapdoor = S::trapdoor(&identity.trapdoor_seed(), geometry.width());
-        let commitments = S::commit(&trapdoor, &chunk, Shape::of(geometry, generation));
-        let manifest = Manifest::sign::<S>(identity, header, generation, commitments);
+        let trapdoor = B::trapdoor(&identity.trapdoor_seed(), geometry.width());
+        let commitments = B::commit(&trapdoor, &chunk, Shape::of(geometry, generation));
+        let manifest = Manifest::sign::<B>(identity, header, generation, commitments);
         Part { header: header.clone(), generation, chunk, manifest }
     }
 
@@ -80,7 +80,7 @@ impl Part {
     }
 
     /// A run of valid pieces for the link with this key.
-    pub fn piece_frames<S: LabSuite>(
+    pub fn piece_frames<B: LabBackend>(
         &self,
         link_key: &[u8; 32],
         count: u8,
@@ -88,13 +88,13 @@ impl Part {
     ) -> Vec<Vec<u8>> {
         let shape = Shape::of(self.header.fields().geometry, self.generation);
         let pieces =
-            S::encode(&self.chunk, shape, count.into(), &mut SmallRng::seed_from_u64(seed));
+            B::encode(&self.chunk, shape, count.into(), &mut SmallRng::seed_from_u64(seed));
         let (height, generation) = (self.header.height(), self.generation as u16);
         let binding = self.manifest.binding(link_key);
-        let frame = |(piece, left): (&S::Piece, u8)| {
+        let frame = |(piece, left): (&B::Piece, u8)| {
             let head = PieceHead { height, generation, binding, left, last_run: seed & 1 == 1 };
             let mut frame = Frame::Piece(head, &[]).to_vec();
-            S::write(piece, S::coefficients(piece).bits(), &mut frame);
+            B::write(piece, B::coefficients(piece).bits(), &mut frame);
             frame
         };
         pieces.iter().zip((0..count).rev()).map(frame).collect()

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_lab::sim::Hollow;
-use rhizome_mesh::{Header, Identity, Member, PeerId, SignedHeader, Suite};
+use rhizome_mesh::{Backend, Header, Identity, Member, PeerId, SignedHeader};
 
 use crate::frames::{self, Part};
 use crate::world::{ROSTER, World, draft, roster_of};

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use bytes::Buf;
-use rhizome_lab::hostile::LabSuite;
-use rhizome_mesh::wire::{Advert, Entry, Frame, Have, Holdings, Status};
+use rhizome_lab::hostile::LabBackend;
+use rhizome_mesh::wire::{Advert, Advertised, Feedback, Frame, Inventory, RankReport};
 use rhizome_mesh::{Header, Manifest, PeerId};
 
 use crate::frames::{self, Part};
@@ -19,8 +19,8 @@ const LEAST_WITH_SPARES: usize = 4 * 35_264;
 
 /// Whatever the script does, the world's assertions hold, and once the hostile nodes are gone each
 /// honest node gets the blocks that the other has.
-pub fn check<S: LabSuite>(input: &[u8]) {
-    let mut script = Script { world: World::<S>::new(RETAIN_BLOCKS), input, which: 0, node: 0 };
+pub fn check<B: LabBackend>(input: &[u8]) {
+    let mut script = Script { world: World::<B>::new(RETAIN_BLOCKS), input, which: 0, node: 0 };
     for _ in 0..MAX_STEPS {
         if !script.input.is_empty() {
             script.step();
@@ -37,7 +37,7 @@ pub fn check<S: LabSuite>(input: &[u8]) {
     assert!(world.run_until(100_000, has_spread), "a block is never fetched");
 }
 
-fn has_spread<S: LabSuite>(world: &World<S>) -> bool {
+fn has_spread<B: LabBackend>(world: &World<B>) -> bool {
     [(0, 1), (1, 0)].into_iter().all(|(from, to)| {
         let (from, to) = (&world.nodes[from], &world.nodes[to]);
         from.delivered.iter().all(|(&height, block)| {
@@ -53,15 +53,15 @@ fn has_spread<S: LabSuite>(world: &World<S>) -> bool {
     })
 }
 
-struct Script<'a, S: LabSuite> {
-    world: World<S>,
+struct Script<'a, B: LabBackend> {
+    world: World<B>,
     input: &'a [u8],
     /// The hostile node and the honest one that the present step concerns.
     which: usize,
     node: usize,
 }
 
-impl<S: LabSuite> Script<'_, S> {
+impl<B: LabBackend> Script<'_, B> {
     fn step(&mut self) {
         let code = self.byte();
         (self.which, self.node) = (usize::from(code >> 7), usize::from(code >> 6 & 1));
@@ -93,8 +93,11 @@ impl<S: LabSuite> Script<'_, S> {
                 self.send(frame.to_vec(), flag);
             }
             8 => {
-                let frame =
-                    if argument & 1 == 0 { self.holdings() } else { Frame::Ask(self.heights()) };
+                let frame = if argument & 1 == 0 {
+                    self.inventory()
+                } else {
+                    Frame::HeaderRequest(self.heights())
+                };
                 self.send(frame.to_vec(), flag);
             }
             9 => {
@@ -112,7 +115,7 @@ impl<S: LabSuite> Script<'_, S> {
     fn sign_header(&mut self, bits: u8, with_parity: bool) {
         let (producer, height) = (HONEST + self.which, self.height());
         let size = self.size() + if with_parity { LEAST_WITH_SPARES } else { 0 };
-        let (honest, bytes) = draft::<S>(producer, height, size);
+        let (honest, bytes) = draft::<B>(producer, height, size);
         let spares = if with_parity { honest.geometry.max_parity() } else { 0 };
         let header = Header {
             geometry: honest.geometry.with_parity(spares).expect("no more than the most"),
@@ -121,7 +124,7 @@ impl<S: LabSuite> Script<'_, S> {
             hash: if bits & 0x80 == 0 { honest.hash } else { [0; 32] },
             ..honest
         };
-        let header = header.sign::<S>(&IDENTITIES[producer]);
+        let header = header.sign::<B>(&IDENTITIES[producer]);
         if bits & 0x40 == 0 {
             self.send(frames::live_header(&header), false);
         }
@@ -137,8 +140,8 @@ impl<S: LabSuite> Script<'_, S> {
             let age = Some(Duration::from_millis(self.word().into()));
             return self.send(Frame::Header { age, header: header.as_bytes() }.to_vec(), spoil);
         } else if kind == 11 {
-            let status = self.status(frames::status(&header, Have::default()));
-            return self.send(Frame::Status(status).to_vec(), spoil);
+            let status = self.status(frames::status(&header, RankReport::default()));
+            return self.send(Frame::Feedback(status).to_vec(), spoil);
         }
 
         let (generation, count, tricks) = (self.byte(), self.byte() % 48, self.byte());
@@ -146,32 +149,32 @@ impl<S: LabSuite> Script<'_, S> {
         let producer = frames::producer_of(&header);
         let own = IDENTITIES[HONEST..].iter().any(|hostile| hostile.key() == producer.key());
         let tricks = if own { tricks } else { tricks & 0xf1 };
-        let other = || draft::<S>(HONEST, header.height() / 2 + 99, header.block_len()).1;
+        let other = || draft::<B>(HONEST, header.height() / 2 + 99, header.block_len()).1;
         let mut part = match generation.checked_sub(header.fields().geometry.sources()) {
-            _ if tricks & 2 == 0 => Part::new::<S>(&header, &bytes, generation),
+            _ if tricks & 2 == 0 => Part::new::<B>(&header, &bytes, generation),
             Some(spare) if tricks & 0x10 != 0 => {
-                let chunk = frames::spares::<S>(&header, &other(), &bytes).swap_remove(spare);
-                Part::of_chunk::<S>(&header, chunk, generation)
+                let chunk = frames::spares::<B>(&header, &other(), &bytes).swap_remove(spare);
+                Part::of_chunk::<B>(&header, chunk, generation)
             }
-            _ => Part::new::<S>(&header, &other(), generation),
+            _ => Part::new::<B>(&header, &other(), generation),
         };
         if tricks & 4 != 0 {
             part.manifest =
-                Manifest::sign::<S>(producer, &header, generation, vec![tricks; count.into()]);
+                Manifest::sign::<B>(producer, &header, generation, vec![tricks; count.into()]);
             self.world.guilty[self.which] = true;
         }
         if kind != 12 {
             self.send(part.manifest_frame(), spoil && kind == 13);
         }
         let link_key = self.world.hostile[self.which].binding_key(PeerId(self.node as u32));
-        let pieces = part.piece_frames::<S>(&link_key.unwrap_or_default(), count, tricks.into());
+        let pieces = part.piece_frames::<B>(&link_key.unwrap_or_default(), count, tricks.into());
         let width = header.fields().geometry.width();
         for (left, mut frame) in pieces.into_iter().enumerate().rev() {
             if tricks & 8 != 0 {
-                S::forge(&mut frame, &producer.trapdoor_seed(), width);
+                B::forge(&mut frame, &producer.trapdoor_seed(), width);
             }
             if tricks & 1 != 0 && left <= usize::from(tricks >> 4) {
-                S::shift(&mut frame, width, if left % 2 == 0 { 1 } else { -1 });
+                B::shift(&mut frame, width, if left % 2 == 0 { 1 } else { -1 });
                 self.world.guilty[self.which] = true;
             }
             self.send(frame, spoil && left == 0);
@@ -191,10 +194,15 @@ impl<S: LabSuite> Script<'_, S> {
         self.world.send(self.which, self.node, &frame);
     }
 
-    fn status(&mut self, mut status: Status) -> Status {
-        let haves = [(); 3].map(|()| self.byte());
-        let haves = haves.map(|it| Have::new((it & 0x3f).into(), it & 0x40 != 0, it & 0x80 != 0));
-        status.haves.iter_mut().zip(haves.iter().cycle()).for_each(|(have, new)| *have = *new);
+    fn status(&mut self, mut status: Feedback) -> Feedback {
+        let reports = [(); 3].map(|()| self.byte());
+        let reports =
+            reports.map(|it| RankReport::new((it & 0x3f).into(), it & 0x40 != 0, it & 0x80 != 0));
+        status
+            .reports
+            .iter_mut()
+            .zip(reports.iter().cycle())
+            .for_each(|(report, new)| *report = *new);
         status.through = u32::from(self.word()).wrapping_sub(256);
         status.backlog = Duration::from_millis(u64::from(self.byte()) * 4);
         status
@@ -202,24 +210,24 @@ impl<S: LabSuite> Script<'_, S> {
 
     fn advert(&mut self, producer: usize) -> Advert {
         let entries = [(); 3].map(|()| match (self.word(), self.byte()) {
-            (tail @ 0x8000.., size) => Entry::Order { tail: tail & 0x7fff, size },
-            (distance, hops) => Entry::Offer { distance, hops },
+            (tail @ 0x8000.., size) => Advertised::Subscription { delay: tail & 0x7fff, size },
+            (distance, hops) => Advertised::Offer { distance, hops },
         });
         Advert {
             producer: std::array::from_fn(|at| IDENTITIES[producer % 4].key()[at]),
             load: self.byte(),
-            trunks: self.byte(),
-            lane_time: u32::MAX.unbounded_shr(self.byte().into()),
-            horizon: 240,
-            lanes: std::array::from_fn(|lane| entries[lane % 3]),
+            large_subtrees: self.byte(),
+            stripe_time: u32::MAX.unbounded_shr(self.byte().into()),
+            tree_delay: 240,
+            stripes: std::array::from_fn(|stripe| entries[stripe % 3]),
         }
     }
 
-    fn holdings(&mut self) -> Frame<'static> {
+    fn inventory(&mut self) -> Frame<'static> {
         let (heights, held) = (self.heights(), self.byte());
         let heights =
             heights.into_iter().zip(1..).map(|(height, bit)| (height, held >> bit & 1 == 0));
-        Frame::Holdings(Holdings { synced: held & 1 == 0, heights: heights.collect() })
+        Frame::Inventory(Inventory { synced: held & 1 == 0, heights: heights.collect() })
     }
 
     /// Up to seven, newest first.
@@ -241,7 +249,7 @@ impl<S: LabSuite> Script<'_, S> {
     /// Up to three generations of real bytes, and up to 8 MiB of hollow ones.
     fn size(&mut self) -> usize {
         let byte = usize::from(self.byte());
-        1 + if S::PAYLOADS {
+        1 + if B::PAYLOADS {
             byte * byte * 3 / 2
         } else {
             (byte * byte * byte).min(8 << 20) >> (byte & 3)

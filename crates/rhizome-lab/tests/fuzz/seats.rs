@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rhizome_lab::hostile::LabSuite;
+use rhizome_lab::hostile::LabBackend;
 use rhizome_lab::{plan::BlockPlan, sim::Hollow};
 use rhizome_link::Class;
 use rhizome_mesh::overlay::Overlay;
-use rhizome_mesh::wire::{Frame, Have};
+use rhizome_mesh::wire::{Frame, RankReport};
 use rhizome_mesh::{
     Block, Config, Event, Identity, Member, Mesh, PeerId, Recovered, SignedHeader, Time,
 };
@@ -124,8 +124,8 @@ impl Star {
             |hub: &Mesh<Hollow>| hub.counters().pieces_produced + hub.counters().pieces_relayed;
         let before = sent(&self.hub);
         for wanted in [true, true, false] {
-            let status = frames::status(header, Have::new(0, true, wanted));
-            self.send(node, &Frame::Status(status).to_vec());
+            let status = frames::status(header, RankReport::new(0, true, wanted));
+            self.send(node, &Frame::Feedback(status).to_vec());
             self.run(3);
         }
         sent(&self.hub) > before
@@ -201,8 +201,9 @@ fn a_neighbour_that_orders_many_stored_blocks_does_not_push_anothers_out_of_memo
     }
     star.run(5000);
     let order = |star: &mut Star, node: u8, height: u64| {
-        let status = frames::status(star.hub.header(height).unwrap(), Have::new(31, true, true));
-        star.send(node, &Frame::Status(status).to_vec());
+        let status =
+            frames::status(star.hub.header(height).unwrap(), RankReport::new(31, true, true));
+        star.send(node, &Frame::Feedback(status).to_vec());
     };
     for _ in 0..25 {
         order(&mut star, 1, 1);

@@ -2,7 +2,7 @@
 
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::PeerId;
-use rhizome_mesh::wire::{Frame, Have, Status};
+use rhizome_mesh::wire::{Feedback, Frame, RankReport};
 
 use crate::frames;
 use crate::world::{HONEST, World};
@@ -40,8 +40,9 @@ fn a_neighbour_that_has_been_sent_far_too_much_is_rationed_and_not_refused() {
         let before = world.nodes[0].mesh.counters().pieces_produced;
         for _ in 0..seconds * 50 {
             let through = world.nodes[0].mesh.overlay().next_number(HOSTILE) as u32 - 1;
-            let status = Status { through, ..frames::status(&header, Have::new(0, true, true)) };
-            world.send(0, 0, &Frame::Status(status).to_vec());
+            let status =
+                Feedback { through, ..frames::status(&header, RankReport::new(0, true, true)) };
+            world.send(0, 0, &Frame::Feedback(status).to_vec());
             world.run(20);
         }
         world.nodes[0].mesh.counters().pieces_produced - before

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_codec::Geometry;
-use rhizome_lab::{hostile::LabSuite, plan::BlockPlan};
+use rhizome_lab::{hostile::LabBackend, plan::BlockPlan};
 use rhizome_link::Class;
 use rhizome_mesh::overlay::Overlay;
 use rhizome_mesh::{
@@ -40,8 +40,8 @@ fn address(node: usize) -> SocketAddr {
 }
 
 /// An unsigned header, and the bytes that it is for.
-pub fn draft<S: LabSuite>(producer: usize, height: u64, size: usize) -> (Header, Bytes) {
-    let bytes = S::block(&BlockPlan { at: Duration::ZERO, height, size, producer: 0 }, size as u64);
+pub fn draft<B: LabBackend>(producer: usize, height: u64, size: usize) -> (Header, Bytes) {
+    let bytes = B::block(&BlockPlan { at: Duration::ZERO, height, size, producer: 0 }, size as u64);
     let member = ROSTER.member(PeerId(producer as u32));
     let header = Header {
         network: ROSTER.network_id(),
@@ -51,15 +51,15 @@ pub fn draft<S: LabSuite>(producer: usize, height: u64, size: usize) -> (Header,
         geometry: Geometry::new(size, ROSTER.width()).expect("a size in range"),
         pace: Duration::from_millis(1),
         generators: Header::name_generators(&ROSTER, &member.generators),
-        hash: S::hash(&bytes),
+        hash: B::hash(&bytes),
     };
     (header, bytes)
 }
 
 /// An honest node with its workers and its disk.
-pub struct Node<S: LabSuite> {
-    pub mesh: Mesh<S>,
-    pub jobs: VecDeque<Job<S>>,
+pub struct Node<B: LabBackend> {
+    pub mesh: Mesh<B>,
+    pub jobs: VecDeque<Job<B>>,
     /// Events that the disk has yet to answer.
     pub requests: VecDeque<Event>,
     pub jobs_wait: bool,
@@ -72,9 +72,9 @@ pub struct Node<S: LabSuite> {
     pub gaps: Vec<(u64, u64)>,
 }
 
-pub struct World<S: LabSuite> {
+pub struct World<B: LabBackend> {
     pub now: Time,
-    pub nodes: Vec<Node<S>>,
+    pub nodes: Vec<Node<B>>,
     pub hostile: Vec<Overlay>,
     /// Which hostile nodes have sent anything that may be a bad piece.
     pub guilty: [bool; 2],
@@ -88,7 +88,7 @@ pub struct World<S: LabSuite> {
     starts: u8,
 }
 
-impl<S: LabSuite> World<S> {
+impl<B: LabBackend> World<B> {
     /// A world in which each honest node has its three neighbours and may publish.
     pub fn new(retain_blocks: usize) -> Self {
         let mut world = World {
@@ -130,7 +130,7 @@ impl<S: LabSuite> World<S> {
         blake3::hash(&[&self.now.as_nanos().to_le_bytes()[..], &[self.starts]].concat()).into()
     }
 
-    fn start(&mut self, node: usize, recovered: Recovered) -> Mesh<S> {
+    fn start(&mut self, node: usize, recovered: Recovered) -> Mesh<B> {
         let config = Config {
             identity: IDENTITIES[node].clone(),
             roster: self.roster.clone(),
@@ -139,7 +139,7 @@ impl<S: LabSuite> World<S> {
             retain_blocks: self.retain_blocks,
             publish_quorum: self.publish_quorum,
             publish_copies: 2,
-            tuning: self.tuning.clone(),
+            tuning: self.tuning,
         };
         Mesh::new(self.now, config, recovered, self.seed()).expect("a sound configuration")
     }
@@ -176,7 +176,7 @@ impl<S: LabSuite> World<S> {
     }
 
     pub fn publish(&mut self, node: usize, height: u64, size: usize) {
-        let _ = self.nodes[node].mesh.publish(self.now, height, draft::<S>(node, height, size).1);
+        let _ = self.nodes[node].mesh.publish(self.now, height, draft::<B>(node, height, size).1);
         self.settle();
     }
 
@@ -280,7 +280,7 @@ impl<S: LabSuite> World<S> {
             }
             Event::Complete { block: Block { header, manifests, chunks }, .. } => {
                 assert!(
-                    header.is_signed::<S>() && S::matches(chunks, &header.hash()),
+                    header.is_signed::<B>() && B::matches(chunks, &header.hash()),
                     "wrong bytes"
                 );
                 assert_eq!(manifests.len(), header.fields().geometry.sources());

@@ -1,13 +1,13 @@
-//! The hollow suite must treat a polluted piece as the real one would.
+//! The hollow backend must treat a polluted piece as the real one would.
 
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rhizome_codec::{Coefficients, Rank};
-use rhizome_lab::hostile::LabSuite;
+use rhizome_lab::hostile::LabBackend;
 use rhizome_lab::sim::{Hollow, HollowPiece};
-use rhizome_mesh::suite::{Claim, Shape, Verdict};
-use rhizome_mesh::{Ristretto, Suite};
+use rhizome_mesh::backend::{Claim, Shape, Verdict};
+use rhizome_mesh::{Backend, Ristretto};
 
 type Checked = Hollow<true>;
 type Unchecked = Hollow<false>;
@@ -27,9 +27,9 @@ fn pieces() -> Vec<HollowPiece> {
     pieces
 }
 
-fn wire<S: LabSuite>(piece: &S::Piece) -> Vec<u8> {
+fn wire<B: LabBackend>(piece: &B::Piece) -> Vec<u8> {
     let mut bytes = Vec::new();
-    S::write(piece, Coefficients::MAX_BITS, &mut bytes);
+    B::write(piece, Coefficients::MAX_BITS, &mut bytes);
     bytes
 }
 

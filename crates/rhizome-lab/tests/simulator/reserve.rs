@@ -10,7 +10,8 @@ use crate::assert_held;
 /// Over several seeds: the mean p99 of one block, and the pieces that its producer sent.
 fn means(attacker: Option<&str>, reserve: bool) -> (f64, f64) {
     const SEEDS: u64 = 4;
-    let tuning = Tuning { reserve, spare_share: Some(0.05), ..Tuning::default() };
+    let tuning =
+        Tuning { on_demand_parity: reserve, parity_share: Some(0.05), ..Tuning::default() };
     let settings = Settings { tuning, ..Settings::default() };
     let (mut p99, mut pieces) = (0.0, 0.0);
     for seed in 1..=SEEDS {

@@ -11,9 +11,9 @@ use crate::{Block, FIRST, SECOND, Scene, VICTIM};
 
 #[test]
 fn a_check_takes_at_most_20_pieces_of_a_sender_however_the_node_is_tuned() {
-    for check_batch in [20, 40, usize::MAX] {
+    for verify_batch in [20, 40, usize::MAX] {
         let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 2));
-        scene.world.tuning.check_batch = check_batch;
+        scene.world.tuning.verify_batch = verify_batch;
         scene.world.restart(VICTIM, false);
         assert!(scene.world.run_until(5000, |it| it.nodes[VICTIM].mesh.status().neighbours == 3));
         scene.announce(FIRST, &block);

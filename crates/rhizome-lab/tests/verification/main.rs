@@ -13,7 +13,7 @@ mod spy;
 mod world;
 
 use bytes::Bytes;
-use rhizome_lab::hostile::LabSuite;
+use rhizome_lab::hostile::LabBackend;
 use rhizome_mesh::{Header, Mesh, PeerId, SignedHeader};
 
 use self::frames::Part;

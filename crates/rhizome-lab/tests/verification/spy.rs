@@ -6,9 +6,9 @@ use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use rand::{CryptoRng, Rng};
 use rhizome_codec::{Coefficients, Combination, Geometry};
-use rhizome_lab::{hostile::LabSuite, plan::BlockPlan};
-use rhizome_mesh::suite::{Claim, Shape, Share, Undecodable, Verdict};
-use rhizome_mesh::{Ristretto, SignedHeader, Suite};
+use rhizome_lab::{hostile::LabBackend, plan::BlockPlan};
+use rhizome_mesh::backend::{Claim, Shape, Share, Undecodable, Verdict};
+use rhizome_mesh::{Backend, Ristretto, SignedHeader};
 
 thread_local! {
     /// The first random word of every check on this thread.
@@ -23,13 +23,13 @@ macro_rules! delegate {
     };
 }
 
-impl Suite for Spy {
-    type Generators = <Ristretto as Suite>::Generators;
-    type Trapdoor = <Ristretto as Suite>::Trapdoor;
-    type Commitments = <Ristretto as Suite>::Commitments;
-    type Piece = <Ristretto as Suite>::Piece;
-    type Verified = <Ristretto as Suite>::Verified;
-    type Recoder = <Ristretto as Suite>::Recoder;
+impl Backend for Spy {
+    type Generators = <Ristretto as Backend>::Generators;
+    type Trapdoor = <Ristretto as Backend>::Trapdoor;
+    type Commitments = <Ristretto as Backend>::Commitments;
+    type Piece = <Ristretto as Backend>::Piece;
+    type Verified = <Ristretto as Backend>::Verified;
+    type Recoder = <Ristretto as Backend>::Recoder;
 
     fn verify(
         generators: &Self::Generators,
@@ -76,7 +76,7 @@ impl Suite for Spy {
     }
 }
 
-impl LabSuite for Spy {
+impl LabBackend for Spy {
     const PAYLOADS: bool = true;
 
     delegate! {

@@ -1,51 +1,49 @@
-//! The job that works out a block's missing generations from its spares.
+//! The job that works out a block's missing generations from its parity.
 //!
-//! A restored generation is served to others like any other, and the spares are only the producer's
-//! word. So each is held to its signed manifest first, or a false spare could get this node cut off.
-
-use std::sync::Arc;
+//! A restored generation is served to others like any other, and the parity is only the producer's
+//! word. So each is held to its signed manifest first, or false parity could get this node cut off.
 
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use super::{BlockId, LazyGenerators, Opened, Work};
-use crate::suite::{Claim, Shape, Share, Verdict};
-use crate::{SignedHeader, Suite};
+use super::types::{BlockId, Challenge, Opened, Work};
+use crate::backend::{Claim, Shape, Share, Verdict};
+use crate::{Backend, SignedHeader};
 
-pub(crate) struct Restore<S: Suite> {
+pub(crate) struct Restore<B: Backend> {
     pub block: BlockId,
     pub header: SignedHeader,
-    pub generators: Arc<LazyGenerators<S>>,
     /// By generation: those that are decoded, and the manifests that have come of the others.
     pub held: Vec<Option<Share>>,
-    pub opened: Vec<Option<Opened<S>>>,
-    pub seed: [u8; 32],
+    pub opened: Vec<Option<Opened<B>>>,
+    pub challenge: Challenge<B>,
 }
 
-pub(crate) struct Restored<S: Suite> {
+pub(crate) struct Restored<B: Backend> {
     pub generation: usize,
-    pub opened: Opened<S>,
+    pub opened: Opened<B>,
     pub chunk: Bytes,
 }
 
-impl<S: Suite> Restore<S> {
-    /// Gives nothing if the spares are false.
-    pub(super) fn run(mut self) -> Option<Vec<Restored<S>>> {
+impl<B: Backend> Restore<B> {
+    /// Gives nothing if the parity is false.
+    pub(super) fn run(mut self) -> Option<Vec<Restored<B>>> {
         let mut found = Vec::new();
-        for (generation, Share { chunk, note }) in S::restore(&self.header, &self.held)? {
+        for (generation, Share { chunk, note }) in B::restore(&self.header, &self.held)? {
             let known = self.opened[generation].take();
-            let opened = known.or_else(|| Opened::check(&self.header, generation, note))?;
+            let opened = known.or_else(|| Opened::verify(&self.header, generation, note))?;
             found.push(Restored { generation, opened, chunk });
         }
         let mut claims = Vec::new();
         for Restored { generation, opened, chunk } in &found {
             let commitments = opened.commitments.as_deref()?;
             let pieces =
-                S::systematic(chunk, Shape::of(self.header.fields().geometry, *generation));
+                B::systematic(chunk, Shape::of(self.header.fields().geometry, *generation));
             claims.extend(pieces.into_iter().map(|piece| Claim { sender: 0, commitments, piece }));
         }
-        let verdicts = S::verify(self.generators.get()?, claims, &mut StdRng::from_seed(self.seed));
+        let Challenge { generators, seed } = &self.challenge;
+        let verdicts = B::verify(generators.get()?, claims, &mut StdRng::from_seed(*seed));
         verdicts.iter().all(|verdict| matches!(verdict, Verdict::Valid(_))).then_some(found)
     }
 

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use self::schedule::OwnSchedule;
+pub(crate) use self::schedule::capacity;
 pub use self::{
     member::{Member, MemberFault},
     schedule::{Owner, Rotation, Schedule, Seat},

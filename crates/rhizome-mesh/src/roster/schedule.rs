@@ -7,7 +7,6 @@ use rhizome_link::PeerId;
 use serde::Deserialize;
 
 use super::Roster;
-use crate::catalogue::capacity;
 
 /// How many heights ahead a new term, or a schedule of the embedder's, is looked at.
 const LOOK_AHEAD: u64 = 16;
@@ -186,6 +185,12 @@ impl Roster {
             }
         }
     }
+}
+
+/// The most blocks that a node keeps if it is to retain this many. The extra places are for
+/// producers whose newest blocks are below everybody else's.
+pub(crate) fn capacity(retain: usize) -> usize {
+    retain + retain * 3 / 4
 }
 
 fn first_distinct(mut ids: impl Iterator<Item = PeerId>, most: usize) -> Vec<PeerId> {

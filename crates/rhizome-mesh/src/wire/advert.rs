@@ -1,32 +1,32 @@
-//! The advert frame: offers and standing orders for one producer's lanes.
+//! The advert frame: routes and subscriptions for one producer's stripes.
 
 use bytes::{Buf, BufMut};
 
 use super::{Malformed, take};
 
-/// How many trees share the load of a block. Generation `g` travels in lane `g % LANES`.
-pub const LANES: usize = 32;
+/// How many trees share the load of a block. Generation `g` belongs to stripe `g % STRIPES`.
+pub const STRIPES: usize = 32;
 
-const ORDER: u16 = 0x8000;
+const SUBSCRIPTION: u16 = 0x8000;
 const NOTHING: u16 = 0x7fff;
 
-/// What a node says to one neighbour about one lane. Times are in milliseconds.
+/// What a node says to one neighbour about one stripe. Times are in milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Entry {
+pub enum Advertised {
     /// It has no route, or none for this neighbour.
     Nothing,
-    /// It can supply the lane.
+    /// It can be the neighbour's parent in this stripe.
     Offer {
         /// How long after the producer sends a generation it expects to have it.
         distance: u16,
         /// How many links that takes.
         hops: u8,
     },
-    /// It takes the lane from this neighbour, in every block, until it says otherwise.
-    Order {
-        /// How much longer the lane takes to reach the farthest node that it feeds.
-        tail: u16,
-        /// How many nodes depend on this order, itself included, up to 255.
+    /// It takes this neighbour as its parent, for every block until it says otherwise.
+    Subscription {
+        /// How much longer the stripe takes to reach the farthest node of the sender's subtree.
+        delay: u16,
+        /// How many nodes that subtree has, the sender included, up to 255.
         size: u8,
     },
 }
@@ -36,16 +36,16 @@ pub enum Entry {
 pub struct Advert {
     /// The first bytes of the producer's key.
     pub producer: [u8; 8],
-    /// How many standing orders the sender serves.
+    /// How many subscriptions the sender serves.
     pub load: u8,
-    /// How many of them feed large subtrees, and so cannot wait for each other.
-    pub trunks: u8,
-    /// What each of them takes of its uplink: microseconds for one lane of an 8 MiB block.
-    pub lane_time: u32,
-    /// How many milliseconds the farthest nodes trail the producer, as the producer reckons.
-    pub horizon: u16,
-    /// One entry a lane.
-    pub lanes: [Entry; LANES],
+    /// How many of them feed large subtrees, which must not queue behind each other.
+    pub large_subtrees: u8,
+    /// What each of them takes of its uplink: microseconds for one stripe of an 8 MiB block.
+    pub stripe_time: u32,
+    /// How many milliseconds the farthest nodes trail the producer, as the producer measures it.
+    pub tree_delay: u16,
+    /// One entry for each stripe.
+    pub stripes: [Advertised; STRIPES],
 }
 
 impl Advert {
@@ -53,16 +53,18 @@ impl Advert {
         let mut advert = Advert {
             producer: take(rest)?,
             load: rest.try_get_u8()?,
-            trunks: rest.try_get_u8()?,
-            lane_time: rest.try_get_u32()?,
-            horizon: rest.try_get_u16()?,
-            lanes: [Entry::Nothing; LANES],
+            large_subtrees: rest.try_get_u8()?,
+            stripe_time: rest.try_get_u32()?,
+            tree_delay: rest.try_get_u16()?,
+            stripes: [Advertised::Nothing; STRIPES],
         };
-        for entry in &mut advert.lanes {
+        for entry in &mut advert.stripes {
             *entry = match (rest.try_get_u16()?, rest.try_get_u8()?) {
-                (NOTHING, _) => Entry::Nothing,
-                (time, size) if time & ORDER != 0 => Entry::Order { tail: time & !ORDER, size },
-                (distance, hops) => Entry::Offer { distance, hops },
+                (NOTHING, _) => Advertised::Nothing,
+                (time, size) if time & SUBSCRIPTION != 0 => {
+                    Advertised::Subscription { delay: time & !SUBSCRIPTION, size }
+                }
+                (distance, hops) => Advertised::Offer { distance, hops },
             };
         }
         Ok(advert)
@@ -71,17 +73,26 @@ impl Advert {
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_slice(&self.producer);
         out.put_u8(self.load);
-        out.put_u8(self.trunks);
-        out.put_u32(self.lane_time);
-        out.put_u16(self.horizon);
-        for entry in self.lanes {
+        out.put_u8(self.large_subtrees);
+        out.put_u32(self.stripe_time);
+        out.put_u16(self.tree_delay);
+        for entry in self.stripes {
             let (time, count) = match entry {
-                Entry::Nothing => (NOTHING, 0),
-                Entry::Offer { distance, hops } => (distance.min(NOTHING), hops),
-                Entry::Order { tail, size } => (ORDER | tail.min(NOTHING), size),
+                Advertised::Nothing => (NOTHING, 0),
+                Advertised::Offer { distance, hops } => (distance.min(NOTHING), hops),
+                Advertised::Subscription { delay, size } => {
+                    (SUBSCRIPTION | delay.min(NOTHING), size)
+                }
             };
             out.put_u16(time);
             out.put_u8(count);
         }
+    }
+}
+
+impl Advertised {
+    /// Whether it is a subscription.
+    pub fn is_subscription(self) -> bool {
+        matches!(self, Advertised::Subscription { .. })
     }
 }

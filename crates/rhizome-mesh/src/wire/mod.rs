@@ -3,32 +3,33 @@
 //! None is acknowledged. Each says how things stand, so it can be lost, repeated or overtaken.
 
 mod advert;
-mod holdings;
-mod status;
+mod feedback;
+mod inventory;
 
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, TryGetError};
+use rhizome_codec::payload_len;
 
-pub use advert::{Advert, Entry, LANES};
-pub use holdings::{Holdings, MAX_HEIGHTS};
-pub use status::{Have, MAX_HAVES, Status};
-
-use crate::header::Tag;
-use crate::manifest::Binding;
+pub use advert::{Advert, Advertised, STRIPES};
+pub use feedback::{Feedback, MAX_REPORTS, RankReport};
+pub use inventory::{Inventory, MAX_HEIGHTS};
 
 const HEADER: u8 = 0x10;
 const MANIFEST: u8 = 0x11;
 const PIECE: u8 = 0x12;
-const STATUS: u8 = 0x13;
+const FEEDBACK: u8 = 0x13;
 const ADVERT: u8 = 0x14;
-const HOLDINGS: u8 = 0x15;
-const ASK: u8 = 0x16;
+const INVENTORY: u8 = 0x15;
+const HEADER_REQUEST: u8 = 0x16;
 const RECEIPT: u8 = 0x1e;
-const RECEIPT_WANTED: u8 = 0x1f;
+const RECEIPT_REQUEST: u8 = 0x1f;
 
 /// The most headers that one frame may ask for.
 pub const MAX_ASKED: usize = 16;
+
+/// The usual bytes around a piece's payload: IP, UDP, the link, the frame and the coefficients.
+const PIECE_OVERHEAD: usize = 90;
 
 /// The bytes are not a frame of this version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +41,14 @@ impl From<TryGetError> for Malformed {
         Malformed
     }
 }
+
+/// The first bytes of a header's digest. Frames carry it so that two nodes who hold different
+/// headers for one height notice. It proves nothing.
+pub type Tag = [u8; 4];
+
+/// Ties a piece to the manifest that its sender meant. See
+/// [`Manifest::binding`](crate::Manifest::binding).
+pub type Binding = [u8; 6];
 
 /// The payload of one datagram.
 #[derive(Clone, Debug, PartialEq)]
@@ -65,17 +74,17 @@ pub enum Frame<'a> {
     /// A coded piece, with its coefficients.
     Piece(PieceHead, &'a [u8]),
     /// What the sender has of one block, and wants from the receiver.
-    Status(Status),
-    /// The sender's offers and standing orders for one producer's lanes.
+    Feedback(Feedback),
+    /// The sender's offers and subscriptions for one producer's stripes.
     Advert(Box<Advert>),
     /// The heights that the sender knows of.
-    Holdings(Holdings),
+    Inventory(Inventory),
     /// A request for the headers at these heights.
-    Ask(Vec<u64>),
+    HeaderRequest(Vec<u64>),
     /// The sender has this block synced on its disk.
     Receipt(Receipt),
     /// A request for that, if it is so.
-    ReceiptWanted(Receipt),
+    ReceiptRequest(Receipt),
 }
 
 /// Names one block. Its height would not, since a producer may have signed two.
@@ -92,7 +101,7 @@ pub struct Receipt {
 pub struct PieceHead {
     /// The block's height.
     pub height: u64,
-    /// The generation that it is a mix of.
+    /// The generation that it is a combination of.
     pub generation: u16,
     /// The manifest that the sender vouches for it against.
     pub binding: Binding,
@@ -136,18 +145,18 @@ impl<'a> Frame<'a> {
                 };
                 Frame::Piece(head, std::mem::take(rest))
             }
-            STATUS => Frame::Status(Status::parse(rest)?),
+            FEEDBACK => Frame::Feedback(Feedback::parse(rest)?),
             ADVERT => Frame::Advert(Box::new(Advert::parse(rest)?)),
-            HOLDINGS => Frame::Holdings(Holdings::parse(rest)?),
-            ASK if rest.len() <= MAX_ASKED * 8 => {
-                Frame::Ask(std::iter::from_fn(|| rest.try_get_u64().ok()).collect())
+            INVENTORY => Frame::Inventory(Inventory::parse(rest)?),
+            HEADER_REQUEST if rest.len() <= MAX_ASKED * 8 => {
+                Frame::HeaderRequest(std::iter::from_fn(|| rest.try_get_u64().ok()).collect())
             }
-            kind @ (RECEIPT | RECEIPT_WANTED) => {
+            kind @ (RECEIPT | RECEIPT_REQUEST) => {
                 let receipt = Receipt { height: rest.try_get_u64()?, digest: take(rest)? };
                 if kind == RECEIPT {
                     Frame::Receipt(receipt)
                 } else {
-                    Frame::ReceiptWanted(receipt)
+                    Frame::ReceiptRequest(receipt)
                 }
             }
             _ => return Err(Malformed),
@@ -182,29 +191,29 @@ impl<'a> Frame<'a> {
                 out.put_u8(head.left);
                 out.put_slice(piece);
             }
-            Frame::Status(status) => {
-                out.put_u8(STATUS);
-                status.write(out);
+            Frame::Feedback(feedback) => {
+                out.put_u8(FEEDBACK);
+                feedback.write(out);
             }
             Frame::Advert(advert) => {
                 out.put_u8(ADVERT);
                 advert.write(out);
             }
-            Frame::Holdings(holdings) => {
-                out.put_u8(HOLDINGS);
-                holdings.write(out);
+            Frame::Inventory(inventory) => {
+                out.put_u8(INVENTORY);
+                inventory.write(out);
             }
-            Frame::Receipt(receipt) | Frame::ReceiptWanted(receipt) => {
+            Frame::Receipt(receipt) | Frame::ReceiptRequest(receipt) => {
                 out.put_u8(if matches!(self, Frame::Receipt(_)) {
                     RECEIPT
                 } else {
-                    RECEIPT_WANTED
+                    RECEIPT_REQUEST
                 });
                 out.put_u64(receipt.height);
                 out.put_slice(&receipt.digest);
             }
-            Frame::Ask(heights) => {
-                out.put_u8(ASK);
+            Frame::HeaderRequest(heights) => {
+                out.put_u8(HEADER_REQUEST);
                 heights.iter().for_each(|&height| out.put_u64(height));
             }
         }
@@ -216,6 +225,11 @@ impl<'a> Frame<'a> {
         self.write(&mut out);
         out
     }
+}
+
+/// About how many bytes a piece of this width takes on the wire, with all its headers.
+pub(crate) fn piece_wire_bytes(width: usize) -> usize {
+    payload_len(width) + PIECE_OVERHEAD
 }
 
 pub(crate) fn take<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N], Malformed> {

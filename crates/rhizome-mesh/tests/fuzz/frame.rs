@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use rhizome_codec::Geometry;
-use rhizome_mesh::suite::Shape;
+use rhizome_mesh::backend::Shape;
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Header, Identity, Manifest, Ristretto, SignedHeader, Suite};
+use rhizome_mesh::{Backend, Header, Identity, Manifest, Ristretto, SignedHeader};
 
 /// Whatever parses means the same when it is written and read again, and no signature holds.
 pub fn check(input: &[u8]) {
@@ -15,7 +15,7 @@ pub fn check(input: &[u8]) {
     let written = frame.to_vec();
     match (&frame, Frame::parse(&written).expect("what is written parses")) {
         // The oldest heights are left out if they do not fit.
-        (Frame::Holdings(all), Frame::Holdings(kept)) => {
+        (Frame::Inventory(all), Frame::Inventory(kept)) => {
             assert!(all.heights.starts_with(&kept.heights))
         }
         (frame, again) => assert_eq!(*frame, again),

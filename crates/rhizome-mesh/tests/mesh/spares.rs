@@ -1,4 +1,4 @@
-//! A node finishes a block of which whole lanes never reach it, and can then serve all of it.
+//! A node finishes a block of which whole stripes never reach it, and can then serve all of it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
-use rhizome_mesh::wire::{Frame, LANES, PieceHead};
+use rhizome_mesh::wire::{Frame, PieceHead, STRIPES};
 use rhizome_mesh::{Block, Event, Member, Mesh, Recovered, Ristretto, Roster, Schedule, Time};
 
 use crate::{address, config, identity};
@@ -24,7 +24,7 @@ struct Net {
     disks: [Option<Block>; 3],
     loads: usize,
     absent: usize,
-    /// The relay gets no piece or manifest of the lanes below this.
+    /// The relay gets no piece or manifest of the stripes below this.
     dead_lanes: usize,
 }
 
@@ -56,7 +56,7 @@ impl Net {
 
     fn start(&mut self, node: usize, recovered: Recovered) -> Mesh<Ristretto> {
         let mut config = config(node, &self.roster);
-        config.tuning.spare_share = Some(0.08);
+        config.tuning.parity_share = Some(0.08);
         Mesh::new(self.now, config, recovered, self.rng.random()).unwrap()
     }
 
@@ -106,7 +106,7 @@ impl Net {
         match Frame::parse(payload) {
             Ok(
                 Frame::Piece(PieceHead { generation, .. }, _) | Frame::Manifest { generation, .. },
-            ) if to == RELAY && usize::from(generation) % LANES < self.dead_lanes => {}
+            ) if to == RELAY && usize::from(generation) % STRIPES < self.dead_lanes => {}
             _ => mesh.handle_payload(self.now, peer, number, payload),
         }
     }
@@ -138,7 +138,7 @@ fn relay_then_serve(mtu: usize, len: usize, dead_lanes: usize) -> u64 {
     restored
 }
 
-/// These lanes hold 14 generations, so nearly every spare has to be made and sent.
+/// These stripes hold 14 generations, so nearly every spare has to be made and sent.
 #[test]
 fn a_block_is_delivered_without_two_of_its_lanes_and_served_from_disk_with_them() {
     assert!(relay_then_serve(1500, 8 << 20, 2) >= 14);

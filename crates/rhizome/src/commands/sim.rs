@@ -42,7 +42,7 @@ pub struct Args {
     /// As --hollow, and let every piece pass its check, to see what the check prevents
     #[arg(long, group = "arithmetic")]
     unchecked: bool,
-    /// Change one of the protocol's parameters, such as status_ms=10 or overlay.target=12
+    /// Change one of the protocol's parameters, such as feedback_ms=10 or overlay.target=12
     #[arg(long, value_name = "NAME=VALUE", value_delimiter = ',')]
     tune: Vec<String>,
     /// Write a CSV table with a row for each node and block
@@ -130,7 +130,7 @@ fn sweep(
 ) -> anyhow::Result<ExitCode> {
     let judge = |seed| -> anyhow::Result<Report> {
         let plan = sim::fault_mix(edition, seed).resolve(Map::built_in())?;
-        let settings = Settings { tuning: tuning.clone(), ..Settings::default() };
+        let settings = Settings { tuning: *tuning, ..Settings::default() };
         Ok(check::judge(sim::simulate(&plan, arithmetic, &settings)?.records))
     };
     let (left, failed) = (Mutex::new(seeds.clone()), AtomicUsize::new(0));

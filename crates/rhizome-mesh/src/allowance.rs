@@ -1,0 +1,96 @@
+//! How much brief work the packet thread may do itself.
+//!
+//! Handing a job to a worker wakes two threads and moves its pieces to another core's cache, which
+//! costs half as much again as a brief job does. But packets must not wait for long, so the packet
+//! thread has an allowance, and whatever exceeds it goes to the workers.
+
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use crate::Backend;
+use crate::job::{Job, Task};
+
+/// Each microsecond of work is paid off by this many, its own included.
+const REPAYMENT: u32 = 2;
+/// The most that may be owed when a job starts. So a series of jobs keeps the thread from its
+/// socket for this long at most, and one job more. The uplink's pacer makes up for 3 ms.
+const MAX_DEBT: Duration = Duration::from_micros(1500);
+/// How long a thread that has fallen behind its socket leaves all jobs to the workers.
+const RECOVERY: Duration = Duration::from_millis(100);
+
+/// Lets the thread that drives a [`Mesh`](crate::Mesh) spend up to half its time on brief jobs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Allowance {
+    paid_off_at: Time,
+}
+
+impl Allowance {
+    /// With this many datagrams waiting, 10 ms at 300 Mbit/s, the thread is short of CPU.
+    pub const BACKLOG: usize = 256;
+
+    /// Notes how many datagrams the thread found waiting. A starved thread must spend what CPU it
+    /// gets on its socket, or that overflows.
+    pub fn found_waiting(&mut self, now: Time, datagrams: usize) {
+        if datagrams >= Self::BACKLOG {
+            self.paid_off_at = self.paid_off_at.max(now + RECOVERY);
+        }
+    }
+
+    /// Whether to run this job on the spot.
+    pub fn admits<B: Backend>(&self, now: Time, job: &Job<B>) -> bool {
+        let is_brief = match &job.0 {
+            Task::Header { .. } | Task::Manifest { .. } | Task::Decode { .. } => true,
+            // The first batch against a producer builds its tables.
+            Task::Verify { challenge, .. } => challenge.generators.is_parsed(),
+            _ => false,
+        };
+        is_brief && self.paid_off_at < now + MAX_DEBT
+    }
+
+    /// Counts a job that was run on the spot.
+    pub fn spend(&mut self, began: Time, ended: Time) {
+        self.paid_off_at = self.paid_off_at.max(began) + (ended - began) * REPAYMENT;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Ristretto;
+    use crate::backend::Shape;
+    use crate::job::BlockId;
+
+    fn brief_job() -> Job<Ristretto> {
+        let (block, shape) =
+            (BlockId { height: 1, attempt: 0 }, Shape { pieces: 1, width: 1, bytes: 1 });
+        Job(Task::Decode { block, generation: 0, shape, rows: Vec::new() })
+    }
+
+    #[test]
+    fn a_thread_that_has_fallen_behind_takes_no_job_for_a_while() {
+        let (mut allowance, job) = (Allowance::default(), brief_job());
+        allowance.found_waiting(Time::ZERO, Allowance::BACKLOG - 1);
+        assert!(allowance.admits(Time::ZERO, &job));
+        allowance.found_waiting(Time::ZERO, Allowance::BACKLOG);
+        assert!(!allowance.admits(Time::ZERO + RECOVERY / 2, &job));
+        assert!(allowance.admits(Time::ZERO + RECOVERY, &job));
+    }
+
+    #[test]
+    fn a_flood_of_brief_jobs_leaves_half_the_time_to_packets() {
+        let job = brief_job();
+        let (mut allowance, step) = (Allowance::default(), Duration::from_micros(100));
+        let (mut jobs, mut in_a_row) = (0, 0);
+        for now in (0..10_000).map(|steps| Time::ZERO + step * steps) {
+            if allowance.admits(now, &job) {
+                allowance.spend(now, now + step);
+                (jobs, in_a_row) = (jobs + 1, in_a_row + 1);
+                assert!(step * in_a_row <= MAX_DEBT + step);
+            } else {
+                in_a_row = 0;
+            }
+        }
+        assert!((5_000..5_020).contains(&jobs), "{jobs}");
+    }
+}

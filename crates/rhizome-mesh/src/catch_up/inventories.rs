@@ -1,0 +1,224 @@
+//! Learning how far the mesh has got, from the heights that neighbours list and their headers.
+//!
+//! A node is *synced* once a quorum of neighbours list no height whose header it lacks.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use rhizome_link::Time;
+
+use crate::config::Config;
+use crate::neighbours::Neighbours;
+use crate::report::NotReady;
+use crate::roster::{Owner, capacity};
+use crate::slot::{Slot, Slots};
+use crate::uplink::Uplink;
+use crate::window::{TOLD_BLOCKS, Window};
+use crate::wire::{Frame, Inventory, MAX_ASKED};
+
+/// How often the inventory is sent when nothing has changed.
+const SEND_EVERY: Duration = Duration::from_secs(1);
+/// When a neighbour joins or this node has synced, it is repeated this often, at this interval.
+const REPEATS: u8 = 3;
+const REPEAT_EVERY: Duration = Duration::from_millis(100);
+/// How long a neighbour has to back the heights that it lists with headers.
+const BACK_UP_WITHIN: Duration = Duration::from_secs(3);
+/// After this long, neighbours that have only just started themselves count towards the quorum.
+/// Otherwise no network could ever begin.
+const TRUST_UNSYNCED_AFTER: Duration = Duration::from_secs(2);
+/// A node that has heard no inventory for this long, because it was frozen or cut off, no longer
+/// knows how far the mesh has got.
+const OUT_OF_TOUCH_AFTER: Duration = SEND_EVERY.saturating_mul(5);
+/// How long a node that was frozen may go on reading what reached its socket meanwhile.
+const BACKLOG_TAKES: Duration = Duration::from_millis(250);
+
+pub(crate) struct Inventories {
+    /// Each neighbour's latest, and when its first came.
+    heard: Slots<(Inventory, Time)>,
+    quorum: usize,
+    /// This node is the only producer, so the mesh cannot move on without it.
+    is_sole_producer: bool,
+    /// When an inventory was last heard, or `Time::MAX` before the first.
+    heard_at: Time,
+    /// Those that are read before this time may be as old as a pause, and are ignored.
+    fresh_from: Time,
+    /// When the first came, after this node's start or its last absence.
+    first_heard_at: Time,
+    /// When a quorum first had nothing more to tell.
+    quorum_at: Time,
+    synced_at: Option<Time>,
+    /// The highest height that this node knew of, the first time that it synced.
+    synced_to: u64,
+    /// The window's version when this node last looked.
+    version: u64,
+    send_at: Time,
+    repeats_left: u8,
+}
+
+impl Inventories {
+    pub(super) fn new(now: Time, config: &Config) -> Inventories {
+        Inventories {
+            heard: Slots::default(),
+            quorum: config.quorum(),
+            is_sole_producer: config.is_sole_producer(),
+            heard_at: Time::MAX,
+            fresh_from: now,
+            first_heard_at: Time::MAX,
+            quorum_at: Time::MAX,
+            synced_at: None,
+            synced_to: u64::MAX,
+            version: 0,
+            send_at: now,
+            repeats_left: 0,
+        }
+    }
+
+    pub fn handle_roster(&mut self, config: &Config) {
+        (self.quorum, self.is_sole_producer) = (config.quorum(), config.is_sole_producer());
+    }
+
+    pub(super) fn join(&mut self, slot: Slot) {
+        self.heard.remove(slot);
+        self.send_soon();
+    }
+
+    pub(super) fn leave(&mut self, slot: Slot) {
+        self.heard.remove(slot);
+    }
+
+    /// Whether this node knows how far the mesh has got.
+    pub fn synced(&self, now: Time) -> Result<(), NotReady> {
+        if self.quorum == 0 {
+            return Ok(());
+        } else if self.is_out_of_touch(now) {
+            return Err(NotReady::Syncing { answered: 0, needed: self.quorum });
+        } else if self.synced_at.is_some() {
+            return Ok(());
+        }
+        Err(NotReady::Syncing {
+            answered: self.heard.len().min(self.quorum - 1),
+            needed: self.quorum,
+        })
+    }
+
+    pub fn synced_at(&self) -> Option<Time> {
+        self.synced_at
+    }
+
+    /// Whether this height is above every one that was known when this node synced after its start.
+    /// Then it cannot have signed the height before, whatever has filled the window since.
+    pub fn is_new_since_start(&self, height: u64) -> bool {
+        height > self.synced_to
+    }
+
+    /// The neighbours that say that they hold a block.
+    pub fn holders(&self, height: u64) -> impl Iterator<Item = Slot> {
+        self.heard.iter().filter(move |(_, (it, _))| it.holds(height)).map(|(slot, _)| slot)
+    }
+
+    pub fn is_on_offer(&self, height: u64) -> bool {
+        self.holders(height).next().is_some()
+    }
+
+    /// The highest height below this one that may have had a block, going by the inventories. A
+    /// header's `previous` is one producer's word, which must not pass missed blocks off as skipped.
+    /// Below the end of a full window, any height may have had one.
+    pub fn previous(&self, height: u64, retain: usize) -> u64 {
+        let window = retain.min(TOLD_BLOCKS);
+        let previous = self.heard.values().filter_map(|(Inventory { heights, .. }, _)| {
+            let listed = heights.iter().take(window).map(|it| it.0).find(|&lower| lower < height);
+            listed.or((heights.len() >= window).then_some(height - 1))
+        });
+        previous.max().unwrap_or(0)
+    }
+
+    pub fn handle_inventory(&mut self, now: Time, slot: Slot, inventory: Inventory) {
+        if self.is_out_of_touch(now) {
+            (self.first_heard_at, self.quorum_at, self.synced_at) = (Time::MAX, Time::MAX, None);
+            (self.heard, self.fresh_from) = (Slots::default(), now + BACKLOG_TAKES);
+        }
+        self.heard_at = now;
+        if now < self.fresh_from {
+            return;
+        }
+        let since = self.heard.get(slot).map_or(now, |&(_, since)| since);
+        self.heard.insert(slot, (inventory, since));
+        self.first_heard_at = self.first_heard_at.min(now);
+    }
+
+    /// Sends this node's inventory if it is time, and asks for the headers that it lacks.
+    pub fn handle_upkeep(
+        &mut self,
+        now: Time,
+        config: &Config,
+        window: &Window,
+        neighbours: &Neighbours,
+        uplink: &mut Uplink,
+        rng: &mut impl Rng,
+    ) {
+        if let Some(frame) = self.poll_inventory(now, window).map(Frame::Inventory) {
+            neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &frame));
+        }
+        let (mut answered, mut is_waiting) = (0, false);
+        for (slot, neighbour) in neighbours.iter() {
+            let Some((inventory, since)) = self.heard.get(slot) else { continue };
+            let newest = inventory.heights.iter().take(capacity(config.retain_blocks));
+            let lacking: Vec<_> = newest.map(|it| it.0).filter(|&it| window.lacks(it)).collect();
+            let has_asked_enough = self.synced_at.is_none() && now - *since >= BACK_UP_WITHIN;
+            if lacking.is_empty() || (has_asked_enough && is_outrun(&lacking, config, window)) {
+                let is_patient = now - self.first_heard_at >= TRUST_UNSYNCED_AFTER;
+                answered += usize::from(inventory.synced || is_patient);
+            }
+            if !lacking.is_empty() {
+                // Coming back on a new link earns no more time, or it could go on for ever.
+                is_waiting |= now - self.quorum_at.min(*since) < BACK_UP_WITHIN;
+                // At random, so that neighbours share the work and false heights crowd none out.
+                let heights = lacking.into_iter().sample(rng, MAX_ASKED);
+                uplink.queue_control(neighbour.id, &Frame::HeaderRequest(heights));
+            }
+        }
+        if answered < self.quorum {
+            return;
+        }
+        self.quorum_at = self.quorum_at.min(now);
+        if self.synced_at.is_none() && !is_waiting {
+            self.synced_at = Some(now);
+            self.synced_to = self.synced_to.min(window.newest().unwrap_or(0));
+            self.send_soon();
+        }
+    }
+
+    fn poll_inventory(&mut self, now: Time, window: &Window) -> Option<Inventory> {
+        if std::mem::replace(&mut self.version, window.version()) != window.version() {
+            self.send_at = self.send_at.min(now + REPEAT_EVERY * REPEATS.into());
+        }
+        if now < self.send_at {
+            return None;
+        }
+        self.send_at = now + if self.repeats_left > 0 { REPEAT_EVERY } else { SEND_EVERY };
+        self.repeats_left = self.repeats_left.saturating_sub(1);
+        Some(Inventory { synced: self.synced_at.is_some(), heights: window.heights() })
+    }
+
+    /// Whether the mesh may have moved on unseen.
+    fn is_out_of_touch(&self, now: Time) -> bool {
+        now - self.heard_at >= OUT_OF_TOUCH_AFTER && !self.is_sole_producer
+    }
+
+    fn send_soon(&mut self) {
+        (self.send_at, self.repeats_left) = (Time::ZERO, REPEATS);
+    }
+}
+
+/// Whether all these heights belong to other producers that may be signing faster than anyone can ask
+/// for their headers: any that have been seen to, and one more. A node would wait for those for ever.
+fn is_outrun(lacking: &[u64], config: &Config, window: &Window) -> bool {
+    let (me, mut suspect) = (config.identity.key(), None);
+    lacking.iter().all(|&height| match config.roster.owner_of(height) {
+        Owner::Producer(key) if key != me => {
+            window.has_overflowed(&key) || *suspect.get_or_insert(key) == key
+        }
+        _ => false,
+    })
+}

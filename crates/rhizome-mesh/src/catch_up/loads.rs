@@ -1,0 +1,41 @@
+//! Limits on reading stored blocks back into memory for neighbours that request them.
+
+use std::collections::BTreeMap;
+
+use rhizome_link::{Budget, PeerId, Time};
+
+use crate::slot::{Slot, Slots};
+
+/// The most stored blocks that are being read at once.
+const MAX_LOADS: usize = 4;
+/// How many one neighbour may have read in a second.
+const LOADS_PER_SECOND: u32 = 8;
+
+#[derive(Default)]
+pub(crate) struct Loads {
+    /// The heights that are being read, and for whom.
+    running: BTreeMap<u64, PeerId>,
+    budgets: Slots<Budget>,
+}
+
+impl Loads {
+    pub(super) fn join(&mut self, slot: Slot) {
+        self.budgets.insert(slot, Budget::per_second(LOADS_PER_SECOND, LOADS_PER_SECOND));
+    }
+
+    /// Whether the disk should be asked for a height now.
+    pub fn begin(&mut self, now: Time, height: u64, slot: Slot, asker: PeerId) -> bool {
+        let is_begun = self.running.len() < MAX_LOADS
+            && !self.running.contains_key(&height)
+            && self.budgets.get_mut(slot).is_some_and(|budget| budget.take(now));
+        if is_begun {
+            self.running.insert(height, asker);
+        }
+        is_begun
+    }
+
+    /// The disk has answered. Gives whom the block was for.
+    pub fn end(&mut self, height: u64) -> Option<PeerId> {
+        self.running.remove(&height)
+    }
+}

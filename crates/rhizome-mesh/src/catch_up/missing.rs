@@ -1,0 +1,211 @@
+//! The blocks that a node knows of and lacks: which to fetch next, and whether it has caught up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use super::inventories::Inventories;
+use crate::backend::Backend;
+use crate::config::Config;
+use crate::header::SignedHeader;
+use crate::report::NotReady;
+use crate::time::LIVE_FOR;
+use crate::transfer::{Assembly, Stage};
+use crate::transfers::Transfers;
+use crate::window::{Entry, State, Window};
+
+/// The most missed blocks, and bytes of them, that are fetched at once.
+const MAX_FETCHES: usize = 12;
+const MAX_FETCH_BYTES: usize = 64 << 20;
+/// A fetch gives way to another producer's after this many times what those bytes should take.
+const OVERDUE_FACTOR: u32 = 10;
+/// Even the slowest link brings more pieces of a block than this in a second.
+const TRICKLE: u64 = 10;
+/// A node is ready once it has this many of the newest blocks.
+const READY_WINDOW: usize = 64;
+/// After this many tries in vain, a neighbour's offer of a block is no longer believed.
+const BELIEVE_FOR_TRIES: u32 = 3;
+/// In this time a neighbour that holds a block says so twice, and one that has pieces sends some.
+const OFFERED_WITHIN: Duration = Duration::from_secs(2);
+/// So many blocks at the old end of the window are fetched first, before neighbours prune them.
+const EXPIRING: usize = 4;
+/// That must leave the newest 64 on course to arrive within this time. They are promised within a
+/// minute, which includes finding neighbours.
+const NEWEST_WITHIN: Duration = Duration::from_secs(45);
+/// They may lag by this much, since none arrives before several have been started.
+const HEAD_START: Duration = Duration::from_secs(4);
+
+/// What catch-up should do next.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    Fetch(u64),
+    /// Give up an attempt that keeps others waiting.
+    Abandon(u64),
+}
+
+/// A view of the window beside what neighbours offer and what is being fetched.
+pub(crate) struct Missing<'a, B: Backend> {
+    pub now: Time,
+    pub config: &'a Config,
+    pub window: &'a Window,
+    pub inventories: &'a Inventories,
+    pub transfers: &'a Transfers<B>,
+}
+
+impl<B: Backend> Missing<'_, B> {
+    pub fn next_step(&self) -> Option<Step> {
+        let height = self.next_height()?;
+        let blocks = self.transfers.blocks();
+        let mut running = blocks.filter(|it| !it.is_live(self.now) && it.stage() != Stage::Stored);
+        let bytes: usize = running.clone().map(|block| block.header().block_len()).sum();
+        if running.clone().count() < MAX_FETCHES && bytes < MAX_FETCH_BYTES {
+            return Some(Step::Fetch(height));
+        }
+        let overdue = running.find(|block| {
+            let producer = block.header().fields().producer;
+            self.is_overdue(block) && self.fetchable().any(|it| it.fields().producer != producer)
+        });
+        overdue.map(|block| Step::Abandon(block.id().height))
+    }
+
+    /// Whether a node with so many neighbours has the newest blocks that are to be had.
+    pub fn readiness(&self, neighbours: usize) -> Result<(), NotReady> {
+        if neighbours == 0 && self.config.roster.len() > 1 {
+            return Err(NotReady::NoNeighbours);
+        }
+        self.inventories.synced(self.now)?;
+        let to_be_had = self.window.newest_first().filter(|entry| {
+            let height = entry.header.height();
+            let block = self.transfers.block(height);
+            let is_missed = match block.filter(|block| block.is_live(self.now)) {
+                // One that was on its way before this node came was missed, however young it is.
+                // Its age cannot tell, because no header is believed to be old.
+                Some(block) => Some(block.opened_at()) <= self.inventories.synced_at(),
+                None => self.inventories.is_on_offer(height),
+            };
+            // A block that nobody can supply must not keep a node unready for ever, nor take the
+            // place of one that somebody can. But a hostile few cannot fake the offers of most
+            // neighbours: if such a block does not come, the trouble is this node's own.
+            let fails = entry.failures >= 2 || block.is_some_and(|block| self.trickles(block));
+            let most_offer = || self.inventories.holders(height).count() * 2 > neighbours;
+            entry.delivered || (is_missed && (!fails || most_offer()))
+        });
+        match to_be_had.take(READY_WINDOW).filter(|entry| !entry.delivered).count() {
+            0 => Ok(()),
+            missing => Err(NotReady::CatchingUp { missing }),
+        }
+    }
+
+    /// Whether there is reason to expect a listed block: this node has all of it, or a neighbour says
+    /// that it has and has not been tried in vain too often.
+    pub fn is_within_reach(&self, height: u64) -> bool {
+        self.window.get(height).is_some_and(|entry| {
+            matches!(entry.state, State::Storing | State::Held)
+                || (entry.failures < BELIEVE_FOR_TRIES && self.inventories.is_on_offer(height))
+        })
+    }
+
+    /// Whether there was a block at this height, or may have been, and it cannot be had just now: no
+    /// neighbour offers it, and no piece of it is coming.
+    pub fn is_unobtainable(&self, height: u64) -> bool {
+        let Some(next) = self.window.at_or_above(height) else { return false };
+        let has_existed = next.header.height() == height
+            || (height <= next.previous && height <= self.window.frontier(self.now));
+        let is_coming = self.transfers.block(height).is_some_and(|block| {
+            block.stage() != Stage::Gathering || self.now - block.progress_at() < OFFERED_WITHIN
+        });
+        let is_offered = match self.window.get(height) {
+            Some(_) => self.is_within_reach(height),
+            None => self.inventories.is_on_offer(height),
+        };
+        has_existed
+            && !is_coming
+            && !is_offered
+            && self.now - next.listed_at >= OFFERED_WITHIN
+            && self.inventories.synced(self.now).is_ok()
+    }
+
+    /// The first and last heights of each range that is neither delivered, nor within reach, nor reported.
+    pub(super) fn ranges(&self) -> Vec<(u64, u64)> {
+        let passed = self.window.passed();
+        let (mut edges, mut singles) = (Vec::new(), Vec::new());
+        for entry in self.window.newest_first() {
+            let height = entry.header.height();
+            match (height > passed, entry.delivered || self.is_within_reach(height)) {
+                (true, true) => edges.push(height),
+                // It is kept below the highest, and the heights around it have been seen to.
+                (false, false) => singles.push((height, height)),
+                _ => {}
+            }
+        }
+        edges.push(passed);
+        let apart = edges.windows(2).filter(|edges| edges[0] - edges[1] > 1);
+        apart.map(|edges| (edges[1] + 1, edges[0] - 1)).chain(singles).collect()
+    }
+
+    /// A missing block of the producer whose blocks have failed least: the oldest that is expiring, or
+    /// else the newest. One that signs blocks and never sends them must not use up the others' turns.
+    fn next_height(&self) -> Option<u64> {
+        let mut failures = BTreeMap::new();
+        for entry in
+            self.window.newest_first().filter(|it| it.failures > 0 && it.state != State::Held)
+        {
+            *failures.entry(&entry.header.fields().producer).or_insert(0) +=
+                u64::from(entry.failures);
+        }
+        let expiring = self.expiring();
+        let next = self.fetchable().min_by_key(|header| {
+            let place = expiring.iter().position(|&height| height == header.height());
+            (failures.get(&header.fields().producer), place.unwrap_or(EXPIRING))
+        });
+        next.map(SignedHeader::height)
+    }
+
+    /// The missed heights that neighbours will prune next, oldest first, if there is time for them.
+    fn expiring(&self) -> Vec<u64> {
+        let is_awaited = |it: &&Entry| !it.delivered && self.is_within_reach(it.header.height());
+        let retain = self.config.retain_blocks;
+        let old_end = self.window.newest_first().take(retain).skip(retain.saturating_sub(EXPIRING));
+        let mut heights: Vec<_> = old_end.filter(is_awaited).map(|it| it.header.height()).collect();
+        heights.reverse();
+        if heights.is_empty() {
+            return heights;
+        }
+        // The newest are on course while waiting / 64 <= time left / NEWEST_WITHIN.
+        let missed = self.window.newest_first().filter(|entry| entry.was_missed());
+        let newest: Vec<_> = missed.take(READY_WINDOW).filter(is_awaited).collect();
+        let since = newest.iter().map(|entry| entry.listed_at).min().unwrap_or(self.now);
+        let needed = NEWEST_WITHIN * newest.len() as u32 / READY_WINDOW as u32;
+        if self.now - since + needed > NEWEST_WITHIN + HEAD_START {
+            heights.clear();
+        }
+        heights
+    }
+
+    /// The missing blocks that could be fetched now, newest first.
+    fn fetchable(&self) -> impl Iterator<Item = &SignedHeader> {
+        let due = self.window.newest_first().filter(|entry| {
+            matches!(entry.state, State::Missing(at) if at <= self.now)
+                && self.inventories.is_on_offer(entry.header.height())
+        });
+        due.map(|entry| &entry.header)
+    }
+
+    /// Whether an attempt has gone on for far longer than the downlink explains. A trickle of
+    /// pieces can keep it open for ever. Each failure doubles the time, for links that are slow.
+    fn is_overdue(&self, block: &Assembly<B>) -> bool {
+        let failures = self.window.get(block.id().height).map_or(0, |entry| entry.failures);
+        let micros = MAX_FETCH_BYTES as u64 * 8 / u64::from(self.config.downlink_mbit);
+        let allowed = Duration::from_micros(micros << failures.min(8)) * OVERDUE_FACTOR;
+        block.stage() == Stage::Gathering
+            && !block.is_own()
+            && self.now - block.opened_at() > allowed.max(LIVE_FOR * 2)
+    }
+
+    /// Whether an attempt is only being kept alive.
+    fn trickles(&self, block: &Assembly<B>) -> bool {
+        let pieces: u64 = block.reports().iter().map(|report| report.rank() as u64).sum();
+        self.is_overdue(block) && pieces < TRICKLE * (self.now - block.opened_at()).as_secs()
+    }
+}

@@ -1,0 +1,52 @@
+//! Getting the blocks that were missed, and knowing when that is done.
+//!
+//! This is anti-entropy (Demers et al., 1987). Neighbours exchange [`inventories`] of heights, and ask
+//! for the headers that they lack. A [`missing`] block is then pulled like a live one that has no
+//! trees, from neighbours that read it from their disks ([`loads`]). What nobody has is reported to
+//! clients ([`gaps`]).
+//!
+//! Invariant: an inventory is only a neighbour's word. It can make this node ask and wait, for a
+//! bounded time, but only a signed header makes a height exist.
+
+mod courtesy;
+mod gaps;
+mod inventories;
+mod loads;
+mod missing;
+
+use rhizome_link::Time;
+
+use self::courtesy::Courtesy;
+use self::gaps::Gaps;
+pub(crate) use self::inventories::Inventories;
+use self::loads::Loads;
+pub(crate) use self::missing::{Missing, Step};
+use crate::config::Config;
+use crate::slot::Slot;
+
+pub(crate) struct CatchUp {
+    pub inventories: Inventories,
+    pub loads: Loads,
+    pub gaps: Gaps,
+    pub courtesy: Courtesy,
+}
+
+impl CatchUp {
+    pub fn new(now: Time, config: &Config) -> CatchUp {
+        CatchUp {
+            inventories: Inventories::new(now, config),
+            loads: Loads::default(),
+            gaps: Gaps::default(),
+            courtesy: Courtesy::default(),
+        }
+    }
+
+    pub fn join(&mut self, slot: Slot) {
+        self.inventories.join(slot);
+        self.loads.join(slot);
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.inventories.leave(slot);
+    }
+}

@@ -1,0 +1,115 @@
+//! What jobs take and give.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use rhizome_link::PeerId;
+
+use crate::backend::{Backend, Shape};
+use crate::header::SignedHeader;
+use crate::manifest::Manifest;
+use crate::roster::Roster;
+
+/// How much of each kind of work a job is, so that a simulator can charge for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Work {
+    /// Signatures made.
+    pub signed: usize,
+    /// Signatures checked.
+    pub signatures: usize,
+    /// Commitments decompressed.
+    pub decompressed: usize,
+    /// Source pieces committed to.
+    pub committed: usize,
+    /// Batch checks: none or one.
+    pub checks: usize,
+    /// Generations that the check touches.
+    pub checked_generations: usize,
+    /// Pieces in the check.
+    pub checked_pieces: usize,
+    /// Surplus pieces cleared by encoding them again.
+    pub explained: usize,
+    /// Source pieces decoded.
+    pub decoded: usize,
+    /// Bytes that parity is made from.
+    pub spared: usize,
+    /// Bytes that missing generations are restored from.
+    pub restored: usize,
+    /// Bytes hashed.
+    pub hashed: usize,
+}
+
+/// One attempt at one block. A result for an attempt that was given up on is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BlockId {
+    pub height: u64,
+    pub attempt: u32,
+}
+
+/// A producer's generators, decompressed by the first worker that needs them.
+pub(crate) struct LazyGenerators<B: Backend> {
+    roster: Arc<Roster>,
+    producer: PeerId,
+    parsed: OnceLock<Option<B::Generators>>,
+}
+
+impl<B: Backend> LazyGenerators<B> {
+    pub fn new(roster: Arc<Roster>, producer: PeerId) -> Self {
+        LazyGenerators { roster, producer, parsed: OnceLock::new() }
+    }
+
+    pub fn is_parsed(&self) -> bool {
+        self.parsed.get().is_some()
+    }
+
+    pub(super) fn get(&self) -> Option<&B::Generators> {
+        let bytes = &self.roster.member(self.producer).generators;
+        self.parsed.get_or_init(|| B::generators(bytes, self.roster.width())).as_ref()
+    }
+}
+
+/// What it takes to verify one batch.
+pub(crate) struct Challenge<B: Backend> {
+    pub generators: Arc<LazyGenerators<B>>,
+    /// For the batch's weights. It is secret, and used once.
+    pub seed: [u8; 32],
+}
+
+/// Names an unverified piece that counts towards its generation's rank.
+pub(crate) type Ticket = u32;
+
+/// Where an unverified piece came from and belongs.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Origin {
+    pub sender: PeerId,
+    pub block: BlockId,
+    pub generation: usize,
+    /// Set if the piece raised its generation's rank on arrival.
+    pub ticket: Option<Ticket>,
+}
+
+/// A piece in a batch.
+pub(crate) struct Suspect<B: Backend> {
+    pub origin: Origin,
+    pub piece: B::Piece,
+    pub commitments: Arc<B::Commitments>,
+    /// The generation in the clear, if it is known by now.
+    pub decoded: Option<(Bytes, Shape)>,
+}
+
+/// A manifest whose signature holds. It has no commitments if the producer signed nonsense.
+pub(crate) struct Opened<B: Backend> {
+    pub manifest: Manifest,
+    pub commitments: Option<Arc<B::Commitments>>,
+}
+
+impl<B: Backend> Opened<B> {
+    pub(super) fn verify(header: &SignedHeader, generation: usize, bytes: Bytes) -> Option<Self> {
+        let shape = Shape::of(header.fields().geometry, generation);
+        let manifest = Manifest::parse(header, generation, bytes)?;
+        manifest.is_signed::<B>(header).then(|| Opened {
+            commitments: B::commitments(manifest.commitments(), shape).map(Arc::new),
+            manifest,
+        })
+    }
+}

@@ -1,0 +1,45 @@
+//! The job that verifies a batch of pieces.
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::types::{Challenge, Origin, Suspect};
+use crate::backend::{Backend, Claim, Verdict};
+
+/// Gives a verdict on each piece, except those that an already decoded generation explains: they are
+/// true, and of no use.
+pub(super) fn verify<B: Backend>(
+    challenge: &Challenge<B>,
+    suspects: Vec<Suspect<B>>,
+) -> Vec<(Origin, Verdict<B>)> {
+    // A piece that a decoded generation does not explain may still be the producer's forgery,
+    // honestly passed on. Only the homomorphic hash may blame its sender.
+    let mut explainer = None;
+    let unexplained = suspects.into_iter().filter(|suspect| {
+        let Some((chunk, shape)) = &suspect.decoded else { return true };
+        // Such pieces come in runs of one generation.
+        let of = (suspect.origin.block, suspect.origin.generation);
+        explainer.take_if(|(last, _)| *last != of);
+        let (_, explains) = explainer.get_or_insert_with(|| (of, B::explainer(chunk, *shape)));
+        !explains(&suspect.piece)
+    });
+    let (against, pieces): (Vec<_>, Vec<_>) =
+        unexplained.map(|suspect| ((suspect.origin, suspect.commitments), suspect.piece)).unzip();
+    let claims: Vec<_> = against
+        .iter()
+        .zip(pieces)
+        .map(|((origin, commitments), piece)| Claim {
+            sender: origin.sender.0,
+            commitments: &**commitments,
+            piece,
+        })
+        .collect();
+
+    let verdicts = match challenge.generators.get() {
+        Some(generators) if !claims.is_empty() => {
+            B::verify(generators, claims, &mut StdRng::from_seed(challenge.seed))
+        }
+        _ => claims.iter().map(|_| Verdict::Dropped).collect(),
+    };
+    against.iter().map(|(origin, _)| *origin).zip(verdicts).collect()
+}

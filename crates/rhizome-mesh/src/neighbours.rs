@@ -1,0 +1,176 @@
+//! Who is in each slot, and what has been measured of the link to it.
+//!
+//! These are facts, with no opinion attached: [`score`](crate::score) has the opinions.
+//!
+//! Invariant: a peer has at most one slot, and keeps it until the overlay says that it has left.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rhizome_link::{Budget, LinkStats, PeerId, Time};
+
+use crate::slot::{Slot, Slots};
+use crate::time::LIVE_FOR;
+
+/// A gap of this many packet numbers is an outage. At 30 % independent loss it has a chance of
+/// 0.3^16, or 4 in a billion.
+const OUTAGE_PACKETS: u64 = 16;
+/// Allowed for scheduling, on top of the time that the rest of a run takes to arrive.
+const RUN_SLACK: Duration = Duration::from_micros(300);
+/// The most age that a live header is believed to have. An honest one crosses the world in less,
+/// and a false age would make everyone who hears it treat the block as stale. The same holds for
+/// the time that it took from the neighbour, which can feign a long round trip.
+const MAX_AGE: Duration = Duration::from_millis(200);
+/// Until this long after a neighbour has left, its pieces may still be on their way.
+const DRAIN_TIME: Duration = Duration::from_millis(500);
+/// The most departed neighbours that are remembered for that.
+const MAX_DEPARTED: usize = 3;
+
+/// One neighbour. Only [`Neighbours`] changes it.
+pub(crate) struct Neighbour {
+    pub id: PeerId,
+    pub joined_at: Time,
+    /// The link's estimates, as of the last [`Neighbours::refresh`].
+    pub link: LinkStats,
+    /// The secret with which pieces on this link are bound to their manifests.
+    pub binding_key: [u8; 32],
+    /// How long it says that its uplink needs for what is already requested from it.
+    pub backlog: Duration,
+    /// When the link last came back after losing a long run of packets.
+    pub outage_ended: Option<Time>,
+    /// When the run of pieces that is now arriving will have come or been lost.
+    pub run_ends_at: Time,
+    /// The packet number that ends that run.
+    run_last: u64,
+    highest_seen: u64,
+    /// A few bytes of feedback can speak of a thousand generations, so reading it is rate-limited.
+    feedback: Budget,
+}
+
+impl Neighbour {
+    pub fn one_way(&self) -> Duration {
+        self.link.min_rtt / 2
+    }
+
+    /// When a block was published, if the neighbour sends its header now with an age that makes it live.
+    pub fn date_header(&self, now: Time, age: Option<Duration>) -> Option<Time> {
+        let age = age.filter(|&age| age < LIVE_FOR)?;
+        Some(now - (age.min(MAX_AGE) + self.one_way().min(MAX_AGE)))
+    }
+
+    /// The packet number up to which everything that it sent has either arrived or is lost.
+    pub fn accounted_through(&self, now: Time) -> u64 {
+        if now >= self.run_ends_at {
+            self.highest_seen.max(self.run_last)
+        } else {
+            self.highest_seen
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Neighbours {
+    slots: Slots<Neighbour>,
+    /// The last few that left for no fault of theirs, and when. The newest is first.
+    departed: VecDeque<(PeerId, Time)>,
+}
+
+impl Neighbours {
+    pub fn get(&self, slot: Slot) -> Option<&Neighbour> {
+        self.slots.get(slot)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Slot, &Neighbour)> + Clone {
+        self.slots.iter()
+    }
+
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn slot_of(&self, id: PeerId) -> Option<Slot> {
+        self.iter().find(|(_, neighbour)| neighbour.id == id).map(|(slot, _)| slot)
+    }
+
+    /// The mean share of this node's packets that its neighbours do not get.
+    pub fn mean_loss_out(&self) -> f32 {
+        let sum: f32 = self.slots.values().map(|neighbour| neighbour.link.loss_out).sum();
+        sum / self.len().max(1) as f32
+    }
+
+    /// Former neighbours that may still be serving subscriptions, unaware that the link has ended.
+    pub fn draining(&self, now: Time) -> impl Iterator<Item = PeerId> {
+        self.departed.iter().filter(move |&&(_, at)| now - at < DRAIN_TIME).map(|&(id, _)| id)
+    }
+
+    /// Gives a new neighbour a slot, if one is free.
+    pub fn join(
+        &mut self,
+        now: Time,
+        id: PeerId,
+        link: LinkStats,
+        binding_key: [u8; 32],
+    ) -> Option<Slot> {
+        let slot = self.slots.first_free()?;
+        let neighbour = Neighbour {
+            id,
+            joined_at: now,
+            link,
+            binding_key,
+            backlog: Duration::ZERO,
+            outage_ended: None,
+            run_ends_at: Time::ZERO,
+            run_last: 0,
+            highest_seen: 0,
+            feedback: Budget::per_second(4_000, 4_000),
+        };
+        self.slots.insert(slot, neighbour);
+        Some(slot)
+    }
+
+    /// Frees a slot. A neighbour that has not `failed` counts as [draining](Self::draining).
+    pub fn leave(&mut self, now: Time, slot: Slot, failed: bool) {
+        if let Some(Neighbour { id, .. }) = self.slots.remove(slot)
+            && !failed
+        {
+            self.departed.retain(|&(other, _)| other != id);
+            self.departed.push_front((id, now));
+            self.departed.truncate(MAX_DEPARTED);
+        }
+    }
+
+    /// Copies the links' estimates, which are read far more often than they change.
+    pub fn refresh(&mut self, stats: impl Fn(PeerId) -> Option<LinkStats>) {
+        for neighbour in self.slots.values_mut() {
+            neighbour.link = stats(neighbour.id).unwrap_or(neighbour.link);
+        }
+    }
+
+    pub fn record_packet(&mut self, now: Time, slot: Slot, number: u64) {
+        let Some(neighbour) = self.slots.get_mut(slot) else { return };
+        let highest = neighbour.highest_seen;
+        if highest > 0 && number > highest.saturating_add(OUTAGE_PACKETS) {
+            neighbour.outage_ended = Some(now);
+        }
+        neighbour.highest_seen = highest.max(number);
+    }
+
+    /// Records that `left` more packets follow the latest, about `spacing` apart.
+    pub fn record_run(&mut self, now: Time, slot: Slot, left: u8, spacing: Duration) {
+        let Some(neighbour) = self.slots.get_mut(slot) else { return };
+        let wait = if left == 0 { Duration::ZERO } else { spacing * left.into() + RUN_SLACK };
+        neighbour.run_last = neighbour.highest_seen.saturating_add(left.into());
+        neighbour.run_ends_at = now + wait;
+    }
+
+    pub fn record_backlog(&mut self, slot: Slot, backlog: Duration) {
+        if let Some(neighbour) = self.slots.get_mut(slot) {
+            neighbour.backlog = backlog;
+        }
+    }
+
+    /// Whether one more feedback frame of this neighbour's may be read now.
+    pub fn allow_feedback(&mut self, now: Time, slot: Slot) -> bool {
+        self.slots.get_mut(slot).is_some_and(|neighbour| neighbour.feedback.take(now))
+    }
+}

@@ -1,0 +1,266 @@
+//! Producing a block: sign it, save it, then commit to its generations a little ahead of the uplink.
+//!
+//! From there a block takes the same way out as any other, through its [`Transfer`](crate::transfer).
+//!
+//! Invariant: a node never signs two blocks for one height, across crashes and lost disks. So what it
+//! signed is written ahead to the disk before any of it is sent, as a Raft node does with its vote,
+//! and after a start it signs nothing until a quorum of neighbours have told it their heights.
+
+mod plan;
+mod receipts;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rhizome_codec::Geometry;
+use rhizome_link::Time;
+
+pub(crate) use self::receipts::Receipts;
+use crate::backend::Backend;
+use crate::catch_up::Missing;
+use crate::config::Config;
+use crate::header::{Header, SignedHeader};
+use crate::identity::Identity;
+use crate::job::{BlockId, Commit, Task};
+use crate::neighbourhood::Neighbourhood;
+use crate::report::PublishError;
+use crate::transfer::{Stage, Transfer};
+use crate::transfers::Transfers;
+use crate::window::{State, Window};
+
+/// The most blocks of its own that a node has in hand and not yet stored.
+const MAX_IN_HAND: usize = 16;
+/// The longest that a block keeps its place in the window for a neighbour that does not have it yet.
+const SPREADS_WITHIN: Duration = Duration::from_millis(1500);
+/// The most generations handed to workers at one review.
+const MAX_COMMITS_AT_ONCE: usize = 64;
+/// How many generations the commitments run ahead of the uplink. If all were made at once, the
+/// manifests would reach every relay together, and verifying them would hold up its first pieces.
+const COMMIT_LEAD: usize = 100;
+
+/// What one of the node's own blocks is made from.
+struct Source {
+    bytes: Bytes,
+    /// The chunks of the parity generations, once they are made.
+    parity: Vec<Bytes>,
+    geometry: Geometry,
+    /// The first generation that has not been handed to a worker to commit to.
+    next_commit: usize,
+}
+
+impl Source {
+    fn chunk<B: Backend>(&self, generation: usize) -> Option<Bytes> {
+        match generation.checked_sub(self.geometry.sources()) {
+            Some(parity) => self.parity.get(parity).cloned(),
+            None => Some(B::chunk(&self.bytes, self.geometry, generation)),
+        }
+    }
+}
+
+pub(crate) struct Producer<B: Backend> {
+    identity: Identity,
+    /// Heights between the call to publish and the disk's word that they are saved.
+    signing: BTreeSet<u64>,
+    sources: BTreeMap<BlockId, Source>,
+    trapdoor: Option<Arc<B::Trapdoor>>,
+}
+
+impl<B: Backend> Producer<B> {
+    pub fn new(identity: Identity) -> Self {
+        Producer { identity, signing: BTreeSet::new(), sources: BTreeMap::new(), trapdoor: None }
+    }
+
+    pub fn is_signing(&self, height: u64) -> bool {
+        self.signing.contains(&height)
+    }
+
+    /// Gives the header for a block of `len` bytes, but for its hash, if this node may sign it.
+    pub fn draft(
+        &self,
+        height: u64,
+        len: usize,
+        config: &Config,
+        around: &Neighbourhood,
+        uplink_bits_per_s: u64,
+    ) -> Result<Header, PublishError> {
+        let roster = &config.roster;
+        if height == 0 {
+            return Err(PublishError::BadHeight);
+        } else if !roster.may_produce(around.me, height) {
+            return Err(PublishError::NotProducer);
+        } else if len == 0 {
+            return Err(PublishError::Empty);
+        }
+        let geometry = Geometry::new(len, roster.width()).ok();
+        let geometry = geometry.filter(|_| len <= roster.max_block_size());
+        let loss = around.neighbours.mean_loss_out();
+        Ok(Header {
+            network: roster.network_id(),
+            producer: self.identity.key(),
+            height,
+            previous: 0,
+            geometry: plan::with_parity(
+                geometry.ok_or(PublishError::TooLarge)?,
+                loss,
+                &around.tuning,
+            ),
+            pace: plan::pace(roster.width(), uplink_bits_per_s, loss),
+            generators: Header::name_generators(roster, &roster.member(around.me).generators),
+            hash: [0; 32],
+        })
+    }
+
+    /// Gives the job that signs a [draft](Self::draft), if this node cannot have signed its height
+    /// before, and has room for the block among so many neighbours.
+    pub fn sign(
+        &mut self,
+        draft: Header,
+        bytes: Bytes,
+        missing: &Missing<'_, B>,
+        neighbours: usize,
+    ) -> Result<Task<B>, PublishError> {
+        let (height, &Missing { now, window, inventories, transfers, .. }) =
+            (draft.height, missing);
+        if let Some(entry) = window.get(height) {
+            return Err(PublishError::Taken { hash: entry.header.hash() });
+        } else if self.is_signing(height) {
+            return Err(PublishError::InProgress);
+        }
+        // Its disk may be old or empty. Or it has been away, and the others have closed the height.
+        inventories.synced(now).map_err(PublishError::NotReady)?;
+
+        let signing = self.signing.last().copied().unwrap_or(0);
+        // Below the window, no neighbour could have told it that it had signed this height before.
+        let is_open = window.lacks(height)
+            && !window.is_left_behind(height)
+            && (window.has_place_for(height)
+                || (window.may_be_current(height) && inventories.is_new_since_start(height)));
+        if height <= self.newest_signed(window).unwrap_or(0).max(signing) || !is_open {
+            return Err(PublishError::BadHeight);
+        }
+        self.check_room(transfers)?;
+
+        // A client with a backlog must wait, rather than push its own blocks out of everyone's window
+        // before they have spread.
+        let is_spreading = |older: u64| match window.get(older) {
+            Some(entry) => {
+                entry.header.fields().producer == draft.producer
+                    && now - entry.listed_at < SPREADS_WITHIN
+                    && inventories.holders(older).count() < neighbours
+            }
+            None => older != height,
+        };
+        let added: Vec<_> = self.signing.iter().copied().chain([height]).collect();
+        if window.without_place(&added).into_iter().any(is_spreading) {
+            return Err(PublishError::Busy);
+        }
+
+        self.signing.insert(height);
+        let header = Header { previous: window.before(height).max(signing), ..draft };
+        Ok(Task::Sign { identity: self.identity.clone(), header, bytes })
+    }
+
+    /// The highest height in the window that this node has signed.
+    pub fn newest_signed(&self, window: &Window) -> Option<u64> {
+        let (key, mut known) =
+            (self.identity.key(), window.newest_first().map(|it| it.header.fields()));
+        known.find(|header| header.producer == key).map(|header| header.height)
+    }
+
+    /// The highest height up to this one that is known or being signed, or 0.
+    pub fn step_from(&self, window: &Window, height: u64) -> u64 {
+        let listed = window.get(height).map_or(window.before(height), |_| height);
+        self.signing.range(..=height).fold(listed, |a, &b| a.max(b))
+    }
+
+    /// Gives the header of a block of `len` bytes that this node has signed and does not have, if any.
+    pub fn lost_header(
+        &self,
+        height: u64,
+        len: usize,
+        window: &Window,
+        transfers: &Transfers<B>,
+    ) -> Result<Option<SignedHeader>, PublishError> {
+        let lost = window.get(height).filter(|entry| {
+            entry.header.fields().producer == self.identity.key()
+                && entry.header.block_len() == len
+                && matches!(entry.state, State::Missing(_) | State::Fetching)
+                && transfers.block(height).is_none_or(|block| !block.is_own())
+        });
+        let Some(entry) = lost else { return Ok(None) };
+        self.check_room(transfers)?;
+        Ok(Some(entry.header.clone()))
+    }
+
+    /// Makes a new transfer one of the node's own blocks, with these bytes.
+    pub fn begin(&mut self, transfer: &mut Transfer<B>, bytes: Bytes, around: &Neighbourhood) {
+        let (id, geometry) = (transfer.block().id(), transfer.block().geometry());
+        let parity =
+            plan::usual_parity(geometry, around.neighbours.mean_loss_out(), &around.tuning);
+        transfer.begin_own(parity, self.is_signing(id.height));
+        self.sources.insert(id, Source { bytes, parity: Vec::new(), geometry, next_commit: 0 });
+    }
+
+    /// The disk has answered for a block that was signed.
+    pub fn handle_saved(&mut self, height: u64) {
+        self.signing.remove(&height);
+    }
+
+    pub fn handle_parity(&mut self, id: BlockId, parity: Vec<Bytes>) {
+        if let Some(source) = self.sources.get_mut(&id) {
+            source.parity = parity;
+        }
+    }
+
+    pub fn forget(&mut self, id: BlockId) {
+        self.sources.remove(&id);
+    }
+
+    pub fn chunk(&self, id: BlockId, generation: usize) -> Option<Bytes> {
+        self.sources.get(&id)?.chunk::<B>(generation)
+    }
+
+    /// Queues the commitments that are due. Returns whether any are left. Those of parity come last,
+    /// because parity covers the sources' manifests.
+    pub fn commit_ahead(
+        &mut self,
+        now: Time,
+        transfers: &Transfers<B>,
+        uplink_bits_per_s: u64,
+        tasks: &mut VecDeque<Task<B>>,
+    ) -> bool {
+        let mut any_left = false;
+        for (&id, source) in &mut self.sources {
+            let Some(transfer) = transfers.find(id) else { continue };
+            let (block, width) = (transfer.block(), source.geometry.width());
+            let each = plan::generation_time(width, uplink_bits_per_s);
+            let sent = block.born().map_or(0, |born| (now - born).div_duration_f32(each) as usize);
+            let until = (sent + COMMIT_LEAD)
+                .min(source.next_commit + MAX_COMMITS_AT_ONCE)
+                .min(transfer.released());
+            for generation in source.next_commit..until {
+                let Some(chunk) = source.chunk::<B>(generation) else { break };
+                let derive = || Arc::new(B::trapdoor(&self.identity.trapdoor_seed(), width));
+                tasks.push_back(Task::Commit(Commit {
+                    trapdoor: Arc::clone(self.trapdoor.get_or_insert_with(derive)),
+                    identity: self.identity.clone(),
+                    block: id,
+                    header: block.header().clone(),
+                    generation,
+                    chunk,
+                }));
+                source.next_commit = generation + 1;
+            }
+            any_left |= source.next_commit < transfer.released();
+        }
+        any_left
+    }
+
+    fn check_room(&self, transfers: &Transfers<B>) -> Result<(), PublishError> {
+        let unstored = transfers.blocks().filter(|it| it.is_own() && it.stage() != Stage::Stored);
+        let has_room = unstored.count() + self.signing.len() < MAX_IN_HAND;
+        has_room.then_some(()).ok_or(PublishError::Busy)
+    }
+}

@@ -1,0 +1,108 @@
+//! Learning that other nodes have a block on their disks, before its producer's client is told.
+//!
+//! This is a write quorum, as in Kafka's `min.insync.replicas`. A producer's neighbours send it a
+//! receipt as soon as they have stored a block of its. It also asks, which makes up for loss and
+//! serves a client that puts an old block again.
+//!
+//! Invariant: every wait ends with one [`Confirmation`] within [`GIVE_UP_AFTER`].
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rhizome_link::{PeerId, Time};
+
+use crate::header::SignedHeader;
+use crate::neighbours::Neighbours;
+use crate::report::Confirmation;
+use crate::uplink::Uplink;
+use crate::wire::{Frame, Receipt};
+
+/// The most blocks that wait for receipts at once.
+const MAX_WAITING: usize = 256;
+/// The most that neighbours are asked about at one upkeep, well within what they will answer.
+const MAX_ASKED_AT_ONCE: usize = 8;
+/// How long a producer with too few neighbours waits for more to come.
+const SETTLE_AFTER: Duration = Duration::from_millis(1500);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+
+struct Wait {
+    digest: [u8; 32],
+    since: Time,
+    asked_at: Time,
+    holders: Vec<PeerId>,
+}
+
+/// In each method, `wanted` is how many copies a block should have.
+#[derive(Default)]
+pub(crate) struct Receipts {
+    waiting: BTreeMap<u64, Wait>,
+    ended: VecDeque<Confirmation>,
+}
+
+impl Receipts {
+    /// Starts to wait for copies of the block at a height, which has this header if it is known.
+    pub fn begin(&mut self, now: Time, height: u64, header: Option<&SignedHeader>, wanted: usize) {
+        match header {
+            _ if self.waiting.contains_key(&height) => {}
+            Some(header) if wanted > 0 && self.waiting.len() < MAX_WAITING => {
+                let wait =
+                    Wait { digest: *header.digest(), since: now, asked_at: now, holders: vec![] };
+                self.waiting.insert(height, wait);
+            }
+            _ => self.ended.push_back(Confirmation { height, copies: 0, needed: wanted }),
+        }
+    }
+
+    pub fn poll_confirmation(&mut self) -> Option<Confirmation> {
+        self.ended.pop_front()
+    }
+
+    pub fn handle_receipt(
+        &mut self,
+        now: Time,
+        from: PeerId,
+        receipt: Receipt,
+        wanted: usize,
+        neighbours: &Neighbours,
+    ) {
+        if let Some(wait) = self.waiting.get_mut(&receipt.height)
+            && wait.digest == receipt.digest
+            && !wait.holders.contains(&from)
+        {
+            wait.holders.push(from);
+            self.end_waits(now, wanted, neighbours.len());
+        }
+    }
+
+    /// Ends the waits that are over, and asks again about those that have waited longest.
+    pub fn handle_upkeep(
+        &mut self,
+        now: Time,
+        wanted: usize,
+        neighbours: &Neighbours,
+        uplink: &mut Uplink,
+    ) {
+        self.end_waits(now, wanted, neighbours.len());
+        let mut waits: Vec<_> = self.waiting.iter_mut().collect();
+        waits.sort_by_key(|(_, wait)| wait.asked_at);
+        for (&height, wait) in waits.into_iter().take(MAX_ASKED_AT_ONCE) {
+            wait.asked_at = now;
+            let request = Frame::ReceiptRequest(Receipt { height, digest: wait.digest });
+            for (_, silent) in neighbours.iter().filter(|(_, it)| !wait.holders.contains(&it.id)) {
+                uplink.queue_control(silent.id, &request);
+            }
+        }
+    }
+
+    fn end_waits(&mut self, now: Time, wanted: usize, neighbours: usize) {
+        self.waiting.retain(|&height, wait| {
+            let (waited, copies) = (now - wait.since, wait.holders.len());
+            let needed = if waited < SETTLE_AFTER { wanted } else { wanted.min(neighbours.max(1)) };
+            let is_over = copies >= needed || waited >= GIVE_UP_AFTER;
+            if is_over {
+                self.ended.push_back(Confirmation { height, copies, needed });
+            }
+            !is_over
+        });
+    }
+}

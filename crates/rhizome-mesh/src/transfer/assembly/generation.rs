@@ -1,0 +1,258 @@
+//! One generation at one node: its manifest, and its pieces from arrival to the decoded chunk.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::Rng;
+use rhizome_codec::{Coefficients, Combination, Rank, payload_len};
+use rhizome_link::Time;
+
+use crate::backend::{Backend, Shape, Share};
+use crate::job::{Opened, Ticket};
+use crate::manifest::Manifest;
+use crate::wire::RankReport;
+
+/// The most different copies of one manifest that workers verify at once.
+const MAX_UNVERIFIED_MANIFESTS: usize = 4;
+
+/// About what an opened manifest takes in memory, and the bookkeeping of an undecoded generation.
+const COMMITMENTS_BYTES: usize = 7 << 10;
+const ROWS_BYTES: usize = 4 << 10;
+
+/// The last piece that raised a generation's rank.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Arrival {
+    pub at: Time,
+    /// More was about to follow it.
+    pub mid_run: bool,
+    /// Its sender has full rank and thinks that it has sent enough.
+    pub last_run: bool,
+}
+
+enum Content<B: Backend> {
+    Empty,
+    Partial(Box<Rows<B>>),
+    Decoded(Bytes),
+}
+
+struct Rows<B: Backend> {
+    /// Counts pieces as they arrive, so that feedback need not wait for verification. It is rebuilt
+    /// if one of them turns out bad.
+    rank: Rank,
+    unverified: Vec<(Ticket, Coefficients)>,
+    next_ticket: Ticket,
+    /// The only pieces that are ever recoded or decoded.
+    verified: B::Recoder,
+}
+
+pub(crate) struct Generation<B: Backend> {
+    shape: Shape,
+    /// Its signature holds.
+    manifest: Option<Manifest>,
+    /// Needed only while pieces may arrive.
+    commitments: Option<Arc<B::Commitments>>,
+    unverified_manifests: Vec<Bytes>,
+    content: Content<B>,
+    last_arrival: Option<Arrival>,
+}
+
+impl<B: Backend> Generation<B> {
+    pub(super) fn new(shape: Shape) -> Self {
+        Generation {
+            shape,
+            manifest: None,
+            commitments: None,
+            unverified_manifests: Vec::new(),
+            content: Content::Empty,
+            last_arrival: None,
+        }
+    }
+
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
+    pub fn manifest(&self) -> Option<&Manifest> {
+        self.manifest.as_ref()
+    }
+
+    pub fn commitments(&self) -> Option<&Arc<B::Commitments>> {
+        self.commitments.as_ref()
+    }
+
+    pub fn last_arrival(&self) -> Option<Arrival> {
+        self.last_arrival
+    }
+
+    /// The rank, counting pieces that are still to be verified.
+    pub fn rank(&self) -> usize {
+        match &self.content {
+            Content::Empty => 0,
+            Content::Partial(rows) => rows.rank.rank(),
+            Content::Decoded(_) => self.shape.pieces,
+        }
+    }
+
+    /// The rank that this node can send from.
+    pub fn verified_rank(&self) -> usize {
+        match &self.content {
+            Content::Partial(rows) => B::rows(&rows.verified).len(),
+            _ => self.rank(),
+        }
+    }
+
+    pub fn is_half_full(&self) -> bool {
+        self.rank() * 2 > self.shape.pieces
+    }
+
+    /// Whether the verified rank is about to rise without anyone being asked.
+    pub fn is_rising(&self) -> bool {
+        self.rank() > self.verified_rank() || self.last_arrival.is_some_and(|last| last.mid_run)
+    }
+
+    /// Its bytes, once it is decoded.
+    pub fn chunk(&self) -> Option<&Bytes> {
+        match &self.content {
+            Content::Decoded(chunk) => Some(chunk),
+            _ => None,
+        }
+    }
+
+    /// Its rows, if there are enough to decode and that is still to be done.
+    pub fn decodable_rows(&self) -> Option<&[B::Verified]> {
+        let Content::Partial(rows) = &self.content else { return None };
+        Some(B::rows(&rows.verified)).filter(|rows| rows.len() == self.shape.pieces)
+    }
+
+    /// Chooses fresh combinations, and says how many of them recode several rows below full rank.
+    pub fn draw(&self, count: usize, rng: &mut impl Rng) -> (Vec<Combination>, usize) {
+        match &self.content {
+            Content::Empty => (Vec::new(), 0),
+            Content::Decoded(_) => {
+                ((0..count).map(|_| Combination::of_source(self.shape.pieces, rng)).collect(), 0)
+            }
+            Content::Partial(rows) => {
+                let mut drawn = Vec::with_capacity(count);
+                drawn.extend((0..count).map_while(|_| B::draw(&rows.verified, rng)));
+                let early = self.verified_rank() < self.shape.pieces;
+                let recoded = drawn.iter().filter(|it| early && it.rows_combined() > 1).count();
+                (drawn, recoded)
+            }
+        }
+    }
+
+    /// Writes the payloads of the combinations that were just drawn.
+    pub fn write_payloads(&self, drawn: &[Combination], payloads: &mut [&mut [u8]]) {
+        match &self.content {
+            Content::Empty => {}
+            Content::Decoded(chunk) => B::mix_chunk(chunk, self.shape, drawn, payloads),
+            Content::Partial(rows) => B::mix_rows(&rows.verified, drawn, payloads),
+        }
+    }
+
+    /// Whether these bytes should go to a worker: they are no copy that one has, and there is room.
+    pub fn admits_manifest(&self, bytes: &[u8]) -> bool {
+        self.unverified_manifests.len() < MAX_UNVERIFIED_MANIFESTS
+            && self.unverified_manifests.iter().all(|copy| copy != bytes)
+    }
+
+    /// Whether a piece could raise its rank now, and be verified without waiting for anything.
+    pub fn needs_pieces(&self) -> bool {
+        self.report().has_manifest() && self.rank() < self.shape.pieces
+    }
+
+    /// About how many bytes it takes, counting pieces that are still to be verified.
+    pub(super) fn memory(&self) -> usize {
+        let commitments = self.commitments.as_ref().map_or(0, |_| COMMITMENTS_BYTES);
+        let rows = if matches!(self.content, Content::Partial(_)) { ROWS_BYTES } else { 0 };
+        commitments + rows + self.rank() * payload_len(self.shape.width)
+    }
+
+    /// What parity is made from, once it is decoded.
+    pub(super) fn share(&self) -> Option<Share> {
+        Some(Share { chunk: self.chunk()?.clone(), note: self.manifest.as_ref()?.bytes().clone() })
+    }
+
+    /// Its manifest, if that has come and its chunk has not.
+    pub(super) fn opened(&self) -> Option<Opened<B>> {
+        let manifest = self.manifest.clone().filter(|_| self.chunk().is_none())?;
+        Some(Opened { manifest, commitments: self.commitments.clone() })
+    }
+
+    pub(super) fn report(&self) -> RankReport {
+        let has_manifest = self.manifest.is_some() || !self.unverified_manifests.is_empty();
+        RankReport::new(self.rank(), has_manifest, false)
+    }
+
+    pub(super) fn add_unverified_manifest(&mut self, bytes: Bytes) {
+        self.unverified_manifests.push(bytes);
+    }
+
+    pub(super) fn remove_unverified_manifest(&mut self, bytes: &[u8]) {
+        self.unverified_manifests.retain(|copy| copy != bytes);
+    }
+
+    pub(super) fn set_manifest(&mut self, Opened { manifest, commitments }: Opened<B>) {
+        (self.manifest, self.commitments) = (Some(manifest), commitments);
+    }
+
+    pub(super) fn set_chunk(&mut self, chunk: Bytes) {
+        self.content = Content::Decoded(chunk);
+    }
+
+    pub(super) fn set_last_arrival(&mut self, arrival: Arrival) {
+        self.last_arrival = Some(arrival);
+    }
+
+    /// Counts an unverified piece. Returns a ticket for [`Self::settle`] if it raises the rank.
+    pub(super) fn count(&mut self, coefficients: &Coefficients) -> Option<Ticket> {
+        if let Content::Empty = self.content {
+            self.content = Content::Partial(Box::new(Rows {
+                rank: Rank::new(self.shape.pieces),
+                unverified: Vec::with_capacity(self.shape.pieces),
+                next_ticket: 0,
+                verified: B::Recoder::default(),
+            }));
+        }
+        let Content::Partial(rows) = &mut self.content else { return None };
+        if rows.rank.is_full() || !rows.rank.insert(coefficients) {
+            return None;
+        }
+        rows.next_ticket += 1;
+        rows.unverified.push((rows.next_ticket, *coefficients));
+        Some(rows.next_ticket)
+    }
+
+    /// Keeps a counted piece that proved good, or takes back one that did not.
+    pub(super) fn settle(&mut self, ticket: Ticket, verified: Option<B::Verified>) {
+        let Content::Partial(rows) = &mut self.content else { return };
+        let Some(index) = rows.unverified.iter().position(|piece| piece.0 == ticket) else {
+            return;
+        };
+        rows.unverified.swap_remove(index);
+        match verified {
+            Some(piece) => B::push(&mut rows.verified, piece),
+            None => rows.recount(self.shape),
+        }
+    }
+
+    /// Drops the verified rows that `unwanted` picks by their position.
+    pub(super) fn drop_rows(&mut self, unwanted: impl Fn(usize) -> bool) {
+        let Content::Partial(rows) = &mut self.content else { return };
+        let old = std::mem::take(&mut rows.verified);
+        for (_, row) in B::rows(&old).iter().enumerate().filter(|(index, _)| !unwanted(*index)) {
+            B::push(&mut rows.verified, row.clone());
+        }
+        rows.recount(self.shape);
+    }
+}
+
+impl<B: Backend> Rows<B> {
+    fn recount(&mut self, shape: Shape) {
+        self.rank = Rank::new(shape.pieces);
+        let verified = B::rows(&self.verified).iter().map(B::row_coefficients);
+        for coefficients in verified.chain(self.unverified.iter().map(|piece| &piece.1)) {
+            self.rank.insert(coefficients);
+        }
+    }
+}

@@ -1,0 +1,410 @@
+//! What this node has of one block, and how far that is on its way to the disk.
+//!
+//! A block is cut into *source* generations, each coded on its own by random linear network coding
+//! (Chou, Wu and Jain, "Practical Network Coding", 2003). *Parity* generations follow, a Reed-Solomon
+//! code across the sources. Each generation comes by its own tree, and a node that needed them all
+//! would wait for the slowest. With parity, any that are as many as the sources will do.
+//!
+//! Invariants:
+//! - A rank counts pieces as they arrive, but only verified ones are recoded or decoded.
+//! - Every method that can complete a generation, or undo that, returns the [`Change`].
+//! - [`Stage`] reaches `Storing` only after the whole block has matched its signed hash.
+
+mod generation;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rhizome_codec::{Coefficients, Geometry};
+use rhizome_link::{PeerId, Time};
+
+pub(crate) use self::generation::{Arrival, Generation};
+use crate::backend::{Backend, Shape, Undecodable};
+use crate::event::Block;
+use crate::header::SignedHeader;
+use crate::job::{BlockId, Challenge, Opened, Restore, Restored, Task, Ticket};
+use crate::manifest::Manifest;
+use crate::time::LIVE_FOR;
+use crate::wire::RankReport;
+
+/// How many generations may decode to nonsense before the attempt at a block is given up.
+const MAX_FAULTS: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stage {
+    /// Signed here, and not to be sent until the disk has it.
+    Saving,
+    Gathering,
+    Hashing,
+    Storing,
+    /// The disk refused it. It is offered again at this time.
+    Refused(Time),
+    Stored,
+}
+
+/// What a block's parity generations are good for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Parity {
+    Usable,
+    /// A worker is restoring the missing sources from them.
+    Restoring,
+    /// The producer made them wrongly, so every source generation has to come.
+    False,
+}
+
+/// What a step did to one generation.
+#[must_use]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Change {
+    Same,
+    /// It has its manifest and full rank now. If it `is_last`, so has enough of the block.
+    Completed {
+        is_last: bool,
+    },
+    /// It was complete, but something that counted for that has failed verification.
+    Undone,
+}
+
+pub(crate) struct Assembly<B: Backend> {
+    id: BlockId,
+    header: SignedHeader,
+    producer: PeerId,
+    /// When it was published, by this node's clock. None for a block that is being caught up on.
+    born: Option<Time>,
+    /// This node is making it from the block's bytes, and receives none of it.
+    is_own: bool,
+    stage: Stage,
+    parity: Parity,
+    sources: usize,
+    /// The sources, then all the parity that the header names, of which most is never sent.
+    generations: Vec<Generation<B>>,
+    /// What feedback says of each generation, kept together because it is sent so often.
+    reports: Vec<RankReport>,
+    complete: usize,
+    decoded: usize,
+    /// Times that a generation decoded to nonsense.
+    faults: usize,
+    opened_at: Time,
+    progress_at: Time,
+}
+
+impl<B: Backend> Assembly<B> {
+    pub fn new(now: Time, id: BlockId, header: SignedHeader, producer: PeerId) -> Self {
+        let geometry = header.fields().geometry;
+        let count = geometry.generations();
+        Assembly {
+            id,
+            header,
+            producer,
+            born: None,
+            is_own: false,
+            stage: Stage::Gathering,
+            parity: Parity::Usable,
+            sources: geometry.sources(),
+            generations: (0..count).map(|g| Generation::new(Shape::of(geometry, g))).collect(),
+            reports: vec![RankReport::default(); count],
+            complete: 0,
+            decoded: 0,
+            faults: 0,
+            opened_at: now,
+            progress_at: now,
+        }
+    }
+
+    pub fn id(&self) -> BlockId {
+        self.id
+    }
+
+    pub fn header(&self) -> &SignedHeader {
+        &self.header
+    }
+
+    pub fn geometry(&self) -> Geometry {
+        self.header.fields().geometry
+    }
+
+    pub fn producer(&self) -> PeerId {
+        self.producer
+    }
+
+    pub fn is_own(&self) -> bool {
+        self.is_own
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    pub fn born(&self) -> Option<Time> {
+        self.born
+    }
+
+    /// When this attempt at the block began.
+    pub fn opened_at(&self) -> Time {
+        self.opened_at
+    }
+
+    /// When a rank last changed or a manifest came.
+    pub fn progress_at(&self) -> Time {
+        self.progress_at
+    }
+
+    /// How long ago it was published, if it is live.
+    pub fn age(&self, now: Time) -> Option<Duration> {
+        self.born.map(|born| now - born).filter(|&age| age < LIVE_FOR)
+    }
+
+    pub fn is_live(&self, now: Time) -> bool {
+        self.age(now).is_some()
+    }
+
+    /// The age to give with its header. Whoever hears a live header takes the block for new, so
+    /// if late ones were live too, nodes that come and go would keep reviving it for everyone.
+    pub fn announced_age(&self, now: Time) -> Option<Duration> {
+        self.age(now).filter(|&age| age < LIVE_FOR / 2)
+    }
+
+    /// How many generations hold its bytes. The rest are parity.
+    pub fn sources(&self) -> usize {
+        self.sources
+    }
+
+    pub fn generations(&self) -> &[Generation<B>] {
+        &self.generations
+    }
+
+    pub fn generation(&self, generation: usize) -> &Generation<B> {
+        &self.generations[generation]
+    }
+
+    pub fn reports(&self) -> &[RankReport] {
+        &self.reports
+    }
+
+    /// Whether a generation needs nothing more, if all that is unverified proves good.
+    pub fn is_complete(&self, generation: usize) -> bool {
+        self.reports[generation].is_complete(self.generations[generation].shape().pieces)
+    }
+
+    /// How many generations are complete.
+    pub fn complete(&self) -> usize {
+        self.complete
+    }
+
+    /// How many more have to be.
+    pub fn lacking(&self) -> usize {
+        match self.parity {
+            Parity::False => (0..self.sources).filter(|&source| !self.is_complete(source)).count(),
+            _ => self.sources.saturating_sub(self.complete),
+        }
+    }
+
+    /// About how many bytes it takes, for what has arrived of it.
+    pub fn memory(&self) -> usize {
+        self.generations.iter().map(Generation::memory).sum()
+    }
+
+    pub fn has_false_parity(&self) -> bool {
+        self.parity == Parity::False
+    }
+
+    /// Whether so many generations have decoded to nonsense that the attempt should end.
+    pub fn is_hopeless(&self) -> bool {
+        self.faults > MAX_FAULTS
+    }
+
+    /// Makes it a block of this node's own, which waits for the disk.
+    pub fn begin_own(&mut self) {
+        (self.is_own, self.stage) = (true, Stage::Saving);
+    }
+
+    /// Makes it live, from this time of publication.
+    pub fn set_born(&mut self, born: Time) {
+        self.born = Some(born);
+        if self.stage == Stage::Saving {
+            self.stage = Stage::Gathering;
+        }
+    }
+
+    /// Fills it from what the disk had.
+    pub fn load(&mut self, now: Time, manifests: Vec<Bytes>, bytes: &Bytes) {
+        let geometry = self.geometry();
+        for (generation, manifest) in manifests.into_iter().enumerate() {
+            if let Some(manifest) = Manifest::parse(&self.header, generation, manifest) {
+                self.generations[generation].set_manifest(Opened { manifest, commitments: None });
+            }
+            let _ = self.add_chunk(now, generation, B::chunk(bytes, geometry, generation));
+        }
+        self.stage = Stage::Stored;
+    }
+
+    /// Counts a piece that has just arrived, if it raises the rank.
+    pub fn count_piece(
+        &mut self,
+        generation: usize,
+        coefficients: &Coefficients,
+        arrival: Arrival,
+    ) -> Option<(Ticket, Change)> {
+        let ticket = self.generations[generation].count(coefficients)?;
+        self.generations[generation].set_last_arrival(arrival);
+        Some((ticket, self.recount(arrival.at, generation)))
+    }
+
+    /// Keeps a verified piece, if it raises the rank. One that has no ticket seemed not to when it
+    /// came, but false pieces may have taken its place then, and be gone now.
+    pub fn add_piece(
+        &mut self,
+        now: Time,
+        generation: usize,
+        ticket: Option<Ticket>,
+        piece: B::Verified,
+    ) -> Option<Change> {
+        let state = &mut self.generations[generation];
+        let counted = ticket.or_else(|| state.count(B::row_coefficients(&piece)))?;
+        state.settle(counted, Some(piece));
+        Some(if ticket.is_some() { Change::Same } else { self.recount(now, generation) })
+    }
+
+    /// Undoes the count of a piece that will not be used.
+    pub fn take_back(&mut self, now: Time, generation: usize, ticket: Ticket) -> Change {
+        self.generations[generation].settle(ticket, None);
+        self.recount(now, generation)
+    }
+
+    /// Counts a manifest that a worker is about to verify.
+    pub fn count_manifest(&mut self, now: Time, generation: usize, bytes: Bytes) -> Change {
+        self.generations[generation].add_unverified_manifest(bytes);
+        self.recount(now, generation)
+    }
+
+    /// Undoes that for one whose signature is false.
+    pub fn reject_manifest(&mut self, now: Time, generation: usize, bytes: &[u8]) -> Change {
+        self.generations[generation].remove_unverified_manifest(bytes);
+        self.recount(now, generation)
+    }
+
+    /// Takes in a manifest whose signature holds. The first for a generation stands.
+    pub fn add_manifest(&mut self, now: Time, generation: usize, opened: Opened<B>) -> Change {
+        let state = &mut self.generations[generation];
+        state.remove_unverified_manifest(opened.manifest.bytes());
+        if state.manifest().is_some() {
+            return Change::Same;
+        }
+        state.set_manifest(opened);
+        self.recount(now, generation)
+    }
+
+    /// Takes in a generation in the clear. Gives nothing if it was there: it may have been restored
+    /// while a worker decoded it, or the other way round.
+    pub fn add_chunk(&mut self, now: Time, generation: usize, chunk: Bytes) -> Option<Change> {
+        if self.generations[generation].chunk().is_some() {
+            return None;
+        }
+        self.generations[generation].set_chunk(chunk);
+        self.decoded += 1;
+        Some(self.recount(now, generation))
+    }
+
+    /// Drops the rows that kept a generation from decoding.
+    pub fn handle_undecodable(
+        &mut self,
+        now: Time,
+        generation: usize,
+        why: &Undecodable,
+    ) -> Change {
+        let state = &mut self.generations[generation];
+        match why {
+            Undecodable::Redundant(rows) => state.drop_rows(|row| rows.contains(&row)),
+            Undecodable::Malformed => {
+                state.drop_rows(|_| true);
+                self.faults += 1;
+            }
+        }
+        self.recount(now, generation)
+    }
+
+    /// The job that makes the parity, at the moment when the producer has every source's manifest.
+    pub fn parity_task(&self) -> Option<Task<B>> {
+        let geometry = self.geometry();
+        (geometry.parity_count() > 0 && self.decoded == self.sources).then(|| {
+            let sources = self.generations.iter().filter_map(Generation::share).collect();
+            Task::Parity { block: self.id, geometry, sources }
+        })
+    }
+
+    /// The next job on the way to a whole block, if enough is decoded: to restore the missing sources
+    /// from parity, or to hash them all.
+    pub fn poll_finish(
+        &mut self,
+        challenge: impl FnOnce(PeerId) -> Challenge<B>,
+    ) -> Option<Task<B>> {
+        if self.stage != Stage::Gathering || self.decoded < self.sources {
+            return None;
+        }
+        let (block, header) = (self.id, self.header.clone());
+        if self.generations[..self.sources].iter().all(|source| source.chunk().is_some()) {
+            self.stage = Stage::Hashing;
+            return Some(Task::Hash { block, header, chunks: self.chunks() });
+        }
+        if self.parity != Parity::Usable {
+            return None;
+        }
+        self.parity = Parity::Restoring;
+        let held = self.generations.iter().map(Generation::share).collect();
+        let opened = self.generations.iter().map(Generation::opened).collect();
+        let challenge = challenge(self.producer);
+        Some(Task::Restore(Restore { block, header, held, opened, challenge }))
+    }
+
+    /// Passes on what a worker restored, unless the parity was false. Another manifest may have come
+    /// meanwhile, and the restored bytes were not verified against that.
+    pub fn check_restored(&mut self, found: Option<Vec<Restored<B>>>) -> Option<Vec<Restored<B>>> {
+        let agrees = |restored: &Restored<B>| {
+            let held = self.generations[restored.generation].manifest();
+            held.is_none_or(|held| held.digest() == restored.opened.manifest.digest())
+        };
+        let found = found.filter(|found| found.iter().all(agrees));
+        if found.is_none() {
+            self.parity = Parity::False;
+        }
+        found
+    }
+
+    /// Gives the block as it is stored, once it has matched its hash.
+    pub fn begin_storing(&mut self) -> Block {
+        self.stage = Stage::Storing;
+        let manifests = self.generations[..self.sources].iter().filter_map(Generation::manifest);
+        Block {
+            header: self.header.clone(),
+            manifests: manifests.map(|manifest| manifest.bytes().clone()).collect(),
+            chunks: self.chunks(),
+        }
+    }
+
+    /// The disk's answer. A refused block is offered again at `retry_at`.
+    pub fn end_storing(&mut self, stored: bool, retry_at: Time) {
+        self.stage = if stored { Stage::Stored } else { Stage::Refused(retry_at) };
+    }
+
+    fn chunks(&self) -> Vec<Bytes> {
+        self.generations[..self.sources].iter().filter_map(|it| it.chunk().cloned()).collect()
+    }
+
+    /// Brings the totals up to date after a generation's rank or manifest changed.
+    fn recount(&mut self, now: Time, generation: usize) -> Change {
+        let (was_complete, lacked) = (self.is_complete(generation), self.lacking());
+        self.reports[generation] = self.generations[generation].report();
+        self.progress_at = now;
+        match (was_complete, self.is_complete(generation)) {
+            (false, true) => {
+                self.complete += 1;
+                Change::Completed { is_last: lacked > 0 && self.lacking() == 0 }
+            }
+            (true, false) => {
+                self.complete -= 1;
+                Change::Undone
+            }
+            _ => Change::Same,
+        }
+    }
+}

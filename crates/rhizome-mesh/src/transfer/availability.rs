@@ -1,0 +1,129 @@
+//! What each peer has of one block, by its own feedback and by what this node has sent it.
+//!
+//! It is BitTorrent's bitfield with a rank in place of each bit. A rank says all there is to know,
+//! because with random linear coding any piece from a node of higher rank is almost surely useful.
+//!
+//! Invariant: a peer's entries come from its newest feedback, however packets are reordered.
+
+use rhizome_codec::Geometry;
+
+use crate::slot::{PerSlot, Slot, SlotSet};
+use crate::wire::RankReport;
+
+#[derive(Clone, Copy)]
+struct Holders {
+    /// The generation's full rank.
+    pieces: usize,
+    reports: PerSlot<RankReport>,
+    requested_by: SlotSet,
+    sent_to: SlotSet,
+}
+
+pub(crate) struct Availability {
+    /// The neighbours that take part in the block.
+    peers: SlotSet,
+    generations: Vec<Holders>,
+    sources: usize,
+    /// The packet number of each peer's newest feedback.
+    newest: PerSlot<Option<u64>>,
+    /// How many generations each peer has complete.
+    complete: PerSlot<usize>,
+}
+
+impl Availability {
+    pub fn new(geometry: Geometry) -> Availability {
+        let holders = |generation| Holders {
+            pieces: geometry.pieces(generation),
+            reports: PerSlot::default(),
+            requested_by: SlotSet::default(),
+            sent_to: SlotSet::default(),
+        };
+        Availability {
+            peers: SlotSet::default(),
+            generations: (0..geometry.generations()).map(holders).collect(),
+            sources: geometry.sources(),
+            newest: PerSlot::default(),
+            complete: PerSlot::default(),
+        }
+    }
+
+    pub fn peers(&self) -> SlotSet {
+        self.peers
+    }
+
+    pub fn report(&self, slot: Slot, generation: usize) -> RankReport {
+        self.generations[generation].reports[slot]
+    }
+
+    pub fn is_complete(&self, slot: Slot, generation: usize) -> bool {
+        self.report(slot, generation).is_complete(self.generations[generation].pieces)
+    }
+
+    /// Whether a peer says that it has over three quarters of a generation.
+    pub fn has_most(&self, slot: Slot, generation: usize) -> bool {
+        self.report(slot, generation).rank() * 4 > self.generations[generation].pieces * 3
+    }
+
+    /// The peers that request a generation from this node.
+    pub fn requested_by(&self, generation: usize) -> SlotSet {
+        self.generations[generation].requested_by
+    }
+
+    /// The peers that this node has sent pieces of it to.
+    pub fn sent_to(&self, generation: usize) -> SlotSet {
+        self.generations[generation].sent_to
+    }
+
+    /// Whether a peer has sent any feedback, which shows that it has the header.
+    pub fn has_answered(&self, slot: Slot) -> bool {
+        self.newest[slot].is_some()
+    }
+
+    /// How many generations a peer has complete.
+    pub fn complete(&self, slot: Slot) -> usize {
+        self.complete[slot]
+    }
+
+    pub fn has_half(&self, slot: Slot) -> bool {
+        self.complete[slot] * 2 >= self.sources
+    }
+
+    pub fn has_enough(&self, slot: Slot) -> bool {
+        self.complete[slot] >= self.sources
+    }
+
+    pub fn join(&mut self, slot: Slot) {
+        self.peers.insert(slot);
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.peers.remove(slot);
+        (self.newest[slot], self.complete[slot]) = (None, 0);
+        for holders in &mut self.generations {
+            holders.reports[slot] = RankReport::default();
+            holders.requested_by.remove(slot);
+            holders.sent_to.remove(slot);
+        }
+    }
+
+    /// Whether feedback in the packet with this number is to be read: none newer has been.
+    pub fn begin_feedback(&mut self, slot: Slot, number: u64) -> bool {
+        let is_newest = self.newest[slot].is_none_or(|newest| number >= newest);
+        if is_newest {
+            self.newest[slot] = Some(number);
+        }
+        is_newest
+    }
+
+    pub fn record_report(&mut self, slot: Slot, generation: usize, report: RankReport) {
+        self.complete[slot] -= usize::from(self.is_complete(slot, generation));
+        let holders = &mut self.generations[generation];
+        holders.reports[slot] = report;
+        holders.requested_by.set(slot, report.is_requested());
+        self.complete[slot] += usize::from(self.is_complete(slot, generation));
+    }
+
+    pub fn record_sent(&mut self, slot: Slot, generation: usize) {
+        self.generations[generation].sent_to.insert(slot);
+    }
+}

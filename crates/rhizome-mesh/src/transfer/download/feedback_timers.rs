@@ -1,0 +1,115 @@
+//! When each peer next gets feedback on one block.
+//!
+//! Feedback is never acknowledged. It is periodic while it matters, and news that a peer must not
+//! miss goes at once and is repeated.
+
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use crate::slot::{Slot, SlotSet, Slots};
+
+/// The least time between two feedback frames to one peer.
+const MIN_GAP: Duration = Duration::from_millis(2);
+
+/// How many times news is repeated, right after it is first sent.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Repeats {
+    /// The periodic feedback will do if it is lost.
+    None = 0,
+    /// Losing it would waste the peer's uplink, or a period of this node's time.
+    Once = 1,
+    /// Nothing moves until the peer has it.
+    Twice = 2,
+}
+
+struct Timer {
+    due: Time,
+    sent_at: Time,
+    repeats_left: u8,
+    /// A generation whose last run from this peer is arriving, and when to report if that fell short.
+    last_run: Option<(usize, Time)>,
+}
+
+#[derive(Default)]
+pub(crate) struct FeedbackTimers(Slots<Timer>);
+
+impl FeedbackTimers {
+    pub fn join(&mut self, slot: Slot) {
+        let timer = Timer { due: Time::MAX, sent_at: Time::ZERO, repeats_left: 0, last_run: None };
+        self.0.insert(slot, timer);
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.0.remove(slot);
+    }
+
+    /// Has feedback sent as soon as may be.
+    pub fn hurry(&mut self, now: Time, slot: Slot, repeats: Repeats) {
+        if let Some(timer) = self.0.get_mut(slot) {
+            timer.hurry(now, repeats);
+        }
+    }
+
+    pub fn hurry_all(&mut self, now: Time, repeats: Repeats) {
+        self.0.values_mut().for_each(|timer| timer.hurry(now, repeats));
+    }
+
+    /// Has feedback sent within `period` of the last.
+    pub fn answer(&mut self, now: Time, slot: Slot, period: Duration) {
+        if let Some(timer) = self.0.get_mut(slot) {
+            timer.due = timer.due.min(now.max(timer.sent_at + period));
+        }
+    }
+
+    /// Has feedback sent when a sender's last run `ends`, unless the generation is complete by then.
+    pub fn await_last_run(&mut self, now: Time, slot: Slot, generation: usize, ends: Time) {
+        let Some(timer) = self.0.get_mut(slot) else { return };
+        if timer.last_run.replace((generation, ends)).is_some_and(|(other, _)| other != generation)
+        {
+            timer.hurry(now, Repeats::Once);
+        }
+    }
+
+    pub fn cancel_last_run(&mut self, slot: Slot, generation: usize) {
+        if let Some(timer) = self.0.get_mut(slot) {
+            timer.last_run.take_if(|(awaited, _)| *awaited == generation);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        let due = |it: &Timer| it.last_run.map_or(it.due, |(_, ends)| ends.min(it.due));
+        self.0.values().map(due).min().unwrap_or(Time::MAX)
+    }
+
+    /// The peers whose feedback is due. Each must then be [`record_sent`](Self::record_sent).
+    pub fn poll_due(&mut self, now: Time) -> SlotSet {
+        let mut due = SlotSet::default();
+        for (slot, timer) in self.0.iter_mut() {
+            if timer.last_run.take_if(|(_, ends)| *ends <= now).is_some() {
+                timer.hurry(now, Repeats::Once);
+            }
+            due.set(slot, timer.due <= now);
+        }
+        due
+    }
+
+    /// After any repeats, the next is due in `period`, or not until there is news.
+    pub fn record_sent(&mut self, now: Time, slot: Slot, period: Option<Duration>) {
+        let Some(timer) = self.0.get_mut(slot) else { return };
+        timer.sent_at = now;
+        timer.due = if timer.repeats_left > 0 {
+            timer.repeats_left -= 1;
+            now + MIN_GAP
+        } else {
+            period.map_or(Time::MAX, |period| now + period)
+        };
+    }
+}
+
+impl Timer {
+    fn hurry(&mut self, now: Time, repeats: Repeats) {
+        self.due = self.due.min(now.max(self.sent_at + MIN_GAP));
+        self.repeats_left = self.repeats_left.max(repeats as u8);
+    }
+}

@@ -1,0 +1,526 @@
+//! Whom each generation of one block is requested from: push down the trees, pull what is late.
+//!
+//! A generation starts with the parent in its stripe. It stays there unless it is late, or its last
+//! few pieces can be had sooner from a nearer peer. One with no parent, as in catch-up, is pulled from
+//! whoever can send it soonest. This is push-pull dissemination as in Plumtree (Leitão et al., 2007),
+//! with hedged requests when time is short (Dean and Barroso, "The Tail at Scale", 2013).
+//!
+//! Requests travel as one bit of the feedback, so they need no acknowledgement or cancellation.
+//! [`lateness`] says when to stop waiting, [`source`] where else to go, and this file acts on both.
+//!
+//! Invariants: a complete generation has no request, and whoever gains or loses one is sent feedback.
+
+mod feedback_timers;
+mod lag;
+mod lateness;
+mod request;
+mod source;
+
+use std::time::Duration;
+
+use rhizome_link::{Pacer, Time};
+
+use self::feedback_timers::FeedbackTimers;
+pub(super) use self::feedback_timers::Repeats;
+use self::lag::Lags;
+use self::lateness::{Lateness, MAX_DISTANCE, Progress, distance};
+use self::request::{Kind, Pending, Request, Sender};
+use self::source::{Source, best_source};
+use super::assembly::Change;
+use super::view::View;
+use crate::backend::Backend;
+use crate::report::Counters;
+use crate::score::Conduct;
+use crate::slot::{PerSlot, Slot, SlotSet, Slots};
+use crate::time::{in_ms, ms};
+use crate::wire::{Advertised, STRIPES, piece_wire_bytes};
+
+/// Catch-up is charged this much more, to keep clear of the downlink's limit. An overflow would
+/// make senders slow down and add redundancy, for the next live block too.
+const CATCH_UP_HEADROOM: f32 = 1.15;
+/// A request moves to save time only if it saves this many milliseconds.
+const WORTH_MOVING_MS: f32 = 10.0;
+/// The most earlier senders that a generation stays requested from.
+const MAX_HEDGES: usize = 4;
+/// From this long after the producer should have finished, new requests add to the old ones.
+const HEDGE_AFTER: Duration = Duration::from_millis(150);
+/// Under outages, this many more tries at a generation must always fit before the deadline.
+const TRIES: f32 = 3.0;
+const DEADLINE: Duration = Duration::from_millis(1250);
+
+/// What the reviews of all blocks share.
+pub(crate) struct Review<'a> {
+    /// Outages are common here, so any request may be lost whole through no fault of the sender's.
+    pub has_outages: bool,
+    /// Meters pulls, whose pieces arrive all at once.
+    pub downlink: &'a mut Pacer,
+    pub counters: &'a mut Counters,
+}
+
+pub(super) struct Download {
+    generations: Vec<Pending>,
+    senders: PerSlot<Sender>,
+    lags: Lags,
+    feedback: FeedbackTimers,
+}
+
+impl Download {
+    pub fn new(generations: usize) -> Download {
+        Download {
+            generations: vec![Pending::default(); generations],
+            senders: PerSlot::default(),
+            lags: Lags::default(),
+            feedback: FeedbackTimers::default(),
+        }
+    }
+
+    pub fn is_requested_from(&self, slot: Slot, generation: usize) -> bool {
+        self.generations[generation].is_requested_from(slot)
+    }
+
+    pub fn has_requests_with(&self, slot: Slot) -> bool {
+        self.senders[slot].requested > 0
+    }
+
+    pub fn has_received_from(&self, slot: Slot) -> bool {
+        self.senders[slot].useful > 0
+    }
+
+    pub fn withholds(&self, slot: Slot) -> bool {
+        self.senders[slot].withholds()
+    }
+
+    pub fn conduct<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> Conduct {
+        self.senders[slot].conduct(view.peers.has_half(slot), view.block.lacking() == 0)
+    }
+
+    pub fn understatements(&self) -> Slots<u16> {
+        self.lags.understatements()
+    }
+
+    /// When each peer next gets feedback.
+    pub fn feedback(&mut self) -> &mut FeedbackTimers {
+        &mut self.feedback
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.feedback.poll_timeout()
+    }
+
+    pub fn join(&mut self, slot: Slot) {
+        self.feedback.join(slot);
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        for pending in &mut self.generations {
+            pending.request.take_if(|request| request.sender == slot);
+            pending.late.remove(slot);
+            pending.hedges.remove(slot);
+        }
+        self.senders[slot] = Sender::default();
+        self.lags.forget(slot);
+        self.feedback.leave(slot);
+    }
+
+    /// Expects each generation from its parent, which will push it unasked.
+    pub fn subscribe<B: Backend>(&mut self, view: &View<'_, B>, excluded: SlotSet) {
+        for generation in 0..self.generations.len() {
+            if let Some(sender) = parent(view, generation, excluded)
+                && !view.block.is_complete(generation)
+            {
+                self.set(generation, Some(Request { sender, at: view.now, kind: Kind::Parent }));
+            }
+        }
+    }
+
+    /// Takes back every request.
+    pub fn withdraw(&mut self, now: Time) {
+        for generation in 0..self.generations.len() {
+            let Pending { request, hedges, .. } = self.generations[generation];
+            self.generations[generation].hedges = SlotSet::default();
+            self.set(generation, None);
+            for slot in hedges.iter().chain(request.map(|request| request.sender)) {
+                self.feedback.hurry(now, slot, Repeats::Twice);
+            }
+        }
+    }
+
+    /// A piece has raised a rank. Of several senders, the one that has answered is kept.
+    pub fn handle_piece<B: Backend>(&mut self, view: &View<'_, B>, slot: Slot, generation: usize) {
+        let hedges = self.generations[generation].hedges;
+        if !hedges.is_empty() && view.block.generation(generation).is_half_full() {
+            if hedges.contains(slot) {
+                self.request(view, generation, slot, Kind::Pull { failed: false });
+            }
+            self.drop_hedges(view.now, generation);
+        }
+        self.senders[slot].useful += 1;
+    }
+
+    pub fn handle_change<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        generation: usize,
+        change: Change,
+    ) {
+        match change {
+            Change::Same => {}
+            Change::Completed { is_last } => {
+                self.finish(view, generation);
+                if is_last {
+                    self.feedback.hurry_all(view.now, Repeats::Once);
+                }
+            }
+            Change::Undone => {
+                self.generations[generation].due = view.now;
+                self.feedback.hurry_all(view.now, Repeats::None);
+            }
+        }
+    }
+
+    /// A peer's report of a generation has changed. Before that, this node `wanted` it or not.
+    pub fn handle_report<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        slot: Slot,
+        generation: usize,
+        wanted: bool,
+    ) {
+        let pending = &mut self.generations[generation];
+        if let Some(request) = pending.request {
+            if view.wants(generation) != wanted {
+                self.feedback.hurry(view.now, request.sender, Repeats::Once);
+            }
+            if request.sender == slot && view.peers.has_most(slot, generation) {
+                pending.claimed_at = pending.claimed_at.min(view.now);
+            }
+        }
+        if view.peers.is_complete(slot, generation) {
+            pending.available_at = pending.available_at.min(view.now);
+        }
+        let report = view.peers.report(slot, generation);
+        if report.has_manifest() && report.rank() > 0 {
+            self.date_by_peer(view, slot, generation);
+        }
+    }
+
+    /// Looks at each generation that is not complete, and requests it elsewhere if that is better.
+    pub fn review<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        excluded: SlotSet,
+        review: &mut Review<'_>,
+    ) {
+        if view.is_live() {
+            self.date_by_later_arrivals(view);
+        }
+        // Parity only saves time, and is not stored.
+        let with_parity = view.is_live() && !view.block.has_false_parity();
+        let count = if with_parity { self.generations.len() } else { view.block.sources() };
+        for generation in (0..count).filter(|&generation| !view.block.is_complete(generation)) {
+            let is_unseen = self.generations[generation].due == Time::MAX
+                && view.block.generation(generation).rank() == 0;
+            if is_unseen {
+                self.follow_parent(view, generation, excluded);
+            } else {
+                self.review_generation(view, generation, review);
+            }
+        }
+    }
+
+    fn review_generation<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        generation: usize,
+        review: &mut Review<'_>,
+    ) {
+        let pending = &self.generations[generation];
+        let Some(request) = pending.request else {
+            if let Some(source) = self.source(view, generation, review) {
+                self.pull(view, generation, source, false, review);
+            }
+            return;
+        };
+        let Some(neighbour) = view.neighbours.get(request.sender) else { return };
+        let (sender, has_outages) = (&self.senders[request.sender], review.has_outages);
+        let lateness =
+            Lateness { view, generation, pending, request, sender, neighbour, has_outages };
+        match lateness.progress() {
+            Progress::OnTime => {}
+            Progress::Late { by, lasting } => {
+                // The old sender may yet deliver, so a far longer way is not taken at once.
+                let worth_ms = in_ms(neighbour.link.rtt + by * 2) + 60.0;
+                let source = self.source(view, generation, review);
+                if let Some(source) = source.filter(|source| source.wait_ms <= worth_ms) {
+                    self.replace(view, generation, request, source, lasting, review);
+                }
+            }
+            Progress::Withheld => {
+                if let Some(source) = self.source(view, generation, review) {
+                    self.replace(view, generation, request, source, true, review);
+                    self.senders[request.sender].withheld += 1;
+                }
+            }
+            Progress::Lost { resent } => {
+                if let Some(source) = self.source_before(view, generation, resent, review) {
+                    self.pull(view, generation, source, false, review);
+                }
+            }
+            Progress::Short { repaired } => {
+                let source = self.source_before(view, generation, repaired, review);
+                if let Some(source) = source.filter(|source| source.is_complete) {
+                    self.pull(view, generation, source, false, review);
+                    review.counters.nearby_top_ups += 1;
+                }
+            }
+        }
+        if has_outages {
+            self.hedge(view, generation, review);
+        }
+    }
+
+    /// No peer has any of the generation, so nothing is lost by following a change of parent.
+    fn follow_parent<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        generation: usize,
+        excluded: SlotSet,
+    ) {
+        if let Some(parent) = parent(view, generation, excluded).filter(|_| view.is_live())
+            && (self.generations[generation].request)
+                .is_none_or(|old| old.kind == Kind::Parent && old.sender != parent)
+        {
+            self.request(view, generation, parent, Kind::Parent);
+        }
+    }
+
+    /// Takes a generation from a late sender, and the rest of the stripe too if the cause is `lasting`.
+    fn replace<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        generation: usize,
+        old: Request,
+        source: Source,
+        lasting: bool,
+        review: &mut Review<'_>,
+    ) {
+        tracing::debug!(
+            height = view.block.id().height,
+            generation,
+            from = view.neighbours.get(old.sender).map(|it| it.id.0),
+            to = view.neighbours.get(source.slot).map(|it| it.id.0),
+            "a generation is late, and is requested elsewhere"
+        );
+        self.generations[generation].late.insert(old.sender);
+        let hedge = self.is_pressed(view, generation, source, review);
+        let hedges = &mut self.generations[generation].hedges;
+        hedges.set(old.sender, hedge && hedges.len() < MAX_HEDGES);
+
+        let stalled = !view.block.generation(generation).is_half_full();
+        let failed = lasting && stalled && old.kind != Kind::Pull { failed: false };
+        self.pull(view, generation, source, failed, review);
+        if failed && self.senders[source.slot].served > 0 {
+            self.adopt_backup_parent(view, generation, source.slot);
+        }
+        review.counters.stalls += 1;
+        // Outages excuse only a peer that has been seen to deliver.
+        let sender = &mut self.senders[old.sender];
+        sender.stalls += usize::from(stalled && (lasting || sender.served == 0));
+    }
+
+    /// Under outages half of all requests fail, and a far node has no time to find that out one
+    /// request after another. So as time runs short it makes more without waiting for the outcome.
+    fn hedge<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        generation: usize,
+        review: &mut Review<'_>,
+    ) {
+        let pending = &self.generations[generation];
+        let Some(old) = pending.request.filter(|_| pending.hedges.len() < MAX_HEDGES) else {
+            return;
+        };
+        let claimed_at = Some(pending.claimed_at).filter(|&at| at != Time::MAX);
+        let arrived_at = view.block.generation(generation).last_arrival().map(|last| last.at);
+        let last_sign = claimed_at.max(arrived_at).unwrap_or(Time::ZERO);
+        let waited = view.now - old.at.max(pending.due).max(pending.available_at).max(last_sign);
+        if waited > ms(view.tuning.feedback_ms)
+            && let Some(source) = self.source(view, generation, review).filter(|it| it.is_complete)
+            && waited > time_for_a_try(view, source)
+        {
+            let keep_old = old.kind == (Kind::Pull { failed: false })
+                || self.is_pressed(view, generation, source, review);
+            self.generations[generation].hedges.set(old.sender, keep_old);
+            self.pull(view, generation, source, false, review);
+            review.counters.hedges += 1;
+        }
+    }
+
+    /// Whether time is so short that the old request should stand beside the `next`, although both
+    /// may then deliver.
+    fn is_pressed<B: Backend>(
+        &self,
+        view: &View<'_, B>,
+        generation: usize,
+        next: Source,
+        review: &Review<'_>,
+    ) -> bool {
+        if review.has_outages {
+            return time_for_a_try(view, next) < next.rtt;
+        }
+        let seeded = view.seeding_time(view.block.sources());
+        self.generations[generation].late.len() >= 2
+            || view.age().is_some_and(|age| age > seeded + HEDGE_AFTER)
+    }
+
+    /// The best peer to pull from, if the downlink has room.
+    fn source<B: Backend>(
+        &self,
+        view: &View<'_, B>,
+        generation: usize,
+        review: &Review<'_>,
+    ) -> Option<Source> {
+        if review.downlink.available(view.now) < 0 {
+            return None;
+        }
+        best_source(view, generation, &self.generations[generation], &self.senders)
+    }
+
+    /// The same, if it would clearly beat `time`.
+    fn source_before<B: Backend>(
+        &self,
+        view: &View<'_, B>,
+        generation: usize,
+        time: Time,
+        review: &Review<'_>,
+    ) -> Option<Source> {
+        let within_ms = Some(in_ms(time - view.now) - WORTH_MOVING_MS).filter(|&ms| ms > 0.0)?;
+        self.source(view, generation, review).filter(|source| source.wait_ms < within_ms)
+    }
+
+    fn pull<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        generation: usize,
+        source: Source,
+        failed: bool,
+        review: &mut Review<'_>,
+    ) {
+        let state = view.block.generation(generation);
+        // The pieces that are missing, with the manifest and a little redundancy.
+        let datagrams = state.shape().pieces - state.rank() + 3;
+        let bytes = datagrams * piece_wire_bytes(state.shape().width);
+        let headroom = if view.is_live() { 1.0 } else { CATCH_UP_HEADROOM };
+        review.downlink.spend(view.now, (bytes as f32 * headroom) as usize);
+        self.request(view, generation, source.slot, Kind::Pull { failed });
+    }
+
+    /// Requests the rest of a stripe from a peer that had this generation of it. That peer is outside
+    /// the subtree that is held up, and can push the rest with no round trip.
+    fn adopt_backup_parent<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        generation: usize,
+        slot: Slot,
+    ) {
+        for later in (generation..self.generations.len()).step_by(STRIPES).skip(1) {
+            let request = self.generations[later].request;
+            if !view.block.generation(later).is_half_full()
+                && request.is_none_or(|old| !old.kind.is_pull() && old.sender != slot)
+            {
+                self.request(view, later, slot, Kind::BackupParent);
+            }
+        }
+    }
+
+    fn finish<B: Backend>(&mut self, view: &View<'_, B>, generation: usize) {
+        self.drop_hedges(view.now, generation);
+        let Some(request) = self.generations[generation].request else { return };
+        self.set(generation, None);
+        // An earlier sender may have completed it, and one that sends nothing must earn nothing.
+        let sender = &mut self.senders[request.sender];
+        sender.served += usize::from(sender.useful > sender.served);
+        self.feedback.cancel_last_run(request.sender, generation);
+        if request.kind == (Kind::Pull { failed: true }) {
+            self.adopt_backup_parent(view, generation, request.sender);
+        }
+    }
+
+    /// Moves a generation's request, and tells both peers at once.
+    fn request<B: Backend>(&mut self, view: &View<'_, B>, generation: usize, to: Slot, kind: Kind) {
+        let now = view.now;
+        if let Some(old) = self.generations[generation].request {
+            self.feedback.hurry(now, old.sender, Repeats::Once);
+        }
+        self.set(generation, Some(Request { sender: to, at: now, kind }));
+        self.generations[generation].claimed_at =
+            if view.peers.has_most(to, generation) { now } else { Time::MAX };
+        self.feedback.hurry(now, to, Repeats::Twice);
+    }
+
+    /// The one place where a request changes, so that the senders' counts stay true.
+    fn set(&mut self, generation: usize, request: Option<Request>) {
+        if let Some(old) = std::mem::replace(&mut self.generations[generation].request, request) {
+            self.senders[old.sender].requested -= 1;
+            self.senders[old.sender].pulls -= usize::from(old.kind.is_pull());
+        }
+        if let Some(new) = request {
+            self.senders[new.sender].requested += 1;
+            self.senders[new.sender].pulls += usize::from(new.kind.is_pull());
+        }
+    }
+
+    fn drop_hedges(&mut self, now: Time, generation: usize) {
+        for slot in std::mem::take(&mut self.generations[generation].hedges).iter() {
+            self.feedback.hurry(now, slot, Repeats::Once);
+        }
+    }
+
+    /// A peer has some of a generation. That says when this node should have it, and how true the
+    /// peer's offer was.
+    fn date_by_peer<B: Backend>(&mut self, view: &View<'_, B>, slot: Slot, generation: usize) {
+        let Some(neighbour) = view.neighbours.get(slot) else { return };
+        let stripe = generation % STRIPES;
+        let their_distance = match view.advertised(slot, generation) {
+            _ if neighbour.id == view.block.producer() => Some(0),
+            Advertised::Offer { distance, .. } => Some(distance),
+            _ => None,
+        };
+        let since_sent = their_distance.map(|theirs| ms(theirs.into()) + neighbour.one_way());
+        let due = match (view.forest.and_then(|forest| forest.distance(stripe)), since_sent) {
+            (Some(mine), Some(since_sent)) => {
+                view.now + ms(mine.into()).min(MAX_DISTANCE) - since_sent
+            }
+            _ => view.now,
+        };
+        let pending = &mut self.generations[generation];
+        pending.due = pending.due.min(due);
+        if let (Some(age), Some(since_sent)) = (view.age(), since_sent) {
+            let expected = view.seeding_time(generation) + since_sent;
+            self.lags.record(slot, stripe, in_ms(age) - in_ms(expected));
+        }
+    }
+
+    /// The producer sends generations in order, so one that is here dates all those before it.
+    fn date_by_later_arrivals<B: Backend>(&mut self, view: &View<'_, B>) {
+        let mut sent_by = Time::MAX;
+        for (generation, pending) in self.generations.iter_mut().enumerate().rev() {
+            let distance = distance(view, generation);
+            pending.due = pending.due.min(sent_by + distance);
+            if let Some(last) = view.block.generation(generation).last_arrival() {
+                sent_by = sent_by.min(last.at - distance);
+            }
+        }
+    }
+}
+
+/// The parent in a generation's stripe, unless it is kept out of this block.
+fn parent<B: Backend>(view: &View<'_, B>, generation: usize, excluded: SlotSet) -> Option<Slot> {
+    view.forest?.parent(generation % STRIPES).filter(|&slot| !excluded.contains(slot))
+}
+
+/// How long a request may be waited for, if enough further tries are to fit in the time left.
+fn time_for_a_try<B: Backend>(view: &View<'_, B>, next: Source) -> Duration {
+    let Some(age) = view.age() else { return Duration::MAX };
+    DEADLINE.saturating_sub(age + next.rtt).div_f32(TRIES)
+}

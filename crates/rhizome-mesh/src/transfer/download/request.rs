@@ -1,0 +1,116 @@
+//! The records of a download: whom each generation is requested from, and how each peer has done.
+
+use rhizome_codec::GENERATION_PIECES;
+use rhizome_link::Time;
+
+use crate::score::{Conduct, WITHHELD_MS};
+use crate::slot::{Slot, SlotSet};
+
+/// A request to one peer, the *sender*, to raise this node's rank in a generation to its own.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Request {
+    pub sender: Slot,
+    pub at: Time,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// To the parent in the generation's stripe, by subscription.
+    Parent,
+    /// To a peer that takes the place of a failed parent for the rest of this block.
+    BackupParent,
+    /// To a peer that has the generation now. If the parent has `failed`, this peer becomes the
+    /// backup parent once it has delivered.
+    Pull { failed: bool },
+}
+
+impl Kind {
+    pub fn is_pull(self) -> bool {
+        matches!(self, Kind::Pull { .. })
+    }
+}
+
+/// One generation's requests, and the signs of when it should come.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Pending {
+    pub request: Option<Request>,
+    /// Earlier senders whose requests stand until someone delivers.
+    pub hedges: SlotSet,
+    /// The peers that were late with it.
+    pub late: SlotSet,
+    /// When it should be here, judging by when peers had it.
+    pub due: Time,
+    /// When a peer first said that it had all of it.
+    pub available_at: Time,
+    /// When the sender first said that it had most of it.
+    pub claimed_at: Time,
+}
+
+impl Default for Pending {
+    fn default() -> Self {
+        Pending {
+            request: None,
+            hedges: SlotSet::default(),
+            late: SlotSet::default(),
+            due: Time::MAX,
+            available_at: Time::MAX,
+            claimed_at: Time::MAX,
+        }
+    }
+}
+
+impl Pending {
+    pub fn is_requested_from(&self, slot: Slot) -> bool {
+        self.request.is_some_and(|request| request.sender == slot) || self.hedges.contains(slot)
+    }
+}
+
+/// What one peer has done as a sender of this block.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Sender {
+    /// Generations now requested from it.
+    pub requested: usize,
+    /// Of those, the pulls.
+    pub pulls: usize,
+    /// Pieces from it that raised a rank.
+    pub useful: usize,
+    /// Generations that it completed.
+    pub served: usize,
+    /// Generations taken from it for being late.
+    pub stalls: usize,
+    /// Of those, the ones that it had claimed to have.
+    pub withheld: usize,
+}
+
+impl Sender {
+    /// Whether it has withheld more generations than bad luck explains.
+    pub fn withholds(&self) -> bool {
+        self.withheld > self.excused()
+    }
+
+    /// How many failures are put down to bad luck: one, and more for all that it did deliver.
+    fn excused(&self) -> usize {
+        1 + self.served + self.useful.div_ceil(GENERATION_PIECES)
+    }
+
+    /// Its mark for the block. `has_half` is whether it says that it got half of the block itself.
+    pub fn conduct(&self, has_half: bool, block_came: bool) -> Conduct {
+        let &Sender { stalls, served, withheld, .. } = self;
+        if stalls <= served {
+            return if served > 0 { Conduct::Good } else { Conduct::Untried };
+        }
+        // An honest relay that was itself kept waiting gets the block elsewhere, and says so.
+        let hides_ranks = block_came && !has_half;
+        let kept = if hides_ranks { stalls } else { withheld };
+        let excused = self.excused();
+        if kept > excused {
+            Conduct::Withheld(WITHHELD_MS * kept as f32 / (kept + excused) as f32)
+        } else if block_came {
+            Conduct::Late(stalls as f32 / (stalls + served) as f32)
+        } else {
+            // Nobody else could send it either, so the producer may be to blame.
+            Conduct::Untried
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Choosing the peer to pull a generation from: the one whose pieces should be here soonest.
+
+use std::time::Duration;
+
+use super::lateness::is_out;
+use super::request::{Pending, Sender};
+use crate::backend::Backend;
+use crate::slot::{PerSlot, Slot};
+use crate::time::in_ms;
+use crate::transfer::view::View;
+
+/// How many generations may be pulled at once from a peer that has yet to complete one.
+const PULLS_ON_TRIAL: usize = 12;
+/// How many may from one that has.
+const MAX_PULLS: usize = 48;
+
+/// A peer that could send more of a generation.
+#[derive(Clone, Copy)]
+pub(super) struct Source {
+    pub slot: Slot,
+    pub rtt: Duration,
+    /// About how long that would take, with what counts against the peer.
+    pub wait_ms: f32,
+    /// It has all of the generation.
+    pub is_complete: bool,
+}
+
+/// The best peer that the generation is not yet requested from. Only a peer of higher rank will do,
+/// so requests cannot wait on each other in a circle.
+pub(super) fn best_source<B: Backend>(
+    view: &View<'_, B>,
+    generation: usize,
+    pending: &Pending,
+    senders: &PerSlot<Sender>,
+) -> Option<Source> {
+    (view.peers.peers().iter())
+        .filter_map(|slot| source(view, generation, pending, slot, &senders[slot]))
+        .min_by(|a, b| a.wait_ms.total_cmp(&b.wait_ms))
+}
+
+fn source<B: Backend>(
+    view: &View<'_, B>,
+    generation: usize,
+    pending: &Pending,
+    slot: Slot,
+    sender: &Sender,
+) -> Option<Source> {
+    let (state, neighbour) = (view.block.generation(generation), view.neighbours.get(slot)?);
+    let (report, pieces) = (view.peers.report(slot, generation), state.shape().pieces);
+    let is_producer = neighbour.id == view.block.producer();
+    // A request is not worth moving for the sake of a few pieces.
+    let least = if pending.request.is_some() { pieces / 2 } else { 0 };
+    let helps = report.has_manifest() && report.rank() >= (state.rank() + 1).clamp(least, pieces);
+    let most_pulls = match sender.served {
+        _ if sender.withholds() && !is_producer => 1,
+        0 => PULLS_ON_TRIAL,
+        _ => MAX_PULLS,
+    };
+    if !helps
+        || sender.pulls >= most_pulls
+        || (view.is_live() && is_out(view.now, neighbour))
+        || pending.is_requested_from(slot)
+    {
+        return None;
+    }
+
+    let (is_complete, was_live) = (report.rank() >= pieces, view.block.born().is_some());
+    let handicaps_ms = [
+        (!is_complete, 30.0),
+        (sender.served == 0, 20.0),
+        (pending.late.contains(slot), 300.0),
+        // Everyone is waiting for the producer's uplink.
+        (was_live && is_producer, 150.0),
+        // It would have to read the whole block from its disk.
+        (!was_live && sender.useful + sender.pulls == 0, 20.0),
+    ];
+    let wait_ms = in_ms(neighbour.link.rtt + neighbour.backlog)
+        + 2.0 * sender.pulls as f32
+        + 100.0 * sender.withheld as f32
+        + view.scores.penalty(slot)
+        + handicaps_ms.iter().filter(|(applies, _)| *applies).map(|(_, ms)| ms).sum::<f32>();
+    Some(Source { slot, rtt: neighbour.link.rtt, wait_ms, is_complete })
+}

@@ -1,0 +1,71 @@
+//! Putting feedback together: the ranks that a node reports to a peer, and the frames for them.
+
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use super::view::View;
+use crate::backend::Backend;
+use crate::header::SignedHeader;
+use crate::neighbours::Neighbour;
+use crate::uplink::Uplink;
+use crate::wire::{Feedback, Frame, MAX_REPORTS, RankReport};
+
+/// How much slower than its pace the producer may be before it reports what it has not yet sent.
+const PACE_SLACK: f32 = 1.3;
+
+/// Queues feedback on a block, in as many frames as it takes.
+pub(crate) fn queue_feedback(
+    now: Time,
+    uplink: &mut Uplink,
+    to: &Neighbour,
+    header: &SignedHeader,
+    backlog: Duration,
+    reports: &[RankReport],
+) {
+    let (height, tag, through) = (header.height(), header.tag(), to.accounted_through(now) as u32);
+    for (index, reports) in reports.chunks(MAX_REPORTS).enumerate() {
+        let (first, reports) = ((index * MAX_REPORTS) as u16, reports.to_vec());
+        let feedback = Feedback { height, tag, through, backlog, first, reports };
+        uplink.queue_control(to.id, &Frame::Feedback(feedback));
+    }
+}
+
+/// This node's ranks as it tells them to one peer, and whether any is lower than the truth.
+/// `seeded` says of a generation whether a piece of it has come from the producer itself.
+pub(super) fn ranks_for<B: Backend>(
+    view: &View<'_, B>,
+    to: &Neighbour,
+    seeded: &[bool],
+) -> (Vec<RankReport>, bool) {
+    let block = view.block;
+    let (mut reports, mut holds_back) = (block.reports().to_vec(), false);
+    if block.has_false_parity() {
+        // Counting that parity, peers would think that this node has enough, and stop answering.
+        for parity in (block.sources()..reports.len()).filter(|&it| block.is_complete(it)) {
+            reports[parity] = RankReport::default();
+        }
+    }
+    if let Some(age) = view.age().filter(|_| block.is_own()) {
+        // The producer reports only what it has sent, or should have by now. Else its neighbours would
+        // think the rest late, and all request it at once.
+        let overdue = age.div_duration_f32(view.seeding_time(1).mul_f32(PACE_SLACK)) as usize;
+        for (generation, report) in reports.iter_mut().enumerate().skip(overdue) {
+            if view.peers.sent_to(generation).is_empty() {
+                *report = RankReport::default();
+                holds_back = true;
+            }
+        }
+    }
+    if to.id == block.producer() {
+        // The producer takes a claim to a generation that is not out yet for a lie. A hostile peer's
+        // unverified pieces must not lead this node into making one.
+        for ((report, state), &seeded) in reports.iter_mut().zip(block.generations()).zip(seeded) {
+            if !seeded && report.is_complete(state.shape().pieces) {
+                *report = RankReport::new(state.verified_rank(), state.manifest().is_some(), false);
+                holds_back |= !report.is_complete(state.shape().pieces);
+            }
+        }
+    }
+    (reports, holds_back)
+}

@@ -1,0 +1,788 @@
+//! One block in memory, on its way in and out.
+//!
+//! | Part | Knows |
+//! |---|---|
+//! | [`assembly`] | what this node has of the block |
+//! | [`availability`] | what its peers have |
+//! | [`peer_set`] | which peers may take part |
+//! | [`download`] | whom each generation is requested from, and when to ask someone else |
+//! | [`upload`] | what each peer has been sent, and how much more it needs |
+//! | [`seeding`] | at the producer, how each generation got into the mesh |
+//!
+//! Each part changes only itself, and reads the first two through a [`View`]. [`Transfer`] passes
+//! events between them.
+
+mod assembly;
+mod availability;
+mod download;
+mod feedback;
+mod peer_set;
+mod seeding;
+mod upload;
+mod view;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use rhizome_link::{PeerId, Time};
+
+use self::assembly::{Arrival, Change};
+pub(crate) use self::assembly::{Assembly, Stage};
+use self::availability::Availability;
+pub(crate) use self::download::Review;
+use self::download::{Download, Repeats};
+pub(crate) use self::feedback::queue_feedback;
+use self::peer_set::PeerSet;
+use self::seeding::Seeding;
+use self::upload::{Destination, Upload};
+use self::view::View;
+use crate::backend::{Backend, Undecodable};
+use crate::event::{Block, Event};
+use crate::job::{Challenge, Opened, Restored, Task, Ticket};
+use crate::neighbourhood::Neighbourhood;
+use crate::neighbours::Neighbour;
+use crate::output::Output;
+use crate::score::{Conduct, Marks};
+use crate::slot::{Slot, SlotSet};
+use crate::time::ms;
+use crate::uplink::{Outgoing, Priority, Queued, Uplink};
+use crate::wire::{Feedback, Frame, PieceHead, RankReport};
+
+/// How often a peer gets feedback that it has no present use for.
+const SLOW_FEEDBACK: Duration = Duration::from_millis(200);
+/// A block that has got nowhere for this long is reported on that slowly.
+const QUIET_AFTER: Duration = Duration::from_millis(800);
+/// After this long without progress, peers exchange what they have of incomplete generations.
+const STANDSTILL: Duration = Duration::from_millis(500);
+/// How long a live block has been open when its peers get their marks, if it is over and if it is not. The
+/// sooner, the longer the trees have to settle before the next block.
+const MARK_FROM: Duration = Duration::from_millis(800);
+const MARK_BY: Duration = Duration::from_millis(1300);
+/// From the first piece of this many last source generations, any delay is the whole block's.
+const LAST_GENERATIONS: usize = 20;
+/// How long a disk that refused a block is left alone.
+const STORE_RETRY: Duration = Duration::from_secs(1);
+
+/// The link over which [`Transfer::serve`] sends.
+#[derive(Clone, Copy)]
+pub(crate) struct Link {
+    pub slot: Slot,
+    /// The packet number that its next datagram will get.
+    pub next_number: u64,
+    pub uplink_bits_per_s: u64,
+}
+
+pub(crate) struct Transfer<B: Backend> {
+    assembly: Assembly<B>,
+    availability: Availability,
+    peer_set: PeerSet,
+    download: Download,
+    upload: Upload,
+    seeding: Option<Seeding>,
+    /// For each generation, whether a piece of it has come from the producer itself.
+    seeded: Vec<bool>,
+    /// This attempt follows a live one that failed, and keeps to the same peers.
+    is_resumed: bool,
+    is_ending: bool,
+    is_marked: bool,
+    /// When a peer last requested any of it.
+    requested_at: Time,
+    /// When incomplete generations were last exchanged.
+    exchanged_at: Time,
+}
+
+impl<B: Backend> Transfer<B> {
+    pub fn new(assembly: Assembly<B>) -> Self {
+        let (geometry, now) = (assembly.geometry(), assembly.opened_at());
+        Transfer {
+            assembly,
+            availability: Availability::new(geometry),
+            peer_set: PeerSet::default(),
+            download: Download::new(geometry.generations()),
+            upload: Upload::new(geometry.generations()),
+            seeding: None,
+            seeded: vec![false; geometry.generations()],
+            is_resumed: false,
+            is_ending: false,
+            is_marked: false,
+            requested_at: now,
+            exchanged_at: now,
+        }
+    }
+
+    /// What this node has of the block.
+    pub fn block(&self) -> &Assembly<B> {
+        &self.assembly
+    }
+
+    /// The neighbours that take part.
+    pub fn peers(&self) -> SlotSet {
+        self.availability.peers()
+    }
+
+    /// Whether a peer is waiting for a generation.
+    pub fn is_requested(&self, generation: usize) -> bool {
+        !self.availability.requested_by(generation).is_empty()
+    }
+
+    /// When it last got anywhere, or a peer last requested any of it.
+    pub fn used_at(&self) -> Time {
+        self.assembly.progress_at().max(self.requested_at)
+    }
+
+    /// Whether its last generations have begun to arrive.
+    pub fn is_ending(&self) -> bool {
+        self.is_ending
+    }
+
+    /// How many generations its producer is to send, at the producer.
+    pub fn released(&self) -> usize {
+        self.seeding.as_ref().map_or(0, Seeding::released)
+    }
+
+    // ---- Starting, and the peers that take part ----
+
+    /// Makes it a block of this node's own, of which `parity` generations are sent in any case.
+    pub fn begin_own(&mut self, parity: usize, is_first: bool) {
+        self.assembly.begin_own();
+        self.seeding = Some(Seeding::new(self.assembly.geometry(), parity, is_first));
+    }
+
+    /// Keeps to the peers of an earlier attempt, which was live and failed. Returns whether it has any.
+    pub fn resume(&mut self, former: Vec<PeerId>) -> bool {
+        self.is_resumed = !former.is_empty() && !self.assembly.is_own();
+        self.peer_set.inherit(former);
+        self.is_resumed
+    }
+
+    /// Picks its peers: first those of its last attempt, then parents, then the oldest neighbours.
+    pub fn choose_peers(&mut self, now: Time, around: &Neighbourhood) {
+        self.peer_set.inherit(around.neighbours.draining(now));
+        let forest = around.trees.forest(self.assembly.producer());
+        let mut neighbours: Vec<_> = around.neighbours.iter().collect();
+        neighbours.sort_by_key(|&(slot, neighbour)| {
+            let is_parent = forest.is_some_and(|forest| forest.subscriptions(slot).0 > 0);
+            (!self.peer_set.is_former(neighbour.id), !is_parent, neighbour.joined_at)
+        });
+        neighbours.into_iter().for_each(|(slot, neighbour)| self.admit(now, slot, neighbour.id));
+    }
+
+    /// Makes it live: floods its header, and applies the subscriptions. Children are pushed to unasked
+    /// only if the block `is_new`, since they may have used up their peers on it before.
+    pub fn go_live(&mut self, now: Time, born: Time, is_new: bool, around: &Neighbourhood) {
+        self.assembly.set_born(born);
+        self.choose_peers(now, around);
+        self.download.feedback().hurry_all(now, Repeats::Twice);
+        let excluded = self.excluded(now);
+        self.download
+            .subscribe(&View::new(now, &self.assembly, &self.availability, around), excluded);
+        for slot in self.peers().iter().filter(|_| is_new) {
+            for generation in 0..self.assembly.generations().len() {
+                let view = self.view(now, around);
+                if !view.peers.has_answered(slot)
+                    && view.advertised(slot, generation).is_subscription()
+                    && (!view.block.is_own() || view.is_first_hop(slot, generation))
+                {
+                    let report = RankReport::default().requesting(true);
+                    self.availability.record_report(slot, generation, report);
+                }
+            }
+        }
+    }
+
+    /// Fills it from the disk, for the neighbour that asked.
+    pub fn load(&mut self, now: Time, manifests: Vec<Bytes>, bytes: &Bytes, asker: Option<Slot>) {
+        self.assembly.load(now, manifests, bytes);
+        asker.into_iter().for_each(|slot| self.add_peer(slot));
+    }
+
+    /// The neighbours that are kept out of it. The limit on peers holds while it is live, and for an
+    /// unfinished block until its peers have failed twice to bring it.
+    pub fn excluded(&self, now: Time) -> SlotSet {
+        if self.is_limited(now) { self.peer_set.excluded() } else { SlotSet::default() }
+    }
+
+    pub fn neighbour_joined(&mut self, now: Time, slot: Slot, id: PeerId) {
+        if self.is_limited(now) {
+            self.admit(now, slot, id);
+        }
+    }
+
+    /// Forgets a neighbour. One that has `failed` may be replaced at once.
+    pub fn neighbour_left(&mut self, slot: Slot, id: PeerId, failed: bool) {
+        self.peer_set.leave(slot, id, !failed && self.has_exchanged_with(slot));
+        self.availability.leave(slot);
+        self.download.leave(slot);
+        self.upload.leave(slot);
+        self.seeding.iter_mut().for_each(|seeding| seeding.leave(slot));
+    }
+
+    /// Answers a neighbour that repeats the header, which it does until it gets feedback.
+    pub fn acknowledge_header(&mut self, now: Time, slot: Slot) {
+        self.add_peer(slot);
+        self.download.feedback().hurry(now, slot, Repeats::None);
+    }
+
+    /// Asks a neighbour for its ranks, because its inventory lists the block.
+    pub fn invite(&mut self, now: Time, slot: Slot) {
+        if !self.peers().contains(slot) && !self.excluded(now).contains(slot) {
+            self.add_peer(slot);
+            self.download.feedback().hurry(now, slot, Repeats::Once);
+        }
+    }
+
+    /// Ends it, and gives the peers that count towards its limit.
+    pub fn into_peers(mut self, around: &Neighbourhood) -> Vec<PeerId> {
+        for (slot, neighbour) in around.neighbours.iter() {
+            self.peer_set.leave(slot, neighbour.id, self.has_exchanged_with(slot));
+        }
+        self.peer_set.into_former()
+    }
+
+    // ---- Receiving ----
+
+    /// Records that a piece of a generation is arriving, whatever becomes of it.
+    pub fn record_arrival(&mut self, generation: usize) {
+        let block = &self.assembly;
+        self.is_ending |=
+            block.born().is_some() && generation + LAST_GENERATIONS >= block.sources();
+    }
+
+    /// Counts an unverified piece. Gives a ticket if it raises the rank. An excluded neighbour's pieces
+    /// never do, but it answers for them like anyone.
+    pub fn count_piece(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        head: PieceHead,
+        piece: &B::Piece,
+        around: &Neighbourhood,
+    ) -> Option<Ticket> {
+        let (generation, sender) = (usize::from(head.generation), around.neighbours.get(slot)?);
+        self.seeded[generation] |= sender.id == self.assembly.producer();
+        if self.excluded(now).contains(slot) {
+            return None;
+        }
+        let arrival = Arrival { at: now, mid_run: head.left > 2, last_run: head.last_run };
+        let counted = self.assembly.count_piece(generation, B::coefficients(piece), arrival);
+        if let Some((_, change)) = counted {
+            self.add_peer(slot);
+            let view = View::new(now, &self.assembly, &self.availability, around);
+            self.download.handle_piece(&view, slot, generation);
+            self.download.handle_change(&view, generation, change);
+        }
+        if head.last_run && !self.assembly.is_complete(generation) && around.tuning.fast_repair {
+            self.add_peer(slot);
+            self.download.feedback().await_last_run(now, slot, generation, sender.run_ends_at);
+        }
+        counted.map(|(ticket, _)| ticket)
+    }
+
+    /// Keeps a verified piece. Returns whether it raised the rank.
+    pub fn add_piece(
+        &mut self,
+        now: Time,
+        generation: usize,
+        ticket: Option<Ticket>,
+        piece: B::Verified,
+        around: &Neighbourhood,
+    ) -> bool {
+        let change = self.assembly.add_piece(now, generation, ticket, piece);
+        change.map(|change| self.apply(now, generation, change, around)).is_some()
+    }
+
+    /// Decodes a generation whose verified rank has risen, or else passes on what there is of it.
+    pub fn rank_rose(
+        &mut self,
+        now: Time,
+        generation: usize,
+        around: &Neighbourhood,
+        out: &mut Output<B>,
+    ) {
+        let state = self.assembly.generation(generation);
+        let Some(rows) = state.decodable_rows() else {
+            return self.offer_to_all(now, generation, around, &mut out.uplink);
+        };
+        let (block, shape, rows) = (self.assembly.id(), state.shape(), rows.to_vec());
+        let task = Task::Decode { block, generation, shape, rows };
+        match self.is_requested(generation) {
+            true => out.tasks.push_front(task),
+            false => out.tasks.push_back(task),
+        }
+    }
+
+    pub fn take_back(
+        &mut self,
+        now: Time,
+        generation: usize,
+        ticket: Ticket,
+        around: &Neighbourhood,
+    ) {
+        let change = self.assembly.take_back(now, generation, ticket);
+        self.apply(now, generation, change, around);
+    }
+
+    pub fn count_manifest(
+        &mut self,
+        now: Time,
+        generation: usize,
+        bytes: Bytes,
+        around: &Neighbourhood,
+    ) {
+        let change = self.assembly.count_manifest(now, generation, bytes);
+        self.apply(now, generation, change, around);
+    }
+
+    pub fn reject_manifest(
+        &mut self,
+        now: Time,
+        generation: usize,
+        bytes: &[u8],
+        around: &Neighbourhood,
+    ) {
+        let change = self.assembly.reject_manifest(now, generation, bytes);
+        self.apply(now, generation, change, around);
+    }
+
+    /// Takes in a manifest whose signature holds, and passes it on if it is the first.
+    pub fn add_manifest(
+        &mut self,
+        now: Time,
+        generation: usize,
+        opened: Opened<B>,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) {
+        let is_first = self.assembly.generation(generation).manifest().is_none();
+        let change = self.assembly.add_manifest(now, generation, opened);
+        self.apply(now, generation, change, around);
+        // The producer's own go out with their chunks.
+        if is_first && !self.assembly.is_own() {
+            self.offer_to_all(now, generation, around, uplink);
+        }
+    }
+
+    /// Takes in a generation in the clear, and passes it on to peers and the disk.
+    pub fn add_chunk(
+        &mut self,
+        now: Time,
+        generation: usize,
+        bytes: Bytes,
+        around: &Neighbourhood,
+        out: &mut Output<B>,
+    ) {
+        let Some(change) = self.assembly.add_chunk(now, generation, bytes.clone()) else { return };
+        self.apply(now, generation, change, around);
+        if self.assembly.stage() != Stage::Saving {
+            self.offer_to_all(now, generation, around, &mut out.uplink);
+        }
+        let block = &self.assembly;
+        if !block.is_own() && generation < block.sources() {
+            let (height, offset) = (block.id().height, block.geometry().bytes(generation).start);
+            let (lacking, live) = (block.lacking(), block.born().is_some());
+            out.events.push_back(Event::Chunk { height, offset, bytes, lacking, live });
+        }
+    }
+
+    pub fn handle_undecodable(
+        &mut self,
+        now: Time,
+        generation: usize,
+        why: &Undecodable,
+        around: &Neighbourhood,
+    ) {
+        let change = self.assembly.handle_undecodable(now, generation, why);
+        self.apply(now, generation, change, around);
+    }
+
+    /// See [`Assembly::poll_finish`].
+    pub fn poll_finish(
+        &mut self,
+        challenge: impl FnOnce(PeerId) -> Challenge<B>,
+    ) -> Option<Task<B>> {
+        self.assembly.poll_finish(challenge)
+    }
+
+    /// See [`Assembly::check_restored`]. Either way, peers need to hear of it.
+    pub fn check_restored(
+        &mut self,
+        now: Time,
+        found: Option<Vec<Restored<B>>>,
+    ) -> Option<Vec<Restored<B>>> {
+        let found = self.assembly.check_restored(found);
+        let repeats = if found.is_some() { Repeats::None } else { Repeats::Once };
+        self.download.feedback().hurry_all(now, repeats);
+        found
+    }
+
+    pub fn begin_storing(&mut self) -> Block {
+        self.assembly.begin_storing()
+    }
+
+    pub fn end_storing(&mut self, now: Time, stored: bool) {
+        self.assembly.end_storing(stored, now + STORE_RETRY);
+    }
+
+    /// Requests elsewhere what is late.
+    pub fn review_requests(&mut self, now: Time, around: &Neighbourhood, review: &mut Review<'_>) {
+        let (excluded, view) =
+            (self.excluded(now), View::new(now, &self.assembly, &self.availability, around));
+        self.download.review(&view, excluded, review);
+    }
+
+    pub fn withdraw_requests(&mut self, now: Time) {
+        self.download.withdraw(now);
+    }
+
+    /// The peers' marks for a block that was live. They are given once, when it is over or overdue.
+    pub fn poll_marks(&mut self, now: Time, around: &Neighbourhood) -> Option<Marks> {
+        let born = self.assembly.born().filter(|_| !self.is_marked)?;
+        // Peers have had only as long as this node has known of it, however old it is said to be.
+        let age = now - born.max(self.assembly.opened_at());
+        let is_over = match self.assembly.is_own() {
+            true => self.peers().iter().all(|slot| self.availability.has_enough(slot)),
+            false => self.assembly.lacking() == 0,
+        };
+        if age < if is_over { MARK_FROM } else { MARK_BY } {
+            return None;
+        }
+        self.is_marked = true;
+        let view = self.view(now, around);
+        let mut conduct = match &self.seeding {
+            Some(seeding) => seeding.conduct(&view),
+            None => self.peers().iter().map(|it| (it, self.download.conduct(&view, it))).collect(),
+        };
+        for (slot, conduct) in conduct.iter_mut() {
+            let had_time =
+                view.neighbours.get(slot).is_some_and(|it| now - it.joined_at > MARK_BY * 2);
+            if had_time && !view.peers.has_answered(slot) {
+                *conduct = Conduct::Deaf;
+            }
+        }
+        Some(Marks { conduct, lags: self.download.understatements() })
+    }
+
+    // ---- Feedback ----
+
+    /// Takes in a peer's feedback from the packet with this number, and queues what it requests. Gives
+    /// nothing if it was not read, and else whether the peer waits for pieces that are here unverified.
+    pub fn handle_feedback(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        number: u64,
+        feedback: &Feedback,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) -> Option<bool> {
+        if self.excluded(now).contains(slot) {
+            return None;
+        }
+        self.add_peer(slot);
+        if !self.availability.begin_feedback(slot, number) {
+            return None;
+        }
+        self.upload.acknowledge(slot, feedback.through, feedback.generations());
+        let mut awaits_verification = false;
+        for (generation, &report) in feedback.generations().zip(&feedback.reports) {
+            if self.availability.report(slot, generation) != report {
+                self.handle_report(now, slot, generation, report, around);
+                let state = self.assembly.generation(generation);
+                awaits_verification |=
+                    report.is_requested() && state.rank() > state.verified_rank();
+            }
+            if report.is_requested() {
+                self.requested_at = now;
+                self.upload.handle_request(slot, generation, || uplink.allow_ration(now, slot));
+                self.offer(now, generation, slot, around, uplink);
+            }
+        }
+        // A peer keeps sending feedback until it has enough, and is answered for as long.
+        if !self.availability.has_enough(slot) {
+            self.download.feedback().answer(now, slot, ms(around.tuning.feedback_ms));
+        }
+        Some(awaits_verification)
+    }
+
+    /// When feedback is next due.
+    pub fn poll_timeout(&self) -> Time {
+        if self.assembly.stage() == Stage::Saving {
+            Time::MAX
+        } else {
+            self.download.poll_timeout()
+        }
+    }
+
+    /// Queues the feedback that is due, with the header for any peer that has yet to answer that.
+    pub fn queue_feedback(
+        &mut self,
+        now: Time,
+        backlog: Duration,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) {
+        if self.assembly.stage() == Stage::Saving {
+            return;
+        }
+        for slot in self.download.feedback().poll_due(now).iter() {
+            let Some(neighbour) = around.neighbours.get(slot) else { continue };
+            let (view, block) = (self.view(now, around), &self.assembly);
+            let (mut reports, holds_back) = feedback::ranks_for(&view, neighbour, &self.seeded);
+            let first = if block.lacking() > 0 { 0 } else { block.sources() };
+            for (generation, report) in reports.iter_mut().enumerate().skip(first) {
+                if self.download.is_requested_from(slot, generation) && view.wants(generation) {
+                    *report = report.requesting(true);
+                }
+            }
+            let has_answered = view.peers.has_answered(slot);
+            let needs_header = !has_answered && view.is_live();
+            if needs_header {
+                let (age, header) = (block.announced_age(now), block.header().as_bytes());
+                uplink.queue_control(neighbour.id, &Frame::Header { age, header });
+            }
+            queue_feedback(now, uplink, neighbour, block.header(), backlog, &reports);
+
+            let has_use = self.download.has_requests_with(slot) || view.is_live() || !has_answered;
+            let period = match has_use && now - block.progress_at() <= QUIET_AFTER {
+                true => ms(around.tuning.feedback_ms),
+                false => SLOW_FEEDBACK,
+            };
+            let goes_on = block.lacking() > 0 || holds_back || needs_header;
+            self.download.feedback().record_sent(now, slot, goes_on.then_some(period));
+        }
+    }
+
+    // ---- Sending ----
+
+    /// Queues every generation for every peer that could use more of it.
+    pub fn offer_everything(&mut self, now: Time, around: &Neighbourhood, uplink: &mut Uplink) {
+        for generation in 0..self.assembly.generations().len() {
+            self.offer_to_all(now, generation, around, uplink);
+        }
+    }
+
+    /// Sorts the producer's queues again, by what has come of its block so far. Returns whether more
+    /// parity was released. `random` are the neighbours that it drew at random.
+    pub fn review_seeding(
+        &mut self,
+        now: Time,
+        random: SlotSet,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) -> bool {
+        let view = View::new(now, &self.assembly, &self.availability, around);
+        let Some(seeding) = self.seeding.as_mut().filter(|_| view.is_live()) else { return false };
+        let released = seeding.review(&view, random);
+        uplink.forget(self.assembly.id());
+        self.upload.record_all_dequeued();
+        self.offer_everything(now, around, uplink);
+        released
+    }
+
+    /// If the block has stopped moving, sends peers what this node has of incomplete generations.
+    pub fn exchange_leftovers(&mut self, now: Time, around: &Neighbourhood, uplink: &mut Uplink) {
+        let idle = now - self.assembly.progress_at().max(self.exchanged_at);
+        if self.assembly.stage() != Stage::Gathering || idle < STANDSTILL {
+            return;
+        }
+        self.exchanged_at = now;
+        for generation in 0..self.assembly.generations().len() {
+            for (slot, neighbour) in around.neighbours.iter() {
+                let view = View::new(now, &self.assembly, &self.availability, around);
+                if view.peers.peers().contains(slot)
+                    && self.upload.plan_unrequested(&view, generation, slot, neighbour)
+                {
+                    self.offer(now, generation, slot, around, uplink);
+                }
+            }
+        }
+    }
+
+    /// Makes the next run of a generation that has come to the front of the uplink's queue, and queues
+    /// the rest. Gives it with the priority that it has now.
+    pub fn serve(
+        &mut self,
+        now: Time,
+        link: Link,
+        queued: Queued,
+        around: &Neighbourhood,
+        out: &mut Output<B>,
+        rng: &mut impl Rng,
+    ) -> Option<(Outgoing, Priority)> {
+        let (slot, generation) = (link.slot, queued.generation);
+        let neighbour = around.neighbours.get(slot)?;
+        let view = View::new(now, &self.assembly, &self.availability, around);
+        self.upload.record_dequeued(
+            slot,
+            generation,
+            view.peers.report(slot, generation).is_requested(),
+        );
+        let burst = self.upload.burst(&view, generation, slot, neighbour);
+        let priority = self.priority(&view, generation, slot, neighbour);
+        let manifest_only = queued.priority == Priority::Manifest;
+        // Others may have been sent it, or this peer much else, since it was queued.
+        let has_fallen_back = matches!(
+            (priority, queued.priority),
+            (Priority::Live(is), Priority::Live(was)) if is > was
+        );
+
+        let to = Destination { slot, neighbour, first_number: link.next_number };
+        let outgoing =
+            if has_fallen_back || (burst.manifests == 0 && (manifest_only || burst.pieces == 0)) {
+                self.upload.abandon_burst(slot, generation);
+                None
+            } else if burst.manifests > 0 {
+                let copies = if manifest_only && burst.pieces > 0 { 1 } else { burst.manifests };
+                Some(self.upload.send_manifests(&view, generation, &to, copies)?)
+            } else {
+                let (pieces, rate) = (burst.pieces, link.uplink_bits_per_s);
+                let (run, early) =
+                    self.upload.send_pieces(&view, generation, &to, pieces, rate, rng)?;
+                if let Some(seeding) = &mut self.seeding
+                    && !view.peers.sent_to(generation).contains(slot)
+                {
+                    seeding.record_sent(now, slot, generation);
+                }
+                self.availability.record_sent(slot, generation);
+                let count = (run.frames.len() / run.frame_len) as u64;
+                out.counters.pieces_mixed_before_decode += early as u64;
+                match self.assembly.producer() == around.me {
+                    true => out.counters.pieces_produced += count,
+                    false => out.counters.pieces_relayed += count,
+                }
+                Some(run)
+            };
+        self.offer(now, generation, slot, around, &mut out.uplink);
+        Some((outgoing?, priority))
+    }
+
+    fn offer_to_all(
+        &mut self,
+        now: Time,
+        generation: usize,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) {
+        for slot in self.availability.requested_by(generation).iter() {
+            self.offer(now, generation, slot, around, uplink);
+        }
+    }
+
+    /// Queues a generation for one peer, if it could use more of it.
+    fn offer(
+        &mut self,
+        now: Time,
+        generation: usize,
+        slot: Slot,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) {
+        let Some(neighbour) = around.neighbours.get(slot) else { return };
+        if self.upload.is_queued(slot, generation) {
+            return;
+        }
+        let view = self.view(now, around);
+        let burst = self.upload.burst(&view, generation, slot, neighbour);
+        let datagrams = burst.manifests + burst.pieces;
+        if datagrams == 0 {
+            return;
+        }
+        let priority = match self.priority(&view, generation, slot, neighbour) {
+            Priority::Live(_)
+                if burst.pieces == 0
+                    || self.upload.sends_manifest_ahead(&view, generation, slot) =>
+            {
+                Priority::Manifest
+            }
+            priority => priority,
+        };
+        uplink.queue_burst(
+            slot,
+            Queued { priority, block: self.assembly.id(), generation, datagrams },
+        );
+        self.upload.record_queued(slot, generation);
+    }
+
+    fn priority(
+        &self,
+        view: &View<'_, B>,
+        generation: usize,
+        slot: Slot,
+        neighbour: &Neighbour,
+    ) -> Priority {
+        let is_pressing = view.is_live() && !self.upload.is_wasteful(slot);
+        let Some(born) = view.block.born().filter(|_| is_pressing) else {
+            return Priority::Background(view.now);
+        };
+        let offset_ms = match &self.seeding {
+            Some(seeding) => {
+                upload::step_ms(generation) + seeding.offset_ms(view, generation, slot)
+            }
+            None => {
+                let withholds = self.download.withholds(slot);
+                self.upload.offset_ms(view, generation, slot, neighbour, withholds)
+            }
+        };
+        Priority::Live((born.as_nanos() / 1000) as i64 + (offset_ms * 1e3) as i64)
+    }
+
+    // ---- Passing events between the parts ----
+
+    fn view<'a>(&'a self, now: Time, around: &'a Neighbourhood) -> View<'a, B> {
+        View::new(now, &self.assembly, &self.availability, around)
+    }
+
+    fn apply(&mut self, now: Time, generation: usize, change: Change, around: &Neighbourhood) {
+        if change != Change::Same {
+            let view = View::new(now, &self.assembly, &self.availability, around);
+            self.download.handle_change(&view, generation, change);
+        }
+    }
+
+    fn handle_report(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        generation: usize,
+        report: RankReport,
+        around: &Neighbourhood,
+    ) {
+        let wanted = self.view(now, around).wants(generation);
+        self.availability.record_report(slot, generation, report);
+        let view = View::new(now, &self.assembly, &self.availability, around);
+        self.download.handle_report(&view, slot, generation, wanted);
+        if let Some(seeding) = &mut self.seeding
+            && view.peers.is_complete(slot, generation)
+        {
+            seeding.handle_complete(&view, slot, generation);
+        }
+    }
+
+    fn is_limited(&self, now: Time) -> bool {
+        let block = &self.assembly;
+        let is_unfinished = block.born().is_some() && block.stage() == Stage::Gathering;
+        block.is_live(now) || is_unfinished || self.is_resumed
+    }
+
+    fn admit(&mut self, now: Time, slot: Slot, id: PeerId) {
+        if self.peer_set.admit(slot, id, self.peers()) {
+            self.add_peer(slot);
+            self.download.feedback().hurry(now, slot, Repeats::Once);
+        }
+    }
+
+    fn add_peer(&mut self, slot: Slot) {
+        if !self.peers().contains(slot) {
+            self.availability.join(slot);
+            self.download.join(slot);
+        }
+    }
+
+    /// Whether pieces may have passed to or from a neighbour.
+    fn has_exchanged_with(&self, slot: Slot) -> bool {
+        self.upload.has_sent_to(slot)
+            || self.download.has_received_from(slot)
+            || self.download.has_requests_with(slot)
+    }
+}

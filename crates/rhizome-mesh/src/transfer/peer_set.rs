@@ -1,0 +1,57 @@
+//! The limit of twelve peers for one block.
+//!
+//! Invariant: a node exchanges a live block's pieces with at most [`MAX_NEIGHBOURS`] peers, however
+//! its neighbours change meanwhile. Only a peer that has failed may be replaced.
+
+use rhizome_link::PeerId;
+
+use crate::overlay::MAX_NEIGHBOURS;
+use crate::slot::{Slot, SlotSet};
+
+#[derive(Default)]
+pub(super) struct PeerSet {
+    /// Peers that count towards the limit but take no part now: they left for no fault of theirs, or
+    /// it was an earlier attempt at the block that exchanged pieces with them.
+    former: Vec<PeerId>,
+    /// Neighbours that came when the set was full.
+    excluded: SlotSet,
+}
+
+impl PeerSet {
+    pub fn excluded(&self) -> SlotSet {
+        self.excluded
+    }
+
+    pub fn is_former(&self, peer: PeerId) -> bool {
+        self.former.contains(&peer)
+    }
+
+    pub fn into_former(self) -> Vec<PeerId> {
+        self.former
+    }
+
+    /// Counts peers that pieces may have passed to or from before this attempt began.
+    pub fn inherit(&mut self, peers: impl IntoIterator<Item = PeerId>) {
+        self.former.extend(peers);
+        self.former.sort();
+        self.former.dedup();
+    }
+
+    /// Whether a neighbour may take part beside those that do, which are `present`.
+    pub fn admit(&mut self, slot: Slot, peer: PeerId, present: SlotSet) -> bool {
+        self.former.retain(|&former| former != peer);
+        let has_room = present.contains(slot) || present.len() + self.former.len() < MAX_NEIGHBOURS;
+        if !has_room {
+            self.excluded.insert(slot);
+        }
+        has_room
+    }
+
+    /// Frees a slot. If the peer `still_counts`, nobody else gets its place.
+    pub fn leave(&mut self, slot: Slot, peer: PeerId, still_counts: bool) {
+        self.excluded.remove(slot);
+        if still_counts && self.former.len() < MAX_NEIGHBOURS && !self.is_former(peer) {
+            self.former.push(peer);
+        }
+    }
+}

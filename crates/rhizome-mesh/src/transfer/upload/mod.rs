@@ -1,0 +1,406 @@
+//! What this node sends each peer of one block.
+//!
+//! The rule is the same for a subscription, a repair and catch-up: keep the peer's rank up with one's
+//! own, counting what is still in flight. Each burst has enough [`redundancy`] for the link's loss, and
+//! feedback says if it fell short. This is hybrid ARQ with acknowledged degrees of freedom
+//! (Sundararajan, Shah and Médard, "ARQ for Network Coding", 2008).
+//!
+//! Invariants:
+//! - Only verified pieces are recoded, and only after the manifest has been verified.
+//! - A peer that takes far more than it can need is slowed down, but never refused. It may be a glutton,
+//!   but it may also have had to drop what it was sent.
+
+mod priority;
+mod redundancy;
+mod run;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use rand::Rng;
+use rhizome_codec::GENERATION_PIECES;
+use rhizome_link::Class;
+
+pub(super) use self::priority::step_ms;
+use self::redundancy::{Receiver, Redundancy};
+use super::view::View;
+use crate::backend::Backend;
+use crate::neighbours::Neighbour;
+use crate::slot::{PerSlot, Slot};
+use crate::time::in_ms;
+use crate::trees::{Forest, USUAL_TREE_DELAY_MS, subtree_weight};
+use crate::uplink::Outgoing;
+use crate::wire::{Advertised, PieceHead};
+
+/// What a shortfall costs beyond the round trip: noticing it, and a place in the uplink's queue.
+const REPAIR_MS: f32 = 10.0;
+/// Bursts aim to arrive within this share of the tree delay, which is that of the very last node.
+const TREE_DELAY_SHARE: f32 = 0.85;
+/// What is added to the margin for the largest subtrees. Few subscriptions are such.
+const MARGIN_SUBTREE: f32 = 1.6;
+/// The same at the producer, whose uplink sets the pace for everyone.
+const MARGIN_PRODUCER: f32 = 0.3;
+/// The margin while the sender lacks full rank, and will send again anyway.
+const MARGIN_PARTIAL: f32 = -0.8;
+/// Below this loss a block has time in hand, and margins shrink to save bytes.
+const FULL_MARGIN_LOSS: f32 = 0.3;
+
+/// A generation that has taken this many datagrams is wasted: it is three times what one takes at
+/// 30 % loss, and nearly twice what it takes at 60 %.
+const WASTEFUL: u8 = 150;
+/// A peer that has wasted more generations than the first is served last, and than the second by ration.
+const WASTE_DEMOTED: usize = 1;
+const WASTE_RATIONED: usize = 8;
+/// How often a manifest is sent ahead before it is left to go with its pieces.
+const MAX_MANIFESTS_AHEAD: u8 = 3;
+/// How many unrequested bursts one peer gets of a generation that nobody has in full.
+const MAX_UNREQUESTED: u8 = 3;
+
+/// Datagrams of one generation that a peer should get now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Burst {
+    pub manifests: usize,
+    pub pieces: usize,
+}
+
+/// Where a run goes.
+pub(super) struct Destination<'a> {
+    pub slot: Slot,
+    pub neighbour: &'a Neighbour,
+    /// The packet number that the link will give to the run's first datagram.
+    pub first_number: u64,
+}
+
+/// What has been sent of one generation to one peer.
+#[derive(Clone, Copy, Debug, Default)]
+struct Sent {
+    /// Pieces, and copies of the manifest, that the peer's last report does not account for.
+    pieces_in_flight: u8,
+    manifests_in_flight: u8,
+    /// This node's rank when it last began a burst.
+    at_rank: u8,
+    /// The rest of a burst that did not fit one run.
+    rest: u8,
+    unrequested_bursts: u8,
+    /// All datagrams, saturating.
+    total: u8,
+    /// Datagrams that the peer may still be sent although it has had too many.
+    ration: u8,
+    /// The generation is in the uplink's queue for this peer.
+    is_queued: bool,
+}
+
+/// Datagrams of one generation, sent back to back and not yet accounted for.
+#[derive(Clone, Copy, Debug)]
+struct Flight {
+    generation: usize,
+    first_number: u32,
+    count: u8,
+    is_manifest: bool,
+}
+
+#[derive(Default)]
+struct Peer {
+    flights: VecDeque<Flight>,
+    pieces_sent: usize,
+    /// Generations that reached [`WASTEFUL`].
+    wasted: usize,
+}
+
+pub(super) struct Upload {
+    generations: Vec<PerSlot<Sent>>,
+    peers: PerSlot<Peer>,
+}
+
+impl Upload {
+    pub fn new(generations: usize) -> Upload {
+        Upload { generations: vec![PerSlot::default(); generations], peers: PerSlot::default() }
+    }
+
+    pub fn has_sent_to(&self, slot: Slot) -> bool {
+        self.peers[slot].pieces_sent > 0
+    }
+
+    /// Whether a peer has taken so much more than it can have needed that it should be served last.
+    pub fn is_wasteful(&self, slot: Slot) -> bool {
+        self.peers[slot].wasted > WASTE_DEMOTED
+    }
+
+    pub fn is_queued(&self, slot: Slot, generation: usize) -> bool {
+        self.generations[generation][slot].is_queued
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.generations.iter_mut().for_each(|sent| sent[slot] = Sent::default());
+        self.peers[slot] = Peer::default();
+    }
+
+    pub fn record_queued(&mut self, slot: Slot, generation: usize) {
+        self.generations[generation][slot].is_queued = true;
+    }
+
+    /// A generation has left the uplink's queue. The rest of a burst is dropped unless it is wanted.
+    pub fn record_dequeued(&mut self, slot: Slot, generation: usize, is_requested: bool) {
+        let sent = &mut self.generations[generation][slot];
+        sent.is_queued = false;
+        if !is_requested && sent.unrequested_bursts == 0 {
+            sent.rest = 0;
+        }
+    }
+
+    /// The uplink has forgotten all that was queued of this block.
+    pub fn record_all_dequeued(&mut self) {
+        self.generations.iter_mut().flatten().for_each(|sent| sent.is_queued = false);
+    }
+
+    /// Has the next burst worked out afresh, rather than continue the last.
+    pub fn abandon_burst(&mut self, slot: Slot, generation: usize) {
+        self.generations[generation][slot].rest = 0;
+    }
+
+    /// Strikes off the datagrams that feedback on these generations accounts for.
+    pub fn acknowledge(&mut self, slot: Slot, through: u32, generations: Range<usize>) {
+        self.peers[slot].flights.retain_mut(|flight| {
+            let ahead = through.wrapping_sub(flight.first_number) as i32;
+            if ahead < 0 || !generations.contains(&flight.generation) {
+                return true;
+            }
+            let settled = ahead.saturating_add(1).min(flight.count.into()) as u8;
+            let in_flight = self.generations[flight.generation][slot].in_flight(flight.is_manifest);
+            *in_flight = in_flight.saturating_sub(settled);
+            flight.first_number = flight.first_number.wrapping_add(settled.into());
+            flight.count -= settled;
+            flight.count > 0
+        });
+    }
+
+    /// A peer requests a generation. If it has had too much already, it gets one more generation's
+    /// worth each time that `allow_ration` says so.
+    pub fn handle_request(
+        &mut self,
+        slot: Slot,
+        generation: usize,
+        allow_ration: impl FnOnce() -> bool,
+    ) {
+        if self.needs_ration(slot, generation)
+            && self.generations[generation][slot].pieces_in_flight == 0
+            && allow_ration()
+        {
+            self.generations[generation][slot].ration = GENERATION_PIECES as u8;
+        }
+    }
+
+    /// What a peer could use now of a generation.
+    pub fn burst<B: Backend>(
+        &self,
+        view: &View<'_, B>,
+        generation: usize,
+        slot: Slot,
+        neighbour: &Neighbour,
+    ) -> Burst {
+        let (state, sent) =
+            (view.block.generation(generation), &self.generations[generation][slot]);
+        if sent.unrequested_bursts > 0 && sent.rest > 0 {
+            return Burst { manifests: 0, pieces: sent.rest.into() };
+        }
+        let (report, rank) = (view.peers.report(slot, generation), state.verified_rank());
+        if !report.is_requested()
+            || state.manifest().is_none()
+            || self.needs_ration(slot, generation)
+            || (report.has_manifest() && report.rank() >= rank)
+        {
+            return Burst::default();
+        }
+
+        let loss = neighbour.link.loss_out;
+        let redundancy = Redundancy { loss, margin: margin(view, generation, slot, neighbour) };
+        let receiver = Receiver {
+            rank: report.rank(),
+            in_flight: sent.pieces_in_flight.into(),
+            sent_at_rank: sent.at_rank.into(),
+        };
+        let pieces = if sent.rest > 0 {
+            sent.rest.into()
+        } else if state.chunk().is_some() {
+            redundancy.pieces(rank, receiver)
+        } else if rank == state.shape().pieces || !view.tuning.recode_early {
+            // Decoding takes a fraction of a millisecond, and keeps the coefficients small.
+            0
+        } else if state.is_rising() {
+            // Each of these is sure to be useful. Their losses are covered once the rank has risen.
+            rank.saturating_sub(receiver.rank + receiver.in_flight)
+        } else {
+            Redundancy { loss, margin: MARGIN_PARTIAL }.pieces(rank, receiver)
+        };
+
+        let copies = match (report.has_manifest(), pieces > 0 || sent.at_rank > 0) {
+            (true, _) => 0,
+            (false, false) => 1,
+            (false, true) => redundancy.manifest_copies(),
+        };
+        // Without pieces, a copy that was lost is replaced only when no other is left in flight.
+        let manifests = match sent.manifests_in_flight {
+            1.. if pieces == 0 => 0,
+            in_flight => copies.saturating_sub(in_flight.into()),
+        };
+        Burst { manifests, pieces }
+    }
+
+    /// Whether the producer should send a manifest on ahead of its pieces. Then one copy will do on
+    /// every link, because there is time to hear if it was lost.
+    pub fn sends_manifest_ahead<B: Backend>(
+        &self,
+        view: &View<'_, B>,
+        generation: usize,
+        slot: Slot,
+    ) -> bool {
+        let sent = &self.generations[generation][slot];
+        view.is_first_hop(slot, generation)
+            && !view.peers.report(slot, generation).has_manifest()
+            && sent.manifests_in_flight == 0
+            && sent.total < MAX_MANIFESTS_AHEAD
+    }
+
+    /// How pressing a relay's burst is. See [`priority`].
+    pub fn offset_ms<B: Backend>(
+        &self,
+        view: &View<'_, B>,
+        generation: usize,
+        slot: Slot,
+        neighbour: &Neighbour,
+        withholds: bool,
+    ) -> f32 {
+        let pieces_sent = self.peers[slot].pieces_sent;
+        priority::offset_ms(view, generation, slot, neighbour, pieces_sent, withholds)
+    }
+
+    /// Plans a burst that a peer has not requested, if both have only part of a generation and the
+    /// peer has no less. Requests go only to a higher rank, but the two may hold different parts, as
+    /// when a producer dies in mid-block. Returns whether there is one.
+    pub fn plan_unrequested<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        generation: usize,
+        slot: Slot,
+        neighbour: &Neighbour,
+    ) -> bool {
+        let state = view.block.generation(generation);
+        let (rank, pieces) = (state.verified_rank(), state.shape().pieces);
+        let theirs = view.peers.report(slot, generation).rank();
+        let sent = &mut self.generations[generation][slot];
+        let may_help = rank > 0
+            && (rank..pieces).contains(&theirs)
+            && sent.unrequested_bursts < MAX_UNREQUESTED;
+        if may_help {
+            let redundancy = Redundancy { loss: neighbour.link.loss_out, margin: 1.0 };
+            sent.rest = redundancy.cover(rank.min(pieces - theirs)) as u8;
+            sent.unrequested_bursts += 1;
+        }
+        may_help
+    }
+
+    /// Makes a run of copies of a manifest.
+    pub fn send_manifests<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        generation: usize,
+        to: &Destination<'_>,
+        copies: usize,
+    ) -> Option<Outgoing> {
+        let frame = run::manifest_frame(view.block, generation)?;
+        self.launch(generation, to, copies as u8, true);
+        Some(Outgoing {
+            peer: to.neighbour.id,
+            class: Class::Bulk,
+            frame_len: frame.len(),
+            frames: frame.repeat(copies),
+            omitted: B::omitted_from_manifest(view.block.generation(generation).shape()),
+        })
+    }
+
+    /// Makes the first run of a burst of `pieces`. Also says how many were recoded below full rank.
+    pub fn send_pieces<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        generation: usize,
+        to: &Destination<'_>,
+        pieces: usize,
+        uplink_bits_per_s: u64,
+        rng: &mut impl Rng,
+    ) -> Option<(Outgoing, usize)> {
+        let state = view.block.generation(generation);
+        let rate = to.neighbour.link.rate_limit.unwrap_or(u64::MAX).min(uplink_bits_per_s);
+        let length = run::length(pieces, state.shape().width, rate);
+        let (drawn, recoded_early) = state.draw(length, rng);
+        let head = PieceHead {
+            height: view.block.id().height,
+            generation: generation as u16,
+            binding: state.manifest()?.binding(&to.neighbour.binding_key),
+            left: 0,
+            last_run: length == pieces && state.chunk().is_some(),
+        };
+        let frames = run::piece_frames(head, state, &drawn)?;
+
+        self.launch(generation, to, drawn.len() as u8, false);
+        self.peers[to.slot].pieces_sent += drawn.len();
+        let sent = &mut self.generations[generation][to.slot];
+        if sent.rest == 0 {
+            sent.at_rank = state.verified_rank() as u8;
+        }
+        sent.rest = (pieces - length).min(u8::MAX.into()) as u8;
+        let outgoing = Outgoing {
+            peer: to.neighbour.id,
+            class: Class::Bulk,
+            frame_len: frames.len() / drawn.len(),
+            frames,
+            omitted: B::omitted_from_piece(state.shape()),
+        };
+        Some((outgoing, recoded_early))
+    }
+
+    /// Whether a peer has had far more than an honest one needs, and has no ration left of a generation.
+    fn needs_ration(&self, slot: Slot, generation: usize) -> bool {
+        let sent = &self.generations[generation][slot];
+        (sent.total == u8::MAX || self.peers[slot].wasted > WASTE_RATIONED) && sent.ration == 0
+    }
+
+    fn launch(&mut self, generation: usize, to: &Destination<'_>, count: u8, is_manifest: bool) {
+        let (sent, peer) = (&mut self.generations[generation][to.slot], &mut self.peers[to.slot]);
+        let in_flight = sent.in_flight(is_manifest);
+        *in_flight = in_flight.saturating_add(count);
+        sent.ration = sent.ration.saturating_sub(count);
+        let before = sent.total;
+        sent.total = before.saturating_add(count);
+        peer.wasted += usize::from(before < WASTEFUL && sent.total >= WASTEFUL);
+        let first_number = to.first_number as u32;
+        peer.flights.push_back(Flight { generation, first_number, count, is_manifest });
+    }
+}
+
+impl Sent {
+    fn in_flight(&mut self, is_manifest: bool) -> &mut u8 {
+        if is_manifest { &mut self.manifests_in_flight } else { &mut self.pieces_in_flight }
+    }
+}
+
+/// The margin of a burst, by the time that is left for a repair and the nodes that would wait for it.
+fn margin<B: Backend>(
+    view: &View<'_, B>,
+    generation: usize,
+    slot: Slot,
+    neighbour: &Neighbour,
+) -> f32 {
+    let Some(age) = view.age() else { return 0.0 };
+    let tree_delay_ms = view.forest.map_or(USUAL_TREE_DELAY_MS.into(), Forest::tree_delay_ms);
+    let seeding_ms = in_ms(view.seeding_time(1)) * view.block.sources() as f32;
+    let slack_ms = seeding_ms + tree_delay_ms * TREE_DELAY_SHARE
+        - in_ms(age)
+        - priority::reach_ms(view, generation, slot, neighbour);
+    let for_subtree = match view.advertised(slot, generation) {
+        _ if view.block.is_own() => MARGIN_PRODUCER,
+        Advertised::Subscription { size, .. } => MARGIN_SUBTREE * subtree_weight(size),
+        _ => 0.0,
+    };
+    let margin = redundancy::margin(in_ms(neighbour.link.rtt) + REPAIR_MS, slack_ms) + for_subtree;
+    margin * (neighbour.link.loss_out / FULL_MARGIN_LOSS).min(1.0)
+}

@@ -1,0 +1,73 @@
+//! All that a decision about one block may look at.
+
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use super::assembly::Assembly;
+use super::availability::Availability;
+use crate::backend::Backend;
+use crate::config::Tuning;
+use crate::neighbourhood::Neighbourhood;
+use crate::neighbours::Neighbours;
+use crate::score::Scores;
+use crate::slot::Slot;
+use crate::trees::Forest;
+use crate::wire::{Advertised, STRIPES};
+
+pub(super) struct View<'a, B: Backend> {
+    pub now: Time,
+    /// What this node has.
+    pub block: &'a Assembly<B>,
+    /// What its peers have.
+    pub peers: &'a Availability,
+    pub neighbours: &'a Neighbours,
+    pub scores: &'a Scores,
+    /// The trees of the block's producer.
+    pub forest: Option<&'a Forest>,
+    pub tuning: &'a Tuning,
+}
+
+impl<'a, B: Backend> View<'a, B> {
+    pub fn new(
+        now: Time,
+        block: &'a Assembly<B>,
+        peers: &'a Availability,
+        around: &'a Neighbourhood,
+    ) -> Self {
+        let Neighbourhood { neighbours, scores, trees, tuning, .. } = around;
+        let forest = trees.forest(block.producer());
+        View { now, block, peers, neighbours, scores, forest, tuning }
+    }
+
+    /// How long ago the block was published, if it is live.
+    pub fn age(&self) -> Option<Duration> {
+        self.block.age(self.now)
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.age().is_some()
+    }
+
+    /// How long the producer expects to take to send so many generations.
+    pub fn seeding_time(&self, generations: usize) -> Duration {
+        self.block.header().fields().pace * generations as u32
+    }
+
+    /// What a neighbour last said about a generation's stripe.
+    pub fn advertised(&self, slot: Slot, generation: usize) -> Advertised {
+        self.forest.map_or(Advertised::Nothing, |it| it.advertised(slot, generation % STRIPES))
+    }
+
+    /// Whether this node is the producer, and a neighbour the first hop of a generation's stripe.
+    pub fn is_first_hop(&self, slot: Slot, generation: usize) -> bool {
+        self.forest.and_then(|forest| forest.first_hop(generation % STRIPES)) == Some(slot)
+    }
+
+    /// Whether this node's requests for a generation stand. A node that has enough can restore any
+    /// source generation, but still takes parity for the sake of its children.
+    pub fn wants(&self, generation: usize) -> bool {
+        let is_parity = generation >= self.block.sources();
+        self.block.lacking() > 0 || (is_parity && !self.peers.requested_by(generation).is_empty())
+    }
+}

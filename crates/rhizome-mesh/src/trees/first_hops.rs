@@ -1,0 +1,102 @@
+//! How the producer picks the one neighbour that it sends each stripe to: the stripe's first hop.
+//!
+//! It is a greedy assignment. Each stripe goes to the neighbour for which
+//! `delay + handicap + n × STEP_MS` is least, `n` being the stripes that it would then have.
+
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use super::link_cost::LinkCost;
+use crate::score::Standing;
+use crate::slot::{PerSlot, Slot, SlotSet, Slots};
+use crate::wire::{Advert, Advertised, STRIPES};
+
+/// What each stripe that a neighbour has counts against giving it another, in milliseconds.
+const STEP_MS: f32 = 20.0;
+/// That is for a neighbour whose uplink takes this many microseconds for a stripe, or fewer.
+const USUAL_STRIPE_TIME: f32 = 11_000.0;
+/// A neighbour with more stripes than this counts as [`CROWDED_MS`] farther.
+const MOST_STRIPES: f32 = 5.0;
+const CROWDED_MS: f32 = 100.0;
+/// A first hop has this long to get its stripe offered by some other neighbour of the producer. If it
+/// does not, it counts as [`SILENT_MS`] farther.
+const ECHO_WITHIN: Duration = Duration::from_secs(2);
+const SILENT_MS: f32 = 300.0;
+/// What each stripe counts against a neighbour that is on trial.
+const TRIAL_MS: f32 = 60.0;
+/// So much that a suspect gets no stripe, however near it is and however many the others have.
+const LAST_RESORT_MS: f32 = 1000.0;
+
+#[derive(Default)]
+pub(super) struct FirstHops {
+    /// Each stripe's first hop, and when the stripe was last seen to get beyond it.
+    stripes: [Option<(Slot, Time)>; STRIPES],
+    silent: SlotSet,
+}
+
+impl FirstHops {
+    pub fn of(&self, stripe: usize) -> Option<Slot> {
+        self.stripes[stripe].map(|(slot, _)| slot)
+    }
+
+    pub fn forget(&mut self, slot: Slot) {
+        self.silent.remove(slot);
+        for first_hop in &mut self.stripes {
+            first_hop.take_if(|(holder, _)| *holder == slot);
+        }
+    }
+
+    /// Shares the stripes among the nearer neighbours, moving as few as it can. Returns how many.
+    pub fn review(&mut self, now: Time, links: &Slots<LinkCost>, heard: &Slots<Advert>) -> usize {
+        let mut counts = PerSlot::<f32>::default();
+        for (stripe, first_hop) in self.stripes.iter_mut().enumerate() {
+            let Some((holder, echoed_at)) = first_hop else { continue };
+            counts[*holder] += 1.0;
+            let offers =
+                |advert: &Advert| matches!(advert.stripes[stripe], Advertised::Offer { .. });
+            let taken = heard.get(*holder).is_some_and(|it| it.stripes[stripe].is_subscription());
+            let echoed = heard.iter().any(|(slot, advert)| slot != *holder && offers(advert));
+            if taken && (echoed || links.len() < 2) {
+                *echoed_at = now;
+            } else if now - *echoed_at > ECHO_WITHIN {
+                self.silent.insert(*holder);
+            }
+        }
+
+        let silent = self.silent;
+        let cost = |slot: Slot, link: &LinkCost, stripes: f32| {
+            let advert = heard.get(slot);
+            let slowness = advert.map_or(1.0, |it| it.stripe_time as f32 / USUAL_STRIPE_TIME);
+            let silence = if silent.contains(slot) || advert.is_none() { SILENT_MS } else { 0.0 };
+            let crowding = if stripes > MOST_STRIPES { CROWDED_MS } else { 0.0 };
+            let doubt = match link.standing {
+                Standing::Established => 0.0,
+                Standing::OnTrial => TRIAL_MS * stripes,
+                Standing::Suspect => LAST_RESORT_MS,
+            };
+            f32::from(link.delay)
+                + crowding
+                + link.handicap
+                + silence
+                + doubt
+                + stripes * STEP_MS * slowness.max(1.0)
+        };
+        let mut moved = 0;
+        for first_hop in &mut self.stripes {
+            let costs =
+                links.iter().map(|(slot, link)| (slot, cost(slot, link, counts[slot] + 1.0)));
+            let Some((best, best_cost)) = costs.min_by(|a, b| a.1.total_cmp(&b.1)) else { break };
+            let current =
+                first_hop.and_then(|(slot, _)| Some(cost(slot, links.get(slot)?, counts[slot])));
+            if current.is_none_or(|current| best_cost + STEP_MS / 2.0 < current) {
+                if let Some((old, _)) = first_hop.replace((best, now)) {
+                    counts[old] -= 1.0;
+                }
+                counts[best] += 1.0;
+                moved += 1;
+            }
+        }
+        moved
+    }
+}

@@ -1,0 +1,230 @@
+//! The trees down which blocks are pushed, built before any block exists.
+//!
+//! Asking for data costs a round trip, and across an ocean that is most of the time there is. So a
+//! block's generations are divided into [`STRIPES`] stripes, and for each stripe a node subscribes
+//! to one neighbour, its parent. Each stripe then has a tree rooted at the producer, and together
+//! they form a [`Forest`] in which every node relays about as much as it receives. This is striped
+//! multi-tree multicast, as in SplitStream (Castro et al., SOSP 2003).
+//!
+//! Trees are only a head start: whatever they fail to bring is pulled, by
+//! [`transfer`](crate::transfer).
+//!
+//! [`Trees`] keeps a forest for each of the next few producers. Invariant: there are never more than
+//! [`MAX_FORESTS`], whatever headers arrive.
+
+mod first_hops;
+mod forest;
+mod link_cost;
+mod parents;
+mod plausibility;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use rhizome_link::{PeerId, Time};
+
+pub(crate) use self::forest::{Forest, USUAL_TREE_DELAY_MS, subtree_weight};
+use self::link_cost::LinkCost;
+use crate::config::Config;
+use crate::neighbours::Neighbours;
+use crate::score::Scores;
+use crate::slot::{PerSlot, Slot, Slots};
+use crate::wire::{Advert, STRIPES};
+
+/// How long a forest is kept once its producer is neither expected nor sending.
+const KEEP_FOR: Duration = Duration::from_secs(5);
+/// The most producers that forests are kept for, counting unexpected ones.
+const MAX_FORESTS: usize = 16;
+/// The bits that one stripe of an 8 MiB block takes at 30 % loss. Only ratios of prices matter.
+const STRIPE_BITS: u32 = 108_000_000 / STRIPES as u32;
+/// Relaying costs CPU too, so a node with wider links than this offers itself no cheaper.
+const MOST_MBIT_OFFERED: u32 = 300;
+/// How long a node goes without any route before it tries strangers.
+const STARVED_AFTER: Duration = Duration::from_secs(2);
+/// How long a new neighbour may go without a subscription in either direction.
+const IDLE_AFTER: Duration = Duration::from_secs(3);
+
+/// What a [review](Trees::review) came to.
+#[derive(Default)]
+pub(crate) struct Review {
+    /// The adverts to send.
+    pub adverts: Vec<(PeerId, Advert)>,
+    /// How many stripes changed their parent.
+    pub changes: usize,
+    /// A forest was started, and wants another review at once.
+    pub started: bool,
+}
+
+pub(crate) struct Trees {
+    me: PeerId,
+    /// By producer, with when that was last expected or sending.
+    forests: BTreeMap<PeerId, (Forest, Time)>,
+    links: Slots<LinkCost>,
+    /// The height of the last live block, from which the next producers follow.
+    current_height: Option<u64>,
+    expects_producer: bool,
+    /// When a subscription last ran to or from each neighbour, or none could have.
+    used_at: PerSlot<Time>,
+    unfed_since: Option<Time>,
+}
+
+impl Trees {
+    pub fn new(me: PeerId) -> Trees {
+        Trees {
+            me,
+            forests: BTreeMap::new(),
+            links: Slots::default(),
+            current_height: None,
+            expects_producer: false,
+            used_at: PerSlot::default(),
+            unfed_since: None,
+        }
+    }
+
+    pub fn forest(&self, producer: PeerId) -> Option<&Forest> {
+        self.forests.get(&producer).map(|(forest, _)| forest)
+    }
+
+    fn forests(&self) -> impl Iterator<Item = &Forest> {
+        self.forests.values().map(|(forest, _)| forest)
+    }
+
+    /// Starts afresh with whoever is in this slot now, if anyone.
+    pub fn reset(&mut self, now: Time, slot: Slot) {
+        self.links.remove(slot);
+        self.used_at[slot] = now;
+        self.forests.values_mut().for_each(|(forest, _)| forest.reset(slot));
+    }
+
+    /// Works out again what each link costs.
+    pub fn refresh_links(&mut self, neighbours: &Neighbours, scores: &Scores, hop_ms: f32) {
+        for (slot, neighbour) in neighbours.iter() {
+            let cost = LinkCost::new(self.links.get(slot), slot, neighbour, scores, hop_ms);
+            self.links.insert(slot, cost);
+        }
+    }
+
+    /// Takes in an advert. Returns its producer, if some stripe of that still has no parent.
+    pub fn handle_advert(&mut self, slot: Slot, advert: Advert) -> Option<PeerId> {
+        let mut forests = self.forests.iter_mut();
+        let (&producer, (forest, _)) = forests.find(|(_, (forest, _))| forest.is_for(&advert))?;
+        forest.handle_advert(slot, advert);
+        forest.is_incomplete().then_some(producer)
+    }
+
+    /// Builds trees for a live block's producer, and from now on for those after it. Returns whether
+    /// a forest was started. A block that is far ahead of the chain, or `is_early`, must neither turn
+    /// the node away from the true next producers nor use up their room.
+    pub fn follow_block(
+        &mut self,
+        now: Time,
+        config: &Config,
+        producer: PeerId,
+        height: u64,
+        is_early: bool,
+    ) -> bool {
+        let is_timely = producer == self.me || !is_early;
+        if is_timely {
+            self.current_height = Some(height);
+        }
+        (is_timely || self.forests.len() < MAX_FORESTS / 2) && self.keep(now, config, producer)
+    }
+
+    /// Keeps or starts a producer's forest. Returns whether it was started.
+    fn keep(&mut self, now: Time, config: &Config, producer: PeerId) -> bool {
+        if let Some((_, needed_at)) = self.forests.get_mut(&producer) {
+            *needed_at = now;
+            return false;
+        }
+        let has_room = config.tuning.push && self.forests.len() < MAX_FORESTS;
+        if has_room {
+            let forest = Forest::new(&config.roster.member(producer).key, producer == self.me);
+            self.forests.insert(producer, (forest, now));
+        }
+        has_room
+    }
+
+    /// Chooses parents again in each forest that is due. `newest_height` stands in until a live
+    /// block has been seen, and `range` gives the one-way delay straight to a producer.
+    pub fn review(
+        &mut self,
+        now: Time,
+        config: &Config,
+        neighbours: &Neighbours,
+        newest_height: u64,
+        mut range: impl FnMut(PeerId) -> Option<Duration>,
+        rng: &mut impl Rng,
+    ) -> Review {
+        let mut review = Review::default();
+        let height = self.current_height.unwrap_or(newest_height);
+        let expected = config.roster.upcoming(height, config.tuning.warm_producers);
+        self.expects_producer = !expected.is_empty();
+        for producer in expected {
+            review.started |= self.keep(now, config, producer);
+        }
+        self.forests.retain(|_, (_, needed_at)| now - *needed_at < KEEP_FOR);
+
+        let mbit = config.uplink_mbit.min(config.downlink_mbit);
+        let stripe_time = STRIPE_BITS / mbit.min(MOST_MBIT_OFFERED);
+        for (&producer, (forest, _)) in &mut self.forests {
+            if !forest.is_due(now) {
+                continue;
+            }
+            if producer != self.me
+                && let Some(one_way) = range(producer)
+            {
+                forest.set_direct_delay(one_way);
+            }
+            let changes = forest.review(now, &self.links, neighbours.slot_of(producer), rng);
+            if changes > 0 {
+                tracing::debug!(producer = producer.0, stripes = changes, "changed parents");
+            }
+            review.changes += changes;
+            for (slot, neighbour) in neighbours.iter() {
+                let advert = forest.poll_advert(now, slot, stripe_time);
+                review.adverts.extend(advert.map(|advert| (neighbour.id, advert)));
+            }
+        }
+        review
+    }
+
+    /// In how many stripes a neighbour is this node's parent, and in how many its child.
+    pub fn subscriptions(&self, slot: Slot) -> (usize, usize) {
+        let counts = self.forests().map(|forest| forest.subscriptions(slot));
+        counts.fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1))
+    }
+
+    /// How much the trees would miss a neighbour. Its subscriptions here are only its own word, and
+    /// count for little.
+    pub fn utility(&self, slot: Slot) -> f32 {
+        let counts = self.forests().map(|forest| forest.subscriptions(slot));
+        counts.map(|(parent, child)| parent as f32 + child.min(4) as f32 / 2.0).sum()
+    }
+
+    /// Whether no neighbour has led to any expected producer for a while.
+    pub fn poll_starved(&mut self, now: Time) -> bool {
+        let is_fed = !self.expects_producer || self.forests().any(Forest::reaches_producer);
+        self.unfed_since = if is_fed { None } else { self.unfed_since.or(Some(now)) };
+        self.unfed_since.is_some_and(|since| now - since >= STARVED_AFTER)
+    }
+
+    /// Brings [`is_idle`](Self::is_idle) up to date.
+    pub fn record_use(&mut self, now: Time, neighbours: &Neighbours) {
+        // A producer needs only some of its neighbours as first hops, and keeps the rest in reserve.
+        let can_tell = !self.forests.is_empty()
+            && !self.forests.contains_key(&self.me)
+            && !self.forests().any(Forest::is_incomplete);
+        for (slot, neighbour) in neighbours.iter() {
+            let is_used = self.subscriptions(slot) != (0, 0);
+            if is_used || !can_tell || self.forests.contains_key(&neighbour.id) {
+                self.used_at[slot] = now;
+            }
+        }
+    }
+
+    /// Whether a neighbour has been neither parent nor child for a while.
+    pub fn is_idle(&self, now: Time, slot: Slot) -> bool {
+        now - self.used_at[slot] > IDLE_AFTER
+    }
+}

@@ -1,0 +1,225 @@
+//! What goes out next, and when.
+//!
+//! Control frames go at once. Bursts of pieces wait in a queue for each neighbour, and are served by
+//! strict [`Priority`] classes, earliest deadline first within a class (Liu and Layland, 1973). Token
+//! buckets pace the whole uplink, catch-up's share of it, and any link that has a limit of its own.
+//!
+//! Invariant: every queue is bounded. Control frames are all repeated or asked for again, so one may
+//! be dropped, and a neighbour's queue holds each generation at most once.
+
+mod queue;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rhizome_link::{BULK_OVERHEAD, Budget, CONTROL_OVERHEAD, Class, Pacer, PeerId, Time};
+
+use self::queue::Queue;
+pub(crate) use self::queue::{Priority, Queued};
+use crate::job::BlockId;
+use crate::neighbours::Neighbours;
+use crate::slot::{Slot, Slots};
+use crate::wire::{Frame, piece_wire_bytes};
+
+/// The most control frames that wait to be sent.
+const MAX_CONTROL_FRAMES: usize = 1024;
+/// How many milliseconds of a late timer are made up for: too few to fill a queue on the path.
+const BURST_MS: u64 = 3;
+/// The same for one link, in bytes.
+const LINK_BURST: usize = 16 << 10;
+
+/// Frames of one size for one neighbour, not yet sealed.
+#[derive(Clone, Debug)]
+pub struct Outgoing {
+    /// The neighbour.
+    pub peer: PeerId,
+    /// How to seal them.
+    pub class: Class,
+    /// The frames, back to back.
+    pub frames: Vec<u8>,
+    /// The length of each.
+    pub frame_len: usize,
+    /// How much longer each would be with [`Ristretto`](crate::Ristretto).
+    pub omitted: usize,
+}
+
+impl Outgoing {
+    /// The length of each frame once it is sealed.
+    pub(crate) fn segment_size(&self) -> usize {
+        self.frame_len + if self.class == Class::Bulk { BULK_OVERHEAD } else { CONTROL_OVERHEAD }
+    }
+
+    /// The IP bytes that the frames come to.
+    pub(crate) fn wire_bytes(&self, to: SocketAddr) -> usize {
+        self.frames.len() / self.frame_len * (self.segment_size() + self.omitted + ip_overhead(to))
+    }
+}
+
+/// Datagrams of one size for one address, to be sent with one call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Transmit {
+    /// Where they go.
+    pub to: SocketAddr,
+    /// The length of each.
+    pub segment_size: usize,
+    /// How much longer each would be with [`Ristretto`](crate::Ristretto).
+    pub omitted: usize,
+}
+
+/// The bytes of the IP and UDP headers.
+pub(crate) fn ip_overhead(to: SocketAddr) -> usize {
+    if to.is_ipv4() { 28 } else { 48 }
+}
+
+struct Link {
+    queue: Queue,
+    /// Holds the link to its rate while a queue stands on its path.
+    limit: Option<Pacer>,
+    /// Catch-up waits until then.
+    background_at: Time,
+    /// Control frames that the neighbour may make this node send.
+    replies: Budget,
+    /// Generations that it is sent once more after it has had too much.
+    rations: Budget,
+}
+
+pub(crate) struct Uplink {
+    pacer: Pacer,
+    /// Catch-up is served within this part of the uplink.
+    background: Pacer,
+    control: VecDeque<(PeerId, Vec<u8>)>,
+    links: Slots<Link>,
+}
+
+impl Uplink {
+    pub fn new(bits_per_s: u64) -> Uplink {
+        let burst = (bits_per_s * BURST_MS / 8000) as usize;
+        Uplink {
+            pacer: Pacer::new(bits_per_s, burst),
+            background: Pacer::new(bits_per_s * 7 / 10, burst),
+            control: VecDeque::new(),
+            links: Slots::default(),
+        }
+    }
+
+    pub fn join(&mut self, slot: Slot) {
+        let link = Link {
+            queue: Queue::default(),
+            limit: None,
+            background_at: Time::ZERO,
+            replies: Budget::per_second(500, 200),
+            rations: Budget::per_second(16, 256),
+        };
+        self.links.insert(slot, link);
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.links.remove(slot);
+    }
+
+    /// Follows the rate of the whole uplink, and each link's own limit.
+    pub fn set_rates(&mut self, now: Time, bits_per_s: u64, neighbours: &Neighbours) {
+        self.pacer.set_rate(now, bits_per_s);
+        for (slot, link) in self.links.iter_mut() {
+            match (&mut link.limit, neighbours.get(slot).and_then(|it| it.link.rate_limit)) {
+                (Some(pacer), Some(rate)) => pacer.set_rate(now, rate),
+                (limit, rate) => *limit = rate.map(|rate| Pacer::new(rate, LINK_BURST)),
+            }
+        }
+    }
+
+    pub fn queue_control(&mut self, peer: PeerId, frame: &Frame<'_>) {
+        if self.control.len() < MAX_CONTROL_FRAMES {
+            self.control.push_back((peer, frame.to_vec()));
+        }
+    }
+
+    /// Whether a neighbour may have one more reply now. Else it could make this node do its sending.
+    pub fn allow_reply(&mut self, now: Time, slot: Slot) -> bool {
+        self.links.get_mut(slot).is_some_and(|link| link.replies.take(now))
+    }
+
+    /// Whether a neighbour that has had too much of a block may have one more generation now.
+    pub fn allow_ration(&mut self, now: Time, slot: Slot) -> bool {
+        self.links.get_mut(slot).is_some_and(|link| link.rations.take(now))
+    }
+
+    pub fn has_control(&self) -> bool {
+        !self.control.is_empty()
+    }
+
+    pub fn poll_control(&mut self) -> Option<Outgoing> {
+        let (peer, frames) = self.control.pop_front()?;
+        Some(Outgoing { peer, class: Class::Control, frame_len: frames.len(), frames, omitted: 0 })
+    }
+
+    pub fn queue_burst(&mut self, slot: Slot, queued: Queued) {
+        if let Some(link) = self.links.get_mut(slot) {
+            link.queue.push(queued);
+        }
+    }
+
+    /// The most pressing burst that the pacers allow now.
+    pub fn poll_burst(&mut self, now: Time) -> Option<(Slot, Queued)> {
+        if self.pacer.available(now) < 0 {
+            return None;
+        }
+        let ready = self.fronts().filter(|&(_, _, at)| at <= now);
+        let (slot, ..) = ready.min_by_key(|&(_, priority, _)| priority)?;
+        Some((slot, self.links.get_mut(slot)?.queue.pop()?))
+    }
+
+    /// When [`poll_burst`](Self::poll_burst) next has something.
+    pub fn poll_timeout(&self) -> Time {
+        let first = self.fronts().map(|(_, _, at)| at).min();
+        first.map_or(Time::MAX, |at| at.max(self.pacer.ready_at(0)))
+    }
+
+    /// Counts a burst against its link's limit, and against catch-up's share if it is that.
+    pub fn record_burst(&mut self, now: Time, slot: Slot, priority: Priority, bytes: usize) {
+        if let Some(limit) = self.links.get_mut(slot).and_then(|link| link.limit.as_mut()) {
+            limit.spend(now, bytes);
+        }
+        if priority.is_background() {
+            self.background.spend(now, bytes);
+        }
+    }
+
+    /// Counts IP bytes of any kind against the whole uplink.
+    pub fn record_sent(&mut self, now: Time, bytes: usize) {
+        self.pacer.spend(now, bytes);
+    }
+
+    pub fn forget(&mut self, block: BlockId) {
+        self.links.values_mut().for_each(|link| link.queue.forget(block));
+    }
+
+    /// Holds catch-up back on one link for a while, but never so often that mere headers could stop it.
+    pub fn pause_background(&mut self, now: Time, slot: Slot, pause: Duration) {
+        if let Some(link) = self.links.get_mut(slot)
+            && now >= link.background_at + pause * 3
+        {
+            link.background_at = now + pause;
+        }
+    }
+
+    /// How long the queued parts of live blocks will take, in pieces of this width at this rate.
+    pub fn backlog(&self, width: usize, bits_per_s: u64) -> Duration {
+        let datagrams: usize = self.links.values().map(|link| link.queue.live_datagrams()).sum();
+        let bits = (datagrams * piece_wire_bytes(width) * 8) as u64;
+        Duration::from_micros(bits * 1_000_000 / bits_per_s.max(1))
+    }
+
+    /// The priority at the front of each queue, and when its link may carry that.
+    fn fronts(&self) -> impl Iterator<Item = (Slot, Priority, Time)> {
+        self.links.iter().filter_map(|(slot, link)| {
+            let priority = link.queue.next_priority()?;
+            let mut at = link.limit.as_ref().map_or(Time::ZERO, |limit| limit.ready_at(0));
+            if priority.is_background() {
+                at = at.max(self.background.ready_at(0)).max(link.background_at);
+            }
+            Some((slot, priority, at))
+        })
+    }
+}

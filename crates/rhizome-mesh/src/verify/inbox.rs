@@ -1,0 +1,137 @@
+//! One neighbour's pieces between their arrival and their verification.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use crate::backend::Backend;
+use crate::job::{BlockId, Origin};
+use crate::wire::Binding;
+
+/// With this many unverified pieces of one neighbour, only those that raise the rank of a generation
+/// with a manifest are kept. The block's size bounds those.
+const MAX_PIECES: usize = 1024;
+/// The most frames kept for blocks whose header has not been seen.
+const MAX_EARLY_FRAMES: usize = 256;
+/// How long a piece waits for its manifest, or a frame for its header.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+/// How long pieces that nobody waits for may sit unverified, to share a batch with others.
+const LAZY_FOR: Duration = Duration::from_millis(25);
+/// They go sooner once there are this many batches of them.
+const LAZY_BATCHES: usize = 4;
+
+pub(crate) struct Unverified<B: Backend> {
+    pub origin: Origin,
+    pub binding: Binding,
+    pub piece: B::Piece,
+    pub arrived: Time,
+}
+
+pub(super) struct Inbox<B: Backend> {
+    ready: VecDeque<Unverified<B>>,
+    /// How many pieces at the front of `ready` stand between someone and a piece it waits for.
+    urgent: usize,
+    without_manifest: Vec<Unverified<B>>,
+    /// Whole frames, with their times and heights.
+    without_header: VecDeque<(Time, u64, Vec<u8>)>,
+}
+
+impl<B: Backend> Default for Inbox<B> {
+    fn default() -> Self {
+        Inbox {
+            ready: VecDeque::new(),
+            urgent: 0,
+            without_manifest: Vec::new(),
+            without_header: VecDeque::new(),
+        }
+    }
+}
+
+impl<B: Backend> Inbox<B> {
+    pub fn is_full(&self) -> bool {
+        self.ready.len() + self.without_manifest.len() >= MAX_PIECES
+    }
+
+    pub fn push(&mut self, piece: Unverified<B>, urgent: bool) {
+        self.ready.push_back(piece);
+        if urgent {
+            self.hurry();
+        }
+    }
+
+    /// Has all that is ready verified without waiting for more.
+    pub fn hurry(&mut self) {
+        self.urgent = self.ready.len();
+    }
+
+    /// When a batch should start for this neighbour's sake, if its present run ends at `run_end`.
+    pub fn due_at(&self, batch: usize, run_end: Time) -> Time {
+        let Some(oldest) = self.ready.front() else { return Time::MAX };
+        let enough = if self.urgent > 0 { batch } else { LAZY_BATCHES * batch };
+        if self.ready.len() >= enough {
+            Time::ZERO
+        } else if self.urgent > 0 {
+            run_end.min(oldest.arrived + LAZY_FOR)
+        } else {
+            oldest.arrived + LAZY_FOR
+        }
+    }
+
+    /// Whether to join a batch that starts now. Half a run that is not due is better left to grow.
+    pub fn joins(&self, now: Time, batch: usize, run_end: Time) -> bool {
+        self.due_at(batch, run_end) <= now || self.ready.len() >= batch || now >= run_end
+    }
+
+    pub fn front(&self) -> Option<Origin> {
+        self.ready.front().map(|piece| piece.origin)
+    }
+
+    pub fn pop(&mut self) -> Option<Unverified<B>> {
+        self.urgent = self.urgent.saturating_sub(1);
+        self.ready.pop_front()
+    }
+
+    pub fn await_manifest(&mut self, piece: Unverified<B>) {
+        self.without_manifest.push(piece);
+    }
+
+    /// Takes the pieces that waited for this generation's manifest.
+    pub fn take_waiting(&mut self, block: BlockId, generation: usize) -> Vec<Unverified<B>> {
+        let waits = |origin: Origin| origin.block == block && origin.generation == generation;
+        self.without_manifest.extract_if(.., |piece| waits(piece.origin)).collect()
+    }
+
+    pub fn await_header(&mut self, now: Time, height: u64, frame: &[u8]) {
+        if self.without_header.len() == MAX_EARLY_FRAMES {
+            self.without_header.pop_front();
+        }
+        self.without_header.push_back((now, height, frame.to_vec()));
+    }
+
+    /// Takes the frames that came ahead of this height's header.
+    pub fn take_early_frames(&mut self, height: u64) -> Vec<Vec<u8>> {
+        let (taken, kept): (VecDeque<_>, _) =
+            self.without_header.drain(..).partition(|early| early.1 == height);
+        self.without_header = kept;
+        taken.into_iter().map(|early| early.2).collect()
+    }
+
+    /// Drops what has waited too long, and says which pieces those were.
+    pub fn expire(&mut self, now: Time) -> Vec<Origin> {
+        self.without_header.retain(|early| now - early.0 < MAX_WAIT);
+        let stale = self.without_manifest.extract_if(.., |piece| now - piece.arrived >= MAX_WAIT);
+        stale.map(|piece| piece.origin).collect()
+    }
+
+    pub fn forget(&mut self, block: BlockId) {
+        self.ready.retain(|piece| piece.origin.block != block);
+        self.urgent = self.urgent.min(self.ready.len());
+        self.without_manifest.retain(|piece| piece.origin.block != block);
+    }
+
+    /// Drops everything, and says which pieces those were.
+    pub fn into_origins(self) -> impl Iterator<Item = Origin> {
+        self.ready.into_iter().chain(self.without_manifest).map(|piece| piece.origin)
+    }
+}

@@ -1,0 +1,350 @@
+//! What has arrived and is not yet verified: headers, manifests and pieces.
+//!
+//! Pieces are verified against a homomorphic hash (Krohn, Freedman and Mazières, 2004), many at once
+//! by a random linear combination (Bellare, Garay and Rabin, 1998). A batch has a high fixed cost, so
+//! pieces that nobody waits for sit a while to share one.
+//!
+//! Invariants:
+//! - A sender is in one batch at a time, with at most [`MAX_PER_SENDER`] pieces, and its first bad
+//!   piece cuts it off. So no more than that many of its bad pieces are ever examined.
+//! - A piece is verified only against the manifest that its sender bound it to.
+//! - Leaving does not spare a sender the verification of what it sent.
+
+mod inbox;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rhizome_link::{PeerId, Time};
+
+use self::inbox::Inbox;
+pub(crate) use self::inbox::Unverified;
+use crate::backend::Backend;
+use crate::header::SignedHeader;
+use crate::job::{BlockId, Challenge, LazyGenerators, Origin, Suspect, Task};
+use crate::neighbourhood::Neighbourhood;
+use crate::roster::Roster;
+use crate::slot::{Slot, Slots};
+use crate::transfer::Assembly;
+use crate::transfers::Transfers;
+use crate::trees::Trees;
+use crate::wire::Binding;
+
+/// The most pieces of one sender that may be in a batch.
+const MAX_PER_SENDER: usize = 20;
+/// With this many batches running, pieces wait, and so the next batch is larger and cheaper.
+const MAX_BATCHES: usize = 2;
+/// The most pieces of former neighbours that wait for a batch.
+const MAX_LEFT_BEHIND: usize = 2048;
+/// The most headers, and manifests, of one neighbour that workers verify at once.
+const MAX_HEADERS: usize = 32;
+const MAX_MANIFESTS: usize = 512;
+/// The most producers whose generators are kept decompressed.
+const MAX_GENERATORS: usize = 8;
+
+struct Sender<B: Backend> {
+    inbox: Inbox<B>,
+    binding_key: [u8; 32],
+    /// Pieces come in runs of one generation, so the last binding is nearly always the next.
+    last_binding: Option<(BlockId, usize, Binding)>,
+    /// How many of its manifests workers have.
+    manifests: usize,
+}
+
+pub(crate) struct Verifier<B: Backend> {
+    roster: Arc<Roster>,
+    /// The most pieces of one sender in a batch.
+    batch: usize,
+    senders: Slots<Sender<B>>,
+    /// What neighbours left unverified when they went.
+    left_behind: VecDeque<Unverified<B>>,
+    running: usize,
+    /// How many pieces each sender has in running batches. By roster id, so that a new link changes
+    /// nothing.
+    busy: BTreeMap<PeerId, u32>,
+    /// Headers that workers have, and who sent them.
+    headers: Vec<(PeerId, SignedHeader)>,
+    generators: BTreeMap<PeerId, Arc<LazyGenerators<B>>>,
+    /// For the weights of the linear combinations, which must stay secret.
+    secret_rng: StdRng,
+}
+
+impl<B: Backend> Verifier<B> {
+    pub fn new(roster: Arc<Roster>, batch: usize, secret_rng: StdRng) -> Self {
+        Verifier {
+            roster,
+            batch: batch.clamp(1, MAX_PER_SENDER),
+            senders: Slots::default(),
+            left_behind: VecDeque::new(),
+            running: 0,
+            busy: BTreeMap::new(),
+            headers: Vec::new(),
+            generators: BTreeMap::new(),
+            secret_rng,
+        }
+    }
+
+    pub fn set_roster(&mut self, roster: Arc<Roster>) {
+        let old = std::mem::replace(&mut self.roster, roster);
+        self.generators
+            .retain(|&id, _| old.member(id).generators == self.roster.member(id).generators);
+    }
+
+    pub fn join(&mut self, slot: Slot, binding_key: [u8; 32]) {
+        let sender =
+            Sender { inbox: Inbox::default(), binding_key, last_binding: None, manifests: 0 };
+        self.senders.insert(slot, sender);
+    }
+
+    /// Frees a slot, and gives the pieces that will not be used. They are still verified, or a peer
+    /// could send bad ones, go before they are looked at, and come back with a clean record.
+    pub fn leave(&mut self, slot: Slot) -> Vec<Origin> {
+        let Some(Sender { mut inbox, .. }) = self.senders.remove(slot) else { return Vec::new() };
+        let mut unused = Vec::new();
+        while let Some(mut piece) = inbox.pop() {
+            unused.push(piece.origin);
+            piece.origin.ticket = None;
+            if self.left_behind.len() < MAX_LEFT_BEHIND {
+                self.left_behind.push_back(piece);
+            }
+        }
+        unused.extend(inbox.into_origins());
+        unused
+    }
+
+    pub fn forget(&mut self, block: BlockId) {
+        self.senders.values_mut().for_each(|sender| sender.inbox.forget(block));
+    }
+
+    /// Drops what has waited too long for its header or manifest, and gives the pieces among that.
+    pub fn expire(&mut self, now: Time) -> Vec<Origin> {
+        self.senders.values_mut().flat_map(|sender| sender.inbox.expire(now)).collect()
+    }
+
+    /// Whether a header should go to a worker: none has it, and its sender has room.
+    pub fn begin_header(&mut self, from: PeerId, header: &SignedHeader) -> bool {
+        let is_taken = self.headers.iter().all(|(_, other)| other != header)
+            && self.headers.iter().filter(|(peer, _)| *peer == from).count() < MAX_HEADERS;
+        if is_taken {
+            self.headers.push((from, header.clone()));
+        }
+        is_taken
+    }
+
+    pub fn end_header(&mut self, header: &SignedHeader) {
+        self.headers.retain(|(_, other)| other != header);
+    }
+
+    /// Whether one more of a neighbour's manifests may go to a worker.
+    pub fn begin_manifest(&mut self, slot: Slot) -> bool {
+        let sender = self.senders.get_mut(slot).filter(|sender| sender.manifests < MAX_MANIFESTS);
+        sender.map(|sender| sender.manifests += 1).is_some()
+    }
+
+    pub fn end_manifest(&mut self, slot: Slot) {
+        if let Some(sender) = self.senders.get_mut(slot) {
+            sender.manifests = sender.manifests.saturating_sub(1);
+        }
+    }
+
+    /// Keeps a frame that has overtaken its block's header.
+    pub fn await_header(&mut self, now: Time, slot: Slot, height: u64, frame: &[u8]) {
+        if let Some(sender) = self.senders.get_mut(slot) {
+            sender.inbox.await_header(now, height, frame);
+        }
+    }
+
+    pub fn take_early_frames(&mut self, slot: Slot, height: u64) -> Vec<Vec<u8>> {
+        self.senders.get_mut(slot).map_or(Vec::new(), |it| it.inbox.take_early_frames(height))
+    }
+
+    /// Whether a piece with this binding could be verified, now or when its manifest has come.
+    pub fn admits(
+        &mut self,
+        slot: Slot,
+        block: &Assembly<B>,
+        generation: usize,
+        binding: Binding,
+    ) -> bool {
+        let state = block.generation(generation);
+        // A block that was read from disk, or made here, has no commitments to verify against.
+        let is_verifiable = state.manifest().is_none() || state.commitments().is_some();
+        self.senders.get_mut(slot).is_some_and(|sender| {
+            // A link may be faster than verification. A piece that is needed waits its turn all the
+            // same, because dropping it would only have it sent again into the same queue.
+            let has_room = state.needs_pieces() || !sender.inbox.is_full();
+            is_verifiable && has_room && sender.is_bound(block, generation, binding)
+        })
+    }
+
+    /// Takes in a piece that it [`admits`](Self::admits). It is `urgent` if a peer waits for it.
+    /// Returns whether it is kept: one that raised no rank is not, if the inbox is full.
+    pub fn push(
+        &mut self,
+        slot: Slot,
+        block: &Assembly<B>,
+        piece: Unverified<B>,
+        urgent: bool,
+    ) -> bool {
+        let Some(sender) = self.senders.get_mut(slot) else { return false };
+        if piece.origin.ticket.is_none() && sender.inbox.is_full() {
+            return false;
+        }
+        match block.generation(piece.origin.generation).manifest() {
+            Some(_) => sender.inbox.push(piece, urgent),
+            None => sender.inbox.await_manifest(piece),
+        }
+        true
+    }
+
+    /// Releases the pieces that waited for a manifest. Gives those that were bound to another.
+    pub fn handle_manifest(&mut self, block: &Assembly<B>, generation: usize) -> Vec<Origin> {
+        let mut misbound = Vec::new();
+        for sender in self.senders.values_mut() {
+            for piece in sender.inbox.take_waiting(block.id(), generation) {
+                if sender.is_bound(block, generation, piece.binding) {
+                    sender.inbox.push(piece, true);
+                } else {
+                    misbound.push(piece.origin);
+                }
+            }
+        }
+        misbound
+    }
+
+    /// Has all that is ready verified without waiting for more.
+    pub fn hurry(&mut self) {
+        self.senders.values_mut().for_each(|sender| sender.inbox.hurry());
+    }
+
+    /// When the next batch is due.
+    pub fn poll_timeout(&self, around: &Neighbourhood) -> Time {
+        self.most_pressing(around).map_or(Time::MAX, |(at, _)| at)
+    }
+
+    /// The next batch, if one is due.
+    pub fn poll_batch(
+        &mut self,
+        now: Time,
+        transfers: &Transfers<B>,
+        around: &Neighbourhood,
+    ) -> Option<Task<B>> {
+        let (producer, suspects) = (self.batch_of_neighbours(now, transfers, around))
+            .or_else(|| self.batch_left_behind(transfers, around))?;
+        self.running += 1;
+        for suspect in &suspects {
+            *self.busy.entry(suspect.origin.sender).or_default() += 1;
+        }
+        Some(Task::Verify { challenge: self.challenge(producer, &around.trees), suspects })
+    }
+
+    /// How many of a sender's pieces are being examined.
+    pub fn examining(&self, sender: PeerId) -> u32 {
+        self.busy.get(&sender).copied().unwrap_or(0)
+    }
+
+    /// A batch with these senders' pieces has been verified.
+    pub fn end_batch(&mut self, senders: &[PeerId]) {
+        self.running -= 1;
+        self.busy.retain(|sender, _| !senders.contains(sender));
+    }
+
+    /// What it takes to verify a producer's pieces once.
+    pub fn challenge(&mut self, producer: PeerId, trees: &Trees) -> Challenge<B> {
+        if self.generators.len() >= MAX_GENERATORS && !self.generators.contains_key(&producer) {
+            self.generators.retain(|&producer, _| trees.forest(producer).is_some());
+        }
+        let new = || Arc::new(LazyGenerators::new(Arc::clone(&self.roster), producer));
+        let generators = Arc::clone(self.generators.entry(producer).or_insert_with(new));
+        Challenge { generators, seed: self.secret_rng.random() }
+    }
+
+    /// When the next batch is due, and the height of the piece that makes it so.
+    fn most_pressing(&self, around: &Neighbourhood) -> Option<(Time, u64)> {
+        if self.running >= MAX_BATCHES {
+            return None;
+        }
+        let waiting = self.senders.iter().filter_map(|(slot, Sender { inbox, .. })| {
+            let first = inbox.front().filter(|first| !self.busy.contains_key(&first.sender))?;
+            let run_end = around.neighbours.get(slot)?.run_ends_at;
+            Some((inbox.due_at(self.batch, run_end), first.block.height))
+        });
+        waiting.min()
+    }
+
+    fn batch_of_neighbours(
+        &mut self,
+        now: Time,
+        transfers: &Transfers<B>,
+        around: &Neighbourhood,
+    ) -> Option<(PeerId, Vec<Suspect<B>>)> {
+        let (_, height) = self.most_pressing(around).filter(|&(at, _)| at <= now)?;
+        let producer = transfers.block(height)?.producer();
+        let mut suspects = Vec::new();
+        for (slot, Sender { inbox, .. }) in self.senders.iter_mut() {
+            let Some(neighbour) = around.neighbours.get(slot) else { continue };
+            if self.busy.contains_key(&neighbour.id)
+                || !inbox.joins(now, self.batch, neighbour.run_ends_at)
+            {
+                continue;
+            }
+            let before = suspects.len();
+            while suspects.len() < before + self.batch
+                && let Some(block) = inbox.front().and_then(|it| transfers.block(it.block.height))
+                // One batch is against one producer's generators.
+                && block.producer() == producer
+                && let Some(piece) = inbox.pop()
+            {
+                suspects.extend(suspect(block, piece));
+            }
+        }
+        Some((producer, suspects))
+    }
+
+    fn batch_left_behind(
+        &mut self,
+        transfers: &Transfers<B>,
+        around: &Neighbourhood,
+    ) -> Option<(PeerId, Vec<Suspect<B>>)> {
+        let (sender, block) = loop {
+            let Origin { sender, block, .. } = self.left_behind.front()?.origin;
+            match transfers.find(block) {
+                Some(transfer) if !around.scores.is_cut_off(sender) => {
+                    break (sender, transfer.block());
+                }
+                _ => drop(self.left_behind.pop_front()),
+            }
+        };
+        if self.running >= MAX_BATCHES || self.busy.contains_key(&sender) {
+            return None;
+        }
+        let alike = |next: &mut Unverified<B>| {
+            next.origin.sender == sender && next.origin.block == block.id()
+        };
+        let pieces = std::iter::from_fn(|| self.left_behind.pop_front_if(alike)).take(self.batch);
+        let suspects: Vec<_> = pieces.filter_map(|piece| suspect(block, piece)).collect();
+        Some((block.producer(), suspects))
+    }
+}
+
+impl<B: Backend> Sender<B> {
+    /// Whether a piece's sender meant the manifest that this node has, if it has one yet.
+    fn is_bound(&mut self, block: &Assembly<B>, generation: usize, claimed: Binding) -> bool {
+        let Some(manifest) = block.generation(generation).manifest() else { return true };
+        let binding = match self.last_binding {
+            Some((id, last, binding)) if (id, last) == (block.id(), generation) => binding,
+            _ => manifest.binding(&self.binding_key),
+        };
+        self.last_binding = Some((block.id(), generation, binding));
+        binding == claimed
+    }
+}
+
+fn suspect<B: Backend>(block: &Assembly<B>, unverified: Unverified<B>) -> Option<Suspect<B>> {
+    let Unverified { origin, piece, .. } = unverified;
+    let state = block.generation(origin.generation);
+    let decoded = state.chunk().map(|chunk| (chunk.clone(), state.shape()));
+    Some(Suspect { origin, piece, commitments: Arc::clone(state.commitments()?), decoded })
+}

@@ -1,0 +1,118 @@
+//! The feedback frame: the sender's ranks and requests for one block, a byte to a generation.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+use rhizome_codec::GENERATION_PIECES;
+
+use super::{Malformed, Tag, take};
+
+/// The most generations that one frame covers, so that it fits the smallest MTU.
+pub const MAX_REPORTS: usize = 1024;
+
+/// Followed by a count, repeats the byte before it. No rank is this high.
+const REPEAT: u8 = RankReport::RANK;
+const BACKLOG_UNIT: Duration = Duration::from_millis(4);
+
+/// What a node has of one generation, and whether it wants more from the node that it tells.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RankReport(u8);
+
+impl RankReport {
+    const RANK: u8 = 0x3f;
+    const MANIFEST: u8 = 0x40;
+    const REQUESTED: u8 = 0x80;
+
+    /// Packs the three facts.
+    pub fn new(rank: usize, has_manifest: bool, requested: bool) -> RankReport {
+        let manifest = if has_manifest { Self::MANIFEST } else { 0 };
+        RankReport(rank.min(GENERATION_PIECES) as u8 | manifest).requesting(requested)
+    }
+
+    /// The same, with or without a request.
+    pub fn requesting(self, requested: bool) -> RankReport {
+        RankReport(self.0 & !Self::REQUESTED | if requested { Self::REQUESTED } else { 0 })
+    }
+
+    /// Its rank, counting pieces that it has yet to verify.
+    pub fn rank(self) -> usize {
+        (self.0 & Self::RANK).into()
+    }
+
+    /// Whether it has the generation's manifest.
+    pub fn has_manifest(self) -> bool {
+        self.0 & Self::MANIFEST != 0
+    }
+
+    /// Whether it requests this generation from the node that it tells.
+    pub fn is_requested(self) -> bool {
+        self.0 & Self::REQUESTED != 0
+    }
+
+    /// Whether it lacks nothing of a generation of this many pieces.
+    pub fn is_complete(self, pieces: usize) -> bool {
+        self.has_manifest() && self.rank() >= pieces
+    }
+}
+
+/// A node's state for a run of one block's generations.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Feedback {
+    /// The block's height.
+    pub height: u64,
+    /// The header that the sender holds for it.
+    pub tag: Tag,
+    /// The low bits of a packet number of the receiver's. Each packet up to it is either counted
+    /// in these ranks or lost.
+    pub through: u32,
+    /// How long the sender's uplink needs for what is already requested from it.
+    pub backlog: Duration,
+    /// The first generation covered.
+    pub first: u16,
+    /// One entry for each generation from there on.
+    pub reports: Vec<RankReport>,
+}
+
+impl Feedback {
+    /// The generations that it covers.
+    pub fn generations(&self) -> Range<usize> {
+        usize::from(self.first)..usize::from(self.first) + self.reports.len()
+    }
+
+    pub(super) fn parse(rest: &mut &[u8]) -> Result<Feedback, Malformed> {
+        let mut feedback = Feedback {
+            height: rest.try_get_u64()?,
+            tag: take(rest)?,
+            through: rest.try_get_u32()?,
+            backlog: BACKLOG_UNIT * u32::from(rest.try_get_u8()?),
+            first: rest.try_get_u16()?,
+            reports: Vec::with_capacity(256),
+        };
+        while let Ok(byte) = rest.try_get_u8() {
+            let (report, count) = match byte {
+                REPEAT => (*feedback.reports.last().ok_or(Malformed)?, rest.try_get_u8()?.into()),
+                _ => (RankReport(byte), 1),
+            };
+            if report.rank() > GENERATION_PIECES || feedback.reports.len() + count > MAX_REPORTS {
+                return Err(Malformed);
+            }
+            feedback.reports.extend(std::iter::repeat_n(report, count));
+        }
+        Ok(feedback)
+    }
+
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        out.put_u64(self.height);
+        out.put_slice(&self.tag);
+        out.put_u32(self.through);
+        out.put_u8((self.backlog.as_micros() / BACKLOG_UNIT.as_micros()).min(255) as u8);
+        out.put_u16(self.first);
+        for run in self.reports.chunk_by(|a, b| a == b).flat_map(|run| run.chunks(256)) {
+            match run.len() {
+                len @ ..=3 => out.extend(std::iter::repeat_n(run[0].0, len)),
+                len => out.extend([run[0].0, REPEAT, (len - 1) as u8]),
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The inventory frame: which heights a node knows of, so that others can tell what they missed.
+
+use bytes::{Buf, BufMut};
+
+use super::Malformed;
+
+/// The most heights that one frame names.
+pub const MAX_HEIGHTS: usize = 280;
+/// The most bytes of runs in a frame, which must fit the smallest MTU.
+const MAX_RUN_BYTES: usize = 1099;
+
+/// Heights that a node has signed headers for. It is a hint: only a header proves a height.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Inventory {
+    /// The sender has compared notes with its neighbours since it started.
+    pub synced: bool,
+    /// Each height, newest first, and whether the sender holds the whole block.
+    pub heights: Vec<(u64, bool)>,
+}
+
+impl Inventory {
+    pub(super) fn parse(rest: &mut &[u8]) -> Result<Inventory, Malformed> {
+        let synced = rest.try_get_u8()? & 1 == 1;
+        let mut heights = Vec::new();
+        let mut above = 0u64;
+        while !rest.is_empty() {
+            let run = rest.try_get_u8()?;
+            let width = usize::from(rest.try_get_u8()?);
+            if !(1..=8).contains(&width) {
+                return Err(Malformed);
+            }
+            let mut height = above.wrapping_sub(rest.try_get_uint(width)?);
+            for _ in 0..=run & 0x7f {
+                if height == 0 || (above != 0 && height >= above) || heights.len() == MAX_HEIGHTS {
+                    return Err(Malformed);
+                }
+                heights.push((height, run & 0x80 != 0));
+                (above, height) = (height, height - 1);
+            }
+        }
+        Ok(Inventory { synced, heights })
+    }
+
+    /// The oldest heights are left out unless they [fit](Self::fit).
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        out.put_u8(self.synced.into());
+        let limit = out.len() + MAX_RUN_BYTES;
+        for (head, width, step) in runs(&self.heights) {
+            if out.len() + 2 + width > limit {
+                break;
+            }
+            out.put_u8(head);
+            out.put_u8(width as u8);
+            out.put_uint(step, width);
+        }
+    }
+
+    /// Whether one frame has room for all these heights.
+    pub(crate) fn fit(heights: &[(u64, bool)]) -> bool {
+        runs(heights).map(|(_, width, _)| 2 + width).sum::<usize>() <= MAX_RUN_BYTES
+    }
+
+    /// Whether the sender holds the whole block at this height.
+    pub fn holds(&self, height: u64) -> bool {
+        self.heights.binary_search_by(|entry| height.cmp(&entry.0)).is_ok_and(|i| self.heights[i].1)
+    }
+}
+
+/// For each run of consecutive heights: its first byte, and the width and value of its distance
+/// below the run before.
+fn runs(heights: &[(u64, bool)]) -> impl Iterator<Item = (u8, usize, u64)> {
+    let runs = heights.chunk_by(|a, b| a.0 - 1 == b.0 && a.1 == b.1);
+    runs.flat_map(|run| run.chunks(128)).scan(0u64, |above, run| {
+        let (newest, held) = run[0];
+        let step = std::mem::replace(above, run[run.len() - 1].0).wrapping_sub(newest);
+        let width = (step.max(1).ilog2() / 8 + 1) as usize;
+        Some(((run.len() - 1) as u8 | u8::from(held) << 7, width, step))
+    })
+}
