@@ -39,6 +39,8 @@ impl Trapdoor {
             stream.fill(&mut wide);
             Limbs::from_scalar(&(Scalar::from_bytes_mod_order_wide(&wide) * half))
         });
+        // This builds the table now, so that the first block does not wait for it.
+        encode_doubled_multiples(&[]);
         Self { halved: halved.collect() }
     }
 
@@ -56,15 +58,23 @@ impl Trapdoor {
     /// If the source is wider than the trapdoor.
     pub fn commit(&self, source: &Source) -> Vec<u8> {
         assert!(source.width() <= self.halved.len(), "one logarithm for each element");
-        let half_commitment = |row: &[Element]| {
+        let half_logarithm = |row: &[Element]| {
             let terms = self.halved.iter().copied().zip(row.iter().map(Limbs::from_element));
-            RistrettoPoint::mul_base(&inner_product(terms).to_scalar())
+            inner_product(terms).to_scalar()
         };
-        let halves: Vec<_> = source.rows().map(half_commitment).collect();
-        // One field inversion for the whole generation, in place of a square root for each point.
-        let compressed = RistrettoPoint::double_and_compress_batch(&halves);
-        compressed.iter().flat_map(CompressedRistretto::to_bytes).collect()
+        encode_doubled_multiples(&source.rows().map(half_logarithm).collect::<Vec<_>>())
     }
+}
+
+/// The encoding of `2 k B` for each scalar `k`. Doubles take one field inversion for all, in place
+/// of a square root for each.
+fn encode_doubled_multiples(scalars: &[Scalar]) -> Vec<u8> {
+    let with_dalek = || {
+        let halves: Vec<_> = scalars.iter().map(RistrettoPoint::mul_base).collect();
+        let compressed = RistrettoPoint::double_and_compress_batch(&halves);
+        compressed.iter().map(CompressedRistretto::to_bytes).collect()
+    };
+    curve::encode_doubled_multiples(scalars).unwrap_or_else(with_dalek).into_flattened()
 }
 
 impl fmt::Debug for Trapdoor {

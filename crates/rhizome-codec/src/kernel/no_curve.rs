@@ -1,5 +1,7 @@
 //! Off x86-64 these types have no values, and dalek does all the curve arithmetic.
 
+use curve25519_dalek::Scalar;
+
 use crate::field::Element;
 use crate::{GENERATION_PIECES, POINT_BYTES};
 
@@ -26,4 +28,8 @@ impl Generators {
     ) -> Option<bool> {
         match *self {}
     }
+}
+
+pub(crate) fn encode_doubled_multiples(_: &[Scalar]) -> Option<Vec<[u8; POINT_BYTES]>> {
+    None
 }

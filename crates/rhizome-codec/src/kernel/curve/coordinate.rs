@@ -44,6 +44,17 @@ impl<V: Lanes> Coordinate<V> {
         (number, same_limbs(number.canonical(), read))
     }
 
+    /// Each lane's number below p, little-endian. Lanes that `V` does not have are zero.
+    #[inline(always)]
+    pub(super) fn to_bytes(self) -> [[u8; 32]; MAX_LANES] {
+        let mut limbs = [[0; MAX_LANES]; 5];
+        self.canonical().iter().zip(&mut limbs).for_each(|(limb, lanes)| limb.store(lanes));
+        std::array::from_fn(|lane| {
+            let [a, b, c, d, e] = limbs.map(|limb| limb[lane]);
+            field::to_bytes(&[a | b << 51, b >> 13 | c << 38, c >> 26 | d << 25, d >> 39 | e << 12])
+        })
+    }
+
     #[inline(always)]
     pub(super) fn add(mut self, other: Self) -> Self {
         unroll!(i in limbs { self.0[i] = self.0[i].add(other.0[i]) });
@@ -186,6 +197,16 @@ impl Triple {
         } });
         let limbs = limbs.as_chunks().0;
         [Coordinate(limbs[0]), Coordinate(limbs[1]), Coordinate(limbs[2])]
+    }
+
+    #[inline(always)]
+    pub(super) fn in_every_lane<V: Lanes>(&self) -> [Coordinate<V>; 3] {
+        let limbs = self.0.as_chunks().0;
+        [
+            Coordinate::constant(limbs[0]),
+            Coordinate::constant(limbs[1]),
+            Coordinate::constant(limbs[2]),
+        ]
     }
 
     #[inline(always)]

@@ -30,6 +30,10 @@ pub(super) const ROOT_OF_MINUS_ONE: [u64; 5] = [
     0x2_b832_4804_fc1d,
 ];
 
+/// 1 / √(−1 − d), as RFC 9496 gives it.
+const INVERSE_ROOT_OF_A_MINUS_D: [u64; 5] =
+    [0xfdaa_805d_40ea, 0x2_eb48_2e57_d339, 0x761_0274_bc58, 0x6_510b_613d_c8ff, 0x7_86c8_905c_faff];
+
 /// One point at rest: x, y and x y.
 #[derive(Clone, Copy)]
 pub(super) struct Affine(pub(super) Triple);
@@ -148,20 +152,67 @@ impl<V: Lanes> Point<V> {
     }
 }
 
-/// Divides each point by its z, with one inversion for all.
+/// Divides each point by its z.
 pub(super) fn normalise<V: Lanes>(points: &mut [Point<V>]) {
+    let scales = invert_each(points.iter().map(|point| point.z).collect());
     compiled_for!(V, {
-        let (mut before, mut product) = (Vec::with_capacity(points.len()), Coordinate::one());
-        for point in &*points {
-            before.push(product);
-            product = product.mul(point.z);
-        }
-        let mut inverse = product.invert();
-        for (point, before) in points.iter_mut().zip(before).rev() {
-            let (scale, Point { x, y, z, t }) = (inverse.mul(before), *point);
+        for (point, scale) in points.iter_mut().zip(scales) {
+            let Point { x, y, t, .. } = *point;
             *point =
                 Point { x: x.mul(scale), y: y.mul(scale), z: Coordinate::one(), t: t.mul(scale) };
-            inverse = inverse.mul(z);
         }
+    })
+}
+
+/// The ristretto255 encoding of twice each point, lane after lane, in constant time.
+///
+/// Encoding needs a square root, but that of a double is a rational function of its half (Hamburg,
+/// "Decaf"), so one inversion serves all the points. With the double written as (e / f, g / h), the
+/// steps are those of RFC 9496, section 4.3.2.
+pub(super) fn double_and_encode<V: Lanes>(points: &[Point<V>]) -> Vec<[u8; POINT_BYTES]> {
+    compiled_for!(V, {
+        let (zero, i) = (Coordinate::zero(), Coordinate::constant(ROOT_OF_MINUS_ONE));
+        let (mut doubles, mut denominators) = (Vec::new(), Vec::new());
+        for &Point { x, y, z, t } in points {
+            let (zz, dtt) = (z.square(), t.square().mul(Coordinate::constant(D)));
+            let (e, f, g, h) =
+                (x.mul(y.add(y)), zz.add(dtt), y.square().add(x.square()), zz.sub(dtt));
+            let (t, z) = (e.mul(g), f.mul(h));
+            // Only the identity has t = 0, which would spoil the inversion for the others.
+            let is_identity = t.equals(zero);
+            denominators.push(t.mul(z).replace(is_identity, Coordinate::one()));
+            doubles.push(([e, f, g, h, t, z], is_identity));
+        }
+
+        let mut encoded = Vec::with_capacity(points.len() * V::COUNT);
+        for (double, inverse) in doubles.into_iter().zip(invert_each(denominators)) {
+            let ([e, f, g, h, t, z], is_identity) = double;
+            let (z_inverse, t_inverse) = (t.mul(inverse), z.mul(inverse));
+            let rotate = t.mul(z_inverse).is_negative();
+            let (e, g) = (e.replace(rotate, g), g.replace(rotate, zero.sub(e)));
+            let h = h.replace(rotate, f.mul(i));
+            let scale = Coordinate::constant(INVERSE_ROOT_OF_A_MINUS_D).replace(rotate, i);
+            let g = g.replace(h.mul(e).mul(z_inverse).is_negative(), zero.sub(g));
+            let s = h.sub(g).mul(scale).mul(g.mul(t_inverse));
+            let s = s.replace(s.is_negative(), zero.sub(s)).replace(is_identity, zero);
+            encoded.extend(&s.to_bytes()[..V::COUNT]);
+        }
+        encoded
+    })
+}
+
+/// Montgomery's trick: one inversion for all. No lane of any may be zero.
+fn invert_each<V: Lanes>(mut numbers: Vec<Coordinate<V>>) -> Vec<Coordinate<V>> {
+    compiled_for!(V, {
+        let (mut before, mut product) = (Vec::with_capacity(numbers.len()), Coordinate::one());
+        for &number in &numbers {
+            before.push(product);
+            product = product.mul(number);
+        }
+        let mut inverse = product.invert();
+        for (number, before) in numbers.iter_mut().zip(before).rev() {
+            (*number, inverse) = (inverse.mul(before), inverse.mul(*number));
+        }
+        numbers
     })
 }

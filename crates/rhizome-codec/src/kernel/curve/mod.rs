@@ -1,7 +1,8 @@
-//! The check's curve arithmetic, with a different point in each lane of a vector.
+//! Curve arithmetic, with a different point in each lane of a vector.
 //!
-//! It takes variable time and is for public data only. dalek does the same work on other processors,
-//! and has the last word whenever this code refuses a point or a piece.
+//! The check takes variable time and is for public data only; the producer's multiples of the base
+//! point take constant time. dalek does the same work on other processors, and has
+//! the last word whenever this code refuses a point or a piece.
 
 /// Uses instructions in an implementation of [`Lanes`].
 macro_rules! detected {
@@ -40,6 +41,8 @@ macro_rules! with_lanes {
 
 mod avx2;
 #[forbid(unsafe_code)]
+mod base;
+#[forbid(unsafe_code)]
 mod coordinate;
 #[forbid(unsafe_code)]
 mod edwards;
@@ -52,6 +55,9 @@ mod sums;
 mod tests;
 
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+use std::sync::OnceLock;
+
+use curve25519_dalek::Scalar;
 
 use super::{Instructions, Kernel};
 use crate::field::Element;
@@ -96,6 +102,13 @@ impl Generators {
         let terms = terms.iter().flat_map(|(points, by)| points.0.iter().zip(by.iter().copied()));
         with_lanes!(V => sums::are_equal::<V>(&self.0, row, &terms.collect::<Vec<_>>()))
     }
+}
+
+/// The encoding of `2 k B` for each scalar `k`, in time independent of the scalars. Nothing if this
+/// thread uses the portable kernel. The first call builds a table, which takes a few milliseconds.
+pub(crate) fn encode_doubled_multiples(scalars: &[Scalar]) -> Option<Vec<[u8; POINT_BYTES]>> {
+    static TABLE: OnceLock<base::Table> = OnceLock::new();
+    with_lanes!(V => TABLE.get_or_init(base::Table::new::<V>).encode_doubles::<V>(scalars))
 }
 
 #[inline(always)]

@@ -254,3 +254,22 @@ fn a_sum_that_is_no_point_never_passes() {
         assert_eq!(tables(&decoded(&[BASE])).vartime_equals(&[], &terms), Some(false));
     });
 }
+
+#[test]
+fn multiples_of_the_base_point_are_encoded_as_dalek_encodes_them() {
+    with_each_kernel(|rng| {
+        // Zero is what a piece of padding commits to. The powers put every digit in every window.
+        let mut scalars = vec![Scalar::ZERO, -Scalar::ONE, Scalar::ZERO];
+        let powers = std::iter::successors(Some(Scalar::ONE), |k| Some(k * Scalar::from(32_u8)));
+        scalars.extend(powers.take(51).flat_map(|k| (1..32_u8).map(move |w| k * Scalar::from(w))));
+        scalars.extend((0..500).map(|_| Scalar::from_bytes_mod_order(rng.random())));
+        let table = with_lanes!(V => base::Table::new::<V>()).unwrap();
+        let mut rest = scalars.as_slice();
+        while !rest.is_empty() {
+            let batch = rest.split_off(..rng.random_range(1..=32).min(rest.len())).unwrap();
+            let expected = batch.iter().map(|k| (BASE * (k + k)).compress().to_bytes());
+            let encoded = with_lanes!(V => table.encode_doubles::<V>(batch));
+            assert_eq!(encoded, Some(expected.collect()));
+        }
+    });
+}
