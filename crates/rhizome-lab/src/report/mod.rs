@@ -266,6 +266,7 @@ impl Report {
             "hostile": self.hostile,
             "blocks": self.blocks,
             "latency_ms": latency,
+            "missing": self.missing,
             "received_ratio": spread(self.received_ratio),
             "sent_ratio": spread(self.sent_ratio),
             "mixed_before_decode": self.mixed_before_decode,
