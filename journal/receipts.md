@@ -18,12 +18,12 @@ Three signals could have served. Only the last was built.
 - **Statuses** say that a neighbour has full rank, which is before the hash and the sync.
 - **Holdings** are sent after the sync, but up to 300 ms after, and name only a height. A neighbour may hold another block
   there, if two producers share heights or one has lost its disk.
-- **A receipt** names the header's digest and is sent the moment that the disk answers. The producer also asks every
+- **A receipt** names the block's hash ([at first the header's digest](starvation.md#five-fault-mixes)) and is sent the moment that the disk answers. The producer also asks every
   50 ms, which covers loss, a neighbour that came later and a block that is put again after a restart, with no state at the neighbour.
 
 ## Waiting
 
-The wait begins once the block is on its way, and nothing in spreading looks at it. It holds a height, a digest and a few ids. The
+The wait begins once the block is on its way, and nothing in spreading looks at it. It holds a height, a hash and a few ids. The
 caller gives up the block's bytes, its room for uploads and its turn first, so 256 heights can wait at once. After 10 s
 the answer is 503 `unconfirmed`. That is not a refusal: the height is taken and the block may be delivered.
 

@@ -1,8 +1,6 @@
 //! All that a node knows of its neighbours regardless of any block. Every decision about a block
 //! reads it, and none changes it.
 
-use std::time::Duration;
-
 use rhizome_link::{LinkStats, PeerId, Time};
 
 use crate::config::Tuning;
@@ -13,9 +11,6 @@ use crate::score::Scores;
 use crate::slot::Slot;
 use crate::time::in_ms;
 use crate::trees::Trees;
-
-/// A neighbour that leaves after this much silence has failed, rather than made room for another.
-const DEAD_AFTER: Duration = Duration::from_millis(700);
 
 pub(crate) struct Neighbourhood {
     pub me: PeerId,
@@ -48,8 +43,7 @@ impl Neighbourhood {
     /// Frees a slot. Returns whether the neighbour has failed: it fell silent, or was thrown out. A
     /// penalty is no sign of that, since it may date from a pause that is long over.
     pub fn leave(&mut self, now: Time, slot: Slot) -> bool {
-        let is_dead =
-            self.neighbours.get(slot).is_some_and(|it| now - it.link.last_heard > DEAD_AFTER);
+        let is_dead = self.neighbours.get(slot).is_some_and(|it| it.is_silent(now));
         let failed = self.scores.leave(slot) || is_dead;
         self.neighbours.leave(now, slot, failed);
         self.trees.reset(now, slot);

@@ -23,6 +23,8 @@ const RUN_SLACK: Duration = Duration::from_micros(300);
 const MAX_AGE: Duration = Duration::from_millis(200);
 /// Until this long after a neighbour has left, its pieces may still be on their way.
 const DRAIN_TIME: Duration = Duration::from_millis(500);
+/// A neighbour that has been silent for this long has most likely failed.
+const SILENT_AFTER: Duration = Duration::from_millis(700);
 /// The most departed neighbours that are remembered for that.
 const MAX_DEPARTED: usize = 3;
 
@@ -48,6 +50,11 @@ pub(crate) struct Neighbour {
 }
 
 impl Neighbour {
+    /// Whether it has been silent for longer than loss explains. The link takes longer to time out.
+    pub fn is_silent(&self, now: Time) -> bool {
+        now - self.link.last_heard > SILENT_AFTER
+    }
+
     pub fn one_way(&self) -> Duration {
         self.link.min_rtt / 2
     }

@@ -73,8 +73,8 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ("advert", Frame::Advert(Box::new(advert))),
         ("holdings", Frame::Inventory(Inventory { synced: true, heights })),
         ("ask", Frame::HeaderRequest(vec![7, 2])),
-        ("receipt", Frame::Receipt(Receipt { height, digest: [5; 32] })),
-        ("wanted", Frame::ReceiptRequest(Receipt { height, digest: [5; 32] })),
+        ("receipt", Frame::Receipt(Receipt { height, hash: [5; 32] })),
+        ("wanted", Frame::ReceiptRequest(Receipt { height, hash: [5; 32] })),
     ];
     let written = frames.map(|(name, frame)| {
         let bytes = frame.to_vec();

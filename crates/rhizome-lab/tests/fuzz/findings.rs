@@ -508,3 +508,37 @@ fn a_cut_off_counts_every_piece_of_the_failed_check() {
         assert_eq!(world.nodes[1].cut_offs[0].bad_pieces, examined, "of {sent} sent");
     }
 }
+
+/// The neighbour may have restarted, and have twelve others by now.
+#[test]
+fn a_neighbour_that_has_fallen_silent_gets_no_pieces_until_it_asks() {
+    let mut world = World::<Hollow>::new(128);
+    world.run(3000);
+    world.nodes[0].deaf = true;
+    world.run(900);
+    world.publish(0, 1, MIB);
+    world.run(100);
+    assert_eq!(world.nodes[0].mesh.counters().pieces_produced, 0);
+    world.nodes[0].deaf = false;
+    assert!(world.run_until(200, |world| world.nodes[1].delivered.contains_key(&1)));
+}
+
+/// A producer signs the same bytes afresh after losing its disk, and is then given an older disk.
+#[test]
+fn a_copy_counts_under_whichever_header_the_producer_gave_the_same_bytes() {
+    let mut world = World::<Hollow>::new(128);
+    world.run(3000);
+    let (header, bytes) = draft::<Hollow>(0, 1, 1000);
+    let other = (header.sign::<Hollow>(&IDENTITIES[0]), bytes);
+    world.nodes[0].deaf = true;
+    world.send(0, 1, &frames::live_header(&other.0));
+    push(&mut world, 1, &other);
+    assert!(world.run_until(100, |world| world.nodes[1].delivered.contains_key(&1)));
+    world.publish(0, 1, 1000);
+    assert_ne!(world.blocks[0].0.digest(), other.0.digest());
+
+    world.nodes[0].deaf = false;
+    world.nodes[0].mesh.confirm(world.now, 1);
+    world.run(10_100);
+    assert_eq!(world.nodes[0].mesh.poll_confirmation().map(|it| it.copies), Some(1));
+}

@@ -52,3 +52,22 @@ fn a_neighbour_that_has_been_sent_far_too_much_is_rationed_and_not_refused() {
     let ration = pieces_in(20);
     assert!((in_a_block..4 * in_a_block).contains(&ration), "{ration} pieces in 20 s");
 }
+
+#[test]
+fn requests_do_not_fall_into_step_with_a_periodic_outage() {
+    for phase in (0..200).step_by(20) {
+        let mut world = World::<Hollow>::new(128);
+        world.publish(0, 1, 1);
+        world.run(8000);
+        // Node 1 gets no pieces for a while, so that it asks only now and then.
+        world.loses_payloads = true;
+        world.publish(0, 2, 30_000);
+        world.run(1000);
+        world.loses_payloads = false;
+        for ms in 0..2000 {
+            world.nodes[1].deaf = (ms + phase) % 200 < 60;
+            world.run(1);
+        }
+        assert!(world.nodes[1].delivered.contains_key(&2), "at a phase of {phase} ms");
+    }
+}

@@ -84,6 +84,8 @@ pub struct World<B: LabBackend> {
     pub roster: Arc<Roster>,
     pub publish_quorum: usize,
     pub tuning: Tuning,
+    /// Honest nodes' pieces and manifests are lost, if the backend leaves their payloads out.
+    pub loses_payloads: bool,
     retain_blocks: usize,
     starts: u8,
 }
@@ -100,6 +102,7 @@ impl<B: LabBackend> World<B> {
             roster: ROSTER.clone(),
             publish_quorum: 0,
             tuning: Tuning::default(),
+            loses_payloads: false,
             retain_blocks,
             starts: 0,
         };
@@ -253,7 +256,8 @@ impl<B: LabBackend> World<B> {
         assert!(this.jobs.len() < MAX_JOBS, "jobs pile up");
         while let Some(transmit) = self.nodes[node].mesh.poll_transmit(now, &mut out) {
             assert!(transmit.segment_size + transmit.omitted + 48 <= MTU, "a datagram is too long");
-            for datagram in out.chunks_mut(transmit.segment_size) {
+            let is_lost = self.loses_payloads && transmit.omitted > 0;
+            for datagram in out.chunks_mut(transmit.segment_size).filter(|_| !is_lost) {
                 self.deliver(node, transmit.to, datagram);
             }
             busy = true;

@@ -29,6 +29,12 @@ const ONCE_FAILED: &[u64] = &[
     277, 298,
     // The checker blamed a restarted producer for not signing while a partition denied it a quorum.
     632, 790, 984,
+    // Receipts named a header, and a producer had signed the same bytes under two.
+    810738,
+    // Neighbours from before a node's restart served its old standing orders, beside its new twelve.
+    820923, 823077, 823164,
+    // Requests every 200 ms always met the same periodic outage, until the supplier refused them.
+    823190,
 ];
 
 fn assert_all_hold(edition: Edition, seeds: impl IntoIterator<Item = u64>) {

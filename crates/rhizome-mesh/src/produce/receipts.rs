@@ -26,7 +26,7 @@ const SETTLE_AFTER: Duration = Duration::from_millis(1500);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
 struct Wait {
-    digest: [u8; 32],
+    hash: [u8; 32],
     since: Time,
     asked_at: Time,
     holders: Vec<PeerId>,
@@ -45,8 +45,7 @@ impl Receipts {
         match header {
             _ if self.waiting.contains_key(&height) => {}
             Some(header) if wanted > 0 && self.waiting.len() < MAX_WAITING => {
-                let wait =
-                    Wait { digest: *header.digest(), since: now, asked_at: now, holders: vec![] };
+                let wait = Wait { hash: header.hash(), since: now, asked_at: now, holders: vec![] };
                 self.waiting.insert(height, wait);
             }
             _ => self.ended.push_back(Confirmation { height, copies: 0, needed: wanted }),
@@ -66,7 +65,7 @@ impl Receipts {
         neighbours: &Neighbours,
     ) {
         if let Some(wait) = self.waiting.get_mut(&receipt.height)
-            && wait.digest == receipt.digest
+            && wait.hash == receipt.hash
             && !wait.holders.contains(&from)
         {
             wait.holders.push(from);
@@ -87,7 +86,7 @@ impl Receipts {
         waits.sort_by_key(|(_, wait)| wait.asked_at);
         for (&height, wait) in waits.into_iter().take(MAX_ASKED_AT_ONCE) {
             wait.asked_at = now;
-            let request = Frame::ReceiptRequest(Receipt { height, digest: wait.digest });
+            let request = Frame::ReceiptRequest(Receipt { height, hash: wait.hash });
             for (_, silent) in neighbours.iter().filter(|(_, it)| !wait.holders.contains(&it.id)) {
                 uplink.queue_control(silent.id, &request);
             }

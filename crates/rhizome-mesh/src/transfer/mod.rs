@@ -24,7 +24,7 @@ mod view;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rand::Rng;
+use rand::{Rng, RngExt};
 use rhizome_link::{PeerId, Time};
 
 use self::assembly::{Arrival, Change};
@@ -49,7 +49,7 @@ use crate::time::ms;
 use crate::uplink::{Outgoing, Priority, Queued, Uplink};
 use crate::wire::{Feedback, Frame, PieceHead, RankReport};
 
-/// How often a peer gets feedback that it has no present use for.
+/// How often, on average, a peer gets feedback that it has no present use for.
 const SLOW_FEEDBACK: Duration = Duration::from_millis(200);
 /// A block that has got nowhere for this long is reported on that slowly.
 const QUIET_AFTER: Duration = Duration::from_millis(800);
@@ -177,7 +177,10 @@ impl<B: Backend> Transfer<B> {
         let excluded = self.excluded(now);
         self.download
             .subscribe(&View::new(now, &self.assembly, &self.availability, around), excluded);
-        for slot in self.peers().iter().filter(|_| is_new) {
+        // A subscriber that has fallen silent may have restarted and found a full set of other
+        // neighbours, so it gets nothing until it asks.
+        let is_heard = |slot| around.neighbours.get(slot).is_some_and(|it| !it.is_silent(now));
+        for slot in self.peers().iter().filter(|&slot| is_new && is_heard(slot)) {
             for generation in 0..self.assembly.generations().len() {
                 let view = self.view(now, around);
                 if !view.peers.has_answered(slot)
@@ -521,6 +524,7 @@ impl<B: Backend> Transfer<B> {
         backlog: Duration,
         around: &Neighbourhood,
         uplink: &mut Uplink,
+        rng: &mut impl Rng,
     ) {
         if self.assembly.stage() == Stage::Saving {
             return;
@@ -546,7 +550,8 @@ impl<B: Backend> Transfer<B> {
             let has_use = self.download.has_requests_with(slot) || view.is_live() || !has_answered;
             let period = match has_use && now - block.progress_at() <= QUIET_AFTER {
                 true => ms(around.tuning.feedback_ms),
-                false => SLOW_FEEDBACK,
+                // At a fixed period, every request could meet the same periodic outage.
+                false => SLOW_FEEDBACK.mul_f32(rng.random_range(0.5..1.5)),
             };
             let goes_on = block.lacking() > 0 || holds_back || needs_header;
             self.download.feedback().record_sent(now, slot, goes_on.then_some(period));

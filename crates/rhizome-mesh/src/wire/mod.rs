@@ -87,13 +87,14 @@ pub enum Frame<'a> {
     ReceiptRequest(Receipt),
 }
 
-/// Names one block. Its height would not, since a producer may have signed two.
+/// Names one block. Its height would not, since a producer may have signed two. Nor would its
+/// header: a producer that has lost its disk may have signed the same bytes under two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Receipt {
     /// The block's height.
     pub height: u64,
-    /// The digest of its header.
-    pub digest: [u8; 32],
+    /// The hash of its bytes.
+    pub hash: [u8; 32],
 }
 
 /// What a receiver needs in order to place a piece.
@@ -152,7 +153,7 @@ impl<'a> Frame<'a> {
                 Frame::HeaderRequest(std::iter::from_fn(|| rest.try_get_u64().ok()).collect())
             }
             kind @ (RECEIPT | RECEIPT_REQUEST) => {
-                let receipt = Receipt { height: rest.try_get_u64()?, digest: take(rest)? };
+                let receipt = Receipt { height: rest.try_get_u64()?, hash: take(rest)? };
                 if kind == RECEIPT {
                     Frame::Receipt(receipt)
                 } else {
@@ -210,7 +211,7 @@ impl<'a> Frame<'a> {
                     RECEIPT_REQUEST
                 });
                 out.put_u64(receipt.height);
-                out.put_slice(&receipt.digest);
+                out.put_slice(&receipt.hash);
             }
             Frame::HeaderRequest(heights) => {
                 out.put_u8(HEADER_REQUEST);
