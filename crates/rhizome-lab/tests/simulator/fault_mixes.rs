@@ -8,7 +8,7 @@ use rhizome_lab::map::Map;
 use rhizome_lab::plan::Plan;
 use rhizome_lab::sim::{Arithmetic, Edition, fault_mix};
 
-use crate::play;
+use crate::{assert_none_breaks, play};
 
 const EDITIONS: [Edition; 2] = [Edition::First, Edition::Second];
 
@@ -37,13 +37,10 @@ const ONCE_FAILED: &[u64] = &[
     823190,
 ];
 
-fn assert_all_hold(edition: Edition, seeds: impl IntoIterator<Item = u64>) {
-    let breaches = |seed| {
+fn assert_all_hold(edition: Edition, seeds: impl IntoIterator<Item = u64, IntoIter: Send>) {
+    assert_none_breaks(seeds, |&seed| {
         check::judge(play(&fault_mix(edition, seed), Arithmetic::Full, 1).records).breaches()
-    };
-    let mut broken: Vec<_> = seeds.into_iter().map(|seed| (seed, breaches(seed))).collect();
-    broken.retain(|(_, breaches)| !breaches.is_empty());
-    assert!(broken.is_empty(), "{broken:#?}");
+    });
 }
 
 #[test]

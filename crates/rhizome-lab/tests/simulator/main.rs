@@ -6,9 +6,14 @@ mod fault_mixes;
 mod faults;
 mod fidelity;
 mod hollow;
+mod long_attacks;
 mod reserve;
 mod scenario_files;
 mod window;
+
+use std::fmt::Debug;
+use std::sync::Mutex;
+use std::thread;
 
 use rhizome_lab::check;
 use rhizome_lab::map::Map;
@@ -34,4 +39,26 @@ fn assert_held(scenario: &Scenario, run: &Run, exercised: &[&str]) -> Report {
         assert_eq!(report.verdict(name), Some(Verdict::Held), "{name}\n{scenario:?}\n{report}");
     }
     report
+}
+
+/// Plays cases on all cores, and asserts that none has any breach.
+#[track_caller]
+fn assert_none_breaks<T: Debug + Send>(
+    cases: impl IntoIterator<Item = T, IntoIter: Send>,
+    breaches: impl Fn(&T) -> Vec<String> + Sync,
+) {
+    let (left, broken) = (Mutex::new(cases.into_iter()), Mutex::new(Vec::new()));
+    let next = || left.lock().expect("no panic under the lock").next();
+    let work = || {
+        while let Some(case) = next() {
+            let breaches = breaches(&case);
+            if !breaches.is_empty() {
+                broken.lock().expect("no panic under the lock").push((case, breaches));
+            }
+        }
+    };
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let broken = broken.into_inner().expect("no panic under the lock");
+    assert!(broken.is_empty(), "{broken:#?}");
 }

@@ -1,8 +1,6 @@
 //! Every file in `scenarios/`, as it is written, at up to 40 nodes.
 
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
-use std::thread;
 
 use rhizome_lab::check;
 use rhizome_lab::map::Map;
@@ -10,7 +8,7 @@ use rhizome_lab::plan::{Action, Disk, Plan, Role};
 use rhizome_lab::report::Verdict;
 use rhizome_lab::sim::Arithmetic;
 
-use crate::{play, scenario};
+use crate::{assert_none_breaks, play, scenario};
 
 const MOST_NODES: usize = 40;
 /// Our own aim. The promise allows a minute.
@@ -49,18 +47,5 @@ fn no_scenario_file_breaks_a_promise() {
     files.sort();
     assert!(!files.is_empty());
 
-    let (left, broken) = (Mutex::new(files.iter()), Mutex::new(Vec::new()));
-    let next = || left.lock().unwrap().next();
-    let work = || {
-        while let Some(file) = next() {
-            let breaches = breaches(file);
-            if !breaches.is_empty() {
-                broken.lock().unwrap().push((file.file_name(), breaches));
-            }
-        }
-    };
-    let threads = thread::available_parallelism().map_or(1, usize::from);
-    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
-    let broken = broken.into_inner().unwrap();
-    assert!(broken.is_empty(), "{broken:#?}");
+    assert_none_breaks(files, |file| breaches(file));
 }

@@ -1,0 +1,56 @@
+//! Every attack in its long form. Some harm shows only after dozens of blocks: scores drift, tables
+//! fill, and the window starts to move.
+
+use std::collections::BTreeMap;
+
+use rhizome_lab::check;
+use rhizome_lab::hostile::Kind;
+use rhizome_lab::report::Verdict;
+use rhizome_lab::scenario::Scenario;
+use rhizome_lab::sim::Arithmetic;
+
+use crate::{assert_none_breaks, play, scenario};
+
+const BLOCKS: usize = 64;
+/// Enough generations for every stripe to carry one.
+const BLOCK_SIZE: usize = 1_400_000;
+/// Each of these signs hundreds of heights for every honest one, and a long run takes minutes.
+const TOO_COSTLY: &[&str] = &["header-flooder", "runaway", "spammer", "pecker"];
+
+const FILES: &[(&str, &str)] = &[
+    ("hostile-around-producer", include_str!("../../../../scenarios/hostile-around-producer.toml")),
+    ("hostile-around-victim", include_str!("../../../../scenarios/hostile-around-victim.toml")),
+    ("hostile-producer", include_str!("../../../../scenarios/hostile-producer.toml")),
+    ("poisoned-catch-up", include_str!("../../../../scenarios/poisoned-catch-up.toml")),
+    ("turning-together", include_str!("../../../../scenarios/turning-together.toml")),
+];
+
+fn breaches(short: &Scenario, arithmetic: Arithmetic) -> Vec<String> {
+    let (blocks, retain_blocks, block_sizes) = (BLOCKS, BLOCKS / 2, vec![BLOCK_SIZE]);
+    let long = Scenario { blocks, retain_blocks, block_sizes, ..short.clone() };
+    let report = check::judge(play(&long, arithmetic, 1).records);
+    assert_ne!(report.verdict("on-time"), Some(Verdict::NotExercised));
+    report.breaches()
+}
+
+#[test]
+#[ignore = "takes ten minutes of CPU time; .ci/run includes it"]
+fn no_kind_of_attacker_does_harm_in_the_long_run() {
+    let mut kinds = [Kind::RELAYS, Kind::UNDEALT, Kind::PRODUCERS].concat();
+    kinds.retain(|kind| !TOO_COSTLY.contains(kind));
+    assert_none_breaks(kinds, |name| {
+        let mut scenario = Scenario { nodes: 16, ..Scenario::default() };
+        scenario.add_attacker(name);
+        let needs_payloads = name.parse().is_ok_and(Kind::needs_payloads);
+        breaches(&scenario, if needs_payloads { Arithmetic::Full } else { Arithmetic::Hollow })
+    });
+}
+
+#[test]
+#[ignore = "takes two minutes of CPU time; .ci/run includes it"]
+fn no_attack_scenario_does_harm_in_the_long_run() {
+    let files = BTreeMap::from_iter(FILES.iter().copied());
+    assert_none_breaks(files.keys(), |name| {
+        breaches(&Scenario { nodes: 24, ..scenario(files[*name]) }, Arithmetic::Hollow)
+    });
+}
