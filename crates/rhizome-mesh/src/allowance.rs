@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 
-use crate::Backend;
+use crate::backend::Backend;
 use crate::job::{Job, Task};
 
 /// Each microsecond of work is paid off by this many, its own included.

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use rhizome_link::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::identity::Identity;
 use crate::overlay::OverlayTuning;
-use crate::{Identity, Roster};
+use crate::roster::Roster;
 
 /// A node's settings.
 #[derive(Clone, Debug)]

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Owner, SignedHeader};
+use crate::header::SignedHeader;
+use crate::roster::Owner;
 
 /// A whole block, with all that is needed to serve it to another node.
 #[derive(Clone, Debug)]
@@ -23,7 +24,7 @@ pub struct CutOff {
     pub key: [u8; 32],
     /// What it did.
     pub reason: String,
-    /// How many of its pieces were being checked when one failed. The search stops at the first bad
+    /// How many of its pieces were being verified when one failed. The search stops at the first bad
     /// one, so all of them count as bad.
     pub bad_pieces: u32,
 }

@@ -6,8 +6,9 @@ use bytes::{Buf, BufMut, Bytes};
 use rhizome_codec::Geometry;
 use rhizome_link::PeerId;
 
+use crate::identity::{Identity, Signatures};
+use crate::roster::Roster;
 use crate::wire::{Malformed, Tag, take};
-use crate::{Backend, Identity, Roster};
 
 const BODY_BYTES: usize = 32 + 32 + 8 + 8 + 4 + 2 + 1 + 4 + 32 + 32;
 
@@ -57,7 +58,7 @@ impl Header {
     }
 
     /// Signs the header.
-    pub fn sign<B: Backend>(self, identity: &Identity) -> SignedHeader {
+    pub fn sign<S: Signatures>(self, identity: &Identity) -> SignedHeader {
         let mut bytes = Vec::with_capacity(BODY_BYTES + 64);
         bytes.put_slice(&self.network);
         bytes.put_slice(&self.producer);
@@ -70,22 +71,22 @@ impl Header {
         bytes.put_slice(&self.generators);
         bytes.put_slice(&self.hash);
         let digest = digest(&bytes);
-        bytes.put_slice(&B::sign(identity.signing_key(), &digest));
+        bytes.put_slice(&S::sign(identity.signing_key(), &digest));
         SignedHeader { fields: self, digest, bytes: bytes.into() }
     }
 }
 
 fn parse_geometry(rest: &mut &[u8]) -> Result<Geometry, Malformed> {
-    let (len, width, spares) = (rest.try_get_u32()?, rest.try_get_u16()?, rest.try_get_u8()?);
+    let (len, width, parity) = (rest.try_get_u32()?, rest.try_get_u16()?, rest.try_get_u8()?);
     let geometry = Geometry::new(len as usize, width.into());
-    geometry.and_then(|geometry| geometry.with_parity(spares.into())).map_err(|_| Malformed)
+    geometry.and_then(|geometry| geometry.with_parity(parity.into())).map_err(|_| Malformed)
 }
 
 fn digest(body: &[u8]) -> [u8; 32] {
     blake3::derive_key("rhizome 1 header", body)
 }
 
-/// A header with its signature, which may not have been checked yet.
+/// A header with its signature, which may not have been verified yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedHeader {
     fields: Header,
@@ -94,7 +95,7 @@ pub struct SignedHeader {
 }
 
 impl SignedHeader {
-    /// Reads a header without checking its signature.
+    /// Reads a header without verifying its signature.
     pub fn parse(bytes: &[u8]) -> Result<SignedHeader, Malformed> {
         if bytes.len() != BODY_BYTES + 64 {
             return Err(Malformed);
@@ -118,10 +119,10 @@ impl SignedHeader {
     }
 
     /// Whether the producer that it names did sign it.
-    pub fn is_signed<B: Backend>(&self) -> bool {
+    pub fn is_signed<S: Signatures>(&self) -> bool {
         self.bytes
             .last_chunk()
-            .is_some_and(|signature| B::is_signed(&self.fields.producer, &self.digest, signature))
+            .is_some_and(|signature| S::is_signed(&self.fields.producer, &self.digest, signature))
     }
 
     /// Everything that was signed.

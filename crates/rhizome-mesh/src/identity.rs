@@ -17,6 +17,14 @@ pub struct Identity {
     link_key: [u8; 32],
 }
 
+/// Signatures, which a simulator replaces with something cheaper.
+pub trait Signatures {
+    /// Signs a digest.
+    fn sign(key: &SigningKey, digest: &[u8; 32]) -> [u8; 64];
+    /// Whether `key` signed this digest.
+    fn is_signed(key: &[u8; 32], digest: &[u8; 32], signature: &[u8; 64]) -> bool;
+}
+
 /// The text is not a key file. It carries no detail, because a parser's message would quote the secret.
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
 #[error("not a key file: expected `secret = \"<64 hex digits>\"`, as `rhizome keygen` writes it")]

@@ -16,7 +16,7 @@
 //! [`Mesh`] is the entry point. The daemon and the simulator drive the very same code.
 //! `docs/architecture.md` follows a block through the components.
 
-// Each group of modules uses only its own and those above it. `tests/layers.rs` holds them to that.
+// Each group of modules uses only its own and those above it. `tests/layers.rs` allows no cycle.
 
 // Formats, settings and plain data.
 pub mod backend;
@@ -58,6 +58,9 @@ mod verify;
 
 // Dispatch.
 mod mesh;
+
+#[cfg(test)]
+mod fixtures;
 
 pub use allowance::Allowance;
 pub use backend::{Backend, Ristretto};

@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 
+use crate::header::SignedHeader;
+use crate::identity::{Identity, Signatures};
 use crate::wire::Binding;
-use crate::{Backend, Identity, SignedHeader};
 
 const SIGNATURE_BYTES: usize = 64;
 
-/// One generation's commitments with their signature, which may not have been checked yet.
+/// One generation's commitments with their signature, which may not have been verified yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Manifest {
     bytes: Bytes,
@@ -16,27 +17,27 @@ pub struct Manifest {
 
 impl Manifest {
     /// Signs a generation's commitments.
-    pub fn sign<B: Backend>(
+    pub fn sign<S: Signatures>(
         identity: &Identity,
         header: &SignedHeader,
         generation: usize,
         mut commitments: Vec<u8>,
     ) -> Manifest {
         let digest = digest(header, generation, &commitments);
-        commitments.extend(B::sign(identity.signing_key(), &digest));
+        commitments.extend(S::sign(identity.signing_key(), &digest));
         Manifest { bytes: commitments.into(), digest }
     }
 
-    /// Reads a manifest without checking its signature.
+    /// Reads a manifest without verifying its signature.
     pub fn parse(header: &SignedHeader, generation: usize, bytes: Bytes) -> Option<Manifest> {
         let end = bytes.len().checked_sub(SIGNATURE_BYTES)?;
         Some(Manifest { digest: digest(header, generation, &bytes[..end]), bytes })
     }
 
     /// Whether the header's producer signed it.
-    pub fn is_signed<B: Backend>(&self, header: &SignedHeader) -> bool {
+    pub fn is_signed<S: Signatures>(&self, header: &SignedHeader) -> bool {
         self.bytes.last_chunk().is_some_and(|signature| {
-            B::is_signed(&header.fields().producer, &self.digest, signature)
+            S::is_signed(&header.fields().producer, &self.digest, signature)
         })
     }
 

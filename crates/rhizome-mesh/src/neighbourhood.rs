@@ -54,7 +54,7 @@ impl Neighbourhood {
     pub fn statuses(&self, roster: &Roster) -> Vec<PeerStatus> {
         let statuses = self.neighbours.iter().map(|(slot, neighbour)| {
             let (member, link) = (roster.member(neighbour.id), &neighbour.link);
-            let (lanes_in, lanes_out) = self.trees.subscriptions(slot);
+            let (stripes_in, stripes_out) = self.trees.subscriptions(slot);
             PeerStatus {
                 key: hex::encode(member.key),
                 address: member.address,
@@ -64,8 +64,8 @@ impl Neighbourhood {
                 bytes_in: link.bytes_in,
                 bytes_out: link.bytes_out,
                 trust: self.scores.trust(slot),
-                lanes_in,
-                lanes_out,
+                stripes_in,
+                stripes_out,
             }
         });
         statuses.collect()

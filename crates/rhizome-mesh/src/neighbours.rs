@@ -181,3 +181,44 @@ impl Neighbours {
         self.slots.get_mut(slot).is_some_and(|neighbour| neighbour.feedback.take(now))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{ME, at, neighbourhood, peer};
+
+    #[test]
+    fn a_run_whose_end_is_lost_is_accounted_for_once_its_time_is_up() {
+        let mut neighbours = neighbourhood(ME, &[20]).neighbours;
+        neighbours.record_packet(at(100), 0, 50);
+        neighbours.record_run(at(100), 0, 10, Duration::from_millis(1));
+        let through = |ms| neighbours.get(0).unwrap().accounted_through(at(ms));
+        assert_eq!((through(105), through(111)), (50, 60));
+    }
+
+    #[test]
+    fn only_a_long_gap_in_packet_numbers_is_an_outage() {
+        let mut neighbours = neighbourhood(ME, &[20]).neighbours;
+        neighbours.record_packet(at(1), 0, 100);
+        neighbours.record_packet(at(2), 0, 110);
+        assert_eq!(neighbours.get(0).unwrap().outage_ended, None);
+        neighbours.record_packet(at(3), 0, 140);
+        assert_eq!(neighbours.get(0).unwrap().outage_ended, Some(at(3)));
+    }
+
+    #[test]
+    fn neither_a_false_age_nor_a_false_round_trip_makes_a_header_stale() {
+        let neighbours = neighbourhood(ME, &[2300]).neighbours;
+        let born = neighbours.get(0).unwrap().date_header(at(5000), Some(Duration::from_secs(3)));
+        assert_eq!(born, Some(at(4600)));
+    }
+
+    #[test]
+    fn a_neighbour_that_left_in_good_order_drains_for_a_while_and_a_failed_one_does_not() {
+        let mut neighbours = neighbourhood(ME, &[20, 20]).neighbours;
+        neighbours.leave(at(0), 0, false);
+        neighbours.leave(at(0), 1, true);
+        assert_eq!(neighbours.draining(at(100)).collect::<Vec<_>>(), [peer(0)]);
+        assert_eq!(neighbours.draining(at(1000)).count(), 0);
+    }
+}

@@ -187,3 +187,31 @@ impl<B: Backend> Transfers<B> {
         is_any
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::backend::Ristretto;
+    use crate::fixtures::{PRODUCER, at, header, peer};
+
+    #[test]
+    fn headers_take_room_by_number_and_their_producer_makes_room_first() {
+        let mut transfers = Transfers::<Ristretto>::new(300_000_000);
+        transfers.insert(at(0), header(1, 8 << 20), PRODUCER);
+        for height in 2..=MAX_BLOCKS as u64 {
+            assert_eq!(transfers.to_evict(1), None);
+            transfers.insert(at(height), header(height, 16 << 20), peer(0));
+        }
+        assert_eq!(transfers.to_evict(1), Some(2));
+    }
+
+    #[test]
+    fn a_result_for_an_attempt_that_was_given_up_finds_nothing() {
+        let mut transfers = Transfers::<Ristretto>::new(300_000_000);
+        let first = transfers.insert(at(0), header(1, 1000), PRODUCER).block().id();
+        assert_eq!((transfers.expired(at(3000)), transfers.expired(at(4000))), (vec![], vec![1]));
+        transfers.remove(1);
+        let second = transfers.insert(at(5000), header(1, 1000), PRODUCER).block().id();
+        assert!(transfers.find(first).is_none() && transfers.find(second).is_some());
+    }
+}

@@ -77,11 +77,11 @@ pub(super) fn job(work: Work) -> Duration {
         decompressed,
         committed,
         checks,
-        checked_generations,
-        checked_pieces,
+        batch_generations,
+        batch_pieces,
         explained,
         decoded,
-        spared,
+        parity_from,
         restored,
         hashed,
     } = work;
@@ -90,11 +90,11 @@ pub(super) fn job(work: Work) -> Duration {
         + decompressed * DECOMPRESS_POINT
         + committed * COMMIT_PIECE
         + checks * CHECK
-        + checked_generations * CHECK_GENERATION
-        + checked_pieces * CHECK_PIECE
+        + batch_generations * CHECK_GENERATION
+        + batch_pieces * CHECK_PIECE
         + explained * EXPLAIN_PIECE
         + decoded * DECODE_PIECE
-        + (spared * SPARES_PER_KB + restored * RESTORE_PER_KB) / 1000;
+        + (parity_from * SPARES_PER_KB + restored * RESTORE_PER_KB) / 1000;
     nanos(counted, HASH_PER_KB, hashed) * IN_PRACTICE_PERCENT / 100
 }
 

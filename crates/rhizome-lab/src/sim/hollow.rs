@@ -12,7 +12,7 @@ use rand::{CryptoRng, Rng};
 use rhizome_codec::{
     Coefficients, Combination, GENERATION_PIECES, Geometry, POINT_BYTES, payload_len,
 };
-use rhizome_mesh::backend::{Claim, Shape, Share, Undecodable, Verdict};
+use rhizome_mesh::backend::{Claim, Shape, Share, Signatures, Undecodable, Verdict};
 use rhizome_mesh::{Backend, Manifest, SignedHeader};
 
 use super::LabBackend;
@@ -109,6 +109,16 @@ fn change(bytes: &mut [u8], how: impl FnOnce(i64) -> i64) {
     }
 }
 
+impl<const CHECKED: bool> Signatures for Hollow<CHECKED> {
+    fn sign(key: &SigningKey, digest: &[u8; 32]) -> [u8; 64] {
+        signature(key.verifying_key().as_bytes(), digest)
+    }
+
+    fn is_signed(key: &[u8; 32], digest: &[u8; 32], claimed: &[u8; 64]) -> bool {
+        *claimed == signature(key, digest)
+    }
+}
+
 impl<const CHECKED: bool> Backend for Hollow<CHECKED> {
     type Generators = ();
     type Trapdoor = ();
@@ -132,14 +142,6 @@ impl<const CHECKED: bool> Backend for Hollow<CHECKED> {
 
     fn chunk(block: &Bytes, _: Geometry, generation: usize) -> Bytes {
         chunk_of(number(block).wrapping_add(generation as u32))
-    }
-
-    fn sign(key: &SigningKey, digest: &[u8; 32]) -> [u8; 64] {
-        signature(key.verifying_key().as_bytes(), digest)
-    }
-
-    fn is_signed(key: &[u8; 32], digest: &[u8; 32], claimed: &[u8; 64]) -> bool {
-        *claimed == signature(key, digest)
     }
 
     fn generators(_: &[u8], _: usize) -> Option<()> {
@@ -211,7 +213,7 @@ impl<const CHECKED: bool> Backend for Hollow<CHECKED> {
         Combination::draw(&all[..rows.len().min(GENERATION_PIECES)], rng)
     }
 
-    fn mix_rows(rows: &Vec<HollowPiece>, mixes: &[Combination], payloads: &mut [&mut [u8]]) {
+    fn recode(rows: &Vec<HollowPiece>, mixes: &[Combination], payloads: &mut [&mut [u8]]) {
         for (mix, payload) in mixes.iter().zip(payloads) {
             let terms = rows.iter().zip(mix.multipliers);
             let terms = terms.map(|(row, multiplier)| row.payload.wrapping_mul(multiplier.into()));
@@ -219,7 +221,7 @@ impl<const CHECKED: bool> Backend for Hollow<CHECKED> {
         }
     }
 
-    fn mix_chunk(chunk: &Bytes, _: Shape, mixes: &[Combination], payloads: &mut [&mut [u8]]) {
+    fn encode_chunk(chunk: &Bytes, _: Shape, mixes: &[Combination], payloads: &mut [&mut [u8]]) {
         for (mix, payload) in mixes.iter().zip(payloads) {
             let mixed = i64::from(number(chunk)) * weigh(&mix.coefficients);
             payload.copy_from_slice(&mixed.to_le_bytes());

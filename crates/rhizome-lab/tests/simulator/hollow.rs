@@ -61,7 +61,7 @@ fn valid_mixes(rows: Vec<HollowPiece>) -> usize {
     let pieces = mixes.filter_map(|mix| {
         let (mut bytes, mut payload) = (Vec::new(), [0; size_of::<i64>()]);
         mix.coefficients.write(SHAPE.pieces, Coefficients::MAX_BITS, &mut bytes);
-        Unchecked::mix_rows(&rows, &[mix], &mut [&mut payload]);
+        Unchecked::recode(&rows, &[mix], &mut [&mut payload]);
         bytes.extend(payload);
         Checked::parse(&bytes, SHAPE)
     });

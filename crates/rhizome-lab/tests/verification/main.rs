@@ -115,7 +115,7 @@ impl Scene {
     /// How many pieces each check that waits for a worker has.
     fn waiting_checks(&self) -> Vec<usize> {
         let work = self.world.nodes[VICTIM].jobs.iter().map(|job| job.work());
-        work.map(|work| work.checked_pieces + work.explained).filter(|&it| it > 0).collect()
+        work.map(|work| work.batch_pieces + work.explained).filter(|&it| it > 0).collect()
     }
 
     /// Whom the victim has cut off, and after how many pieces.

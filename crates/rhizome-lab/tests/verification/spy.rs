@@ -7,7 +7,7 @@ use ed25519_dalek::SigningKey;
 use rand::{CryptoRng, Rng};
 use rhizome_codec::{Coefficients, Combination, Geometry};
 use rhizome_lab::{hostile::LabBackend, plan::BlockPlan};
-use rhizome_mesh::backend::{Claim, Shape, Share, Undecodable, Verdict};
+use rhizome_mesh::backend::{Claim, Shape, Share, Signatures, Undecodable, Verdict};
 use rhizome_mesh::{Backend, Ristretto, SignedHeader};
 
 thread_local! {
@@ -21,6 +21,13 @@ macro_rules! delegate {
     ($(fn $name:ident($($argument:ident: $type:ty),*) $(-> $result:ty)?;)*) => {
         $(fn $name($($argument: $type),*) $(-> $result)? { Ristretto::$name($($argument),*) })*
     };
+}
+
+impl Signatures for Spy {
+    delegate! {
+        fn sign(key: &SigningKey, digest: &[u8; 32]) -> [u8; 64];
+        fn is_signed(key: &[u8; 32], digest: &[u8; 32], signature: &[u8; 64]) -> bool;
+    }
 }
 
 impl Backend for Spy {
@@ -54,8 +61,6 @@ impl Backend for Spy {
         fn hash(block: &Bytes) -> [u8; 32];
         fn matches(chunks: &[Bytes], hash: &[u8; 32]) -> bool;
         fn chunk(block: &Bytes, geometry: Geometry, generation: usize) -> Bytes;
-        fn sign(key: &SigningKey, digest: &[u8; 32]) -> [u8; 64];
-        fn is_signed(key: &[u8; 32], digest: &[u8; 32], signature: &[u8; 64]) -> bool;
         fn generators(bytes: &[u8], width: usize) -> Option<Self::Generators>;
         fn trapdoor(seed: &[u8; 32], width: usize) -> Self::Trapdoor;
         fn commit(trapdoor: &Self::Trapdoor, chunk: &Bytes, shape: Shape) -> Vec<u8>;
@@ -67,8 +72,8 @@ impl Backend for Spy {
         fn rows(recoder: &Self::Recoder) -> &[Self::Verified];
         fn row_coefficients(row: &Self::Verified) -> &Coefficients;
         fn draw(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<Combination>;
-        fn mix_rows(recoder: &Self::Recoder, mixes: &[Combination], payloads: &mut [&mut [u8]]);
-        fn mix_chunk(chunk: &Bytes, shape: Shape, mixes: &[Combination], payloads: &mut [&mut [u8]]);
+        fn recode(recoder: &Self::Recoder, mixes: &[Combination], payloads: &mut [&mut [u8]]);
+        fn encode_chunk(chunk: &Bytes, shape: Shape, mixes: &[Combination], payloads: &mut [&mut [u8]]);
         fn decode(rows: &[Self::Verified], shape: Shape) -> Result<Bytes, Undecodable>;
         fn make_parity(geometry: Geometry, sources: &[Share]) -> Vec<Bytes>;
         fn restore(header: &SignedHeader, held: &[Option<Share>]) -> Option<Vec<(usize, Share)>>;

@@ -7,13 +7,13 @@
 mod ristretto;
 
 use bytes::Bytes;
-use ed25519_dalek::SigningKey;
 use rand::{CryptoRng, Rng};
 use rhizome_codec::{Coefficients, Combination, Geometry};
 
 pub use ristretto::Ristretto;
 
-use crate::SignedHeader;
+use crate::header::SignedHeader;
+pub use crate::identity::Signatures;
 
 /// A generation in the clear, with its manifest as the note.
 pub type Share = rhizome_codec::Share<Bytes>;
@@ -40,7 +40,7 @@ impl Shape {
     }
 }
 
-/// A piece to be checked.
+/// A piece to be verified.
 pub struct Claim<'a, B: Backend> {
     /// Who sent it. A failed batch is split by this.
     pub sender: u32,
@@ -50,9 +50,9 @@ pub struct Claim<'a, B: Backend> {
     pub piece: B::Piece,
 }
 
-/// What a check found out about one piece.
+/// What verification found out about one piece.
 pub enum Verdict<B: Backend> {
-    /// It is the mix that its coefficients say.
+    /// It is the combination that its coefficients say.
     Valid(B::Verified),
     /// It is not, which proves its sender dishonest.
     Invalid,
@@ -70,14 +70,14 @@ pub enum Undecodable {
 }
 
 /// Payload arithmetic and signatures. A *chunk* is one generation's share of a block's bytes.
-pub trait Backend: Sized + 'static {
+pub trait Backend: Signatures + Sized + 'static {
     /// A producer's public generators.
     type Generators: Send + Sync;
     /// Their logarithms, which only the producer knows.
     type Trapdoor: Send + Sync;
     /// One generation's commitments, ready for use.
     type Commitments: Send + Sync;
-    /// A piece that has not been checked.
+    /// A piece that has not been verified.
     type Piece: Send;
     /// A piece that has.
     type Verified: Clone + Send;
@@ -93,11 +93,6 @@ pub trait Backend: Sized + 'static {
     /// Cuts one generation's chunk out of a block.
     fn chunk(block: &Bytes, geometry: Geometry, generation: usize) -> Bytes;
 
-    /// Signs a digest.
-    fn sign(key: &SigningKey, digest: &[u8; 32]) -> [u8; 64];
-    /// Whether `key` signed this digest.
-    fn is_signed(key: &[u8; 32], digest: &[u8; 32], signature: &[u8; 64]) -> bool;
-
     /// Reads the first `width` generators of a roster entry.
     fn generators(bytes: &[u8], width: usize) -> Option<Self::Generators>;
     /// Derives a producer's trapdoor.
@@ -109,38 +104,43 @@ pub trait Backend: Sized + 'static {
 
     /// Reads a piece off the wire.
     fn parse(bytes: &[u8], shape: Shape) -> Option<Self::Piece>;
-    /// The mix that a piece claims to be.
+    /// The combination that a piece claims to be.
     fn coefficients(piece: &Self::Piece) -> &Coefficients;
 
-    /// Checks a batch. The verdicts come in the order of the claims.
+    /// Verifies a batch. The verdicts come in the order of the claims.
     fn verify(
         generators: &Self::Generators,
         claims: Vec<Claim<'_, Self>>,
         rng: &mut impl CryptoRng,
     ) -> Vec<Verdict<Self>>;
-    /// Tells whether pieces are true mixes of a decoded chunk: far cheaper than [`Backend::verify`].
+    /// Tells whether pieces are true combinations of a decoded chunk: far cheaper than [`Backend::verify`].
     fn explainer(chunk: &Bytes, shape: Shape) -> impl Fn(&Self::Piece) -> bool + use<Self>;
 
     /// Adds a row.
     fn push(recoder: &mut Self::Recoder, piece: Self::Verified);
     /// The rows so far.
     fn rows(recoder: &Self::Recoder) -> &[Self::Verified];
-    /// The mix that a row is.
+    /// The combination that a row is.
     fn row_coefficients(row: &Self::Verified) -> &Coefficients;
-    /// Chooses a fresh mix of the rows.
+    /// Chooses a fresh combination of the rows.
     fn draw(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<Combination>;
-    /// Writes the payloads of these mixes of the rows. On the wire each follows its coefficients.
-    fn mix_rows(recoder: &Self::Recoder, mixes: &[Combination], payloads: &mut [&mut [u8]]);
-    /// The same for mixes of a chunk's source pieces.
-    fn mix_chunk(chunk: &Bytes, shape: Shape, mixes: &[Combination], payloads: &mut [&mut [u8]]);
+    /// Writes the payloads of these combinations of the rows. On the wire each follows its coefficients.
+    fn recode(recoder: &Self::Recoder, combinations: &[Combination], payloads: &mut [&mut [u8]]);
+    /// The same for combinations of a chunk's source pieces.
+    fn encode_chunk(
+        chunk: &Bytes,
+        shape: Shape,
+        combinations: &[Combination],
+        payloads: &mut [&mut [u8]],
+    );
     /// Recovers a chunk from a full set of rows.
     fn decode(rows: &[Self::Verified], shape: Shape) -> Result<Bytes, Undecodable>;
 
-    /// The chunks of the spare generations.
+    /// The chunks of the parity generations.
     fn make_parity(geometry: Geometry, sources: &[Share]) -> Vec<Bytes>;
-    /// The source generations that `held` lacks, unchecked.
+    /// The source generations that `held` lacks, unverified.
     fn restore(header: &SignedHeader, held: &[Option<Share>]) -> Option<Vec<(usize, Share)>>;
-    /// Pieces of a chunk that all verify only if every mix of it would.
+    /// Pieces of a chunk that all verify only if every combination of it would.
     fn systematic(chunk: &Bytes, shape: Shape) -> Vec<Self::Piece>;
 
     /// How many bytes shorter than a real piece this backend's are.

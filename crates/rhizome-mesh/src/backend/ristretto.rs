@@ -6,8 +6,8 @@ use rand::{CryptoRng, Rng};
 use rhizome_codec as codec;
 use rhizome_codec::{Coefficients, Combination, DecodeError, Geometry, POINT_BYTES, Source};
 
-use super::{Backend, Claim, Shape, Share, Undecodable, Verdict};
-use crate::SignedHeader;
+use super::{Backend, Claim, Shape, Share, Signatures, Undecodable, Verdict};
+use crate::header::SignedHeader;
 
 /// The backend that nodes run.
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +15,18 @@ pub struct Ristretto;
 
 fn source(chunk: &Bytes, shape: Shape) -> Source {
     Source::from_bytes(chunk, shape.pieces, shape.width)
+}
+
+impl Signatures for Ristretto {
+    fn sign(key: &SigningKey, digest: &[u8; 32]) -> [u8; 64] {
+        key.sign(digest).to_bytes()
+    }
+
+    fn is_signed(key: &[u8; 32], digest: &[u8; 32], signature: &[u8; 64]) -> bool {
+        VerifyingKey::from_bytes(key)
+            .and_then(|key| key.verify_strict(digest, &Signature::from_bytes(signature)))
+            .is_ok()
+    }
 }
 
 impl Backend for Ristretto {
@@ -43,16 +55,6 @@ impl Backend for Ristretto {
 
     fn chunk(block: &Bytes, geometry: Geometry, generation: usize) -> Bytes {
         block.slice(geometry.bytes(generation))
-    }
-
-    fn sign(key: &SigningKey, digest: &[u8; 32]) -> [u8; 64] {
-        key.sign(digest).to_bytes()
-    }
-
-    fn is_signed(key: &[u8; 32], digest: &[u8; 32], signature: &[u8; 64]) -> bool {
-        VerifyingKey::from_bytes(key)
-            .and_then(|key| key.verify_strict(digest, &Signature::from_bytes(signature)))
-            .is_ok()
     }
 
     fn generators(bytes: &[u8], width: usize) -> Option<Self::Generators> {
@@ -119,17 +121,22 @@ impl Backend for Ristretto {
         recoder.draw(rng)
     }
 
-    fn mix_rows(recoder: &Self::Recoder, mixes: &[Combination], payloads: &mut [&mut [u8]]) {
-        recoder.write_payloads(mixes, payloads);
+    fn recode(recoder: &Self::Recoder, combinations: &[Combination], payloads: &mut [&mut [u8]]) {
+        recoder.write_payloads(combinations, payloads);
     }
 
-    fn mix_chunk(chunk: &Bytes, shape: Shape, mixes: &[Combination], payloads: &mut [&mut [u8]]) {
-        Source::write_payloads(chunk, shape.pieces, shape.width, mixes, payloads);
+    fn encode_chunk(
+        chunk: &Bytes,
+        shape: Shape,
+        combinations: &[Combination],
+        payloads: &mut [&mut [u8]],
+    ) {
+        Source::write_payloads(chunk, shape.pieces, shape.width, combinations, payloads);
     }
 
     fn make_parity(geometry: Geometry, sources: &[Share]) -> Vec<Bytes> {
-        let spares = codec::make_parity(geometry, sources).unwrap_or_default();
-        spares.into_iter().map(Bytes::from).collect()
+        let parity = codec::make_parity(geometry, sources).unwrap_or_default();
+        parity.into_iter().map(Bytes::from).collect()
     }
 
     fn restore(header: &SignedHeader, held: &[Option<Share>]) -> Option<Vec<(usize, Share)>> {

@@ -222,3 +222,48 @@ fn is_outrun(lacking: &[u64], config: &Config, window: &Window) -> bool {
         _ => false,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+
+    use super::*;
+    use crate::event::Recovered;
+    use crate::fixtures::{ME, at, config, header, neighbourhood};
+
+    /// Two neighbours list height 1 at this time. Gives the headers that the node then asks for.
+    fn round(inventories: &mut Inventories, window: &Window, ms: u64) -> Vec<u64> {
+        let (neighbours, mut uplink) = (neighbourhood(ME, &[20, 20]).neighbours, Uplink::new(1));
+        for slot in 0..2 {
+            inventories.handle_inventory(
+                at(ms),
+                slot,
+                Inventory { synced: true, heights: vec![(1, true)] },
+            );
+        }
+        let rng = &mut SmallRng::seed_from_u64(1);
+        inventories.handle_upkeep(at(ms), &config(ME), window, &neighbours, &mut uplink, rng);
+        let sent = std::iter::from_fn(|| uplink.poll_control());
+        let asked = sent.flat_map(|it| match Frame::parse(&it.frames) {
+            Ok(Frame::HeaderRequest(heights)) => heights,
+            _ => Vec::new(),
+        });
+        asked.collect()
+    }
+
+    #[test]
+    fn a_node_is_synced_once_it_has_the_headers_that_a_quorum_lists_and_until_it_loses_touch() {
+        let config = config(ME);
+        let mut window = Window::new(at(0), &Recovered::default(), Arc::clone(&config.roster), 8);
+        let mut inventories = Inventories::new(at(0), &config);
+        assert_eq!(round(&mut inventories, &window, 100), [1, 1]);
+        assert!(inventories.synced(at(100)).is_err());
+        window.insert(at(150), header(1, 1000));
+        assert!(round(&mut inventories, &window, 200).is_empty());
+        assert!(inventories.synced(at(200)).is_ok() && inventories.is_on_offer(1));
+        assert!(inventories.synced(at(60_000)).is_err());
+    }
+}

@@ -15,8 +15,11 @@ use rhizome_link::{PeerId, Time};
 pub(crate) use self::restore::{Restore, Restored};
 pub use self::types::Work;
 pub(crate) use self::types::{BlockId, Challenge, LazyGenerators, Opened, Origin, Suspect, Ticket};
+use crate::backend::Backend;
 use crate::backend::{Shape, Share, Undecodable, Verdict};
-use crate::{Backend, Header, Identity, Manifest, SignedHeader};
+use crate::header::{Header, SignedHeader};
+use crate::identity::Identity;
+use crate::manifest::Manifest;
 
 /// Something to [`run`](Job::run) on a worker thread, or on the spot if an [`Allowance`](crate::Allowance) admits it.
 pub struct Job<B: Backend>(pub(crate) Task<B>);
@@ -98,7 +101,7 @@ impl<B: Backend> Job<B> {
         })
     }
 
-    /// What [`run`](Job::run) will have to do, if all that it checks is honest.
+    /// What [`run`](Job::run) will have to do, if all that it verifies is honest.
     pub fn work(&self) -> Work {
         let none = Work::default();
         let pieces =
@@ -120,19 +123,19 @@ impl<B: Backend> Job<B> {
                     .filter(|suspect| suspect.decoded.is_none())
                     .map(|suspect| (suspect.origin.block.height, suspect.origin.generation))
                     .collect();
-                let checked_pieces = touched.len();
+                let batch_pieces = touched.len();
                 touched.sort_unstable();
                 touched.dedup();
                 Work {
-                    checks: usize::from(checked_pieces > 0),
-                    checked_generations: touched.len(),
-                    checked_pieces,
-                    explained: suspects.len() - checked_pieces,
+                    checks: usize::from(batch_pieces > 0),
+                    batch_generations: touched.len(),
+                    batch_pieces,
+                    explained: suspects.len() - batch_pieces,
                     ..none
                 }
             }
             Task::Decode { shape, .. } => Work { decoded: shape.pieces, ..none },
-            Task::Parity { geometry, .. } => Work { spared: geometry.block_len(), ..none },
+            Task::Parity { geometry, .. } => Work { parity_from: geometry.block_len(), ..none },
             Task::Restore(restore) => restore.work(),
             Task::Hash { header, .. } => Work { hashed: header.block_len(), ..none },
         }

@@ -8,8 +8,9 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::types::{BlockId, Challenge, Opened, Work};
+use crate::backend::Backend;
 use crate::backend::{Claim, Shape, Share, Verdict};
-use crate::{Backend, SignedHeader};
+use crate::header::SignedHeader;
 
 pub(crate) struct Restore<B: Backend> {
     pub block: BlockId,
@@ -51,8 +52,8 @@ impl<B: Backend> Restore<B> {
         let geometry = self.header.fields().geometry;
         let mut work = Work { restored: geometry.block_len(), checks: 1, ..Work::default() };
         for generation in (0..geometry.sources()).filter(|&source| self.held[source].is_none()) {
-            work.checked_generations += 1;
-            work.checked_pieces += geometry.pieces(generation);
+            work.batch_generations += 1;
+            work.batch_pieces += geometry.pieces(generation);
             if self.opened[generation].is_none() {
                 work.signatures += 1;
                 work.decompressed += geometry.pieces(generation);

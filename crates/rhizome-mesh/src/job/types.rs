@@ -21,18 +21,18 @@ pub struct Work {
     pub decompressed: usize,
     /// Source pieces committed to.
     pub committed: usize,
-    /// Batch checks: none or one.
+    /// Batches verified: none or one.
     pub checks: usize,
-    /// Generations that the check touches.
-    pub checked_generations: usize,
-    /// Pieces in the check.
-    pub checked_pieces: usize,
-    /// Surplus pieces cleared by encoding them again.
+    /// Generations that the batch touches.
+    pub batch_generations: usize,
+    /// Pieces in the batch.
+    pub batch_pieces: usize,
+    /// Non-innovative pieces cleared by encoding them again.
     pub explained: usize,
     /// Source pieces decoded.
     pub decoded: usize,
     /// Bytes that parity is made from.
-    pub spared: usize,
+    pub parity_from: usize,
     /// Bytes that missing generations are restored from.
     pub restored: usize,
     /// Bytes hashed.

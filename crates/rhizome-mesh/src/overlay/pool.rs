@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use rhizome_link::{Budget, Contact, PeerId, Time};
 
-use crate::Roster;
+use crate::roster::Roster;
 
 /// How many members are eligible for one node, on average, in a roster larger than this.
 const POOL_SIZE: u64 = 256;

@@ -46,3 +46,16 @@ pub(super) fn pace(width: usize, bits_per_s: u64, loss: f32) -> Duration {
     let lossless = generation_time(width, bits_per_s);
     Duration::from_micros((lossless.as_micros() as f32 * PACE_OVERHEAD / (1.0 - loss)) as u64)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_block_names_more_parity_than_it_sends_and_a_small_one_none() {
+        let (tuning, geometry) = (Tuning::default(), |len| Geometry::new(len, 42).unwrap());
+        let large = with_parity(geometry(8 << 20), 0.3, &tuning);
+        assert!((1..large.parity_count()).contains(&usual_parity(large, 0.3, &tuning)));
+        assert_eq!(with_parity(geometry(100_000), 0.3, &tuning).parity_count(), 0);
+    }
+}

@@ -7,7 +7,7 @@ use rhizome_codec::{Generators, POINT_BYTES, Trapdoor};
 use serde::Deserialize;
 
 use super::{RosterError, width_at};
-use crate::Identity;
+use crate::identity::Identity;
 
 /// One validator.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]

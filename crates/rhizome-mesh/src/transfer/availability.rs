@@ -127,3 +127,33 @@ impl Availability {
         self.generations[generation].sent_to.insert(slot);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn two_generations() -> Availability {
+        Availability::new(Geometry::new(64 * 1323, 42).unwrap())
+    }
+
+    #[test]
+    fn a_peer_has_enough_only_while_it_reports_every_generation_with_its_manifest() {
+        let mut peers = two_generations();
+        peers.record_report(3, 0, RankReport::new(32, true, false));
+        peers.record_report(3, 1, RankReport::new(32, false, true));
+        assert!(!peers.has_enough(3) && peers.requested_by(1).contains(3));
+        peers.record_report(3, 1, RankReport::new(32, true, false));
+        assert!(peers.has_enough(3) && peers.requested_by(1).is_empty());
+        peers.record_report(3, 0, RankReport::new(20, true, false));
+        assert_eq!(peers.complete(3), 1);
+    }
+
+    #[test]
+    fn feedback_that_was_overtaken_is_not_read_and_a_new_link_starts_afresh() {
+        let mut peers = two_generations();
+        assert!(peers.begin_feedback(0, 10));
+        assert!(!peers.begin_feedback(0, 9));
+        peers.leave(0);
+        assert!(!peers.has_answered(0) && peers.begin_feedback(0, 1));
+    }
+}

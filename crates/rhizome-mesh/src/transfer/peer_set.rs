@@ -55,3 +55,24 @@ impl PeerSet {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::peer;
+
+    #[test]
+    fn the_place_of_a_peer_that_has_left_is_its_own_unless_it_failed() {
+        let eleven: SlotSet = (1..MAX_NEIGHBOURS).collect();
+        let admits = |still_counts, newcomer| {
+            let mut set = PeerSet::default();
+            set.leave(0, peer(0), still_counts);
+            let admitted = set.admit(0, newcomer, eleven);
+            assert_eq!(set.excluded().contains(0), !admitted);
+            admitted
+        };
+        assert!(!admits(true, peer(20)));
+        assert!(admits(true, peer(0)));
+        assert!(admits(false, peer(20)));
+    }
+}

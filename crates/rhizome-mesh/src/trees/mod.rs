@@ -228,3 +228,91 @@ impl Trees {
         now - self.used_at[slot] > IDLE_AFTER
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+
+    use super::*;
+    use crate::fixtures::{ME, PRODUCER, advert, at, config, neighbourhood, peer};
+    use crate::neighbourhood::Neighbourhood;
+    use crate::wire::Advertised;
+
+    struct Node {
+        around: Neighbourhood,
+        config: Config,
+        now: Time,
+        rng: SmallRng,
+    }
+
+    impl Node {
+        fn new(me: PeerId, rtts_ms: &[u64]) -> Node {
+            let (around, rng) = (neighbourhood(me, rtts_ms), SmallRng::seed_from_u64(1));
+            let mut node = Node { around, config: config(me), now: at(1000), rng };
+            node.review();
+            node
+        }
+
+        fn hear(&mut self, slot: Slot, entry: Advertised) {
+            self.around.trees.handle_advert(slot, advert(entry));
+        }
+
+        fn review(&mut self) -> Review {
+            self.now += Duration::from_millis(50);
+            let Neighbourhood { trees, neighbours, .. } = &mut self.around;
+            trees.review(self.now, &self.config, neighbours, 0, |_| None, &mut self.rng)
+        }
+
+        fn children_of(&self, slot: Slot) -> usize {
+            self.around.trees.subscriptions(slot).0
+        }
+    }
+
+    fn offer(distance: u16) -> Advertised {
+        Advertised::Offer { distance, hops: 2 }
+    }
+
+    #[test]
+    fn equal_neighbours_share_the_stripes_and_a_far_one_gets_none() {
+        let mut node = Node::new(ME, &[20, 20, 20]);
+        [100, 100, 390].into_iter().enumerate().for_each(|(slot, ms)| node.hear(slot, offer(ms)));
+        node.review();
+        assert_eq!([0, 1, 2].map(|slot| node.children_of(slot)), [16, 16, 0]);
+    }
+
+    #[test]
+    fn a_parent_is_sent_a_subscription_and_the_others_a_longer_offer() {
+        let mut node = Node::new(ME, &[20, 20]);
+        node.hear(0, offer(100));
+        let adverts = node.review().adverts;
+        let told = |slot| adverts.iter().find(|(to, _)| *to == peer(slot)).unwrap().1.stripes[0];
+        assert_eq!(told(0), Advertised::Subscription { delay: 0, size: 1 });
+        assert_eq!(told(1), Advertised::Offer { distance: 119, hops: 3 });
+    }
+
+    #[test]
+    fn an_offer_that_may_come_from_its_own_subtree_is_not_taken_until_that_has_heard() {
+        let mut node = Node::new(ME, &[20, 20, 20]);
+        node.hear(0, offer(100));
+        node.hear(1, Advertised::Subscription { delay: 10, size: 2 });
+        node.hear(2, offer(390));
+        node.review();
+        node.hear(0, Advertised::Nothing);
+        node.review();
+        assert_eq!(node.children_of(2), 0);
+        (0..20).for_each(|_| drop(node.review()));
+        assert_eq!(node.children_of(2), STRIPES);
+    }
+
+    #[test]
+    fn the_producer_offers_each_stripe_to_one_neighbour() {
+        let mut node = Node::new(PRODUCER, &[10, 20, 30, 40, 50, 60, 70, 80]);
+        (0..8).for_each(|slot| node.hear(slot, Advertised::Nothing));
+        let adverts = node.review().adverts;
+        for stripe in 0..STRIPES {
+            let offers = adverts.iter().filter(|(_, it)| it.stripes[stripe] != Advertised::Nothing);
+            assert_eq!(offers.count(), 1);
+        }
+    }
+}

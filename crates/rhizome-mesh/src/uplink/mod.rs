@@ -223,3 +223,52 @@ impl Uplink {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::at;
+
+    const BLOCK: BlockId = BlockId { height: 1, attempt: 1 };
+
+    fn uplink_with(bursts: &[(Slot, Priority)]) -> Uplink {
+        let mut uplink = Uplink::new(80_000_000);
+        (0..2).for_each(|slot| uplink.join(slot));
+        for (generation, &(slot, priority)) in bursts.iter().enumerate() {
+            uplink.queue_burst(slot, Queued { priority, block: BLOCK, generation, datagrams: 10 });
+        }
+        uplink
+    }
+
+    #[test]
+    fn bursts_go_by_class_and_then_by_deadline_whoever_they_are_for() {
+        let mut uplink = uplink_with(&[
+            (0, Priority::Background(at(0))),
+            (0, Priority::Live(20)),
+            (1, Priority::Live(10)),
+            (1, Priority::Manifest),
+        ]);
+        let order = std::iter::from_fn(|| uplink.poll_burst(at(100))).map(|(_, it)| it.generation);
+        assert_eq!(order.collect::<Vec<_>>(), [3, 2, 1, 0]);
+    }
+
+    #[test]
+    fn nothing_more_goes_until_what_was_sent_has_had_its_time() {
+        let mut uplink = uplink_with(&[(0, Priority::Live(0))]);
+        uplink.record_sent(at(100), 230_000);
+        assert!(uplink.poll_burst(at(119)).is_none());
+        assert_eq!(uplink.poll_timeout(), at(120));
+        assert!(uplink.poll_burst(at(120)).is_some());
+    }
+
+    #[test]
+    fn a_block_that_is_forgotten_leaves_no_backlog() {
+        let mut uplink = uplink_with(&[(0, Priority::Live(0)), (1, Priority::Background(at(0)))]);
+        assert_eq!(uplink.backlog(42, 80_000_000), Duration::from_micros(1419));
+        uplink.forget(BLOCK);
+        assert_eq!(
+            (uplink.backlog(42, 80_000_000), uplink.poll_timeout()),
+            (Duration::ZERO, Time::MAX)
+        );
+    }
+}

@@ -34,3 +34,19 @@ impl Credit {
         self.outstanding.retain(|&(_, other, _)| other != height);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::at;
+
+    #[test]
+    fn only_blocks_that_do_not_come_use_up_credit_and_only_their_producer_s() {
+        let (mut credit, spammer) = (Credit::default(), Some([1; 32]));
+        assert_eq!((1..100).filter(|&it| credit.take(at(0), spammer, it)).count(), MAX_OUTSTANDING);
+        assert!(credit.take(at(0), Some([2; 32]), 100));
+        credit.repay(1);
+        assert!(credit.take(at(0), spammer, 101) && !credit.take(at(0), spammer, 102));
+        assert!(credit.take(at(0) + LIVE_FOR, spammer, 102));
+    }
+}

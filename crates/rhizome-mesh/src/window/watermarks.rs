@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Owner, Roster, Rotation, Seat};
+use crate::roster::{Owner, Roster, Rotation, Seat};
 
 /// The highest of one producer's heights that have left the window.
 #[derive(Clone, Copy, Default)]

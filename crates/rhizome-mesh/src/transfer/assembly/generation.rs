@@ -145,8 +145,8 @@ impl<B: Backend> Generation<B> {
     pub fn write_payloads(&self, drawn: &[Combination], payloads: &mut [&mut [u8]]) {
         match &self.content {
             Content::Empty => {}
-            Content::Decoded(chunk) => B::mix_chunk(chunk, self.shape, drawn, payloads),
-            Content::Partial(rows) => B::mix_rows(&rows.verified, drawn, payloads),
+            Content::Decoded(chunk) => B::encode_chunk(chunk, self.shape, drawn, payloads),
+            Content::Partial(rows) => B::recode(&rows.verified, drawn, payloads),
         }
     }
 

@@ -408,3 +408,61 @@ impl<B: Backend> Assembly<B> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+    use rhizome_codec::Combination;
+
+    use super::*;
+    use crate::backend::Ristretto;
+    use crate::fixtures::{PRODUCER, at, header};
+
+    /// A block of one generation of four pieces, with a manifest on its way to a worker.
+    fn assembly() -> Assembly<Ristretto> {
+        let id = BlockId { height: 1, attempt: 1 };
+        let mut block = Assembly::new(at(0), id, header(1, 4 * 1323), PRODUCER);
+        assert_eq!(block.count_manifest(at(0), 0, Bytes::from("manifest")), Change::Same);
+        block
+    }
+
+    /// Counts random pieces up to full rank, and gives the last that raised it.
+    fn fill(block: &mut Assembly<Ristretto>) -> (Ticket, Change) {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let arrival = Arrival { at: at(1), mid_run: false, last_run: false };
+        let pieces = (0..50).map(|_| Combination::of_source(4, &mut rng).coefficients);
+        pieces.filter_map(|piece| block.count_piece(0, &piece, arrival)).last().unwrap()
+    }
+
+    #[test]
+    fn unverified_pieces_complete_a_generation_but_nothing_is_sent_or_decoded_from_them() {
+        let mut block = assembly();
+        assert_eq!(fill(&mut block), (4, Change::Completed { is_last: true }));
+        let generation = block.generation(0);
+        assert_eq!((block.lacking(), generation.verified_rank()), (0, 0));
+        assert!(generation.draw(3, &mut SmallRng::seed_from_u64(2)).0.is_empty());
+        assert!(generation.decodable_rows().is_none());
+    }
+
+    #[test]
+    fn a_false_piece_or_manifest_undoes_a_generation() {
+        let mut block = assembly();
+        let (ticket, _) = fill(&mut block);
+        assert_eq!(block.take_back(at(2), 0, ticket), Change::Undone);
+        assert_eq!((block.lacking(), block.generation(0).rank()), (1, 3));
+        let _ = fill(&mut block);
+        assert_eq!(block.reject_manifest(at(3), 0, b"manifest"), Change::Undone);
+    }
+
+    #[test]
+    fn a_decoded_block_is_hashed_once() {
+        let mut block = assembly();
+        let no_parity = |_| unreachable!("the block has no parity");
+        assert!(block.poll_finish(no_parity).is_none());
+        assert!(block.add_chunk(at(1), 0, Bytes::from("chunk")).is_some());
+        assert!(block.add_chunk(at(1), 0, Bytes::from("chunk")).is_none());
+        assert!(matches!(block.poll_finish(no_parity), Some(Task::Hash { .. })));
+        assert!(block.poll_finish(no_parity).is_none());
+    }
+}

@@ -113,3 +113,43 @@ impl Timer {
         self.repeats_left = self.repeats_left.max(repeats as u8);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::at;
+
+    /// The milliseconds, from 100 to 140, at which one peer is sent feedback.
+    fn sent(period: Option<Duration>, prepare: impl FnOnce(&mut FeedbackTimers)) -> Vec<u64> {
+        let mut timers = FeedbackTimers::default();
+        timers.join(0);
+        prepare(&mut timers);
+        let is_sent = |&ms: &u64| {
+            let is_due = timers.poll_due(at(ms)).contains(0);
+            if is_due {
+                timers.record_sent(at(ms), 0, period);
+            }
+            is_due
+        };
+        (100..140).filter(is_sent).collect()
+    }
+
+    #[test]
+    fn news_is_repeated_at_once_and_then_periodically() {
+        let period = Some(Duration::from_millis(17));
+        assert_eq!(
+            sent(period, |it| it.hurry(at(100), 0, Repeats::Twice)),
+            [100, 102, 104, 121, 138]
+        );
+    }
+
+    #[test]
+    fn the_end_of_a_last_run_is_reported_unless_it_completed_the_generation() {
+        assert_eq!(sent(None, |it| it.await_last_run(at(100), 0, 7, at(110))), [110, 112]);
+        let completed = |timers: &mut FeedbackTimers| {
+            timers.await_last_run(at(100), 0, 7, at(110));
+            timers.cancel_last_run(0, 7);
+        };
+        assert!(sent(None, completed).is_empty());
+    }
+}

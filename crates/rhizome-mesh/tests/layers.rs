@@ -1,0 +1,70 @@
+//! The crate's shape: no cycles among its modules, and each type's methods in one file.
+#![cfg(test)]
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// Each source file's path within `src`, and its code without comments or unit tests.
+fn sources() -> Vec<(PathBuf, String)> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    let (mut folders, mut files) = (vec![root.clone()], Vec::new());
+    while let Some(folder) = folders.pop() {
+        for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+            if ["tests", "fixtures", "lib"].iter().any(|name| path.file_stem().unwrap() == *name) {
+                continue;
+            } else if path.is_dir() {
+                folders.push(path);
+                continue;
+            }
+            let text = fs::read_to_string(&path).unwrap();
+            let code = text.split("#[cfg(test)]\nmod tests {").next().unwrap().lines();
+            let code: Vec<_> = code.filter(|line| !line.trim_start().starts_with("//")).collect();
+            files.push((path.strip_prefix(&root).unwrap().to_owned(), code.join("\n")));
+        }
+    }
+    files
+}
+
+fn first_word(text: &str) -> String {
+    text.chars().take_while(|&c| c.is_alphanumeric() || c == '_').collect()
+}
+
+fn module_of(path: &Path) -> String {
+    first_word(path.to_str().unwrap())
+}
+
+#[test]
+fn no_modules_use_each_other_in_a_circle() {
+    let mut uses = BTreeMap::<String, BTreeSet<String>>::new();
+    for (path, code) in sources() {
+        let used = code.split("crate::").skip(1).map(first_word);
+        uses.entry(module_of(&path)).or_default().extend(used.filter(|it| *it != module_of(&path)));
+    }
+    for (module, used) in &uses {
+        let unknown: Vec<_> = used.iter().filter(|it| !uses.contains_key(*it)).collect();
+        assert!(unknown.is_empty(), "{module} imports {unknown:?} by the crate's root");
+    }
+    while let Some(lowest) = uses.iter().find(|(_, used)| used.is_empty()).map(|it| it.0.clone()) {
+        uses.remove(&lowest);
+        uses.values_mut().for_each(|used| used.retain(|it| *it != lowest));
+    }
+    assert!(uses.is_empty(), "there is a cycle among {uses:#?}");
+}
+
+#[test]
+fn each_type_has_its_methods_in_the_file_that_defines_it() {
+    for (path, code) in sources().into_iter().filter(|(path, _)| module_of(path) != "roster") {
+        for line in code.lines().filter(|line| line.starts_with("impl") && !line.contains(" for "))
+        {
+            let name = first_word(
+                line.split_once("> ")
+                    .filter(|_| line.starts_with("impl<"))
+                    .map_or(&line[5..], |it| it.1),
+            );
+            let is_defined =
+                ["struct", "enum"].iter().any(|kind| code.contains(&format!("{kind} {name}")));
+            assert!(is_defined, "{} has methods of {name}", path.display());
+        }
+    }
+}
