@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 
 use rhizome_mesh::{PeerStatus, Time};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::runtime::Driver;
 
 /// What a node holds, and how it is doing.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     /// The version of this crate.
     pub version: String,
@@ -57,7 +57,7 @@ pub struct Status {
 }
 
 /// Whom a node talks to, and whom it will not.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Peers {
     /// Its neighbours.
     pub neighbours: Vec<PeerStatus>,
@@ -66,7 +66,7 @@ pub struct Peers {
 }
 
 /// A peer that was proven to have sent bad pieces.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CutOffPeer {
     /// Its key.
     #[serde(with = "hex")]

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
+use rhizome_node::{Peers, Status};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use ureq::{Agent, AsSendBody, Body, http};
 
 /// Which node to talk to.
@@ -69,7 +71,17 @@ impl Client {
         Err(refusal.into())
     }
 
-    pub fn get_json(&self, path: &str) -> anyhow::Result<serde_json::Value> {
-        Ok(serde_json::from_reader(self.get(path)?.into_reader())?)
+    pub fn status(&self) -> anyhow::Result<Status> {
+        parse(self.get("/v1/status")?)
     }
+
+    pub fn peers(&self) -> anyhow::Result<Peers> {
+        parse(self.get("/v1/peers")?)
+    }
+}
+
+/// Reads an answer as the type that the node wrote it from.
+pub fn parse<T: DeserializeOwned>(body: Body) -> anyhow::Result<T> {
+    serde_json::from_reader(body.into_reader())
+        .context("cannot read the answer; is the node of another version?")
 }

@@ -1,8 +1,10 @@
 //! The `rhizome` command.
+#![warn(clippy::print_stdout, reason = "it panics on a closed pipe; use `output::stdout`")]
 
 mod client;
 mod commands;
 mod options;
+mod output;
 mod systemd;
 
 use std::process::ExitCode;

@@ -1,10 +1,12 @@
 //! `rhizome completions`
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::CommandFactory;
 use clap_complete::Shell;
+
+use crate::output::stdout;
 
 /// Print a completion script for a shell.
 #[derive(clap::Args)]
@@ -16,6 +18,6 @@ pub struct Args {
 pub fn run(Args { shell }: Args) -> anyhow::Result<ExitCode> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut crate::Command::command(), "rhizome", &mut script);
-    io::stdout().write_all(&script)?;
+    stdout().write_all(&script)?;
     Ok(ExitCode::SUCCESS)
 }

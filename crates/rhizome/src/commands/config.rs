@@ -1,12 +1,14 @@
 //! `rhizome config check`
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::process::ExitCode;
 
 use rhizome_node::{Config, Settings, SmallBuffers};
 
 use crate::options::Options;
+use crate::output::{stderr, stdout};
 
 /// The blocks that a returning neighbour is owed.
 const OWED_BLOCKS: usize = 64;
@@ -34,16 +36,17 @@ pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<Exit
     let roster = &config.roster;
     let is_producer =
         roster.find(&config.identity.key()).is_some_and(|id| roster.member(id).producer);
-    println!(
+    writeln!(
+        stdout(),
         "# A {} in {}. Roster {}: {} members, of which {} produce.",
         if is_producer { "producer" } else { "relay" },
         roster.network(),
         roster.digest(),
         roster.len(),
         roster.producers().len(),
-    );
+    )?;
     let disk_mib = (roster.most_blocks_kept(config.retain_blocks) * roster.max_block_size()) >> 20;
-    println!("# Blocks of the largest size would take {disk_mib} MiB of disk.");
+    writeln!(stdout(), "# Blocks of the largest size would take {disk_mib} MiB of disk.")?;
     let effective = Settings {
         listen: Some(config.listen),
         api: Some(config.api.address),
@@ -55,9 +58,9 @@ pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<Exit
         workers: Some(config.workers),
         ..given
     };
-    print!("{}", toml::to_string(&effective)?);
+    write!(stdout(), "{}", toml::to_string(&effective)?)?;
     for warning in warnings(&effective, &config, is_producer)? {
-        eprintln!("warning: {warning}");
+        writeln!(stderr(), "warning: {warning}")?;
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 
 use crate::client::Client;
+use crate::output::stdout;
 
 /// Fetch a delivered block's bytes.
 #[derive(clap::Args)]
@@ -32,7 +33,7 @@ pub fn run(Args { height, out, client }: Args) -> anyhow::Result<ExitCode> {
         Some(file) => {
             fs::write(&file, bytes).with_context(|| format!("cannot write {}", file.display()))?
         }
-        None => io::stdout().write_all(&bytes).and_then(|()| io::stdout().flush())?,
+        None => stdout().write_all(&bytes).and_then(|()| stdout().flush())?,
     }
     Ok(ExitCode::SUCCESS)
 }

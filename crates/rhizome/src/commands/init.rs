@@ -1,6 +1,7 @@
 //! `rhizome init`
 
 use std::fs;
+use std::io::Write;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -8,6 +9,8 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use rhizome_mesh::{Roster, Schedule};
 use rhizome_node::Layout;
+
+use crate::output::stdout;
 
 /// Lay out a network: a roster, and a key and settings for each node.
 #[derive(clap::Args)]
@@ -51,12 +54,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     for (plan, node) in layout.nodes.iter().zip(layout.write(&args.dir)?) {
         let role = if plan.producer { "producer" } else { "relay" };
-        println!(
+        writeln!(
+            stdout(),
             "rhizome run --config {}  # {role} at {}, API at {}",
             node.config.display(),
             plan.address,
             node.api
-        );
+        )?;
     }
     Ok(ExitCode::SUCCESS)
 }

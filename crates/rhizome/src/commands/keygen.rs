@@ -1,10 +1,13 @@
 //! `rhizome keygen`
 
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use rhizome_mesh::{Identity, Member, Roster};
+
+use crate::output::stdout;
 
 /// Write a new key file and print its roster entry.
 #[derive(clap::Args)]
@@ -30,6 +33,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         false => Member::relay(&identity, args.address),
     };
     rhizome_node::write_key_file(&args.out, &identity)?;
-    print!("{}", member.to_toml());
+    write!(stdout(), "{}", member.to_toml())?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,10 +1,12 @@
 //! `rhizome lift`
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use ureq::http::Method;
 
 use crate::client::Client;
+use crate::output::stdout;
 
 /// Let a peer that was cut off be a neighbour again.
 #[derive(clap::Args)]
@@ -17,6 +19,6 @@ pub struct Args {
 
 pub fn run(Args { key, client }: Args) -> anyhow::Result<ExitCode> {
     client.send(Method::DELETE, &format!("/v1/peers/{key}/cut-off"), ())?;
-    println!("{key} is no longer cut off");
+    writeln!(stdout(), "{key} is no longer cut off")?;
     Ok(ExitCode::SUCCESS)
 }

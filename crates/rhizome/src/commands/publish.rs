@@ -1,13 +1,15 @@
 //! `rhizome publish`
 
+use std::fs;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::{fs, io};
 
 use anyhow::Context;
 use ureq::http::Method;
 
 use crate::client::{Client, Refusal};
+use crate::output::stdout;
 
 /// Have a producer sign a block and send it to every node, and wait until others have stored it.
 #[derive(clap::Args)]
@@ -34,9 +36,7 @@ pub fn run(Args { file, height, leap, client }: Args) -> anyhow::Result<ExitCode
     }
     let height = match height {
         Some(height) => height,
-        None => {
-            client.get_json("/v1/status")?["newest_height"].as_u64().unwrap_or(0).saturating_add(1)
-        }
+        None => client.status()?.newest_height.unwrap_or(0).saturating_add(1),
     };
     let answer = client.send(Method::PUT, &format!("/v1/blocks/{height}?leap={leap}"), &bytes);
     let answer = answer.map_err(|error| match error.downcast_ref::<Refusal>() {
@@ -49,6 +49,6 @@ pub fn run(Args { file, height, leap, client }: Args) -> anyhow::Result<ExitCode
         }
         _ => error,
     });
-    println!("{}", answer?.read_to_string()?);
+    writeln!(stdout(), "{}", answer?.read_to_string()?)?;
     Ok(ExitCode::SUCCESS)
 }

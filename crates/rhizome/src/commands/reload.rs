@@ -1,11 +1,13 @@
 //! `rhizome reload`
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use rhizome_node::Reloaded;
 use ureq::http::Method;
 
-use crate::client::Client;
+use crate::client::{Client, parse};
+use crate::output::stdout;
 
 /// Have a node read its roster file again, as SIGHUP does, and say what came of it.
 #[derive(clap::Args)]
@@ -16,9 +18,11 @@ pub struct Args {
 
 pub fn run(Args { client }: Args) -> anyhow::Result<ExitCode> {
     let answer = client.send(Method::POST, "/v1/roster/reload", &[])?;
-    let Reloaded { roster, members, joined, left, moved, disowned } =
-        serde_json::from_reader(answer.into_reader())?;
-    println!("roster {roster}: {members} members, {joined} joined, {left} left, {moved} moved");
+    let Reloaded { roster, members, joined, left, moved, disowned } = parse(answer)?;
+    writeln!(
+        stdout(),
+        "roster {roster}: {members} members, {joined} joined, {left} left, {moved} moved"
+    )?;
     if disowned > 0 {
         eprintln!(
             "warning: it disowns {disowned} recent blocks, which nodes that missed them can no longer \

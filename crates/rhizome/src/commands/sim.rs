@@ -3,6 +3,7 @@
 mod batch;
 
 use std::fs::File;
+use std::io::Write;
 use std::io::{self, BufWriter, IsTerminal};
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
@@ -21,6 +22,8 @@ use rhizome_lab::report::{self, Report};
 use rhizome_lab::scenario::{Options, Scenario};
 use rhizome_lab::sim::{self, Arithmetic, Edition, Settings, trace};
 use rhizome_mesh::Tuning;
+
+use crate::output::stdout;
 
 /// Play a scenario in deterministic virtual time with the real protocol code, and judge the promises.
 #[derive(clap::Args)]
@@ -143,11 +146,12 @@ fn sweep(
                 Err(_) => "panicked".into(),
             };
             failed.fetch_add(1, Ordering::Relaxed);
-            println!("seed {seed}: {problems}");
+            // If the output fails, the summary reports that.
+            let _ = writeln!(stdout(), "seed {seed}: {problems}");
         }
     };
     thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
     let failed = failed.into_inner();
-    println!("{failed} of {} fault mixes broke a promise", seeds.count());
+    writeln!(stdout(), "{failed} of {} fault mixes broke a promise", seeds.count())?;
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -3,16 +3,18 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use serde_json::{Value, json};
+use rhizome_node::{CutOffPeer, PeerStatus, Peers, Status};
+use serde::Serialize;
 
 use crate::client::Client;
+use crate::output::stdout;
 
 const DEADLINE_MS: u64 = 1500;
 /// Trust falls this far only by withholding or by being late again and again.
-const LOW_TRUST: f64 = 0.8;
+const LOW_TRUST: f32 = 0.8;
 /// Well beyond the 30 % that the mesh is made for, because estimates vary by chance.
-const HEAVY_LOSS: f64 = 0.45;
-const FEW_NEIGHBOURS: u64 = 4;
+const HEAVY_LOSS: f32 = 0.45;
+const FEW_NEIGHBOURS: usize = 4;
 /// For this long, a header that the roster does not allow counts against the node's health.
 const RECENT_S: u64 = 60;
 
@@ -26,56 +28,57 @@ pub struct Args {
     client: Client,
 }
 
-pub fn run(Args { json, client }: Args) -> anyhow::Result<ExitCode> {
-    let (status, peers) = (client.get_json("/v1/status")?, client.get_json("/v1/peers")?);
-    let problems = [own_problems(&status), blame(list(&peers["neighbours"]))].concat();
-    let out = &mut io::stdout().lock();
-    let printed = if json {
-        writeln!(out, "{:#}", json!({ "status": status, "peers": peers, "problems": problems }))
-    } else {
-        print_status(out, &status, &problems).and_then(|()| print_peers(out, &peers))
-    };
-    // `rhizome status | head -1` has all that it wants.
-    printed.or_else(
-        |error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) },
-    )?;
-    Ok(if status["ready"] == true { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+/// What `--json` prints.
+#[derive(Serialize)]
+struct Health {
+    status: Status,
+    peers: Peers,
+    problems: Vec<String>,
 }
 
-fn own_problems(status: &Value) -> Vec<String> {
-    let number = |field: &str| status[field].as_u64().unwrap_or(0);
+pub fn run(Args { json, client }: Args) -> anyhow::Result<ExitCode> {
+    let (status, peers) = (client.status()?, client.peers()?);
+    let problems = [own_problems(&status), blame(&peers.neighbours)].concat();
+    let verdict = if status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    let out = &mut stdout();
+    if json {
+        writeln!(out, "{}", serde_json::to_string_pretty(&Health { status, peers, problems })?)?;
+    } else {
+        print_status(out, &status, &problems)?;
+        print_peers(out, &peers)?;
+    }
+    Ok(verdict)
+}
+
+fn own_problems(status: &Status) -> Vec<String> {
     let mut problems = Vec::new();
-    let (late, all) =
-        (delivery_ms(status).filter(|&ms| ms > DEADLINE_MS).count(), delivery_ms(status).count());
+    let late = status.delivery_ms.iter().filter(|&&ms| ms > DEADLINE_MS).count();
+    let all = status.delivery_ms.len();
     if late * 20 > all {
         problems.push(format!("{late} of the last {all} blocks took over {DEADLINE_MS} ms"));
     }
-    let neighbours = number("neighbours");
-    if neighbours < FEW_NEIGHBOURS.min(number("members").saturating_sub(1)) {
-        problems.push(format!(
-            "it has links to only {neighbours} of the other {} members",
-            number("members") - 1
-        ));
+    let (neighbours, others) = (status.neighbours, status.members.saturating_sub(1));
+    if neighbours < FEW_NEIGHBOURS.min(others) {
+        problems.push(format!("it has links to only {neighbours} of the other {others} members"));
     }
-    problems.extend(status["signing_error"].as_str().map(str::to_owned));
-    if let Some(error) = status["roster_error"].as_str() {
+    problems.extend(status.signing_error.clone());
+    if let Some(error) = &status.roster_error {
         problems.push(format!("its last roster was refused: {error}"));
     }
-    if status["last_foreign_header_s"].as_u64().is_some_and(|seconds| seconds < RECENT_S) {
+    if status.last_foreign_header_s.is_some_and(|seconds| seconds < RECENT_S) {
         problems.push(
             "neighbours pass on blocks that its roster does not allow; is it out of date?".into(),
         );
     }
-    if !list(&status["damaged"]).is_empty() {
-        problems.push(format!("the files of blocks {} are damaged", status["damaged"]));
+    if !status.damaged.is_empty() {
+        problems.push(format!("the files of blocks {:?} are damaged", status.damaged));
     }
     problems
 }
 
 /// What is wrong with single neighbours, the least trusted first, or else with this node's own line.
-fn blame(neighbours: &[Value]) -> Vec<String> {
-    let number = |peer: &Value, field: &str| peer[field].as_f64().unwrap_or(f64::NAN);
-    let loss = |peer: &Value| number(peer, "loss_in").max(number(peer, "loss_out"));
+fn blame(neighbours: &[PeerStatus]) -> Vec<String> {
+    let loss = |peer: &PeerStatus| peer.loss_in.max(peer.loss_out);
     let lossy = neighbours.iter().filter(|peer| loss(peer) > HEAVY_LOSS).count();
     if lossy > 1 && lossy * 2 > neighbours.len() {
         return vec![format!(
@@ -84,9 +87,9 @@ fn blame(neighbours: &[Value]) -> Vec<String> {
         )];
     }
     let mut neighbours = Vec::from_iter(neighbours);
-    neighbours.sort_by(|a, b| number(a, "trust").total_cmp(&number(b, "trust")));
-    let fault = |peer: &Value| {
-        let (address, trust) = (text(&peer["address"]), number(peer, "trust"));
+    neighbours.sort_by(|a, b| a.trust.total_cmp(&b.trust));
+    let fault = |peer: &PeerStatus| {
+        let PeerStatus { address, trust, .. } = *peer;
         if loss(peer) > HEAVY_LOSS {
             return Some(format!(
                 "the link to {address} loses {:.0} % of its packets",
@@ -102,25 +105,21 @@ fn blame(neighbours: &[Value]) -> Vec<String> {
     neighbours.into_iter().filter_map(fault).collect()
 }
 
-fn delivery_ms(status: &Value) -> impl Iterator<Item = u64> {
-    list(&status["delivery_ms"]).iter().filter_map(Value::as_u64)
-}
-
-fn print_status(out: &mut impl Write, status: &Value, problems: &[String]) -> io::Result<()> {
-    match (status["reason"].as_str(), problems.is_empty()) {
+fn print_status(out: &mut impl Write, status: &Status, problems: &[String]) -> io::Result<()> {
+    match (&status.reason, problems.is_empty()) {
         (Some(reason), _) => writeln!(out, "state    NOT READY: {reason}")?,
         (None, false) => writeln!(out, "state    ready, but DEGRADED")?,
         (None, true) => writeln!(out, "state    ready and healthy")?,
     }
     problems.iter().try_for_each(|problem| writeln!(out, "problem  {problem}"))?;
-    let role = if status["producer"] == true { "producer" } else { "relay" };
-    let run = |run: &Value| {
-        if run[0] == run[1] { run[0].to_string() } else { format!("{}-{}", run[0], run[1]) }
+    let role = if status.producer { "producer" } else { "relay" };
+    let run = |&(from, to): &(u64, u64)| {
+        if from == to { from.to_string() } else { format!("{from}-{to}") }
     };
-    let heights: Vec<_> = list(&status["heights"]).iter().map(run).collect();
-    writeln!(out, "node     {role} in {}, up {} s", text(&status["network"]), status["uptime_s"])?;
-    writeln!(out, "key      {}", text(&status["key"]))?;
-    writeln!(out, "roster   {}, {} members", text(&status["roster"]), status["members"])?;
+    let heights: Vec<_> = status.heights.iter().map(run).collect();
+    writeln!(out, "node     {role} in {}, up {} s", status.network, status.uptime_s)?;
+    writeln!(out, "key      {}", hex::encode(status.key))?;
+    writeln!(out, "roster   {}, {} members", status.roster, status.members)?;
     writeln!(
         out,
         "holds    {}",
@@ -129,64 +128,51 @@ fn print_status(out: &mut impl Write, status: &Value, problems: &[String]) -> io
     writeln!(
         out,
         "blocks   {} delivered, {} missing, {} damaged",
-        status["seq"],
-        status["missing"],
-        list(&status["damaged"]).len()
+        status.seq,
+        status.missing,
+        status.damaged.len()
     )?;
-    let mut times: Vec<_> = delivery_ms(status).collect();
+    let mut times = status.delivery_ms.clone();
     times.sort_unstable();
-    if let Some(worst) = times.last() {
+    if let (Some(worst), Some(ago)) = (times.last(), status.last_block_s) {
         writeln!(
             out,
-            "delivery {} ms at the median and {worst} ms at worst, of the last {}; the newest {} s ago",
+            "delivery {} ms at the median and {worst} ms at worst, of the last {}; the newest {ago} s ago",
             times[times.len() / 2],
             times.len(),
-            status["last_block_s"]
         )?;
     }
     Ok(())
 }
 
-fn print_peers(out: &mut impl Write, peers: &Value) -> io::Result<()> {
-    if !list(&peers["neighbours"]).is_empty() {
+fn print_peers(out: &mut impl Write, peers: &Peers) -> io::Result<()> {
+    if !peers.neighbours.is_empty() {
         writeln!(
             out,
             "\nneighbour                key       rtt ms  loss in  loss out    MiB in   MiB out  trust"
         )?;
     }
-    for peer in list(&peers["neighbours"]) {
-        let number = |field: &str| peer[field].as_f64().unwrap_or(f64::NAN);
+    let mib = |bytes: u64| bytes as f64 / f64::from(1 << 20);
+    for peer in &peers.neighbours {
         writeln!(
             out,
             "{:<24} {:.8} {:>7.1} {:>7.0}% {:>8.0}% {:>9.1} {:>9.1} {:>6.2}",
-            text(&peer["address"]),
-            text(&peer["key"]),
-            number("rtt_ms"),
-            number("loss_in") * 100.0,
-            number("loss_out") * 100.0,
-            number("bytes_in") / f64::from(1 << 20),
-            number("bytes_out") / f64::from(1 << 20),
-            number("trust"),
+            peer.address,
+            peer.key,
+            peer.rtt_ms,
+            peer.loss_in * 100.0,
+            peer.loss_out * 100.0,
+            mib(peer.bytes_in),
+            mib(peer.bytes_out),
+            peer.trust,
         )?;
     }
-    for peer in list(&peers["cut_off"]) {
-        writeln!(out, "\ncut off  {} at {}", text(&peer["key"]), text(&peer["address"]))?;
-        writeln!(
-            out,
-            "         after {} bad pieces: {}",
-            peer["bad_pieces"],
-            text(&peer["reason"])
-        )?;
+    for CutOffPeer { key, address, reason, bad_pieces } in &peers.cut_off {
+        let place = address.map_or(", which has left the roster".into(), |it| format!(" at {it}"));
+        writeln!(out, "\ncut off  {}{place}", hex::encode(key))?;
+        writeln!(out, "         after {bad_pieces} bad pieces: {reason}")?;
     }
     Ok(())
-}
-
-fn text(value: &Value) -> &str {
-    value.as_str().unwrap_or("?")
-}
-
-fn list(value: &Value) -> &[Value] {
-    value.as_array().map_or(&[], Vec::as_slice)
 }
 
 #[cfg(test)]
@@ -195,11 +181,22 @@ mod tests {
 
     #[test]
     fn loss_is_blamed_on_one_link_unless_most_links_have_it() {
-        let peer = |address, loss| json!({ "address": address, "loss_in": loss, "loss_out": 0.3, "trust": 1.0 });
+        let peer = |host, loss_in| PeerStatus {
+            key: String::new(),
+            address: ([10, 0, 0, host], 7400).into(),
+            rtt_ms: 20.0,
+            loss_in,
+            loss_out: 0.3,
+            bytes_in: 0,
+            bytes_out: 0,
+            trust: 1.0,
+            stripes_in: 0,
+            stripes_out: 0,
+        };
         assert_eq!(
-            blame(&[peer("a", 0.3), peer("b", 0.6), peer("c", 0.3)]),
-            ["the link to b loses 60 % of its packets"]
+            blame(&[peer(1, 0.3), peer(2, 0.6), peer(3, 0.3)]),
+            ["the link to 10.0.0.2:7400 loses 60 % of its packets"]
         );
-        assert!(blame(&[peer("a", 0.6), peer("b", 0.6), peer("c", 0.3)])[0].ends_with("own line"));
+        assert!(blame(&[peer(1, 0.6), peer(2, 0.6), peer(3, 0.3)])[0].ends_with("own line"));
     }
 }

@@ -156,3 +156,19 @@ fn status_does_not_call_a_producer_healthy_that_can_no_longer_sign() {
     let status = status(&network.nodes[0]);
     assert!(status.contains("DEGRADED") && status.contains("no height left"), "{status}");
 }
+
+#[test]
+fn a_closed_pipe_changes_nothing_but_the_output() {
+    let network = Network::ready(2);
+    network.spread([1]);
+    let node = &network.nodes[0];
+    let mut check = rhizome(["config", "check", "--uplink-mbit", "1", "--config"]);
+    check.arg(&node.files.config);
+    let others = [&["status"][..], &["get", "1"], &["reload"]].map(|args| client(node, args));
+    for mut command in [check, rhizome(["completions", "bash"])].into_iter().chain(others) {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let status = command.stdout(writer.try_clone().unwrap()).stderr(writer).status().unwrap();
+        assert!(status.success(), "{command:?}: {status}");
+    }
+}

@@ -1,5 +1,6 @@
 //! `rhizome sim batch` and `rhizome sim compare`
 
+use std::io::Write;
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -9,6 +10,8 @@ use std::thread;
 use anyhow::{Context, ensure};
 use rhizome_lab::batch::{self, Case, Comparison, Sample};
 use rhizome_mesh::Tuning;
+
+use crate::output::stdout;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -97,6 +100,6 @@ fn load(path: &Path) -> anyhow::Result<Vec<Sample>> {
 
 fn compare(before: &[Sample], after: &[Sample]) -> anyhow::Result<ExitCode> {
     let comparison = Comparison::new(before, after)?;
-    print!("{comparison}");
+    write!(stdout(), "{comparison}")?;
     Ok(if comparison.regressions().is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
