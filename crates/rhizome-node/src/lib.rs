@@ -33,7 +33,10 @@ mod membership;
 mod metrics;
 mod node;
 mod runtime;
+#[doc(hidden)]
+pub mod sans_io;
 mod status;
+#[allow(missing_docs, reason = "parts of it are public only through the hidden `sans_io`")]
 mod store;
 
 pub use api::{Api, RETRY_AFTER};

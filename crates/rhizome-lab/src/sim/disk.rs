@@ -150,7 +150,7 @@ mod tests {
             let mut disk = Disk::new(Duration::ZERO);
             // The record waits behind another, so that it is written only after one sync.
             disk.write_ahead(Time::ZERO, 1, 0);
-            disk.submit(Time::ZERO, Event::Gap { from: 1, to: 1 }, 0, &Store::default());
+            disk.submit(Time::ZERO, Event::Gap { from: 1, to: 1 }, 0, &Store::new(0));
             disk.interrupt(Time::ZERO + after, ending, &mut rng).len()
         };
         (0..100).map(survives).sum()

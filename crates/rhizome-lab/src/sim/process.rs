@@ -266,23 +266,23 @@ impl<B: LabBackend> Process<B> {
         match event {
             Event::Signed { header, bytes } => {
                 let height = header.height();
-                let saved = store.sign(header, bytes);
+                let saved = store.sign(&header, bytes);
                 self.mesh.handle_saved(clock, height, saved);
                 return Some((height, saved));
             }
             Event::Complete { block, .. } => {
                 self.cpu += costs::serve(block.header.block_len());
                 let height = block.header.height();
-                let stored = store.deliver(self.node, world.share(block));
+                let stored = store.deliver(world.share(block));
                 self.mesh.handle_stored(clock, height, stored);
             }
             Event::Prune(pruned) => store.prune(pruned),
             Event::Load { height } => {
                 self.mesh.handle_loaded(clock, height, store.read(height).cloned());
             }
-            Event::Gap { from, to } => store.note_gap(self.node, from..=to),
-            Event::Skipped { from, to } => store.note_skip(self.node, from..=to),
-            Event::CutOff(cut_off) => store.cut_offs.push(cut_off),
+            Event::Gap { from, to } => store.record_gap(from, to),
+            Event::Skipped { from, to } => store.record_skipped(from, to),
+            Event::CutOff(cut_off) => store.record_cut_off(cut_off),
             Event::Neighbours(keys) => store.neighbours = keys,
             Event::Chunk { .. } | Event::Discard { .. } | Event::Evidence { .. } => {}
         }

@@ -1,27 +1,29 @@
-//! What is durable on a simulated node's disk. It follows the rules of the real node's store.
+//! What is durable on a simulated node's disk: a real node's ledger, and blocks in place of files.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use rhizome_mesh::{Block, CutOff, Owner, Pruned, Recovered, SignedHeader};
+use rhizome_mesh::{Block, CutOff, Pruned, Recovered, SignedHeader};
+use rhizome_node::Entry;
+use rhizome_node::sans_io::{self as node, Found, Header, Ledger, RECORDS_KEPT};
 
 use crate::plan::NodeId;
 use crate::record::{Fact, Hash};
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct Store {
-    /// Deliveries, gaps and skips, as a client reads them.
-    log: Vec<Fact>,
-    deliveries: u64,
+    node: NodeId,
+    ledger: Ledger,
     blocks: BTreeMap<u64, (Arc<Block>, Health)>,
-    /// Signed here and not yet delivered.
-    signed: BTreeMap<u64, (SignedHeader, Bytes)>,
-    /// The highest pruned block of each owner.
-    pruned: BTreeMap<Owner, Pruned>,
-    pub cut_offs: Vec<CutOff>,
+    /// The bytes of what is signed here and not yet delivered.
+    signed: BTreeMap<u64, Bytes>,
+    /// All that a client has read from the ledger, and its position there.
+    log: Vec<Fact>,
+    position: u64,
+    /// Every cut-off that was recorded, oldest first.
+    cut_offs: Vec<CutOff>,
     pub neighbours: Vec<[u8; 32]>,
 }
 
@@ -35,25 +37,37 @@ enum Health {
 }
 
 impl Store {
+    /// An empty disk.
+    pub fn new(node: NodeId) -> Self {
+        Self {
+            node,
+            ledger: Ledger::replay(Vec::new(), RECORDS_KEPT, [0; 32]).0,
+            blocks: BTreeMap::new(),
+            signed: BTreeMap::new(),
+            log: Vec::new(),
+            position: 0,
+            cut_offs: Vec::new(),
+            neighbours: Vec::new(),
+        }
+    }
+
     pub fn log(&self) -> &[Fact] {
         &self.log
     }
 
+    pub fn cut_offs(&self) -> &[CutOff] {
+        &self.cut_offs
+    }
+
     /// What a starting node finds.
     pub fn recover(&self) -> Recovered {
-        let headers = |damaged: bool| {
-            let blocks = self.blocks.values();
-            let blocks = blocks.filter(|(_, health)| (*health == Health::Damaged) == damaged);
-            blocks.map(|(block, _)| block.header.clone()).collect()
-        };
-        Recovered {
-            held: headers(false),
-            lost: headers(true),
-            pruned: self.pruned.values().copied().collect(),
-            unfinished: self.signed.values().cloned().collect(),
-            cut_offs: self.cut_offs.clone(),
-            neighbours: self.neighbours.clone(),
-        }
+        let delivered = self.ledger.heights().filter_map(|height| self.ledger.delivered(height));
+        let (held, lost) = delivered.cloned().partition(|header: &Header| {
+            self.blocks.get(&header.height).is_some_and(|(_, health)| *health != Health::Damaged)
+        });
+        let with_bytes = |it: &Header| Some((it.clone(), self.signed.get(&it.height)?.clone()));
+        let unfinished = self.ledger.unfinished().filter_map(with_bytes).collect();
+        self.ledger.recover(Found { held, lost, unfinished, neighbours: self.neighbours.clone() })
     }
 
     /// Spoils about half of the blocks, some visibly and some not.
@@ -101,77 +115,70 @@ impl Store {
         Some(block)
     }
 
-    /// Keeps a block that this node signed. It refuses a second one for a height.
-    pub fn sign(&mut self, header: SignedHeader, bytes: Bytes) -> bool {
-        let height = header.height();
-        let delivered = self.blocks.get(&height).map(|(block, _)| &block.header);
-        if let Some(known) = delivered.or(self.signed.get(&height).map(|(known, _)| known)) {
-            return *known == header;
+    /// Keeps a block that this node signed, unless the ledger refuses it.
+    pub fn sign(&mut self, header: &SignedHeader, bytes: Bytes) -> bool {
+        let header = Header::from(header);
+        let Ok(is_new) = self.ledger.check_signing(&header) else { return false };
+        if is_new {
+            self.signed.insert(header.height, bytes);
+            self.append(node::Fact::Signed(header));
         }
-        self.signed.insert(height, (header, bytes));
         true
     }
 
-    /// Delivers a block, or repairs it if it was delivered before. It refuses if another block has
-    /// its height. Unlike a real store it takes a pruned height, so that a mesh which offers one
-    /// is found out.
-    pub fn deliver(&mut self, node: NodeId, block: Arc<Block>) -> bool {
-        let height = block.header.height();
-        if let Some(known) = self.blocks.get_mut(&height) {
-            let is_same = known.0.header == block.header;
-            if is_same {
-                *known = (block, Health::Sound);
-            }
-            return is_same;
+    /// Delivers or repairs a block, unless the ledger refuses it. A real store would also drop a
+    /// pruned height. This one delivers it, so that the checker finds out a mesh that offers one.
+    pub fn deliver(&mut self, block: Arc<Block>) -> bool {
+        let header = Header::from(&block.header);
+        let Ok(is_new) = self.ledger.check_delivery(&header) else { return false };
+        self.signed.remove(&header.height);
+        self.blocks.insert(header.height, (block, Health::Sound));
+        if is_new {
+            self.append(node::Fact::Delivered(header));
         }
-        let (size, hash) = (block.header.block_len() as u64, Hash(block.header.hash()));
-        self.signed.remove(&height);
-        self.blocks.insert(height, (block, Health::Sound));
-        self.deliveries += 1;
-        self.log.push(Fact::Delivered { node, seq: self.deliveries, height, size, hash });
         true
     }
 
     pub fn prune(&mut self, pruned: Pruned) {
-        self.blocks.remove(&pruned.height);
-        self.signed.remove(&pruned.height);
-        let highest = self.pruned.entry(pruned.owner).or_insert(pruned);
-        if highest.height < pruned.height {
-            *highest = pruned;
+        let pruning = self.ledger.plan_pruning(pruned);
+        pruning.missed.into_iter().for_each(|(from, to)| self.record_gap(from, to));
+        self.append(node::Fact::Pruned(pruned));
+        for height in pruning.released {
+            self.blocks.remove(&height);
+            self.signed.remove(&height);
         }
     }
 
-    /// Logs those of the heights that are not yet logged as delivered or missed.
-    pub fn note_gap(&mut self, node: NodeId, heights: RangeInclusive<u64>) {
-        let gaps = self.unreported(heights);
-        self.log.extend(gaps.into_iter().map(|(from, to)| Fact::Gap { node, from, to }));
-    }
-
-    /// Logs heights without a block, unless that was done before a restart.
-    pub fn note_skip(&mut self, node: NodeId, heights: RangeInclusive<u64>) {
-        let skip = Fact::Skipped { node, from: *heights.start(), to: *heights.end() };
-        if !self.log.contains(&skip) {
-            self.log.push(skip);
+    pub fn record_gap(&mut self, from: u64, to: u64) {
+        for (from, to) in self.ledger.unreported(from, to) {
+            self.append(node::Fact::Gap { from, to });
         }
     }
 
-    /// The stretches of some heights that are not logged as delivered or missed, both ends included.
-    fn unreported(&self, heights: RangeInclusive<u64>) -> Vec<(u64, u64)> {
-        let span = |fact: &Fact| match *fact {
-            Fact::Delivered { height, .. } => Some((height, height)),
-            Fact::Gap { from, to, .. } => Some((from, to)),
-            _ => None,
-        };
-        let (mut next, last) = heights.into_inner();
-        let mut reported: Vec<_> = self.log.iter().filter_map(span).collect();
-        reported.sort_unstable();
-        let mut silent = Vec::new();
-        for (from, to) in reported.into_iter().filter(|&(from, _)| from <= last) {
-            silent.extend((next < from).then(|| (next, from - 1)));
-            let Some(after) = to.checked_add(1) else { return silent };
-            next = next.max(after);
+    pub fn record_skipped(&mut self, from: u64, to: u64) {
+        let fact = node::Fact::Skipped { from, to };
+        if !self.ledger.has(&fact) {
+            self.append(fact);
         }
-        silent.extend((next <= last).then_some((next, last)));
-        silent
+    }
+
+    pub fn record_cut_off(&mut self, cut_off: CutOff) {
+        self.append(node::Fact::CutOff(cut_off.clone()));
+        self.cut_offs.push(cut_off);
+    }
+
+    /// Adds a record, and reads it as a client of the delivery stream does.
+    fn append(&mut self, fact: node::Fact) {
+        self.ledger.push(self.ledger.next(fact));
+        let entry = self.ledger.advance(&mut self.position).expect("the reader is never behind");
+        let node = self.node;
+        self.log.extend(entry.map(|entry| match entry {
+            Entry::Delivered(it) => {
+                let (size, hash) = (it.size as u64, Hash(it.hash));
+                Fact::Delivered { node, seq: it.seq, height: it.height, size, hash }
+            }
+            Entry::Gap(gap) => Fact::Gap { node, from: gap.from, to: gap.to },
+            Entry::Skipped(it) => Fact::Skipped { node, from: it.first, to: it.last },
+        }));
     }
 }

@@ -33,7 +33,7 @@ use std::{io, thread};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rhizome_link::Time;
-use rhizome_mesh::{Block, Done, Job, Mesh, Recovered, Ristretto, Roster, SignedHeader};
+use rhizome_mesh::{Block, Done, Job, Mesh, Ristretto, Roster};
 use tokio::sync::watch;
 use tracing::info;
 
@@ -48,11 +48,9 @@ pub use self::socket::{SmallBuffers, SocketCounters, kernel_drops};
 pub use self::vitals::Vitals;
 pub use self::writer::Write;
 use self::writer::Writer;
-use crate::store::{Directory, Disk, Found, Header, Label, Store};
+use crate::store::{Directory, Disk, Label, RECORDS_KEPT, Store};
 use crate::{Config, StartError};
 
-/// At a block every two seconds, an hour of a relay's log and 40 minutes of a producer's.
-const RECORDS_KEPT: u64 = 4096;
 /// A write that takes this long has missed its block's deadline twice over.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 
@@ -142,7 +140,8 @@ pub fn start<D: Disk + 'static>(
 
     let unchecked = found.held.iter().map(|header| header.height).collect();
     rhizome_mesh::prepare_parity();
-    let mesh = Mesh::new(Time::ZERO, mesh_config, recovered(&store, found), rand::random())?;
+    let recovered = store.ledger().recover(found);
+    let mesh = Mesh::new(Time::ZERO, mesh_config, recovered, rand::random())?;
 
     let (packets, mailbox) = mailbox().map_err(StartError::Threads)?;
     let shared = Arc::new(Shared {
@@ -211,35 +210,5 @@ struct OnDrop<F: FnMut()>(F);
 impl<F: FnMut()> Drop for OnDrop<F> {
     fn drop(&mut self) {
         (self.0)();
-    }
-}
-
-fn recovered(store: &Store, found: Found) -> Recovered {
-    let parse = |header: &Header| SignedHeader::parse(&header.signed).ok();
-    let ledger = store.ledger();
-    Recovered {
-        held: found.held.iter().filter_map(parse).collect(),
-        lost: found.lost.iter().filter_map(parse).collect(),
-        pruned: ledger.pruned(),
-        unfinished: found
-            .unfinished
-            .into_iter()
-            .filter_map(|(header, bytes)| Some((parse(&header)?, bytes)))
-            .collect(),
-        cut_offs: ledger.cut_offs().cloned().collect(),
-        neighbours: found.neighbours,
-    }
-}
-
-impl From<&SignedHeader> for Header {
-    fn from(header: &SignedHeader) -> Self {
-        let signed = Bytes::copy_from_slice(header.as_bytes());
-        Self {
-            height: header.height(),
-            previous: header.fields().previous,
-            size: header.block_len(),
-            hash: header.hash(),
-            signed,
-        }
     }
 }

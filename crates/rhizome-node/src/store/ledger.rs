@@ -1,14 +1,46 @@
-//! What the log says, in memory. It holds only records that are durable, and does no I/O.
+//! What the log says, in memory, and the rules for what may be added to it. It holds only records
+//! that are durable, and does no I/O, so the simulator's disks keep the same ledger.
 
 use std::collections::BTreeMap;
 
-use rhizome_mesh::{CutOff, Owner, Pruned};
+use bytes::Bytes;
+use rhizome_mesh::{CutOff, Owner, Pruned, Recovered, SignedHeader};
 use tracing::error;
 
 use super::record::{Fact, Header, Record};
 use crate::entry::{Cursor, CursorError, Delivery, Entry, Gap, Skipped};
 
+/// At a block every two seconds, an hour of a relay's log and 40 minutes of a producer's.
+pub const RECORDS_KEPT: u64 = 4096;
+
+/// The ledger does not allow this header at its height.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Conflict;
+
+/// What goes with the record of a pruning.
+pub struct Pruning {
+    /// Ranges of heights to record as gaps first, as far as they are [unreported](Ledger::unreported),
+    /// because nothing at or below the floor will be delivered.
+    pub missed: Vec<(u64, u64)>,
+    /// The heights whose files are no longer needed afterwards.
+    pub released: Vec<u64>,
+}
+
+/// What the disk held when the store was opened.
+#[derive(Debug, Default)]
+pub struct Found {
+    /// Delivered, with a file that is long enough. Reading them all would take seconds, so their
+    /// bytes are checked when they are read.
+    pub held: Vec<Header>,
+    /// Delivered, with a file that is missing or short.
+    pub lost: Vec<Header>,
+    /// Signed here and not yet delivered, with their bytes if those are intact.
+    pub unfinished: Vec<(Header, Bytes)>,
+    pub neighbours: Vec<[u8; 32]>,
+}
+
 /// The newest records, and what all records so far add up to.
+#[derive(Clone)]
 pub struct Ledger {
     /// How many of the newest records are kept for clients to resume from.
     history: u64,
@@ -60,6 +92,57 @@ impl Ledger {
         }
         ledger.forget_old();
         (ledger, lost > 0)
+    }
+
+    /// What a mesh starts from, given what was found beside this ledger.
+    pub fn recover(&self, found: Found) -> Recovered {
+        let parse = |header: &Header| SignedHeader::parse(&header.signed).ok();
+        let unfinished = found.unfinished.into_iter();
+        Recovered {
+            held: found.held.iter().filter_map(parse).collect(),
+            lost: found.lost.iter().filter_map(parse).collect(),
+            pruned: self.pruned(),
+            unfinished: unfinished.filter_map(|(it, bytes)| Some((parse(&it)?, bytes))).collect(),
+            cut_offs: self.cut_offs().cloned().collect(),
+            neighbours: found.neighbours,
+        }
+    }
+
+    /// Whether signing this header needs a new record. A height is never signed twice, nor after it
+    /// was pruned.
+    pub fn check_signing(&self, header: &Header) -> Result<bool, Conflict> {
+        match self.signed(header.height).or(self.delivered(header.height)) {
+            Some(known) if known == header => Ok(false),
+            None if !self.is_pruned(header.height) && header.fits_a_record() => Ok(true),
+            _ => Err(Conflict),
+        }
+    }
+
+    /// Whether storing this block is a delivery, and not the repair of an earlier one.
+    pub fn check_delivery(&self, header: &Header) -> Result<bool, Conflict> {
+        match self.delivered(header.height) {
+            Some(known) if known == header => Ok(false),
+            None if header.fits_a_record() => Ok(true),
+            _ => Err(Conflict),
+        }
+    }
+
+    /// Pruning lets go of one block, and of all below it if its height was anyone's.
+    pub fn plan_pruning(&self, pruned: Pruned) -> Pruning {
+        let (mut released, mut missed) = (vec![pruned.height], Vec::new());
+        if pruned.owner == Owner::Anyone {
+            let mut after = self.floor();
+            // While producers took turns the floor lay still, and those records may be long gone.
+            let in_turns = self.pruned().into_iter().filter(|it| it.owner != Owner::Anyone);
+            let passed = in_turns.map(|it| it.passed).max().unwrap_or(0);
+            let heights = self.heights().take_while(|&height| height <= pruned.height);
+            for header in heights.filter_map(|height| self.delivered(height)) {
+                missed.push((after.max(passed) + 1, header.previous.min(header.height - 1)));
+                after = header.height;
+                released.extend((after < pruned.height).then_some(after));
+            }
+        }
+        Pruning { missed, released }
     }
 
     /// The record that would add `fact`.

@@ -29,16 +29,16 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use rhizome_mesh::{CutOff, Owner, Pruned};
+use rhizome_mesh::{CutOff, Pruned};
 use tokio::sync::watch;
 use tracing::{error, warn};
 
 use self::blocks::{Draft, Drafts};
 pub use self::disk::{Directory, Disk, Writable};
-use self::ledger::Ledger;
+use self::ledger::{Conflict, Pruning};
+pub use self::ledger::{Found, Ledger, RECORDS_KEPT};
 use self::log::Log;
-use self::record::Fact;
-pub use self::record::{Header, Label};
+pub use self::record::{Fact, Header, Label};
 pub use self::side_files::{EVIDENCE_PER_PRODUCER, Evidence};
 
 const BLOCKS: &str = "blocks";
@@ -76,19 +76,6 @@ pub enum ReadError {
     NotHeld,
     /// It was delivered, but its file is missing or wrong. Storing it again repairs it.
     Damaged,
-}
-
-/// What the disk held when the store was opened.
-#[derive(Debug, Default)]
-pub struct Found {
-    /// Delivered, with a file that is long enough. Reading them all would take seconds, so their
-    /// bytes are checked when they are read.
-    pub held: Vec<Header>,
-    /// Delivered, with a file that is missing or short.
-    pub lost: Vec<Header>,
-    /// Signed here and not yet delivered, with their bytes if those are intact.
-    pub unfinished: Vec<(Header, Bytes)>,
-    pub neighbours: Vec<[u8; 32]>,
 }
 
 /// One node's durable state.
@@ -208,13 +195,10 @@ impl Store {
     /// It refuses a second header for a height, whatever the caller believes.
     pub fn sign(&self, header: &Header, bytes: &Bytes) -> io::Result<()> {
         let height = header.height;
-        let check = |ledger: &Ledger| match ledger.signed(height).or(ledger.delivered(height)) {
-            Some(known) if known == header => Ok(false),
-            None if !ledger.is_pruned(height) && header.fits_a_record() => Ok(true),
-            _ => Err(io::Error::new(
-                io::ErrorKind::AlreadyExists,
-                "another header was signed for this height",
-            )),
+        let check = |ledger: &Ledger| {
+            ledger
+                .check_signing(header)
+                .map_err(refusal("another header was signed for this height"))
         };
         self.drafts.with(height, |draft| {
             check(&self.ledger())?;
@@ -240,13 +224,8 @@ impl Store {
     ) -> io::Result<()> {
         let height = header.height;
         self.drafts.with(height, |draft| {
-            let known = self.ledger().delivered(height).cloned();
-            if known.as_ref().is_some_and(|known| known != header) || !header.fits_a_record() {
-                return Err(io::Error::new(
-                    io::ErrorKind::AlreadyExists,
-                    "another block was delivered at this height",
-                ));
-            }
+            let is_new = self.ledger().check_delivery(header);
+            let is_new = is_new.map_err(refusal("another block was delivered at this height"))?;
             if !self.is_intact(height) {
                 self.edit(height, draft, |draft| {
                     draft.complete(chunks)?;
@@ -260,7 +239,7 @@ impl Store {
             if self.ledger().is_pruned(height) {
                 drop(log);
                 self.abandon(height, draft);
-            } else if known.is_none() {
+            } else if is_new {
                 self.append(&mut log, Fact::Delivered(header.clone()))?;
             }
             Ok(())
@@ -270,25 +249,11 @@ impl Store {
     /// Lets go of a block, and of all below it if its height was anyone's.
     pub fn prune(&self, pruned: Pruned) -> io::Result<()> {
         let mut log = self.log.lock();
-        let (mut gone, mut missed) = (vec![pruned.height], Vec::new());
-        if pruned.owner == Owner::Anyone {
-            let ledger = self.ledger();
-            let mut after = ledger.floor();
-            // While producers took turns the floor lay still, and those records may be long gone.
-            let in_turns = ledger.pruned().into_iter().filter(|it| it.owner != Owner::Anyone);
-            let passed = in_turns.map(|it| it.passed).max().unwrap_or(0);
-            let heights = ledger.heights().take_while(|&height| height <= pruned.height);
-            for header in heights.filter_map(|height| ledger.delivered(height)) {
-                missed.push((after.max(passed) + 1, header.previous.min(header.height - 1)));
-                after = header.height;
-                gone.extend((after < pruned.height).then_some(after));
-            }
-        }
-        // Nothing at or below the floor will be delivered, so what was missed there is told first.
+        let Pruning { missed, released } = self.ledger().plan_pruning(pruned);
         missed.into_iter().try_for_each(|(from, to)| self.append_gaps(&mut log, from, to))?;
         self.append(&mut log, Fact::Pruned(pruned))?;
         drop(log);
-        gone.into_iter().for_each(|height| self.discard(height));
+        released.into_iter().for_each(|height| self.discard(height));
         Ok(())
     }
 
@@ -418,4 +383,8 @@ impl Store {
         let ledger = self.ledger();
         ledger.delivered(height).is_some() && !self.damaged.lock().contains(&height)
     }
+}
+
+fn refusal(message: &'static str) -> impl FnOnce(Conflict) -> io::Error {
+    move |Conflict| io::Error::new(io::ErrorKind::AlreadyExists, message)
 }

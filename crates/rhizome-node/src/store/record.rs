@@ -8,7 +8,7 @@
 //! ```
 
 use bytes::{Buf, BufMut, Bytes};
-use rhizome_mesh::{CutOff, Owner, Pruned, Rotation, Seat};
+use rhizome_mesh::{CutOff, Owner, Pruned, Rotation, Seat, SignedHeader};
 
 pub const SLOT: usize = 512;
 const CHECKSUM: usize = 16;
@@ -70,6 +70,19 @@ pub struct Record {
 impl Header {
     pub fn fits_a_record(&self) -> bool {
         self.signed.len() <= TAIL
+    }
+}
+
+impl From<&SignedHeader> for Header {
+    fn from(header: &SignedHeader) -> Self {
+        let signed = Bytes::copy_from_slice(header.as_bytes());
+        Self {
+            height: header.height(),
+            previous: header.fields().previous,
+            size: header.block_len(),
+            hash: header.hash(),
+            signed,
+        }
     }
 }
 
