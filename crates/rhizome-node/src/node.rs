@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::membership::Membership;
-use crate::runtime::{self, Driver, Message, Outcome, Read, Repeat, Shared, Write};
+use crate::runtime::{self, Driver, Message, Outcome, Read, Repeat, Shared};
 use crate::store::{Directory, Disk, ReadError};
 use crate::{
     BlockError, Config, Cursor, CursorError, Entry, LiftError, NotReady, Peers, PublishError,
@@ -219,7 +219,7 @@ impl Node {
             return Err(LiftError::NotCutOff);
         }
         let (reply, answer) = oneshot::channel();
-        shared.live.push(shared, Write::Lift { key, reply });
+        shared.live.lift(shared, key, reply);
         answer.await.map_err(|_| Stopped)?.map_err(LiftError::Disk)
     }
 

@@ -53,6 +53,10 @@ impl Client {
         !self.to_do.is_empty() || self.signing.is_some() || !self.confirming.is_empty()
     }
 
+    pub fn is_signing(&self) -> bool {
+        self.signing.is_some()
+    }
+
     /// When the next call begins.
     pub fn due(&self) -> Time {
         let next = self.to_do.values().next().filter(|_| self.signing.is_none());

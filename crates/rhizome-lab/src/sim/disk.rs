@@ -5,29 +5,19 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 use rhizome_link::Time;
-use rhizome_mesh::Event;
+use rhizome_node::sans_io::{Priority, Request, Write};
 
 use super::costs::{self, SYNC};
 use super::store::Store;
 use crate::plan::Ending;
 
-/// Decoded chunks are written, and synced, in batches of this size.
-const WRITE_AHEAD_BYTES: usize = 1 << 20;
-
-/// A real node has a thread for each of these.
-#[derive(Clone, Copy)]
-enum Lane {
-    Live,
-    CatchUp,
-    Reads,
-}
-
 /// The work that a running node has given its disk.
 #[derive(Default)]
 pub(super) struct Disk {
-    lanes: [Queue; 3],
-    /// For each block that is arriving, how far into it the mesh has decoded and the disk written.
-    drafts: BTreeMap<u64, Draft>,
+    /// One for each of a real node's threads: live writes, catch-up writes and reads.
+    queues: [Queue; 3],
+    /// For each block that is not whole yet, the bytes written ahead.
+    written: BTreeMap<u64, usize>,
     /// How long a sync takes.
     sync: Duration,
     pub cpu: Duration,
@@ -36,14 +26,11 @@ pub(super) struct Disk {
 #[derive(Default)]
 struct Queue {
     free_at: Time,
-    /// Each event with the time when it will have been carried out.
-    waiting: VecDeque<(Time, Event)>,
-}
-
-#[derive(Default)]
-struct Draft {
-    chunks: usize,
-    written_bytes: usize,
+    /// When the last write is one ahead: the start of its sync, which a real writer leaves out if
+    /// other work is waiting by then.
+    optional_sync_at: Option<Time>,
+    /// Each request with the time when it will have been carried out.
+    waiting: VecDeque<(Time, Request)>,
 }
 
 impl Disk {
@@ -53,86 +40,73 @@ impl Disk {
     }
 
     /// A producer writes a block while it is still being hashed and signed.
-    pub fn write_ahead(&mut self, now: Time, height: u64, bytes: usize) {
-        self.drafts.entry(height).or_default().written_bytes += bytes;
-        self.occupy(now, Lane::Live, bytes, 1);
+    pub fn write_ahead(&mut self, now: Time, priority: Priority, height: u64, bytes: usize) {
+        *self.written.entry(height).or_default() += bytes;
+        let sync_at = self.occupy(now, priority as usize, bytes, 1) - self.sync;
+        self.queues[priority as usize].optional_sync_at = Some(sync_at);
     }
 
-    /// Queues what the mesh asked for. A full chunk stands for `chunk_bytes`.
-    pub fn submit(&mut self, now: Time, event: Event, chunk_bytes: usize, store: &Store) {
-        let lane_for = |live: bool| if live { Lane::Live } else { Lane::CatchUp };
-        let (lane, bytes, syncs) = match &event {
-            &Event::Chunk { height, live, .. } => {
-                let draft = self.drafts.entry(height).or_default();
-                draft.chunks += 1;
-                let batch = (draft.chunks * chunk_bytes).saturating_sub(draft.written_bytes);
-                if batch >= WRITE_AHEAD_BYTES {
-                    draft.written_bytes += batch;
-                    self.occupy(now, lane_for(live), batch, 1);
-                }
-                return;
+    /// Queues a request.
+    pub fn submit(&mut self, now: Time, request: Request, store: &Store) {
+        let (queue, bytes, syncs) = match &request {
+            &Request::Load { height } => (2, store.block_len(height), 0),
+            Request::Write(priority, write) => {
+                let (bytes, syncs) = match write {
+                    Write::Ahead(batch) => {
+                        return self.write_ahead(now, *priority, batch.height, batch.len);
+                    }
+                    Write::Discard { height } => return drop(self.written.remove(height)),
+                    // The bytes are synced first, and then the record.
+                    Write::Sign { header, .. } => {
+                        let written = self.written.insert(header.height(), header.block_len());
+                        (header.block_len().saturating_sub(written.unwrap_or(0)), 2)
+                    }
+                    Write::Deliver(block) => {
+                        let written = self.written.remove(&block.header.height()).unwrap_or(0);
+                        (block.header.block_len().saturating_sub(written), 2)
+                    }
+                    Write::Note(_) => (0, 1),
+                    Write::Neighbours(_) => (0, 0),
+                };
+                (*priority as usize, bytes, syncs)
             }
-            Event::Discard { height } => {
-                self.drafts.remove(height);
-                return;
-            }
-            // The bytes are synced first, and then the record.
-            Event::Signed { .. } => (Lane::Live, 0, 2),
-            Event::Complete { block, live } => {
-                let draft = self.drafts.remove(&block.header.height()).unwrap_or_default();
-                (lane_for(*live), block.header.block_len().saturating_sub(draft.written_bytes), 2)
-            }
-            &Event::Load { height } => (Lane::Reads, store.block_len(height), 0),
-            Event::Gap { .. } | Event::Skipped { .. } | Event::Prune(_) | Event::CutOff(_) => {
-                (Lane::Live, 0, 1)
-            }
-            Event::Evidence { .. } => (Lane::CatchUp, 0, 1),
-            Event::Neighbours(_) => (Lane::CatchUp, 0, 0),
         };
-        let done = self.occupy(now, lane, bytes, syncs);
-        self.lanes[lane as usize].waiting.push_back((done, event));
+        let done = self.occupy(now, queue, bytes, syncs);
+        self.queues[queue].waiting.push_back((done, request));
     }
 
-    fn occupy(&mut self, now: Time, lane: Lane, bytes: usize, syncs: u32) -> Time {
+    fn occupy(&mut self, now: Time, queue: usize, bytes: usize, syncs: u32) -> Time {
         let (time, cpu) = costs::transfer(bytes);
         self.cpu += cpu;
-        let queue = &mut self.lanes[lane as usize];
-        queue.free_at = queue.free_at.max(now) + time + self.sync * syncs;
+        let queue = &mut self.queues[queue];
+        let free_at = queue.optional_sync_at.take().filter(|&at| now < at).unwrap_or(queue.free_at);
+        queue.free_at = free_at.max(now) + time + self.sync * syncs;
         queue.free_at
     }
 
-    /// When the next event will have been carried out.
+    /// When the next request will have been carried out.
     pub fn due(&self) -> Time {
-        let fronts = self.lanes.iter().filter_map(|queue| queue.waiting.front());
+        let fronts = self.queues.iter().filter_map(|queue| queue.waiting.front());
         fronts.map(|(done, _)| *done).min().unwrap_or(Time::MAX)
     }
 
-    pub fn take_finished(&mut self, now: Time) -> Option<Event> {
-        let mut queues = self.lanes.iter_mut();
-        queues
-            .find_map(|queue| queue.waiting.pop_front_if(|(done, _)| *done <= now))
-            .map(|(_, e)| e)
+    pub fn take_finished(&mut self, now: Time) -> Option<Request> {
+        let mut queues = self.queues.iter_mut();
+        Some(queues.find_map(|queue| queue.waiting.pop_front_if(|(done, _)| *done <= now))?.1)
     }
 
-    /// The events that take effect although the process ends now and never hears of it.
+    /// The requests that take effect although the process ends now and never hears of it.
     ///
     /// A record that is written but not yet synced outlives a kill. Whether it outlives a loss of
     /// power is luck.
-    pub fn interrupt(self, now: Time, ending: Ending, rng: &mut impl Rng) -> Vec<Event> {
-        let waiting = self.lanes.into_iter().flat_map(|queue| queue.waiting);
-        let survivors = waiting.filter(|(done, event)| match ending {
-            Ending::Clean
-                if matches!(
-                    event,
-                    Event::Gap { .. } | Event::Skipped { .. } | Event::Prune(_) | Event::CutOff(_)
-                ) =>
-            {
-                true
-            }
+    pub fn interrupt(self, now: Time, ending: Ending, rng: &mut impl Rng) -> Vec<Request> {
+        let waiting = self.queues.into_iter().flat_map(|queue| queue.waiting);
+        let survivors = waiting.filter(|(done, request)| match ending {
+            Ending::Clean if matches!(request, Request::Write(_, Write::Note(_))) => true,
             Ending::PowerLoss if *done > now => *done - self.sync <= now && rng.random(),
             _ => *done - self.sync <= now,
         });
-        survivors.map(|(_, event)| event).collect()
+        survivors.map(|(_, request)| request).collect()
     }
 }
 
@@ -141,7 +115,24 @@ mod tests {
     use rand::SeedableRng;
     use rand::rngs::StdRng;
 
+    use rhizome_node::sans_io::Note;
+
     use super::*;
+
+    fn gap() -> Request {
+        Request::Write(Priority::Live, Write::Note(Note::Gap { from: 1, to: 1 }))
+    }
+
+    #[test]
+    fn a_write_ahead_is_synced_only_if_nothing_waits_behind_it() {
+        let writing = costs::transfer(1 << 20).0;
+        for (gap_at, syncs) in [(writing / 2, 1), (writing + SYNC / 2, 2)] {
+            let mut disk = Disk::new(Duration::ZERO);
+            disk.write_ahead(Time::ZERO, Priority::Live, 1, 1 << 20);
+            disk.submit(Time::ZERO + gap_at, gap(), &Store::new(0));
+            assert_eq!(disk.due(), Time::ZERO + writing + SYNC * syncs);
+        }
+    }
 
     /// In how many of 100 tries a record survives an ending, so long after it was handed in.
     fn survivals(ending: Ending, after: Duration) -> usize {
@@ -149,8 +140,8 @@ mod tests {
         let survives = |_| {
             let mut disk = Disk::new(Duration::ZERO);
             // The record waits behind another, so that it is written only after one sync.
-            disk.write_ahead(Time::ZERO, 1, 0);
-            disk.submit(Time::ZERO, Event::Gap { from: 1, to: 1 }, 0, &Store::new(0));
+            disk.occupy(Time::ZERO, Priority::Live as usize, 0, 1);
+            disk.submit(Time::ZERO, gap(), &Store::new(0));
             disk.interrupt(Time::ZERO + after, ending, &mut rng).len()
         };
         (0..100).map(survives).sum()

@@ -7,7 +7,8 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
-use rhizome_mesh::{Allowance, Done, Event, PublishError};
+use rhizome_mesh::{Allowance, Done, PublishError};
+use rhizome_node::sans_io::{Note, Priority, Request, Requests, Write};
 
 use super::LabBackend;
 use super::client::Client;
@@ -35,6 +36,7 @@ pub(super) struct Process<B: LabBackend> {
     /// The earliest thing to wake up for, other than the socket and the client.
     alarm: Time,
     allowance: Allowance,
+    requests: Requests,
     workers: Vec<Worker<B>>,
     disk: Disk,
     cpu: Duration,
@@ -78,6 +80,7 @@ impl<B: LabBackend> Process<B> {
             gathering_until: now,
             alarm: now,
             allowance: Allowance::default(),
+            requests: Requests::default(),
             workers: workers.map(|_| Worker { free_at: now, results: VecDeque::new() }).collect(),
             disk: Disk::new(world.plan.node(node).sync_delay),
             cpu: Duration::ZERO,
@@ -177,6 +180,8 @@ impl<B: LabBackend> Process<B> {
         }
         while let Some(event) = self.disk.take_finished(now) {
             match self.carry_out(now, event, world, &mut machine.store) {
+                // Nobody waits for what a lab peer signs.
+                Some(_) if !machine.client.is_signing() => {}
                 Some((height, true)) => self.await_copies(now, height, &mut machine.client),
                 Some((_, false)) => machine.client.refused(now, PublishError::Busy),
                 None => {}
@@ -188,10 +193,13 @@ impl<B: LabBackend> Process<B> {
             Err(PublishError::Taken { hash: signed }) if signed == hash.0 => {
                 self.mesh.publish_again(clock, block.height, bytes)
             }
-            other => other.map(|()| true),
+            other => other.map(|()| {
+                self.disk.write_ahead(now, Priority::Live, block.height, block.size);
+                true
+            }),
         };
         match is_signing {
-            Ok(true) => self.disk.write_ahead(now, block.height, block.size),
+            Ok(true) => {}
             Ok(false) => self.await_copies(now, block.height, client),
             Err(error) => client.refused(now, error),
         }
@@ -249,7 +257,11 @@ impl<B: LabBackend> Process<B> {
 
     fn hand_out_events(&mut self, now: Time, world: &World<B>, store: &Store) {
         while let Some(event) = self.mesh.poll_event() {
-            self.disk.submit(now, event, GENERATION_PIECES * world.piece_size(), store);
+            // Every chunk counts as a full one, so that a run is the same without payloads.
+            let chunk_len = GENERATION_PIECES * world.piece_size();
+            if let Some(request) = self.requests.for_event(event, |_| chunk_len) {
+                self.disk.submit(now, request, store);
+            }
         }
     }
 
@@ -258,33 +270,36 @@ impl<B: LabBackend> Process<B> {
     fn carry_out(
         &mut self,
         now: Time,
-        event: Event,
+        request: Request,
         world: &World<B>,
         store: &mut Store,
     ) -> Option<(u64, bool)> {
         let clock = self.clock(now);
-        match event {
-            Event::Signed { header, bytes } => {
-                let height = header.height();
-                let saved = store.sign(&header, bytes);
+        let write = match request {
+            Request::Load { height } => {
+                self.mesh.handle_loaded(clock, height, store.read(height).cloned());
+                return None;
+            }
+            Request::Write(_, write) => write,
+        };
+        match write {
+            Write::Sign { header, bytes } => {
+                let (height, saved) = (header.height(), store.sign(&header, bytes));
                 self.mesh.handle_saved(clock, height, saved);
                 return Some((height, saved));
             }
-            Event::Complete { block, .. } => {
+            Write::Deliver(block) => {
                 self.cpu += costs::serve(block.header.block_len());
                 let height = block.header.height();
                 let stored = store.deliver(world.share(block));
                 self.mesh.handle_stored(clock, height, stored);
             }
-            Event::Prune(pruned) => store.prune(pruned),
-            Event::Load { height } => {
-                self.mesh.handle_loaded(clock, height, store.read(height).cloned());
-            }
-            Event::Gap { from, to } => store.record_gap(from, to),
-            Event::Skipped { from, to } => store.record_skipped(from, to),
-            Event::CutOff(cut_off) => store.record_cut_off(cut_off),
-            Event::Neighbours(keys) => store.neighbours = keys,
-            Event::Chunk { .. } | Event::Discard { .. } | Event::Evidence { .. } => {}
+            Write::Note(Note::Prune(pruned)) => store.prune(pruned),
+            Write::Note(Note::Gap { from, to }) => store.record_gap(from, to),
+            Write::Note(Note::Skipped { from, to }) => store.record_skipped(from, to),
+            Write::Note(Note::CutOff(cut_off)) => store.record_cut_off(cut_off),
+            Write::Neighbours(keys) => store.neighbours = keys,
+            Write::Ahead(_) | Write::Discard { .. } | Write::Note(Note::Evidence(_)) => {}
         }
         None
     }

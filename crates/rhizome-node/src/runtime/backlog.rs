@@ -11,23 +11,14 @@
 
 use std::collections::VecDeque;
 
-use rhizome_mesh::{CutOff, Owner, Pruned};
+use rhizome_mesh::{Owner, Pruned};
 use tracing::warn;
 
+use crate::sans_io::Note;
 use crate::store::{EVIDENCE_PER_PRODUCER, Evidence};
 
 /// Several times what a node reports when it returns after a whole window, which stays exact.
 const MAX_RANGES: usize = 1024;
-
-/// Something to record, in the order in which the mesh reported it.
-#[derive(Debug, PartialEq)]
-pub enum Note {
-    Gap { from: u64, to: u64 },
-    Skipped { from: u64, to: u64 },
-    Prune(Pruned),
-    CutOff(CutOff),
-    Evidence(Evidence),
-}
 
 #[derive(Default)]
 pub struct Backlog {

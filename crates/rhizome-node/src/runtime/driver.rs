@@ -5,19 +5,17 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_mesh::{Allowance, Block, Event, Mesh, Ristretto};
-use tracing::{debug, warn};
+use rhizome_mesh::{Allowance, Event, Mesh, Ristretto};
 
-use super::backlog::Note;
-use super::batches::Batches;
 use super::confirming::{Confirming, Verdict};
 use super::mailbox::Mailbox;
 use super::publishing::{Publisher, Publishing};
 use super::socket::Socket;
-use super::writer::{Write, Writer};
 use super::{Message, Read, Shared, Vitals};
-use crate::store::{Evidence, Store};
+use crate::sans_io::{Priority, Request, Requests};
+use crate::store::Store;
 use crate::{BlockError, Node, NotReady, PublishError};
 
 pub struct Driver {
@@ -32,7 +30,7 @@ pub struct Driver {
     publishing: Publishing,
     confirming: Confirming,
     allowance: Allowance,
-    batches: Batches,
+    requests: Requests,
 }
 
 impl Driver {
@@ -48,7 +46,7 @@ impl Driver {
             publishing: Publishing::default(),
             confirming: Confirming::default(),
             allowance: Allowance::default(),
-            batches: Batches::default(),
+            requests: Requests::default(),
         }
     }
 
@@ -204,60 +202,22 @@ impl Driver {
 
     fn carry_out_events(&mut self) {
         while let Some(event) = self.mesh.poll_event() {
-            if let Some((live, write)) = self.write_for(event) {
-                let writer: &Writer = if live { &self.shared.live } else { &self.shared.catch_up };
-                writer.push(&self.shared, write);
+            match &event {
+                Event::Signed { header, .. } => {
+                    self.publishing.signed(header.height(), header.hash())
+                }
+                Event::Evidence { .. } => self.vitals.equivocations += 1,
+                _ => {}
+            }
+            let shared = &*self.shared;
+            match self.requests.for_event(event, Bytes::len) {
+                Some(Request::Write(Priority::Live, write)) => shared.live.push(shared, write),
+                Some(Request::Write(Priority::CatchUp, write)) => {
+                    shared.catch_up.push(shared, write)
+                }
+                Some(Request::Load { height }) => shared.reads.push(Read::ForMesh { height }),
+                None => {}
             }
         }
-    }
-
-    /// What must be written because of `event`, and whether it is urgent.
-    fn write_for(&mut self, event: Event) -> Option<(bool, Write)> {
-        Some(match event {
-            Event::Signed { header, bytes } => {
-                self.publishing.signed(header.height(), header.hash());
-                (true, Write::Sign { header: (&header).into(), bytes })
-            }
-            Event::Chunk { height, offset, bytes, lacking, live } => {
-                let chunks = self.batches.add(height, offset, bytes, live.then_some(lacking))?;
-                (live, Write::Ahead { height, chunks })
-            }
-            Event::Discard { height } => {
-                self.batches.forget(height);
-                (false, Write::Discard { height })
-            }
-            Event::Complete { block: Block { header, manifests, chunks }, live } => {
-                self.batches.forget(header.height());
-                (live, Write::Deliver { header: (&header).into(), chunks, manifests })
-            }
-            Event::Load { height } => {
-                self.shared.reads.push(Read::ForMesh { height });
-                return None;
-            }
-            Event::Prune(pruned) => (true, Write::Note(Note::Prune(pruned))),
-            Event::Gap { from, to } => (true, Write::Note(Note::Gap { from, to })),
-            Event::Skipped { from, to } => (true, Write::Note(Note::Skipped { from, to })),
-            Event::CutOff(cut_off) => {
-                warn!(
-                    peer = hex::encode(cut_off.key),
-                    cut_off.reason, cut_off.bad_pieces, "cut a peer off"
-                );
-                (true, Write::Note(Note::CutOff(cut_off)))
-            }
-            Event::Evidence { producer, height, first, second } => {
-                self.vitals.equivocations += 1;
-                warn!(
-                    producer = hex::encode(producer),
-                    height,
-                    "a producer signed two conflicting things; see the `evidence` directory"
-                );
-                let evidence = Evidence { producer, height, first, second };
-                (false, Write::Note(Note::Evidence(evidence)))
-            }
-            Event::Neighbours(keys) => {
-                debug!(count = keys.len(), "the neighbours have changed");
-                (false, Write::Neighbours(keys))
-            }
-        })
     }
 }

@@ -13,7 +13,6 @@
 //! [`Message`]. It runs brief jobs itself, within an [`Allowance`](rhizome_mesh::Allowance).
 
 mod backlog;
-mod batches;
 mod confirming;
 mod driver;
 mod mailbox;
@@ -46,7 +45,6 @@ pub use self::reader::Read;
 use self::socket::Socket;
 pub use self::socket::{SmallBuffers, SocketCounters, kernel_drops};
 pub use self::vitals::Vitals;
-pub use self::writer::Write;
 use self::writer::Writer;
 use crate::store::{Directory, Disk, Label, RECORDS_KEPT, Store};
 use crate::{Config, StartError};

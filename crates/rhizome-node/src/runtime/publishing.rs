@@ -9,8 +9,9 @@ use rhizome_mesh::{Mesh, PublishError as Refused, Ristretto};
 use tokio::sync::oneshot;
 use tracing::info;
 
-use super::{Shared, Vitals, Write};
+use super::{Shared, Vitals};
 use crate::PublishError;
+use crate::sans_io::{Batch, Write};
 
 /// Callers who may wait behind the first for one height.
 const MAX_REPEATS: usize = 8;
@@ -66,7 +67,8 @@ impl Publishing {
             Ok(()) => {
                 to.vitals.refused_height = None;
                 // The disk need not wait while the block is hashed and signed.
-                to.shared.live.push(to.shared, Write::Ahead { height, chunks: vec![(0, bytes)] });
+                let batch = Batch { height, len: bytes.len(), chunks: vec![(0, bytes)] };
+                to.shared.live.push(to.shared, Write::Ahead(batch));
                 self.0.insert(
                     height,
                     Waiting { first: reply, since: now, hash: [0; 32], repeats: Vec::new() },

@@ -8,15 +8,16 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
+use rhizome_mesh::{Block, SignedHeader};
 use tokio::sync::oneshot;
 use tracing::{error, info, warn};
 
-use super::backlog::{Backlog, Note};
+use super::backlog::Backlog;
 use super::queue::Queue;
 use super::{Message, Shared};
-use crate::store::{Header, Store};
+use crate::sans_io::{Batch, Note, Write};
+use crate::store::Store;
 
 /// Beyond this many waiting bytes the disk is too slow, and blocks are refused until it catches up.
 const MAX_WAITING_BYTES: usize = 96 << 20;
@@ -24,33 +25,36 @@ const MAX_WAITING_BYTES: usize = 96 << 20;
 const MAX_WAITING_BYTES_FOR_AHEAD: usize = 32 << 20;
 const RETRY_NOTES_EVERY: Duration = Duration::from_secs(1);
 
-pub enum Write {
-    Ahead { height: u64, chunks: Vec<(usize, Bytes)> },
-    Discard { height: u64 },
-    Sign { header: Header, bytes: Bytes },
-    Deliver { header: Header, chunks: Vec<Bytes>, manifests: Vec<Bytes> },
-    Note(Note),
-    Lift { key: [u8; 32], reply: oneshot::Sender<io::Result<()>> },
-    Neighbours(Vec<[u8; 32]>),
+/// What a write counts as beside its bytes, so that the queue is bounded in length too.
+const OVERHEAD_BYTES: usize = 4096;
+
+type LiftReply = oneshot::Sender<io::Result<()>>;
+
+enum Task {
+    Write(Write),
+    Lift { key: [u8; 32], reply: LiftReply },
 }
 
 #[derive(Default)]
 pub struct Writer {
     /// `None` only wakes the thread, which looks at the backlog after every item.
-    queue: Queue<Option<Write>>,
+    queue: Queue<Option<Task>>,
     backlog: Mutex<Backlog>,
     waiting_bytes: AtomicUsize,
     busy_since: Mutex<Option<Instant>>,
 }
 
-impl Write {
+impl Task {
     /// Roughly the memory that it holds on to while it waits.
     fn weight(&self) -> usize {
-        4096 + match self {
-            Self::Ahead { chunks, .. } => chunks.iter().map(|(_, chunk)| chunk.len()).sum(),
-            Self::Sign { header, .. } | Self::Deliver { header, .. } => header.size,
-            _ => 0,
-        }
+        OVERHEAD_BYTES
+            + match self {
+                Self::Write(Write::Ahead(batch)) => batch.len,
+                Self::Write(Write::Sign { header, .. } | Write::Deliver(Block { header, .. })) => {
+                    header.block_len()
+                }
+                _ => 0,
+            }
     }
 }
 
@@ -59,19 +63,28 @@ impl Writer {
     pub fn push(&self, shared: &Shared, write: Write) {
         let limit = match write {
             Write::Note(note) => return self.push_note(note),
-            Write::Ahead { .. } => MAX_WAITING_BYTES_FOR_AHEAD,
+            Write::Ahead(_) => MAX_WAITING_BYTES_FOR_AHEAD,
             _ => MAX_WAITING_BYTES,
         };
+        self.push_task(shared, Task::Write(write), limit);
+    }
+
+    /// Lifts a cut-off, after recording all that the mesh has reported so far.
+    pub fn lift(&self, shared: &Shared, key: [u8; 32], reply: LiftReply) {
+        self.push_task(shared, Task::Lift { key, reply }, MAX_WAITING_BYTES);
+    }
+
+    fn push_task(&self, shared: &Shared, task: Task, limit: usize) {
         if self.waiting_bytes.load(Ordering::Relaxed) < limit {
-            self.waiting_bytes.fetch_add(write.weight(), Ordering::Relaxed);
-            return self.queue.push(Some(write));
+            self.waiting_bytes.fetch_add(task.weight(), Ordering::Relaxed);
+            return self.queue.push(Some(task));
         }
-        let too_slow = io::Error::other("the disk is too slow to keep up");
-        match write {
-            Write::Sign { header, .. } => report_signed(shared, &header, Err(too_slow)),
-            Write::Deliver { header, .. } => report_stored(shared, &header, Err(too_slow)),
-            Write::Lift { reply, .. } => drop(reply.send(Err(too_slow))),
-            _ => {}
+        let too_slow = Err(io::Error::other("the disk is too slow to keep up"));
+        match task {
+            Task::Write(Write::Sign { header, .. }) => report_signed(shared, &header, too_slow),
+            Task::Write(Write::Deliver(block)) => report_stored(shared, &block.header, too_slow),
+            Task::Write(_) => {}
+            Task::Lift { reply, .. } => drop(reply.send(too_slow)),
         }
     }
 
@@ -99,11 +112,16 @@ impl Writer {
 
     pub fn run(&self, shared: &Shared) {
         let mut notes = VecDeque::new();
-        while let Ok(write) = self.queue.pop((!notes.is_empty()).then_some(RETRY_NOTES_EVERY)) {
+        while let Ok(task) = self.queue.pop((!notes.is_empty()).then_some(RETRY_NOTES_EVERY)) {
             *self.busy_since.lock() = Some(Instant::now());
-            if let Some(write) = write.flatten() {
-                let weight = write.weight();
-                self.write(shared, write, &mut notes);
+            if let Some(task) = task.flatten() {
+                let weight = task.weight();
+                match task {
+                    Task::Write(write) => self.write(shared, write),
+                    Task::Lift { key, reply } => {
+                        drop(reply.send(self.record_lift(shared, key, &mut notes)))
+                    }
+                }
                 self.waiting_bytes.fetch_sub(weight, Ordering::Relaxed);
             }
             if let Err(error) = self.record_backlog(&shared.store, &mut notes) {
@@ -120,38 +138,42 @@ impl Writer {
         record(store, taken)
     }
 
-    fn write(&self, shared: &Shared, write: Write, notes: &mut VecDeque<Note>) {
+    fn record_lift(
+        &self,
+        shared: &Shared,
+        key: [u8; 32],
+        taken: &mut VecDeque<Note>,
+    ) -> io::Result<()> {
+        self.record_backlog(&shared.store, taken)?;
+        shared.store.lift_cut_off(key)?;
+        info!(key = hex::encode(key), "lifted a cut-off");
+        shared.packets.send(Message::Lifted { key });
+        tidy(&shared.store);
+        Ok(())
+    }
+
+    fn write(&self, shared: &Shared, write: Write) {
         let store = &shared.store;
         match write {
             // A sync now leaves less for the final one, but it must not hold up what is waiting.
-            Write::Ahead { height, chunks } => {
+            Write::Ahead(Batch { height, chunks, .. }) => {
                 store.write_ahead(height, &chunks, || self.queue.is_empty())
             }
             Write::Discard { height } => store.discard(height),
             Write::Sign { header, bytes } => {
-                report_signed(shared, &header, store.sign(&header, &bytes));
+                report_signed(shared, &header, store.sign(&(&header).into(), &bytes));
                 tidy(store);
             }
-            Write::Deliver { header, chunks, manifests } => {
+            Write::Deliver(Block { header, chunks, manifests }) => {
                 let began = Instant::now();
-                let result = store.deliver(&header, &chunks, &manifests);
+                let result = store.deliver(&(&header).into(), &chunks, &manifests);
                 if result.is_ok() {
-                    info!(height = header.height, size = header.size, took = ?began.elapsed(), "stored a block");
+                    info!(height = header.height(), size = header.block_len(), took = ?began.elapsed(), "stored a block");
                 }
                 report_stored(shared, &header, result);
                 tidy(store);
             }
             Write::Note(note) => self.push_note(note),
-            Write::Lift { key, reply } => {
-                let result =
-                    self.record_backlog(store, notes).and_then(|()| store.lift_cut_off(key));
-                if result.is_ok() {
-                    info!(key = hex::encode(key), "lifted a cut-off");
-                    shared.packets.send(Message::Lifted { key });
-                }
-                let _ = reply.send(result);
-                tidy(store);
-            }
             // Without the hint a restart only takes a little longer to find neighbours.
             Write::Neighbours(keys) => drop(store.remember_neighbours(&keys)),
         }
@@ -183,20 +205,20 @@ fn tidy(store: &Store) {
     }
 }
 
-fn report_signed(shared: &Shared, header: &Header, result: io::Result<()>) {
+fn report_signed(shared: &Shared, header: &SignedHeader, result: io::Result<()>) {
     note_health(shared, header, result.as_ref().err());
-    shared.packets.send(Message::Saved { height: header.height, result });
+    shared.packets.send(Message::Saved { height: header.height(), result });
 }
 
-fn report_stored(shared: &Shared, header: &Header, result: io::Result<()>) {
+fn report_stored(shared: &Shared, header: &SignedHeader, result: io::Result<()>) {
     note_health(shared, header, result.as_ref().err());
 
-    shared.packets.send(Message::Stored { height: header.height, stored: result.is_ok() });
+    shared.packets.send(Message::Stored { height: header.height(), stored: result.is_ok() });
 }
 
-fn note_health(shared: &Shared, header: &Header, error: Option<&io::Error>) {
+fn note_health(shared: &Shared, header: &SignedHeader, error: Option<&io::Error>) {
     if let Some(error) = error {
-        error!(height = header.height, %error, "cannot store a block");
+        error!(height = header.height(), %error, "cannot store a block");
     }
     // A refusal to replace one block with another says nothing about the disk.
     if error.is_none_or(|error| error.kind() != io::ErrorKind::AlreadyExists) {

@@ -1,0 +1,113 @@
+//! What the disk must do for each event of the mesh.
+
+use bytes::Bytes;
+use rhizome_mesh::{Block, CutOff, Event, Pruned, SignedHeader};
+use tracing::{debug, warn};
+
+use super::batches::{Batch, Batches};
+use crate::store::Evidence;
+
+/// Work for the disk.
+pub enum Request {
+    Write(Priority, Write),
+    /// Read a block, for [`Mesh::handle_loaded`](rhizome_mesh::Mesh::handle_loaded).
+    Load {
+        height: u64,
+    },
+}
+
+/// Writes of one priority are done in order. Each has a writer of its own, so that a live block's
+/// sync never waits behind old blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    Live,
+    CatchUp,
+}
+
+pub enum Write {
+    /// Parts of a block that is not whole yet, so that little is left for its final sync.
+    Ahead(Batch),
+    /// Forget what was written ahead.
+    Discard {
+        height: u64,
+    },
+    /// A block signed here, which may be sent once it is durable.
+    Sign {
+        header: SignedHeader,
+        bytes: Bytes,
+    },
+    /// A verified block, for [`Mesh::handle_stored`](rhizome_mesh::Mesh::handle_stored).
+    Deliver(Block),
+    Note(Note),
+    /// Whom to dial first after a restart.
+    Neighbours(Vec<[u8; 32]>),
+}
+
+/// Something to record, in the order in which the mesh reported it.
+#[derive(Debug, PartialEq)]
+pub enum Note {
+    Gap { from: u64, to: u64 },
+    Skipped { from: u64, to: u64 },
+    Prune(Pruned),
+    CutOff(CutOff),
+    Evidence(Evidence),
+}
+
+/// Turns events into requests. It holds the chunks that wait for their batch to fill.
+#[derive(Default)]
+pub struct Requests {
+    batches: Batches,
+}
+
+impl Requests {
+    /// `chunk_len` gives the bytes that a chunk takes on disk.
+    pub fn for_event(
+        &mut self,
+        event: Event,
+        chunk_len: impl FnOnce(&Bytes) -> usize,
+    ) -> Option<Request> {
+        use Priority::{CatchUp, Live};
+        let priority = |live| if live { Live } else { CatchUp };
+        let (priority, write) = match event {
+            Event::Load { height } => return Some(Request::Load { height }),
+            Event::Signed { header, bytes } => (Live, Write::Sign { header, bytes }),
+            Event::Chunk { height, offset, bytes, lacking, live } => {
+                let (len, lacking) = (chunk_len(&bytes), live.then_some(lacking));
+                let batch = self.batches.add(height, (offset, bytes), len, lacking)?;
+                (priority(live), Write::Ahead(batch))
+            }
+            Event::Discard { height } => {
+                self.batches.forget(height);
+                (CatchUp, Write::Discard { height })
+            }
+            Event::Complete { block, live } => {
+                self.batches.forget(block.header.height());
+                (priority(live), Write::Deliver(block))
+            }
+            Event::Prune(pruned) => (Live, Write::Note(Note::Prune(pruned))),
+            Event::Gap { from, to } => (Live, Write::Note(Note::Gap { from, to })),
+            Event::Skipped { from, to } => (Live, Write::Note(Note::Skipped { from, to })),
+            Event::CutOff(cut_off) => {
+                warn!(
+                    peer = hex::encode(cut_off.key),
+                    cut_off.reason, cut_off.bad_pieces, "cut a peer off"
+                );
+                (Live, Write::Note(Note::CutOff(cut_off)))
+            }
+            Event::Evidence { producer, height, first, second } => {
+                warn!(
+                    producer = hex::encode(producer),
+                    height,
+                    "a producer signed two conflicting things; see the `evidence` directory"
+                );
+                let evidence = Evidence { producer, height, first, second };
+                (CatchUp, Write::Note(Note::Evidence(evidence)))
+            }
+            Event::Neighbours(keys) => {
+                debug!(count = keys.len(), "the neighbours have changed");
+                (CatchUp, Write::Neighbours(keys))
+            }
+        };
+        Some(Request::Write(priority, write))
+    }
+}
