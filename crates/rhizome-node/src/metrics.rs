@@ -19,7 +19,8 @@ use prometheus_client::metrics::{MetricType, TypedMetric};
 use prometheus_client::registry::Registry;
 use rhizome_mesh::{Counters, PeerStatus};
 
-use crate::runtime::{Driver, Message, Shared, SocketCounters, Vitals, kernel_drops};
+use crate::runtime::{Driver, Message, Shared, SocketCounters, kernel_drops};
+use crate::sans_io::Vitals;
 use crate::{Node, Peers, Status};
 
 const PREFIX: &str = "rhizome";
@@ -84,7 +85,7 @@ impl Snapshot {
             links: *driver.mesh.overlay().counters(),
             socket: driver.socket.counters,
             socket_inode: driver.socket.inode(),
-            vitals: driver.vitals.clone(),
+            vitals: driver.vitals().clone(),
             gaps: shared.store.gaps(),
             worked: Duration::from_micros(shared.worked_us.load(Ordering::Relaxed)),
             jobs_waiting: shared.jobs.len(),

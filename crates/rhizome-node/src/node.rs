@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::membership::Membership;
-use crate::runtime::{self, Driver, Message, Outcome, Read, Repeat, Shared};
+use crate::runtime::{self, Driver, Message, Read, Shared};
+use crate::sans_io::{Outcome, Publish, Repeat};
 use crate::store::{Directory, Disk, ReadError};
 use crate::{
     BlockError, Config, Cursor, CursorError, Entry, LiftError, NotReady, Peers, PublishError,
@@ -124,12 +125,8 @@ impl Node {
         let size = bytes.len();
         let _turn = self.0.calls.acquire().await;
         let (reply, answer) = oneshot::channel();
-        self.0.shared.packets.send(Message::Publish {
-            height,
-            bytes: bytes.clone(),
-            may_leap,
-            reply,
-        });
+        let call = Publish { height, bytes: bytes.clone(), may_leap };
+        self.0.shared.packets.send(Message::Publish(call, reply));
         match answer.await.map_err(|_| Stopped)?? {
             Outcome::Signed { hash } => Ok(Published { height, hash, size, is_new: true }),
             Outcome::Taken { hash } if blake3::hash(&bytes) == hash => {

@@ -84,7 +84,7 @@ impl Status {
     pub(crate) fn of(driver: &Driver) -> Self {
         let (mesh, roster, reason) =
             (driver.mesh.status(), driver.mesh.roster(), driver.readiness().err());
-        let vitals = &driver.vitals;
+        let vitals = driver.vitals();
         let seconds_since = |then: Time| (driver.now() - then).as_secs();
         let damaged = driver.store().damaged();
         let ledger = driver.store().ledger();
@@ -119,7 +119,7 @@ impl Status {
 }
 
 fn signing_error(driver: &Driver) -> Option<String> {
-    match (driver.mesh.newest_signed(), driver.vitals.refused_height) {
+    match (driver.mesh.newest_signed(), driver.vitals().refused_height) {
         (Some(signed), _) if u64::MAX - signed < Node::MAX_STEP => {
             Some(format!("it has signed height {signed}, and has next to no height left"))
         }

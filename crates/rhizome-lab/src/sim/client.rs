@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_mesh::PublishError;
-use rhizome_node::RETRY_AFTER;
+use rhizome_node::{PublishError, RETRY_AFTER};
 
 use super::world::World;
 use super::{LabBackend, costs, record};
@@ -53,10 +52,6 @@ impl Client {
         !self.to_do.is_empty() || self.signing.is_some() || !self.confirming.is_empty()
     }
 
-    pub fn is_signing(&self) -> bool {
-        self.signing.is_some()
-    }
-
     /// When the next call begins.
     pub fn due(&self) -> Time {
         let next = self.to_do.values().next().filter(|_| self.signing.is_none());
@@ -99,14 +94,14 @@ impl Client {
         }
     }
 
-    /// The mesh would not take the block.
+    /// The node would not take the block.
     pub fn refused(&mut self, now: Time, error: PublishError) {
-        use PublishError::{Busy, InProgress, NotReady};
+        use PublishError::{Busy, NotReady};
         if let Some(call) = self.signing.take() {
             // Like the real client, it pauses only before it repeats a call.
             let pause = match error {
                 Busy => Some(RETRY_AFTER),
-                NotReady(_) | InProgress => Some(PUBLISH_RETRY),
+                NotReady(_) => Some(PUBLISH_RETRY),
                 _ => None,
             };
             self.not_before = now + pause.unwrap_or_default();

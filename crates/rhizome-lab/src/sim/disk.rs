@@ -39,8 +39,7 @@ impl Disk {
         Self { sync: SYNC + sync_delay, ..Self::default() }
     }
 
-    /// A producer writes a block while it is still being hashed and signed.
-    pub fn write_ahead(&mut self, now: Time, priority: Priority, height: u64, bytes: usize) {
+    fn write_ahead(&mut self, now: Time, priority: Priority, height: u64, bytes: usize) {
         *self.written.entry(height).or_default() += bytes;
         let sync_at = self.occupy(now, priority as usize, bytes, 1) - self.sync;
         self.queues[priority as usize].optional_sync_at = Some(sync_at);
@@ -55,7 +54,10 @@ impl Disk {
                     Write::Ahead(batch) => {
                         return self.write_ahead(now, *priority, batch.height, batch.len);
                     }
-                    Write::Discard { height } => return drop(self.written.remove(height)),
+                    Write::Discard { height } => {
+                        self.written.remove(height);
+                        return;
+                    }
                     // The bytes are synced first, and then the record.
                     Write::Sign { header, .. } => {
                         let written = self.written.insert(header.height(), header.block_len());

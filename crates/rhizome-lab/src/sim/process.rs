@@ -1,14 +1,17 @@
-//! One life of a node's process: the mesh, driven as the real packet thread drives it, and its
-//! workers. Each thread is a core of its own that is busy for as long as [`costs`] says.
+//! One life of a node's process: the real node's [`Dispatcher`], with models of the clock, socket,
+//! workers and disk. Each thread is a core of its own that is busy for as long as [`costs`] says.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::io;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::{Rng, RngExt};
 use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
-use rhizome_mesh::{Allowance, Done, PublishError};
-use rhizome_node::sans_io::{Note, Priority, Request, Requests, Write};
+use rhizome_mesh::{Confirmation, Done, Job, Mesh};
+use rhizome_node::PublishError;
+use rhizome_node::sans_io::{Dispatcher, Host, Outcome, Publish, Repeat, Request, Write};
 
 use super::LabBackend;
 use super::client::Client;
@@ -17,7 +20,7 @@ use super::disk::Disk;
 use super::engine::Post;
 use super::player::Player;
 use super::port::{Buffers, Burst, Port};
-use super::store::Store;
+use super::store::{Report, Store};
 use super::world::World;
 use crate::plan::{Ending, NodeId};
 use crate::record::Fact;
@@ -35,8 +38,8 @@ pub(super) struct Process<B: LabBackend> {
     gathering_until: Time,
     /// The earliest thing to wake up for, other than the socket and the client.
     alarm: Time,
-    allowance: Allowance,
-    requests: Requests,
+    /// The client makes one call at a time, so a reply needs no address.
+    dispatcher: Dispatcher<()>,
     workers: Vec<Worker<B>>,
     disk: Disk,
     cpu: Duration,
@@ -79,8 +82,7 @@ impl<B: LabBackend> Process<B> {
             busy_until: now,
             gathering_until: now,
             alarm: now,
-            allowance: Allowance::default(),
-            requests: Requests::default(),
+            dispatcher: Dispatcher::default(),
             workers: workers.map(|_| Worker { free_at: now, results: VecDeque::new() }).collect(),
             disk: Disk::new(world.plan.node(node).sync_delay),
             cpu: Duration::ZERO,
@@ -113,20 +115,27 @@ impl<B: LabBackend> Process<B> {
             self.mesh.handle_datagram(clock, from, datagram);
             (datagrams, bytes) = (datagrams + 1, bytes + size);
         });
-        self.allowance.found_waiting(clock, datagrams);
-        self.read_mailbox(now, world, machine);
+        self.dispatcher.found_waiting(clock, datagrams);
 
-        let mut reached = now + costs::step(datagrams, bytes);
-        self.mesh.handle_timeout(self.clock(reached));
-        loop {
-            reached = self.transmit(reached, world, machine, buffers, post);
-            let Some(ended) = self.run_jobs(reached) else { break };
-            reached = ended;
-        }
-
-        while let Some(ended) = self.mesh.poll_confirmation() {
-            machine.client.answered(now, ended.height, ended.is_safe());
-        }
+        let Self { mesh, dispatcher, workers, disk, cpu, .. } = self;
+        let mut turn = Turn {
+            began: now,
+            clock,
+            reached: now,
+            answer: None,
+            mesh,
+            workers,
+            disk,
+            cpu,
+            world,
+            machine,
+            buffers,
+            post,
+        };
+        turn.read_mailbox(dispatcher);
+        turn.reached += costs::step(datagrams, bytes);
+        dispatcher.turn(&mut turn);
+        let reached = turn.reached;
 
         self.cpu += reached - now;
         self.busy_until = reached;
@@ -157,8 +166,8 @@ impl<B: LabBackend> Process<B> {
         store: &mut Store,
         rng: &mut impl Rng,
     ) {
-        for event in std::mem::take(&mut self.disk).interrupt(now, ending, rng) {
-            self.carry_out(now, event, world, store);
+        for request in std::mem::take(&mut self.disk).interrupt(now, ending, rng) {
+            store.carry_out(request, world);
         }
         // That file is never synced.
         if ending == Ending::PowerLoss && rng.random() {
@@ -169,138 +178,166 @@ impl<B: LabBackend> Process<B> {
     fn clock(&self, now: Time) -> Time {
         self.started.1 + (now - self.started.0)
     }
+}
 
+/// The packet thread during one step. Time passes for it by what each action costs.
+struct Turn<'a, 'w, B: LabBackend> {
+    /// The run's time when the step began, and the process's own clock at that moment.
+    began: Time,
+    clock: Time,
+    /// The run's time that the thread has got to.
+    reached: Time,
+    /// The answer to the client's call, until the client has taken it.
+    answer: Option<Result<Outcome, PublishError>>,
+    mesh: &'a mut Player<B>,
+    workers: &'a mut [Worker<B>],
+    disk: &'a mut Disk,
+    cpu: &'a mut Duration,
+    world: &'a World<'w, B>,
+    machine: &'a mut Machine,
+    buffers: &'a mut Buffers,
+    post: &'a mut Post<Burst>,
+}
+
+impl<B: LabBackend> Turn<'_, '_, B> {
     /// Takes in what the workers, the disk and the client have finished.
-    fn read_mailbox(&mut self, now: Time, world: &World<B>, machine: &mut Machine) {
-        let clock = self.clock(now);
-        for worker in &mut self.workers {
+    fn read_mailbox(&mut self, dispatcher: &mut Dispatcher<()>) {
+        let (now, clock) = (self.began, self.clock);
+        for worker in &mut *self.workers {
             while let Some((_, done)) = worker.results.pop_front_if(|(done, _)| *done <= now) {
                 self.mesh.handle_done(clock, done);
             }
         }
-        while let Some(event) = self.disk.take_finished(now) {
-            match self.carry_out(now, event, world, &mut machine.store) {
-                // Nobody waits for what a lab peer signs.
-                Some(_) if !machine.client.is_signing() => {}
-                Some((height, true)) => self.await_copies(now, height, &mut machine.client),
-                Some((_, false)) => machine.client.refused(now, PublishError::Busy),
+        while let Some(request) = self.disk.take_finished(now) {
+            if let Request::Write(_, Write::Deliver(block)) = &request {
+                // A client will read the block.
+                *self.cpu += costs::serve(block.header.block_len());
+            }
+            match self.machine.store.carry_out(request, self.world) {
+                Some(Report::Saved { height, saved }) => {
+                    let result = saved.then_some(()).ok_or(io::ErrorKind::AlreadyExists.into());
+                    dispatcher.handle_saved(clock, self, height, result);
+                    self.answer_client(height);
+                }
+                Some(Report::Stored { height, stored }) => {
+                    dispatcher.handle_stored(clock, self, height, stored)
+                }
+                Some(Report::Loaded { height, block }) => {
+                    self.mesh.handle_loaded(clock, height, block)
+                }
                 None => {}
             }
         }
-        let client = &mut machine.client;
-        let Some((block, hash, bytes)) = client.take_upload(now) else { return };
-        let is_signing = match self.mesh.publish(clock, block.height, bytes.clone()) {
-            Err(PublishError::Taken { hash: signed }) if signed == hash.0 => {
-                self.mesh.publish_again(clock, block.height, bytes)
-            }
-            other => other.map(|()| {
-                self.disk.write_ahead(now, Priority::Live, block.height, block.size);
-                true
-            }),
-        };
-        match is_signing {
-            Ok(true) => {}
-            Ok(false) => self.await_copies(now, block.height, client),
-            Err(error) => client.refused(now, error),
+        if let Some((block, hash, bytes)) = self.machine.client.take_upload(now) {
+            self.publish(dispatcher, block.height, hash.0, bytes);
         }
     }
 
-    fn await_copies(&mut self, now: Time, height: u64, client: &mut Client) {
-        let clock = self.clock(now);
-        self.mesh.confirm(clock, height);
-        client.signed(now);
+    /// What `Node::publish` does with the client's block.
+    fn publish(
+        &mut self,
+        dispatcher: &mut Dispatcher<()>,
+        height: u64,
+        hash: [u8; 32],
+        bytes: Bytes,
+    ) {
+        dispatcher.publish(
+            self.clock,
+            self,
+            Publish { height, bytes: bytes.clone(), may_leap: false },
+            (),
+        );
+        if let Some(Ok(Outcome::Taken { hash: signed })) = self.answer {
+            self.answer = (signed != hash).then_some(Err(PublishError::Conflict { hash: signed }));
+            if signed == hash {
+                dispatcher.repeat(self.clock, self, Repeat { height, hash, bytes }, ());
+            }
+        }
+        self.answer_client(height);
     }
 
-    /// Sends all that is due, and returns when it has done so.
-    fn transmit(
-        &mut self,
-        now: Time,
-        world: &World<B>,
-        machine: &mut Machine,
-        buffers: &mut Buffers,
-        post: &mut Post<Burst>,
-    ) -> Time {
-        let (clock, mut reached) = (self.clock(now), now);
-        self.hand_out_events(reached, world, &machine.store);
-        let mut sees = |peer, height| _ = machine.supplied.insert((height, peer));
+    /// If the client's block is on the disk, begins the wait for other nodes' copies.
+    fn answer_client(&mut self, height: u64) {
+        match self.answer.take() {
+            Some(Ok(_)) => {
+                self.mesh.confirm(self.clock, height);
+                self.machine.client.signed(self.began);
+            }
+            Some(Err(error)) => self.machine.client.refused(self.began, error),
+            None => {}
+        }
+    }
+}
+
+impl<B: LabBackend> Host for Turn<'_, '_, B> {
+    type Backend = B;
+    type Reply = ();
+
+    fn mesh(&mut self) -> &mut Mesh<B> {
+        self.mesh
+    }
+
+    fn now(&self) -> Time {
+        self.clock + (self.reached - self.began)
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        self.mesh.handle_timeout(now);
+    }
+
+    fn transmit(&mut self, now: Time) {
+        let Machine { port, supplied, .. } = self.machine;
+        let mut sees = |peer, height| _ = supplied.insert((height, peer));
         while let Some((transmit, as_if_from)) =
-            self.mesh.poll_transmit(clock, &mut buffers.outgoing, &mut sees)
+            self.mesh.poll_transmit(now, &mut self.buffers.outgoing, &mut sees)
         {
-            let count = buffers.outgoing.len() / transmit.segment_size;
+            let count = self.buffers.outgoing.len() / transmit.segment_size;
             let size = transmit.segment_size + transmit.omitted;
-            let mixed = if size >= world.piece_size() { count } else { 0 };
-            reached += costs::send(count, count * size, mixed);
-            machine.port.send(reached, &transmit, as_if_from, &world.network, buffers, post);
-        }
-        self.hand_out_events(reached, world, &machine.store);
-        reached
-    }
-
-    /// Hands jobs to the workers until it comes to one that it may run itself. Returns when that ends.
-    fn run_jobs(&mut self, now: Time) -> Option<Time> {
-        let clock = self.clock(now);
-        loop {
-            let job = self.mesh.poll_job(clock)?;
-            let cost = costs::job(job.work());
-            if self.allowance.admits(clock, &job) {
-                self.allowance.spend(clock, clock + cost);
-                self.mesh.handle_done(clock + cost, job.run());
-                return Some(now + cost);
-            }
-            self.cpu += cost + HAND_OVER;
-            if let Some(worker) = self.workers.iter_mut().min_by_key(|worker| worker.free_at) {
-                worker.free_at = worker.free_at.max(now + WAKE) + cost + HAND_OVER;
-                worker.results.push_back((worker.free_at, job.run()));
-            }
+            let recoded = if size >= self.world.piece_size() { count } else { 0 };
+            self.reached += costs::send(count, count * size, recoded);
+            port.send(
+                self.reached,
+                &transmit,
+                as_if_from,
+                &self.world.network,
+                self.buffers,
+                self.post,
+            );
         }
     }
 
-    fn hand_out_events(&mut self, now: Time, world: &World<B>, store: &Store) {
-        while let Some(event) = self.mesh.poll_event() {
-            // Every chunk counts as a full one, so that a run is the same without payloads.
-            let chunk_len = GENERATION_PIECES * world.piece_size();
-            if let Some(request) = self.requests.for_event(event, |_| chunk_len) {
-                self.disk.submit(now, request, store);
-            }
+    fn run(&mut self, job: Job<B>) -> Done<B> {
+        self.reached += costs::job(job.work());
+        job.run()
+    }
+
+    fn spawn(&mut self, job: Job<B>) {
+        let cost = costs::job(job.work()) + HAND_OVER;
+        *self.cpu += cost;
+        if let Some(worker) = self.workers.iter_mut().min_by_key(|worker| worker.free_at) {
+            worker.free_at = worker.free_at.max(self.reached + WAKE) + cost;
+            worker.results.push_back((worker.free_at, job.run()));
         }
     }
 
-    /// Applies an event that the disk has finished and answers the mesh. For a block that was
-    /// signed here, gives its height and whether it was saved.
-    fn carry_out(
-        &mut self,
-        now: Time,
-        request: Request,
-        world: &World<B>,
-        store: &mut Store,
-    ) -> Option<(u64, bool)> {
-        let clock = self.clock(now);
-        let write = match request {
-            Request::Load { height } => {
-                self.mesh.handle_loaded(clock, height, store.read(height).cloned());
-                return None;
-            }
-            Request::Write(_, write) => write,
-        };
-        match write {
-            Write::Sign { header, bytes } => {
-                let (height, saved) = (header.height(), store.sign(&header, bytes));
-                self.mesh.handle_saved(clock, height, saved);
-                return Some((height, saved));
-            }
-            Write::Deliver(block) => {
-                self.cpu += costs::serve(block.header.block_len());
-                let height = block.header.height();
-                let stored = store.deliver(world.share(block));
-                self.mesh.handle_stored(clock, height, stored);
-            }
-            Write::Note(Note::Prune(pruned)) => store.prune(pruned),
-            Write::Note(Note::Gap { from, to }) => store.record_gap(from, to),
-            Write::Note(Note::Skipped { from, to }) => store.record_skipped(from, to),
-            Write::Note(Note::CutOff(cut_off)) => store.record_cut_off(cut_off),
-            Write::Neighbours(keys) => store.neighbours = keys,
-            Write::Ahead(_) | Write::Discard { .. } | Write::Note(Note::Evidence(_)) => {}
-        }
-        None
+    fn submit(&mut self, request: Request) {
+        self.disk.submit(self.reached, request, &self.machine.store);
+    }
+
+    /// Every chunk counts as a full one, so that a run is the same without payloads.
+    fn chunk_len(&self, _: &Bytes) -> usize {
+        GENERATION_PIECES * self.world.piece_size()
+    }
+
+    fn signed_hash(&self, height: u64) -> Option<[u8; 32]> {
+        self.machine.store.ledger().signed(height).map(|header| header.hash)
+    }
+
+    fn answer(&mut self, (): (), answer: Result<Outcome, PublishError>) {
+        self.answer = Some(answer);
+    }
+
+    fn confirmed(&mut self, ended: Confirmation) {
+        self.machine.client.answered(self.began, ended.height, ended.is_safe());
     }
 }

@@ -7,8 +7,12 @@ use bytes::Bytes;
 use rand::{Rng, RngExt};
 use rhizome_mesh::{Block, CutOff, Pruned, Recovered, SignedHeader};
 use rhizome_node::Entry;
-use rhizome_node::sans_io::{self as node, Found, Header, Ledger, RECORDS_KEPT};
+use rhizome_node::sans_io::{
+    self as node, Found, Header, Ledger, Note, RECORDS_KEPT, Request, Write,
+};
 
+use super::LabBackend;
+use super::world::World;
 use crate::plan::NodeId;
 use crate::record::{Fact, Hash};
 
@@ -36,6 +40,14 @@ enum Health {
     Damaged,
 }
 
+/// What the packet thread hears of a request that was carried out.
+#[expect(clippy::large_enum_variant, reason = "it is handled at once, and never stored")]
+pub(super) enum Report {
+    Saved { height: u64, saved: bool },
+    Stored { height: u64, stored: bool },
+    Loaded { height: u64, block: Option<Block> },
+}
+
 impl Store {
     /// An empty disk.
     pub fn new(node: NodeId) -> Self {
@@ -57,6 +69,10 @@ impl Store {
 
     pub fn cut_offs(&self) -> &[CutOff] {
         &self.cut_offs
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
     }
 
     /// What a starting node finds.
@@ -105,8 +121,41 @@ impl Store {
         (*health == Health::Sound).then_some(block)
     }
 
+    /// Applies a request that the disk has finished.
+    pub fn carry_out<B: LabBackend>(
+        &mut self,
+        request: Request,
+        world: &World<B>,
+    ) -> Option<Report> {
+        let write = match request {
+            Request::Load { height } => {
+                return Some(Report::Loaded { height, block: self.read(height).cloned() });
+            }
+            Request::Write(_, write) => write,
+        };
+        match write {
+            Write::Sign { header, bytes } => {
+                return Some(Report::Saved {
+                    height: header.height(),
+                    saved: self.sign(&header, bytes),
+                });
+            }
+            Write::Deliver(block) => {
+                let height = block.header.height();
+                return Some(Report::Stored { height, stored: self.deliver(world.share(block)) });
+            }
+            Write::Note(Note::Prune(pruned)) => self.prune(pruned),
+            Write::Note(Note::Gap { from, to }) => self.record_gap(from, to),
+            Write::Note(Note::Skipped { from, to }) => self.record_skipped(from, to),
+            Write::Note(Note::CutOff(cut_off)) => self.record_cut_off(cut_off),
+            Write::Neighbours(keys) => self.neighbours = keys,
+            Write::Ahead(_) | Write::Discard { .. } | Write::Note(Note::Evidence(_)) => {}
+        }
+        None
+    }
+
     /// A block, unless it is missing or turns out to be damaged.
-    pub fn read(&mut self, height: u64) -> Option<&Block> {
+    fn read(&mut self, height: u64) -> Option<&Block> {
         let (block, health) = self.blocks.get_mut(&height)?;
         if *health != Health::Sound {
             *health = Health::Damaged;
@@ -116,7 +165,7 @@ impl Store {
     }
 
     /// Keeps a block that this node signed, unless the ledger refuses it.
-    pub fn sign(&mut self, header: &SignedHeader, bytes: Bytes) -> bool {
+    fn sign(&mut self, header: &SignedHeader, bytes: Bytes) -> bool {
         let header = Header::from(header);
         let Ok(is_new) = self.ledger.check_signing(&header) else { return false };
         if is_new {
@@ -128,7 +177,7 @@ impl Store {
 
     /// Delivers or repairs a block, unless the ledger refuses it. A real store would also drop a
     /// pruned height. This one delivers it, so that the checker finds out a mesh that offers one.
-    pub fn deliver(&mut self, block: Arc<Block>) -> bool {
+    fn deliver(&mut self, block: Arc<Block>) -> bool {
         let header = Header::from(&block.header);
         let Ok(is_new) = self.ledger.check_delivery(&header) else { return false };
         self.signed.remove(&header.height);
@@ -139,7 +188,7 @@ impl Store {
         true
     }
 
-    pub fn prune(&mut self, pruned: Pruned) {
+    fn prune(&mut self, pruned: Pruned) {
         let pruning = self.ledger.plan_pruning(pruned);
         pruning.missed.into_iter().for_each(|(from, to)| self.record_gap(from, to));
         self.append(node::Fact::Pruned(pruned));
@@ -149,20 +198,20 @@ impl Store {
         }
     }
 
-    pub fn record_gap(&mut self, from: u64, to: u64) {
+    fn record_gap(&mut self, from: u64, to: u64) {
         for (from, to) in self.ledger.unreported(from, to) {
             self.append(node::Fact::Gap { from, to });
         }
     }
 
-    pub fn record_skipped(&mut self, from: u64, to: u64) {
+    fn record_skipped(&mut self, from: u64, to: u64) {
         let fact = node::Fact::Skipped { from, to };
         if !self.ledger.has(&fact) {
             self.append(fact);
         }
     }
 
-    pub fn record_cut_off(&mut self, cut_off: CutOff) {
+    fn record_cut_off(&mut self, cut_off: CutOff) {
         self.append(node::Fact::CutOff(cut_off.clone()));
         self.cut_offs.push(cut_off);
     }

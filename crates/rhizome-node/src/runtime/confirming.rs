@@ -20,14 +20,13 @@ impl Confirming {
         self.0.entry(height).or_default().subscribe()
     }
 
-    pub fn answer(&mut self, mesh: &mut Mesh<Ristretto>) {
-        while let Some(ended @ Confirmation { height, copies, needed }) = mesh.poll_confirmation() {
-            if !ended.is_safe() {
-                warn!(height, copies, needed, "too few other nodes have stored a block so far");
-            }
-            if let Some(callers) = self.0.remove(&height) {
-                callers.send_replace(Some(ended));
-            }
+    pub fn end(&mut self, ended: Confirmation) {
+        let Confirmation { height, copies, needed } = ended;
+        if !ended.is_safe() {
+            warn!(height, copies, needed, "too few other nodes have stored a block so far");
+        }
+        if let Some(callers) = self.0.remove(&height) {
+            callers.send_replace(Some(ended));
         }
     }
 }

@@ -1,22 +1,23 @@
-//! The packet thread: it feeds the mesh, and carries out what the mesh asks for.
+//! The packet thread: a [`Dispatcher`] with a real clock, socket, workers and disk.
 
 use std::ops::ControlFlow;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_mesh::{Allowance, Event, Mesh, Ristretto};
+use rhizome_mesh::{Allowance, Confirmation, Done, Job, Mesh, Ristretto};
+use tokio::sync::oneshot;
 
 use super::confirming::{Confirming, Verdict};
 use super::mailbox::Mailbox;
-use super::publishing::{Publisher, Publishing};
 use super::socket::Socket;
-use super::{Message, Read, Shared, Vitals};
-use crate::sans_io::{Priority, Request, Requests};
+use super::{Message, Read, Shared};
+use crate::sans_io::{Dispatcher, Host, Outcome, Priority, Request, Vitals};
 use crate::store::Store;
-use crate::{BlockError, Node, NotReady, PublishError};
+use crate::{BlockError, NotReady, PublishError};
+
+pub type Reply = oneshot::Sender<Result<Outcome, PublishError>>;
 
 pub struct Driver {
     pub shared: Arc<Shared>,
@@ -26,11 +27,10 @@ pub struct Driver {
     pub started: Instant,
     /// Why the last roster was refused, if it was.
     pub roster_error: Option<String>,
-    pub vitals: Vitals,
-    publishing: Publishing,
+    dispatcher: Dispatcher<Reply>,
     confirming: Confirming,
-    allowance: Allowance,
-    requests: Requests,
+    /// Room for the datagrams that are being sent.
+    out: Vec<u8>,
 }
 
 impl Driver {
@@ -42,16 +42,18 @@ impl Driver {
             socket,
             started: Instant::now(),
             roster_error: None,
-            vitals: Vitals::default(),
-            publishing: Publishing::default(),
+            dispatcher: Dispatcher::default(),
             confirming: Confirming::default(),
-            allowance: Allowance::default(),
-            requests: Requests::default(),
+            out: Vec::new(),
         }
     }
 
     pub fn store(&self) -> &Store {
         &self.shared.store
+    }
+
+    pub fn vitals(&self) -> &Vitals {
+        self.dispatcher.vitals()
     }
 
     /// Why there are no bytes for a height, unless the store has delivered it.
@@ -90,7 +92,7 @@ impl Driver {
     }
 
     pub fn run(mut self, mailbox: Mailbox<Message>) {
-        let (mut out, mut readable) = (Vec::new(), true);
+        let mut readable = true;
         loop {
             let now = self.now();
 
@@ -102,13 +104,9 @@ impl Driver {
                 }
             }
 
-            let now = self.now();
-            self.mesh.handle_timeout(now);
-            self.vitals.note_foreign_headers(now, self.mesh.counters().foreign_headers);
-            self.transmit(&mut out);
-            self.run_jobs(&mut out);
+            let (dispatcher, mut host) = self.split();
+            dispatcher.turn(&mut host);
 
-            self.confirming.answer(&mut self.mesh);
             if self.shared.ready.receiver_count() > 0 && self.readiness().is_ok() {
                 self.shared.ready.send_replace(());
             }
@@ -130,7 +128,7 @@ impl Driver {
                 break;
             }
         }
-        self.allowance.found_waiting(now, datagrams);
+        self.dispatcher.found_waiting(now, datagrams);
         more
     }
 
@@ -144,54 +142,17 @@ impl Driver {
         }
     }
 
-    /// Runs brief jobs here while the allowance lasts, and leaves the rest to the workers.
-    fn run_jobs(&mut self, out: &mut Vec<u8>) {
-        let mut now = self.now();
-        while let Some(job) = self.mesh.poll_job(now) {
-            if self.allowance.admits(now, &job) {
-                let (done, ended) = (job.run(), self.now());
-                self.allowance.spend(now, ended);
-                self.mesh.handle_done(ended, done);
-                self.transmit(out);
-                now = self.now();
-            } else {
-                self.shared.jobs.push(job);
-            }
-        }
-    }
-
-    fn transmit(&mut self, out: &mut Vec<u8>) {
-        let now = self.now();
-        self.carry_out_events();
-        while let Some(transmit) = self.mesh.poll_transmit(now, out) {
-            self.socket.send(transmit.to, out, transmit.segment_size);
-        }
-        self.carry_out_events();
-    }
-
     fn handle(&mut self, now: Time, message: Message) -> ControlFlow<()> {
-        let publisher =
-            &mut Publisher { mesh: &mut self.mesh, shared: &self.shared, vitals: &mut self.vitals };
+        let (dispatcher, mut host) = self.split();
+        let host = &mut host;
         match message {
-            Message::Done(done) => self.mesh.handle_done(now, done),
-            Message::Publish { height, bytes, may_leap, reply } => {
-                match publisher.mesh.step_from(now, height) {
-                    Some(previous) if height - previous > Node::MAX_STEP && !may_leap => {
-                        drop(reply.send(Err(PublishError::Leap { previous })));
-                    }
-                    _ => self.publishing.begin(now, publisher, height, bytes, reply),
-                }
-            }
-            Message::Repeat(block, reply) => self.publishing.repeat(now, publisher, block, reply),
-            Message::Saved { height, result } => {
-                self.publishing.saved(now, publisher, height, result)
-            }
+            Message::Publish(call, reply) => dispatcher.publish(now, host, call, reply),
+            Message::Repeat(call, reply) => dispatcher.repeat(now, host, call, reply),
+            Message::Saved { height, result } => dispatcher.handle_saved(now, host, height, result),
             Message::Stored { height, stored } => {
-                if stored {
-                    self.vitals.note_stored(now, self.mesh.age(now, height));
-                }
-                self.mesh.handle_stored(now, height, stored);
+                dispatcher.handle_stored(now, host, height, stored)
             }
+            Message::Done(done) => self.mesh.handle_done(now, done),
             Message::Loaded { height, block } => self.mesh.handle_loaded(now, height, block),
             Message::Lifted { key } => self.mesh.lift_cut_off(key),
             Message::Ask(question) => question(self),
@@ -200,24 +161,66 @@ impl Driver {
         ControlFlow::Continue(())
     }
 
-    fn carry_out_events(&mut self) {
-        while let Some(event) = self.mesh.poll_event() {
-            match &event {
-                Event::Signed { header, .. } => {
-                    self.publishing.signed(header.height(), header.hash())
-                }
-                Event::Evidence { .. } => self.vitals.equivocations += 1,
-                _ => {}
-            }
-            let shared = &*self.shared;
-            match self.requests.for_event(event, Bytes::len) {
-                Some(Request::Write(Priority::Live, write)) => shared.live.push(shared, write),
-                Some(Request::Write(Priority::CatchUp, write)) => {
-                    shared.catch_up.push(shared, write)
-                }
-                Some(Request::Load { height }) => shared.reads.push(Read::ForMesh { height }),
-                None => {}
-            }
+    fn split(&mut self) -> (&mut Dispatcher<Reply>, RealHost<'_>) {
+        let Self { dispatcher, shared, mesh, socket, out, confirming, started, .. } = self;
+        (dispatcher, RealHost { shared, mesh, socket, out, confirming, started: *started })
+    }
+}
+
+struct RealHost<'a> {
+    shared: &'a Shared,
+    mesh: &'a mut Mesh<Ristretto>,
+    socket: &'a mut Socket,
+    out: &'a mut Vec<u8>,
+    confirming: &'a mut Confirming,
+    started: Instant,
+}
+
+impl Host for RealHost<'_> {
+    type Backend = Ristretto;
+    type Reply = Reply;
+
+    fn mesh(&mut self) -> &mut Mesh<Ristretto> {
+        self.mesh
+    }
+
+    fn now(&self) -> Time {
+        Time::ZERO + self.started.elapsed()
+    }
+
+    fn transmit(&mut self, now: Time) {
+        while let Some(transmit) = self.mesh.poll_transmit(now, self.out) {
+            self.socket.send(transmit.to, self.out, transmit.segment_size);
         }
+    }
+
+    fn run(&mut self, job: Job<Ristretto>) -> Done<Ristretto> {
+        job.run()
+    }
+
+    fn spawn(&mut self, job: Job<Ristretto>) {
+        self.shared.jobs.push(job);
+    }
+
+    fn submit(&mut self, request: Request) {
+        let shared = self.shared;
+        match request {
+            Request::Write(Priority::Live, write) => shared.live.push(shared, write),
+            Request::Write(Priority::CatchUp, write) => shared.catch_up.push(shared, write),
+            Request::Load { height } => shared.reads.push(Read::ForMesh { height }),
+        }
+    }
+
+    fn signed_hash(&self, height: u64) -> Option<[u8; 32]> {
+        self.shared.store.ledger().signed(height).map(|header| header.hash)
+    }
+
+    fn answer(&mut self, reply: Reply, answer: Result<Outcome, PublishError>) {
+        // The caller may have gone.
+        let _ = reply.send(answer);
+    }
+
+    fn confirmed(&mut self, confirmation: Confirmation) {
+        self.confirming.end(confirmation);
     }
 }

@@ -16,11 +16,9 @@ mod backlog;
 mod confirming;
 mod driver;
 mod mailbox;
-mod publishing;
 mod queue;
 mod reader;
 mod socket;
-mod vitals;
 mod writer;
 
 use std::fs::File;
@@ -29,7 +27,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use rhizome_link::Time;
 use rhizome_mesh::{Block, Done, Job, Mesh, Ristretto, Roster};
@@ -37,15 +34,14 @@ use tokio::sync::watch;
 use tracing::info;
 
 pub use self::driver::Driver;
+use self::driver::Reply;
 use self::mailbox::{Address, mailbox};
-use self::publishing::Reply;
-pub use self::publishing::{Outcome, Repeat};
 use self::queue::Queue;
 pub use self::reader::Read;
 use self::socket::Socket;
 pub use self::socket::{SmallBuffers, SocketCounters, kernel_drops};
-pub use self::vitals::Vitals;
 use self::writer::Writer;
+use crate::sans_io::{Publish, Repeat};
 use crate::store::{Directory, Disk, Label, RECORDS_KEPT, Store};
 use crate::{Config, StartError};
 
@@ -60,7 +56,7 @@ pub enum Message {
     Loaded { height: u64, block: Option<Block> },
     Lifted { key: [u8; 32] },
     Repeat(Repeat, Reply),
-    Publish { height: u64, bytes: Bytes, may_leap: bool, reply: Reply },
+    Publish(Publish, Reply),
     Ask(Box<dyn FnOnce(&mut Driver) + Send>),
     Stop,
 }

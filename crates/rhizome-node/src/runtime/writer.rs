@@ -30,6 +30,7 @@ const OVERHEAD_BYTES: usize = 4096;
 
 type LiftReply = oneshot::Sender<io::Result<()>>;
 
+#[expect(clippy::large_enum_variant, reason = "nearly all tasks are writes")]
 enum Task {
     Write(Write),
     Lift { key: [u8; 32], reply: LiftReply },

@@ -8,6 +8,7 @@ use super::batches::{Batch, Batches};
 use crate::store::Evidence;
 
 /// Work for the disk.
+#[expect(clippy::large_enum_variant, reason = "nearly all requests are writes")]
 pub enum Request {
     Write(Priority, Write),
     /// Read a block, for [`Mesh::handle_loaded`](rhizome_mesh::Mesh::handle_loaded).

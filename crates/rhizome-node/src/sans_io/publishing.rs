@@ -1,0 +1,162 @@
+//! The callers who wait for a block to be signed and synced.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use rhizome_link::Time;
+use rhizome_mesh::{Backend, PublishError as Refused};
+use tracing::info;
+
+use super::batches::Batch;
+use super::host::{Host, Outcome};
+use super::requests::{Priority, Request, Write};
+use super::vitals::Vitals;
+use crate::{Node, PublishError};
+
+/// Callers who may wait behind the first for one height.
+const MAX_QUEUED: usize = 8;
+
+/// A call to publish.
+pub struct Publish {
+    pub height: u64,
+    pub bytes: Bytes,
+    /// Whether the height may be more than [`Node::MAX_STEP`] above the last known one.
+    pub may_leap: bool,
+}
+
+/// The bytes of a block that has been signed before.
+pub struct Repeat {
+    pub height: u64,
+    pub hash: [u8; 32],
+    pub bytes: Bytes,
+}
+
+/// Holds as many heights as the mesh has agreed to publish at once.
+pub struct Publishing<R>(BTreeMap<u64, Waiting<R>>);
+
+struct Waiting<R> {
+    first: R,
+    since: Time,
+    hash: [u8; 32],
+    /// Later callers for the same height, whose answer depends on what becomes of the first.
+    queued: Vec<(Bytes, R)>,
+}
+
+impl<R> Default for Publishing<R> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<R> Publishing<R> {
+    pub fn publish(
+        &mut self,
+        now: Time,
+        host: &mut impl Host<Reply = R>,
+        vitals: &mut Vitals,
+        Publish { height, bytes, may_leap }: Publish,
+        reply: R,
+    ) {
+        match host.mesh().step_from(now, height) {
+            Some(previous) if height - previous > Node::MAX_STEP && !may_leap => {
+                host.answer(reply, Err(PublishError::Leap { previous }));
+            }
+            _ => self.begin(now, host, vitals, height, bytes, reply),
+        }
+    }
+
+    pub fn repeat(
+        &mut self,
+        now: Time,
+        host: &mut impl Host<Reply = R>,
+        vitals: &mut Vitals,
+        Repeat { height, hash, bytes }: Repeat,
+        reply: R,
+    ) {
+        if self.0.contains_key(&height) {
+            return self.begin(now, host, vitals, height, bytes, reply);
+        }
+        match host.mesh().publish_again(now, height, bytes) {
+            Ok(true) => self.wait(now, height, hash, reply),
+            Ok(false) => host.answer(reply, Ok(Outcome::Taken { hash })),
+            Err(_) => host.answer(reply, Err(PublishError::Busy)),
+        }
+    }
+
+    /// The mesh has hashed and signed a block.
+    pub fn record_hash(&mut self, height: u64, hash: [u8; 32]) {
+        self.0.entry(height).and_modify(|waiting| waiting.hash = hash);
+    }
+
+    pub fn handle_saved(
+        &mut self,
+        now: Time,
+        host: &mut impl Host<Reply = R>,
+        vitals: &mut Vitals,
+        height: u64,
+        result: io::Result<()>,
+    ) {
+        let Some(Waiting { first, since, hash, queued }) = self.0.remove(&height) else { return };
+        if result.is_ok() {
+            vitals.signing.observe((now - since).as_secs_f64());
+            info!(height, took = ?(now - since), "signed and synced a block");
+        }
+        let answer = match (result, host.signed_hash(height)) {
+            (Ok(()), _) => Ok(Outcome::Signed { hash }),
+            // The store remembers a header whose bytes were damaged, and of which the mesh never heard.
+            (Err(_), Some(other)) if other != hash => Err(PublishError::Conflict { hash: other }),
+            (Err(error), _) => Err(PublishError::Disk(error)),
+        };
+        host.answer(first, answer);
+        for (bytes, reply) in queued {
+            self.begin(now, host, vitals, height, bytes, reply);
+        }
+    }
+
+    fn begin<H: Host<Reply = R>>(
+        &mut self,
+        now: Time,
+        host: &mut H,
+        vitals: &mut Vitals,
+        height: u64,
+        bytes: Bytes,
+        reply: R,
+    ) {
+        if let Some(waiting) = self.0.get_mut(&height) {
+            match waiting.queued.len() < MAX_QUEUED {
+                true => waiting.queued.push((bytes, reply)),
+                false => host.answer(reply, Err(PublishError::Busy)),
+            }
+            return;
+        }
+        let answer = match host.mesh().publish(now, height, bytes.clone()) {
+            Ok(()) => {
+                vitals.refused_height = None;
+                // The disk need not wait while the block is hashed and signed.
+                let len = H::Backend::block_len(&bytes);
+                let batch = Batch { height, chunks: vec![(0, bytes)], len };
+                host.submit(Request::Write(Priority::Live, Write::Ahead(batch)));
+                return self.wait(now, height, [0; 32], reply);
+            }
+            Err(Refused::Taken { hash }) => Ok(Outcome::Taken { hash }),
+            Err(Refused::NotProducer) => Err(PublishError::NotProducer),
+            Err(Refused::Empty) => Err(PublishError::Empty),
+            Err(Refused::TooLarge) => {
+                Err(PublishError::TooLarge { max: host.mesh().roster().max_block_size() })
+            }
+            Err(Refused::BadHeight) if height == 0 => Err(PublishError::BadHeight),
+            Err(Refused::BadHeight) => {
+                vitals.refused_height = Some(height);
+                Err(PublishError::TooOld)
+            }
+            Err(Refused::NotReady(reason)) => Err(PublishError::NotReady(reason.into())),
+            Err(Refused::Busy | Refused::InProgress) => Err(PublishError::Busy),
+        };
+        host.answer(reply, answer);
+    }
+
+    fn wait(&mut self, now: Time, height: u64, hash: [u8; 32], first: R) {
+        self.0.insert(height, Waiting { first, since: now, hash, queued: Vec::new() });
+    }
+}
