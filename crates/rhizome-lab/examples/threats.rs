@@ -5,7 +5,7 @@
 use std::error::Error;
 
 use rhizome_lab::check::judge;
-use rhizome_lab::hostile::Kind;
+use rhizome_lab::hostile::{Behaviour, Kind};
 use rhizome_lab::map::Map;
 use rhizome_lab::report::{Report, Spread, Verdict};
 use rhizome_lab::scenario::Scenario;
@@ -17,10 +17,9 @@ type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
 const AT_ONCE: usize = 12;
 
 fn main() -> Outcome<()> {
-    let named: Vec<String> = std::env::args().skip(1).collect();
-    let mut kinds: Vec<&str> = named.iter().map(String::as_str).collect();
+    let mut kinds: Vec<String> = std::env::args().skip(1).collect();
     if kinds.is_empty() {
-        kinds = [&["observer"], Kind::RELAYS, Kind::UNDEALT, Kind::PRODUCERS].concat();
+        kinds = Behaviour::all().map(|behaviour| behaviour.to_string()).collect();
     }
     println!("| Kind | Alone: p50 | p99 | Sent | CPU | 2 %: p50 | p99 | Broken |");
     println!("|---|--:|--:|--:|--:|--:|--:|---|");

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use rhizome_lab::check::judge;
-use rhizome_lab::hostile::Kind;
+use rhizome_lab::hostile::Behaviour;
 use rhizome_lab::map::Map;
 use rhizome_lab::plan::{NodeId, Plan, Role};
 use rhizome_lab::record::{Fact, Record};
@@ -379,7 +379,7 @@ fn runaways_with_long_turns_among_a_crowd_of_producers_hold_no_other_up() {
 
 #[test]
 fn a_mix_of_every_kind_causes_no_wrong_answer() {
-    let hostile = Kind::RELAYS.len() as f64 / 40.0;
+    let hostile = Behaviour::mix().count() as f64 / 40.0;
     let scenario = Scenario { nodes: 40, hostile, blocks: 3, ..attack("observer", Full) };
     let played = play(&Scenario { block_sizes: vec![300_000], ..scenario }, Full);
     played.assert_held(&["right-bytes", "once", "clean", "cut-off", "fair", "footprint"]);

@@ -8,7 +8,7 @@ use rand::{Rng, RngExt};
 use super::lines::buffer;
 use super::timeline::seconds;
 use super::{Group, Scenario, ScenarioError, Told, invalid, within};
-use crate::hostile::Kind;
+use crate::hostile::{Behaviour, Kind};
 use crate::map::{Map, same_name};
 use crate::network::Bottleneck;
 use crate::plan::{Caps, Cores, NodeId, NodePlan, Role};
@@ -72,8 +72,8 @@ impl<'a> Placement<'a> {
             placement.share(scenario.hostile)?,
             0..=hostile.len(),
         )?;
-        let named: Vec<_> = scenario.hostile_kinds.iter().map(String::as_str).collect();
-        let kinds = if named.is_empty() { Kind::RELAYS } else { &named };
+        let mix = mix();
+        let kinds = if scenario.hostile_kinds.is_empty() { &mix } else { &scenario.hostile_kinds };
         for (&node, kind) in hostile[..count].iter().zip(kinds.iter().cycle()) {
             placement.nodes[node as usize].role = placement.hostile_role(node, kind, None)?;
         }
@@ -164,7 +164,7 @@ impl<'a> Placement<'a> {
             };
         let city = group.city.as_deref().map(|name| self.city(name)).transpose()?;
         let city = city.or(target.map(|target| self.nodes[target as usize].city));
-        for (member, dealt) in members.iter().zip(Kind::RELAYS.iter().cycle()) {
+        for (member, dealt) in members.iter().zip(mix().iter().cycle()) {
             self.ungrouped.remove(member);
             let kind =
                 group.hostile.as_deref().map(|it| if it == Role::MIXED { dealt } else { it });
@@ -261,4 +261,9 @@ fn spread(nodes: usize, map: &Map, rng: &mut impl Rng) -> Vec<usize> {
     }
     cities.shuffle(rng);
     cities
+}
+
+/// The names of the kinds that a scenario gets when it names none.
+fn mix() -> Vec<String> {
+    Behaviour::mix().map(|behaviour| behaviour.to_string()).collect()
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use rhizome_lab::check;
-use rhizome_lab::hostile::Kind;
+use rhizome_lab::hostile::{Behaviour, Kind};
 use rhizome_lab::report::Verdict;
 use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::Arithmetic;
@@ -15,7 +15,8 @@ const BLOCKS: usize = 64;
 /// Enough generations for every stripe to carry one.
 const BLOCK_SIZE: usize = 1_400_000;
 /// Each of these signs hundreds of heights for every honest one, and a long run takes minutes.
-const TOO_COSTLY: &[&str] = &["header-flooder", "runaway", "spammer", "pecker"];
+const TOO_COSTLY: &[Behaviour] =
+    &[Behaviour::HeaderFlooder, Behaviour::Runaway, Behaviour::Spammer, Behaviour::Pecker];
 
 const FILES: &[(&str, &str)] = &[
     ("hostile-around-producer", include_str!("../../../../scenarios/hostile-around-producer.toml")),
@@ -36,8 +37,9 @@ fn breaches(short: &Scenario, arithmetic: Arithmetic) -> Vec<String> {
 #[test]
 #[ignore = "takes ten minutes of CPU time; .ci/run includes it"]
 fn no_kind_of_attacker_does_harm_in_the_long_run() {
-    let mut kinds = [Kind::RELAYS, Kind::UNDEALT, Kind::PRODUCERS].concat();
-    kinds.retain(|kind| !TOO_COSTLY.contains(kind));
+    let attacks =
+        Behaviour::all().filter(|it| *it != Behaviour::Observer && !TOO_COSTLY.contains(it));
+    let kinds: Vec<_> = attacks.map(|attack| attack.to_string()).collect();
     assert_none_breaks(kinds, |name| {
         let mut scenario = Scenario { nodes: 16, ..Scenario::default() };
         scenario.add_attacker(name);
