@@ -25,13 +25,15 @@ case $part-$pass in
   codec-slow) targets=(--lib --test=codec) tests=() ;;
   store-quick) targets=(--lib) tests=(store:: --skip=at_any_point) ;;
   store-slow) targets=(--lib) tests=() ;;
-  verify-quick | trust-quick) targets=(--test=verification) tests=() ;;
-  verify-slow | trust-slow) targets=(--test=fuzz) tests=() ;;
+  verify-quick) package=rhizome-mesh targets=(--lib) tests=(verify::) ;;
+  verify-slow | trust-quick) targets=(--test=verification) tests=() ;;
+  trust-slow) targets=(--test=attacks) tests=(keeps_back ringed finds_them found_out) ;;
   *) echo "there is no pass '$pass'" >&2 && exit 2 ;;
 esac
 [[ $pass == slow ]] && set -- --iterate "$@"
 
+# A job's `work` is only what the simulator charges for it.
 mkdir -p target
-exec cargo mutants --workspace --file "$files" --exclude-re 'Debug for' --profile mutants \
-  --output "target/mutants.$part" --test-package $package --cargo-arg=--package=$package \
+exec cargo mutants --workspace --file "$files" --exclude-re 'Debug for|::work\b' \
+  --profile mutants --output "target/mutants.$part" --test-package $package --cargo-arg=--package=$package \
   "${targets[@]/#/--cargo-arg=}" "$@" -- -- "${tests[@]}"

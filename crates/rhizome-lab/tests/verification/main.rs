@@ -7,7 +7,9 @@ mod batches;
 #[allow(dead_code, reason = "the fuzz targets use the rest")]
 mod frames;
 mod headers;
+mod scoring;
 mod spy;
+mod waiting;
 #[path = "../fuzz/world.rs"]
 #[allow(dead_code, reason = "the fuzz targets use the rest")]
 mod world;

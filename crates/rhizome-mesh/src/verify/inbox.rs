@@ -135,3 +135,113 @@ impl<B: Backend> Inbox<B> {
         self.ready.into_iter().chain(self.without_manifest).map(|piece| piece.origin)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rhizome_codec::Source;
+    use rhizome_link::PeerId;
+
+    use super::*;
+    use crate::Ristretto;
+
+    const BATCH: usize = 5;
+
+    fn ms(ms: u64) -> Time {
+        Time::ZERO + Duration::from_millis(ms)
+    }
+
+    fn block(height: u64) -> BlockId {
+        BlockId { height, attempt: 0 }
+    }
+
+    fn piece(height: u64, generation: usize, arrived: Time) -> Unverified<Ristretto> {
+        Unverified {
+            origin: Origin { sender: PeerId(0), block: block(height), generation, ticket: None },
+            binding: Binding::default(),
+            piece: Source::from_bytes(&[1], 1, 1).recode(&mut rand::rng()),
+            arrived,
+        }
+    }
+
+    /// With pieces that arrived at 100 ms.
+    fn holding(pieces: usize, urgent: bool) -> Inbox<Ristretto> {
+        let mut inbox = Inbox::default();
+        (0..pieces).for_each(|_| inbox.push(piece(1, 0, ms(100)), urgent));
+        inbox
+    }
+
+    fn places(origins: impl IntoIterator<Item = Origin>) -> Vec<(u64, usize)> {
+        origins.into_iter().map(|origin| (origin.block.height, origin.generation)).collect()
+    }
+
+    #[test]
+    fn pieces_that_nobody_waits_for_are_due_when_they_are_old_or_many() {
+        let due = |pieces| holding(pieces, false).due_at(BATCH, ms(101));
+        assert_eq!(due(0), Time::MAX);
+        assert_eq!(due(LAZY_BATCHES * BATCH - 1), ms(100) + LAZY_FOR);
+        assert_eq!(due(LAZY_BATCHES * BATCH), Time::ZERO);
+    }
+
+    #[test]
+    fn urgent_pieces_wait_only_for_a_full_batch_or_the_end_of_their_run() {
+        assert_eq!(holding(BATCH, true).due_at(BATCH, ms(101)), Time::ZERO);
+        let mut inbox = holding(1, true);
+        assert_eq!(inbox.due_at(BATCH, ms(101)), ms(101));
+        assert_eq!(inbox.due_at(BATCH, Time::MAX), ms(100) + LAZY_FOR);
+
+        inbox.push(piece(1, 0, ms(102)), false);
+        inbox.pop();
+        assert_eq!(inbox.due_at(BATCH, ms(101)), ms(102) + LAZY_FOR, "the urgent one has gone");
+    }
+
+    #[test]
+    fn half_a_run_joins_another_senders_batch_only_if_it_is_due() {
+        assert!(!holding(1, false).joins(ms(101), BATCH, ms(102)));
+        assert!(holding(1, false).joins(ms(102), BATCH, ms(102)));
+        assert!(holding(BATCH, false).joins(ms(101), BATCH, ms(102)));
+        assert!(holding(1, false).joins(ms(100) + LAZY_FOR, BATCH, Time::MAX));
+    }
+
+    #[test]
+    fn the_limit_counts_pieces_with_and_without_a_manifest() {
+        let mut inbox = holding(MAX_PIECES - 3, false);
+        for is_full in [false, false, true] {
+            inbox.await_manifest(piece(1, 1, ms(100)));
+            assert_eq!(inbox.is_full(), is_full);
+        }
+    }
+
+    #[test]
+    fn a_manifest_releases_and_a_forgotten_block_drops_only_its_own_pieces() {
+        let mut inbox = Inbox::default();
+        for (height, generation) in [(1, 0), (1, 1), (2, 0)] {
+            inbox.await_manifest(piece(height, generation, ms(100)));
+            inbox.push(piece(height, generation + 10, ms(100)), false);
+        }
+        let released = inbox.take_waiting(block(1), 0);
+        assert_eq!(places(released.iter().map(|piece| piece.origin)), [(1, 0)]);
+        inbox.forget(block(2));
+        assert_eq!(places(inbox.into_origins()), [(1, 10), (1, 11), (1, 1)]);
+    }
+
+    #[test]
+    fn what_waits_for_a_header_or_a_manifest_expires() {
+        let mut inbox = Inbox::default();
+        for arrived in [100, 101] {
+            inbox.await_manifest(piece(arrived, 0, ms(arrived)));
+            inbox.await_header(ms(arrived), 1, &[arrived as u8]);
+        }
+        assert_eq!(places(inbox.expire(ms(100) + MAX_WAIT)), [(100, 0)]);
+        assert_eq!(inbox.take_early_frames(1), [[101]]);
+    }
+
+    #[test]
+    fn the_newest_early_frames_are_kept_for_their_own_heights() {
+        let mut inbox = holding(0, false);
+        inbox.await_header(ms(0), 1, b"oldest");
+        inbox.await_header(ms(0), 1, b"kept");
+        (1..MAX_EARLY_FRAMES).for_each(|_| inbox.await_header(ms(0), 2, b"other"));
+        assert_eq!(inbox.take_early_frames(1), [b"kept"]);
+        assert_eq!(inbox.take_early_frames(2).len(), MAX_EARLY_FRAMES - 1);
+    }
+}

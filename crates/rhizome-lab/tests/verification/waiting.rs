@@ -1,0 +1,108 @@
+//! What waits for a header, a manifest or a worker, and how much of it a neighbour may leave.
+
+use crate::spy::DRAWS;
+use crate::{Block, FIRST, SECOND, Scene, VICTIM, frames};
+
+#[test]
+fn frames_that_overtake_their_header_or_manifest_are_kept_for_a_second() {
+    for header_first in [false, true] {
+        for (wait_ms, is_kept) in [(500, true), (1500, false)] {
+            let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 1));
+            if header_first {
+                scene.send_header(FIRST, &block);
+            }
+            scene.send_good(FIRST, &block.part(0), 40);
+            scene.world.run(wait_ms);
+            scene.announce(FIRST, &block);
+            assert_eq!(scene.delivers(1), is_kept, "{header_first} {wait_ms}");
+
+            // Pieces that were dropped no longer count towards the rank.
+            scene.send_good(FIRST, &block.part(0), 40);
+            assert!(scene.delivers(1));
+        }
+    }
+}
+
+/// A producer can sign two manifests for a generation, and an honest relay may hold the other one.
+#[test]
+fn a_piece_that_is_bound_to_another_manifest_is_neither_used_nor_held_against_its_sender() {
+    for manifest_first in [false, true] {
+        let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 2));
+        let other =
+            Block { header: block.header.clone(), bytes: vec![7; block.bytes.len()].into() };
+        scene.send_header(FIRST, &block);
+        if manifest_first {
+            scene.announce(FIRST, &block);
+        }
+        scene.send_good(SECOND, &block.part(1), 40);
+        scene.send_good(SECOND, &other.part(0), 40);
+        scene.announce(FIRST, &block);
+        assert!(!scene.delivers(1));
+        scene.send_good(SECOND, &block.part(0), 40);
+        assert!(scene.delivers(1));
+        assert_eq!(scene.mesh().counters().bad_pieces, 0);
+    }
+}
+
+#[test]
+fn a_neighbour_can_keep_the_workers_busy_with_only_so_many_headers() {
+    let mut scene = Scene::new();
+    let headers = Vec::from_iter((1..=40).map(|height| Block::by(FIRST, height, 1).header));
+    let frames = Vec::from_iter(headers.iter().map(frames::live_header));
+    scene.hold_workers(true);
+    // The other neighbour has room of its own, and adds only those that no worker has.
+    for (which, jobs) in [(FIRST, 32), (SECOND, 40)] {
+        scene.send(which, &frames);
+        scene.world.settle();
+        assert_eq!(scene.world.nodes[VICTIM].jobs.len(), jobs);
+    }
+
+    scene.world.run_job(VICTIM, 0);
+    (41..=42).for_each(|height| scene.send_header(FIRST, &Block::by(FIRST, height, 1)));
+    assert_eq!(scene.world.nodes[VICTIM].jobs.len(), 40, "one ended, which made room for one");
+}
+
+#[test]
+fn a_neighbour_can_keep_the_workers_busy_with_only_so_many_manifests() {
+    let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 520));
+    let frames = Vec::from_iter((0..520).map(|generation| block.part(generation).manifest_frame()));
+    scene.send_header(FIRST, &block);
+    scene.hold_workers(true);
+    for _ in 0..2 {
+        scene.send(FIRST, &frames);
+        scene.world.settle();
+        assert_eq!(scene.world.nodes[VICTIM].jobs.len(), 512);
+        scene.world.run_job(VICTIM, 0);
+    }
+}
+
+#[test]
+fn a_neighbour_can_leave_only_so_many_pieces_that_are_not_needed() {
+    for has_manifests in [false, true] {
+        let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 2));
+        match has_manifests {
+            true => scene.announce(FIRST, &block),
+            false => scene.send_header(FIRST, &block),
+        }
+        (0..6).for_each(|_| scene.send_good(FIRST, &block.part(0), 200));
+        assert_eq!(scene.mesh().counters().dropped_pieces, 1200 - 1024);
+
+        // Without its manifest nothing says that a piece is needed.
+        scene.send_good(FIRST, &block.part(1), 10);
+        let dropped = scene.mesh().counters().dropped_pieces;
+        assert_eq!(dropped, 1200 - 1024 + if has_manifests { 0 } else { 10 });
+    }
+}
+
+#[test]
+fn pieces_of_a_decoded_generation_are_cleared_without_the_homomorphic_check() {
+    let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 3));
+    scene.announce(FIRST, &block);
+    (0..2).for_each(|generation| scene.send_good(FIRST, &block.part(generation), 40));
+    scene.world.run(200);
+    DRAWS.take();
+    let checks = scene.mesh().counters().checks;
+    (0..2).for_each(|generation| scene.send_good(FIRST, &block.part(generation), 3));
+    scene.world.run(100);
+    assert_eq!((scene.mesh().counters().checks - checks, DRAWS.take().len()), (1, 0));
+}
