@@ -36,6 +36,8 @@ const PULL_BURST_MS: u64 = 15;
 pub(crate) struct Transfers<B: Backend> {
     by_height: BTreeMap<u64, Transfer<B>>,
     attempts: u32,
+    /// The missed heights that neighbours are about to prune.
+    expiring: Vec<u64>,
     /// Meters pulls, whose pieces arrive all at once.
     downlink: Pacer,
 }
@@ -44,7 +46,7 @@ impl<B: Backend> Transfers<B> {
     pub fn new(downlink_bits_per_s: u64) -> Self {
         let burst = (downlink_bits_per_s * PULL_BURST_MS / 8000) as usize;
         let downlink = Pacer::new(downlink_bits_per_s * 9 / 10, burst);
-        Transfers { by_height: BTreeMap::new(), attempts: 0, downlink }
+        Transfers { by_height: BTreeMap::new(), attempts: 0, expiring: Vec::new(), downlink }
     }
 
     pub fn len(&self) -> usize {
@@ -156,6 +158,11 @@ impl<B: Backend> Transfers<B> {
         })
     }
 
+    /// Names the missed blocks that get the downlink before the others.
+    pub fn set_expiring(&mut self, heights: Vec<u64>) {
+        self.expiring = heights;
+    }
+
     /// Reviews the requests of each unfinished block, and returns whether there is any.
     /// If catch-up `yields`, blocks that are not live withdraw theirs.
     pub fn review_requests(
@@ -170,8 +177,12 @@ impl<B: Backend> Transfers<B> {
         let mut review = Review { has_outages, downlink: &mut self.downlink, counters };
         let unfinished = self.by_height.values_mut().rev().filter(|it| it.block().lacking() > 0);
         let mut unfinished: Vec<_> = unfinished.collect();
-        // The downlink goes to live blocks first, then to the others in the order of their opening.
-        unfinished.sort_by_key(|it| (!it.block().is_live(now)).then_some(it.block().opened_at()));
+        // The downlink goes to live blocks, then to expiring ones, then in the order of opening.
+        unfinished.sort_by_key(|transfer| {
+            let block = transfer.block();
+            let can_wait = !self.expiring.contains(&block.id().height);
+            (!block.is_live(now)).then_some((can_wait, block.opened_at()))
+        });
         let is_any = !unfinished.is_empty();
         for transfer in unfinished {
             let block = transfer.block();

@@ -62,6 +62,16 @@ fn a_producer_with_a_backlog_does_not_push_its_own_blocks_out_before_they_have_s
 }
 
 #[test]
+#[ignore = "takes a minute of CPU time; .ci/run includes it"]
+fn expiring_blocks_do_not_cost_the_slowest_promised_downlink_its_newest_64() {
+    survive(
+        "nodes = 14\nblocks = 150\nmbit = 200\nwarmup_s = 10\n\
+         fault = [{ do = 'stop', nodes = 'node:5', at_s = 5, for_s = 236 }]",
+        &["catch-up"],
+    );
+}
+
+#[test]
 fn a_node_that_was_away_for_less_than_the_window_misses_nothing() {
     let run = survive(
         "nodes = 6\nblocks = 50\nblock_sizes = [1_000_000]\nmbit = 40\nretain_blocks = 32\n\

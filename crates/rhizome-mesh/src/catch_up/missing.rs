@@ -33,8 +33,6 @@ const EXPIRING: usize = 4;
 /// That must leave the newest 64 on course to arrive within this time. They are promised within a
 /// minute, which includes finding neighbours.
 const NEWEST_WITHIN: Duration = Duration::from_secs(45);
-/// They may lag by this much, since none arrives before several have been started.
-const HEAD_START: Duration = Duration::from_secs(4);
 
 /// What catch-up should do next.
 #[derive(Debug, PartialEq, Eq)]
@@ -163,21 +161,22 @@ impl<B: Backend> Missing<'_, B> {
     }
 
     /// The missed heights that neighbours will prune next, oldest first, if there is time for them.
-    fn expiring(&self) -> Vec<u64> {
+    pub fn expiring(&self) -> Vec<u64> {
         let is_awaited = |it: &&Entry| !it.delivered && self.is_within_reach(it.header.height());
         let retain = self.config.retain_blocks;
         let old_end = self.window.newest_first().take(retain).skip(retain.saturating_sub(EXPIRING));
         let mut heights: Vec<_> = old_end.filter(is_awaited).map(|it| it.header.height()).collect();
         heights.reverse();
-        if heights.is_empty() {
-            return heights;
+        if heights.is_empty() || self.inventories.synced(self.now).is_err() {
+            return Vec::new();
         }
-        // The newest are on course while waiting / 64 <= time left / NEWEST_WITHIN.
+        // There is time while (waiting + EXPIRING) / 64 <= time left / NEWEST_WITHIN. So a node that
+        // lacks all 64 must first show that its downlink is fast enough.
         let missed = self.window.newest_first().filter(|entry| entry.was_missed());
         let newest: Vec<_> = missed.take(READY_WINDOW).filter(is_awaited).collect();
         let since = newest.iter().map(|entry| entry.listed_at).min().unwrap_or(self.now);
-        let needed = NEWEST_WITHIN * newest.len() as u32 / READY_WINDOW as u32;
-        if self.now - since + needed > NEWEST_WITHIN + HEAD_START {
+        let needed = NEWEST_WITHIN * (newest.len() + EXPIRING) as u32 / READY_WINDOW as u32;
+        if self.now - since + needed > NEWEST_WITHIN {
             heights.clear();
         }
         heights
