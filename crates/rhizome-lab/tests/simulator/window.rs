@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rhizome_lab::record::Fact;
-use rhizome_lab::sim::{Arithmetic, Run};
+use rhizome_lab::sim::{Arithmetic, Edition, Run, fault_mix};
 
 use crate::{assert_held, play, scenario};
 
@@ -79,4 +79,16 @@ fn a_node_that_was_away_for_less_than_the_window_misses_nothing() {
         &["once"],
     );
     assert_eq!(delivered(&run, 3), (1..=50).collect());
+}
+
+/// Plays a fault mix of the second edition.
+#[track_caller]
+fn survive_mix(seed: u64) {
+    let scenario = fault_mix(Edition::Second, seed);
+    assert_held(&scenario, &play(&scenario, Arithmetic::Full, 1), &["on-time"]);
+}
+
+#[test]
+fn a_producer_with_one_lossy_neighbour_does_not_take_itself_for_cut_off() {
+    [518, 5517].into_iter().for_each(survive_mix);
 }

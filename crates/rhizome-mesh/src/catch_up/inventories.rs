@@ -27,7 +27,7 @@ const BACK_UP_WITHIN: Duration = Duration::from_secs(3);
 /// After this long, neighbours that have only just started themselves count towards the quorum.
 /// Otherwise no network could ever begin.
 const TRUST_UNSYNCED_AFTER: Duration = Duration::from_secs(2);
-/// A node that has heard no inventory for this long, because it was frozen or cut off, no longer
+/// A node that has heard no neighbour for this long, because it was frozen or cut off, no longer
 /// knows how far the mesh has got.
 const OUT_OF_TOUCH_AFTER: Duration = SEND_EVERY.saturating_mul(5);
 /// How long a node that was frozen may go on reading what reached its socket meanwhile.
@@ -39,9 +39,9 @@ pub(crate) struct Inventories {
     quorum: usize,
     /// This node is the only producer, so the mesh cannot move on without it.
     is_sole_producer: bool,
-    /// When an inventory was last heard, or `Time::MAX` before the first.
+    /// When this node was last running and had a neighbour, or `Time::MAX` before the first.
     heard_at: Time,
-    /// Those that are read before this time may be as old as a pause, and are ignored.
+    /// Inventories that are read before this time may be as old as a pause, and are ignored.
     fresh_from: Time,
     /// When the first came, after this node's start or its last absence.
     first_heard_at: Time,
@@ -134,11 +134,6 @@ impl Inventories {
     }
 
     pub fn handle_inventory(&mut self, now: Time, slot: Slot, inventory: Inventory) {
-        if self.is_out_of_touch(now) {
-            (self.first_heard_at, self.quorum_at, self.synced_at) = (Time::MAX, Time::MAX, None);
-            (self.heard, self.fresh_from) = (Slots::default(), now + BACKLOG_TAKES);
-        }
-        self.heard_at = now;
         if now < self.fresh_from {
             return;
         }
@@ -157,6 +152,10 @@ impl Inventories {
         uplink: &mut Uplink,
         rng: &mut impl Rng,
     ) {
+        // A link that has gone silent is dropped well within `OUT_OF_TOUCH_AFTER`.
+        if neighbours.len() > 0 {
+            self.keep_in_touch(now);
+        }
         if let Some(frame) = self.poll_inventory(now, window).map(Frame::Inventory) {
             neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &frame));
         }
@@ -199,6 +198,15 @@ impl Inventories {
         self.send_at = now + if self.repeats_left > 0 { REPEAT_EVERY } else { SEND_EVERY };
         self.repeats_left = self.repeats_left.saturating_sub(1);
         Some(Inventory { synced: self.synced_at.is_some(), heights: window.heights() })
+    }
+
+    /// Notes that the mesh is within hearing. After an absence, the node has to sync again.
+    fn keep_in_touch(&mut self, now: Time) {
+        if self.is_out_of_touch(now) {
+            (self.first_heard_at, self.quorum_at, self.synced_at) = (Time::MAX, Time::MAX, None);
+            (self.heard, self.fresh_from) = (Slots::default(), now + BACKLOG_TAKES);
+        }
+        self.heard_at = now;
     }
 
     /// Whether the mesh may have moved on unseen.
