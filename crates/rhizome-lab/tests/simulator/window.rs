@@ -92,3 +92,8 @@ fn survive_mix(seed: u64) {
 fn a_producer_with_one_lossy_neighbour_does_not_take_itself_for_cut_off() {
     [518, 5517].into_iter().for_each(survive_mix);
 }
+
+#[test]
+fn a_sole_producer_that_is_cut_off_or_just_resumed_prunes_no_block_that_nobody_has() {
+    [5014, 5421].into_iter().for_each(survive_mix);
+}

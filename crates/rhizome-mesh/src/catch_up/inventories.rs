@@ -117,6 +117,11 @@ impl Inventories {
         self.heard.iter().filter(move |(_, (it, _))| it.holds(height)).map(|(slot, _)| slot)
     }
 
+    /// Whether some neighbour has the header for a height, with its block or without.
+    pub fn is_listed(&self, height: u64) -> bool {
+        self.heard.values().any(|(it, _)| it.heights.iter().any(|entry| entry.0 == height))
+    }
+
     pub fn is_on_offer(&self, height: u64) -> bool {
         self.holders(height).next().is_some()
     }

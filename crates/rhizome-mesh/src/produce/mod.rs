@@ -25,6 +25,7 @@ use crate::header::{Header, SignedHeader};
 use crate::identity::Identity;
 use crate::job::{BlockId, Commit, Task};
 use crate::neighbourhood::Neighbourhood;
+use crate::neighbours::Neighbours;
 use crate::report::PublishError;
 use crate::transfer::{Stage, Transfer};
 use crate::transfers::Transfers;
@@ -34,6 +35,8 @@ use crate::window::{State, Window};
 const MAX_IN_HAND: usize = 16;
 /// The longest that a block keeps its place in the window for a neighbour that does not have it yet.
 const SPREADS_WITHIN: Duration = Duration::from_millis(1500);
+/// The same while no neighbour has it, and one is waiting for it.
+const FIRST_COPY_WITHIN: Duration = Duration::from_secs(10);
 /// The most generations handed to workers at one review.
 const MAX_COMMITS_AT_ONCE: usize = 64;
 /// How many generations the commitments run ahead of the uplink. If all were made at once, the
@@ -113,13 +116,13 @@ impl<B: Backend> Producer<B> {
     }
 
     /// Gives the job that signs a [draft](Self::draft), if this node cannot have signed its height
-    /// before, and has room for the block among so many neighbours.
+    /// before, and has room for the block.
     pub fn sign(
         &mut self,
         draft: Header,
         bytes: Bytes,
         missing: &Missing<'_, B>,
-        neighbours: usize,
+        neighbours: &Neighbours,
     ) -> Result<Task<B>, PublishError> {
         let (height, &Missing { now, window, inventories, transfers, .. }) =
             (draft.height, missing);
@@ -141,25 +144,39 @@ impl<B: Backend> Producer<B> {
             return Err(PublishError::BadHeight);
         }
         self.check_room(transfers)?;
-
-        // A client with a backlog must wait, rather than push its own blocks out of everyone's window
-        // before they have spread.
-        let is_spreading = |older: u64| match window.get(older) {
-            Some(entry) => {
-                entry.header.fields().producer == draft.producer
-                    && now - entry.listed_at < SPREADS_WITHIN
-                    && inventories.holders(older).count() < neighbours
-            }
-            None => older != height,
-        };
-        let added: Vec<_> = self.signing.iter().copied().chain([height]).collect();
-        if window.without_place(&added).into_iter().any(is_spreading) {
+        if self.would_evict_unspread(height, missing, neighbours) {
             return Err(PublishError::Busy);
         }
 
         self.signing.insert(height);
         let header = Header { previous: window.before(height).max(signing), ..draft };
         Ok(Task::Sign { identity: self.identity.clone(), header, bytes })
+    }
+
+    /// Whether a block at this height would push one of this node's own out of everyone's window before
+    /// it has spread. The waits are bounded, since neighbours may withhold or keep fewer blocks. But
+    /// time without any neighbour does not count.
+    fn would_evict_unspread(
+        &self,
+        height: u64,
+        missing: &Missing<'_, B>,
+        neighbours: &Neighbours,
+    ) -> bool {
+        let &Missing { now, config, window, inventories, .. } = missing;
+        let linked_at = neighbours.iter().map(|(_, it)| it.joined_at).min().unwrap_or(now);
+        let is_spreading = |older: u64| {
+            let Some(entry) = window.get(older) else { return older != height };
+            let patience = match inventories.holders(older).count() {
+                0 if config.copies() == 0 => Duration::ZERO,
+                0 if inventories.is_listed(older) => FIRST_COPY_WITHIN,
+                copies if copies < neighbours.len().max(1) => SPREADS_WITHIN,
+                _ => Duration::ZERO,
+            };
+            entry.header.fields().producer == self.identity.key()
+                && now - entry.listed_at.max(linked_at) < patience
+        };
+        let added: Vec<_> = self.signing.iter().copied().chain([height]).collect();
+        window.without_place(&added).into_iter().any(is_spreading)
     }
 
     /// The highest height in the window that this node has signed.
