@@ -214,7 +214,7 @@ impl<B: Backend> Transfer<B> {
 
     /// Forgets a neighbour. One that has `failed` may be replaced at once.
     pub fn neighbour_left(&mut self, slot: Slot, id: PeerId, failed: bool) {
-        self.peer_set.leave(slot, id, !failed && self.has_exchanged_with(slot));
+        self.peer_set.leave(slot, id, failed, self.has_exchanged_with(slot));
         self.availability.leave(slot);
         self.download.leave(slot);
         self.upload.leave(slot);
@@ -238,7 +238,7 @@ impl<B: Backend> Transfer<B> {
     /// Ends it, and gives the peers that count towards its limit.
     pub fn into_peers(mut self, around: &Neighbourhood) -> Vec<PeerId> {
         for (slot, neighbour) in around.neighbours.iter() {
-            self.peer_set.leave(slot, neighbour.id, self.has_exchanged_with(slot));
+            self.peer_set.leave(slot, neighbour.id, false, self.has_exchanged_with(slot));
         }
         self.peer_set.into_former()
     }

@@ -13,6 +13,8 @@ pub(super) struct PeerSet {
     /// Peers that count towards the limit but take no part now: they left for no fault of theirs, or
     /// it was an earlier attempt at the block that exchanged pieces with them.
     former: Vec<PeerId>,
+    /// Neighbours that take part now, and counted towards the limit already before they did.
+    returned: SlotSet,
     /// Neighbours that came when the set was full.
     excluded: SlotSet,
 }
@@ -39,6 +41,9 @@ impl PeerSet {
 
     /// Whether a neighbour may take part beside those that do, which are `present`.
     pub fn admit(&mut self, slot: Slot, peer: PeerId, present: SlotSet) -> bool {
+        if self.is_former(peer) {
+            self.returned.insert(slot);
+        }
         self.former.retain(|&former| former != peer);
         let has_room = present.contains(slot) || present.len() + self.former.len() < MAX_NEIGHBOURS;
         if !has_room {
@@ -47,8 +52,11 @@ impl PeerSet {
         has_room
     }
 
-    /// Frees a slot. If the peer `still_counts`, nobody else gets its place.
-    pub fn leave(&mut self, slot: Slot, peer: PeerId, still_counts: bool) {
+    /// Frees a slot. Unless the peer has `failed`, nobody else gets its place if the two have
+    /// `exchanged` pieces in this attempt, or may have before it.
+    pub fn leave(&mut self, slot: Slot, peer: PeerId, failed: bool, exchanged: bool) {
+        let still_counts = !failed && (exchanged || self.returned.contains(slot));
+        self.returned.remove(slot);
         self.excluded.remove(slot);
         if still_counts && self.former.len() < MAX_NEIGHBOURS && !self.is_former(peer) {
             self.former.push(peer);
@@ -64,9 +72,9 @@ mod tests {
     #[test]
     fn the_place_of_a_peer_that_has_left_is_its_own_unless_it_failed() {
         let eleven: SlotSet = (1..MAX_NEIGHBOURS).collect();
-        let admits = |still_counts, newcomer| {
+        let admits = |still_counts: bool, newcomer| {
             let mut set = PeerSet::default();
-            set.leave(0, peer(0), still_counts);
+            set.leave(0, peer(0), !still_counts, true);
             let admitted = set.admit(0, newcomer, eleven);
             assert_eq!(set.excluded().contains(0), !admitted);
             admitted
@@ -74,5 +82,16 @@ mod tests {
         assert!(!admits(true, peer(20)));
         assert!(admits(true, peer(0)));
         assert!(admits(false, peer(20)));
+    }
+
+    #[test]
+    fn a_peer_of_an_earlier_attempt_keeps_its_place_even_if_it_leaves_this_one_at_once() {
+        for failed in [false, true] {
+            let (mut peers, slot) = (PeerSet::default(), 0);
+            peers.inherit((0..MAX_NEIGHBOURS as u32).map(PeerId));
+            assert!(peers.admit(slot, PeerId(0), SlotSet::default()));
+            peers.leave(slot, PeerId(0), failed, false);
+            assert_eq!(peers.admit(slot, PeerId(99), SlotSet::default()), failed);
+        }
     }
 }
