@@ -1,6 +1,7 @@
 //! Nodes and producers that come back after the window has moved on.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rhizome_lab::record::Fact;
 use rhizome_lab::sim::{Arithmetic, Edition, Run, fault_mix};
@@ -96,4 +97,21 @@ fn a_producer_with_one_lossy_neighbour_does_not_take_itself_for_cut_off() {
 #[test]
 fn a_sole_producer_that_is_cut_off_or_just_resumed_prunes_no_block_that_nobody_has() {
     [5014, 5421].into_iter().for_each(survive_mix);
+}
+
+#[test]
+fn the_block_under_way_when_its_producer_is_killed_arrives_soon_after_the_restart() {
+    for away_s in [3, 6] {
+        let run = survive(
+            &format!(
+                "nodes = 16\nblocks = 2\nwarmup_s = 10\n\
+                 fault = [{{ do = 'kill', nodes = 'producers', at_s = 2.2, for_s = {away_s} }}]"
+            ),
+            &["once"],
+        );
+        let latencies = run.trace.iter().filter(|row| row.height == 2).map(|row| row.latency);
+        let slowest = latencies.map(Option::unwrap).max().unwrap();
+        let after_restart = slowest - Duration::from_millis(200 + away_s * 1000);
+        assert!(after_restart < Duration::from_secs(2), "{after_restart:?} after {away_s} s");
+    }
 }

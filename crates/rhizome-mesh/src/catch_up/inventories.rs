@@ -147,6 +147,11 @@ impl Inventories {
         self.first_heard_at = self.first_heard_at.min(now);
     }
 
+    /// Whether most of the neighbours that have sent an inventory lack a block.
+    pub fn do_most_lack(&self, height: u64) -> bool {
+        self.holders(height).count() * 2 < self.heard.len()
+    }
+
     /// Sends this node's inventory if it is time, and asks for the headers that it lacks.
     pub fn handle_upkeep(
         &mut self,

@@ -19,7 +19,7 @@ use rhizome_link::Time;
 
 pub(crate) use self::receipts::Receipts;
 use crate::backend::Backend;
-use crate::catch_up::Missing;
+use crate::catch_up::{Inventories, Missing};
 use crate::config::Config;
 use crate::header::{Header, SignedHeader};
 use crate::identity::Identity;
@@ -67,12 +67,20 @@ pub(crate) struct Producer<B: Backend> {
     /// Heights between the call to publish and the disk's word that they are saved.
     signing: BTreeSet<u64>,
     sources: BTreeMap<BlockId, Source>,
+    /// The stored block that is being read from disk to be sent again.
+    resending: Option<u64>,
     trapdoor: Option<Arc<B::Trapdoor>>,
 }
 
 impl<B: Backend> Producer<B> {
     pub fn new(identity: Identity) -> Self {
-        Producer { identity, signing: BTreeSet::new(), sources: BTreeMap::new(), trapdoor: None }
+        Producer {
+            identity,
+            signing: BTreeSet::new(),
+            sources: BTreeMap::new(),
+            resending: None,
+            trapdoor: None,
+        }
     }
 
     pub fn is_signing(&self, height: u64) -> bool {
@@ -184,6 +192,23 @@ impl<B: Backend> Producer<B> {
         let (key, mut known) =
             (self.identity.key(), window.newest_first().map(|it| it.header.fields()));
         known.find(|header| header.producer == key).map(|header| header.height)
+    }
+
+    /// Once the node has synced, gives the height of a block to read from disk and send live again.
+    ///
+    /// A producer stores its block before it has sent all of it, so a crash can leave it the only
+    /// holder. Catch-up would take a whole copy from it for each neighbour, and a whole block's time
+    /// at each further hop.
+    pub fn begin_resend(&mut self, window: &Window, inventories: &Inventories) -> Option<u64> {
+        self.resending = self.newest_signed(window).filter(|&height| {
+            window.state(height) == Some(State::Held) && inventories.do_most_lack(height)
+        });
+        self.resending
+    }
+
+    /// The disk has answered for a height. Returns whether that block is to be sent again.
+    pub fn handle_loaded(&mut self, height: u64) -> bool {
+        self.resending.take_if(|own| *own == height).is_some()
     }
 
     /// The highest height up to this one that is known or being signed, or 0.
