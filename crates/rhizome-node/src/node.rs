@@ -216,7 +216,7 @@ impl Node {
             return Err(LiftError::NotCutOff);
         }
         let (reply, answer) = oneshot::channel();
-        shared.live.lift(shared, key, reply);
+        shared.notes.lift(key, reply);
         answer.await.map_err(|_| Stopped)?.map_err(LiftError::Disk)
     }
 

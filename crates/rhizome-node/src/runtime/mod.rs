@@ -6,7 +6,8 @@
 //!                    jobs  | |  results
 //!                          | v           -->  live writer      -->
 //! UDP socket  <-->  packet thread        -->  catch-up writer  -->  store  -->  clients
-//!                   (owns the mesh)      -->  reader           <--
+//!                   (owns the mesh)      -->  notes            -->
+//!                                        -->  reader           <--
 //! ```
 //!
 //! The packet thread never waits for the disk or a worker: everything comes back to it as a
@@ -16,6 +17,7 @@ mod backlog;
 mod confirming;
 mod driver;
 mod mailbox;
+mod notes;
 mod queue;
 mod reader;
 mod socket;
@@ -36,11 +38,12 @@ use tracing::info;
 pub use self::driver::Driver;
 use self::driver::Reply;
 use self::mailbox::{Address, mailbox};
+use self::notes::Notes;
 use self::queue::Queue;
 pub use self::reader::Read;
 use self::socket::Socket;
 pub use self::socket::{SmallBuffers, SocketCounters, kernel_drops};
-use self::writer::Writer;
+use self::writer::{Writer, Writes};
 use crate::sans_io::{Publish, Repeat};
 use crate::store::{Directory, Disk, Label, RECORDS_KEPT, Store};
 use crate::{Config, StartError};
@@ -68,6 +71,8 @@ pub struct Shared {
     pub packets: Address<Message>,
     pub live: Writer,
     pub catch_up: Writer,
+    pub notes: Notes,
+    writes: Writes,
     /// The mesh bounds its jobs and loads, and the handle its reads.
     pub jobs: Queue<Job<Ristretto>>,
     /// What the workers have spent on jobs, in microseconds.
@@ -94,7 +99,7 @@ impl Shared {
 
     /// Why blocks are not being stored, if they are not.
     fn disk_trouble(&self) -> Option<String> {
-        let waited = self.live.busy_for().max(self.catch_up.busy_for());
+        let waited = self.writes.longest_wait();
         if waited >= STUCK_AFTER {
             return Some(format!("the disk has not answered for {} s", waited.as_secs()));
         }
@@ -106,6 +111,7 @@ impl Shared {
         self.reads.close(|_| false);
         self.live.close();
         self.catch_up.close();
+        self.notes.close();
     }
 }
 
@@ -144,6 +150,8 @@ pub fn start<D: Disk + 'static>(
         packets,
         live: Writer::default(),
         catch_up: Writer::default(),
+        notes: Notes::default(),
+        writes: Writes::default(),
         jobs: Queue::default(),
         worked_us: AtomicU64::new(0),
         reads: Queue::default(),
@@ -160,6 +168,7 @@ pub fn start<D: Disk + 'static>(
     })?;
     spawn(&shared, "write-live", |shared| shared.live.run(shared))?;
     spawn(&shared, "write-catch-up", |shared| shared.catch_up.run(shared))?;
+    spawn(&shared, "write-notes", |shared| shared.notes.run(shared))?;
     spawn(&shared, "read", |shared| reader::run(shared, unchecked))?;
     for _ in 0..config.workers {
         spawn(&shared, "worker", |shared| {

@@ -12,13 +12,14 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::{io, ptr, slice};
 
 use bytes::{Buf, BufMut, Bytes};
 use parking_lot::{Condvar, Mutex};
 
 use super::BLOCKS;
-use super::disk::{Disk, Writable};
+use super::disk::{Disk, Pending, Writable};
 use super::record::Header;
 
 /// Manifests come to about 3 % of a block, and a small block has just one.
@@ -32,7 +33,10 @@ pub fn file_name(height: u64) -> String {
 
 /// A block's file while it is being written. After any error it must be dropped.
 pub struct Draft {
-    file: Box<dyn Writable>,
+    file: Arc<dyn Writable>,
+    /// The syncs of its name, and of its early chunks.
+    naming: Pending,
+    early: Pending,
     /// What the file holds, each with its offset in the block. The final write compares with it, so
     /// it neither repeats a chunk nor has to trust that the early ones were of the same block.
     parts: Vec<(usize, Bytes)>,
@@ -40,11 +44,11 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// Syncs the directory now, while the block is still arriving, to keep that off the critical path.
-    pub fn create(disk: &dyn Disk, height: u64) -> io::Result<Self> {
-        let file = disk.open(&file_name(height))?;
-        disk.sync_dir(BLOCKS)?;
-        Ok(Self { file, parts: Vec::new(), len: 0 })
+    /// Begins to sync the directory, while the block is still arriving.
+    pub fn create(disk: &Arc<dyn Disk>, height: u64) -> io::Result<Self> {
+        let (file, directory) = (disk.open(&file_name(height))?.into(), disk.clone());
+        let naming = Pending::start(&**disk, move || directory.sync_dir(BLOCKS));
+        Ok(Self { file, naming, early: Pending::Done(Ok(())), parts: Vec::new(), len: 0 })
     }
 
     /// Adds a chunk that may be the block's, unless there is one for its offset.
@@ -76,8 +80,22 @@ impl Draft {
         self.file.write_at(header.size, &trailer)
     }
 
-    pub fn sync(&self) -> io::Result<()> {
-        self.file.sync()
+    /// Begins to sync what has been written, unless the disk is still at the last such sync.
+    pub fn start_sync(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        if !self.early.is_running() {
+            self.early.finish()?;
+            let file = self.file.clone();
+            self.early = Pending::start(disk, move || file.sync());
+        }
+        Ok(())
+    }
+
+    /// Makes the file and its name durable. Only one sync hears of a failed write, so the early
+    /// one must have succeeded too.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.file.sync()?;
+        self.early.finish()?;
+        self.naming.finish()
     }
 
     fn holds(&self, offset: usize, chunk: &[u8]) -> bool {

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::slice;
+use std::thread::{self, JoinHandle};
 
 use super::{BLOCKS, EVIDENCE, OpenError};
 
@@ -28,6 +29,12 @@ pub trait Disk: Send + Sync {
     fn sync_dir(&self, dir: &str) -> io::Result<()>;
     /// A hint that a synced file is not worth keeping in memory.
     fn uncache(&self, _name: &str) {}
+
+    /// Whether the store may sync on threads of its own, so that the waits overlap. A disk that
+    /// needs its operations in a repeatable order says no.
+    fn allows_threads(&self) -> bool {
+        true
+    }
 
     /// The first `most` bytes of a file, or all if it has fewer.
     fn read(&self, name: &str, most: usize) -> io::Result<Vec<u8>> {
@@ -53,6 +60,40 @@ pub trait Writable: Send + Sync {
     fn write_at(&self, offset: usize, bytes: &[u8]) -> io::Result<()>;
     /// Makes the contents durable. After an error, what was written since the last sync may be gone.
     fn sync(&self) -> io::Result<()>;
+}
+
+/// A sync that nobody waits for yet.
+pub enum Pending {
+    Running(JoinHandle<io::Result<()>>),
+    Done(io::Result<()>),
+}
+
+impl Pending {
+    /// Without a thread to be had, it syncs on the spot.
+    pub fn start(
+        disk: &dyn Disk,
+        sync: impl Fn() -> io::Result<()> + Clone + Send + 'static,
+    ) -> Self {
+        let spawn = || thread::Builder::new().name("sync".into()).spawn(sync.clone()).ok();
+        disk.allows_threads()
+            .then(spawn)
+            .flatten()
+            .map_or_else(|| Self::Done(sync()), Self::Running)
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self, Self::Running(thread) if !thread.is_finished())
+    }
+
+    /// Waits for its result, which is given only once.
+    pub fn finish(&mut self) -> io::Result<()> {
+        match std::mem::replace(self, Self::Done(Ok(()))) {
+            Self::Running(thread) => {
+                thread.join().unwrap_or_else(|it| std::panic::resume_unwind(it))
+            }
+            Self::Done(result) => result,
+        }
+    }
 }
 
 /// A directory of the real file system.

@@ -3,9 +3,13 @@
 //! A record counts once it is synced in the first. The second is a mirror, synced off the critical
 //! path. With one copy, damage to the newest record would look just like a write that was torn
 //! before anyone heard of it, and a block would be delivered twice.
+//!
+//! Several records may share a sync, and a loss of power during it can keep any of them. Each says
+//! how many of its batch come before it, so that such a hole is not taken for damage.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use tracing::warn;
 
@@ -28,7 +32,7 @@ pub struct Log {
 
 struct Files {
     log: Box<dyn Writable>,
-    mirror: Box<dyn Writable>,
+    mirror: Arc<dyn Writable>,
     /// Where the next record goes. From here to `len` the files are zeros, written in advance so
     /// that an append changes no metadata and needs no free space.
     end: usize,
@@ -47,15 +51,31 @@ impl Log {
         let owner = label.owner();
         let mut records = BTreeMap::new();
         let mut sound = log == mirror && log.starts_with(&label.encode());
+        let (mut mirrored, mut last_batch) = (0, 0..0);
         for (name, bytes) in [(MIRROR, &mirror), (LOG, &log)] {
             let used = bytes.chunks(SLOT).skip(1).filter(|slot| slot.iter().any(|&byte| byte != 0));
             let (read, unreadable): (Vec<_>, Vec<_>) =
-                used.map(|slot| Record::decode(slot, &owner)).partition(Option::is_some);
+                used.map(|slot| Record::decode_in_batch(slot, &owner)).partition(Option::is_some);
             if !unreadable.is_empty() {
                 warn!(file = name, records = unreadable.len(), "found torn or damaged records");
                 sound = false;
             }
-            records.extend(read.into_iter().flatten().map(|record| (record.index, record)));
+            for (record, before) in read.into_iter().flatten() {
+                let index = record.index;
+                match name {
+                    MIRROR => mirrored = index,
+                    _ => last_batch = index.saturating_sub(before.into())..index,
+                }
+                records.insert(index, record);
+            }
+        }
+        // A batch goes to the mirror only after its sync. So if the last one has a hole, and the
+        // mirror has nothing beyond that, nobody has heard of what follows the hole.
+        let hole = last_batch.find(|index| *index > mirrored && !records.contains_key(index));
+        if let Some(hole) = hole {
+            let dropped = records.split_off(&hole);
+            warn!(records = dropped.len(), "dropped the rest of a torn batch");
+            sound = false;
         }
 
         // A process that was killed may have left writes that the kernel has not made durable yet.
@@ -74,7 +94,7 @@ impl Log {
         let len = log.len();
         let files = files.filter(|_| sound).map(|(log, mirror)| Files {
             log,
-            mirror,
+            mirror: mirror.into(),
             end,
             len,
             mirror_synced: true,
@@ -84,7 +104,13 @@ impl Log {
 
     /// Whether [`Self::rewrite`] must come before the next record.
     pub fn needs_rewrite(&self) -> bool {
-        self.files.as_ref().is_none_or(|files| files.end + SLOT > files.len)
+        self.room() == 0
+    }
+
+    /// How many records the next batch may have.
+    pub fn room(&self) -> usize {
+        let slots = self.files.as_ref().map_or(0, |it| it.len.saturating_sub(it.end) / SLOT);
+        slots.min(u16::MAX.into())
     }
 
     /// Replaces both files with ones that hold `records` and spare slots.
@@ -95,34 +121,42 @@ impl Log {
         bytes.extend(records.iter().flat_map(|record| record.encode(&owner)));
         let end = bytes.len();
         bytes.resize(end + self.spare_slots * SLOT, 0);
-        let (log, mirror) = (disk.replace(LOG, &bytes)?, disk.replace(MIRROR, &bytes)?);
+        let (log, mirror) = (disk.replace(LOG, &bytes)?, disk.replace(MIRROR, &bytes)?.into());
         disk.sync_dir("")?;
         self.files = Some(Files { log, mirror, end, len: bytes.len(), mirror_synced: true });
         Ok(())
     }
 
-    /// Makes a record durable. After an error it may or may not be in the file.
-    pub fn append(&mut self, record: &Record) -> io::Result<()> {
+    /// Makes records durable with one sync. After an error any of them may be in the file.
+    pub fn append(&mut self, batch: &[Record]) -> io::Result<()> {
         let files =
             self.files.take().ok_or_else(|| io::Error::other("the log must be rewritten first"))?;
-        let slot = record.encode(&self.label.owner());
-        files.log.write_at(files.end, &slot)?;
+        let (owner, places) = (self.label.owner(), batch.iter().zip(0..));
+        let slots =
+            Vec::from_iter(places.flat_map(|(it, before)| it.encode_in_batch(&owner, before)));
+        files.log.write_at(files.end, &slots)?;
         files.log.sync()?;
-        match files.mirror.write_at(files.end, &slot) {
+        match files.mirror.write_at(files.end, &slots) {
             Ok(()) => {
-                self.files = Some(Files { end: files.end + SLOT, mirror_synced: false, ..files })
+                self.files =
+                    Some(Files { end: files.end + slots.len(), mirror_synced: false, ..files })
             }
             Err(error) => warn!(%error, "cannot write the log's mirror"),
         }
         Ok(())
     }
 
-    pub fn sync_mirror(&mut self) -> io::Result<()> {
-        if let Some(files) = self.files.take_if(|files| !files.mirror_synced) {
-            files.mirror.sync()?;
-            self.files = Some(Files { mirror_synced: true, ..files });
-        }
-        Ok(())
+    /// The mirror, if it needs a sync. The caller does that, so that the log is free meanwhile, and
+    /// must [`distrust`](Self::distrust) the files if it fails.
+    pub fn take_unsynced_mirror(&mut self) -> Option<Arc<dyn Writable>> {
+        let files = self.files.as_mut().filter(|files| !files.mirror_synced)?;
+        files.mirror_synced = true;
+        Some(files.mirror.clone())
+    }
+
+    /// Has both files written afresh before the next record.
+    pub fn distrust(&mut self) {
+        self.files = None;
     }
 }
 

@@ -10,9 +10,15 @@
 //! A block's bytes are synced before its record is written, and the record is synced before it
 //! enters the [`Ledger`], which is all that readers see. Every call blocks, and may come from any
 //! thread.
+//!
+//! So a delivery waits for two syncs in a row. All others overlap with those: its directory's and
+//! those of its early chunks, the mirror's, and other blocks'. Calls that reach the log at about the
+//! same time share its sync.
 
 mod blocks;
+mod changes;
 mod disk;
+mod group_commit;
 mod ledger;
 mod log;
 mod record;
@@ -25,19 +31,21 @@ pub mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use rhizome_mesh::{CutOff, Pruned};
 use tokio::sync::watch;
 use tracing::{error, warn};
 
 use self::blocks::{Draft, Drafts};
 pub use self::disk::{Directory, Disk, Writable};
-use self::ledger::{Conflict, Pruning};
+use self::group_commit::{GroupCommit, Staged};
+use self::ledger::Conflict;
 pub use self::ledger::{Found, Ledger, RECORDS_KEPT};
 use self::log::Log;
+use self::record::Record;
 pub use self::record::{Fact, Header, Label};
 pub use self::side_files::{EVIDENCE_PER_PRODUCER, Evidence};
 
@@ -80,10 +88,11 @@ pub enum ReadError {
 
 /// One node's durable state.
 ///
-/// Locks are taken in this order: a height's draft, `log`, `ledger`, `damaged`.
+/// Locks are taken in this order: a height's draft, `commits` or `log`, `ledger`, `damaged`.
 pub struct Store {
-    disk: Box<dyn Disk>,
+    disk: Arc<dyn Disk>,
     drafts: Drafts,
+    commits: GroupCommit,
     log: Mutex<Log>,
     /// Never held across I/O, so a reader does not wait for the disk.
     ledger: Mutex<Ledger>,
@@ -113,8 +122,9 @@ impl Store {
             warn!(%error, "cannot rewrite the log");
         }
         let store = Self {
-            disk: Box::new(disk),
+            disk: Arc::new(disk),
             drafts: Drafts::default(),
+            commits: GroupCommit::new(ledger.clone()),
             log: Mutex::new(log),
             ledger: Mutex::new(ledger),
             damaged: Mutex::default(),
@@ -168,18 +178,13 @@ impl Store {
     }
 
     /// Writes parts of a block that is still arriving, so that little is left for its final sync.
-    /// Failure costs only that head start.
-    pub fn write_ahead(
-        &self,
-        height: u64,
-        chunks: &[(usize, Bytes)],
-        time_to_sync: impl FnOnce() -> bool,
-    ) {
+    /// It waits for no sync, and failure costs only that head start.
+    pub fn write_ahead(&self, height: u64, chunks: &[(usize, Bytes)]) {
         self.drafts.with(height, |draft| {
             if !self.file_is_needed(height) {
                 let _ = self.edit(height, draft, |draft| {
                     chunks.iter().try_for_each(|(at, chunk)| draft.write_ahead(*at, chunk))?;
-                    if time_to_sync() { draft.sync() } else { Ok(()) }
+                    if chunks.is_empty() { Ok(()) } else { draft.start_sync(&*self.disk) }
                 });
             }
         });
@@ -208,9 +213,12 @@ impl Store {
                     draft.sync()
                 })?;
             }
-            let mut log = self.log.lock();
-            let is_new = check(&self.ledger())?;
-            if is_new { self.append(&mut log, Fact::Signed(header.clone())) } else { Ok(()) }
+            self.commit(|staged| {
+                if check(staged.ledger())? {
+                    staged.push(Fact::Signed(header.clone()));
+                }
+                Ok(())
+            })?
         })
     }
 
@@ -235,26 +243,18 @@ impl Store {
                 self.damaged.lock().remove(&height);
             }
             *draft = None;
-            let mut log = self.log.lock();
-            if self.ledger().is_pruned(height) {
-                drop(log);
+            let is_pruned = self.commit(|staged| {
+                let is_pruned = staged.ledger().is_pruned(height);
+                if is_new && !is_pruned {
+                    staged.push(Fact::Delivered(header.clone()));
+                }
+                is_pruned
+            })?;
+            if is_pruned {
                 self.abandon(height, draft);
-            } else if is_new {
-                self.append(&mut log, Fact::Delivered(header.clone()))?;
             }
             Ok(())
         })
-    }
-
-    /// Lets go of a block, and of all below it if its height was anyone's.
-    pub fn prune(&self, pruned: Pruned) -> io::Result<()> {
-        let mut log = self.log.lock();
-        let Pruning { missed, released } = self.ledger().plan_pruning(pruned);
-        missed.into_iter().try_for_each(|(from, to)| self.append_gaps(&mut log, from, to))?;
-        self.append(&mut log, Fact::Pruned(pruned))?;
-        drop(log);
-        released.into_iter().for_each(|height| self.discard(height));
-        Ok(())
     }
 
     /// A delivered block's header, bytes and manifests, checked against their hashes.
@@ -275,58 +275,44 @@ impl Store {
         }
     }
 
-    /// Records those heights of `from..=to` that are not yet reported as delivered or missed.
-    pub fn record_gap(&self, from: u64, to: u64) -> io::Result<()> {
-        self.append_gaps(&mut self.log.lock(), from, to)
-    }
-
-    /// Records heights without a block, unless that was done before a restart.
-    pub fn record_skipped(&self, from: u64, to: u64) -> io::Result<()> {
-        let (mut log, fact) = (self.log.lock(), Fact::Skipped { from, to });
-        if self.ledger().has(&fact) {
-            return Ok(());
-        }
-        self.append(&mut log, fact)
-    }
-
     /// How many gaps have been recorded since the store was opened.
     pub fn gaps(&self) -> u64 {
         self.gaps.load(Ordering::Relaxed)
     }
 
-    pub fn record_cut_off(&self, cut_off: &CutOff) -> io::Result<()> {
-        self.append(&mut self.log.lock(), Fact::CutOff(cut_off.clone()))
-    }
-
-    pub fn lift_cut_off(&self, key: [u8; 32]) -> io::Result<()> {
-        self.append(&mut self.log.lock(), Fact::Lifted { key })
-    }
-
     /// The work on the log that nobody waits for: syncing its mirror, and making room in it.
     pub fn tidy(&self) -> io::Result<()> {
+        let mirror = self.log.lock().take_unsynced_mirror();
+        if let Some(mirror) = mirror {
+            mirror.sync().inspect_err(|_| self.log.lock().distrust())?;
+        }
+        self.make_room(&mut self.log.lock())
+    }
+
+    fn commit<T>(&self, decide: impl FnOnce(&mut Staged) -> T) -> io::Result<T> {
+        self.commits.commit(decide, |records| self.append(&records), &self.ledger)
+    }
+
+    /// Makes records durable, and only then shows them.
+    fn append(&self, mut records: &[Record]) -> io::Result<()> {
         let mut log = self.log.lock();
-        log.sync_mirror()?;
-        self.make_room(&mut log)
-    }
-
-    fn append_gaps(&self, log: &mut Log, from: u64, to: u64) -> io::Result<()> {
-        let missed = self.ledger().unreported(from, to);
-        missed.into_iter().try_for_each(|(from, to)| {
-            warn!(from, to, "these heights can no longer be had");
-            self.gaps.fetch_add(1, Ordering::Relaxed);
-            self.append(log, Fact::Gap { from, to })
-        })
-    }
-
-    fn append(&self, log: &mut Log, fact: Fact) -> io::Result<()> {
-        self.make_room(log)?;
-        let record = self.ledger().next(fact);
-        log.append(&record).inspect_err(|_| self.log_in_doubt.store(true, Ordering::SeqCst))?;
-        let mut ledger = self.ledger();
-        ledger.push(record);
-        self.damaged.lock().retain(|&height| ledger.delivered(height).is_some());
-        drop(ledger);
-        self.appended.send_replace(());
+        while !records.is_empty() {
+            self.make_room(&mut log)?;
+            let batch;
+            (batch, records) = records.split_at(records.len().min(log.room()));
+            log.append(batch).inspect_err(|_| self.log_in_doubt.store(true, Ordering::SeqCst))?;
+            let mut ledger = self.ledger();
+            batch.iter().for_each(|record| ledger.push(record.clone()));
+            self.damaged.lock().retain(|&height| ledger.delivered(height).is_some());
+            drop(ledger);
+            for record in batch {
+                if let Fact::Gap { from, to } = record.fact {
+                    warn!(from, to, "these heights can no longer be had");
+                    self.gaps.fetch_add(1, Ordering::Relaxed);
+                }
+            }
+            self.appended.send_replace(());
+        }
         Ok(())
     }
 
@@ -359,7 +345,7 @@ impl Store {
     fn new_draft(&self, height: u64) -> io::Result<Draft> {
         let older = self.ledger().heights().rev().filter(|&held| held < height).nth(CACHED_BLOCKS);
         older.inspect(|&older| self.disk.uncache(&blocks::file_name(older)));
-        Draft::create(&*self.disk, height)
+        Draft::create(&self.disk, height)
     }
 
     fn abandon(&self, height: u64, draft: &mut Option<Draft>) {

@@ -4,8 +4,10 @@
 //! not hide where the next one starts. Numbers are little-endian.
 //!
 //! ```text
-//! checksum 16 | index 8 | seq 8 | chain 8 | floor 8 | kind 1 | the kind's fields | zeros
+//! checksum 16 | index 8 | seq 8 | chain 8 | floor 8 | kind 1 | the kind's fields | zeros | before 2
 //! ```
+//!
+//! `before` counts the earlier records that were written and synced together with this one.
 
 use bytes::{Buf, BufMut, Bytes};
 use rhizome_mesh::{CutOff, Owner, Pruned, Rotation, Seat, SignedHeader};
@@ -89,6 +91,10 @@ impl From<&SignedHeader> for Header {
 impl Record {
     /// The checksum is keyed by `owner`, so that a record of another node or network never passes.
     pub fn encode(&self, owner: &[u8; 32]) -> Vec<u8> {
+        self.encode_in_batch(owner, 0)
+    }
+
+    pub fn encode_in_batch(&self, owner: &[u8; 32], before: u16) -> Vec<u8> {
         let mut slot = vec![0; CHECKSUM];
         for number in [self.index, self.seq, self.chain, self.floor] {
             slot.put_u64_le(number);
@@ -132,12 +138,17 @@ impl Record {
                 slot.put_slice(key);
             }
         }
+        assert!(slot.len() <= SLOT - size_of::<u16>(), "every record's tail is bounded");
+        slot.resize(SLOT - size_of::<u16>(), 0);
+        slot.put_u16_le(before);
         seal(slot, owner)
     }
 
-    /// `None` for a slot that is empty, torn or damaged.
-    pub fn decode(slot: &[u8], owner: &[u8; 32]) -> Option<Self> {
-        let body = &mut unseal(slot, owner)?;
+    /// The record, and how many of its batch came before it. `None` for a slot that is empty, torn
+    /// or damaged.
+    pub fn decode_in_batch(slot: &[u8], owner: &[u8; 32]) -> Option<(Self, u16)> {
+        let (mut body, before) = unseal(slot, owner)?.split_last_chunk()?;
+        let body = &mut body;
         let (index, seq, chain, floor) =
             (number(body)?, number(body)?, number(body)?, number(body)?);
         let fact = match body.try_get_u8().ok()? {
@@ -163,13 +174,12 @@ impl Record {
             }),
             _ => return None,
         };
-        Some(Self { index, seq, chain, floor, fact })
+        Some((Self { index, seq, chain, floor, fact }, u16::from_le_bytes(*before)))
     }
 }
 
 /// Pads `slot`, which starts with room for a checksum, and fills the checksum in.
 fn seal(mut slot: Vec<u8>, key: &[u8; 32]) -> Vec<u8> {
-    assert!(slot.len() <= SLOT, "every record's tail is bounded");
     slot.resize(SLOT, 0);
     let (checksum, body) = slot.split_at_mut(CHECKSUM);
     checksum.copy_from_slice(&blake3::keyed_hash(key, body).as_bytes()[..CHECKSUM]);

@@ -6,7 +6,7 @@ use std::io;
 use rhizome_mesh::CutOff;
 
 use super::fake_disk::{Failure, FakeDisk, Survivors};
-use super::{TestBlock, entries, open, try_open};
+use super::{TestBlock, delivered, entries, open, story, try_open};
 use crate::entry::{Cursor, Entry};
 use crate::store::Store;
 
@@ -58,7 +58,7 @@ impl Witness {
 
     fn take(&mut self, step: Step, store: &Store) -> io::Result<()> {
         let ahead = |block: TestBlock| {
-            store.write_ahead(block.header.height, &[block.chunk(2), block.chunk(0)], || true);
+            store.write_ahead(block.header.height, &[block.chunk(2), block.chunk(0)]);
             Ok(())
         };
         let result = match step {
@@ -218,7 +218,7 @@ fn a_block_whose_record_is_in_doubt_is_not_rearranged() {
     for (at, later) in (0..12).flat_map(|at| (0..24).map(move |later| (at, later))) {
         let (disk, block) = (FakeDisk::default(), TestBlock::at(1));
         let store = open(&disk);
-        store.write_ahead(1, &[block.chunk(2), block.chunk(0)], || true);
+        store.write_ahead(1, &[block.chunk(2), block.chunk(0)]);
         for (operations, failure) in [(at, Failure::Once), (later, Failure::Forever)] {
             disk.fail_after(operations, failure);
             let _ = block.deliver(&store);
@@ -233,7 +233,7 @@ fn signing_leaves_a_block_readable_whatever_order_its_chunks_came_in() {
     for was_delivered in [false, true] {
         let (disk, block) = (FakeDisk::default(), TestBlock::at(1));
         let store = open(&disk);
-        store.write_ahead(1, &[3, 1, 2, 0].map(|index| block.chunk(index)), || true);
+        store.write_ahead(1, &[3, 1, 2, 0].map(|index| block.chunk(index)));
         if was_delivered {
             block.deliver(&store).unwrap();
         }
@@ -244,5 +244,55 @@ fn signing_leaves_a_block_readable_whatever_order_its_chunks_came_in() {
             true => block.assert_held(&store),
             false => assert_eq!(found.unfinished, [(block.header, block.bytes)]),
         }
+    }
+}
+
+/// A loss of power can keep a batch's later records and not its earlier ones. That must not look
+/// like damage, which would void the cursors that clients hold.
+#[test]
+fn power_loss_while_records_share_a_sync_leaves_their_beginning_and_every_cursor() {
+    let mut lengths = BTreeSet::new();
+    for seed in 0..3000 {
+        let (disk, store) = delivered([1]);
+        let cursor = entries(&store, None).unwrap()[0].cursor();
+        // The write succeeds, and the sync never returns.
+        disk.fail_after(1, Failure::Forever);
+        store
+            .record(|changes| [3, 5, 7].into_iter().for_each(|at| changes.gap(at, at)))
+            .unwrap_err();
+        disk.lose_power(Survivors::Drawn(seed));
+        disk.heal();
+
+        let store = open(&disk);
+        lengths.insert(entries(&store, Some(cursor)).expect("the cursor stays good").len());
+        assert!("1 gap(3-3) gap(5-5) gap(7-7)".starts_with(&story(&store)));
+    }
+    assert!(lengths.len() > 2, "{lengths:?}");
+}
+
+/// The threads' order is left to chance, so each failure meets other batches in each run.
+#[test]
+fn power_loss_while_threads_deliver_side_by_side_neither_repeats_nor_loses_a_delivery() {
+    for (at, failure) in (0..90).flat_map(|at| [(at, Failure::Once), (at, Failure::Forever)]) {
+        let (disk, store) = delivered([]);
+        disk.fail_after(at, failure);
+        let confirmed: Vec<_> = std::thread::scope(|scope| {
+            let deliver = |height| {
+                let (block, store) = (TestBlock::at(height), &store);
+                store.write_ahead(height, &[block.chunk(2)]);
+                let chunks = [0, 1, 2, 3].map(|index| block.chunk(index).1);
+                scope.spawn(move || {
+                    store.deliver(&block.header, &chunks, &block.manifests).map(|()| height)
+                })
+            };
+            let threads = [1, 2, 3, 4, 7, 9].map(deliver);
+            threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+        });
+        let mut witness = Witness::default();
+        witness.look(&store);
+        assert!(confirmed.iter().all(|height| witness.delivered.contains(height)));
+        disk.lose_power(Survivors::Drawn(at));
+        disk.heal();
+        witness.look(&open(&disk));
     }
 }

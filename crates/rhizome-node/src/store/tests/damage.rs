@@ -74,7 +74,7 @@ fn a_repair_that_is_never_finished_leaves_the_file_as_it_was() {
 
         match gives_up {
             true => store.discard(1),
-            false => store.write_ahead(1, &[TestBlock::at(1).chunk(2)], || true),
+            false => store.write_ahead(1, &[TestBlock::at(1).chunk(2)]),
         }
         TestBlock::at(1).assert_held(&open(&disk));
     }
@@ -167,4 +167,15 @@ fn a_directory_of_the_first_release_is_refused() {
     let label = Label { format: 1, ..Label::new([1; 32], [2; 32]) };
     Store::open(disk.clone(), label, HISTORY, [0; 32]).unwrap();
     assert!(matches!(try_open(&disk), Err(OpenError::Format(1))));
+}
+
+/// Its batch was synced and clients have read it, as the mirror shows.
+#[test]
+fn damage_to_both_copies_inside_the_last_batch_spares_the_rest_of_it() {
+    let (disk, store) = delivered([]);
+    store.record(|changes| [3, 5, 7].into_iter().for_each(|at| changes.gap(at, at))).unwrap();
+    for name in [LOG, MIRROR] {
+        disk.tamper(name, |file| file[2 * SLOT + 40] ^= 1);
+    }
+    assert_eq!(story(&open(&disk)), "gap(3-3) gap(7-7)");
 }

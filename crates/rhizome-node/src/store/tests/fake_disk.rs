@@ -137,6 +137,10 @@ impl FakeDisk {
 }
 
 impl Disk for FakeDisk {
+    fn allows_threads(&self) -> bool {
+        false
+    }
+
     fn open(&self, name: &str) -> io::Result<Box<dyn Writable>> {
         let state = &mut *self.operate()?;
         let id = *state.names.entry(name.to_owned()).or_insert_with(|| {

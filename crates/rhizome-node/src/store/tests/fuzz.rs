@@ -32,7 +32,7 @@ pub fn check(mut input: &[u8]) {
         let is_delivered = store.ledger().delivered(height) == Some(&block.header);
         match code % 10 {
             0 => drop(block.deliver(&store)),
-            1 => store.write_ahead(height, &[block.chunk(usize::from(code >> 4 & 3))], || true),
+            1 => store.write_ahead(height, &[block.chunk(usize::from(code >> 4 & 3))]),
             2 => store.discard(height),
             3 if !is_delivered && store.sign(&block.header, &block.bytes).is_ok() => {
                 signed.insert((height, version));
@@ -137,8 +137,9 @@ fn read_as_record(input: &[u8]) {
     let (mut body, owner) = (input.to_vec(), [0; 32]);
     body.resize(SLOT - 16, 0);
     let slot = [&blake3::keyed_hash(&owner, &body).as_bytes()[..16], &body].concat();
-    if let Some(record) = Record::decode(&slot, &owner) {
-        assert_eq!(Record::decode(&record.encode(&owner), &owner), Some(record));
+    if let Some((record, before)) = Record::decode_in_batch(&slot, &owner) {
+        let again = Record::decode_in_batch(&record.encode_in_batch(&owner, before), &owner);
+        assert_eq!(again, Some((record, before)));
     }
 }
 

@@ -9,11 +9,13 @@ mod real_disk;
 #[cfg(test)]
 mod records;
 mod retention;
+#[cfg(test)]
+mod slow_disk;
 
 use std::io;
 
 use bytes::Bytes;
-use rhizome_mesh::{Owner, Pruned};
+use rhizome_mesh::{CutOff, Owner, Pruned};
 
 use self::fake_disk::FakeDisk;
 use super::{Found, Header, Label, OpenError, Store};
@@ -22,6 +24,29 @@ use crate::entry::{Cursor, CursorError, Entry};
 /// So small that a few blocks bring pruning and a rewrite of the log.
 const BLOCKS_KEPT: usize = 3;
 const HISTORY: u64 = 12;
+
+/// One change at a time.
+impl Store {
+    fn prune(&self, pruned: Pruned) -> io::Result<()> {
+        self.record(|changes| changes.prune(pruned))
+    }
+
+    pub(crate) fn record_gap(&self, from: u64, to: u64) -> io::Result<()> {
+        self.record(|changes| changes.gap(from, to))
+    }
+
+    fn record_skipped(&self, from: u64, to: u64) -> io::Result<()> {
+        self.record(|changes| changes.skipped(from, to))
+    }
+
+    pub(crate) fn record_cut_off(&self, cut_off: &CutOff) -> io::Result<()> {
+        self.record(|changes| changes.cut_off(cut_off))
+    }
+
+    fn lift_cut_off(&self, key: [u8; 32]) -> io::Result<()> {
+        self.record(|changes| changes.lift(key))
+    }
+}
 
 struct TestBlock {
     header: Header,

@@ -124,7 +124,7 @@ fn a_log_that_cannot_be_read_is_not_taken_for_an_empty_one() {
 fn chunks_that_were_written_ahead_are_not_written_again() {
     let operations = |ahead: &[usize]| {
         let ((disk, store), block) = (delivered([]), TestBlock::at(1));
-        store.write_ahead(1, &Vec::from_iter(ahead.iter().map(|&at| block.chunk(at))), || false);
+        store.write_ahead(1, &Vec::from_iter(ahead.iter().map(|&at| block.chunk(at))));
         // Equal bytes count, wherever they are in memory.
         let before = disk.operations();
         TestBlock::at(1).deliver(&store).unwrap();
@@ -138,7 +138,7 @@ fn chunks_that_were_written_ahead_are_not_written_again() {
 fn other_bytes_that_were_written_ahead_are_replaced() {
     let ((_, store), block) = (delivered([]), TestBlock::at(1));
     let other = TestBlock::version(1, 1);
-    store.write_ahead(1, &[0, 1, 2, 3].map(|index| other.chunk(index)), || true);
+    store.write_ahead(1, &[0, 1, 2, 3].map(|index| other.chunk(index)));
     block.deliver(&store).unwrap();
     block.assert_held(&store);
 }

@@ -127,8 +127,7 @@ fn pruning_does_not_report_heights_that_the_producer_skipped() {
 #[test]
 fn blocks_that_are_never_finished_do_not_pile_up() {
     let (disk, store) = delivered([]);
-    (1..100)
-        .for_each(|height| store.write_ahead(height, &[TestBlock::at(height).chunk(0)], || false));
+    (1..100).for_each(|height| store.write_ahead(height, &[TestBlock::at(height).chunk(0)]));
     assert_eq!(disk.list("blocks").unwrap().len(), MAX_DRAFTS);
     open(&disk);
     assert_eq!(disk.list("blocks").unwrap(), []);

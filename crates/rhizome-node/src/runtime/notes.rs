@@ -1,0 +1,145 @@
+//! The thread that records gaps, prunings, cut-offs and evidence. All that are waiting share one
+//! sync, and no block waits for this thread.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tracing::{error, info};
+
+use super::backlog::Backlog;
+use super::queue::Queue;
+use super::writer::tidy;
+use super::{Message, Shared};
+use crate::sans_io::Note;
+use crate::store::Store;
+
+const RETRY_EVERY: Duration = Duration::from_secs(1);
+const MAX_WAITING_LIFTS: usize = 1024;
+
+struct Lift {
+    key: [u8; 32],
+    reply: oneshot::Sender<io::Result<()>>,
+}
+
+#[derive(Default)]
+pub struct Notes {
+    /// `None` only wakes the thread, which looks at the backlog after every item.
+    queue: Queue<Option<Lift>>,
+    backlog: Mutex<Backlog>,
+}
+
+impl Notes {
+    pub fn push(&self, note: Note) {
+        let mut backlog = self.backlog.lock();
+        if backlog.is_empty() {
+            self.queue.push(None);
+        }
+        backlog.push(note);
+    }
+
+    /// Has the thread tidy the log, for a writer that must not wait for that.
+    pub fn tidy_soon(&self) {
+        if self.queue.is_empty() {
+            self.queue.push(None);
+        }
+    }
+
+    /// Lifts a cut-off, after recording all that the mesh has reported so far.
+    pub fn lift(&self, key: [u8; 32], reply: oneshot::Sender<io::Result<()>>) {
+        if self.queue.len() < MAX_WAITING_LIFTS {
+            self.queue.push(Some(Lift { key, reply }));
+        } else {
+            let _ = reply.send(Err(io::Error::other("the disk is too slow to keep up")));
+        }
+    }
+
+    /// The notes that are waiting are still recorded.
+    pub fn close(&self) {
+        self.queue.close(Option::is_none);
+    }
+
+    pub fn run(&self, shared: &Shared) {
+        // What was taken from the backlog and could not be recorded.
+        let mut failed = VecDeque::new();
+        while let Ok(lift) = self.queue.pop((!failed.is_empty()).then_some(RETRY_EVERY)) {
+            let busy = shared.writes.begin();
+            let result = record(&shared.store, &mut failed).and_then(|()| {
+                failed = self.backlog.lock().take();
+                record(&shared.store, &mut failed)
+            });
+            if let Err(error) = &result {
+                error!(%error, waiting = failed.len(), "cannot record a gap, a pruning or a cut-off");
+            }
+            if let Some(Lift { key, reply }) = lift.flatten() {
+                let result = result.and_then(|()| shared.store.record(|changes| changes.lift(key)));
+                if result.is_ok() {
+                    info!(key = hex::encode(key), "lifted a cut-off");
+                    shared.packets.send(Message::Lifted { key });
+                }
+                let _ = reply.send(result);
+            }
+            drop(busy);
+            tidy(&shared.store);
+        }
+    }
+}
+
+/// Empties `notes` unless the log fails. Recording some of them twice does no harm.
+fn record(store: &Store, notes: &mut VecDeque<Note>) -> io::Result<()> {
+    if notes.is_empty() {
+        return Ok(());
+    }
+    let result = store.record(|changes| {
+        for note in &*notes {
+            match note {
+                &Note::Gap { from, to } => changes.gap(from, to),
+                &Note::Skipped { from, to } => changes.skipped(from, to),
+                &Note::Prune(pruned) => changes.prune(pruned),
+                Note::CutOff(cut_off) => changes.cut_off(cut_off),
+                Note::Evidence(_) => {}
+            }
+        }
+    });
+    notes.retain(|note| {
+        let Note::Evidence(evidence) = note else { return result.is_err() };
+        // It has a directory of its own, whose troubles must not hold up the log.
+        if let Err(error) = store.keep_evidence(evidence) {
+            error!(evidence.height, %error, "cannot keep the evidence against a producer");
+        }
+        false
+    });
+    result
+}
+
+#[cfg(test)]
+mod tests {
+    use rhizome_mesh::CutOff;
+
+    use super::*;
+    use crate::{Config, Layout, Node};
+
+    #[tokio::test]
+    async fn what_the_mesh_reports_while_the_disk_hangs_is_recorded_once_it_answers() {
+        let dir = tempfile::tempdir().unwrap();
+        let address = ([127, 123, rand::random(), 1], rand::random_range(20_000..30_000));
+        let files = Layout::new([address.into()], 1).write(dir.path()).unwrap();
+        let node = Node::start(Config::load(&files[0].config).unwrap()).unwrap();
+        let shared = &node.0.shared;
+        let report = |note| shared.notes.push(note);
+        let cut_off = CutOff { key: [7; 32], reason: "bad piece".into(), bad_pieces: 1 };
+
+        // The writer needs the ledger for its first write, so this stalls it as a hung disk would.
+        let stall = shared.store.ledger();
+        (1..=50_000).for_each(|height| report(Note::Gap { from: height, to: height }));
+        report(Note::CutOff(cut_off.clone()));
+        drop(stall);
+        node.stop().await;
+
+        let ledger = shared.store.ledger();
+        assert_eq!(Vec::from_iter(ledger.cut_offs()), [&cut_off]);
+        assert_eq!(ledger.unreported(1, 50_001), [(50_001, 50_001)]);
+    }
+}

@@ -1,0 +1,63 @@
+//! The records that are not about a block's own file: gaps, skips, prunings and cut-offs.
+
+use std::io;
+
+use rhizome_mesh::{CutOff, Pruned};
+
+use super::Store;
+use super::group_commit::Staged;
+use super::ledger::Pruning;
+use super::record::Fact;
+
+/// Records that become durable in order, and share a sync.
+pub struct Changes<'a> {
+    staged: &'a mut Staged,
+    /// The heights whose files can go afterwards.
+    released: Vec<u64>,
+}
+
+impl Store {
+    /// Makes some changes durable. After an error, some of the first may have been recorded.
+    pub fn record(&self, make: impl FnOnce(&mut Changes)) -> io::Result<()> {
+        let released = self.commit(|staged| {
+            let mut changes = Changes { staged, released: Vec::new() };
+            make(&mut changes);
+            changes.released
+        })?;
+        released.into_iter().for_each(|height| self.discard(height));
+        Ok(())
+    }
+}
+
+impl Changes<'_> {
+    /// Records those heights of `from..=to` that are not yet reported as delivered or missed.
+    pub fn gap(&mut self, from: u64, to: u64) {
+        for (from, to) in self.staged.ledger().unreported(from, to) {
+            self.staged.push(Fact::Gap { from, to });
+        }
+    }
+
+    /// Records heights without a block, unless that was done before a restart.
+    pub fn skipped(&mut self, from: u64, to: u64) {
+        let fact = Fact::Skipped { from, to };
+        if !self.staged.ledger().has(&fact) {
+            self.staged.push(fact);
+        }
+    }
+
+    /// Lets go of a block, and of all below it if its height was anyone's.
+    pub fn prune(&mut self, pruned: Pruned) {
+        let Pruning { missed, released } = self.staged.ledger().plan_pruning(pruned);
+        missed.into_iter().for_each(|(from, to)| self.gap(from, to));
+        self.staged.push(Fact::Pruned(pruned));
+        self.released.extend(released);
+    }
+
+    pub fn cut_off(&mut self, cut_off: &CutOff) {
+        self.staged.push(Fact::CutOff(cut_off.clone()));
+    }
+
+    pub fn lift(&mut self, key: [u8; 32]) {
+        self.staged.push(Fact::Lifted { key });
+    }
+}
