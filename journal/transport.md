@@ -23,7 +23,7 @@ turn away strangers, banned peers and ineligible ones before any curve arithmeti
 
 *No roaming.* We send only to roster addresses. A spoofed source can then do nothing at all, and a cookie
 proves who is calling rather than where from, so handshakes can be rationed per member. The price is that
-a node must be reachable at its roster address.
+a node must be reachable at its roster address. That proved too high: see [paths](paths.md).
 
 Each step opens with three copies and adds one every 25 ms. Over a 100 ms round trip, in 300 dials:
 
@@ -131,6 +131,5 @@ ten times a second.
 
 - Keys are ratcheted by packet count, not by time. A link that carries only keepalives uses one key for
   about seven hours, and a ratchet does not recover from a stolen session state.
-- There is no path MTU discovery. A path narrower than the roster's MTU passes keepalives and drops bulk.
 - A peer can lie about its loss (up to 0.6), its round trip and its queue. That changes what we send to it,
   and nudges the first guess for a new link.

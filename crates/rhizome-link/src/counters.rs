@@ -5,7 +5,7 @@
 pub enum Dropped {
     /// Not a datagram of this protocol.
     Malformed,
-    /// From a node that speaks another version of the protocol.
+    /// From a node that has no version of the protocol in common with this one.
     OtherVersion,
     /// From a node of another network, or one with another MTU.
     OtherNetwork,
@@ -61,6 +61,8 @@ pub struct Counters {
     pub links_up: u64,
     /// Links that ended because one end no longer heard the other.
     pub links_lost: u64,
+    /// Times that a link moved to another address of its peer.
+    pub migrations: u64,
     /// Times that a standing queue cut the rate of a link or of the whole node.
     pub backoffs: u64,
 }

@@ -9,6 +9,7 @@ use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
+use crate::Offer;
 use crate::wire::{ANSWER_LEN, CALL_LEN, Index, Key, VERSION};
 
 const PROTOCOL: &str = "Noise_KK_25519_AESGCM_SHA256";
@@ -28,20 +29,22 @@ pub(crate) struct Session {
     /// The same at both ends, and used for nothing in this crate.
     pub binding: [u8; 32],
     pub their_index: Index,
+    pub their_offer: Offer,
 }
 
 /// A node's side of every handshake.
 pub(crate) struct Noise {
     secret: [u8; 32],
     prologue: Vec<u8>,
+    offer: Offer,
 }
 
 /// A handshake that awaits its answer.
 pub(crate) struct Call(Box<HandshakeState>);
 
 impl Noise {
-    pub fn new(secret: [u8; 32], network_id: &[u8; 32]) -> Noise {
-        Noise { secret, prologue: [&b"rhizome link"[..], &[VERSION], network_id].concat() }
+    pub fn new(secret: [u8; 32], network_id: &[u8; 32], offer: Offer) -> Noise {
+        Noise { secret, offer, prologue: [&b"rhizome link"[..], &[VERSION], network_id].concat() }
     }
 
     pub fn call(
@@ -53,7 +56,8 @@ impl Noise {
     ) -> Option<(Call, [u8; CALL_LEN])> {
         let mut state = self.builder(peer, ephemeral)?.build_initiator().ok()?;
         let mut call = [0; CALL_LEN];
-        state.write_message(&[i0, i1, i2, greeting], &mut call).ok()?;
+        let payload = [&[i0, i1, i2, greeting][..], &self.offer.to_bytes()].concat();
+        state.write_message(&payload, &mut call).ok()?;
         Some((Call(Box::new(state)), call))
     }
 
@@ -66,12 +70,12 @@ impl Noise {
         call: &[u8; CALL_LEN],
     ) -> Option<(Session, u8, [u8; ANSWER_LEN])> {
         let mut state = self.builder(peer, ephemeral)?.build_responder().ok()?;
-        let mut payload = [0; 4];
+        let mut payload = [0; 4 + Offer::LEN];
         state.read_message(call, &mut payload).ok()?;
-        let [i0, i1, i2, greeting] = payload;
+        let [i0, i1, i2, greeting, offer @ ..] = payload;
         let mut answer = [0; ANSWER_LEN];
-        state.write_message(&index, &mut answer).ok()?;
-        Some((split(&mut state, [i0, i1, i2]), greeting, answer))
+        state.write_message(&[&index[..], &self.offer.to_bytes()].concat(), &mut answer).ok()?;
+        Some((split(&mut state, [i0, i1, i2], offer), greeting, answer))
     }
 
     fn builder<'a>(&'a self, peer: &'a Key, ephemeral: [u8; 32]) -> Option<Builder<'a>> {
@@ -86,18 +90,19 @@ impl Noise {
 impl Call {
     /// A false answer leaves the call as it was, ready for the true one.
     pub fn finish(&mut self, answer: &[u8; ANSWER_LEN]) -> Option<Session> {
-        let mut their_index = [0; 3];
-        self.0.read_message(answer, &mut their_index).ok()?;
-        Some(split(&mut self.0, their_index))
+        let mut payload = [0; 3 + Offer::LEN];
+        self.0.read_message(answer, &mut payload).ok()?;
+        let [i0, i1, i2, offer @ ..] = payload;
+        Some(split(&mut self.0, [i0, i1, i2], offer))
     }
 }
 
 /// Takes the raw keys, because snow's transport can neither work in place nor cover a header.
-fn split(state: &mut HandshakeState, their_index: Index) -> Session {
+fn split(state: &mut HandshakeState, their_index: Index, offer: [u8; Offer::LEN]) -> Session {
     let (forth, back) = state.dangerously_get_raw_split();
     let binding = blake3::derive_key("rhizome link 1 binding", [forth, back].as_flattened());
     let (send, receive) = if state.is_initiator() { (forth, back) } else { (back, forth) };
-    Session { send, receive, binding, their_index }
+    Session { send, receive, binding, their_index, their_offer: Offer::from_bytes(offer) }
 }
 
 /// Snow's own algorithms, with the one random value of a handshake drawn beforehand.

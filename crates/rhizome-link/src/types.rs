@@ -1,9 +1,11 @@
 //! The vocabulary that the layers above share with the link.
 
+use std::borrow::Cow;
 use std::fmt;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use crate::{Time, wire};
+use crate::{Protocol, Time, wire};
 
 /// Bytes that sealing adds to a [`Class::Bulk`] payload.
 pub const BULK_OVERHEAD: usize = wire::HEADER_LEN + wire::TAG_LEN;
@@ -50,8 +52,8 @@ pub struct Incoming<'a> {
     pub number: u64,
     /// How it was sealed.
     pub class: Class,
-    /// The plain text.
-    pub payload: &'a [u8],
+    /// The plain text, which is owned only if it came in fragments.
+    pub payload: Cow<'a, [u8]>,
     /// Control only: the highest number of ours that the peer had seen when it sealed this.
     pub acked: Option<u64>,
 }
@@ -75,4 +77,21 @@ pub struct LinkStats {
     pub bytes_in: u64,
     /// UDP payload bytes sealed.
     pub bytes_out: u64,
+    /// What the two ends agreed to speak.
+    pub protocol: Protocol,
+    /// The way to the peer.
+    pub path: PathStats,
+}
+
+/// Where a link's packets go, and what the path's MTU costs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PathStats {
+    /// The address that packets are sent to.
+    pub address: SocketAddr,
+    /// The largest IP packet that is thought to reach it.
+    pub mtu: usize,
+    /// Packets that were sent in fragments.
+    pub fragmented_out: u64,
+    /// Packets that arrived in fragments.
+    pub fragmented_in: u64,
 }

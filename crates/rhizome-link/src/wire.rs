@@ -1,17 +1,18 @@
 //! The layout of every datagram. Integers are little-endian.
 
-use crate::Dropped;
+use crate::{Dropped, Offer};
 
-/// The version of the wire format, the mesh's frames included. Nodes of different versions do not link.
-pub const VERSION: u8 = 3;
+/// The version of the probes and the handshake. Nodes that differ in it cannot link, so it should
+/// never change again: all that follows the handshake has the version agreed from the [`Offer`]s.
+pub const VERSION: u8 = 4;
 
 pub(crate) const HEADER_LEN: usize = 8;
 pub(crate) const TAG_LEN: usize = 16;
 pub(crate) const REPORT_LEN: usize = 18;
-/// Noise's first message: an ephemeral key, then the index and the greeting, sealed.
-pub(crate) const CALL_LEN: usize = 32 + 4 + TAG_LEN;
-/// Noise's second message: an ephemeral key, then the index, sealed.
-pub(crate) const ANSWER_LEN: usize = 32 + 3 + TAG_LEN;
+/// Noise's first message: an ephemeral key, then the index, the greeting and the offer, sealed.
+pub(crate) const CALL_LEN: usize = 32 + 4 + Offer::LEN + TAG_LEN;
+/// Noise's second message: an ephemeral key, then the index and the offer, sealed.
+pub(crate) const ANSWER_LEN: usize = 32 + 3 + Offer::LEN + TAG_LEN;
 
 /// An X25519 public key.
 pub(crate) type Key = [u8; 32];
@@ -29,6 +30,9 @@ const COOKIE: u8 = 5;
 const CONTROL: u8 = 6;
 const BULK: u8 = 7;
 const CLOSE: u8 = 8;
+const PATH: u8 = 10;
+/// The low six bits say which fragment of how many.
+const FRAGMENT: u8 = 0x40;
 
 pub(crate) fn network_tag(network_id: &[u8; 32]) -> NetworkTag {
     std::array::from_fn(|i| network_id[i])
@@ -42,11 +46,48 @@ pub fn is_probe(datagram: &[u8]) -> bool {
 
 /// The kinds of packet that travel inside a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[repr(u8)]
 pub(crate) enum Sealed {
-    Control = CONTROL,
-    Bulk = BULK,
-    Close = CLOSE,
+    Control,
+    Bulk,
+    Close,
+    Path,
+    Fragment(Part),
+}
+
+/// Which fragment of a packet, counted from 0. `index <= last < MAX_FRAGMENTS`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Part {
+    pub index: u8,
+    pub last: u8,
+}
+
+/// Enough for a jumbo frame on the narrowest path.
+pub(crate) const MAX_FRAGMENTS: usize = 8;
+
+impl Sealed {
+    #[inline]
+    pub fn parse(byte: u8) -> Option<Sealed> {
+        let part = Part { index: byte >> 3 & 7, last: byte & 7 };
+        match byte {
+            CONTROL => Some(Sealed::Control),
+            BULK => Some(Sealed::Bulk),
+            CLOSE => Some(Sealed::Close),
+            PATH => Some(Sealed::Path),
+            FRAGMENT..0x80 if part.index <= part.last => Some(Sealed::Fragment(part)),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    pub fn to_byte(self) -> u8 {
+        match self {
+            Sealed::Control => CONTROL,
+            Sealed::Bulk => BULK,
+            Sealed::Close => CLOSE,
+            Sealed::Path => PATH,
+            Sealed::Fragment(Part { index, last }) => FRAGMENT | index << 3 | last,
+        }
+    }
 }
 
 /// The clear start of a sealed packet, which the tag covers.
@@ -62,12 +103,7 @@ impl Header {
     #[inline]
     pub fn parse(datagram: &[u8]) -> Option<Header> {
         let &[kind, i0, i1, i2, n0, n1, n2, n3] = datagram.first_chunk()?;
-        let kind = match kind {
-            CONTROL => Sealed::Control,
-            BULK => Sealed::Bulk,
-            CLOSE => Sealed::Close,
-            _ => return None,
-        };
+        let kind = Sealed::parse(kind)?;
         let number = u32::from_le_bytes([n0, n1, n2, n3]);
         (datagram.len() >= HEADER_LEN + TAG_LEN).then_some(Header {
             kind,
@@ -79,7 +115,7 @@ impl Header {
     #[inline]
     pub fn to_bytes(self) -> [u8; HEADER_LEN] {
         let ([i0, i1, i2], [n0, n1, n2, n3]) = (self.index, self.number.to_le_bytes());
-        [self.kind as u8, i0, i1, i2, n0, n1, n2, n3]
+        [self.kind.to_byte(), i0, i1, i2, n0, n1, n2, n3]
     }
 }
 

@@ -1,10 +1,11 @@
 //! What the components' unit tests build on. None of them needs a `Mesh`.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rhizome_codec::Geometry;
-use rhizome_link::{LinkStats, PeerId, Time};
+use rhizome_link::{LinkStats, Offer, PathStats, PeerId, Protocol, Time};
 
 use crate::backend::Ristretto;
 use crate::config::{Config, Tuning};
@@ -33,7 +34,7 @@ pub fn identity(id: PeerId) -> Identity {
 }
 
 pub fn config(me: PeerId) -> Config {
-    let address = |id: u32| ([127, 0, 0, 1], 7000 + id as u16).into();
+    let address = |id: u32| SocketAddr::from(([127, 0, 0, 1], 7000 + id as u16));
     let mut members = vec![Member::producer(&identity(PRODUCER), address(0), 1500).unwrap()];
     members.extend((1..16).map(|id| Member::relay(&identity(PeerId(id)), address(id))));
     Config {
@@ -75,6 +76,13 @@ pub fn link(now: Time, rtt_ms: u64) -> LinkStats {
         rate_limit: None,
         bytes_in: 0,
         bytes_out: 0,
+        protocol: Protocol { version: Offer::CURRENT.newest, features: 0 },
+        path: PathStats {
+            address: ([127, 0, 0, 1], 7000).into(),
+            mtu: 1500,
+            fragmented_out: 0,
+            fragmented_in: 0,
+        },
     }
 }
 

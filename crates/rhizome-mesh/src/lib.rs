@@ -75,7 +75,8 @@ pub use report::{Confirmation, Counters, NotReady, PeerStatus, PublishError, Sta
 pub use rhizome_codec::prepare_parity;
 pub use rhizome_link::{PeerId, Time};
 pub use roster::{
-    Member, MemberFault, Owner, Roster, RosterError, Rotation, Schedule, Seat, SuccessionError,
+    AddressError, Member, MemberAddress, MemberFault, Owner, Place, Roster, RosterError, Rotation,
+    Schedule, Seat, SuccessionError,
 };
 pub use uplink::{Outgoing, Transmit};
 pub use wire::{Binding, Tag};

@@ -57,7 +57,11 @@ impl Neighbourhood {
             let (stripes_in, stripes_out) = self.trees.subscriptions(slot);
             PeerStatus {
                 key: hex::encode(member.key),
-                address: member.address,
+                address: link.path.address,
+                protocol: link.protocol.version,
+                mtu: link.path.mtu,
+                fragmented_in: link.path.fragmented_in,
+                fragmented_out: link.path.fragmented_out,
                 rtt_ms: in_ms(link.rtt),
                 loss_in: link.loss_in,
                 loss_out: link.loss_out,

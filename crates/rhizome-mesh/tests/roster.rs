@@ -7,7 +7,7 @@ use rhizome_mesh::{Identity, Member, MemberFault, PeerId, Roster, RosterError, S
 fn members(mtu: usize) -> Vec<Member> {
     let member = |index: u8| {
         let identity = Identity::from_secret([index; 32]);
-        let address = ([127, 0, 0, 1 + index], 7400).into();
+        let address = std::net::SocketAddr::from(([127, 0, 0, 1 + index], 7400));
         if index == 1 {
             Member::relay(&identity, address)
         } else {
@@ -80,7 +80,11 @@ fn a_bad_roster_is_refused_with_its_line_and_reason() {
         "line 13: member 1: `address` is the same as that of member 0"
     );
     assert!(refusal("127.0.0.2", "0.0.0.0").starts_with("line 13: member 1: nobody can send to"));
-    assert!(refusal("127.0.0.2", "somewhere").starts_with("line 14: "));
+    assert!(refusal("127.0.0.2", "some where").starts_with("line 14: `some where:7400` is not an"));
+    let listed = |other| format!("[\"a.example:1\", \"{other}:7400\"]");
+    let with_list = text.replacen("\"127.0.0.2:7400\"", &listed("[::1]"), 1);
+    assert_eq!(Roster::parse(&with_list).unwrap().member(PeerId(1)).address.places().len(), 2);
+    assert!(refusal("\"127.0.0.2:7400\"", &listed("127.0.0.1")).ends_with("that of member 0"));
     assert!(refusal("link_key", "linkkey").starts_with("line 9: unknown field `linkkey`"));
     assert!(refusal("mtu = 1500", "mtu = 100").starts_with("`mtu` is 100"));
     let small_order = format!("01{}", "00".repeat(31));

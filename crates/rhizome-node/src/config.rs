@@ -1,13 +1,13 @@
 //! A node's settings: as they stand in `rhizome.toml`, and checked and ready to use.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZero;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, fs, io, thread};
 
-use rhizome_mesh::{Identity, KeyFileError, Member, Roster, RosterError, Tuning};
+use rhizome_mesh::{Identity, KeyFileError, Member, MemberAddress, Roster, RosterError, Tuning};
 use serde::{Deserialize, Serialize};
 
 const DEFAULT_MBIT: u32 = 300;
@@ -27,7 +27,8 @@ pub struct Settings {
     pub roster: PathBuf,
     /// See [`Config::data_dir`].
     pub data_dir: PathBuf,
-    /// See [`Config::listen`]. By default the node's address in the roster.
+    /// See [`Config::listen`]. By default the node's address in the roster. If that has names or
+    /// several addresses, or some member needs the other IP version, `[::]` with the same port.
     pub listen: Option<SocketAddr>,
     /// The TCP address of the HTTP API. By default the roster address's port, on loopback.
     pub api: Option<SocketAddr>,
@@ -58,7 +59,8 @@ pub struct Config {
     pub roster_file: Option<PathBuf>,
     /// Where blocks and the delivery log are kept. It is created if it is missing.
     pub data_dir: PathBuf,
-    /// The UDP address to bind. Behind NAT it differs from the one in the roster.
+    /// The UDP address to bind; `[::]` is every address of both IP versions.
+    /// Behind NAT it differs from the one in the roster.
     pub listen: SocketAddr,
     /// The rate that the node paces its sending to, in Mbit/s of IP packets.
     pub uplink_mbit: u32,
@@ -209,14 +211,14 @@ impl Config {
         Ok(Self {
             roster_file: None,
             data_dir: data_dir.into(),
-            listen: member.address,
+            listen: default_listen_address(&member.address, &roster),
             uplink_mbit: DEFAULT_MBIT,
             downlink_mbit: DEFAULT_MBIT,
             retain_blocks: DEFAULT_RETAIN_BLOCKS,
             publish_quorum: (roster.len() / 2).min(3),
             publish_copies: DEFAULT_PUBLISH_COPIES,
             workers,
-            api: ApiConfig { address: default_api_address(member.address), token: None },
+            api: ApiConfig { address: default_api_address(&member.address), token: None },
             identity,
             roster,
         })
@@ -273,7 +275,7 @@ pub(crate) fn own_entry<'a>(
     }
     // With the generators of another key, every piece that it sent would fail its check.
     if member.producer
-        && !Member::producer(identity, member.address, roster.mtu())
+        && !Member::producer(identity, member.address.clone(), roster.mtu())
             .is_ok_and(|own| own.generators == member.generators)
     {
         return Err(ConfigError::WrongGenerators);
@@ -286,8 +288,19 @@ pub(crate) fn read_roster(path: &Path) -> Result<Roster, ConfigError> {
 }
 
 /// The node's own port number, over TCP and on loopback, so that nodes on one host do not collide.
-pub(crate) fn default_api_address(member: SocketAddr) -> SocketAddr {
-    if member.ip().is_loopback() { member } else { (Ipv4Addr::LOCALHOST, member.port()).into() }
+pub(crate) fn default_api_address(member: &MemberAddress) -> SocketAddr {
+    let loopback = member.single().filter(|address| address.ip().is_loopback());
+    loopback.unwrap_or((Ipv4Addr::LOCALHOST, member.port()).into())
+}
+
+/// The node's own address where that is sure to reach everyone, so that nodes on one host can share
+/// a port number. Otherwise all of the host's addresses.
+fn default_listen_address(own: &MemberAddress, roster: &Roster) -> SocketAddr {
+    let reaches_all = |listen: &SocketAddr| {
+        let same_version = |it: SocketAddr| it.is_ipv4() == listen.is_ipv4();
+        roster.ids().all(|id| roster.member(id).address.literal().iter().any(same_version))
+    };
+    own.single().filter(reaches_all).unwrap_or((Ipv6Addr::UNSPECIFIED, own.port()).into())
 }
 
 fn read(path: &Path) -> Result<String, ConfigError> {

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use rhizome_mesh::{Identity, Member, Roster, RosterError, Schedule};
+use rhizome_mesh::{Identity, Member, MemberAddress, Roster, RosterError, Schedule};
 
 use crate::config::{Settings, default_api_address};
 
@@ -15,7 +15,7 @@ use crate::config::{Settings, default_api_address};
 pub struct Layout {
     /// The network's name.
     pub network: String,
-    /// The largest IP packet that every path between its members carries.
+    /// The largest IP packet that its members send. Narrower paths carry fragments.
     pub mtu: usize,
     /// The largest block, in bytes.
     pub max_block_size: usize,
@@ -31,7 +31,7 @@ pub struct NodePlan {
     /// Its keys.
     pub identity: Identity,
     /// Its address in the roster.
-    pub address: SocketAddr,
+    pub address: MemberAddress,
     /// Whether it may sign blocks.
     pub producer: bool,
     /// What goes into its `rhizome.toml`, with paths relative to that file.
@@ -64,12 +64,13 @@ pub enum LayoutError {
 
 impl NodePlan {
     /// A node with a fresh key and the default settings.
-    pub fn new(address: SocketAddr, producer: bool) -> Self {
+    pub fn new(address: impl Into<MemberAddress>, producer: bool) -> Self {
+        let address = address.into();
         let settings = Settings {
             key: "node.key".into(),
             roster: "../roster.toml".into(),
             data_dir: "data".into(),
-            api: Some(default_api_address(address)),
+            api: Some(default_api_address(&address)),
             ..Settings::default()
         };
         Self { identity: Identity::from_secret(rand::random()), address, producer, settings }
@@ -78,7 +79,10 @@ impl NodePlan {
 
 impl Layout {
     /// One node for each address, of which the first `producers` produce.
-    pub fn new(addresses: impl IntoIterator<Item = SocketAddr>, producers: usize) -> Self {
+    pub fn new(
+        addresses: impl IntoIterator<Item = impl Into<MemberAddress>>,
+        producers: usize,
+    ) -> Self {
         let plan = |(index, address)| NodePlan::new(address, index < producers);
         Self {
             network: format!("rhizome-{:08x}", rand::random::<u32>()),
@@ -92,8 +96,8 @@ impl Layout {
     /// The roster that this layout describes.
     pub fn roster(&self) -> Result<Roster, RosterError> {
         let member = |node: &NodePlan| match node.producer {
-            true => Member::producer(&node.identity, node.address, self.mtu),
-            false => Ok(Member::relay(&node.identity, node.address)),
+            true => Member::producer(&node.identity, node.address.clone(), self.mtu),
+            false => Ok(Member::relay(&node.identity, node.address.clone())),
         };
         let members = self.nodes.iter().map(member).collect::<Result<_, _>>()?;
         Roster::new(&self.network, self.mtu, self.max_block_size, self.schedule, members)
@@ -114,7 +118,7 @@ impl Layout {
             laid_out.push(LaidOutNode {
                 config,
                 data_dir: home.join(&settings.data_dir),
-                api: settings.api.unwrap_or(default_api_address(*address)),
+                api: settings.api.unwrap_or(default_api_address(address)),
                 key: identity.key(),
             });
         }

@@ -47,8 +47,8 @@ pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
 pub use membership::Reloaded;
 pub use node::{Deliveries, Node, Published};
 pub use prometheus_client;
-pub use rhizome_mesh::{Identity, Member, PeerStatus, Roster, Schedule};
-pub use runtime::SmallBuffers;
+pub use rhizome_mesh::{Identity, Member, MemberAddress, PeerStatus, Roster, Schedule};
+pub use runtime::{SmallBuffers, UnreachableMembers};
 pub use status::{CutOffPeer, Peers, Status};
 #[cfg(all(fuzzing, not(test)))]
 pub use store::tests::fuzz::check as fuzz_store;

@@ -92,6 +92,8 @@ fn change(driver: &mut Driver, next: &Roster) -> Result<Reloaded, ReloadError> {
     let disowned = driver.mesh.set_roster(driver.now(), next)?;
     let new = driver.mesh.roster();
     *driver.shared.roster.lock() = new.clone();
+    driver.resolver.set_roster(new);
+    driver.socket.warn_of_unreachable(new);
 
     let stayed: Vec<_> = old.ids().filter(|&id| new.find(&old.member(id).key).is_some()).collect();
     let has_moved = |id| old.member(id).address != new.member(id).address;

@@ -271,6 +271,8 @@ impl Deliveries {
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddr;
+
     use std::time::Duration;
 
     use rhizome_mesh::CutOff;
@@ -283,8 +285,9 @@ mod tests {
     async fn a_block_that_was_reported_as_a_gap_is_not_said_to_be_on_its_way() {
         let dir = tempfile::tempdir().unwrap();
         let subnet = rand::random();
-        let addresses = (1..=2)
-            .map(|host| ([127, 124, subnet, host], rand::random_range(20_000..30_000)).into());
+        let addresses = (1..=2).map(|host| {
+            SocketAddr::from(([127, 124, subnet, host], rand::random_range(20_000..30_000)))
+        });
         let files = Layout::new(addresses, 1).write(dir.path()).unwrap();
         let config = |index: usize| Config::load(&files[index].config).unwrap();
         // At this rate only the header gets out.
@@ -309,8 +312,9 @@ mod tests {
     async fn a_block_that_nobody_has_is_given_up_on_before_its_gap_is_reported() {
         let dir = tempfile::tempdir().unwrap();
         let subnet = rand::random();
-        let addresses = (1..=2)
-            .map(|host| ([127, 123, subnet, host], rand::random_range(20_000..30_000)).into());
+        let addresses = (1..=2).map(|host| {
+            SocketAddr::from(([127, 123, subnet, host], rand::random_range(20_000..30_000)))
+        });
         let files = Layout::new(addresses, 1).write(dir.path()).unwrap();
         let config = |index: usize| Config::load(&files[index].config).unwrap();
         let producer =
@@ -338,8 +342,9 @@ mod tests {
     async fn a_cut_off_holds_across_restarts_until_it_is_lifted() {
         let dir = tempfile::tempdir().unwrap();
         let subnet = rand::random();
-        let addresses = (1..=2)
-            .map(|host| ([127, 126, subnet, host], rand::random_range(20_000..30_000)).into());
+        let addresses = (1..=2).map(|host| {
+            SocketAddr::from(([127, 126, subnet, host], rand::random_range(20_000..30_000)))
+        });
         let files = Layout::new(addresses, 1).write(dir.path()).unwrap();
         let start =
             |index: usize| Node::start(Config::load(&files[index].config).unwrap()).unwrap();
@@ -376,8 +381,9 @@ mod tests {
     async fn a_cut_off_follows_its_key_out_of_the_roster_and_into_another_position() {
         let dir = tempfile::tempdir().unwrap();
         let subnet = rand::random();
-        let addresses = (1..=3)
-            .map(|host| ([127, 125, subnet, host], rand::random_range(20_000..30_000)).into());
+        let addresses = (1..=3).map(|host| {
+            SocketAddr::from(([127, 125, subnet, host], rand::random_range(20_000..30_000)))
+        });
         let layout = Layout::new(addresses, 1);
         let files = layout.write(dir.path()).unwrap();
         let config = |index: usize| Config::load(&files[index].config).unwrap();

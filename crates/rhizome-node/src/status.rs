@@ -1,8 +1,6 @@
 //! What a node says about itself.
 
-use std::net::SocketAddr;
-
-use rhizome_mesh::{PeerStatus, Time};
+use rhizome_mesh::{MemberAddress, PeerStatus, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -72,7 +70,7 @@ pub struct CutOffPeer {
     #[serde(with = "hex")]
     pub key: [u8; 32],
     /// Its address, unless it has left the roster.
-    pub address: Option<SocketAddr>,
+    pub address: Option<MemberAddress>,
     /// What it did.
     pub reason: String,
     /// How many of its pieces were being checked when one failed. The search stops at the first bad
@@ -137,7 +135,7 @@ impl Peers {
         let roster = driver.mesh.roster();
         let describe = |cut_off: &rhizome_mesh::CutOff| CutOffPeer {
             key: cut_off.key,
-            address: roster.find(&cut_off.key).map(|id| roster.member(id).address),
+            address: roster.find(&cut_off.key).map(|id| roster.member(id).address.clone()),
             reason: cut_off.reason.clone(),
             bad_pieces: cut_off.bad_pieces,
         };

@@ -109,7 +109,8 @@ impl<B: LabBackend> Tactic<B> for Replay {
             }
             if scene.rng.random() {
                 let victim = scene.target.or(neighbours.choose(&mut scene.rng).copied());
-                raw.transmit.to = roster.member(victim.unwrap_or(other)).address;
+                let address = &roster.member(victim.unwrap_or(other)).address;
+                raw.transmit.to = address.single().unwrap_or(raw.transmit.to);
             }
             scene.raw.push_back(raw);
         }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use rhizome_link::{Class, Config, Contact, Endpoint, Event, PeerId};
+use rhizome_link::{Class, Config, Contact, Endpoint, Event, Offer, PeerId};
 use rhizome_mesh::overlay::{Beacon, DialReason, eligible};
 use rhizome_mesh::wire::{Advertised, Frame, Inventory};
 use rhizome_mesh::{Roster, Transmit};
@@ -39,6 +39,8 @@ impl Squat {
             link_secret: scene.config.identity.link_secret(),
             network_id: roster.network_id(),
             uplink_bits_per_s: u64::from(scene.config.uplink_mbit) * 1_000_000,
+            mtu: scene.config.roster.mtu(),
+            offer: Offer::CURRENT,
             max_links: MAX_LINKS,
             seed: scene.rng.random(),
         };
@@ -113,5 +115,5 @@ fn flush<B: LabBackend>(scene: &mut Scene<B>, endpoint: &mut Endpoint) {
 
 fn contact(roster: &Roster, peer: PeerId) -> Contact {
     let member = roster.member(peer);
-    Contact { peer, address: member.address, link_key: member.link_key }
+    Contact { peer, addresses: member.address.literal(), link_key: member.link_key }
 }

@@ -1,5 +1,6 @@
 //! Attacks that once worked, and that need a longer or more exact script than the fuzzer writes.
 
+use std::net::SocketAddr;
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
@@ -39,7 +40,7 @@ fn push<B: LabBackend>(world: &mut World<B>, node: usize, (header, bytes): &(Sig
 /// What each honest node thinks of the other: 1 is nothing against it, and 0 not even a neighbour.
 fn trust<B: LabBackend>(world: &World<B>) -> [f32; 2] {
     [0, 1].map(|node| {
-        let other = ROSTER.member(PeerId(1 - node as u32)).address;
+        let other = ROSTER.member(PeerId(1 - node as u32)).address.single().expect("an IP address");
         let peers = world.nodes[node].mesh.peers();
         peers.iter().find(|peer| peer.address == other).map_or(0.0, |peer| peer.trust)
     })
@@ -415,7 +416,7 @@ fn a_producer_that_signs_faster_than_headers_spread_keeps_no_other_from_starting
 fn a_wiped_producer_among_a_crowd_never_signs_below_the_window_whatever_its_neighbours_hold() {
     let identity = |seat: u64| Identity::from_secret([1 + seat as u8; 32]);
     let member = |seat| {
-        let address = ([127, 0, 0, 1], 1 + seat as u16).into();
+        let address = SocketAddr::from(([127, 0, 0, 1], 1 + seat as u16));
         Member::producer(&identity(seat), address, ROSTER.mtu()).unwrap()
     };
     let members: Vec<_> = (0..240).map(member).collect();

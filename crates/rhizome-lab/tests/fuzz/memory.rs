@@ -1,5 +1,6 @@
 //! Who makes room when the memory for blocks is full.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,7 +26,7 @@ fn with_large_blocks(count: u8) -> (World<Hollow>, Vec<Large>) {
     let mut members: Vec<_> = ROSTER.ids().map(|id| ROSTER.member(id).clone()).collect();
     let blocks = (10..10 + count).map(|height| {
         let producer = Identity::from_secret([height; 32]);
-        let address = ([127, 0, 0, 1], height.into()).into();
+        let address = SocketAddr::from(([127, 0, 0, 1], height.into()));
         let member = Member::producer(&producer, address, ROSTER.mtu()).expect("a fit MTU");
         let (header, bytes) = draft::<Hollow>(0, height.into(), LARGEST);
         let generators = Header::name_generators(&ROSTER, &member.generators);

@@ -7,7 +7,7 @@ use crate::{Block, FIRST, SECOND, Scene, VICTIM};
 
 /// What the victim thinks of a member, if that is its neighbour.
 fn trust(scene: &mut Scene, member: usize) -> Option<f32> {
-    let address = ROSTER.member(PeerId(member as u32)).address;
+    let address = ROSTER.member(PeerId(member as u32)).address.single().expect("an IP address");
     scene.mesh().peers().iter().find(|peer| peer.address == address).map(|peer| peer.trust)
 }
 

@@ -1,9 +1,8 @@
 //! An endpoint's configuration and events.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use crate::{CloseReason, PeerId};
+use crate::{Addresses, CloseReason, Offer, PeerId};
 
 /// What an [`Endpoint`](super::Endpoint) needs to know about its own node.
 #[derive(Clone)]
@@ -14,6 +13,10 @@ pub struct Config {
     pub network_id: [u8; 32],
     /// The rate that the node believes it can send at.
     pub uplink_bits_per_s: u64,
+    /// The largest IP packet that any node of the network sends; at least 1,280.
+    pub mtu: usize,
+    /// The versions and features that it speaks: [`Offer::CURRENT`], but for tests.
+    pub offer: Offer,
     /// The most links, and separately the most dials, to hold at once.
     pub max_links: usize,
     /// The source of all randomness, session keys included. On a real network it must be secret
@@ -22,15 +25,12 @@ pub struct Config {
 }
 
 /// A peer as the roster gives it.
-///
-/// An endpoint sends only to addresses that it is given this way, never to where a datagram claims
-/// to come from. So no packet can move a link, or aim the node at a third party.
 #[derive(Clone, Copy, Debug)]
 pub struct Contact {
     /// The caller's name for it.
     pub peer: PeerId,
-    /// Where it listens.
-    pub address: SocketAddr,
+    /// Where to probe and dial it. It may call, or move, from anywhere.
+    pub addresses: Addresses,
     /// Its X25519 public key.
     pub link_key: [u8; 32],
 }

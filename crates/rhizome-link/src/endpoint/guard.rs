@@ -2,19 +2,22 @@
 //!
 //! `mac1` rejects, for the cost of one hash, senders that do not know the responder's key. Once
 //! initiations arrive faster than an honest mesh makes them, the sender must also return a cookie.
-//! A cookie goes only to the roster address of the key that was named, so it proves who is asking,
-//! and each peer can then be rate limited.
+//! A cookie proves that the sender receives at its address. If the roster lists that host for the
+//! key that was named, it proves who is asking. Other hosts share a budget of their own, so that
+//! they cannot crowd those out.
 
 use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use super::api::Contact;
 use crate::cipher::{constant_time_eq, mac};
 use crate::wire::{CALL_LEN, Initiation, Key, Mac};
 use crate::{Budget, PeerId, Time};
 
 /// A cookie is valid in the period in which it was made, and in the next.
 const COOKIE_PERIOD: Duration = Duration::from_secs(8);
-/// Under load, the least time between two handshakes of one peer.
+/// Under load, the least time between two handshakes of one caller.
 const PEER_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What to do with an initiation whose `mac1` is good.
@@ -24,17 +27,26 @@ pub(super) enum Admission {
     Ignore,
 }
 
+/// Who has shown a cookie.
+#[derive(Clone, Copy, PartialEq)]
+enum Caller {
+    Member(PeerId),
+    Unlisted(IpAddr),
+}
+
 pub(super) struct Guard {
     network_id: [u8; 32],
     secret: [u8; 32],
     /// Handshakes done without a cookie.
     unproven: Budget,
-    /// Handshakes done for a valid cookie.
+    /// Handshakes done for a valid cookie, from a host that is listed for its key.
     proven: Budget,
+    /// The same, from any other host.
+    unlisted: Budget,
     /// Cookies sent. With the limit on echoes, strangers can make us send about 13 Mbit/s at most.
     challenges: Budget,
-    /// Who was served on a cookie within the last [`PEER_INTERVAL`]; `proven` bounds its length.
-    served: VecDeque<(Time, PeerId)>,
+    /// Who was served on a cookie within the last [`PEER_INTERVAL`]; the budgets bound its length.
+    served: VecDeque<(Time, Caller)>,
 }
 
 impl Guard {
@@ -44,6 +56,7 @@ impl Guard {
             secret,
             unproven: Budget::new(Duration::from_millis(20), 32),
             proven: Budget::new(Duration::from_millis(5), 32),
+            unlisted: Budget::new(Duration::from_millis(20), 32),
             challenges: Budget::new(Duration::from_micros(50), 128),
             served: VecDeque::new(),
         }
@@ -57,27 +70,42 @@ impl Guard {
         mac(&self.network_id, &[b"mac2", cookie, mac1])
     }
 
-    pub fn admit(&mut self, now: Time, peer: PeerId, initiation: &Initiation) -> Admission {
+    pub fn admit(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        contact: &Contact,
+        initiation: &Initiation,
+    ) -> Admission {
         if self.unproven.take(now) {
             return Admission::Respond;
         }
-        let cookie = self.cookie(now, &initiation.sender);
+        let cookie = self.cookie(now, from, &initiation.sender);
         let shows =
             |cookie| constant_time_eq(&self.mac2(cookie, &initiation.mac1), &initiation.mac2);
-        if !shows(&cookie) && !shows(&self.cookie(now - COOKIE_PERIOD, &initiation.sender)) {
+        if !shows(&cookie) && !shows(&self.cookie(now - COOKIE_PERIOD, from, &initiation.sender)) {
             let affordable = self.challenges.take(now);
             return if affordable { Admission::Challenge { cookie } } else { Admission::Ignore };
         }
         while self.served.pop_front_if(|(at, _)| now - *at >= PEER_INTERVAL).is_some() {}
-        if self.served.iter().any(|&(_, served)| served == peer) || !self.proven.take(now) {
+        let (caller, budget) = match contact.addresses.iter().any(|listed| listed.ip() == from.ip())
+        {
+            true => (Caller::Member(contact.peer), &mut self.proven),
+            false => (Caller::Unlisted(from.ip()), &mut self.unlisted),
+        };
+        if self.served.iter().any(|&(_, served)| served == caller) || !budget.take(now) {
             return Admission::Ignore;
         }
-        self.served.push_back((now, peer));
+        self.served.push_back((now, caller));
         Admission::Respond
     }
 
-    fn cookie(&self, now: Time, sender: &Key) -> Mac {
+    fn cookie(&self, now: Time, from: SocketAddr, sender: &Key) -> Mac {
         let period = (now - Time::ZERO).as_secs() / COOKIE_PERIOD.as_secs();
-        mac(&self.secret, &[b"cookie", &period.to_le_bytes(), sender])
+        let ip = match from.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        mac(&self.secret, &[b"cookie", &period.to_le_bytes(), sender, &ip.octets()])
     }
 }

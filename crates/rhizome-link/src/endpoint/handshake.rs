@@ -6,6 +6,9 @@
 //! - A session leaves here only when a packet has authenticated under its keys. A replayed
 //!   initiation gets a response that nobody can use, so it disturbs no link.
 //! - Only the dialler retransmits. The responder sends at most one datagram for each that it gets.
+//! - All that one end sends in one handshake goes to one address. So finishing it shows that the
+//!   peer receives there, and the link starts with that address. A peer with several addresses gets
+//!   a handshake for each, and so does each source of a copied initiation.
 //! - When two nodes dial each other at once, the one with the greater key holds no response to the
 //!   other for as long as its own dial lasts. So only one of the two sessions can come up.
 
@@ -21,19 +24,21 @@ use super::guard::{Admission, Guard};
 use super::links::Links;
 use super::outbox::Outbox;
 use crate::link::{COPIES, Link, Opened};
-use crate::noise::{Call, Noise, link_key};
+use crate::noise::{Call, Noise, Session, link_key};
+use crate::path::Path;
 use crate::wire::{ANSWER_LEN, Header, Index, Initiation, Key, Mac, Message};
-use crate::{Class, Counters, Dropped, PeerId, Time};
+use crate::{Addresses, Class, Counters, Dropped, Offer, PeerId, Time};
 
 /// How long a dial, or a response that has not been confirmed, lasts.
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// How many times one response is sent again for further copies of its initiation.
 const MAX_REPEATS: u8 = 32;
-/// The guard admits 250 initiations a second, so a flood takes about a second to fill this and
+/// The guard admits 300 initiations a second, so a flood takes about a second to fill this and
 /// cannot evict an honest dialler within its round trip.
 const MAX_RESPONSES: usize = 256;
 
 pub(super) struct Handshakes {
+    /// Those to one peer are next to each other.
     dials: Vec<Dial>,
     /// Oldest first.
     responses: VecDeque<Response>,
@@ -41,6 +46,8 @@ pub(super) struct Handshakes {
     noise: Noise,
     guard: Guard,
     uplink_bits_per_s: u64,
+    mtu: usize,
+    offer: Offer,
 }
 
 /// What a handshake borrows from its endpoint.
@@ -66,6 +73,7 @@ pub(super) struct Confirmed<'a> {
 struct Dial {
     peer: PeerId,
     address: SocketAddr,
+    listed: Addresses,
     index: Index,
     initiation: Initiation,
     started: Time,
@@ -78,6 +86,8 @@ enum Stage {
     Initiating { call: Call, tried_response: bool },
     /// Waiting for the responder's first sealed packet.
     Confirming { link: Box<Link>, since: Time },
+    /// The responder has no version in common with us. The dial is left to time out.
+    Incompatible,
 }
 
 /// A handshake that we responded to, and that may be a replay.
@@ -98,27 +108,43 @@ impl Handshakes {
             dials: Vec::new(),
             responses: VecDeque::new(),
             key: link_key(&config.link_secret),
-            noise: Noise::new(config.link_secret, &config.network_id),
+            noise: Noise::new(config.link_secret, &config.network_id, config.offer),
+            offer: config.offer,
             guard: Guard::new(config.network_id, mac_secret),
             uplink_bits_per_s: config.uplink_bits_per_s,
+            mtu: config.mtu,
         }
     }
 
-    /// How many dials are under way.
+    /// How many peers are being dialled.
     pub fn dials(&self) -> usize {
-        self.dials.len()
+        self.dials.chunk_by(|a, b| a.peer == b.peer).count()
     }
 
-    /// Sends an initiation. False if this peer is being dialled already, or its key is unusable.
+    /// Sends initiations. False if this peer is being dialled already, or cannot be.
     pub fn dial(&mut self, now: Time, contact: &Contact, greeting: u8, cx: &mut Context) -> bool {
-        let &Contact { peer, address, link_key } = contact;
-        if self.is_dialling(peer) {
+        if self.is_dialling(contact.peer) {
             return false;
         }
+        for address in contact.addresses.iter() {
+            self.dial_address(now, contact, address, greeting, cx);
+        }
+        self.is_dialling(contact.peer)
+    }
+
+    fn dial_address(
+        &mut self,
+        now: Time,
+        contact: &Contact,
+        address: SocketAddr,
+        greeting: u8,
+        cx: &mut Context,
+    ) {
+        let &Contact { peer, addresses: listed, link_key } = contact;
         let index = self.unused_index(cx);
         let Some((call, bytes)) = self.noise.call(&link_key, cx.rng.random(), index, greeting)
         else {
-            return false;
+            return;
         };
         cx.counters.handshakes += 1;
         if self.key > link_key {
@@ -127,20 +153,20 @@ impl Handshakes {
         let mac1 = self.guard.mac1(&link_key, &self.key, &bytes);
         let initiation = Initiation { sender: self.key, call: bytes, mac1, mac2: [0; 16] };
         let stage = Stage::Initiating { call, tried_response: false };
-        let mut dial = Dial { peer, address, index, initiation, started: now, stage };
+        let mut dial = Dial { peer, address, listed, index, initiation, started: now, stage };
         dial.transmit(now, COPIES, cx);
         self.dials.push(dial);
-        true
     }
 
     pub fn handle_initiation(
         &mut self,
         now: Time,
+        from: SocketAddr,
         contact: &Contact,
         initiation: &Initiation,
         cx: &mut Context,
     ) -> Result<(), Dropped> {
-        let &Contact { peer, address, link_key } = contact;
+        let &Contact { peer, link_key, .. } = contact;
         let mac1 = initiation.mac1;
         if mac1 != self.guard.mac1(&self.key, &link_key, &initiation.call) {
             return Err(Dropped::Forged);
@@ -148,12 +174,14 @@ impl Handshakes {
         if self.key > link_key && self.is_dialling(peer) {
             return Ok(());
         }
-        let reply = if let Some(known) = self.responses.iter_mut().find(|it| it.mac1 == mac1) {
+        let known =
+            self.responses.iter_mut().find(|it| it.mac1 == mac1 && it.link.address() == from);
+        let reply = if let Some(known) = known {
             known.repeats_left = known.repeats_left.checked_sub(1).ok_or(Dropped::Overload)?;
             Message::Response { mac1, answer: known.answer }
         } else {
-            match self.guard.admit(now, peer, initiation) {
-                Admission::Respond => self.respond(now, contact, initiation, cx)?,
+            match self.guard.admit(now, from, contact, initiation) {
+                Admission::Respond => self.respond(now, from, contact, initiation, cx)?,
                 Admission::Challenge { cookie } => {
                     cx.counters.cookies_sent += 1;
                     Message::Cookie { mac1, cookie }
@@ -161,7 +189,7 @@ impl Handshakes {
                 Admission::Ignore => return Err(Dropped::Overload),
             }
         };
-        cx.outbox.send_message(address, reply, 1);
+        cx.outbox.send_message(from, reply, 1);
         Ok(())
     }
 
@@ -179,9 +207,14 @@ impl Handshakes {
         };
         *tried = true;
         let session = call.finish(answer).ok_or(Dropped::Forged)?;
-        let link = Link::new(now, dial.peer, dial.address, session, self.uplink_bits_per_s);
-        dial.stage = Stage::Confirming { link: Box::new(link), since: now };
-        dial.transmit(now, COPIES, cx);
+        let Dial { peer, address, listed, index, .. } = *dial;
+        let Some(link) = self.new_link(now, peer, address, listed, session) else {
+            self.dials[at].stage = Stage::Incompatible;
+            return Err(Dropped::OtherVersion);
+        };
+        self.dials[at].stage = Stage::Confirming { link, since: now };
+        self.dials[at].transmit(now, COPIES, cx);
+        self.dials.retain(|dial| dial.peer != peer || dial.index == index);
         Ok(())
     }
 
@@ -196,13 +229,14 @@ impl Handshakes {
     pub fn confirm<'a>(
         &mut self,
         now: Time,
+        from: SocketAddr,
         header: Header,
         datagram: &'a mut [u8],
         counters: &mut Counters,
     ) -> Result<Confirmed<'a>, Dropped> {
         let (first_packet, mut link, since, greeting) =
             if let Some(at) = self.responses.iter().position(|it| it.index == header.index) {
-                let opened = self.responses[at].link.open(now, header, datagram, counters)?;
+                let opened = self.responses[at].link.open(now, from, header, datagram, counters)?;
                 let response = self.responses.remove(at).ok_or(Dropped::NoSession)?;
                 (opened, response.link, response.since, Some(response.greeting))
             } else {
@@ -211,8 +245,8 @@ impl Handshakes {
                 let Stage::Confirming { link, .. } = &mut self.dials[at].stage else {
                     return Err(Dropped::NoSession);
                 };
-                let opened = link.open(now, header, datagram, counters)?;
-                let Stage::Confirming { link, since } = self.dials.swap_remove(at).stage else {
+                let opened = link.open(now, from, header, datagram, counters)?;
+                let Stage::Confirming { link, since } = self.dials.remove(at).stage else {
                     return Err(Dropped::NoSession);
                 };
                 (opened, link, since, None)
@@ -225,7 +259,8 @@ impl Handshakes {
     pub fn tick(&mut self, now: Time, cx: &mut Context) -> Vec<PeerId> {
         while self.responses.pop_front_if(|response| now - response.since > TIMEOUT).is_some() {}
         let timed_out = self.dials.extract_if(.., |dial| now - dial.started > TIMEOUT);
-        let timed_out = timed_out.map(|dial| dial.peer).collect();
+        let mut timed_out: Vec<_> = timed_out.map(|dial| dial.peer).collect();
+        timed_out.dedup();
         for dial in &mut self.dials {
             dial.transmit(now, 1, cx);
         }
@@ -241,6 +276,7 @@ impl Handshakes {
     fn respond(
         &mut self,
         now: Time,
+        from: SocketAddr,
         contact: &Contact,
         &Initiation { ref call, mac1, .. }: &Initiation,
         cx: &mut Context,
@@ -249,7 +285,11 @@ impl Handshakes {
         let index = self.unused_index(cx);
         let answered = self.noise.answer(&contact.link_key, cx.rng.random(), index, call);
         let (session, greeting, answer) = answered.ok_or(Dropped::Forged)?;
-        let link = Link::new(now, contact.peer, contact.address, session, self.uplink_bits_per_s);
+        let Some(link) = self.new_link(now, contact.peer, from, contact.addresses, session) else {
+            // The dialler finds our offer in it, and so knows why there is no link.
+            cx.outbox.send_message(from, Message::Response { mac1, answer }, 1);
+            return Err(Dropped::OtherVersion);
+        };
         if self.responses.len() == MAX_RESPONSES {
             self.responses.pop_front();
         }
@@ -259,10 +299,24 @@ impl Handshakes {
             answer,
             repeats_left: MAX_REPEATS,
             greeting,
-            link: Box::new(link),
+            link,
             since: now,
         });
         Ok(Message::Response { mac1, answer })
+    }
+
+    /// `None` if the two ends have no version in common.
+    fn new_link(
+        &self,
+        now: Time,
+        peer: PeerId,
+        address: SocketAddr,
+        listed: Addresses,
+        session: Session,
+    ) -> Option<Box<Link>> {
+        let protocol = self.offer.agree(session.their_offer)?;
+        let path = Path::new(address, listed, self.mtu, &session);
+        Some(Box::new(Link::new(now, peer, protocol, path, session, self.uplink_bits_per_s)))
     }
 
     fn is_dialling(&self, peer: PeerId) -> bool {
@@ -294,10 +348,11 @@ impl Dial {
                 *tried_response = false;
                 cx.outbox.send_message(self.address, Message::Initiation(self.initiation), copies);
             }
+            Stage::Incompatible => {}
             Stage::Confirming { link, .. } => {
                 for _ in 0..copies {
                     let mut packet = Vec::new();
-                    link.seal(now, Class::Control, cx.beacon, &[], &mut packet);
+                    link.seal(now, Class::Control, cx.beacon, &[], &mut packet, cx.outbox);
                     cx.outbox.send(self.address, packet, 1);
                 }
             }
@@ -307,6 +362,8 @@ impl Dial {
 
 #[cfg(test)]
 mod tests {
+    use std::net::{IpAddr, Ipv4Addr};
+
     use rand::SeedableRng;
 
     use super::*;
@@ -314,6 +371,7 @@ mod tests {
 
     const NETWORK: [u8; 32] = [9; 32];
     const NOW: Time = Time::ZERO;
+    const SOURCE: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
 
     struct Side {
         handshakes: Handshakes,
@@ -328,15 +386,17 @@ mod tests {
                 link_secret: [id; 32],
                 network_id: NETWORK,
                 uplink_bits_per_s: 1_000_000,
+                mtu: 1500,
+                offer: Offer::CURRENT,
                 max_links: 4,
                 seed: [id; 32],
             };
-            let address = ([127, 0, 0, id], 1).into();
+            let address = SocketAddr::from(([127, 0, 0, id], 1));
             Side {
                 handshakes: Handshakes::new(&config, [id; 32]),
                 contact: Contact {
                     peer: PeerId(id.into()),
-                    address,
+                    addresses: address.into(),
                     link_key: link_key(&[id; 32]),
                 },
                 counters: Counters::default(),
@@ -363,7 +423,7 @@ mod tests {
         fn receive(&mut self, from: &Side, datagram: &[u8]) -> Vec<Vec<u8>> {
             self.act(|it, cx| match Message::parse(datagram, network_tag(&NETWORK)).unwrap() {
                 Message::Initiation(first) => {
-                    it.handle_initiation(NOW, &from.contact, &first, cx).unwrap()
+                    it.handle_initiation(NOW, SOURCE, &from.contact, &first, cx).unwrap()
                 }
                 Message::Response { mac1, answer } => {
                     it.handle_response(NOW, &mac1, &answer, cx).unwrap()
@@ -374,7 +434,10 @@ mod tests {
 
         fn confirm(&mut self, mut packet: Vec<u8>) -> Result<Option<u8>, Dropped> {
             let header = Header::parse(&packet).unwrap();
-            Ok(self.handshakes.confirm(NOW, header, &mut packet, &mut self.counters)?.greeting)
+            Ok(self
+                .handshakes
+                .confirm(NOW, SOURCE, header, &mut packet, &mut self.counters)?
+                .greeting)
         }
     }
 

@@ -13,7 +13,7 @@ struct Queued {
     copies: u8,
 }
 
-pub(super) struct Outbox {
+pub(crate) struct Outbox {
     queue: VecDeque<Queued>,
     network: NetworkTag,
 }

@@ -3,15 +3,18 @@
 //! copies of earlier ones, and of time.
 
 use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rhizome_link::{
-    Class, Config, Contact, Endpoint, Event, MAX_LOSS, PeerId, Time, VERSION, link_key,
+    Class, Config, Contact, Endpoint, Event, MAX_LOSS, Offer, PeerId, Time, VERSION, link_key,
 };
 
 const NETWORK: [u8; 32] = [9; 32];
 const PEER: PeerId = PeerId(1);
+const ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 2);
+const PATH: u8 = 10;
 const SECRETS: [[u8; 32]; 2] = [[1; 32], [2; 32]];
 const EPOCH_BITS: u32 = 18;
 /// No report can make a round trip seem longer than the link's patience allows.
@@ -35,6 +38,7 @@ pub fn check(input: &[u8]) {
                 }
                 pair.receive(copy, false);
             }
+            3 if code >= 0xc0 => pair.seal_other(argument, &take(index % 16)),
             3 => pair.seal(6 + (code >> 3) % 3, &take(index % 32)),
             4 => {
                 // A report with an echo of the endpoint's own clock, which chance would never hit.
@@ -80,20 +84,30 @@ struct Pair {
     opened: BTreeSet<u64>,
 }
 
+/// Path packets have keys of their own, and the nonce of a fragment includes its kind.
+fn nonce_of(packet: &[u8]) -> (Option<u8>, &[u8]) {
+    (Some(packet[0]).filter(|&kind| kind >= PATH), &packet[1..8])
+}
+
 impl Pair {
     fn new() -> Pair {
         let config = Config {
             link_secret: SECRETS[0],
             network_id: NETWORK,
             uplink_bits_per_s: 10_000_000,
+            mtu: 1500,
+            offer: Offer::CURRENT,
             max_links: 4,
             seed: [3; 32],
         };
-        let address = ([127, 0, 0, 1], 2).into();
         let mut pair = Pair {
             now: Time::ZERO,
             endpoint: Endpoint::new(Time::ZERO, config),
-            contact: Contact { peer: PEER, address, link_key: link_key(&SECRETS[1]) },
+            contact: Contact {
+                peer: PEER,
+                addresses: ADDRESS.into(),
+                link_key: link_key(&SECRETS[1]),
+            },
             secret: [0; 32],
             index: [0; 3],
             number: 0,
@@ -122,8 +136,10 @@ impl Pair {
                 .and_then(|builder| builder.remote_public_key(&theirs))
                 .and_then(snow::Builder::build_initiator)
                 .expect("keys of the right length");
-        let mut call = [0; 52];
-        noise.write_message(&self.sessions.to_le_bytes(), &mut call).expect("room for the call");
+        let mut call = [0; 58];
+        let Offer { oldest, newest, .. } = Offer::CURRENT;
+        let payload = [&self.sessions.to_le_bytes()[..], &[oldest, newest, 0, 0, 0, 0]].concat();
+        noise.write_message(&payload, &mut call).expect("room for the call");
         let mac1 = blake3::keyed_hash(&NETWORK, &[&b"mac1"[..], &theirs, &ours, &call].concat());
         let mac1 = &mac1.as_bytes()[..16];
         self.receive(
@@ -131,34 +147,58 @@ impl Pair {
             true,
         );
         if let Some([4, response @ ..]) = self.seen.last().map(Vec::as_slice) {
-            noise.read_message(&response[16..], &mut self.index).expect("a true response");
+            let mut payload = [0; 9];
+            noise.read_message(&response[16..], &mut payload).expect("a true response");
+            self.index.copy_from_slice(&payload[..3]);
             (self.secret, self.number) = (noise.dangerously_get_raw_split().0, 0);
         }
     }
 
-    fn seal(&mut self, kind: u8, plain: &[u8]) {
+    fn encrypt(&self, kind: u8, secret: [u8; 32], plain: &[u8]) -> Vec<u8> {
         let step = |chain: [u8; 32], _| blake3::derive_key("rhizome link 1 chain", &chain);
-        let chain = (0..self.number >> EPOCH_BITS).fold(self.secret, step);
+        let chain = (0..self.number >> EPOCH_BITS).fold(secret, step);
         let key = blake3::derive_key("rhizome link 1 packet key", &chain);
         let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).expect("32 bytes"));
         let header = [&[kind][..], &self.index, &(self.number as u32).to_le_bytes()].concat();
-        let nonce = [&[0; 4][..], &self.number.to_le_bytes()].concat();
+        let nonce =
+            [&[if kind >= 0x40 { kind } else { 0 }, 0, 0, 0][..], &self.number.to_le_bytes()]
+                .concat();
         let nonce = Nonce::try_assume_unique_for_key(&nonce).expect("12 bytes");
         let mut sealed = plain.to_vec();
         key.seal_in_place_append_tag(nonce, Aad::from(&header), &mut sealed).expect("a short text");
+        [header, sealed].concat()
+    }
 
+    fn seal(&mut self, kind: u8, plain: &[u8]) {
+        let packet = self.encrypt(kind, self.secret, plain);
         let payload = if kind == 6 { plain.get(18..).unwrap_or_default() } else { plain };
         self.sealed.insert((self.number, payload.to_vec()));
         self.number += 1;
-        self.receive([header, sealed].concat(), true);
+        self.receive(packet, true);
+    }
+
+    /// A path packet, or one fragment of a packet that says only its number.
+    fn seal_other(&mut self, choice: u8, path_plain: &[u8]) {
+        let (index, last) = (choice >> 3 & 1, choice & 1);
+        let (kind, secret, plain) = if choice >= 0x80 {
+            let plain = [&[choice % 5], path_plain].concat();
+            (PATH, blake3::derive_key("rhizome link 1 path", &self.secret), plain)
+        } else {
+            let whole = [7, self.number as u8];
+            self.sealed.insert((self.number, whole[1..].to_vec()));
+            let plain = if last == 0 { &whole[..] } else { &whole[index.into()..=index.into()] };
+            (0x40 | index << 3 | last, self.secret, plain.to_vec())
+        };
+        let packet = self.encrypt(kind, secret, &plain);
+        self.number += u64::from(choice & 2 != 0);
+        self.receive(packet, true);
     }
 
     fn receive(&mut self, mut datagram: Vec<u8>, keep: bool) {
         self.seen.extend(keep.then(|| datagram.clone()));
         let (contact, len) = (self.contact, datagram.len());
         let admit = |key: &[u8; 32]| (*key == contact.link_key).then_some(contact);
-        let incoming =
-            self.endpoint.handle_datagram(self.now, contact.address, &mut datagram, admit);
+        let incoming = self.endpoint.handle_datagram(self.now, ADDRESS, &mut datagram, admit);
         let opened = incoming.map(|incoming| (incoming.number, incoming.payload.to_vec()));
         let answered = self.drain();
         match opened {
@@ -191,8 +231,8 @@ impl Pair {
         }
         let (mut out, mut bytes) = (Vec::new(), 0);
         while let Some(to) = self.endpoint.poll_transmit(self.now, &mut out) {
-            assert_eq!(to, self.contact.address);
-            let same_nonce = |other: &&Vec<u8>| other[0] >= 6 && other[1..8] == out[1..8];
+            assert_eq!(to, ADDRESS);
+            let same_nonce = |other: &&Vec<u8>| other[0] >= 6 && nonce_of(other) == nonce_of(&out);
             let earlier = self.seen.iter().find(same_nonce).filter(|_| out[0] >= 6);
             assert!(earlier.is_none_or(|earlier| *earlier == out), "a nonce is used twice");
             bytes += out.len();

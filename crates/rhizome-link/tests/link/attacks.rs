@@ -1,16 +1,20 @@
 //! An attacker who sees every datagram and can send anything, but holds no roster key.
+//! Each attack is made from an address of its own, and from that of either node.
+
+use std::net::SocketAddr;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rhizome_link::{Dropped, Event};
 
-use crate::net::{Net, Overheard, contact, id, ms};
+use crate::net::{Net, Overheard, STRANGER, address, contact, id, ms};
 
 const INITIATION: u8 = 3;
 
 /// A link in its third session, and every kind of datagram that led up to it.
-fn overheard_history() -> (Net, Vec<Overheard>) {
+fn overheard_history(attacker: SocketAddr) -> (Net, Vec<Overheard>) {
     let mut net = Net::new(2, ms(20), 0.0, 1);
+    net.attacker = attacker;
     net.tap = Some(Vec::new());
     for caller in [0, 1, 0] {
         net.act(caller, |endpoint, now| {
@@ -45,105 +49,119 @@ fn assert_undisturbed(net: &mut Net, key: Option<[u8; 32]>) {
 
 #[test]
 fn replayed_and_reflected_datagrams_change_nothing() {
-    let (mut net, history) = overheard_history();
-    let key = net.nodes[0].endpoint.binding_key(id(1));
-    for _ in 0..3 {
-        for datagram in &history {
-            net.inject(datagram.to, &datagram.bytes);
-            net.inject(datagram.from, &datagram.bytes);
-            net.run(ms(5));
+    for attacker in [STRANGER, address(0), address(1)] {
+        let (mut net, history) = overheard_history(attacker);
+        let key = net.nodes[0].endpoint.binding_key(id(1));
+        for _ in 0..3 {
+            for datagram in &history {
+                net.inject(datagram.to, &datagram.bytes);
+                net.inject(datagram.from, &datagram.bytes);
+                net.run(ms(5));
+            }
         }
+        assert!(net.nodes[1].endpoint.counters().dropped(Dropped::Replayed) > 15);
+        assert_undisturbed(&mut net, key);
     }
-    assert!(net.nodes[1].endpoint.counters().dropped(Dropped::Replayed) > 15);
-    assert_undisturbed(&mut net, key);
 }
 
 #[test]
 fn a_whole_replayed_session_gives_a_restarted_node_no_link() {
-    let (mut net, history) = overheard_history();
-    net.restart(0);
-    net.restart(1);
-    for datagram in &history {
-        net.inject(datagram.to, &datagram.bytes);
-        net.run(ms(5));
+    for attacker in [STRANGER, address(0), address(1)] {
+        let (mut net, history) = overheard_history(attacker);
+        net.restart(0);
+        net.restart(1);
+        for datagram in &history {
+            net.inject(datagram.to, &datagram.bytes);
+            net.run(ms(5));
+        }
+        assert!(net.nodes[1].endpoint.counters().handshakes > 0);
+        assert!(net.nodes.iter().all(|node| node.events.is_empty() && node.received.is_empty()));
     }
-    assert!(net.nodes[1].endpoint.counters().handshakes > 0);
-    assert!(net.nodes.iter().all(|node| node.events.is_empty() && node.received.is_empty()));
 }
 
 #[test]
 fn mangled_datagrams_change_nothing() {
-    let (mut net, history) = overheard_history();
-    let key = net.nodes[0].endpoint.binding_key(id(1));
-    for _ in 0..50_000 {
-        let Overheard { to, mut bytes, .. } = history.choose(&mut net.rng).unwrap().clone();
-        let at = net.rng.random_range(0..bytes.len());
-        match net.rng.random_range(0..4) {
-            0 => bytes.truncate(at),
-            1 => bytes[0] = net.rng.random_range(0..10),
-            2 => bytes[at % 8] ^= net.rng.random_range(1..=255u8),
-            _ => bytes[at] ^= net.rng.random_range(1..=255u8),
+    for attacker in [STRANGER, address(0), address(1)] {
+        let (mut net, history) = overheard_history(attacker);
+        let key = net.nodes[0].endpoint.binding_key(id(1));
+        for _ in 0..50_000 {
+            let Overheard { to, mut bytes, .. } = history.choose(&mut net.rng).unwrap().clone();
+            let at = net.rng.random_range(0..bytes.len());
+            match net.rng.random_range(0..4) {
+                0 => bytes.truncate(at),
+                1 => bytes[0] = net.rng.random_range(0..10),
+                2 => bytes[at % 8] ^= net.rng.random_range(1..=255u8),
+                _ => bytes[at] ^= net.rng.random_range(1..=255u8),
+            }
+            net.inject(to, &bytes);
+            net.run(ms(1) / 10);
         }
-        net.inject(to, &bytes);
-        net.run(ms(1) / 10);
+        assert!(net.nodes[1].endpoint.counters().dropped(Dropped::Forged) > 500);
+        // A probe with a mangled ticket is echoed, but the echo is not believed.
+        assert_undisturbed(&mut net, key);
     }
-    assert!(net.nodes[1].endpoint.counters().dropped(Dropped::Forged) > 500);
-    // A probe with a mangled ticket is echoed, but the echo is not believed.
-    assert_undisturbed(&mut net, key);
 }
 
 #[test]
 fn a_forged_response_does_not_spoil_a_dial() {
-    let mut net = Net::new(2, ms(100), 0.0, 1);
-    net.tap = Some(Vec::new());
-    net.dial(0, 1);
-    let initiation = net.tap.take().unwrap().remove(0).bytes;
-    let forgery = [&[4], &initiation[92..108], &[7; 51]].concat();
-    net.inject(0, &forgery);
-    assert_eq!(net.nodes[0].endpoint.counters().dropped(Dropped::Forged), 1);
-    net.run_until(ms(250), |net| net.linked(0, 1));
+    for attacker in [STRANGER, address(0), address(1)] {
+        let mut net = Net::new(2, ms(100), 0.0, 1);
+        net.attacker = attacker;
+        net.tap = Some(Vec::new());
+        net.dial(0, 1);
+        let initiation = net.tap.take().unwrap().remove(0).bytes;
+        let forgery = [&[4], &initiation[98..114], &[7; 57]].concat();
+        net.inject(0, &forgery);
+        assert_eq!(net.nodes[0].endpoint.counters().dropped(Dropped::Forged), 1);
+        net.run_until(ms(250), |net| net.linked(0, 1));
+    }
 }
 
 #[test]
 fn nothing_that_a_stranger_can_send_is_amplified() {
-    let (mut net, history) = overheard_history();
-    net.act(1, |endpoint, now| endpoint.close(now, id(0)));
-    net.nodes[0].loss = 1.0;
-    for datagram in history.iter().filter(|datagram| datagram.to == 1) {
-        net.run(ms(30));
-        net.tap = Some(Vec::new());
-        net.inject(1, &datagram.bytes);
-        let sent: usize = net.tap.take().unwrap().iter().map(|reply| reply.bytes.len()).sum();
-        assert!(sent <= datagram.bytes.len());
+    for attacker in [STRANGER, address(0), address(1)] {
+        let (mut net, history) = overheard_history(attacker);
+        net.act(1, |endpoint, now| endpoint.close(now, id(0)));
+        net.nodes[0].loss = 1.0;
+        for datagram in history.iter().filter(|datagram| datagram.to == 1) {
+            net.run(ms(30));
+            net.tap = Some(Vec::new());
+            net.inject(1, &datagram.bytes);
+            let sent: usize = net.tap.take().unwrap().iter().map(|reply| reply.bytes.len()).sum();
+            assert!(sent <= datagram.bytes.len());
+        }
     }
 }
 
 #[test]
 fn an_honest_caller_gets_through_a_flood_of_initiations() {
-    // The flood is of true initiations from the caller itself, recorded earlier.
-    let mut net = Net::new(2, ms(100), 1.0, 1);
-    net.tap = Some(Vec::new());
-    for _ in 0..1000 {
-        net.dial(0, 1);
-        net.act(0, |endpoint, now| endpoint.close(now, id(1)));
-    }
-    let flood: Vec<_> = net.tap.take().unwrap().into_iter().step_by(3).collect();
-    assert!(flood.iter().all(|datagram| datagram.bytes[0] == INITIATION));
-    net.nodes.iter_mut().for_each(|node| node.loss = 0.3);
-
-    let mut flood = flood.iter().cycle();
-    let mut linked_after = None;
-    for millis in 0..3000 {
-        flood.by_ref().take(10).for_each(|datagram| net.inject(1, &datagram.bytes));
-        if millis == 1000 {
+    for attacker in [STRANGER, address(0), address(1)] {
+        // The flood is of true initiations from the caller itself, recorded earlier.
+        let mut net = Net::new(2, ms(100), 1.0, 1);
+        net.attacker = attacker;
+        net.tap = Some(Vec::new());
+        for _ in 0..1000 {
             net.dial(0, 1);
+            net.act(0, |endpoint, now| endpoint.close(now, id(1)));
         }
-        net.run(ms(1));
-        linked_after = linked_after.or(net.linked(0, 1).then(|| millis - 1000));
+        let flood: Vec<_> = net.tap.take().unwrap().into_iter().step_by(3).collect();
+        assert!(flood.iter().all(|datagram| datagram.bytes[0] == INITIATION));
+        net.nodes.iter_mut().for_each(|node| node.loss = 0.3);
+
+        let mut flood = flood.iter().cycle();
+        let mut linked_after = None;
+        for millis in 0..3000 {
+            flood.by_ref().take(10).for_each(|datagram| net.inject(1, &datagram.bytes));
+            if millis == 1000 {
+                net.dial(0, 1);
+            }
+            net.run(ms(1));
+            linked_after = linked_after.or(net.linked(0, 1).then(|| millis - 1000));
+        }
+        let counters = net.nodes[1].endpoint.counters();
+        println!("linked after {linked_after:?} ms; 30,000 initiations cost {counters:?}");
+        assert!(linked_after.is_some_and(|millis| millis < 1000));
+        assert!(counters.handshakes < 200 && counters.cookies_sent > 1000);
+        assert!(matches!(net.nodes[1].events[..], [Event::Up { .. }]));
     }
-    let counters = net.nodes[1].endpoint.counters();
-    println!("linked after {linked_after:?} ms; 30,000 initiations cost {counters:?}");
-    assert!(linked_after.is_some_and(|millis| millis < 1000));
-    assert!(counters.handshakes < 200 && counters.cookies_sent > 1000);
-    assert!(matches!(net.nodes[1].events[..], [Event::Up { .. }]));
 }

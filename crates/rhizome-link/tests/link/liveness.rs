@@ -2,7 +2,7 @@
 
 use rhizome_link::{BULK_OVERHEAD, CONTROL_OVERHEAD, Class, CloseReason, Event};
 
-use crate::net::{Net, contact, id, ms};
+use crate::net::{Net, address, id, ms};
 
 #[test]
 fn loss_alone_never_ends_a_link() {
@@ -64,14 +64,14 @@ fn numbers_rise_by_one_and_control_packets_acknowledge_them() {
         let number = net.act(from, |endpoint, now| {
             let number = endpoint.next_number(id(1 - from));
             let to = endpoint.seal(now, id(1 - from), class, b"hello", &mut datagram);
-            assert_eq!(to, Some(contact(1 - from).address));
+            assert_eq!(to, Some(address(1 - from)));
             number
         });
         assert_eq!(datagram.len(), 5 + overhead);
         net.act(1 - from, |endpoint, now| {
-            let got = endpoint.handle_datagram(now, contact(from).address, &mut datagram, |_| None);
+            let got = endpoint.handle_datagram(now, address(from), &mut datagram, |_| None);
             let got = got.unwrap();
-            assert_eq!((got.number, got.class, got.payload), (number, class, &b"hello"[..]));
+            assert_eq!((got.number, got.class, &*got.payload), (number, class, &b"hello"[..]));
             (number, got.acked)
         })
     };

@@ -5,5 +5,7 @@ mod backoff;
 mod handshake;
 mod liveness;
 mod measuring;
+mod negotiation;
 mod net;
+mod paths;
 mod vectors;

@@ -2,16 +2,20 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rhizome_link::{Class, Config, Contact, Endpoint, Event, LinkStats, PeerId, Time, link_key};
+use rhizome_link::{
+    Class, Config, Contact, Endpoint, Event, LinkStats, Offer, PeerId, Time, ip_overhead, link_key,
+};
 
 pub const MBIT: u64 = 1_000_000;
 pub const UPLINK: u64 = 300 * MBIT;
 pub const PAYLOAD: [u8; 1448] = [0x55; 1448];
+/// An address at which there is no node.
+pub const STRANGER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 9);
 const QUEUE: Duration = Duration::from_millis(25);
 
 pub fn ms(millis: u64) -> Duration {
@@ -24,12 +28,28 @@ pub fn id(node: usize) -> PeerId {
 
 pub fn config(node: usize, seed: [u8; 32]) -> Config {
     let link_secret = [node as u8 + 1; 32];
-    Config { link_secret, network_id: [0xab; 32], uplink_bits_per_s: UPLINK, max_links: 16, seed }
+    Config {
+        link_secret,
+        network_id: [0xab; 32],
+        uplink_bits_per_s: UPLINK,
+        mtu: 1500,
+        offer: Offer::CURRENT,
+        max_links: 16,
+        seed,
+    }
+}
+
+/// Where the roster says that a node is.
+pub fn address(node: usize) -> SocketAddr {
+    ([127, 0, 0, node as u8 + 1], 7400).into()
 }
 
 pub fn contact(node: usize) -> Contact {
-    let address = SocketAddr::from(([127, 0, 0, 1], node as u16));
-    Contact { peer: id(node), address, link_key: link_key(&[node as u8 + 1; 32]) }
+    Contact {
+        peer: id(node),
+        addresses: address(node).into(),
+        link_key: link_key(&[node as u8 + 1; 32]),
+    }
 }
 
 pub struct Pipe {
@@ -52,6 +72,12 @@ pub struct Node {
     pub endpoint: Endpoint,
     /// Each node's clock has an origin of its own.
     clock_offset: Duration,
+    /// Where it really is. It sends from the first.
+    pub addresses: Vec<SocketAddr>,
+    /// One of those at which it receives nothing.
+    pub deaf_at: Option<SocketAddr>,
+    /// Larger IP packets that it sends are lost.
+    pub mtu: usize,
     pub up: Pipe,
     pub down: Pipe,
     /// The share of what it sends that is lost.
@@ -67,9 +93,12 @@ pub struct Node {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
     Wake,
-    ReachDownlink(Vec<u8>),
-    Deliver(Vec<u8>),
+    ReachDownlink(SocketAddr, Vec<u8>),
+    Deliver(SocketAddr, Vec<u8>),
 }
+
+/// The receiver of a datagram to an address that no node has.
+pub const NOBODY: usize = usize::MAX;
 
 /// A datagram as an eavesdropper saw it.
 #[derive(Clone)]
@@ -88,7 +117,11 @@ pub struct Net {
     pub tap: Option<Vec<Overheard>>,
     pub overflows: u64,
     pub rng: StdRng,
-    roster: Vec<Contact>,
+    /// The source address of injected datagrams.
+    pub attacker: SocketAddr,
+    /// How many more bytes may be sent to [`STRANGER`]: no more than have come from there.
+    stranger_credit: usize,
+    pub roster: Vec<Contact>,
     queue: BinaryHeap<Reverse<(Time, u64, usize, Step)>>,
     steps: u64,
 }
@@ -103,6 +136,9 @@ impl Net {
             Node {
                 endpoint: Endpoint::new(Time::ZERO + clock_offset, config(node, rng.random())),
                 clock_offset,
+                addresses: vec![address(node)],
+                deaf_at: None,
+                mtu: 1500,
                 up: pipe(),
                 down: pipe(),
                 loss,
@@ -120,6 +156,8 @@ impl Net {
             tap: None,
             overflows: 0,
             rng,
+            attacker: STRANGER,
+            stranger_credit: 0,
             roster: (0..size).map(contact).collect(),
             queue: BinaryHeap::new(),
             steps: 0,
@@ -156,23 +194,29 @@ impl Net {
     pub fn send(&mut self, from: usize, to: usize, packets: usize) {
         for _ in 0..packets {
             let mut datagram = Vec::new();
-            self.act(from, |endpoint, now| {
-                endpoint.seal(now, id(to), Class::Bulk, &PAYLOAD, &mut datagram).expect("a link")
-            });
-            self.transmit(from, to, datagram);
+            let node = &mut self.nodes[from];
+            let now = self.now + node.clock_offset;
+            let to = node.endpoint.seal(now, id(to), Class::Bulk, &PAYLOAD, &mut datagram);
+            self.transmit(from, to.expect("a link"), datagram);
+            self.flush(from);
         }
     }
 
-    /// Hands a node a datagram at once, from an address that is nobody's.
+    /// Hands a node a datagram at once, from the attacker's address.
     pub fn inject(&mut self, to: usize, datagram: &[u8]) {
+        self.deliver(self.attacker, to, datagram);
+    }
+
+    fn deliver(&mut self, from: SocketAddr, to: usize, datagram: &[u8]) {
+        self.stranger_credit += if from == STRANGER { datagram.len() } else { 0 };
         let (node, roster) = (&mut self.nodes[to], &self.roster);
         let admit = |key: &_| roster.iter().find(|contact| contact.link_key == *key).copied();
-        let (now, from) = (self.now + node.clock_offset, ([192, 0, 2, 1], 9).into());
+        let now = self.now + node.clock_offset;
         let mut datagram = datagram.to_vec();
         if let Some(incoming) = node.endpoint.handle_datagram(now, from, &mut datagram, admit)
             && incoming.class == Class::Bulk
         {
-            assert_eq!(incoming.payload, PAYLOAD);
+            assert_eq!(*incoming.payload, PAYLOAD);
             node.received.push(incoming.number);
         }
         self.flush(to);
@@ -195,13 +239,13 @@ impl Net {
             self.now = at;
             match step {
                 Step::Wake => self.act(node, Endpoint::handle_timeout),
-                Step::ReachDownlink(datagram) => {
+                Step::ReachDownlink(from, datagram) => {
                     match self.nodes[node].down.pass(at, datagram.len()) {
-                        Some(at) => self.schedule(at, node, Step::Deliver(datagram)),
+                        Some(at) => self.schedule(at, node, Step::Deliver(from, datagram)),
                         None => self.overflows += 1,
                     }
                 }
-                Step::Deliver(datagram) => self.inject(node, &datagram),
+                Step::Deliver(from, datagram) => self.deliver(from, node, &datagram),
             }
         }
         self.now = end;
@@ -229,8 +273,7 @@ impl Net {
         }
         let mut datagram = Vec::new();
         while let Some(to) = self.nodes[from].endpoint.poll_transmit(now, &mut datagram) {
-            assert!(to.ip().is_loopback(), "sent to an address that is not in the roster");
-            self.transmit(from, to.port().into(), std::mem::take(&mut datagram));
+            self.transmit(from, to, std::mem::take(&mut datagram));
         }
         let node = &mut self.nodes[from];
         let wake = self.now.max(node.endpoint.poll_timeout() - node.clock_offset);
@@ -239,16 +282,30 @@ impl Net {
         }
     }
 
-    fn transmit(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
+    fn transmit(&mut self, from: usize, to: SocketAddr, bytes: Vec<u8>) {
+        if to == STRANGER {
+            let credit = self.stranger_credit.checked_sub(bytes.len());
+            self.stranger_credit = credit.expect("no amplification");
+        }
+        let fits = bytes.len() + ip_overhead(to) <= self.nodes[from].mtu;
+        let source = self.nodes[from].addresses[0];
+        let to = self
+            .nodes
+            .iter()
+            .position(|node| node.addresses.contains(&to) && node.deaf_at != Some(to))
+            .unwrap_or(NOBODY);
         if let Some(tap) = &mut self.tap {
             tap.push(Overheard { from, to, bytes: bytes.clone() });
+        }
+        if to == NOBODY || !fits {
+            return;
         }
         let Some(left) = self.nodes[from].up.pass(self.now, bytes.len()) else {
             return self.overflows += 1;
         };
         if !self.rng.random_bool(self.nodes[from].loss) {
             let at = left + self.one_way + self.jitter.mul_f64(self.rng.random());
-            self.schedule(at, to, Step::ReachDownlink(bytes));
+            self.schedule(at, to, Step::ReachDownlink(source, bytes));
         }
     }
 

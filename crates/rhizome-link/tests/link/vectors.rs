@@ -2,7 +2,7 @@
 
 use rhizome_link::{Class, Endpoint, Time, link_key};
 
-use crate::net::{config, contact, id, ms};
+use crate::net::{address, config, contact, id, ms};
 
 const DOCUMENT: &str = include_str!("../../../../docs/protocol-link.md");
 
@@ -26,7 +26,7 @@ impl Exchange {
         self.now += ms(10);
         let sender = contact(from);
         self.nodes[1 - from]
-            .handle_datagram(self.now, sender.address, &mut datagram, |_| Some(sender));
+            .handle_datagram(self.now, address(from), &mut datagram, |_| Some(sender));
     }
 
     fn print(&mut self, name: &str, bytes: &[u8]) {

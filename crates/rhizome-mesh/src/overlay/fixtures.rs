@@ -1,5 +1,6 @@
 //! What the unit tests of the overlay's parts share.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +27,8 @@ pub fn rng() -> StdRng {
 /// The pool of relay 1, in a roster whose member 0 produces.
 pub fn pool(members: u8) -> Pool {
     let member = |i| {
-        let (identity, address) = (Identity::from_secret([i; 32]), ([10, 0, 1, i], 7000).into());
+        let (identity, address) =
+            (Identity::from_secret([i; 32]), SocketAddr::from(([10, 0, 1, i], 7000)));
         match i {
             0 => Member::producer(&identity, address, 1500).expect("a usual MTU"),
             _ => Member::relay(&identity, address),

@@ -9,10 +9,11 @@
 //!
 //! Invariant: both ends of a pair compute the same answers from the roster alone.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rhizome_link::{Budget, Contact, PeerId, Time};
+use rhizome_link::{Addresses, Budget, Contact, PeerId, Time};
 
 use crate::roster::Roster;
 
@@ -78,7 +79,7 @@ pub(super) struct Eligible {
     pub peer: PeerId,
     pub we_may_draw: bool,
     pub may_draw_us: bool,
-    /// On our own IP address, and so likely to fail when we do.
+    /// On our own host, and so likely to fail when we do.
     pub same_host: bool,
     /// False for the members that a producer links with only if it must.
     preferred: bool,
@@ -114,31 +115,37 @@ pub(super) struct Pool {
     me: PeerId,
     /// Sorted by peer.
     members: Vec<(Eligible, History)>,
+    /// The addresses of the members whose names have been looked up.
+    resolved: BTreeMap<PeerId, Addresses>,
 }
 
 impl Pool {
     pub fn new(roster: Arc<Roster>, me: PeerId) -> Pool {
         let own = roster.member(me);
+        let own_host = own.address.host();
         let describe = |peer| Eligible {
             peer,
             we_may_draw: may_draw(&roster, me, peer),
             may_draw_us: may_draw(&roster, peer, me),
-            same_host: roster.member(peer).address.ip() == own.address.ip(),
+            same_host: roster.member(peer).address.host() == own_host,
             preferred: !own.producer || is_within(PRODUCER_POOL_SIZE, &roster, me, peer),
         };
         let peers = roster.ids().filter(|&peer| eligible(&roster, me, peer));
         let members = peers.map(|peer| (describe(peer), History::default())).collect();
-        Pool { members, roster, me }
+        Pool { members, roster, me, resolved: BTreeMap::new() }
     }
 
     /// Changes to a roster in which keys have kept their ids. Returns the peers that are no longer
     /// eligible, or whose address or link key has changed.
     pub fn set_roster(&mut self, roster: Arc<Roster>) -> Vec<PeerId> {
         let old = std::mem::replace(self, Pool::new(roster, self.me));
+        self.resolved = old.resolved;
+        self.resolved
+            .retain(|&peer, _| old.roster.member(peer).address == self.roster.member(peer).address);
         let mut gone = Vec::new();
         for (Eligible { peer, .. }, mut history) in old.members {
             let (before, after) = (old.roster.member(peer), self.roster.member(peer));
-            let moved = (before.address, before.link_key) != (after.address, after.link_key);
+            let moved = (&before.address, before.link_key) != (&after.address, after.link_key);
             if moved {
                 history.avoided_until = Time::ZERO;
             }
@@ -163,7 +170,14 @@ impl Pool {
 
     pub fn contact(&self, peer: PeerId) -> Contact {
         let member = self.roster.member(peer);
-        Contact { peer, address: member.address, link_key: member.link_key }
+        let addresses = self.resolved.get(&peer).copied().unwrap_or(member.address.literal());
+        Contact { peer, addresses, link_key: member.link_key }
+    }
+
+    pub fn set_addresses(&mut self, peer: PeerId, addresses: Addresses) {
+        if self.resolved.insert(peer, addresses) != Some(addresses) {
+            self.avoid(peer, Time::ZERO);
+        }
     }
 
     /// The owner of this link key, if we answer it at all. Probes between a producer and any

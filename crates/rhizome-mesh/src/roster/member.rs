@@ -6,7 +6,7 @@ use ed25519_dalek::VerifyingKey;
 use rhizome_codec::{Generators, POINT_BYTES, Trapdoor};
 use serde::Deserialize;
 
-use super::{RosterError, width_at};
+use super::{MemberAddress, RosterError, width_at};
 use crate::identity::Identity;
 
 /// One validator.
@@ -14,7 +14,7 @@ use crate::identity::Identity;
 #[serde(deny_unknown_fields)]
 pub struct Member {
     /// Where the others reach it.
-    pub address: SocketAddr,
+    pub address: MemberAddress,
     /// Its Ed25519 key, which names it.
     #[serde(with = "hex")]
     pub key: [u8; 32],
@@ -52,7 +52,7 @@ pub enum MemberFault {
     Key,
     /// The generators were made for a smaller MTU, or are missing.
     #[error(
-        "a producer needs {needed} generators at this MTU, not {found}; see `rhizome keygen --producer --mtu`"
+        "a producer needs {needed} generators at this MTU, not {found}; see `rhizome keygen --existing FILE --producer --mtu`"
     )]
     TooFewGenerators {
         /// How many the entry has.
@@ -70,9 +70,9 @@ pub enum MemberFault {
 
 impl Member {
     /// The entry of a node that only relays.
-    pub fn relay(identity: &Identity, address: SocketAddr) -> Self {
+    pub fn relay(identity: &Identity, address: impl Into<MemberAddress>) -> Self {
         Self {
-            address,
+            address: address.into(),
             key: identity.key(),
             link_key: identity.link_key(),
             producer: false,
@@ -85,7 +85,7 @@ impl Member {
     /// The entry of a producer, for networks whose MTU is at most `mtu`.
     pub fn producer(
         identity: &Identity,
-        address: SocketAddr,
+        address: impl Into<MemberAddress>,
         mtu: usize,
     ) -> Result<Self, RosterError> {
         let trapdoor = Trapdoor::from_seed(&identity.trapdoor_seed(), width_at(mtu)?);
@@ -123,9 +123,10 @@ impl Member {
 
     /// Cuts the generators to `width`. Those for a wider piece start with those for a narrower one.
     pub(super) fn fit(&mut self, width: usize) -> Result<(), MemberFault> {
-        let ip = self.address.ip();
-        if ip.is_unspecified() || ip.is_multicast() || self.address.port() == 0 {
-            return Err(MemberFault::Address(self.address));
+        for address in self.address.literal().iter() {
+            if address.ip().is_unspecified() || address.ip().is_multicast() || address.port() == 0 {
+                return Err(MemberFault::Address(address));
+            }
         }
         if self.has_term() && !self.is_in_office(self.first_height.unwrap_or(1)) {
             return Err(MemberFault::Term);

@@ -1,5 +1,6 @@
 //! Who is in the network, where they are and who may produce which height.
 
+mod address;
 mod member;
 mod schedule;
 mod succession;
@@ -14,6 +15,7 @@ use toml::Spanned;
 use self::schedule::OwnSchedule;
 pub(crate) use self::schedule::capacity;
 pub use self::{
+    address::{AddressError, MemberAddress, Place},
     member::{Member, MemberFault},
     schedule::{Owner, Rotation, Schedule, Seat},
     succession::SuccessionError,
@@ -133,7 +135,13 @@ impl Roster {
                 .fit(width)
                 .and_then(|()| claim(&mut by_key, member.key, id, "key"))
                 .and_then(|()| claim(&mut by_link_key, member.link_key, id, "link_key"))
-                .and_then(|()| claim(&mut by_address, member.address, id, "address"))
+                .and_then(|()| {
+                    member
+                        .address
+                        .places()
+                        .iter()
+                        .try_for_each(|place| claim(&mut by_address, place.clone(), id, "address"))
+                })
                 .map_err(|fault| RosterError::Member { index, line: None, fault })?;
             if member.producer {
                 producers.push(id);

@@ -13,7 +13,9 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use rhizome_link::{BULK_OVERHEAD, Budget, CONTROL_OVERHEAD, Class, Pacer, PeerId, Time};
+use rhizome_link::{
+    BULK_OVERHEAD, Budget, CONTROL_OVERHEAD, Class, Pacer, PeerId, Time, ip_overhead,
+};
 
 use self::queue::Queue;
 pub(crate) use self::queue::{Priority, Queued};
@@ -46,7 +48,7 @@ pub struct Outgoing {
 
 impl Outgoing {
     /// The length of each frame once it is sealed.
-    pub(crate) fn segment_size(&self) -> usize {
+    fn segment_size(&self) -> usize {
         self.frame_len + if self.class == Class::Bulk { BULK_OVERHEAD } else { CONTROL_OVERHEAD }
     }
 
@@ -65,11 +67,6 @@ pub struct Transmit {
     pub segment_size: usize,
     /// How much longer each would be with [`Ristretto`](crate::Ristretto).
     pub omitted: usize,
-}
-
-/// The bytes of the IP and UDP headers.
-pub(crate) fn ip_overhead(to: SocketAddr) -> usize {
-    if to.is_ipv4() { 28 } else { 48 }
 }
 
 struct Link {

@@ -74,14 +74,14 @@ fn a_node_decodes_a_block_only_from_relays_that_never_held_full_rank() {
             else {
                 continue;
             };
-            if let (Ok(Frame::Piece(head, _)), true) = (Frame::parse(payload), to != SINK) {
+            if let (Ok(Frame::Piece(head, _)), true) = (Frame::parse(&payload), to != SINK) {
                 let had = rations.entry((to, head.generation)).or_default();
                 if from != PRODUCER || *had == RATION {
                     continue;
                 }
                 *had += 1;
             }
-            meshes[to].handle_payload(now, peer, number, payload);
+            meshes[to].handle_payload(now, peer, number, &payload);
         }
     }
 

@@ -103,11 +103,11 @@ impl Net {
         let Some((peer, number, payload)) = mesh.open(self.now, address(from), datagram) else {
             return;
         };
-        match Frame::parse(payload) {
+        match Frame::parse(&payload) {
             Ok(
                 Frame::Piece(PieceHead { generation, .. }, _) | Frame::Manifest { generation, .. },
             ) if to == RELAY && usize::from(generation) % STRIPES < self.dead_lanes => {}
-            _ => mesh.handle_payload(self.now, peer, number, payload),
+            _ => mesh.handle_payload(self.now, peer, number, &payload),
         }
     }
 

@@ -116,7 +116,7 @@ fn the_same_seed_gives_the_same_run() {
 #[test]
 fn payloads_pass_except_those_reserved_for_the_overlay() {
     let mut world = World::formed(2, 0.0, 1);
-    let from = world.contact(0).address;
+    let from = world.contact(0).addresses.iter().next().unwrap();
     for (payload, passes) in [(&[0x10, 1][..], true), (&[0x0f, 1], false), (&[], false)] {
         let mut datagram = Vec::new();
         world.act(0, |overlay, now| {
@@ -124,7 +124,10 @@ fn payloads_pass_except_those_reserved_for_the_overlay() {
         });
         world.act(1, |overlay, now| {
             let got = overlay.handle_datagram(now, from, &mut datagram);
-            assert_eq!(got.map(|it| (it.peer, it.payload)), passes.then_some((id(0), payload)));
+            assert_eq!(
+                got.map(|it| (it.peer, it.payload)),
+                passes.then_some((id(0), payload.into()))
+            );
         });
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rhizome_link::{Config, Contact, Endpoint, Event, PeerId, Time};
+use rhizome_link::{Config, Contact, Endpoint, Event, Offer, PeerId, Time};
 use rhizome_mesh::overlay::{Beacon, Change, DialReason, MAX_NEIGHBOURS, Overlay, OverlayTuning};
 use rhizome_mesh::{Identity, Member, Roster, Schedule};
 
@@ -46,12 +46,15 @@ pub struct Node {
     /// Datagrams pass only between nodes on the same side.
     pub side: u8,
     /// While paused, what waits in its socket.
-    backlog: Option<Vec<Vec<u8>>>,
+    backlog: Option<Vec<(usize, Vec<u8>)>>,
     wake: Time,
     /// As told by `poll_change`.
     pub joined: BTreeSet<usize>,
     pub departures: usize,
 }
+
+/// When, to whom, what and from whom. An empty datagram is a wake-up.
+type Arrival = (Time, usize, Vec<u8>, usize);
 
 pub struct World {
     pub now: Time,
@@ -61,7 +64,7 @@ pub struct World {
     pub datagrams: u64,
     loss: f64,
     /// An empty datagram is a wake-up.
-    queue: BinaryHeap<Reverse<(Time, usize, Vec<u8>)>>,
+    queue: BinaryHeap<Reverse<Arrival>>,
     rng: StdRng,
 }
 
@@ -99,7 +102,8 @@ impl World {
             })
             .collect();
         let member = |(i, node): (usize, &Node)| {
-            let address = (Ipv4Addr::from(0x0a00_0001 + host(i)), BASE_PORT + i as u16).into();
+            let address =
+                SocketAddr::from((Ipv4Addr::from(0x0a00_0001 + host(i)), BASE_PORT + i as u16));
             if i == 0 {
                 Member::producer(&node.identity, address, 1500).expect("a usual MTU")
             } else {
@@ -136,6 +140,8 @@ impl World {
             link_secret: self.nodes[node].identity.link_secret(),
             network_id: self.roster.network_id(),
             uplink_bits_per_s: UPLINK,
+            mtu: 1500,
+            offer: Offer::CURRENT,
             max_links: self.nodes.len(),
             seed: self.rng.random(),
         };
@@ -157,10 +163,10 @@ impl World {
     }
 
     pub fn resume(&mut self, node: usize) {
-        for datagram in self.nodes[node].backlog.take().unwrap_or_default() {
-            self.deliver(node, datagram);
+        for (from, datagram) in self.nodes[node].backlog.take().unwrap_or_default() {
+            self.deliver(from, node, datagram);
         }
-        self.deliver(node, Vec::new());
+        self.deliver(node, node, Vec::new());
     }
 
     /// The nodes that are running honestly.
@@ -205,10 +211,10 @@ impl World {
     pub fn run(&mut self, duration: Duration) {
         let end = self.now + duration;
         while self.queue.peek().is_some_and(|Reverse((at, ..))| *at <= end) {
-            let Some(Reverse((at, node, datagram))) = self.queue.pop() else { break };
+            let Some(Reverse((at, node, datagram, from))) = self.queue.pop() else { break };
             self.now = at;
             if !datagram.is_empty() || at == self.nodes[node].wake {
-                self.deliver(node, datagram);
+                self.deliver(from, node, datagram);
             }
         }
         self.now = end;
@@ -225,11 +231,11 @@ impl World {
         self.now - start
     }
 
-    fn deliver(&mut self, to: usize, mut datagram: Vec<u8>) {
+    fn deliver(&mut self, sender: usize, to: usize, mut datagram: Vec<u8>) {
         let (now, node, roster) = (self.now, &mut self.nodes[to], &self.roster);
-        let from = SocketAddr::from(([192, 0, 2, 1], 1));
+        let from = roster.member(PeerId(sender as u32)).address.single().expect("an IP address");
         match (&mut node.backlog, &mut node.program, datagram.is_empty()) {
-            (Some(backlog), ..) => return backlog.push(datagram),
+            (Some(backlog), ..) => return backlog.push((sender, datagram)),
             (_, Program::Stopped, _) => return,
             (_, Program::Honest(overlay), true) => overlay.handle_timeout(now),
             (_, Program::Honest(overlay), false) => {
@@ -257,7 +263,7 @@ impl World {
             self.datagrams += 1;
             if self.nodes[from].side == self.nodes[to].side && !self.rng.random_bool(self.loss) {
                 let delay = Duration::from_secs_f64(self.rtt_ms(from, to) / 2000.0);
-                self.queue.push(Reverse((self.now + delay, to, datagram)));
+                self.queue.push(Reverse((self.now + delay, to, datagram, from)));
             }
         }
         let node = &mut self.nodes[from];
@@ -268,7 +274,7 @@ impl World {
         };
         if wake != node.wake || wake <= self.now {
             node.wake = wake.max(self.now);
-            self.queue.push(Reverse((node.wake, from, Vec::new())));
+            self.queue.push(Reverse((node.wake, from, Vec::new(), from)));
         }
     }
 }
@@ -307,5 +313,5 @@ pub fn id(node: usize) -> PeerId {
 
 fn contact(roster: &Roster, peer: PeerId) -> Contact {
     let member = roster.member(peer);
-    Contact { peer, address: member.address, link_key: member.link_key }
+    Contact { peer, addresses: member.address.literal(), link_key: member.link_key }
 }

@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 
 use super::confirming::{Confirming, Verdict};
 use super::mailbox::Mailbox;
+use super::resolver::Resolver;
 use super::socket::Socket;
 use super::{Message, Read, Shared};
 use crate::sans_io::{Dispatcher, Host, Outcome, Priority, Request, Vitals};
@@ -24,6 +25,7 @@ pub struct Driver {
     pub key: [u8; 32],
     pub mesh: Mesh<Ristretto>,
     pub socket: Socket,
+    pub resolver: Resolver,
     pub started: Instant,
     /// Why the last roster was refused, if it was.
     pub roster_error: Option<String>,
@@ -35,11 +37,23 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(shared: Arc<Shared>, key: [u8; 32], mesh: Mesh<Ristretto>, socket: Socket) -> Self {
+        let packets = shared.packets.clone();
+        let mut resolver = Resolver::new(move |peer, entry, addresses| {
+            packets.send(Message::Ask(Box::new(move |driver| {
+                // The roster may have changed while this message waited.
+                if driver.mesh.roster().member(peer).address == entry {
+                    driver.mesh.set_addresses(peer, addresses);
+                }
+            })));
+        });
+        resolver.set_roster(mesh.roster());
+        socket.warn_of_unreachable(mesh.roster());
         Self {
             shared,
             key,
             mesh,
             socket,
+            resolver,
             started: Instant::now(),
             roster_error: None,
             dispatcher: Dispatcher::default(),

@@ -20,6 +20,7 @@ mod mailbox;
 mod notes;
 mod queue;
 mod reader;
+mod resolver;
 mod socket;
 mod writer;
 
@@ -42,7 +43,7 @@ use self::notes::Notes;
 use self::queue::Queue;
 pub use self::reader::Read;
 use self::socket::Socket;
-pub use self::socket::{SmallBuffers, SocketCounters, kernel_drops};
+pub use self::socket::{SmallBuffers, SocketCounters, UnreachableMembers, kernel_drops};
 use self::writer::{Writer, Writes};
 use crate::sans_io::{Publish, Repeat};
 use crate::store::{Directory, Disk, Label, RECORDS_KEPT, Store};

@@ -125,7 +125,8 @@ mod tests {
     async fn what_the_mesh_reports_while_the_disk_hangs_is_recorded_once_it_answers() {
         let dir = tempfile::tempdir().unwrap();
         let address = ([127, 123, rand::random(), 1], rand::random_range(20_000..30_000));
-        let files = Layout::new([address.into()], 1).write(dir.path()).unwrap();
+        let files =
+            Layout::new([std::net::SocketAddr::from(address)], 1).write(dir.path()).unwrap();
         let node = Node::start(Config::load(&files[0].config).unwrap()).unwrap();
         let shared = &node.0.shared;
         let report = |note| shared.notes.push(note);

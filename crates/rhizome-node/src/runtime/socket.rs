@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::io::{self, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
-use rustix::net::sockopt;
+use rhizome_mesh::{Place, Roster};
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
 use tracing::warn;
 
 /// A tenth of a second at 300 Mbit/s, so that losing the CPU for a while loses no packets.
@@ -17,6 +19,7 @@ const RECEIVE_SLOT: usize = 1 << 16;
 
 pub struct Socket {
     socket: UdpSocket,
+    address: SocketAddr,
     state: UdpSocketState,
     slots: Vec<u8>,
     pub counters: SocketCounters,
@@ -60,6 +63,44 @@ impl SmallBuffers {
     }
 }
 
+/// Some members have only addresses of an IP version that the node does not listen on.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error(
+    "{members} of the members cannot be reached from {listen}, which is of the other IP version; give this host both, and start with `listen = \"[::]:{}\"`",
+    listen.port()
+)]
+pub struct UnreachableMembers {
+    members: usize,
+    listen: SocketAddr,
+}
+
+impl UnreachableMembers {
+    /// Counts them. A host name is presumed to be within reach.
+    pub fn find(listen: SocketAddr, roster: &Roster) -> Option<Self> {
+        let is_beyond = |place: &Place| matches!(*place, Place::Ip(to) if !reaches(listen, to));
+        let unreachable = |&id: &_| roster.member(id).address.places().iter().all(is_beyond);
+        let members = roster.ids().filter(unreachable).count();
+        (members > 0).then_some(Self { members, listen })
+    }
+}
+
+fn reaches(listen: SocketAddr, to: SocketAddr) -> bool {
+    listen.is_ipv4() == to.is_ipv4() || listen.ip() == Ipv6Addr::UNSPECIFIED
+}
+
+/// Binds `[::]` for both IP versions whatever the system's default is, or `0.0.0.0` on a host
+/// without IPv6.
+fn bind_everywhere(port: u16) -> io::Result<UdpSocket> {
+    let (family, flags) = (AddressFamily::INET6, SocketFlags::CLOEXEC);
+    let socket = match rustix::net::socket_with(family, SocketType::DGRAM, flags, None) {
+        Err(Errno::AFNOSUPPORT) => return UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)),
+        socket => socket?,
+    };
+    sockopt::set_ipv6_v6only(&socket, false)?;
+    rustix::net::bind(&socket, &SocketAddr::from((Ipv6Addr::UNSPECIFIED, port)))?;
+    Ok(socket.into())
+}
+
 /// How many datagrams found the buffer of the socket with this inode full, on Linux. It reads a
 /// table of all the host's sockets, which is no work for the packet thread.
 pub fn kernel_drops(inode: u64) -> Option<u64> {
@@ -73,17 +114,27 @@ pub fn kernel_drops(inode: u64) -> Option<u64> {
 
 impl Socket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address)?;
+        let socket = match address.ip() == Ipv6Addr::UNSPECIFIED {
+            true => bind_everywhere(address.port())?,
+            false => UdpSocket::bind(address)?,
+        };
         let state = UdpSocketState::new((&socket).into())?;
         if let Some(small) = SmallBuffers::enlarge(&socket) {
             warn!("{small}");
         }
         Ok(Self {
+            address: socket.local_addr()?,
             socket,
             state,
             slots: vec![0; BATCH_SIZE * RECEIVE_SLOT],
             counters: SocketCounters::default(),
         })
+    }
+
+    pub fn warn_of_unreachable(&self, roster: &Roster) {
+        if let Some(unreachable) = UnreachableMembers::find(self.address, roster) {
+            warn!("{unreachable}");
+        }
     }
 
     pub fn inode(&self) -> Option<u64> {
@@ -111,6 +162,10 @@ impl Socket {
 
     /// Sends a run of equal datagrams. What the kernel refuses is lost, like any other packet.
     pub fn send(&mut self, destination: SocketAddr, datagrams: &[u8], segment_size: usize) {
+        // Peers are tried at all their addresses, so this is no fault.
+        if !reaches(self.address, destination) {
+            return;
+        }
         let segments = self.state.max_gso_segments().min(MAX_RUN_BYTES / segment_size).max(1);
         for contents in datagrams.chunks(segments * segment_size) {
             let transmit = Transmit {
@@ -123,6 +178,8 @@ impl Socket {
             let count = contents.len().div_ceil(segment_size) as u64;
             match self.state.try_send((&self.socket).into(), &transmit) {
                 Ok(()) => self.counters.datagrams_sent += count,
+                // Too large for the interface. The link finds that out as for any narrow path.
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::MSGSIZE) => {}
                 Err(error) => {
                     let before = self.counters.datagrams_refused;
                     self.counters.datagrams_refused += count;

@@ -182,7 +182,9 @@ mod tests {
     #[test]
     fn a_second_caller_for_a_height_is_answered_only_once_the_first_block_is_durable() {
         let dir = tempfile::tempdir().unwrap();
-        let files = Layout::new([([127, 0, 0, 1], 7000).into()], 1).write(dir.path()).unwrap();
+        let files = Layout::new([std::net::SocketAddr::from(([127, 0, 0, 1], 7000))], 1)
+            .write(dir.path())
+            .unwrap();
         let config = Config::load(&files[0].config).unwrap().for_mesh();
         let mesh = Mesh::new(Time::ZERO, config, Recovered::default(), [1; 32]).unwrap();
         let now = Time::ZERO + Duration::from_secs(30);

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::process::ExitCode;
 
-use rhizome_node::{Config, Settings, SmallBuffers};
+use rhizome_node::{Config, Settings, SmallBuffers, UnreachableMembers};
 
 use crate::options::Options;
 use crate::output::{stderr, stdout};
@@ -67,6 +67,8 @@ pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<Exit
 
 fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Result<Vec<String>> {
     let mut warnings = Vec::from_iter(SmallBuffers::probe()?.map(|small| small.to_string()));
+    warnings
+        .extend(UnreachableMembers::find(config.listen, &config.roster).map(|it| it.to_string()));
     for secret in [&files.key].into_iter().chain(&files.api_token_file) {
         if fs::metadata(secret)?.permissions().mode() & 0o007 != 0 {
             warnings.push(format!("any user can read {0}; run `chmod o= {0}`", secret.display()));

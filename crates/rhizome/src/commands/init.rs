@@ -2,12 +2,11 @@
 
 use std::fs;
 use std::io::Write;
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use rhizome_mesh::{Roster, Schedule};
+use rhizome_mesh::{MemberAddress, Roster, Schedule};
 use rhizome_node::Layout;
 
 use crate::output::stdout;
@@ -18,7 +17,7 @@ pub struct Args {
     /// Where to write `roster.toml` and `node-I/`.
     #[arg(long)]
     dir: PathBuf,
-    /// A file with one `host:port` line for each node.
+    /// A file with one `host:port` line for each node. A line may have several, with commas.
     #[arg(long, value_name = "FILE")]
     addresses: PathBuf,
     /// How many nodes, from the first, may produce blocks.
@@ -30,7 +29,7 @@ pub struct Args {
     /// The network's name [default: a random one].
     #[arg(long, value_name = "NAME")]
     network: Option<String>,
-    /// The largest IP packet that every path between the nodes carries.
+    /// The largest IP packet that the nodes send. Narrower paths carry fragments.
     #[arg(long, default_value_t = Roster::DEFAULT_MTU)]
     mtu: usize,
     /// The largest block.
@@ -65,16 +64,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Host names are looked up now, because a roster holds only IP addresses.
-fn read_addresses(path: &Path) -> anyhow::Result<Vec<SocketAddr>> {
+fn read_addresses(path: &Path) -> anyhow::Result<Vec<MemberAddress>> {
     let text =
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let resolve = |(line, number): (&str, usize)| {
-        let found = line.to_socket_addrs().ok().and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
-        found.with_context(|| {
-            format!("{}, line {number}: `{line}` is not a known host and a port", path.display())
-        })
+    let parse = |(line, number): (&str, usize)| {
+        line.parse().with_context(|| format!("{}, line {number}", path.display()))
     };
     let lines = text.lines().map(str::trim).zip(1..);
-    lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#')).map(resolve).collect()
+    lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#')).map(parse).collect()
 }

@@ -1,11 +1,12 @@
 //! `rhizome keygen`
 
+use std::fs;
 use std::io::Write;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use rhizome_mesh::{Identity, Member, Roster};
+use anyhow::Context;
+use rhizome_mesh::{Identity, Member, MemberAddress, Roster};
 
 use crate::output::stdout;
 
@@ -13,26 +14,37 @@ use crate::output::stdout;
 #[derive(clap::Args)]
 pub struct Args {
     /// The key file to write. An existing file is never overwritten.
-    #[arg(long, value_name = "FILE")]
-    out: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "existing")]
+    out: Option<PathBuf>,
+    /// Make no key, and print the entry for this key file.
+    #[arg(long, value_name = "FILE", conflicts_with = "out")]
+    existing: Option<PathBuf>,
     /// Make the entry a producer's.
     #[arg(long)]
     producer: bool,
-    /// The address at which the other nodes will reach this one.
+    /// Where the other nodes will reach this one: `host:port`, or up to four with commas.
     #[arg(long, default_value = "127.0.0.1:7400")]
-    address: SocketAddr,
+    address: MemberAddress,
     /// The largest MTU that a producer's entry will serve.
     #[arg(long, default_value_t = Roster::DEFAULT_MTU)]
     mtu: usize,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let identity = Identity::from_secret(rand::random());
+    let identity = match &args.existing {
+        Some(path) => {
+            let read = || anyhow::Ok(Identity::parse(&fs::read_to_string(path)?)?);
+            read().with_context(|| format!("cannot read {}", path.display()))?
+        }
+        None => Identity::from_secret(rand::random()),
+    };
     let member = match args.producer {
         true => Member::producer(&identity, args.address, args.mtu)?,
         false => Member::relay(&identity, args.address),
     };
-    rhizome_node::write_key_file(&args.out, &identity)?;
-    write!(stdout(), "{}", member.to_toml())?;
+    if let Some(path) = &args.out {
+        rhizome_node::write_key_file(path, &identity)?;
+    }
+    stdout().write_all(member.to_toml().as_bytes())?;
     Ok(ExitCode::SUCCESS)
 }

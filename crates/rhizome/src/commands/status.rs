@@ -34,17 +34,25 @@ struct Health {
     status: Status,
     peers: Peers,
     problems: Vec<String>,
+    /// What has a cost, but is no fault.
+    notes: Vec<String>,
 }
 
 pub fn run(Args { json, client }: Args) -> anyhow::Result<ExitCode> {
     let (status, peers) = (client.status()?, client.peers()?);
     let problems = [own_problems(&status), blame(&peers.neighbours)].concat();
+    let notes = narrow_paths(&peers.neighbours);
     let verdict = if status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     let out = &mut stdout();
     if json {
-        writeln!(out, "{}", serde_json::to_string_pretty(&Health { status, peers, problems })?)?;
+        writeln!(
+            out,
+            "{}",
+            serde_json::to_string_pretty(&Health { status, peers, problems, notes })?
+        )?;
     } else {
         print_status(out, &status, &problems)?;
+        notes.iter().try_for_each(|note| writeln!(out, "note     {note}"))?;
         print_peers(out, &peers)?;
     }
     Ok(verdict)
@@ -103,6 +111,29 @@ fn blame(neighbours: &[PeerStatus]) -> Vec<String> {
         })
     };
     neighbours.into_iter().filter_map(fault).collect()
+}
+
+/// The links on which more than a few packets travel in fragments.
+fn narrow_paths(neighbours: &[PeerStatus]) -> Vec<String> {
+    const COST: &str = "an MTU too small for a piece; fragments cost bytes and raise the loss";
+    let is_narrow = |peer: &&PeerStatus| {
+        let fragmented_bytes = (peer.fragmented_in + peer.fragmented_out) * peer.mtu as u64;
+        fragmented_bytes * 20 > peer.bytes_in + peer.bytes_out
+    };
+    let narrow: Vec<_> = neighbours.iter().filter(is_narrow).collect();
+    let outward = narrow.iter().filter(|peer| peer.fragmented_out > 0).map(|peer| peer.mtu).min();
+    if narrow.len() > 1 && narrow.len() * 2 > neighbours.len() {
+        let size = outward.map_or("inward".into(), |mtu| format!("{mtu} bytes"));
+        let (narrow, all) = (narrow.len(), neighbours.len());
+        return vec![format!(
+            "this host's own line ({size}, on {narrow} of {all} links) probably has {COST}"
+        )];
+    }
+    let describe = |peer: &&PeerStatus| match peer.fragmented_out {
+        0 => format!("the path from {} has {COST}", peer.address),
+        _ => format!("the path to {} ({} bytes) has {COST}", peer.address, peer.mtu),
+    };
+    narrow.iter().map(describe).collect()
 }
 
 fn print_status(out: &mut impl Write, status: &Status, problems: &[String]) -> io::Result<()> {
@@ -168,7 +199,8 @@ fn print_peers(out: &mut impl Write, peers: &Peers) -> io::Result<()> {
         )?;
     }
     for CutOffPeer { key, address, reason, bad_pieces } in &peers.cut_off {
-        let place = address.map_or(", which has left the roster".into(), |it| format!(" at {it}"));
+        let place =
+            address.as_ref().map_or(", which has left the roster".into(), |it| format!(" at {it}"));
         writeln!(out, "\ncut off  {}{place}", hex::encode(key))?;
         writeln!(out, "         after {bad_pieces} bad pieces: {reason}")?;
     }
@@ -179,9 +211,12 @@ fn print_peers(out: &mut impl Write, peers: &Peers) -> io::Result<()> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn loss_is_blamed_on_one_link_unless_most_links_have_it() {
-        let peer = |host, loss_in| PeerStatus {
+    fn peer(host: u8, loss_in: f32) -> PeerStatus {
+        PeerStatus {
+            protocol: 4,
+            mtu: 1500,
+            fragmented_in: 0,
+            fragmented_out: 0,
             key: String::new(),
             address: ([10, 0, 0, host], 7400).into(),
             rtt_ms: 20.0,
@@ -192,7 +227,25 @@ mod tests {
             trust: 1.0,
             stripes_in: 0,
             stripes_out: 0,
+        }
+    }
+
+    #[test]
+    fn fragments_are_put_down_to_one_path_unless_most_links_have_them() {
+        let link = |host, fragmented_out| PeerStatus {
+            mtu: 1400,
+            fragmented_out,
+            bytes_out: 1_400_000,
+            ..peer(host, 0.0)
         };
+        let one = narrow_paths(&[link(1, 1000), link(2, 10), link(3, 0)]);
+        assert!(one.len() == 1 && one[0].starts_with("the path to 10.0.0.1:7400 (1400 bytes)"));
+        let most = narrow_paths(&[link(1, 1000), link(2, 1000), link(3, 0)]);
+        assert!(most.len() == 1 && most[0].starts_with("this host's own line (1400 bytes"));
+    }
+
+    #[test]
+    fn loss_is_blamed_on_one_link_unless_most_links_have_it() {
         assert_eq!(
             blame(&[peer(1, 0.3), peer(2, 0.6), peer(3, 0.3)]),
             ["the link to 10.0.0.2:7400 loses 60 % of its packets"]

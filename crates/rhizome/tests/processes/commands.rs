@@ -62,7 +62,8 @@ fn init_lays_out_a_network_once() {
     let config = Config::load(dir.path().join("net/node-1/rhizome.toml")).unwrap();
     assert_eq!(
         (config.listen.to_string(), config.api.address.ip().is_loopback()),
-        ("192.0.2.1:7400".into(), true)
+        ("[::]:7400".into(), true),
+        "one member has only IPv6"
     );
     let roster = config.roster;
     assert_eq!(

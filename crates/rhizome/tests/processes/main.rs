@@ -13,4 +13,5 @@ mod membership;
 mod monitoring;
 mod network;
 mod openapi;
+mod paths;
 mod python;

@@ -76,8 +76,8 @@ fn members_join_leave_move_and_change_key_while_blocks_flow() {
         unreachable!()
     };
     let before = roster(Schedule::Any, &members, &[0, 1, 2, 3, 4]);
-    members[3].address = addresses(1).next().unwrap();
-    members[5].address = members[4].address;
+    members[3].address = addresses(1).next().unwrap().into();
+    members[5].address = members[4].address.clone();
     // Every member that stays has another position.
     let after = roster(Schedule::Any, &members, &[6, 5, 3, 1, 0]);
     for node in [&mut *producer, steady, leaver, mover, old_key] {

@@ -28,7 +28,7 @@ pub struct Network {
 
 pub struct Node {
     pub files: LaidOutNode,
-    /// The UDP address.
+    /// The UDP address, or that of the API if the roster has no single one.
     pub address: SocketAddr,
     process: Option<Child>,
 }
@@ -53,8 +53,8 @@ impl Network {
         let dir = tempfile::tempdir().unwrap();
         let files = layout.write(dir.path()).unwrap().into_iter();
         let nodes = files.zip(layout.nodes).map(|(files, plan)| Node {
+            address: plan.address.single().unwrap_or(files.api),
             files,
-            address: plan.address,
             process: None,
         });
         Self { nodes: nodes.collect(), dir }

@@ -28,7 +28,10 @@ fn roster(producers: u8) -> Arc<Roster> {
 }
 
 fn roster_of(producers: impl Iterator<Item = u16>, length: u64) -> Arc<Roster> {
-    let member = |n| Member::producer(&identity(n), ([127, 0, 0, 1], n).into(), 1500).unwrap();
+    let member = |n| {
+        Member::producer(&identity(n), std::net::SocketAddr::from(([127, 0, 0, 1], n)), 1500)
+            .unwrap()
+    };
     let members = producers.map(member).collect();
     Arc::new(Roster::new("test", 1500, 1000, Schedule::Turns { length }, members).unwrap())
 }

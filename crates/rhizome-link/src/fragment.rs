@@ -1,0 +1,88 @@
+//! Packets that are too large for their path are cut into fragments, on that link alone.
+//!
+//! Fragments are sealed one by one, so nobody else can spoil a packet with a false one. They share
+//! the packet's number, so the layer above sees one packet, which is lost if any fragment is.
+//!
+//! All but the last fill the path. The last is then short, and on a lossy link it is sent twice.
+//! `journal/paths.md` compares that with the alternatives.
+
+use std::collections::BTreeMap;
+
+use crate::wire::Part;
+
+/// Two of the longest runs that a sender seals before it sends their last fragments.
+const MAX_PARTIAL_PACKETS: usize = 128;
+
+/// How many copies of a packet's last fragment give the most packets for a byte.
+///
+/// At a loss of `p`, a second copy raises the chance of arrival by the factor `1 + p`, and the cost
+/// by `1 + last / whole`.
+pub(crate) fn copies_of_last(loss: f32, last_bytes: usize, whole_bytes: usize) -> u8 {
+    1 + u8::from(loss * whole_bytes as f32 > last_bytes as f32)
+}
+
+/// Packets of which some fragments have arrived, by number.
+#[derive(Default)]
+pub(crate) struct Reassembly(BTreeMap<u64, Vec<(Part, Vec<u8>)>>);
+
+impl Reassembly {
+    /// Adds an authentic fragment. Returns the packet's plain text if it is now whole.
+    ///
+    /// A packet that grows beyond `max_len` is dropped, and so is the oldest if there are too many.
+    pub fn insert(
+        &mut self,
+        number: u64,
+        part: Part,
+        bytes: &[u8],
+        max_len: usize,
+    ) -> Option<Vec<u8>> {
+        let mut parts = self.0.remove(&number).unwrap_or_default();
+        if parts.iter().all(|(held, _)| held.last == part.last && held.index != part.index) {
+            parts.push((part, bytes.to_vec()));
+        }
+        if parts.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > max_len {
+            return None;
+        }
+        if parts.len() > usize::from(parts[0].0.last) {
+            parts.sort_by_key(|(part, _)| part.index);
+            return parts.into_iter().map(|(_, bytes)| bytes).reduce(|mut whole, bytes| {
+                whole.extend_from_slice(&bytes);
+                whole
+            });
+        }
+        self.0.insert(number, parts);
+        if self.0.len() > MAX_PARTIAL_PACKETS {
+            self.0.pop_first();
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fragments_are_joined_in_order_and_odd_ones_are_ignored() {
+        let mut reassembly = Reassembly::default();
+        let mut insert =
+            |index, last, bytes: &[u8]| reassembly.insert(7, Part { index, last }, bytes, 100);
+        assert_eq!(insert(2, 2, b"c"), None);
+        assert_eq!(insert(2, 2, b"a repeat"), None);
+        assert_eq!(insert(1, 1, b"of another count"), None);
+        assert_eq!(insert(0, 2, b"a"), None);
+        assert_eq!(insert(1, 2, b"b").unwrap(), b"abc");
+    }
+
+    #[test]
+    fn memory_is_bounded() {
+        let mut reassembly = Reassembly::default();
+        for number in 0..1000 {
+            for index in 0..7 {
+                reassembly.insert(number, Part { index, last: 7 }, &[0; 40], 100);
+            }
+        }
+        assert_eq!(reassembly.0.len(), MAX_PARTIAL_PACKETS);
+        assert!(reassembly.0.values().all(|parts| parts.len() <= 2));
+    }
+}

@@ -1,0 +1,46 @@
+//! How the two ends of a link agree on a protocol version and on optional features.
+//!
+//! Each puts its [`Offer`] in its handshake message, and both work out the same [`Protocol`]. The
+//! offers are authenticated with the rest of the handshake, so nobody between the two can lower them.
+
+/// What a node is able to speak.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offer {
+    /// The oldest version of the sealed packets and of the frames in them.
+    pub oldest: u8,
+    /// The newest.
+    pub newest: u8,
+    /// One bit for each optional feature. None is defined yet.
+    pub features: u32,
+}
+
+/// What one link speaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Protocol {
+    /// The newest version that both ends offered.
+    pub version: u8,
+    /// The features that both ends offered.
+    pub features: u32,
+}
+
+impl Offer {
+    /// What this release speaks.
+    pub const CURRENT: Offer = Offer { oldest: 4, newest: 4, features: 0 };
+
+    pub(crate) const LEN: usize = 6;
+
+    pub(crate) fn agree(self, theirs: Offer) -> Option<Protocol> {
+        let version = self.newest.min(theirs.newest);
+        let features = self.features & theirs.features;
+        (version >= self.oldest.max(theirs.oldest)).then_some(Protocol { version, features })
+    }
+
+    pub(crate) fn from_bytes([oldest, newest, features @ ..]: [u8; Offer::LEN]) -> Offer {
+        Offer { oldest, newest, features: u32::from_le_bytes(features) }
+    }
+
+    pub(crate) fn to_bytes(self) -> [u8; Offer::LEN] {
+        let [f0, f1, f2, f3] = self.features.to_le_bytes();
+        [self.oldest, self.newest, f0, f1, f2, f3]
+    }
+}

@@ -1,0 +1,172 @@
+//! The way from this end of a link to the other: the peer's address, and the largest packet that
+//! gets there.
+//!
+//! Both are found by sending packets that are expected to be lost. So path packets have keys and
+//! numbers of their own, and the link's measure of loss never sees them.
+
+mod migration;
+mod mtu;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::Rng;
+
+use self::migration::Migration;
+use self::mtu::MtuDiscovery;
+use crate::cipher::{Opener, Sealer};
+use crate::endpoint::Outbox;
+use crate::noise::Session;
+use crate::replay::ReplayWindow;
+use crate::wire::{Header, Sealed};
+use crate::{Addresses, BULK_OVERHEAD, Budget, Dropped, Time, ip_overhead};
+
+// The first byte of a path packet's plain text. Others are ignored.
+const MTU_PROBE: u8 = 1;
+const MTU_ACK: u8 = 2;
+const CHALLENGE: u8 = 3;
+const ANSWER: u8 = 4;
+
+pub(crate) struct Path {
+    migration: Migration,
+    discovery: MtuDiscovery,
+    /// When the newest packet known to have arrived was sent, as of the last tick.
+    last_echoed: Time,
+    /// Replies are not paced, so the peer must not be able to draw many.
+    replies: Budget,
+    keys: Box<Keys>,
+}
+
+struct Keys {
+    sealer: Sealer,
+    opener: Opener,
+    window: ReplayWindow,
+}
+
+/// What the link knows about the path from its reports.
+pub(crate) struct Health {
+    pub rtt: Duration,
+    /// When the newest packet that the peer has echoed was sent.
+    pub echoed: Time,
+    pub failing: bool,
+}
+
+impl Path {
+    /// A path to `address`, which the handshake has shown to reach the peer.
+    pub fn new(address: SocketAddr, listed: Addresses, mtu: usize, session: &Session) -> Path {
+        let key = |secret: &[u8; 32]| blake3::derive_key("rhizome link 1 path", secret);
+        Path {
+            migration: Migration::new(address, listed),
+            discovery: MtuDiscovery::new(mtu),
+            last_echoed: Time::ZERO,
+            replies: Budget::per_second(200, 32),
+            keys: Box::new(Keys {
+                sealer: Sealer::new(key(&session.send), session.their_index),
+                opener: Opener::new(key(&session.receive)),
+                window: ReplayWindow::default(),
+            }),
+        }
+    }
+
+    #[inline]
+    pub fn address(&self) -> SocketAddr {
+        self.migration.address()
+    }
+
+    /// The largest IP packet that is thought to get through.
+    #[inline]
+    pub fn mtu(&self) -> usize {
+        self.discovery.mtu()
+    }
+
+    /// Whether the MTU may have fallen. Probes are clocked by reports, so those should be frequent.
+    #[inline]
+    pub fn is_suspect(&self) -> bool {
+        self.discovery.is_suspect()
+    }
+
+    /// The network's MTU.
+    #[inline]
+    pub fn largest_mtu(&self) -> usize {
+        self.discovery.ceiling()
+    }
+
+    /// The longest datagram that is thought to get through.
+    #[inline]
+    pub fn max_datagram(&self) -> usize {
+        self.mtu() - ip_overhead(self.address())
+    }
+
+    #[inline]
+    pub fn record_bulk_packet(&mut self) {
+        self.discovery.record_bulk_packet();
+    }
+
+    /// Records where an authentic report came from.
+    #[inline]
+    pub fn record_source(&mut self, from: SocketAddr) {
+        self.migration.record_source(from);
+    }
+
+    /// Sends the probes and challenges that are due.
+    pub fn tick(&mut self, now: Time, health: Health, rng: &mut impl Rng, outbox: &mut Outbox) {
+        for challenge in self.migration.poll_challenges(now, health.failing, rng) {
+            outbox.send(challenge.address, self.seal(CHALLENGE, &challenge.token), 1);
+        }
+        if std::mem::replace(&mut self.last_echoed, health.echoed) < health.echoed {
+            for size in self.discovery.poll_probes(now, health.rtt) {
+                let padding = size - ip_overhead(self.address()) - BULK_OVERHEAD - 1;
+                outbox.send(self.address(), self.seal(MTU_PROBE, &vec![0; padding]), 1);
+            }
+        }
+    }
+
+    /// Takes a path packet. If that moves the link, returns a time since which the new address is
+    /// known to have been reached.
+    pub fn handle_packet(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        header: Header,
+        datagram: &mut [u8],
+        outbox: &mut Outbox,
+    ) -> Result<Option<Time>, Dropped> {
+        let len = datagram.len() as u16;
+        // Acks are sent twice, so a second copy is no sign of trouble.
+        let Some(number) = self.keys.window.unseen(header.number) else { return Ok(None) };
+        let plain = self.keys.opener.open(number, header.kind, datagram).ok_or(Dropped::Forged)?;
+        self.keys.window.insert(number);
+        match *plain {
+            [MTU_PROBE, ref padding @ ..] if padding.len() > 1000 && self.replies.take(now) => {
+                outbox.send(self.address(), self.seal(MTU_ACK, &len.to_le_bytes()), 2);
+            }
+            [MTU_ACK, low, high] => {
+                let len = usize::from(u16::from_le_bytes([low, high]));
+                self.discovery.handle_ack(now, len + ip_overhead(self.address()));
+            }
+            [CHALLENGE, ref token @ ..] if token.len() == 8 && self.replies.take(now) => {
+                // Our own path to the peer may have failed with its path to us.
+                let answer = self.seal(ANSWER, token);
+                if from != self.address() {
+                    outbox.send(from, answer.clone(), 1);
+                }
+                outbox.send(self.address(), answer, 1);
+            }
+            [ANSWER, ref token @ ..] => {
+                let answered = self.migration.handle_answer(now, token);
+                if answered.is_some() {
+                    self.discovery = MtuDiscovery::new(self.largest_mtu());
+                }
+                return Ok(answered.map(|challenge| challenge.first_sent));
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn seal(&mut self, kind: u8, body: &[u8]) -> Vec<u8> {
+        let mut packet = Vec::new();
+        self.keys.sealer.seal(Sealed::Path, &[kind], body, &mut packet);
+        packet
+    }
+}
