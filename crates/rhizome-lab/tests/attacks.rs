@@ -275,6 +275,17 @@ fn a_feigned_round_trip_gets_no_honest_neighbour_expelled() {
 }
 
 #[test]
+fn tiny_blocks_repeated_duds_and_a_relay_that_feigns_distance_delay_nobody() {
+    let small = |kind| Scenario { blocks: 3, ..attack(kind, Full) };
+    let control_bytes = |kind| survive(&small(kind), Hollow).count("control_bytes");
+    let plain = control_bytes("observer");
+    for kind in ["pecker", "reviver", "dud-only"] {
+        assert!(control_bytes(kind) > plain * 3 / 2, "{kind} announced nothing");
+    }
+    assert_ne!(control_bytes("far-liar"), control_bytes("age-liar"));
+}
+
+#[test]
 #[ignore = "takes minutes; .ci/run includes it"]
 fn duds_at_the_target_load_evict_no_block_and_get_nobody_expelled() {
     for scenario in [

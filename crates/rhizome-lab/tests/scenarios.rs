@@ -150,3 +150,14 @@ fn mistakes_are_refused_and_named() {
         assert!(error.contains(named), "{text}: {error}");
     }
 }
+
+#[test]
+fn every_attack_scenario_resolves_at_its_own_size() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    for folder in ["attacks", "open-attacks"] {
+        for file in directory.join(folder).read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+            let text = std::fs::read_to_string(&file).unwrap();
+            plan(&text).unwrap_or_else(|error| panic!("{file:?}: {error}"));
+        }
+    }
+}
