@@ -2,6 +2,7 @@
 
 use std::io;
 
+use bytes::Bytes;
 use rhizome_mesh::{CutOff, Owner, Pruned};
 
 use super::fake_disk::Survivors;
@@ -151,4 +152,43 @@ fn the_last_neighbours_are_remembered() {
         store.remember_neighbours(keys).unwrap();
         assert_eq!(try_open(&disk).unwrap().1.neighbours, keys);
     }
+}
+
+#[test]
+fn appends_within_one_run_need_no_free_space_either() {
+    let (disk, store) = delivered([]);
+    disk.set_full(true);
+    (1..=3).for_each(|height| store.record_gap(2 * height, 2 * height).unwrap());
+}
+
+/// The log is sound but for the hole, so nothing else would have it rewritten.
+#[test]
+fn cursors_that_are_given_out_after_a_record_was_lost_outlive_the_next_restart() {
+    let (disk, _) = delivered(1..=3);
+    for name in [LOG, MIRROR] {
+        disk.tamper(name, |file| file[2 * SLOT..3 * SLOT].fill(0));
+    }
+    let seen = entries(&open(&disk), None).unwrap();
+    assert_eq!(entries(&open(&disk), None).unwrap(), seen);
+}
+
+#[test]
+fn the_manifests_of_the_smallest_and_of_a_large_block_are_read_back() {
+    for (size, generations) in [(1, 1), (8 << 20, 256)] {
+        let (_, store) = delivered([]);
+        let bytes = Bytes::from(vec![7; size]);
+        let header = Header { size, hash: blake3::hash(&bytes).into(), ..TestBlock::at(1).header };
+        let manifests = vec![Bytes::from(vec![9; 1088]); generations];
+        store.deliver(&header, std::slice::from_ref(&bytes), &manifests).unwrap();
+        assert!(store.read(1) == Ok((header, bytes, manifests)), "{size} bytes");
+        assert!(store.damaged().is_empty());
+    }
+}
+
+#[test]
+fn a_file_that_has_a_blocks_bytes_and_no_manifests_is_found_at_the_start() {
+    let (disk, _) = delivered([1]);
+    let header = TestBlock::at(1).header;
+    disk.tamper("blocks/1", |file| file.truncate(header.size));
+    assert_eq!(try_open(&disk).unwrap().1.lost, [header]);
 }
