@@ -177,11 +177,10 @@ impl<B: Backend> Transfers<B> {
         let mut review = Review { has_outages, downlink: &mut self.downlink, counters };
         let unfinished = self.by_height.values_mut().rev().filter(|it| it.block().lacking() > 0);
         let mut unfinished: Vec<_> = unfinished.collect();
-        // The downlink goes to live blocks, then to expiring ones, then in the order of opening.
+        // The downlink goes to live blocks, then to expiring ones, then to the newest.
         unfinished.sort_by_key(|transfer| {
             let block = transfer.block();
-            let can_wait = !self.expiring.contains(&block.id().height);
-            (!block.is_live(now)).then_some((can_wait, block.opened_at()))
+            (!block.is_live(now), !self.expiring.contains(&block.id().height))
         });
         let is_any = !unfinished.is_empty();
         for transfer in unfinished {
