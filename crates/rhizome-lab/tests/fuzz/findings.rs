@@ -543,3 +543,15 @@ fn a_copy_counts_under_whichever_header_the_producer_gave_the_same_bytes() {
     world.run(10_100);
     assert_eq!(world.nodes[0].mesh.poll_confirmation().map(|it| it.copies), Some(1));
 }
+
+/// As after a pause, when its links look alive for a while although their far ends are gone.
+#[test]
+fn a_producer_keeps_its_only_copy_of_a_block_that_its_neighbours_have_not_heard_of() {
+    let mut world = World::<Hollow>::new(8);
+    world.nodes[1].deaf = true;
+    (1..=8).for_each(|height| world.publish(0, height, 1000));
+    world.run(5000);
+    assert!(world.nodes[0].mesh.status().neighbours > 0);
+    let ninth = world.nodes[0].mesh.publish(world.now, 9, draft::<Hollow>(0, 9, 1000).1);
+    assert_eq!(ninth, Err(PublishError::Busy));
+}

@@ -115,3 +115,14 @@ fn the_block_under_way_when_its_producer_is_killed_arrives_soon_after_the_restar
         assert!(after_restart < Duration::from_secs(2), "{after_restart:?} after {away_s} s");
     }
 }
+
+#[test]
+fn one_neighbour_is_enough_for_a_producer_that_was_only_frozen() {
+    let run = survive(
+        "nodes = 8\nproducers = 2\nblocks = 12\nblock_sizes = [3000]\nwarmup_s = 10\nfault = [\
+         { do = 'pause', nodes = 'node:0', at_s = 1, for_s = 8 },\
+         { do = 'kill', nodes = 'node:2 node:3 node:4 node:5 node:6 node:7', at_s = 3 }]",
+        &["once"],
+    );
+    assert_eq!(delivered(&run, 1), (1..=12).collect());
+}

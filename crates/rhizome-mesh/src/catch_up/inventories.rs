@@ -48,6 +48,7 @@ pub(crate) struct Inventories {
     /// When a quorum first had nothing more to tell.
     quorum_at: Time,
     synced_at: Option<Time>,
+    has_ever_synced: bool,
     /// The highest height that this node knew of, the first time that it synced.
     synced_to: u64,
     /// The window's version when this node last looked.
@@ -67,6 +68,7 @@ impl Inventories {
             first_heard_at: Time::MAX,
             quorum_at: Time::MAX,
             synced_at: None,
+            has_ever_synced: false,
             synced_to: u64::MAX,
             version: 0,
             send_at: now,
@@ -92,13 +94,13 @@ impl Inventories {
         if self.quorum == 0 {
             return Ok(());
         } else if self.is_out_of_touch(now) {
-            return Err(NotReady::Syncing { answered: 0, needed: self.quorum });
+            return Err(NotReady::Syncing { answered: 0, needed: self.needed() });
         } else if self.synced_at.is_some() {
             return Ok(());
         }
         Err(NotReady::Syncing {
-            answered: self.heard.len().min(self.quorum - 1),
-            needed: self.quorum,
+            answered: self.heard.len().min(self.needed() - 1),
+            needed: self.needed(),
         })
     }
 
@@ -117,9 +119,11 @@ impl Inventories {
         self.heard.iter().filter(move |(_, (it, _))| it.holds(height)).map(|(slot, _)| slot)
     }
 
-    /// Whether some neighbour has the header for a height, with its block or without.
-    pub fn is_listed(&self, height: u64) -> bool {
-        self.heard.values().any(|(it, _)| it.heights.iter().any(|entry| entry.0 == height))
+    /// Whether neighbours have no more use for a block: some hold a higher one, and none lists it.
+    pub fn have_moved_past(&self, height: u64) -> bool {
+        let mut listed = self.heard.values().flat_map(|(inventory, _)| &inventory.heights);
+        listed.clone().any(|&(other, is_held)| is_held && other > height)
+            && listed.all(|&(other, _)| other != height)
     }
 
     pub fn is_on_offer(&self, height: u64) -> bool {
@@ -187,12 +191,12 @@ impl Inventories {
                 uplink.queue_control(neighbour.id, &Frame::HeaderRequest(heights));
             }
         }
-        if answered < self.quorum {
+        if answered < self.needed() {
             return;
         }
         self.quorum_at = self.quorum_at.min(now);
         if self.synced_at.is_none() && !is_waiting {
-            self.synced_at = Some(now);
+            (self.synced_at, self.has_ever_synced) = (Some(now), true);
             self.synced_to = self.synced_to.min(window.newest().unwrap_or(0));
             self.send_soon();
         }
@@ -208,6 +212,12 @@ impl Inventories {
         self.send_at = now + if self.repeats_left > 0 { REPEAT_EVERY } else { SEND_EVERY };
         self.repeats_left = self.repeats_left.saturating_sub(1);
         Some(Inventory { synced: self.synced_at.is_some(), heights: window.heights() })
+    }
+
+    /// How many neighbours must answer. The quorum guards against signing a height twice with an old
+    /// disk. After an absence the node still knows what it has signed, and needs only the news.
+    fn needed(&self) -> usize {
+        if self.has_ever_synced { self.quorum.min(1) } else { self.quorum }
     }
 
     /// Notes that the mesh is within hearing. After an absence, the node has to sync again.
