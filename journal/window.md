@@ -138,3 +138,75 @@ limit of 60. A node now looks every second and reports a hole that is 20 s old, 
 
 `GET` used to ask only whether a header was listed, and so said "being fetched" for ever of a block that the same node
 had reported as a gap. It now says 410 once the gap is in the log, unless a neighbour that is still believed offers the block.
+
+## Coming back late
+
+An outside review found five ways in which a node or producer that had been away gave a wrong answer or lost blocks. All figures here
+are simulated.
+
+**A gap that nobody reported.** When the window passed unlisted heights it believed the next header's `previous`, and said nothing of
+the heights above that. A producer that wrote 0 there hid whole windows. Reporting those heights as skipped ends the silence, but is then
+a false answer, and reporting them as gaps raises an alarm for every unused height of a chain that packs rounds into its heights. So a
+header that is learnt late gets a second witness: the next lower height in the neighbours' inventories, or every lower height if
+their windows end there. The highest claim wins, so a liar can turn a skip into a gap, which is the harmless direction. A hostile producer with
+a hostile neighbour, which can present the header as live, can still have a gap called a skip.
+
+**Stale turns.** A producer that was frozen for longer than the window signed its old turns the moment it woke. The obvious fix, to sync
+again after 5 s without a neighbour, changed nothing by itself: the producer synced in half a second, found a place for the old turn, since
+each producer's own newest block has one, and signed. Its next turns then pushed that block out. So a turn is also refused when the
+mesh is half a window beyond it. Headers cannot tell that from a runaway, so it takes more than a third of the producers, and at least two.
+We considered counting only blocks that were missed, or that exist, but with 64 tiny blocks one producer could then have stopped any other that restarted.
+
+The first version of syncing again was too eager twice over. It went by inventories alone, and a producer with one neighbour at 30 % loss missed
+five in a row. And it asked for the whole quorum, which that producer never got. Any live link now counts, and one neighbour's answer will do, since a
+node that kept running knows what it has signed.
+
+**A backlog.** Four of the review's 200 mixes still broke, two of them with a single producer, for a cause that nobody had named. After an outage
+the client put 30 overdue blocks in 80 ms, and the last 16 pushed the first 14 out of every window before they had spread. The producer now
+answers "busy" rather than evict a block of its own that a neighbour still lacks: for 1.5 s, for 10 s if no neighbour has a copy and they have
+not moved past it, and for as long as it has no neighbours. The limits are there for neighbours that withhold, or that keep fewer blocks. With that all 200 hold, where 9 broke.
+It does not cover two producers whose backlogs push out each other's blocks: waiting for another's block would let a hostile producer hold an honest one up.
+
+**The order of catch-up.** Newest first loses the oldest to pruning: 12 gaps for a node that was away for 118 blocks, among 14 at 20 % loss.
+Oldest first would put up to 64 blocks ahead of the 64 that are promised within a minute. Only the edge is urgent, one block every 2 s. So the
+four oldest of the window are fetched first and get the downlink first, but only while the newest 64 are on course to arrive in 45 s with those four added.
+
+| Away for 118 blocks of 8 MiB, seed 1 | Gaps before | Now | The newest 64 before, s | Now |
+|---|--:|--:|--:|--:|
+| 300 Mbit/s, 20 % loss | 12 | 0 | 26.7 | 30.6 |
+| 300 Mbit/s, 30 % loss | 15 | 0 | 31.0 | 41.0 |
+| 200 Mbit/s, 30 % loss | 19 | 19 | 57.9 | 58.0 |
+
+The last row has no time to spare, and it broke the minute under two earlier versions. One fetched the first four before the downlink had shown its speed. The other
+shared the downlink in the order in which fetches had begun, where we suspect that one of the 64 timed out in the queue and then went behind older blocks. That order
+also left an expiring block waiting behind up to eleven others.
+
+**Answers meanwhile.** `GET` said "being fetched" until the gap was in the log, which waits 20 s in case the block turns up. But an answer
+to one request binds nobody, so it is 410 after 2 s without an offer or a piece. `/readyz` overlooked a block that trickled, lest one hostile producer keep
+every node unready. It now does so only if at most half of the neighbours hold the block: a few cannot fake more, and then the trouble is the node's own.
+
+## The block under way at a crash
+
+On many machines, the block that was being sent when its producer was killed arrived 4 to 5.5 s after the restart. In the simulator that
+happens only if the outage lasts over 4 s. A producer stores its block once it has committed to all of it, after 150 ms, but needs 400 to send it. Killed in between, it
+comes back with an ordinary stored block, and the others have by then dropped their halves. So the block spread by catch-up: each neighbour took a
+whole copy from the producer's one uplink, and each further hop began only when the one before had all of it.
+
+Now a producer that has synced, and finds that most neighbours lack its newest block, reads it back and sends it as a live one.
+
+| From the restart, s; 6 s away, three seeds | Median before | Now | Slowest before | Now |
+|---|--:|--:|--:|--:|
+| 30 nodes | 3.3 to 4.5 | 0.9 to 1.0 | 4.5 to 5.0 | 0.9 to 1.1 |
+| 300 nodes, with three overdue blocks behind it | 9.7 to 10.5 | 1.0 to 1.3 | 10.8 to 11.7 | 1.8 to 2.8 |
+
+The overdue blocks share the uplink with it, and come 0.2 to 0.8 s later than they did. An outage of 3.6 to 4 s still costs up to 2 s, since the others then have the block in memory
+and do not take it for live a second time.
+
+That showed an older fault. A peer from the first attempt that left early in the second gave up its place among the twelve, since the two had exchanged nothing *yet*.
+
+## Absurd heights
+
+One `PUT` at 2^64 - 1 ended a producer for good, since heights must rise. But so does any height that the chain will not reach, and heights need not be dense: engines pack
+rounds into the low bits, and leap by 2^40 at an epoch. No limit separates the two, so the request has to say. A limit learnt from earlier steps would make the same
+request succeed on one day and fail on the next. We took a fixed 2^20 above the nearest known height below, which passes 16 bits of rounds or authors, and stops a
+time or a hash. A smaller slip still ends a producer, so `status` says when its last block was refused as too old, or when it has no heights left.
