@@ -58,24 +58,28 @@ impl<B: LabBackend> Tactic<B> for Pollute {
 /// hope that nobody looks at those.
 #[derive(Default)]
 pub(super) struct PolluteSurplus {
-    sent: VecDeque<(PieceHead, Outgoing)>,
+    /// Runs, each with the key of the session that it is bound to.
+    sent: VecDeque<(PieceHead, Outgoing, Option<[u8; 32]>)>,
 }
 
 impl<B: LabBackend> Tactic<B> for PolluteSurplus {
-    fn say(&mut self, _: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
+    fn say(&mut self, scene: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         if let Some(head) = run_head(&outgoing).filter(|head| head.last_run) {
             self.sent.truncate(MAX_KEPT);
-            self.sent.push_front((head, outgoing.clone()));
+            let key = scene.mesh.overlay().binding_key(outgoing.peer);
+            self.sent.push_front((head, outgoing.clone(), key));
         }
         Some(outgoing)
     }
 
     fn tick(&mut self, scene: &mut Scene<B>) {
-        let is_whole = |(head, run): &(PieceHead, Outgoing)| {
+        // On another session they would name no manifest, so nobody could examine them.
+        self.sent.retain(|(_, run, key)| scene.mesh.overlay().binding_key(run.peer) == *key);
+        let is_whole = |(head, run, _): &(PieceHead, Outgoing, _)| {
             scene.shape(head).is_some_and(|it| scene.have(run.peer, head).is_complete(it.pieces))
         };
         let whole = self.sent.iter().position(is_whole);
-        if let Some((head, mut run)) = whole.and_then(|index| self.sent.remove(index))
+        if let Some((head, mut run, _)) = whole.and_then(|index| self.sent.remove(index))
             && let Some(shape) = scene.shape(&head)
         {
             run.frames.chunks_mut(run.frame_len).for_each(|frame| B::shift(frame, shape.width, 1));
