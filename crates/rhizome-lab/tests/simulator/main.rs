@@ -9,6 +9,7 @@ mod hollow;
 mod long_attacks;
 mod reserve;
 mod scenario_files;
+mod tails;
 mod window;
 
 use std::fmt::Debug;

@@ -84,6 +84,11 @@ impl Availability {
         self.complete[slot]
     }
 
+    /// How many more generations a peer needs.
+    pub fn lacking(&self, slot: Slot) -> usize {
+        self.sources.saturating_sub(self.complete[slot])
+    }
+
     pub fn has_half(&self, slot: Slot) -> bool {
         self.complete[slot] * 2 >= self.sources
     }

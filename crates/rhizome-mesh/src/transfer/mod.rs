@@ -487,6 +487,10 @@ impl<B: Backend> Transfer<B> {
             return None;
         }
         self.upload.acknowledge(slot, feedback.through, feedback.generations());
+        if let Some(neighbour) = around.neighbours.get(slot) {
+            let view = View::new(now, &self.assembly, &self.availability, around);
+            self.upload.expire_flights(&view, slot, neighbour);
+        }
         let mut awaits_verification = false;
         for (generation, &report) in feedback.generations().zip(&feedback.reports) {
             if self.availability.report(slot, generation) != report {
@@ -548,7 +552,11 @@ impl<B: Backend> Transfer<B> {
             queue_feedback(now, uplink, neighbour, block.header(), backlog, &reports);
 
             let has_use = self.download.has_requests_with(slot) || view.is_live() || !has_answered;
-            let period = match has_use && now - block.progress_at() <= QUIET_AFTER {
+            // A peer that has pieces sends them only in answer to feedback.
+            let is_awaited = self.download.has_requests_with(slot)
+                && view.peers.complete(slot) > 0
+                && view.is_live();
+            let period = match is_awaited || (has_use && now - block.progress_at() <= QUIET_AFTER) {
                 true => ms(around.tuning.feedback_ms),
                 // At a fixed period, every request could meet the same periodic outage.
                 false => SLOW_FEEDBACK.mul_f32(rng.random_range(0.5..1.5)),

@@ -15,6 +15,13 @@ use crate::slot::Slot;
 use crate::trees::Forest;
 use crate::wire::{Advertised, STRIPES};
 
+/// A live block should be everywhere by this age, which leaves time to store it.
+const DEADLINE: Duration = Duration::from_millis(1250);
+/// This many more tries at a generation must always fit before the deadline.
+const TRIES: f32 = 3.0;
+/// A node that lacks no more generations than this has only the block's tail to wait for.
+pub(super) const TAIL: usize = 8;
+
 pub(super) struct View<'a, B: Backend> {
     pub now: Time,
     /// What this node has.
@@ -47,6 +54,18 @@ impl<'a, B: Backend> View<'a, B> {
 
     pub fn is_live(&self) -> bool {
         self.age().is_some()
+    }
+
+    /// How long one try at a generation may be waited for, if enough further tries that each take
+    /// `delay` are to fit before the deadline.
+    pub fn time_for_a_try(&self, delay: Duration) -> Duration {
+        let Some(age) = self.age() else { return Duration::MAX };
+        DEADLINE.saturating_sub(age + delay).div_f32(TRIES)
+    }
+
+    /// Whether the block is live and can still be on time.
+    pub fn is_before_deadline(&self) -> bool {
+        self.age().is_some_and(|age| age < DEADLINE)
     }
 
     /// How long the producer expects to take to send so many generations.

@@ -27,7 +27,7 @@ use self::lateness::{Lateness, MAX_DISTANCE, Progress, distance};
 use self::request::{Kind, Pending, Request, Sender};
 use self::source::{Source, best_source};
 use super::assembly::Change;
-use super::view::View;
+use super::view::{TAIL, View};
 use crate::backend::Backend;
 use crate::report::Counters;
 use crate::score::Conduct;
@@ -44,9 +44,6 @@ const WORTH_MOVING_MS: f32 = 10.0;
 const MAX_HEDGES: usize = 4;
 /// From this long after the producer should have finished, new requests add to the old ones.
 const HEDGE_AFTER: Duration = Duration::from_millis(150);
-/// Under outages, this many more tries at a generation must always fit before the deadline.
-const TRIES: f32 = 3.0;
-const DEADLINE: Duration = Duration::from_millis(1250);
 
 /// What the reviews of all blocks share.
 pub(crate) struct Review<'a> {
@@ -274,7 +271,7 @@ impl Download {
                 }
             }
         }
-        if has_outages {
+        if has_outages || (view.block.lacking() <= TAIL && view.is_before_deadline()) {
             self.hedge(view, generation, review);
         }
     }
@@ -330,6 +327,8 @@ impl Download {
 
     /// Under outages half of all requests fail, and a far node has no time to find that out one
     /// request after another. So as time runs short it makes more without waiting for the outcome.
+    /// It does the same for a block's tail once nothing at all arrives: the downlink is idle then,
+    /// and a few pieces are easily lost, or kept back, several times in a row.
     fn hedge<B: Backend>(
         &mut self,
         view: &View<'_, B>,
@@ -342,11 +341,12 @@ impl Download {
         };
         let claimed_at = Some(pending.claimed_at).filter(|&at| at != Time::MAX);
         let arrived_at = view.block.generation(generation).last_arrival().map(|last| last.at);
-        let last_sign = claimed_at.max(arrived_at).unwrap_or(Time::ZERO);
+        let progress_at = (!review.has_outages).then(|| view.block.progress_at());
+        let last_sign = claimed_at.max(arrived_at).max(progress_at).unwrap_or(Time::ZERO);
         let waited = view.now - old.at.max(pending.due).max(pending.available_at).max(last_sign);
         if waited > ms(view.tuning.feedback_ms)
             && let Some(source) = self.source(view, generation, review).filter(|it| it.is_complete)
-            && waited > time_for_a_try(view, source)
+            && waited > view.time_for_a_try(source.rtt)
         {
             let keep_old = old.kind == (Kind::Pull { failed: false })
                 || self.is_pressed(view, generation, source, review);
@@ -366,7 +366,7 @@ impl Download {
         review: &Review<'_>,
     ) -> bool {
         if review.has_outages {
-            return time_for_a_try(view, next) < next.rtt;
+            return view.time_for_a_try(next.rtt) < next.rtt;
         }
         let seeded = view.seeding_time(view.block.sources());
         self.generations[generation].late.len() >= 2
@@ -517,10 +517,4 @@ impl Download {
 /// The parent in a generation's stripe, unless it is kept out of this block.
 fn parent<B: Backend>(view: &View<'_, B>, generation: usize, excluded: SlotSet) -> Option<Slot> {
     view.forest?.parent(generation % STRIPES).filter(|&slot| !excluded.contains(slot))
-}
-
-/// How long a request may be waited for, if enough further tries are to fit in the time left.
-fn time_for_a_try<B: Backend>(view: &View<'_, B>, next: Source) -> Duration {
-    let Some(age) = view.age() else { return Duration::MAX };
-    DEADLINE.saturating_sub(age + next.rtt).div_f32(TRIES)
 }

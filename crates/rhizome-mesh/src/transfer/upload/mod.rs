@@ -19,15 +19,15 @@ use std::ops::Range;
 
 use rand::Rng;
 use rhizome_codec::GENERATION_PIECES;
-use rhizome_link::Class;
+use rhizome_link::{Class, Time};
 
 pub(super) use self::priority::step_ms;
 use self::redundancy::{Receiver, Redundancy};
-use super::view::View;
+use super::view::{TAIL, View};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::slot::{PerSlot, Slot};
-use crate::time::in_ms;
+use crate::time::{in_ms, ms};
 use crate::trees::{Forest, USUAL_TREE_DELAY_MS, subtree_weight};
 use crate::uplink::Outgoing;
 use crate::wire::{Advertised, PieceHead};
@@ -44,6 +44,9 @@ const MARGIN_PRODUCER: f32 = 0.3;
 const MARGIN_PARTIAL: f32 = -0.8;
 /// Below this loss a block has time in hand, and margins shrink to save bytes.
 const FULL_MARGIN_LOSS: f32 = 0.3;
+
+/// The least time between two tries at a tail. Tries that are closer meet the same outage.
+const MIN_TRY_MS: f32 = 60.0;
 
 /// A generation that has taken this many datagrams is wasted: it is three times what one takes at
 /// 30 % loss, and nearly twice what it takes at 60 %.
@@ -97,6 +100,7 @@ struct Flight {
     first_number: u32,
     count: u8,
     is_manifest: bool,
+    sent_at: Time,
 }
 
 #[derive(Default)]
@@ -172,6 +176,27 @@ impl Upload {
             flight.count -= settled;
             flight.count > 0
         });
+    }
+
+    /// Takes for lost what has gone unanswered for as long as one try may take, so that it is sent
+    /// again before the round trip is over. This is for a block's tail as the deadline nears, when a
+    /// far peer has time for few round trips and one burst can be lost whole. TCP's tail loss probe
+    /// (RFC 8985) does the like.
+    pub fn expire_flights<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        slot: Slot,
+        neighbour: &Neighbour,
+    ) {
+        if view.peers.lacking(slot) > TAIL || !view.is_before_deadline() {
+            return;
+        }
+        let allowed = view.time_for_a_try(neighbour.one_way()).max(ms(MIN_TRY_MS));
+        let flights = &mut self.peers[slot].flights;
+        while let Some(flight) = flights.pop_front_if(|it| view.now - it.sent_at > allowed) {
+            let in_flight = self.generations[flight.generation][slot].in_flight(flight.is_manifest);
+            *in_flight = in_flight.saturating_sub(flight.count);
+        }
     }
 
     /// A peer requests a generation. If it has had too much already, it gets one more generation's
@@ -308,7 +333,7 @@ impl Upload {
         copies: usize,
     ) -> Option<Outgoing> {
         let frame = run::manifest_frame(view.block, generation)?;
-        self.launch(generation, to, copies as u8, true);
+        self.launch(view.now, generation, to, copies as u8, true);
         Some(Outgoing {
             peer: to.neighbour.id,
             class: Class::Bulk,
@@ -341,7 +366,7 @@ impl Upload {
         };
         let frames = run::piece_frames(head, state, &drawn)?;
 
-        self.launch(generation, to, drawn.len() as u8, false);
+        self.launch(view.now, generation, to, drawn.len() as u8, false);
         self.peers[to.slot].pieces_sent += drawn.len();
         let sent = &mut self.generations[generation][to.slot];
         if sent.rest == 0 {
@@ -364,7 +389,14 @@ impl Upload {
         (sent.total == u8::MAX || self.peers[slot].wasted > WASTE_RATIONED) && sent.ration == 0
     }
 
-    fn launch(&mut self, generation: usize, to: &Destination<'_>, count: u8, is_manifest: bool) {
+    fn launch(
+        &mut self,
+        now: Time,
+        generation: usize,
+        to: &Destination<'_>,
+        count: u8,
+        is_manifest: bool,
+    ) {
         let (sent, peer) = (&mut self.generations[generation][to.slot], &mut self.peers[to.slot]);
         let in_flight = sent.in_flight(is_manifest);
         *in_flight = in_flight.saturating_add(count);
@@ -373,7 +405,13 @@ impl Upload {
         sent.total = before.saturating_add(count);
         peer.wasted += usize::from(before < WASTEFUL && sent.total >= WASTEFUL);
         let first_number = to.first_number as u32;
-        peer.flights.push_back(Flight { generation, first_number, count, is_manifest });
+        peer.flights.push_back(Flight {
+            generation,
+            first_number,
+            count,
+            is_manifest,
+            sent_at: now,
+        });
     }
 }
 
