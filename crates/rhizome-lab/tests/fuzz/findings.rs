@@ -26,7 +26,11 @@ fn link_key<B: LabBackend>(world: &World<B>, which: usize, node: usize) -> [u8; 
 }
 
 /// Has the first hostile node send a whole block to one honest node.
-fn push<B: LabBackend>(world: &mut World<B>, node: usize, (header, bytes): &(SignedHeader, Bytes)) {
+pub fn push<B: LabBackend>(
+    world: &mut World<B>,
+    node: usize,
+    (header, bytes): &(SignedHeader, Bytes),
+) {
     for generation in 0..header.fields().geometry.generations() {
         let part = Part::new::<B>(header, bytes, generation);
         world.send(0, node, &part.manifest_frame());

@@ -2,6 +2,7 @@
 
 mod findings;
 mod frames;
+mod late_headers;
 mod memory;
 mod mesh;
 #[path = "../../../../fuzz/replay.rs"]

@@ -5,7 +5,7 @@
 //! nothing else.
 //!
 //! Invariants:
-//! - The first header for a height stands.
+//! - The first block for a height stands, and so does its header unless the block cannot be had under it.
 //! - No height at or below a watermark is listed again, so none is delivered twice.
 //! - No watermark passes a height that has not been delivered, or reported as a gap or a skip.
 
@@ -192,6 +192,44 @@ impl Window {
         self.version += 1;
         self.entries.entry(header.height()).or_insert_with(|| Entry::new(now, header));
         self.ceiling = self.find_ceiling();
+    }
+
+    /// The gaps that a listed header shows, if it has turned up below heights that were reported.
+    /// Its producer was at work out of reach, so its turns since the last that came were not skipped
+    /// after all, and nor need those of others have been.
+    pub fn gaps_shown_by(&self, height: u64) -> Vec<Event> {
+        let Some(entry) = self.get(height).filter(|_| height <= self.passed) else {
+            return Vec::new();
+        };
+        let (mut from, last) =
+            (self.watermarks.last_pruned(&self.roster, height) + 1, entry.previous);
+        let mut gaps = Vec::new();
+        for &listed in self.entries.range(from.min(height)..=height).map(|(listed, _)| listed) {
+            let to = (listed - 1).min(last);
+            gaps.extend((from <= to).then_some(Event::Gap { from, to }));
+            from = listed.saturating_add(1);
+        }
+        gaps
+    }
+
+    /// Whether a header should take the place of the listed one: it is for the same bytes, and those
+    /// could not be had. A producer that loses its disk just after signing may sign a block again,
+    /// and a node that heard only the first header would otherwise never get it.
+    pub fn prefers(&self, header: &SignedHeader) -> bool {
+        self.get(header.height()).is_some_and(|entry| {
+            let block = |it: &SignedHeader| (it.fields().producer, it.hash(), it.block_len());
+            block(&entry.header) == block(header)
+                && entry.failures > 0
+                && !entry.delivered
+                && entry.state != State::Storing
+        })
+    }
+
+    /// Goes by a header that it [`prefers`](Self::prefers).
+    pub fn replace_header(&mut self, now: Time, header: SignedHeader) {
+        if let Some(entry) = self.entries.get_mut(&header.height()) {
+            (entry.header, entry.failures, entry.state) = (header, 0, State::Missing(now));
+        }
     }
 
     /// Takes a second witness's word that there may have been a block at `previous`.

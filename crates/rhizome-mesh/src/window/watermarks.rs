@@ -42,6 +42,11 @@ impl Watermarks {
         height <= self.of_producer(roster, height).dropped
     }
 
+    /// The highest block of this height's producer that has been pruned from the disk, or 0.
+    pub fn last_pruned(&self, roster: &Roster, height: u64) -> u64 {
+        self.of_producer(roster, height).on_disk.max(self.shared)
+    }
+
     fn of_producer(&self, roster: &Roster, height: u64) -> Watermark {
         match roster.owner_of(height) {
             Owner::Producer(key) => self.producers.get(&key).copied().unwrap_or_default(),

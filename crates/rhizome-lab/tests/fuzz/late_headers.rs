@@ -1,0 +1,44 @@
+//! A header that comes after the node has made up its mind about a height.
+
+use std::time::Duration;
+
+use rhizome_lab::sim::Hollow;
+use rhizome_mesh::Header;
+
+use crate::findings::push;
+use crate::frames;
+use crate::world::{IDENTITIES, World, draft};
+
+/// The producer lost its disk just after the first header had left, and was given the block again.
+#[test]
+fn a_block_comes_under_a_second_header_if_nobody_has_it_under_the_first() {
+    let mut world = World::<Hollow>::new(128);
+    world.run(3000);
+    let (header, bytes) = draft::<Hollow>(2, 1, 1000);
+    let first = Header { pace: Duration::from_millis(2), ..header.clone() };
+    let [first, second] = [first, header].map(|it| it.sign::<Hollow>(&IDENTITIES[2]));
+    world.nodes[0].deaf = true;
+    world.send(0, 0, &frames::live_header(&second));
+    world.send(0, 1, &frames::live_header(&first));
+    world.run(5000);
+
+    world.nodes[0].deaf = false;
+    assert!(world.run_until(5000, |world| world.nodes[0].mesh.status().neighbours == 3));
+    world.send(0, 0, &frames::live_header(&second));
+    world.settle();
+    push(&mut world, 0, &(second, bytes));
+    assert!(world.run_until(100, |world| world.nodes[0].delivered.contains_key(&1)));
+    assert!(world.run_until(10_000, |world| world.nodes[1].delivered.contains_key(&1)));
+}
+
+#[test]
+fn a_header_for_other_bytes_never_takes_the_first_ones_place() {
+    let mut world = World::<Hollow>::new(128);
+    let [first, second] =
+        [1000, 2000].map(|size| draft::<Hollow>(2, 1, size).0.sign::<Hollow>(&IDENTITIES[2]));
+    world.send(0, 1, &frames::live_header(&first));
+    world.run(10_000);
+    world.send(0, 1, &frames::live_header(&second));
+    world.run(100);
+    assert_eq!(world.nodes[1].mesh.header(1), Some(&first));
+}
