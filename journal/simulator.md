@@ -74,8 +74,27 @@ p50 at 300 nodes from 606 to 625 ms and the p99 from 726 to 739. [A later fit](c
 A failed check is charged as one that passed, and every thread has a
 core to itself.
 
-The simulated store follows the real one's rules but is not its code. So `once` in a simulated run
-tests the mesh against those rules; the real store has crash tests of its own.
+## One loop and one ledger for the node and the simulator
+
+The simulator used to copy the packet thread's loop and the store's rules by hand, and the copy had
+drifted. Both now run `rhizome_node::sans_io`: a `Dispatcher` that acts through a `Host`, and the
+`Ledger`. We did not run the whole store on a model disk, because it blocks, and it hashes bytes that
+a run without payloads does not have. So files, the log's two copies and their crash tests stay the
+real store's own.
+
+The change was made in three steps, so that run hashes could show what each did. The 173 small runs
+are the scenario files directly in `scenarios/` and the long one, every attacker and 50 fault mixes
+of the first edition.
+
+| Step | Commits | Runs with the same hash |
+|---|---|---|
+| The ledger | `2b5ce39`, `60140b5` | 173 of 173; 48 of 50 mixes of the second edition. Those two hold their promises before and after. |
+| The disk's requests | `60140b5`, `aed5e9d` | Not expected: the copy lacked the batches that shrink towards a block's end. At 100 nodes and 16 seeds the p50 moved by -1.1 ± 0.8 ms and the p99 by +0.9 ± 2.3 ms. |
+| The loop and publishing | `aed5e9d`, `2e1fdf7` | 173 of 173, and 50 of 50 |
+
+What still differs: a simulated store delivers a pruned height that a real one would drop, so that the
+checker finds out a mesh that offers one. And it has no writer's backlog, never refuses a block
+because the disk is slow, and does not read every block once after a start.
 
 ## Fault mixes
 
