@@ -1,21 +1,32 @@
 //! How long a node's reads and writes take, and which of them survive when it is cut short.
+//!
+//! As on a real node, syncs overlap with each other and with writes, except those of the log: it
+//! has one at a time, shared by all the records that were ready when it began.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::{Rng, RngExt};
 use rhizome_link::Time;
-use rhizome_node::sans_io::{Priority, Request, Write};
+use rhizome_node::sans_io::{Request, Write};
 
 use super::costs::{self, SYNC};
 use super::store::Store;
 use crate::plan::Ending;
 
+/// The thread that reads comes after the two that write.
+const READER: usize = 2;
+
 /// The work that a running node has given its disk.
 #[derive(Default)]
 pub(super) struct Disk {
-    /// One for each of a real node's threads: live writes, catch-up writes and reads.
-    queues: [Queue; 3],
+    /// When each of a real node's threads is free: live writes, catch-up writes and reads.
+    threads: [Time; 3],
+    /// Requests that need a record, with the time when that can be written.
+    unlogged: Timed,
+    log_free_at: Time,
+    /// Requests with the time when they will have been carried out.
+    finishing: Timed,
     /// For each block that is not whole yet, the bytes written ahead.
     written: BTreeMap<u64, usize>,
     /// How long a sync takes.
@@ -23,14 +34,22 @@ pub(super) struct Disk {
     pub cpu: Duration,
 }
 
+/// In order of time, and then of arrival.
 #[derive(Default)]
-struct Queue {
-    free_at: Time,
-    /// When the last write is one ahead: the start of its sync, which a real writer leaves out if
-    /// other work is waiting by then.
-    optional_sync_at: Option<Time>,
-    /// Each request with the time when it will have been carried out.
-    waiting: VecDeque<(Time, Request)>,
+struct Timed(VecDeque<(Time, Request)>);
+
+impl Timed {
+    fn insert(&mut self, at: Time, request: Request) {
+        self.0.insert(self.0.partition_point(|(other, _)| *other <= at), (at, request));
+    }
+
+    fn first(&self) -> Option<Time> {
+        self.0.front().map(|(at, _)| *at)
+    }
+
+    fn pop_until(&mut self, until: Time) -> Option<Request> {
+        self.0.pop_front_if(|(at, _)| *at <= until).map(|(_, request)| request)
+    }
 }
 
 impl Disk {
@@ -39,76 +58,89 @@ impl Disk {
         Self { sync: SYNC + sync_delay, ..Self::default() }
     }
 
-    fn write_ahead(&mut self, now: Time, priority: Priority, height: u64, bytes: usize) {
-        *self.written.entry(height).or_default() += bytes;
-        let sync_at = self.occupy(now, priority as usize, bytes, 1) - self.sync;
-        self.queues[priority as usize].optional_sync_at = Some(sync_at);
-    }
-
     /// Queues a request.
     pub fn submit(&mut self, now: Time, request: Request, store: &Store) {
-        let (queue, bytes, syncs) = match &request {
-            &Request::Load { height } => (2, store.block_len(height), 0),
-            Request::Write(priority, write) => {
-                let (bytes, syncs) = match write {
-                    Write::Ahead(batch) => {
-                        return self.write_ahead(now, *priority, batch.height, batch.len);
-                    }
-                    Write::Discard { height } => {
-                        self.written.remove(height);
-                        return;
-                    }
-                    // The bytes are synced first, and then the record.
-                    Write::Sign { header, .. } => {
-                        let written = self.written.insert(header.height(), header.block_len());
-                        (header.block_len().saturating_sub(written.unwrap_or(0)), 2)
-                    }
-                    Write::Deliver(block) => {
-                        let written = self.written.remove(&block.header.height()).unwrap_or(0);
-                        (block.header.block_len().saturating_sub(written), 2)
-                    }
-                    Write::Note(_) => (0, 1),
-                    Write::Neighbours(_) => (0, 0),
-                };
-                (*priority as usize, bytes, syncs)
+        let (thread, write) = match &request {
+            &Request::Load { height } => {
+                let read = self.transfer(now, READER, store.block_len(height));
+                return self.finishing.insert(read, request);
             }
+            Request::Write(priority, write) => (*priority as usize, write),
         };
-        let done = self.occupy(now, queue, bytes, syncs);
-        self.queues[queue].waiting.push_back((done, request));
+        match write {
+            Write::Ahead(batch) => {
+                *self.written.entry(batch.height).or_default() += batch.len;
+                self.transfer(now, thread, batch.len);
+            }
+            Write::Discard { height } => _ = self.written.remove(height),
+            // The bytes are synced first, and then the record. A writer waits for that only when
+            // it signs.
+            Write::Sign { header, .. } => {
+                let written = self.written.insert(header.height(), header.block_len());
+                let rest = header.block_len().saturating_sub(written.unwrap_or(0));
+                let synced = self.transfer(now, thread, rest) + self.sync;
+                self.threads[thread] = synced + self.sync;
+                self.unlogged.insert(synced, request);
+            }
+            Write::Deliver(block) => {
+                let written = self.written.remove(&block.header.height()).unwrap_or(0);
+                let rest = block.header.block_len().saturating_sub(written);
+                let synced = self.transfer(now, thread, rest) + self.sync;
+                self.unlogged.insert(synced, request);
+            }
+            Write::Note(_) => self.unlogged.insert(now, request),
+            Write::Neighbours(_) => self.finishing.insert(self.threads[thread].max(now), request),
+        }
     }
 
-    fn occupy(&mut self, now: Time, queue: usize, bytes: usize, syncs: u32) -> Time {
+    /// When a thread will have read or written so many bytes.
+    fn transfer(&mut self, now: Time, thread: usize, bytes: usize) -> Time {
         let (time, cpu) = costs::transfer(bytes);
         self.cpu += cpu;
-        let queue = &mut self.queues[queue];
-        let free_at = queue.optional_sync_at.take().filter(|&at| now < at).unwrap_or(queue.free_at);
-        queue.free_at = free_at.max(now) + time + self.sync * syncs;
-        queue.free_at
+        self.threads[thread] = self.threads[thread].max(now) + time;
+        self.threads[thread]
+    }
+
+    /// When the log's next sync begins.
+    fn next_batch(&self) -> Option<Time> {
+        Some(self.unlogged.first()?.max(self.log_free_at))
+    }
+
+    /// Begins each sync of the log that is due by `now`.
+    fn commit(&mut self, now: Time) {
+        while let Some(begins) = self.next_batch().filter(|&begins| begins <= now) {
+            self.log_free_at = begins + self.sync;
+            while let Some(request) = self.unlogged.pop_until(begins) {
+                self.finishing.insert(self.log_free_at, request);
+            }
+        }
     }
 
     /// When the next request will have been carried out.
     pub fn due(&self) -> Time {
-        let fronts = self.queues.iter().filter_map(|queue| queue.waiting.front());
-        fronts.map(|(done, _)| *done).min().unwrap_or(Time::MAX)
+        let logged = self.next_batch().map(|begins| begins + self.sync);
+        logged.into_iter().chain(self.finishing.first()).min().unwrap_or(Time::MAX)
     }
 
     pub fn take_finished(&mut self, now: Time) -> Option<Request> {
-        let mut queues = self.queues.iter_mut();
-        Some(queues.find_map(|queue| queue.waiting.pop_front_if(|(done, _)| *done <= now))?.1)
+        self.commit(now);
+        self.finishing.pop_until(now)
     }
 
     /// The requests that take effect although the process ends now and never hears of it.
     ///
-    /// A record that is written but not yet synced outlives a kill. Whether it outlives a loss of
-    /// power is luck.
-    pub fn interrupt(self, now: Time, ending: Ending, rng: &mut impl Rng) -> Vec<Request> {
-        let waiting = self.queues.into_iter().flat_map(|queue| queue.waiting);
-        let survivors = waiting.filter(|(done, request)| match ending {
-            Ending::Clean if matches!(request, Request::Write(_, Write::Note(_))) => true,
+    /// Records that are written but not yet synced outlive a kill. How many of them outlive a loss
+    /// of power is luck.
+    pub fn interrupt(mut self, now: Time, ending: Ending, rng: &mut impl Rng) -> Vec<Request> {
+        self.commit(now);
+        let written = self.finishing.0.into_iter().take_while(|(done, _)| match ending {
             Ending::PowerLoss if *done > now => *done - self.sync <= now && rng.random(),
             _ => *done - self.sync <= now,
         });
-        survivors.map(|(_, request)| request).collect()
+        let notes = self.unlogged.0.into_iter().filter(|(_, request)| {
+            ending == Ending::Clean && matches!(request, Request::Write(_, Write::Note(_)))
+        });
+        written.chain(notes).map(|(_, request)| request).collect()
     }
 }
 
@@ -116,8 +148,7 @@ impl Disk {
 mod tests {
     use rand::SeedableRng;
     use rand::rngs::StdRng;
-
-    use rhizome_node::sans_io::Note;
+    use rhizome_node::sans_io::{Note, Priority};
 
     use super::*;
 
@@ -126,13 +157,15 @@ mod tests {
     }
 
     #[test]
-    fn a_write_ahead_is_synced_only_if_nothing_waits_behind_it() {
-        let writing = costs::transfer(1 << 20).0;
-        for (gap_at, syncs) in [(writing / 2, 1), (writing + SYNC / 2, 2)] {
-            let mut disk = Disk::new(Duration::ZERO);
-            disk.write_ahead(Time::ZERO, Priority::Live, 1, 1 << 20);
-            disk.submit(Time::ZERO + gap_at, gap(), &Store::new(0));
-            assert_eq!(disk.due(), Time::ZERO + writing + SYNC * syncs);
+    fn records_that_come_during_a_sync_share_the_next() {
+        let mut disk = Disk::new(Duration::ZERO);
+        for quarter in 0..4 {
+            disk.submit(Time::ZERO + SYNC * quarter / 4, gap(), &Store::new(0));
+        }
+        for (syncs, records) in [(1, 1), (2, 3)] {
+            let due = disk.due();
+            assert_eq!(due, Time::ZERO + SYNC * syncs);
+            assert_eq!(std::iter::from_fn(|| disk.take_finished(due)).count(), records);
         }
     }
 
@@ -142,7 +175,7 @@ mod tests {
         let survives = |_| {
             let mut disk = Disk::new(Duration::ZERO);
             // The record waits behind another, so that it is written only after one sync.
-            disk.occupy(Time::ZERO, Priority::Live as usize, 0, 1);
+            disk.log_free_at = Time::ZERO + SYNC;
             disk.submit(Time::ZERO, gap(), &Store::new(0));
             disk.interrupt(Time::ZERO + after, ending, &mut rng).len()
         };

@@ -9,6 +9,7 @@ use super::fake_disk::{Failure, FakeDisk, Survivors};
 use super::{TestBlock, delivered, entries, open, story, try_open};
 use crate::entry::{Cursor, Entry};
 use crate::store::Store;
+use crate::store::log::LOG;
 
 #[derive(Clone, Copy)]
 enum Step {
@@ -295,4 +296,16 @@ fn power_loss_while_threads_deliver_side_by_side_neither_repeats_nor_loses_a_del
         disk.heal();
         witness.look(&open(&disk));
     }
+}
+
+#[test]
+fn a_mirror_whose_sync_failed_is_written_again() {
+    let (disk, store) = delivered([]);
+    store.record_gap(1, 1).unwrap();
+    disk.fail_after(0, Failure::Once);
+    store.tidy().unwrap_err();
+    store.tidy().unwrap();
+    disk.lose_power(Survivors::None);
+    disk.tamper(LOG, Vec::clear);
+    assert_eq!(story(&open(&disk)), "gap(1-1)");
 }

@@ -7,6 +7,7 @@ use std::{io, thread};
 
 use parking_lot::{Condvar, Mutex};
 
+use super::fake_disk::Failure;
 use super::{FakeDisk, TestBlock, story};
 use crate::store::log::{LOG, MIRROR};
 use crate::store::{Disk, Label, RECORDS_KEPT, Store, Writable};
@@ -150,7 +151,7 @@ fn blocks_that_are_ready_during_a_sync_of_the_log_share_the_next_and_fail_with_i
                 thread
             });
             if fails {
-                disk.fail_after(0, super::fake_disk::Failure::Once);
+                disk.fail_after(0, Failure::Once);
                 gate.open();
             } else {
                 gate.release(LOG);
@@ -168,4 +169,19 @@ fn blocks_that_are_ready_during_a_sync_of_the_log_share_the_next_and_fail_with_i
         [4, 3].into_iter().for_each(|height| deliver(&store, height).unwrap());
         assert_eq!(story(&super::open(&disk)), if fails { "4 3" } else { "1 2 3 4" });
     }
+}
+
+#[test]
+fn a_change_that_a_staged_record_makes_needless_is_not_done_until_that_is_durable() {
+    let (disk, gate, store) = gated_store();
+    thread::scope(|scope| {
+        let first = scope.spawn(|| store.record_gap(1, 1));
+        gate.expect(&[LOG]);
+        let second = store.record(|changes| {
+            changes.gap(1, 1);
+            disk.fail_after(0, Failure::Once);
+            gate.open();
+        });
+        assert!(first.join().unwrap().is_err() && second.is_err());
+    });
 }
