@@ -45,7 +45,7 @@ use crate::neighbours::Neighbour;
 use crate::output::Output;
 use crate::score::{Conduct, Marks};
 use crate::slot::{Slot, SlotSet};
-use crate::time::ms;
+use crate::time::{LIVE_FOR, ms};
 use crate::uplink::{Outgoing, Priority, Queued, Uplink};
 use crate::wire::{Feedback, Frame, PieceHead, RankReport};
 
@@ -774,8 +774,10 @@ impl<B: Backend> Transfer<B> {
 
     fn is_limited(&self, now: Time) -> bool {
         let block = &self.assembly;
-        let is_unfinished = block.born().is_some() && block.stage() == Stage::Gathering;
-        block.is_live(now) || is_unfinished || self.is_resumed
+        // A block that has only just arrived here is still on its way to the neighbours, however old.
+        let is_spreading =
+            block.stage() == Stage::Gathering || now - block.progress_at() < LIVE_FOR / 2;
+        block.is_live(now) || (block.born().is_some() && is_spreading) || self.is_resumed
     }
 
     fn admit(&mut self, now: Time, slot: Slot, id: PeerId) {
