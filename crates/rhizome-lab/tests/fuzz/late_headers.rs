@@ -1,9 +1,10 @@
-//! A header that comes after the node has made up its mind about a height.
+//! Blocks that their producers lost, and headers that come late or twice.
 
 use std::time::Duration;
 
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::Header;
+use rhizome_mesh::wire::{Frame, Inventory};
 
 use crate::findings::push;
 use crate::frames;
@@ -41,4 +42,36 @@ fn a_header_for_other_bytes_never_takes_the_first_ones_place() {
     world.send(0, 1, &frames::live_header(&second));
     world.run(100);
     assert_eq!(world.nodes[1].mesh.header(1), Some(&first));
+}
+
+/// Its producer may have crashed in mid-block, and a liar has had the node try to fetch it since.
+#[test]
+fn an_attempt_that_was_about_to_be_given_up_starts_afresh_when_the_block_goes_live() {
+    let mut world = World::<Hollow>::new(128);
+    world.run(3000);
+    let (header, bytes) = draft::<Hollow>(2, 1, 1000);
+    let header = header.sign::<Hollow>(&IDENTITIES[2]);
+    world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
+    world.send(
+        0,
+        1,
+        &Frame::Inventory(Inventory { synced: true, heights: vec![(1, true)] }).to_vec(),
+    );
+    assert!(world.run_until(100, |world| world.nodes[1].mesh.status().in_memory == 1));
+    world.run(3900);
+    world.send(1, 1, &frames::live_header(&header));
+    world.run(250);
+    push(&mut world, 1, &(header, bytes));
+    assert!(world.run_until(50, |world| world.nodes[1].delivered.contains_key(&1)));
+}
+
+#[test]
+fn a_producer_does_not_wait_for_the_spread_of_a_block_that_it_has_lost_itself() {
+    let mut world = World::<Hollow>::new(4);
+    world.nodes[1].deaf = true;
+    world.run(3000);
+    (1..=4).for_each(|height| world.publish(0, height, 1000));
+    world.restart(0, true);
+    world.run(3000);
+    assert_eq!(world.nodes[0].mesh.publish(world.now, 5, draft::<Hollow>(0, 5, 1000).1), Ok(()));
 }

@@ -1,6 +1,6 @@
 //! The last pieces of a block, when a repair is lost again and again.
 
-use rhizome_lab::sim::Arithmetic;
+use rhizome_lab::sim::{Arithmetic, Edition, fault_mix};
 
 use crate::{assert_none_breaks, play, scenario};
 
@@ -41,4 +41,13 @@ fn a_stalled_tail_is_requested_from_others_as_well() {
          group = [{ among = 'node:4', hostile = 'teaser' }]",
         16,
     );
+}
+
+/// The nearest peer that has more of the last generation has only some of it, and cannot be reached.
+#[test]
+fn a_hedge_goes_to_a_peer_that_has_the_whole_generation() {
+    let run = play(&fault_mix(Edition::Second, 124611), Arithmetic::Hollow, 1);
+    let rows = run.trace.iter().filter(|row| (row.node, row.height) == (12, 6));
+    let latency = rows.map(|row| row.latency.unwrap()).max().unwrap();
+    assert!(latency.as_millis() < 1100, "{latency:?}");
 }

@@ -4,7 +4,7 @@
 //! is a gap. The rest was skipped, unless a producer lost its disk before its header got out. Nobody
 //! can tell those two apart, so a skip is reported too, as such. A block that turns up is delivered.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rhizome_link::Time;
@@ -32,10 +32,12 @@ pub(crate) struct Gaps {
 }
 
 impl Gaps {
-    pub fn report<B: Backend>(&mut self, missing: &Missing<'_, B>, events: &mut VecDeque<Event>) {
+    /// The gaps and skips that are due.
+    pub fn report<B: Backend>(&mut self, missing: &Missing<'_, B>) -> Vec<Event> {
+        let mut events = Vec::new();
         let &Missing { now, window, inventories, .. } = missing;
         if now < self.next_look || inventories.synced(now).is_err() {
-            return;
+            return events;
         }
         self.next_look = now + LOOK_EVERY;
         self.ranges.retain(|_, seen| now - seen.last <= REPORT_AFTER);
@@ -49,12 +51,13 @@ impl Gaps {
                 let named = window.get(to + 1).map_or(to, |next| next.previous);
                 let last_block = named.max(window.before(to + 1)).max(from - 1);
                 if last_block >= from {
-                    events.push_back(Event::Gap { from, to: last_block });
+                    events.push(Event::Gap { from, to: last_block });
                 }
                 if last_block < to {
-                    events.push_back(Event::Skipped { from: last_block + 1, to });
+                    events.push(Event::Skipped { from: last_block + 1, to });
                 }
             }
         }
+        events
     }
 }

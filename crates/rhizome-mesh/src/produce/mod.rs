@@ -181,6 +181,7 @@ impl<B: Backend> Producer<B> {
                 _ => Duration::ZERO,
             };
             entry.header.fields().producer == self.identity.key()
+                && !matches!(entry.state, State::Missing(_))
                 && now - entry.listed_at.max(linked_at) < patience
         };
         let added: Vec<_> = self.signing.iter().copied().chain([height]).collect();

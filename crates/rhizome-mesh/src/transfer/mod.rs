@@ -171,7 +171,7 @@ impl<B: Backend> Transfer<B> {
     /// Makes it live: floods its header, and applies the subscriptions. Children are pushed to unasked
     /// only if the block `is_new`, since they may have used up their peers on it before.
     pub fn go_live(&mut self, now: Time, born: Time, is_new: bool, around: &Neighbourhood) {
-        self.assembly.set_born(born);
+        self.assembly.set_born(now, born);
         self.choose_peers(now, around);
         self.download.feedback().hurry_all(now, Repeats::Twice);
         let excluded = self.excluded(now);

@@ -27,6 +27,8 @@ pub(crate) struct Entry {
     pub state: State,
     /// It is in the delivery log, even if its bytes have since been lost.
     pub delivered: bool,
+    /// Clients have been told of it as a gap.
+    pub(super) is_gap: bool,
     pub failures: u32,
     /// Whom a live attempt that failed had exchanged pieces with.
     pub former_peers: Vec<PeerId>,
@@ -60,6 +62,7 @@ impl Entry {
             header,
             state,
             delivered: false,
+            is_gap: false,
             failures: 0,
             former_peers: Vec::new(),
             disputed: false,

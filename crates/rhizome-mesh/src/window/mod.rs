@@ -194,6 +194,11 @@ impl Window {
         self.ceiling = self.find_ceiling();
     }
 
+    /// Records that clients have been told of these heights as a gap.
+    pub fn record_gap(&mut self, from: u64, to: u64) {
+        self.entries.range_mut(from..=to).for_each(|(_, entry)| entry.is_gap = true);
+    }
+
     /// The gaps that a listed header shows, if it has turned up below heights that were reported.
     /// Its producer was at work out of reach, so its turns since the last that came were not skipped
     /// after all, and nor need those of others have been.
@@ -309,6 +314,11 @@ impl Window {
         events.extend(gaps.into_iter().map(|(from, to)| Event::Gap { from, to }));
         events.extend(skips.into_iter().map(|(from, to)| Event::Skipped { from, to }));
 
+        // A restart forgets the entries that were not delivered, so it has to pass them again.
+        let mut open = self.entries.range(..=self.passed).filter(|(height, entry)| {
+            !entry.delivered && !entry.is_gap && leaving.binary_search(height).is_err()
+        });
+        let passed = open.next().map_or(self.passed, |(height, _)| height - 1);
         for &height in &leaving {
             let Some(entry) = self.entries.remove(&height) else { continue };
             if entry.delivered || entry.header.fields().producer == me {
@@ -319,15 +329,14 @@ impl Window {
                 };
                 let owner = seat.map_or(entry.owner(&self.roster), Owner::Seat);
                 self.watermarks.prune(&self.roster, owner, height);
-                events.extend([Event::Prune(Pruned { height, owner, passed: self.passed })]);
+                events.extend([Event::Prune(Pruned { height, owner, passed })]);
             } else if !entry.disowned {
                 self.watermarks.drop_header(entry.owner(&self.roster), height);
             }
             self.version += 1;
         }
         if let Some(height) = folded.filter(|&up_to| self.entries.range(..=up_to).count() == 0) {
-            let (owner, passed) = (Owner::Anyone, self.passed);
-            events.extend([Event::Prune(Pruned { height, owner, passed })]);
+            events.extend([Event::Prune(Pruned { height, owner: Owner::Anyone, passed })]);
         }
         self.ceiling = self.find_ceiling();
         leaving

@@ -144,7 +144,7 @@ impl<B: Backend> Assembly<B> {
         self.opened_at
     }
 
-    /// When a rank last changed or a manifest came.
+    /// When a rank last changed, a manifest came or it went live.
     pub fn progress_at(&self) -> Time {
         self.progress_at
     }
@@ -219,8 +219,8 @@ impl<B: Backend> Assembly<B> {
     }
 
     /// Makes it live, from this time of publication.
-    pub fn set_born(&mut self, born: Time) {
-        self.born = Some(born);
+    pub fn set_born(&mut self, now: Time, born: Time) {
+        (self.born, self.progress_at) = (Some(born), now);
         if self.stage == Stage::Saving {
             self.stage = Stage::Gathering;
         }

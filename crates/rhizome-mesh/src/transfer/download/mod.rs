@@ -345,7 +345,9 @@ impl Download {
         let last_sign = claimed_at.max(arrived_at).max(progress_at).unwrap_or(Time::ZERO);
         let waited = view.now - old.at.max(pending.due).max(pending.available_at).max(last_sign);
         if waited > ms(view.tuning.feedback_ms)
-            && let Some(source) = self.source(view, generation, review).filter(|it| it.is_complete)
+            && review.downlink.available(view.now) >= 0
+            && let Some(source) =
+                best_source(view, generation, pending, &self.senders, |it| it.is_complete)
             && waited > view.time_for_a_try(source.rtt)
         {
             let keep_old = old.kind == (Kind::Pull { failed: false })
@@ -383,7 +385,7 @@ impl Download {
         if review.downlink.available(view.now) < 0 {
             return None;
         }
-        best_source(view, generation, &self.generations[generation], &self.senders)
+        best_source(view, generation, &self.generations[generation], &self.senders, |_| true)
     }
 
     /// The same, if it would clearly beat `time`.

@@ -25,16 +25,18 @@ pub(super) struct Source {
     pub is_complete: bool,
 }
 
-/// The best peer that the generation is not yet requested from. Only a peer of higher rank will do,
-/// so requests cannot wait on each other in a circle.
+/// The best peer that the generation is not yet requested from, among those that are `suitable`.
+/// Only a peer of higher rank will do, so requests cannot wait on each other in a circle.
 pub(super) fn best_source<B: Backend>(
     view: &View<'_, B>,
     generation: usize,
     pending: &Pending,
     senders: &PerSlot<Sender>,
+    suitable: impl Fn(&Source) -> bool,
 ) -> Option<Source> {
     (view.peers.peers().iter())
         .filter_map(|slot| source(view, generation, pending, slot, &senders[slot]))
+        .filter(suitable)
         .min_by(|a, b| a.wait_ms.total_cmp(&b.wait_ms))
 }
 

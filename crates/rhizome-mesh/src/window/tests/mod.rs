@@ -274,3 +274,24 @@ fn the_newest_64_of_the_others_outlast_a_runaway_however_long_their_turns() {
         assert_eq!(shares(runaway.chain(others))[..2], [128, 80], "turns of {turn}");
     }
 }
+
+#[test]
+fn a_block_that_is_still_being_fetched_is_not_forgotten_by_a_restart() {
+    // The first producer stops at height 3, so its blocks keep their places below the others.
+    let mut node = Node::new(8);
+    node.hear(1, State::Held);
+    node.hear(3, State::Fetching);
+    for height in (2..=40).step_by(2) {
+        node.hear(height, State::Held);
+        node.now += Duration::from_secs(2);
+    }
+    assert!(node.window.passed() > 3 && !node.has_reported(3));
+
+    let held = node.window.newest_first().filter(|it| it.delivered).map(|it| it.header.clone());
+    let disk =
+        Recovered { held: held.collect(), pruned: node.remembered(), ..Recovered::default() };
+    node.window = Window::new(node.now, &disk, roster(2), 8);
+    node.now += Duration::from_secs(20);
+    node.hear(42, State::Held);
+    assert!(node.has_reported(3));
+}
