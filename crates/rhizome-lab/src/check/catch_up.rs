@@ -189,10 +189,12 @@ impl Check<'_> {
         self.blocks.iter().rev().copied().filter(move |(_, call)| call.at <= at).take(WINDOW_BLOCKS)
     }
 
-    /// Whether nodes may be expected still to keep a block at a time.
+    /// Whether nodes may be expected still to keep a block at a time. A later one takes a place in the
+    /// window as soon as it is signed, even if its producer dies before anybody has all of it.
     fn is_retained(&self, height: u64, at: u64) -> bool {
-        self.blocks.iter().filter(|(other, call)| *other > height && call.at <= at).count()
-            < self.history.retain_blocks
+        let is_out = |call: &Call| call.at <= at && self.history.is_honest(call.producer);
+        let later = self.history.blocks.range(height..).skip(1);
+        later.filter(|(_, block)| block.signed().any(is_out)).count() < self.history.retain_blocks
     }
 
     /// Whether some honest node has a block undamaged, and can be reached from a node all through a

@@ -40,7 +40,7 @@ pub(super) fn judge(history: &History) -> Finding {
     for record in history.records {
         let at = record.at_us;
         match record.fact {
-            Fact::BadPiecesSent { witness, to, sent, arrived, round_trip_us }
+            Fact::BadPiecesSent { witness, to, height, sent, arrived, round_trip_us }
                 if history.is_honest(to) =>
             {
                 let case = cases.entry(key(to, witness, at)).or_default();
@@ -49,6 +49,11 @@ pub(super) fn judge(history: &History) -> Finding {
                 if !history.runs(to, &reaction)
                     || (arrived.is_none() && history.kept_apart(witness, to, &reaction))
                 {
+                    continue;
+                }
+                // A hostile producer may have given the node another manifest than the witness.
+                let mut calls = history.blocks.get(&height).into_iter().flat_map(|it| it.signed());
+                if calls.any(|call| history.is_hostile(call.producer)) {
                     continue;
                 }
                 case.count(sent, arrived, history.worst_links(&reaction));

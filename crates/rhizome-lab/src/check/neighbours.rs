@@ -39,7 +39,10 @@ pub(super) fn judge(history: &History) -> Finding {
         };
         // Whoever is away at any time after the publish may come back to fetch the block from new
         // neighbours.
-        let (life, since) = (published..published + BLOCK_LIFE, published..history.end);
+        let since = published..history.end;
+        // So may a partition give new neighbours to a node that is still trying to get it.
+        let got = history.nodes.get(&node).and_then(|node| node.delivered(height, 0));
+        let life = published..got.unwrap_or(history.end).max(published + BLOCK_LIFE);
         let cut =
             history.partitions.iter().any(|(cut, _)| cut.start <= life.end && cut.end > life.start);
         if cut || !history.runs(node, &since) {

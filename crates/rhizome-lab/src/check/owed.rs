@@ -1,8 +1,5 @@
 //! Which deliveries were owed, and how long each took.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
-
 use super::history::{Call, History, MILLISECOND, SECOND};
 use crate::plan::NodeId;
 use crate::record::Outcome;
@@ -87,38 +84,42 @@ fn was_cut_short(history: &History, call: &Call) -> bool {
     call.outcome == Outcome::Unknown && call.at + DEADLINE > history.end
 }
 
-/// Whether a call was refused by a producer that must not sign: it cannot know how far the mesh has
-/// got, or it knows that the mesh has left the height behind.
+/// Whether a call was refused by a producer that must not sign just then.
 fn had_to_refuse(history: &History, height: u64, call: &Call) -> bool {
     call.outcome == Outcome::Refused
-        && (lacks_a_quorum(history, call) || is_stale_turn(history, height, call))
+        && (lacks_a_quorum(history, call)
+            || is_stale_turn(history, height, call)
+            || would_overrun_the_window(history, height, call))
 }
 
-/// Whether a producer has never had a quorum within reach for long enough, since it restarted or
-/// was out of touch. It cannot tell an old disk from a good one, nor what it has missed.
+/// Whether a producer has never had a quorum within reach for long enough since it restarted. It
+/// cannot tell an old disk from a good one.
 fn lacks_a_quorum(history: &History, call: &Call) -> bool {
-    let peers_during = |during: Range<u64>| {
-        let peers = history.honest().filter(|&(id, _)| id != call.producer);
-        peers.filter(|&(id, _)| history.joined(call.producer, id, &during)).count()
-    };
-    // Who is within reach changes only at these moments.
-    let cuts = history.partitions.iter().map(|(cut, _)| cut);
-    let faults = cuts.chain(history.nodes.values().flat_map(|node| &node.absences));
-    let moments: BTreeSet<_> = faults.flat_map(|fault| [fault.start, fault.end]).collect();
-    let is_alone_from = |&from: &u64| {
-        let changes = moments.range(from..from + SETTLED);
-        from + SETTLED <= call.at && changes.into_iter().all(|&at| peers_during(at..at) == 0)
-    };
-    let out_of_touch = moments.range(..call.at).copied().rfind(is_alone_from);
     let starts = history.nodes.get(&call.producer).into_iter().flat_map(|node| &node.starts);
-    let restart = starts.map(|start| start.0).rfind(|&at| at <= call.at);
-    let Some(since) = restart.max(out_of_touch) else { return false };
-
+    let Some(restart) = starts.map(|start| start.0).rfind(|&at| at <= call.at) else {
+        return false;
+    };
+    let heals = history.partitions.iter().map(|(cut, _)| cut.end);
+    let returns = history.nodes.values().flat_map(|node| &node.absences).map(|away| away.end);
     let quorum = QUORUM.min(history.nodes.len() / 2);
-    let candidates = moments.range(since..).copied().chain([since]);
-    !candidates
-        .filter(|from| from.saturating_add(SETTLED) <= call.at)
-        .any(|from| peers_during(from..from + SETTLED) >= quorum)
+    // Peers come within reach only at such moments.
+    let mut moments = heals.chain(returns).chain([restart]);
+    !moments.any(|from| {
+        let window = from..from.saturating_add(SETTLED);
+        let peers = history.honest().filter(|&(id, _)| id != call.producer);
+        restart <= from
+            && window.end <= call.at
+            && peers.filter(|&(id, _)| history.joined(call.producer, id, &window)).count() >= quorum
+    })
+}
+
+/// Whether signing a height would have pruned a block of the same producer's whose deadline had not
+/// yet passed, as when a client puts a whole window's backlog at once. No accepted block may be lost.
+fn would_overrun_the_window(history: &History, height: u64, call: &Call) -> bool {
+    let leaving = history.blocks.range(..=height.saturating_sub(history.retain_blocks as u64));
+    leaving.filter_map(|(_, block)| block.signed().next()).any(|older| {
+        older.producer == call.producer && (older.at..older.at + DEADLINE).contains(&call.at)
+    })
 }
 
 /// Whether other producers had got half a window beyond a height, as when a client comes back from

@@ -63,11 +63,18 @@ impl Witness {
         }
     }
 
-    pub fn sent_bad(&mut self, now: Time, to: PeerId, sent: u32, round_trip: Duration) {
+    pub fn sent_bad(
+        &mut self,
+        now: Time,
+        to: PeerId,
+        height: u64,
+        sent: u32,
+        round_trip: Duration,
+    ) {
         let (witness, round_trip_us) = (self.me.0, round_trip.as_micros() as u64);
         self.note(
             now,
-            Fact::BadPiecesSent { witness, to: to.0, sent, arrived: None, round_trip_us },
+            Fact::BadPiecesSent { witness, to: to.0, height, sent, arrived: None, round_trip_us },
         );
     }
 

@@ -15,7 +15,7 @@ fn got(from: u32, invalid: u32) -> Fact {
 }
 
 fn polluted(sent: u32, arrived: Option<u32>) -> Fact {
-    Fact::BadPiecesSent { witness: 4, to: 2, sent, arrived, round_trip_us: 40_000 }
+    Fact::BadPiecesSent { witness: 4, to: 2, height: 1, sent, arrived, round_trip_us: 40_000 }
 }
 
 #[test]
@@ -39,6 +39,12 @@ fn without_a_count_of_arrivals_only_what_loss_cannot_explain_breaks_cut_off() {
     let sent = |count| run().add(20.0, polluted(count, None)).add(30.0, got(2, 0));
     assert_eq!(sent(30).report().verdict("cut-off"), Some(NotExercised));
     sent(60).breaks("cut-off", "still sent pieces");
+}
+
+#[test]
+fn bad_pieces_of_a_hostile_producers_block_may_never_have_had_their_manifest() {
+    let run = run().hostile(0).add(20.0, polluted(20, Some(20))).add(30.0, got(2, 0));
+    assert_eq!(run.report().verdict("cut-off"), Some(NotExercised));
 }
 
 #[test]
@@ -77,5 +83,9 @@ fn a_thirteenth_peer_breaks_the_limit_unless_it_replaces_one_that_failed() {
     wide(12).holds("neighbours");
     wide(13).breaks("neighbours", "with 13 peers");
     wide(13).kill(5, 20.2).holds("neighbours");
+    let cut = || Fact::Partitioned { sides: vec![vec![0, 1], vec![2, 3]], one_way: false };
+    wide(13).add(30.0, cut()).breaks("neighbours", "with 13 peers");
+    let unfinished = wide(13).omit(|_, height| height == 1).add(30.0, cut());
+    assert_eq!(unfinished.report().verdict("neighbours"), Some(NotExercised));
     assert_eq!(run().add(21.0, got(2, 0)).report().verdict("neighbours"), Some(NotExercised));
 }

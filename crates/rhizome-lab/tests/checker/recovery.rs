@@ -4,7 +4,7 @@ use rhizome_lab::plan::Disk;
 use rhizome_lab::record::{Answer, Fact, Outcome};
 use rhizome_lab::report::Verdict::{Broken, NotExercised};
 
-use crate::history::{Run, published};
+use crate::history::{Run, hash, published};
 
 /// Node 2 comes back empty at 200 s, after 70 blocks.
 fn wiped() -> Run {
@@ -40,6 +40,21 @@ fn a_resume_and_a_heal_start_the_clock_too() {
     paused.breaks("catch-up", "lacked 5 blocks");
     let cut = Fact::Partitioned { sides: vec![vec![0, 1, 3], vec![2]], one_way: true };
     missed().add(29.0, cut).add(40.0, Fact::Healed).breaks("catch-up", "lacked 5 blocks");
+}
+
+#[test]
+fn a_block_is_not_owed_once_a_header_has_pushed_it_out_of_every_window() {
+    let run = |outcome| {
+        let unfinished = Fact::Published { node: 0, height: 71, size: 1, hash: hash(71), outcome };
+        let run = wiped().reread(2, 210.0, &heights(64)).add(210.0, gap(63));
+        run.add(180.0, unfinished).kill(0, 180.1).edit(|record| {
+            if let Fact::Run { retain_blocks, .. } = &mut record.fact {
+                *retain_blocks = 8;
+            }
+        })
+    };
+    assert_ne!(run(Outcome::Unknown).report().verdict("catch-up"), Some(Broken));
+    run(Outcome::Refused).breaks("catch-up", "such as 63");
 }
 
 #[test]

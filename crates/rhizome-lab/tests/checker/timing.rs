@@ -144,21 +144,19 @@ fn a_refusal_is_excused_only_while_a_restarted_producer_has_never_had_a_quorum_i
 }
 
 #[test]
-fn a_refusal_is_excused_while_a_producer_that_was_out_of_touch_has_no_quorum() {
-    let run = |frozen_s: f64, with_producer: &[u32]| {
-        let others = (0..8).filter(|node| !with_producer.contains(node)).collect();
-        let sides = vec![with_producer.to_vec(), others];
-        let (size, hash, outcome) = (SIZE, hash(1), Outcome::Refused);
-        Run::new(8, 1)
-            .add(0.5, Fact::Partitioned { sides, one_way: false })
-            .add(1.0, Fact::Paused { node: 0 })
-            .add(1.0 + frozen_s, Fact::Resumed { node: 0 })
-            .add(12.0, Fact::Published { node: 0, height: 1, size, hash, outcome })
-            .add(15.0, Fact::Healed)
+fn a_producer_may_make_its_client_wait_only_for_a_block_that_would_be_pruned_before_its_deadline() {
+    let run = |kept, after_s: f64| {
+        let (size, hash, outcome) = (SIZE, hash(3), Outcome::Refused);
+        let refusal = Fact::Published { node: 0, height: 3, size, hash, outcome };
+        Run::new(4, 3).add(published(1) + after_s, refusal).edit(|record| {
+            if let Fact::Run { retain_blocks, .. } = &mut record.fact {
+                *retain_blocks = kept;
+            }
+        })
     };
-    run(6.0, &[0, 1, 2]).holds("on-time");
-    run(6.0, &[0, 1, 2, 3]).breaks("on-time", "8500 ms");
-    run(3.0, &[0, 1, 2]).breaks("on-time", "8500 ms");
+    run(2, 1.4).holds("on-time");
+    run(2, 1.6).breaks("on-time", "2900 ms");
+    run(3, 1.4).breaks("on-time", "3100 ms");
 }
 
 #[test]
