@@ -197,9 +197,9 @@ Now a producer that has synced, and finds that most neighbours lack its newest b
 | From the restart, s; 6 s away, three seeds | Median before | Now | Slowest before | Now |
 |---|--:|--:|--:|--:|
 | 30 nodes | 3.3 to 4.5 | 0.9 to 1.0 | 4.5 to 5.0 | 0.9 to 1.1 |
-| 300 nodes, with three overdue blocks behind it | 9.7 to 10.5 | 1.0 to 1.3 | 10.8 to 11.7 | 1.8 to 2.8 |
+| 300 nodes, with three overdue blocks behind it | 9.7 to 10.5 | 0.9 to 1.6 | 10.8 to 11.7 | 1.1 to 2.4 |
 
-The overdue blocks share the uplink with it, and come 0.2 to 0.8 s later than they did. An outage of 3.6 to 4 s still costs up to 2 s, since the others then have the block in memory
+The overdue blocks share the uplink with it, and come 0.3 to 1.0 s later than they did. An outage of 3.6 to 4 s still costs up to 2 s, since the others then have the block in memory
 and do not take it for live a second time.
 
 That showed an older fault. A peer from the first attempt that left early in the second gave up its place among the twelve, since the two had exchanged nothing *yet*.
