@@ -75,3 +75,17 @@ fn a_producer_does_not_wait_for_the_spread_of_a_block_that_it_has_lost_itself() 
     world.run(3000);
     assert_eq!(world.nodes[0].mesh.publish(world.now, 5, draft::<Hollow>(0, 5, 1000).1), Ok(()));
 }
+
+/// Only the client still has the bytes, and it puts them again only once it has its answer.
+#[test]
+fn the_wait_for_copies_ends_when_the_producers_own_turns_out_to_be_damaged() {
+    let mut world = World::<Hollow>::new(128);
+    world.nodes[1].deaf = true;
+    world.publish(0, 1, 1000);
+    world.run(6000);
+    world.nodes[0].mesh.confirm(world.now, 1);
+    world.run(100);
+    assert!(world.nodes[0].mesh.poll_confirmation().is_none());
+    world.nodes[0].mesh.handle_loaded(world.now, 1, None);
+    assert!(world.nodes[0].mesh.poll_confirmation().is_some_and(|it| !it.is_safe()));
+}

@@ -52,6 +52,14 @@ impl Receipts {
         }
     }
 
+    /// Ends the wait for a block whose copy here is damaged. Neighbours can get it only if the client
+    /// puts it again, which it does once it has its answer.
+    pub fn abandon(&mut self, height: u64, wanted: usize) {
+        if let Some(Wait { holders, .. }) = self.waiting.remove(&height) {
+            self.ended.push_back(Confirmation { height, copies: holders.len(), needed: wanted });
+        }
+    }
+
     pub fn poll_confirmation(&mut self) -> Option<Confirmation> {
         self.ended.pop_front()
     }
