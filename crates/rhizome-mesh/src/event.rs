@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::header::SignedHeader;
+use crate::names::PublicKey;
 use crate::roster::Owner;
 
 /// A whole block, with all that is needed to serve it to another node.
@@ -21,7 +22,7 @@ pub struct Block {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CutOff {
     /// Its Ed25519 key.
-    pub key: [u8; 32],
+    pub key: PublicKey,
     /// What it did.
     pub reason: String,
     /// How many of its pieces were being verified when one failed. The search stops at the first bad
@@ -54,7 +55,7 @@ pub struct Recovered {
     /// Peers that stay cut off.
     pub cut_offs: Vec<CutOff>,
     /// The keys of the last neighbours.
-    pub neighbours: Vec<[u8; 32]>,
+    pub neighbours: Vec<PublicKey>,
 }
 
 /// Output of [`Mesh::poll_event`](crate::Mesh::poll_event), to be acted on in order.
@@ -124,7 +125,7 @@ pub enum Event {
     /// One producer signed two conflicting headers or manifests. Keep them.
     Evidence {
         /// The producer's key.
-        producer: [u8; 32],
+        producer: PublicKey,
         /// The height concerned.
         height: u64,
         /// The one that this node went with.
@@ -133,5 +134,5 @@ pub enum Event {
         second: Bytes,
     },
     /// The keys of the present neighbours, to try first at the next start.
-    Neighbours(Vec<[u8; 32]>),
+    Neighbours(Vec<PublicKey>),
 }

@@ -59,7 +59,7 @@ pub fn header(height: u64, len: usize) -> SignedHeader {
         geometry: Geometry::new(len, roster.width()).unwrap(),
         pace: Duration::from_millis(2),
         generators: Header::name_generators(&roster, &roster.member(PRODUCER).generators),
-        hash: [0; 32],
+        hash: [0; 32].into(),
     };
     header.sign::<Ristretto>(&identity(PRODUCER))
 }

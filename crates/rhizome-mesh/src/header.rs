@@ -7,6 +7,7 @@ use rhizome_codec::Geometry;
 use rhizome_link::PeerId;
 
 use crate::identity::{Identity, Signatures};
+use crate::names::{BlockHash, BlockName, PublicKey};
 use crate::roster::Roster;
 use crate::wire::{Malformed, Tag, take};
 
@@ -18,7 +19,7 @@ pub struct Header {
     /// The network that the block is for.
     pub network: [u8; 32],
     /// The producer's Ed25519 key.
-    pub producer: [u8; 32],
+    pub producer: PublicKey,
     /// The block's height.
     pub height: u64,
     /// The highest height below this one that the producer knew of, or 0. It tells a skipped
@@ -31,7 +32,7 @@ pub struct Header {
     /// The hash of the generators that the commitments use.
     pub generators: [u8; 32],
     /// BLAKE3 of the block's bytes.
-    pub hash: [u8; 32],
+    pub hash: BlockHash,
 }
 
 impl Header {
@@ -61,7 +62,7 @@ impl Header {
     pub fn sign<S: Signatures>(self, identity: &Identity) -> SignedHeader {
         let mut bytes = Vec::with_capacity(BODY_BYTES + 64);
         bytes.put_slice(&self.network);
-        bytes.put_slice(&self.producer);
+        bytes.put_slice(&self.producer.0);
         bytes.put_u64(self.height);
         bytes.put_u64(self.previous);
         bytes.put_u32(self.geometry.block_len() as u32);
@@ -69,7 +70,7 @@ impl Header {
         bytes.put_u8(self.geometry.parity_count() as u8);
         bytes.put_u32(self.pace.as_micros() as u32);
         bytes.put_slice(&self.generators);
-        bytes.put_slice(&self.hash);
+        bytes.put_slice(&self.hash.0);
         let digest = digest(&bytes);
         bytes.put_slice(&S::sign(identity.signing_key(), &digest));
         SignedHeader { fields: self, digest, bytes: bytes.into() }
@@ -103,13 +104,13 @@ impl SignedHeader {
         let mut rest = bytes;
         let fields = Header {
             network: take(&mut rest)?,
-            producer: take(&mut rest)?,
+            producer: take(&mut rest)?.into(),
             height: rest.try_get_u64()?,
             previous: rest.try_get_u64()?,
             geometry: parse_geometry(&mut rest)?,
             pace: Duration::from_micros(rest.try_get_u32()?.into()),
             generators: take(&mut rest)?,
-            hash: take(&mut rest)?,
+            hash: take(&mut rest)?.into(),
         };
         if fields.previous >= fields.height {
             return Err(Malformed);
@@ -141,8 +142,13 @@ impl SignedHeader {
     }
 
     /// BLAKE3 of the block's bytes.
-    pub fn hash(&self) -> [u8; 32] {
+    pub fn hash(&self) -> BlockHash {
         self.fields.hash
+    }
+
+    /// The block that it is for.
+    pub fn name(&self) -> BlockName {
+        BlockName { height: self.fields.height, hash: self.fields.hash }
     }
 
     /// What the signature covers, and what manifests are bound to.

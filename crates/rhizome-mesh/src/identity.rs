@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use crate::names::PublicKey;
 use curve25519_dalek::MontgomeryPoint;
 use ed25519_dalek::SigningKey;
 use serde::Deserialize;
@@ -22,7 +23,7 @@ pub trait Signatures {
     /// Signs a digest.
     fn sign(key: &SigningKey, digest: &[u8; 32]) -> [u8; 64];
     /// Whether `key` signed this digest.
-    fn is_signed(key: &[u8; 32], digest: &[u8; 32], signature: &[u8; 64]) -> bool;
+    fn is_signed(key: &PublicKey, digest: &[u8; 32], signature: &[u8; 64]) -> bool;
 }
 
 /// The text is not a key file. It carries no detail, because a parser's message would quote the secret.
@@ -67,8 +68,8 @@ impl Identity {
     }
 
     /// The Ed25519 public key, which is the node's name in the roster.
-    pub fn key(&self) -> [u8; 32] {
-        self.signing_key.verifying_key().to_bytes()
+    pub fn key(&self) -> PublicKey {
+        self.signing_key.verifying_key().to_bytes().into()
     }
 
     /// The X25519 secret for link handshakes.

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rhizome_link::{Budget, PeerId, Time};
 
+use crate::names::PublicKey;
 use crate::roster::Roster;
 use crate::slot::{Slot, Slots};
 
@@ -104,11 +105,11 @@ pub(crate) struct Scores {
     lags: BTreeMap<PeerId, u16>,
     cut_off: BTreeSet<PeerId>,
     /// The keys that are cut off, including those that are not in the roster just now.
-    cut_off_keys: BTreeSet<[u8; 32]>,
+    cut_off_keys: BTreeSet<PublicKey>,
 }
 
 impl Scores {
-    pub fn new(cut_off_keys: impl IntoIterator<Item = [u8; 32]>) -> Scores {
+    pub fn new(cut_off_keys: impl IntoIterator<Item = PublicKey>) -> Scores {
         Scores { cut_off_keys: cut_off_keys.into_iter().collect(), ..Scores::default() }
     }
 
@@ -220,7 +221,7 @@ impl Scores {
     }
 
     /// Forgives a key. Returns its id, if it ever had one.
-    pub fn lift_cut_off(&mut self, roster: &Roster, key: &[u8; 32]) -> Option<PeerId> {
+    pub fn lift_cut_off(&mut self, roster: &Roster, key: &PublicKey) -> Option<PeerId> {
         self.cut_off_keys.remove(key);
         let peer = roster.find_ever(key)?;
         self.cut_off.remove(&peer);

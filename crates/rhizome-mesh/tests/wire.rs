@@ -5,8 +5,9 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_codec::{Geometry, Share, make_parity};
+use rhizome_mesh::BlockName;
 use rhizome_mesh::wire::{
-    Advert, Advertised, Feedback, Frame, Inventory, PieceHead, RankReport, Receipt, STRIPES,
+    Advert, Advertised, Feedback, Frame, Inventory, PieceHead, RankReport, STRIPES,
 };
 use rhizome_mesh::{Header, Identity, Manifest, Ristretto, SignedHeader};
 
@@ -29,7 +30,7 @@ fn header() -> SignedHeader {
         geometry: geometry(8 << 20, 15),
         pace: Duration::from_micros(1900),
         generators: [3; 32],
-        hash: [4; 32],
+        hash: [4; 32].into(),
     };
     header.sign::<Ristretto>(&producer())
 }
@@ -73,8 +74,8 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ("advert", Frame::Advert(Box::new(advert))),
         ("holdings", Frame::Inventory(Inventory { synced: true, heights })),
         ("ask", Frame::HeaderRequest(vec![7, 2])),
-        ("receipt", Frame::Receipt(Receipt { height, hash: [5; 32] })),
-        ("wanted", Frame::ReceiptRequest(Receipt { height, hash: [5; 32] })),
+        ("receipt", Frame::Receipt(BlockName { height, hash: [5; 32].into() })),
+        ("wanted", Frame::ReceiptRequest(BlockName { height, hash: [5; 32].into() })),
     ];
     let written = frames.map(|(name, frame)| {
         let bytes = frame.to_vec();
@@ -131,7 +132,7 @@ fn a_header_with_any_bit_flipped_is_not_signed() {
 #[test]
 fn a_manifest_holds_only_for_its_own_header_and_generation() {
     let other =
-        Header { hash: [9; 32], ..header().fields().clone() }.sign::<Ristretto>(&producer());
+        Header { hash: [9; 32].into(), ..header().fields().clone() }.sign::<Ristretto>(&producer());
     let signed_for = |header: &SignedHeader, generation| {
         let parsed = Manifest::parse(header, generation, manifest().bytes().clone());
         parsed.is_some_and(|manifest| manifest.is_signed::<Ristretto>(header))

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, fs, io, thread};
 
-use rhizome_mesh::{Identity, KeyFileError, Member, MemberAddress, Roster, RosterError, Tuning};
+use rhizome_mesh::{
+    Identity, KeyFileError, Member, MemberAddress, PublicKey, Roster, RosterError, Tuning,
+};
 use serde::{Deserialize, Serialize};
 
 const DEFAULT_MBIT: u32 = 300;
@@ -106,10 +108,10 @@ pub enum ConfigError {
     Roster(PathBuf, RosterError),
     /// The roster has no entry with this node's key.
     #[error("the key {} is not in the roster", hex::encode(.0))]
-    NotAMember([u8; 32]),
+    NotAMember(PublicKey),
     /// The roster has this node's key, but with the link key of another.
     #[error("the roster's `link_key` for this node should be {}", hex::encode(.0))]
-    WrongLinkKey([u8; 32]),
+    WrongLinkKey(PublicKey),
     /// The roster gives this producer generators whose logarithms it does not know.
     #[error("the roster's `generators` for this node were not made from its key")]
     WrongGenerators,
@@ -271,7 +273,7 @@ pub(crate) fn own_entry<'a>(
     let member =
         roster.member(roster.find(&identity.key()).ok_or(ConfigError::NotAMember(identity.key()))?);
     if member.link_key != identity.link_key() {
-        return Err(ConfigError::WrongLinkKey(identity.link_key()));
+        return Err(ConfigError::WrongLinkKey(identity.link_key().into()));
     }
     // With the generators of another key, every piece that it sent would fail its check.
     if member.producer

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use rhizome_mesh::BlockHash;
 use serde::{Deserialize, Serialize};
 
 /// One entry of the delivery log.
@@ -27,8 +28,7 @@ pub struct Delivery {
     /// The block's height.
     pub height: u64,
     /// BLAKE3 of the block's bytes.
-    #[serde(with = "hex")]
-    pub hash: [u8; 32],
+    pub hash: BlockHash,
     /// The block's length in bytes.
     pub size: usize,
 }

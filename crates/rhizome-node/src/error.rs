@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use crate::{ConfigError, OpenError};
+use rhizome_mesh::BlockHash;
 
 /// Why a node did not start.
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +65,7 @@ pub enum PublishError {
     #[error("other bytes have been signed for this height")]
     Conflict {
         /// Their hash.
-        hash: [u8; 32],
+        hash: BlockHash,
     },
     /// The height lies behind the newest, so the node cannot rule out that it was signed before.
     #[error("the network has moved past this height")]

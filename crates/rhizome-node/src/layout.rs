@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use rhizome_mesh::{Identity, Member, MemberAddress, Roster, RosterError, Schedule};
+use rhizome_mesh::{Identity, Member, MemberAddress, PublicKey, Roster, RosterError, Schedule};
 
 use crate::config::{Settings, default_api_address};
 
@@ -48,7 +48,7 @@ pub struct LaidOutNode {
     /// Where its HTTP API will be.
     pub api: SocketAddr,
     /// Its key in the roster.
-    pub key: [u8; 32],
+    pub key: PublicKey,
 }
 
 /// Why a network could not be laid out.

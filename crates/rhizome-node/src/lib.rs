@@ -47,7 +47,9 @@ pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
 pub use membership::Reloaded;
 pub use node::{Deliveries, Node, Published};
 pub use prometheus_client;
-pub use rhizome_mesh::{Identity, Member, MemberAddress, PeerStatus, Roster, Schedule};
+pub use rhizome_mesh::{
+    BlockHash, BlockName, Identity, Member, MemberAddress, PeerStatus, PublicKey, Roster, Schedule,
+};
 pub use runtime::{SmallBuffers, UnreachableMembers};
 pub use status::{CutOffPeer, Peers, Status};
 #[cfg(all(fuzzing, not(test)))]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rhizome_mesh::{BlockHash, PublicKey};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot, watch};
 
@@ -36,8 +37,7 @@ pub struct Published {
     /// The block's height.
     pub height: u64,
     /// BLAKE3 of its bytes.
-    #[serde(with = "hex")]
-    pub hash: [u8; 32],
+    pub hash: BlockHash,
     /// Its length in bytes.
     pub size: usize,
     /// False if these very bytes had been published at this height before.
@@ -129,7 +129,7 @@ impl Node {
         self.0.shared.packets.send(Message::Publish(call, reply));
         match answer.await.map_err(|_| Stopped)?? {
             Outcome::Signed { hash } => Ok(Published { height, hash, size, is_new: true }),
-            Outcome::Taken { hash } if blake3::hash(&bytes) == hash => {
+            Outcome::Taken { hash } if BlockHash::of(&bytes) == hash => {
                 let (reply, answer) = oneshot::channel();
                 self.0.shared.packets.send(Message::Repeat(Repeat { height, hash, bytes }, reply));
                 answer.await.map_err(|_| Stopped)??;
@@ -210,7 +210,7 @@ impl Node {
     }
 
     /// Lets a peer that was cut off be a neighbour again.
-    pub async fn lift_cut_off(&self, key: [u8; 32]) -> Result<(), LiftError> {
+    pub async fn lift_cut_off(&self, key: PublicKey) -> Result<(), LiftError> {
         let shared = &self.0.shared;
         if !shared.store.ledger().cut_offs().any(|cut_off| cut_off.key == key) {
             return Err(LiftError::NotCutOff);

@@ -1,6 +1,6 @@
 //! What a node says about itself.
 
-use rhizome_mesh::{MemberAddress, PeerStatus, Time};
+use rhizome_mesh::{MemberAddress, PeerStatus, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -12,8 +12,7 @@ pub struct Status {
     /// The version of this crate.
     pub version: String,
     /// The node's key in the roster.
-    #[serde(with = "hex")]
-    pub key: [u8; 32],
+    pub key: PublicKey,
     /// The network's name.
     pub network: String,
     /// The digest of its roster. Nodes that hold the same roster show the same.
@@ -67,8 +66,7 @@ pub struct Peers {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CutOffPeer {
     /// Its key.
-    #[serde(with = "hex")]
-    pub key: [u8; 32],
+    pub key: PublicKey,
     /// Its address, unless it has left the roster.
     pub address: Option<MemberAddress>,
     /// What it did.

@@ -42,7 +42,7 @@ impl Duds {
             previous: height - 1,
             geometry: Geometry::new(block_len, roster.width()).ok()?,
             generators: Header::name_generators(roster, &roster.member(producer).generators),
-            hash: scene.rng.random(),
+            hash: rhizome_mesh::BlockHash(scene.rng.random()),
             ..latest.clone()
         };
         Some(header.sign::<B>(identity))

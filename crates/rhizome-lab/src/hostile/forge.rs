@@ -31,7 +31,7 @@ impl<B: LabBackend> Tactic<B> for ForgeHeaders {
         let header = Header {
             height: latest.height().saturating_add(1),
             previous: latest.height(),
-            hash: scene.rng.random(),
+            hash: rhizome_mesh::BlockHash(scene.rng.random()),
             ..latest.fields().clone()
         };
         let header = header.sign::<B>(&scene.config.identity);

@@ -65,7 +65,7 @@ pub(super) fn look_round(follower: &Follower) {
     let node = *node;
     let mut seen = lock(&follower.seen);
     if let Some(peers) = api.peers() {
-        let id = |key: &Hash| shared.ids.get(&key.0).copied();
+        let id = |key: &Hash| shared.ids.get(&key.0.into()).copied();
         let mut neighbours: Vec<_> =
             peers.neighbours.iter().filter_map(|peer| id(&peer.key)).collect();
         neighbours.sort_unstable();

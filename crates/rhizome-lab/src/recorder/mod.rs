@@ -23,6 +23,7 @@ use self::follow::Follower;
 use crate::lock;
 use crate::plan::{BlockPlan, NodeId};
 use crate::record::{Fact, Record};
+use rhizome_mesh::PublicKey;
 
 /// Follows some nodes and publishes through some.
 pub struct Recorder {
@@ -35,7 +36,7 @@ struct Shared {
     clock: Clock,
     sink: Sender<Record>,
     /// Each key's place in the roster.
-    ids: HashMap<[u8; 32], NodeId>,
+    ids: HashMap<PublicKey, NodeId>,
     /// When the newest heights were first seen on any node.
     first_seen: Mutex<BTreeMap<u64, Instant>>,
     /// How many blocks are still to be published.
@@ -47,7 +48,7 @@ struct Shared {
 
 impl Recorder {
     /// A recorder for the network that has these keys in its roster.
-    pub fn new(clock: Clock, keys: impl IntoIterator<Item = [u8; 32]>) -> Self {
+    pub fn new(clock: Clock, keys: impl IntoIterator<Item = PublicKey>) -> Self {
         let (sink, records) = mpsc::channel();
         let shared = Shared {
             clock,

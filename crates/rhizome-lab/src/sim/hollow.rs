@@ -13,7 +13,7 @@ use rhizome_codec::{
     Coefficients, Combination, GENERATION_PIECES, Geometry, POINT_BYTES, payload_len,
 };
 use rhizome_mesh::backend::{Claim, Shape, Share, Signatures, Undecodable, Verdict};
-use rhizome_mesh::{Backend, Manifest, SignedHeader};
+use rhizome_mesh::{Backend, BlockHash, Manifest, PublicKey, SignedHeader};
 
 use super::LabBackend;
 use crate::plan::BlockPlan;
@@ -114,7 +114,7 @@ impl<const CHECKED: bool> Signatures for Hollow<CHECKED> {
         signature(key.verifying_key().as_bytes(), digest)
     }
 
-    fn is_signed(key: &[u8; 32], digest: &[u8; 32], claimed: &[u8; 64]) -> bool {
+    fn is_signed(key: &PublicKey, digest: &[u8; 32], claimed: &[u8; 64]) -> bool {
         *claimed == signature(key, digest)
     }
 }
@@ -131,11 +131,11 @@ impl<const CHECKED: bool> Backend for Hollow<CHECKED> {
         block.last_chunk().map_or(0, |&len| usize::from_le_bytes(len))
     }
 
-    fn hash(block: &Bytes) -> [u8; 32] {
-        blake3::hash(&number(block).to_le_bytes()).into()
+    fn hash(block: &Bytes) -> BlockHash {
+        BlockHash::of(&number(block).to_le_bytes())
     }
 
-    fn matches(chunks: &[Bytes], hash: &[u8; 32]) -> bool {
+    fn matches(chunks: &[Bytes], hash: &BlockHash) -> bool {
         chunks.first().is_some_and(|first| Self::hash(first) == *hash)
             && chunks.windows(2).all(|pair| number(&pair[0]).wrapping_add(1) == number(&pair[1]))
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::{Rng, RngExt};
 use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
-use rhizome_mesh::{Confirmation, Done, Job, Mesh};
+use rhizome_mesh::{BlockHash, Confirmation, Done, Job, Mesh};
 use rhizome_node::PublishError;
 use rhizome_node::sans_io::{Dispatcher, Host, Outcome, Publish, Repeat, Request, Write};
 
@@ -229,7 +229,7 @@ impl<B: LabBackend> Turn<'_, '_, B> {
             }
         }
         if let Some((block, hash, bytes)) = self.machine.client.take_upload(now) {
-            self.publish(dispatcher, block.height, hash.0, bytes);
+            self.publish(dispatcher, block.height, hash.0.into(), bytes);
         }
     }
 
@@ -238,7 +238,7 @@ impl<B: LabBackend> Turn<'_, '_, B> {
         &mut self,
         dispatcher: &mut Dispatcher<()>,
         height: u64,
-        hash: [u8; 32],
+        hash: BlockHash,
         bytes: Bytes,
     ) {
         dispatcher.publish(
@@ -329,7 +329,7 @@ impl<B: LabBackend> Host for Turn<'_, '_, B> {
         GENERATION_PIECES * self.world.piece_size()
     }
 
-    fn signed_hash(&self, height: u64) -> Option<[u8; 32]> {
+    fn signed_hash(&self, height: u64) -> Option<BlockHash> {
         self.machine.store.ledger().signed(height).map(|header| header.hash)
     }
 

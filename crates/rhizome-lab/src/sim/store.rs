@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use rhizome_mesh::{Block, CutOff, Pruned, Recovered, SignedHeader};
+use rhizome_mesh::{Block, CutOff, Pruned, PublicKey, Recovered, SignedHeader};
 use rhizome_node::Entry;
 use rhizome_node::sans_io::{
     self as node, Found, Header, Ledger, Note, RECORDS_KEPT, Request, Write,
@@ -28,7 +28,7 @@ pub(super) struct Store {
     position: u64,
     /// Every cut-off that was recorded, oldest first.
     cut_offs: Vec<CutOff>,
-    pub neighbours: Vec<[u8; 32]>,
+    pub neighbours: Vec<PublicKey>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -223,7 +223,7 @@ impl Store {
         let node = self.node;
         self.log.extend(entry.map(|entry| match entry {
             Entry::Delivered(it) => {
-                let (size, hash) = (it.size as u64, Hash(it.hash));
+                let (size, hash) = (it.size as u64, Hash(it.hash.0));
                 Fact::Delivered { node, seq: it.seq, height: it.height, size, hash }
             }
             Entry::Gap(gap) => Fact::Gap { node, from: gap.from, to: gap.to },

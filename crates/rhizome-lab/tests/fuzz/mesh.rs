@@ -121,7 +121,7 @@ impl<B: LabBackend> Script<'_, B> {
             geometry: honest.geometry.with_parity(spares).expect("no more than the most"),
             previous: self.height().min(honest.previous),
             pace: Duration::from_micros(u64::from(u32::MAX) >> (bits & 0x3f)),
-            hash: if bits & 0x80 == 0 { honest.hash } else { [0; 32] },
+            hash: if bits & 0x80 == 0 { honest.hash } else { [0; 32].into() },
             ..honest
         };
         let header = header.sign::<B>(&IDENTITIES[producer]);

@@ -8,7 +8,7 @@ use rand::{CryptoRng, Rng};
 use rhizome_codec::{Coefficients, Combination, Geometry};
 use rhizome_lab::{hostile::LabBackend, plan::BlockPlan};
 use rhizome_mesh::backend::{Claim, Shape, Share, Signatures, Undecodable, Verdict};
-use rhizome_mesh::{Backend, Ristretto, SignedHeader};
+use rhizome_mesh::{Backend, BlockHash, PublicKey, Ristretto, SignedHeader};
 
 thread_local! {
     /// The first random word of every check on this thread.
@@ -26,7 +26,7 @@ macro_rules! delegate {
 impl Signatures for Spy {
     delegate! {
         fn sign(key: &SigningKey, digest: &[u8; 32]) -> [u8; 64];
-        fn is_signed(key: &[u8; 32], digest: &[u8; 32], signature: &[u8; 64]) -> bool;
+        fn is_signed(key: &PublicKey, digest: &[u8; 32], signature: &[u8; 64]) -> bool;
     }
 }
 
@@ -58,8 +58,8 @@ impl Backend for Spy {
 
     delegate! {
         fn block_len(block: &Bytes) -> usize;
-        fn hash(block: &Bytes) -> [u8; 32];
-        fn matches(chunks: &[Bytes], hash: &[u8; 32]) -> bool;
+        fn hash(block: &Bytes) -> BlockHash;
+        fn matches(chunks: &[Bytes], hash: &BlockHash) -> bool;
         fn chunk(block: &Bytes, geometry: Geometry, generation: usize) -> Bytes;
         fn generators(bytes: &[u8], width: usize) -> Option<Self::Generators>;
         fn trapdoor(seed: &[u8; 32], width: usize) -> Self::Trapdoor;

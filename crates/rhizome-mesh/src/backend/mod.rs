@@ -14,6 +14,7 @@ pub use ristretto::Ristretto;
 
 use crate::header::SignedHeader;
 pub use crate::identity::Signatures;
+use crate::names::BlockHash;
 
 /// A generation in the clear, with its manifest as the note.
 pub type Share = rhizome_codec::Share<Bytes>;
@@ -87,9 +88,9 @@ pub trait Backend: Signatures + Sized + 'static {
     /// The length of the block that these bytes stand for.
     fn block_len(block: &Bytes) -> usize;
     /// The hash that a header gives for this block.
-    fn hash(block: &Bytes) -> [u8; 32];
+    fn hash(block: &Bytes) -> BlockHash;
     /// Whether these chunks, in order, are the block with this hash.
-    fn matches(chunks: &[Bytes], hash: &[u8; 32]) -> bool;
+    fn matches(chunks: &[Bytes], hash: &BlockHash) -> bool;
     /// Cuts one generation's chunk out of a block.
     fn chunk(block: &Bytes, geometry: Geometry, generation: usize) -> Bytes;
 

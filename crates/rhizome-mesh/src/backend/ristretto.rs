@@ -8,6 +8,7 @@ use rhizome_codec::{Coefficients, Combination, DecodeError, Geometry, POINT_BYTE
 
 use super::{Backend, Claim, Shape, Share, Signatures, Undecodable, Verdict};
 use crate::header::SignedHeader;
+use crate::names::{BlockHash, PublicKey};
 
 /// The backend that nodes run.
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +23,7 @@ impl Signatures for Ristretto {
         key.sign(digest).to_bytes()
     }
 
-    fn is_signed(key: &[u8; 32], digest: &[u8; 32], signature: &[u8; 64]) -> bool {
+    fn is_signed(key: &PublicKey, digest: &[u8; 32], signature: &[u8; 64]) -> bool {
         VerifyingKey::from_bytes(key)
             .and_then(|key| key.verify_strict(digest, &Signature::from_bytes(signature)))
             .is_ok()
@@ -41,16 +42,16 @@ impl Backend for Ristretto {
         block.len()
     }
 
-    fn hash(block: &Bytes) -> [u8; 32] {
-        blake3::hash(block).into()
+    fn hash(block: &Bytes) -> BlockHash {
+        BlockHash::of(block)
     }
 
-    fn matches(chunks: &[Bytes], hash: &[u8; 32]) -> bool {
+    fn matches(chunks: &[Bytes], hash: &BlockHash) -> bool {
         let mut hasher = blake3::Hasher::new();
         for chunk in chunks {
             hasher.update(chunk);
         }
-        hasher.finalize() == *hash
+        hasher.finalize() == hash.0
     }
 
     fn chunk(block: &Bytes, geometry: Geometry, generation: usize) -> Bytes {

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use rhizome_link::{Addresses, Budget, Contact, PeerId, Time};
 
+use crate::names::PublicKey;
 use crate::roster::Roster;
 
 /// How many members are eligible for one node, on average, in a roster larger than this.
@@ -59,8 +60,8 @@ fn may_draw(roster: &Roster, dialler: PeerId, responder: PeerId) -> bool {
     hash_word(roster, keys, 1) % pool < RANDOM_POOL_SIZE
 }
 
-fn hash_word(roster: &Roster, keys: [[u8; 32]; 2], word: usize) -> u64 {
-    let hash = blake3::keyed_hash(&roster.network_id(), keys.as_flattened());
+fn hash_word(roster: &Roster, keys: [PublicKey; 2], word: usize) -> u64 {
+    let hash = blake3::keyed_hash(&roster.network_id(), keys.map(|key| key.0).as_flattened());
     u64::from_le_bytes(std::array::from_fn(|i| hash.as_bytes()[8 * word + i]))
 }
 

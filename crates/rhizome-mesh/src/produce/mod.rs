@@ -119,7 +119,7 @@ impl<B: Backend> Producer<B> {
             ),
             pace: plan::pace(roster.width(), uplink_bits_per_s, loss),
             generators: Header::name_generators(roster, &roster.member(around.me).generators),
-            hash: [0; 32],
+            hash: [0; 32].into(),
         })
     }
 

@@ -12,10 +12,12 @@ use std::time::Duration;
 use rhizome_link::{PeerId, Time};
 
 use crate::header::SignedHeader;
+use crate::names::BlockHash;
+use crate::names::BlockName;
 use crate::neighbours::Neighbours;
 use crate::report::Confirmation;
 use crate::uplink::Uplink;
-use crate::wire::{Frame, Receipt};
+use crate::wire::Frame;
 
 /// The most blocks that wait for receipts at once.
 const MAX_WAITING: usize = 256;
@@ -26,7 +28,7 @@ const SETTLE_AFTER: Duration = Duration::from_millis(1500);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
 struct Wait {
-    hash: [u8; 32],
+    hash: BlockHash,
     since: Time,
     asked_at: Time,
     holders: Vec<PeerId>,
@@ -68,7 +70,7 @@ impl Receipts {
         &mut self,
         now: Time,
         from: PeerId,
-        receipt: Receipt,
+        receipt: BlockName,
         wanted: usize,
         neighbours: &Neighbours,
     ) {
@@ -94,7 +96,7 @@ impl Receipts {
         waits.sort_by_key(|(_, wait)| wait.asked_at);
         for (&height, wait) in waits.into_iter().take(MAX_ASKED_AT_ONCE) {
             wait.asked_at = now;
-            let request = Frame::ReceiptRequest(Receipt { height, hash: wait.hash });
+            let request = Frame::ReceiptRequest(BlockName { height, hash: wait.hash });
             for (_, silent) in neighbours.iter().filter(|(_, it)| !wait.holders.contains(&it.id)) {
                 uplink.queue_control(silent.id, &request);
             }

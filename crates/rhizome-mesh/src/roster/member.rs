@@ -8,6 +8,7 @@ use serde::Deserialize;
 
 use super::{MemberAddress, RosterError, width_at};
 use crate::identity::Identity;
+use crate::names::PublicKey;
 
 /// One validator.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -16,8 +17,7 @@ pub struct Member {
     /// Where the others reach it.
     pub address: MemberAddress,
     /// Its Ed25519 key, which names it.
-    #[serde(with = "hex")]
-    pub key: [u8; 32],
+    pub key: PublicKey,
     /// Its X25519 key, for link handshakes.
     #[serde(with = "hex")]
     pub link_key: [u8; 32],

@@ -20,6 +20,7 @@ pub use self::{
     schedule::{Owner, Rotation, Schedule, Seat},
     succession::SuccessionError,
 };
+use crate::names::PublicKey;
 
 /// What surrounds a piece in a packet: IPv6 and UDP headers, the link's seal and the longest head.
 const PIECE_OVERHEAD: usize = 48 + 24 + 19;
@@ -38,7 +39,7 @@ pub struct Roster {
     producers: Vec<PeerId>,
     has_terms: bool,
     digest: [u8; 8],
-    by_key: BTreeMap<[u8; 32], PeerId>,
+    by_key: BTreeMap<PublicKey, PeerId>,
     by_link_key: BTreeMap<[u8; 32], PeerId>,
 }
 
@@ -281,7 +282,7 @@ impl Roster {
     }
 
     /// The member with this Ed25519 key.
-    pub fn find(&self, key: &[u8; 32]) -> Option<PeerId> {
+    pub fn find(&self, key: &PublicKey) -> Option<PeerId> {
         self.find_ever(key).filter(|id| self.present[id.0 as usize])
     }
 

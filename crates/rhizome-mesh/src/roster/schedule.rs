@@ -7,6 +7,7 @@ use rhizome_link::PeerId;
 use serde::Deserialize;
 
 use super::Roster;
+use crate::names::PublicKey;
 
 /// How many heights ahead a new term, or a schedule of the embedder's, is looked at.
 const LOOK_AHEAD: u64 = 16;
@@ -31,7 +32,7 @@ pub enum Owner {
     /// The roster does not deal it to one producer among several.
     Anyone,
     /// Only the producer with this key may sign it.
-    Producer([u8; 32]),
+    Producer(PublicKey),
     /// Whoever has this seat. Only a [`Pruned`](crate::Pruned) names one, as it outlives rosters.
     Seat(Seat),
 }
@@ -75,7 +76,7 @@ impl Seat {
 
 /// See [`Roster::with_schedule`].
 #[derive(Clone)]
-pub(super) struct OwnSchedule(Arc<dyn Fn(u64) -> Option<[u8; 32]> + Send + Sync>);
+pub(super) struct OwnSchedule(Arc<dyn Fn(u64) -> Option<PublicKey> + Send + Sync>);
 
 impl Roster {
     /// Replaces the [`Schedule`] with the embedding program's own: the key of the producer of a
@@ -86,7 +87,7 @@ impl Roster {
     /// far back as blocks are kept. Every node must get the same answers.
     pub fn with_schedule(
         self,
-        producer_of: impl Fn(u64) -> Option<[u8; 32]> + Send + Sync + 'static,
+        producer_of: impl Fn(u64) -> Option<PublicKey> + Send + Sync + 'static,
     ) -> Self {
         Self { own_schedule: Some(OwnSchedule(Arc::new(producer_of))), ..self }
     }

@@ -7,6 +7,7 @@
 use rhizome_link::PeerId;
 
 use super::Roster;
+use crate::names::PublicKey;
 
 /// The most ids that a process hands out, to present and former members together.
 const MAX_IDS: usize = 2 * Roster::MAX_MEMBERS;
@@ -61,7 +62,7 @@ impl Roster {
     }
 
     /// The id of a member, or of one that was in an earlier roster.
-    pub(crate) fn find_ever(&self, key: &[u8; 32]) -> Option<PeerId> {
+    pub(crate) fn find_ever(&self, key: &PublicKey) -> Option<PeerId> {
         self.by_key.get(key).copied()
     }
 }

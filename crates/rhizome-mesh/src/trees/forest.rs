@@ -12,6 +12,7 @@ use super::first_hops::FirstHops;
 use super::link_cost::LinkCost;
 use super::parents::{Inputs, Parents, Route, Subtree};
 use super::plausibility::{Bounds, discount_subtrees};
+use crate::names::PublicKey;
 use crate::slot::{Slot, Slots, median};
 use crate::time::in_ms;
 use crate::wire::{Advert, Advertised, STRIPES};
@@ -63,7 +64,7 @@ pub(crate) struct Forest {
 }
 
 impl Forest {
-    pub(super) fn new(producer_key: &[u8; 32], is_own: bool) -> Forest {
+    pub(super) fn new(producer_key: &PublicKey, is_own: bool) -> Forest {
         Forest {
             producer: std::array::from_fn(|i| producer_key[i]),
             role: match is_own {

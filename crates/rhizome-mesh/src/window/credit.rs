@@ -5,13 +5,14 @@
 
 use rhizome_link::Time;
 
+use crate::names::PublicKey;
 use crate::time::LIVE_FOR;
 
 /// The most live blocks of one account that may have been announced and not yet have come.
 const MAX_OUTSTANDING: usize = 24;
 
 /// A producer's key, or none for the one account that all blocks far ahead of the chain share.
-pub(super) type Account = Option<[u8; 32]>;
+pub(super) type Account = Option<PublicKey>;
 
 #[derive(Default)]
 pub(super) struct Credit {
@@ -42,9 +43,9 @@ mod tests {
 
     #[test]
     fn only_blocks_that_do_not_come_use_up_credit_and_only_their_producer_s() {
-        let (mut credit, spammer) = (Credit::default(), Some([1; 32]));
+        let (mut credit, spammer) = (Credit::default(), Some(PublicKey([1; 32])));
         assert_eq!((1..100).filter(|&it| credit.take(at(0), spammer, it)).count(), MAX_OUTSTANDING);
-        assert!(credit.take(at(0), Some([2; 32]), 100));
+        assert!(credit.take(at(0), Some([2; 32].into()), 100));
         credit.repay(1);
         assert!(credit.take(at(0), spammer, 101) && !credit.take(at(0), spammer, 102));
         assert!(credit.take(at(0) + LIVE_FOR, spammer, 102));

@@ -11,6 +11,7 @@ use std::time::Duration;
 use rhizome_link::Time;
 
 use super::entry::Entries;
+use crate::names::PublicKey;
 use crate::roster::{Owner, Roster};
 
 /// For this long after its last new header, a producer is taken to be at work on its next height.
@@ -24,7 +25,7 @@ const FEW_PRODUCERS: usize = 50;
 pub(super) struct Crowd {
     retain: usize,
     /// The last height that each producer announced in its turn, and when.
-    turns: BTreeMap<[u8; 32], (u64, Time)>,
+    turns: BTreeMap<PublicKey, (u64, Time)>,
     /// A third of all producers have had a turn above any height below this.
     past: u64,
     /// How far the hindmost producer at work had got, when the last block came in turn.
@@ -44,7 +45,7 @@ impl Crowd {
         now: Time,
         roster: &Roster,
         entries: &Entries,
-        producer: [u8; 32],
+        producer: PublicKey,
         height: u64,
     ) -> bool {
         let goes_on_from = |last: u64| {

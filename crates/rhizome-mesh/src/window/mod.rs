@@ -31,6 +31,7 @@ use self::places::{Claim, places};
 use self::watermarks::Watermarks;
 use crate::event::{Event, Pruned, Recovered};
 use crate::header::SignedHeader;
+use crate::names::PublicKey;
 use crate::roster::{Owner, Roster, Seat};
 use crate::wire::Inventory;
 
@@ -184,7 +185,7 @@ impl Window {
     }
 
     /// Whether a producer's headers have come so fast that some left before their blocks came.
-    pub fn has_overflowed(&self, producer: &[u8; 32]) -> bool {
+    pub fn has_overflowed(&self, producer: &PublicKey) -> bool {
         self.watermarks.has_overflowed(producer)
     }
 
@@ -302,7 +303,7 @@ impl Window {
 
     /// Drops the entries that have no place, and returns their heights. `events` gets the gaps
     /// and skips, then the blocks to be pruned, so that no crash leaves a watermark above a silent gap.
-    pub fn trim(&mut self, now: Time, me: [u8; 32], events: &mut impl Extend<Event>) -> Vec<u64> {
+    pub fn trim(&mut self, now: Time, me: PublicKey, events: &mut impl Extend<Event>) -> Vec<u64> {
         let folded = self.watermarks.fold(&self.roster, self.passed);
         let leaving = self.leaving();
         let (mut gaps, mut skips) = (Vec::new(), Vec::new());

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::names::PublicKey;
 use crate::roster::{Owner, Roster, Rotation, Seat};
 
 /// The highest of one producer's heights that have left the window.
@@ -22,7 +23,7 @@ struct Watermark {
 pub(super) struct Watermarks {
     /// No height up to this one is listed again, whoever signs it.
     pub shared: u64,
-    producers: BTreeMap<[u8; 32], Watermark>,
+    producers: BTreeMap<PublicKey, Watermark>,
     seats: BTreeMap<Rotation, BTreeMap<u32, u64>>,
 }
 
@@ -55,7 +56,7 @@ impl Watermarks {
     }
 
     /// Whether a producer's headers have come so fast that some left before their blocks came.
-    pub fn has_overflowed(&self, producer: &[u8; 32]) -> bool {
+    pub fn has_overflowed(&self, producer: &PublicKey) -> bool {
         self.producers.get(producer).is_some_and(|watermark| watermark.dropped > watermark.on_disk)
     }
 
@@ -98,7 +99,7 @@ impl Watermarks {
     /// Heights without seats may have been dealt to others, who must not get them delivered again,
     /// so then the shared watermark rises. A watermark's own height may have stayed with its producer by
     /// chance, so the delivered blocks that are still `kept` are witnesses too.
-    pub fn follow(&mut self, roster: &Roster, kept: impl Iterator<Item = (u64, [u8; 32])>) {
+    pub fn follow(&mut self, roster: &Roster, kept: impl Iterator<Item = (u64, PublicKey)>) {
         self.producers.retain(|_, watermark| watermark.unseated > 0);
         let pruned = self.producers.iter().map(|(&key, watermark)| (watermark.unseated, key));
         let redealt = (pruned.clone().chain(kept))

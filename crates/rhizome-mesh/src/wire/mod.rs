@@ -8,6 +8,7 @@ mod inventory;
 
 use std::time::Duration;
 
+use crate::names::BlockName;
 use bytes::{Buf, BufMut, TryGetError};
 use rhizome_codec::payload_len;
 
@@ -82,19 +83,9 @@ pub enum Frame<'a> {
     /// A request for the headers at these heights.
     HeaderRequest(Vec<u64>),
     /// The sender has this block synced on its disk.
-    Receipt(Receipt),
+    Receipt(BlockName),
     /// A request for that, if it is so.
-    ReceiptRequest(Receipt),
-}
-
-/// Names one block. Its height would not, since a producer may have signed two. Nor would its
-/// header: a producer that has lost its disk may have signed the same bytes under two.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Receipt {
-    /// The block's height.
-    pub height: u64,
-    /// The hash of its bytes.
-    pub hash: [u8; 32],
+    ReceiptRequest(BlockName),
 }
 
 /// What a receiver needs in order to place a piece.
@@ -153,7 +144,7 @@ impl<'a> Frame<'a> {
                 Frame::HeaderRequest(std::iter::from_fn(|| rest.try_get_u64().ok()).collect())
             }
             kind @ (RECEIPT | RECEIPT_REQUEST) => {
-                let receipt = Receipt { height: rest.try_get_u64()?, hash: take(rest)? };
+                let receipt = BlockName { height: rest.try_get_u64()?, hash: take(rest)?.into() };
                 if kind == RECEIPT {
                     Frame::Receipt(receipt)
                 } else {
@@ -211,7 +202,7 @@ impl<'a> Frame<'a> {
                     RECEIPT_REQUEST
                 });
                 out.put_u64(receipt.height);
-                out.put_slice(&receipt.hash);
+                out.put_slice(&receipt.hash.0);
             }
             Frame::HeaderRequest(heights) => {
                 out.put_u8(HEADER_REQUEST);

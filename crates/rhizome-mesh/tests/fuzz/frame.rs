@@ -55,7 +55,7 @@ fn any_header() -> SignedHeader {
         geometry: Geometry::new(1, 1).expect("the smallest block"),
         pace: Duration::ZERO,
         generators: [0; 32],
-        hash: [0; 32],
+        hash: [0; 32].into(),
     };
     header.sign::<Ristretto>(&identity)
 }

@@ -172,7 +172,8 @@ async fn metrics(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {
 }
 
 async fn lift_cut_off(State(context): Ctx, Path(key): Path<String>) -> Result<StatusCode, Refusal> {
-    let key = hex::FromHex::from_hex(key)
+    let key = key
+        .parse()
         .map_err(|_| Refusal::new(StatusCode::BAD_REQUEST, "bad_key", "a key is 64 hex digits"))?;
     context.node.lift_cut_off(key).await?;
     Ok(StatusCode::NO_CONTENT)

@@ -139,7 +139,7 @@ mod tests {
 
     #[test]
     fn only_a_pruning_of_everything_below_replaces_earlier_ones() {
-        let (anyone, one) = (Owner::Anyone, Owner::Producer([1; 32]));
+        let (anyone, one) = (Owner::Anyone, Owner::Producer([1; 32].into()));
         let mut backlog = Backlog::default();
         for (height, owner) in [(1, one), (2, anyone), (9, anyone), (3, one), (4, anyone)] {
             backlog.push(pruned(height, owner));
@@ -152,7 +152,7 @@ mod tests {
     fn evidence_is_bounded_for_each_producer() {
         let against = |producer, height| {
             let (first, second) = ("one".into(), "two".into());
-            Note::Evidence(Evidence { producer: [producer; 32], height, first, second })
+            Note::Evidence(Evidence { producer: [producer; 32].into(), height, first, second })
         };
         let mut backlog = Backlog::default();
         (1..1000).for_each(|height| backlog.push(against(1, height)));

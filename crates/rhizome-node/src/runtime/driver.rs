@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use rhizome_link::Time;
-use rhizome_mesh::{Allowance, Confirmation, Done, Job, Mesh, Ristretto};
+use rhizome_mesh::{Allowance, BlockHash, Confirmation, Done, Job, Mesh, PublicKey, Ristretto};
 use tokio::sync::oneshot;
 
 use super::confirming::{Confirming, Verdict};
@@ -22,7 +22,7 @@ pub type Reply = oneshot::Sender<Result<Outcome, PublishError>>;
 
 pub struct Driver {
     pub shared: Arc<Shared>,
-    pub key: [u8; 32],
+    pub key: PublicKey,
     pub mesh: Mesh<Ristretto>,
     pub socket: Socket,
     pub resolver: Resolver,
@@ -36,7 +36,7 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(shared: Arc<Shared>, key: [u8; 32], mesh: Mesh<Ristretto>, socket: Socket) -> Self {
+    pub fn new(shared: Arc<Shared>, key: PublicKey, mesh: Mesh<Ristretto>, socket: Socket) -> Self {
         let packets = shared.packets.clone();
         let mut resolver = Resolver::new(move |peer, entry, addresses| {
             packets.send(Message::Ask(Box::new(move |driver| {
@@ -225,7 +225,7 @@ impl Host for RealHost<'_> {
         }
     }
 
-    fn signed_hash(&self, height: u64) -> Option<[u8; 32]> {
+    fn signed_hash(&self, height: u64) -> Option<BlockHash> {
         self.shared.store.ledger().signed(height).map(|header| header.hash)
     }
 

@@ -32,7 +32,7 @@ use std::{io, thread};
 
 use parking_lot::Mutex;
 use rhizome_link::Time;
-use rhizome_mesh::{Block, Done, Job, Mesh, Ristretto, Roster};
+use rhizome_mesh::{Block, Done, Job, Mesh, PublicKey, Ristretto, Roster};
 use tokio::sync::watch;
 use tracing::info;
 
@@ -58,7 +58,7 @@ pub enum Message {
     Saved { height: u64, result: io::Result<()> },
     Stored { height: u64, stored: bool },
     Loaded { height: u64, block: Option<Block> },
-    Lifted { key: [u8; 32] },
+    Lifted { key: PublicKey },
     Repeat(Repeat, Reply),
     Publish(Publish, Reply),
     Ask(Box<dyn FnOnce(&mut Driver) + Send>),
@@ -130,7 +130,7 @@ pub fn start<D: Disk + 'static>(
         Store::open(wrap(directory), label, RECORDS_KEPT, rand::random()).map_err(unusable)?;
     let socket = Socket::bind(listen).map_err(|error| StartError::Listen(listen, error))?;
     info!(
-        key = hex::encode(key),
+        key = %key,
         network = roster.network(),
         %listen,
         held = found.held.len(),

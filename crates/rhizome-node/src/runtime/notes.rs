@@ -6,6 +6,7 @@ use std::io;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rhizome_mesh::PublicKey;
 use tokio::sync::oneshot;
 use tracing::{error, info};
 
@@ -20,7 +21,7 @@ const RETRY_EVERY: Duration = Duration::from_secs(1);
 const MAX_WAITING_LIFTS: usize = 1024;
 
 struct Lift {
-    key: [u8; 32],
+    key: PublicKey,
     reply: oneshot::Sender<io::Result<()>>,
 }
 
@@ -48,7 +49,7 @@ impl Notes {
     }
 
     /// Lifts a cut-off, after recording all that the mesh has reported so far.
-    pub fn lift(&self, key: [u8; 32], reply: oneshot::Sender<io::Result<()>>) {
+    pub fn lift(&self, key: PublicKey, reply: oneshot::Sender<io::Result<()>>) {
         if self.queue.len() < MAX_WAITING_LIFTS {
             self.queue.push(Some(Lift { key, reply }));
         } else {
@@ -76,7 +77,7 @@ impl Notes {
             if let Some(Lift { key, reply }) = lift.flatten() {
                 let result = result.and_then(|()| shared.store.record(|changes| changes.lift(key)));
                 if result.is_ok() {
-                    info!(key = hex::encode(key), "lifted a cut-off");
+                    info!(key = %key, "lifted a cut-off");
                     shared.packets.send(Message::Lifted { key });
                 }
                 let _ = reply.send(result);
@@ -130,7 +131,7 @@ mod tests {
         let node = Node::start(Config::load(&files[0].config).unwrap()).unwrap();
         let shared = &node.0.shared;
         let report = |note| shared.notes.push(note);
-        let cut_off = CutOff { key: [7; 32], reason: "bad piece".into(), bad_pieces: 1 };
+        let cut_off = CutOff { key: [7; 32].into(), reason: "bad piece".into(), bad_pieces: 1 };
 
         // The writer needs the ledger for its first write, so this stalls it as a hung disk would.
         let stall = shared.store.ledger();

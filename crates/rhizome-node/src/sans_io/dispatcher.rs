@@ -133,7 +133,7 @@ impl<R> Dispatcher<R> {
 mod tests {
     use std::time::Duration;
 
-    use rhizome_mesh::{Confirmation, Done, Job, Mesh, Recovered, Ristretto};
+    use rhizome_mesh::{BlockHash, Confirmation, Done, Job, Mesh, Recovered, Ristretto};
 
     use super::super::{Outcome, Request, Write};
     use super::*;
@@ -144,7 +144,7 @@ mod tests {
         mesh: Mesh<Ristretto>,
         now: Time,
         /// The hash of each block that the disk was asked to sign.
-        signing: Vec<[u8; 32]>,
+        signing: Vec<BlockHash>,
         answers: Vec<(u8, Result<Outcome, PublishError>)>,
     }
 
@@ -170,7 +170,7 @@ mod tests {
                 self.signing.push(header.hash());
             }
         }
-        fn signed_hash(&self, _: u64) -> Option<[u8; 32]> {
+        fn signed_hash(&self, _: u64) -> Option<BlockHash> {
             None
         }
         fn answer(&mut self, caller: u8, answer: Result<Outcome, PublishError>) {
@@ -197,7 +197,7 @@ mod tests {
             dispatcher.publish(now, host, call, caller);
             (0..2).for_each(|_| dispatcher.turn(host));
         }
-        let hash = *blake3::hash(&[1; 100]).as_bytes();
+        let hash = BlockHash::of(&[1; 100]);
         assert_eq!(host.signing, [hash]);
         assert!(host.answers.is_empty(), "{:?}", host.answers);
 

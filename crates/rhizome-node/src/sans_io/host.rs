@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_mesh::{Backend, Confirmation, Done, Job, Mesh};
+use rhizome_mesh::{Backend, BlockHash, Confirmation, Done, Job, Mesh};
 
 use super::requests::Request;
 use crate::PublishError;
@@ -42,7 +42,7 @@ pub trait Host {
     }
 
     /// The hash of the block that the ledger holds as signed and not yet delivered.
-    fn signed_hash(&self, height: u64) -> Option<[u8; 32]>;
+    fn signed_hash(&self, height: u64) -> Option<BlockHash>;
 
     fn answer(&mut self, reply: Self::Reply, answer: Result<Outcome, PublishError>);
 
@@ -54,10 +54,10 @@ pub trait Host {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Outcome {
     Signed {
-        hash: [u8; 32],
+        hash: BlockHash,
     },
     /// A block exists already. The caller compares hashes, which is too much work for the packet thread.
     Taken {
-        hash: [u8; 32],
+        hash: BlockHash,
     },
 }

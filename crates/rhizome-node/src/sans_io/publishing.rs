@@ -5,7 +5,7 @@ use std::io;
 
 use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_mesh::{Backend, PublishError as Refused};
+use rhizome_mesh::{Backend, BlockHash, PublishError as Refused};
 use tracing::info;
 
 use super::batches::Batch;
@@ -28,7 +28,7 @@ pub struct Publish {
 /// The bytes of a block that has been signed before.
 pub struct Repeat {
     pub height: u64,
-    pub hash: [u8; 32],
+    pub hash: BlockHash,
     pub bytes: Bytes,
 }
 
@@ -38,7 +38,7 @@ pub struct Publishing<R>(BTreeMap<u64, Waiting<R>>);
 struct Waiting<R> {
     first: R,
     since: Time,
-    hash: [u8; 32],
+    hash: BlockHash,
     /// Later callers for the same height, whose answer depends on what becomes of the first.
     queued: Vec<(Bytes, R)>,
 }
@@ -85,7 +85,7 @@ impl<R> Publishing<R> {
     }
 
     /// The mesh has hashed and signed a block.
-    pub fn record_hash(&mut self, height: u64, hash: [u8; 32]) {
+    pub fn record_hash(&mut self, height: u64, hash: BlockHash) {
         self.0.entry(height).and_modify(|waiting| waiting.hash = hash);
     }
 
@@ -137,7 +137,7 @@ impl<R> Publishing<R> {
                 let len = H::Backend::block_len(&bytes);
                 let batch = Batch { height, chunks: vec![(0, bytes)], len };
                 host.submit(Request::Write(Priority::Live, Write::Ahead(batch)));
-                return self.wait(now, height, [0; 32], reply);
+                return self.wait(now, height, [0; 32].into(), reply);
             }
             Err(Refused::Taken { hash }) => Ok(Outcome::Taken { hash }),
             Err(Refused::NotProducer) => Err(PublishError::NotProducer),
@@ -156,7 +156,7 @@ impl<R> Publishing<R> {
         host.answer(reply, answer);
     }
 
-    fn wait(&mut self, now: Time, height: u64, hash: [u8; 32], first: R) {
+    fn wait(&mut self, now: Time, height: u64, hash: BlockHash, first: R) {
         self.0.insert(height, Waiting { first, since: now, hash, queued: Vec::new() });
     }
 }

@@ -1,7 +1,7 @@
 //! What the disk must do for each event of the mesh.
 
 use bytes::Bytes;
-use rhizome_mesh::{Block, CutOff, Event, Pruned, SignedHeader};
+use rhizome_mesh::{Block, CutOff, Event, Pruned, PublicKey, SignedHeader};
 use tracing::{debug, warn};
 
 use super::batches::{Batch, Batches};
@@ -41,7 +41,7 @@ pub enum Write {
     Deliver(Block),
     Note(Note),
     /// Whom to dial first after a restart.
-    Neighbours(Vec<[u8; 32]>),
+    Neighbours(Vec<PublicKey>),
 }
 
 /// Something to record, in the order in which the mesh reported it.
@@ -90,14 +90,14 @@ impl Requests {
             Event::Skipped { from, to } => (Live, Write::Note(Note::Skipped { from, to })),
             Event::CutOff(cut_off) => {
                 warn!(
-                    peer = hex::encode(cut_off.key),
+                    peer = %cut_off.key,
                     cut_off.reason, cut_off.bad_pieces, "cut a peer off"
                 );
                 (Live, Write::Note(Note::CutOff(cut_off)))
             }
             Event::Evidence { producer, height, first, second } => {
                 warn!(
-                    producer = hex::encode(producer),
+                    producer = %producer,
                     height,
                     "a producer signed two conflicting things; see the `evidence` directory"
                 );

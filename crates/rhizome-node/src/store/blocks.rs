@@ -139,7 +139,7 @@ pub fn read(disk: &dyn Disk, header: &Header) -> io::Result<(Bytes, Vec<Bytes>)>
 }
 
 fn checked(header: &Header, bytes: Bytes) -> io::Result<Bytes> {
-    let matches = blake3::hash(&bytes) == header.hash;
+    let matches = blake3::hash(&bytes) == header.hash.0;
     matches.then_some(bytes).ok_or_else(|| damaged("its bytes do not match its hash"))
 }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rhizome_mesh::{CutOff, Pruned};
+use rhizome_mesh::{CutOff, Pruned, PublicKey};
 
 use super::Store;
 use super::group_commit::Staged;
@@ -57,7 +57,7 @@ impl Changes<'_> {
         self.staged.push(Fact::CutOff(cut_off.clone()));
     }
 
-    pub fn lift(&mut self, key: [u8; 32]) {
+    pub fn lift(&mut self, key: PublicKey) {
         self.staged.push(Fact::Lifted { key });
     }
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rhizome_mesh::{CutOff, Owner, Pruned, Recovered, SignedHeader};
+use rhizome_mesh::{CutOff, Owner, Pruned, PublicKey, Recovered, SignedHeader};
 use tracing::error;
 
 use super::record::{Fact, Header, Record};
@@ -36,7 +36,7 @@ pub struct Found {
     pub lost: Vec<Header>,
     /// Signed here and not yet delivered, with their bytes if those are intact.
     pub unfinished: Vec<(Header, Bytes)>,
-    pub neighbours: Vec<[u8; 32]>,
+    pub neighbours: Vec<PublicKey>,
 }
 
 /// The newest records, and what all records so far add up to.
@@ -52,7 +52,7 @@ pub struct Ledger {
     delivered: BTreeMap<u64, u64>,
     signed: BTreeMap<u64, u64>,
     pruned: BTreeMap<Owner, u64>,
-    cut_offs: BTreeMap<[u8; 32], u64>,
+    cut_offs: BTreeMap<PublicKey, u64>,
 }
 
 impl Ledger {

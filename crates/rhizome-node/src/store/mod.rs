@@ -36,6 +36,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use rhizome_mesh::PublicKey;
 use tokio::sync::watch;
 use tracing::{error, warn};
 
@@ -68,7 +69,7 @@ pub enum OpenError {
     OtherNetwork,
     /// It was written by the node with this key.
     #[error("it belongs to the node with key {}", hex::encode(.0))]
-    OtherNode([u8; 32]),
+    OtherNode(PublicKey),
     /// It was written in a format that this version does not know.
     #[error("it is in format {0}, which this version cannot read")]
     Format(u32),

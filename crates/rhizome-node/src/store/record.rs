@@ -10,7 +10,7 @@
 //! `before` counts the earlier records that were written and synced together with this one.
 
 use bytes::{Buf, BufMut, Bytes};
-use rhizome_mesh::{CutOff, Owner, Pruned, Rotation, Seat, SignedHeader};
+use rhizome_mesh::{BlockHash, CutOff, Owner, Pruned, PublicKey, Rotation, Seat, SignedHeader};
 
 pub const SLOT: usize = 512;
 const CHECKSUM: usize = 16;
@@ -25,7 +25,7 @@ pub struct Header {
     pub previous: u64,
     pub size: usize,
     /// BLAKE3 of the block's bytes.
-    pub hash: [u8; 32],
+    pub hash: BlockHash,
     /// The header as the producer signed it.
     pub signed: Bytes,
 }
@@ -51,7 +51,7 @@ pub enum Fact {
     Pruned(Pruned),
     CutOff(CutOff),
     Lifted {
-        key: [u8; 32],
+        key: PublicKey,
     },
 }
 
@@ -118,7 +118,7 @@ impl Record {
                 slot.put_u64_le(*passed);
                 match owner {
                     Owner::Anyone => {}
-                    Owner::Producer(key) => slot.put_slice(key),
+                    Owner::Producer(key) => slot.put_slice(&key.0),
                     Owner::Seat(Seat { rotation, index }) => {
                         slot.put_u64_le(rotation.since);
                         slot.put_u64_le(rotation.length.get());
@@ -129,13 +129,13 @@ impl Record {
             }
             Fact::CutOff(CutOff { key, reason, bad_pieces }) => {
                 slot.put_u8(4);
-                slot.put_slice(key);
+                slot.put_slice(&key.0);
                 slot.put_u32_le(*bad_pieces);
                 put_tail(&mut slot, &reason.as_bytes()[..reason.floor_char_boundary(TAIL)]);
             }
             Fact::Lifted { key } => {
                 slot.put_u8(5);
-                slot.put_slice(key);
+                slot.put_slice(&key.0);
             }
         }
         assert!(slot.len() <= SLOT - size_of::<u16>(), "every record's tail is bounded");
@@ -157,18 +157,18 @@ impl Record {
             2 => Fact::Gap { from: number(body)?, to: number(body)? },
             3 => Fact::Signed(header(body)?),
             4 => Fact::CutOff(CutOff {
-                key: array(body)?,
+                key: array(body)?.into(),
                 bad_pieces: body.try_get_u32_le().ok()?,
                 reason: str::from_utf8(tail(body)?).ok()?.to_owned(),
             }),
-            5 => Fact::Lifted { key: array(body)? },
+            5 => Fact::Lifted { key: array(body)?.into() },
             6 => Fact::Skipped { from: number(body)?, to: number(body)? },
             kind @ 7..=9 => Fact::Pruned(Pruned {
                 height: number(body)?,
                 passed: number(body)?,
                 owner: match kind {
                     7 => Owner::Anyone,
-                    8 => Owner::Producer(array(body)?),
+                    8 => Owner::Producer(array(body)?.into()),
                     _ => Owner::Seat(seat(body)?),
                 },
             }),
@@ -197,31 +197,35 @@ pub struct Label {
     /// The layout of the directory and its files, and of the signed headers and manifests in them.
     pub format: u32,
     pub network: [u8; 32],
-    pub key: [u8; 32],
+    pub key: PublicKey,
 }
 
 impl Label {
     /// Anyone must be able to read a label, so its checksum has a fixed key.
     const CHECKSUM_KEY: &[u8; 32] = b"rhizome v1 data directory label.";
 
-    pub fn new(network: [u8; 32], key: [u8; 32]) -> Self {
+    pub fn new(network: [u8; 32], key: PublicKey) -> Self {
         Self { format: 3, network, key }
     }
 
     /// The key for the checksums of this owner's records.
     pub fn owner(&self) -> [u8; 32] {
-        blake3::derive_key("rhizome v1 log records", &[self.network, self.key].concat())
+        blake3::derive_key("rhizome v1 log records", &[self.network, self.key.0].concat())
     }
 
     pub fn encode(&self) -> Vec<u8> {
         let slot =
-            [&[0; CHECKSUM][..], &self.format.to_le_bytes(), &self.network, &self.key].concat();
+            [&[0; CHECKSUM][..], &self.format.to_le_bytes(), &self.network, &self.key.0].concat();
         seal(slot, Self::CHECKSUM_KEY)
     }
 
     pub fn decode(slot: &[u8]) -> Option<Self> {
         let body = &mut unseal(slot, Self::CHECKSUM_KEY)?;
-        Some(Self { format: body.try_get_u32_le().ok()?, network: array(body)?, key: array(body)? })
+        Some(Self {
+            format: body.try_get_u32_le().ok()?,
+            network: array(body)?,
+            key: array(body)?.into(),
+        })
     }
 }
 
@@ -230,7 +234,7 @@ fn put_header(slot: &mut Vec<u8>, kind: u8, header: &Header) {
     slot.put_u64_le(header.height);
     slot.put_u64_le(header.previous);
     slot.put_u64_le(header.size as u64);
-    slot.put_slice(&header.hash);
+    slot.put_slice(&header.hash.0);
     put_tail(slot, &header.signed);
 }
 
@@ -244,7 +248,7 @@ fn header(body: &mut &[u8]) -> Option<Header> {
         height: number(body)?,
         previous: number(body)?,
         size: number(body)?.try_into().ok()?,
-        hash: array(body)?,
+        hash: array(body)?.into(),
         signed: Bytes::copy_from_slice(tail(body)?),
     })
 }

@@ -3,6 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
+use rhizome_mesh::PublicKey;
 
 use super::{EVIDENCE, Store};
 
@@ -15,7 +16,7 @@ pub const EVIDENCE_PER_PRODUCER: usize = 8;
 /// Two conflicting things that one producer signed.
 #[derive(Debug, PartialEq)]
 pub struct Evidence {
-    pub producer: [u8; 32],
+    pub producer: PublicKey,
     pub height: u64,
     pub first: Bytes,
     pub second: Bytes,
@@ -38,15 +39,15 @@ impl Store {
     }
 
     /// Notes whom to dial first after a restart. It is only a hint, so it is not synced.
-    pub fn remember_neighbours(&self, keys: &[[u8; 32]]) -> io::Result<()> {
-        let mut bytes = keys.concat();
+    pub fn remember_neighbours(&self, keys: &[PublicKey]) -> io::Result<()> {
+        let mut bytes: Vec<u8> = keys.iter().flat_map(|key| key.0).collect();
         bytes.resize(MAX_REMEMBERED_NEIGHBOURS * 32, 0);
         self.disk.open(NEIGHBOURS)?.write_at(0, &bytes)
     }
 
     /// Damage needs no checksum here: it gives keys that are in no roster.
-    pub(super) fn remembered_neighbours(&self) -> Vec<[u8; 32]> {
+    pub(super) fn remembered_neighbours(&self) -> Vec<PublicKey> {
         let bytes = self.disk.read(NEIGHBOURS, MAX_REMEMBERED_NEIGHBOURS * 32).unwrap_or_default();
-        bytes.as_chunks().0.iter().copied().filter(|key| *key != [0; 32]).collect()
+        bytes.as_chunks().0.iter().copied().filter(|key| *key != [0; 32]).map(PublicKey).collect()
     }
 }

@@ -29,7 +29,7 @@ fn blocks_of_every_size_reach_every_node_unchanged() {
         for (node, stream) in network.nodes.iter().zip(&mut streams) {
             let delivery = stream.deliveries(1).remove(0);
             assert_eq!((delivery.seq, delivery.height, delivery.size), (height, height, size));
-            assert_eq!(hash, delivery.hash);
+            assert_eq!(hash, delivery.hash.0);
             // An event promises that the bytes can be had at once.
             assert!(node.block(height).body == bytes);
         }

@@ -102,7 +102,7 @@ impl Node {
             geometry: Geometry::new(1, 42).unwrap(),
             pace: Duration::ZERO,
             generators: [0; 32],
-            hash: [0; 32],
+            hash: [0; 32].into(),
         };
         header.sign::<Ristretto>(&identity)
     }
@@ -117,7 +117,7 @@ impl Node {
 
     fn trim(&mut self) {
         let mut events = Vec::new();
-        self.window.trim(self.now, [0; 32], &mut events);
+        self.window.trim(self.now, [0; 32].into(), &mut events);
         for event in events {
             match event {
                 Event::Gap { from, to } => self.gaps.push((from, to)),
@@ -187,7 +187,7 @@ fn scattered_heights_of_one_producer_leave_room_in_a_frame_for_anothers() {
 }
 
 fn producer(number: u64) -> Owner {
-    Owner::Producer(*blake3::hash(&number.to_le_bytes()).as_bytes())
+    Owner::Producer(crate::PublicKey(blake3::hash(&number.to_le_bytes()).into()))
 }
 
 /// How many places each of three classes of block gets. The heights are consecutive.

@@ -75,7 +75,7 @@ impl Witness {
             Step::Gap(from, to) => store.record_gap(from, to),
             Step::CutOff(peer) => store
                 .record_cut_off(&CutOff {
-                    key: [peer; 32],
+                    key: [peer; 32].into(),
                     reason: "bad piece".into(),
                     bad_pieces: 1,
                 })
@@ -114,7 +114,7 @@ impl Witness {
             assert_eq!(store.ledger().signed(height), Some(&TestBlock::at(height).header));
         }
         for &peer in &self.cut_off {
-            assert!(store.ledger().cut_offs().any(|cut_off| cut_off.key == [peer; 32]));
+            assert!(store.ledger().cut_offs().any(|cut_off| cut_off.key == [peer; 32].into()));
         }
     }
 

@@ -135,7 +135,9 @@ fn a_full_disk_delivers_nothing_but_still_starts_and_records_cut_offs() {
     disk.set_full(true);
     let store = open(&disk);
     assert_eq!(TestBlock::at(2).deliver(&store).unwrap_err().kind(), io::ErrorKind::StorageFull);
-    store.record_cut_off(&CutOff { key: [9; 32], reason: "é".repeat(500), bad_pieces: 3 }).unwrap();
+    store
+        .record_cut_off(&CutOff { key: [9; 32].into(), reason: "é".repeat(500), bad_pieces: 3 })
+        .unwrap();
     assert_eq!(story(&store), "1");
 
     disk.set_full(false);
@@ -150,13 +152,14 @@ fn a_directory_serves_one_process_of_one_node_of_one_network() {
     let root = tempfile::tempdir().unwrap();
     let open = |network, key| {
         let (directory, lock) = Directory::lock(&root.path().join("new/data"))?;
-        Store::open(directory, Label::new([network; 32], [key; 32]), HISTORY, [0; 32]).map(|_| lock)
+        Store::open(directory, Label::new([network; 32], [key; 32].into()), HISTORY, [0; 32])
+            .map(|_| lock)
     };
     let first = open(1, 2).unwrap();
     assert!(matches!(open(1, 2), Err(OpenError::Locked)));
     drop(first);
     assert!(matches!(open(9, 2), Err(OpenError::OtherNetwork)));
-    assert!(matches!(open(1, 9), Err(OpenError::OtherNode([2, ..]))));
+    assert!(matches!(open(1, 9), Err(OpenError::OtherNode(rhizome_mesh::PublicKey([2, ..])))));
     open(1, 2).unwrap();
 }
 
@@ -164,7 +167,7 @@ fn a_directory_serves_one_process_of_one_node_of_one_network() {
 #[test]
 fn a_directory_of_the_first_release_is_refused() {
     let disk = FakeDisk::default();
-    let label = Label { format: 1, ..Label::new([1; 32], [2; 32]) };
+    let label = Label { format: 1, ..Label::new([1; 32], [2; 32].into()) };
     Store::open(disk.clone(), label, HISTORY, [0; 32]).unwrap();
     assert!(matches!(try_open(&disk), Err(OpenError::Format(1))));
 }

@@ -42,11 +42,11 @@ pub fn check(mut input: &[u8]) {
                 );
             }
             4 => drop(store.record_gap(height, height.saturating_add((code >> 5).into()))),
-            5 if version == 0 => drop(store.lift_cut_off([argument % 4; 32])),
+            5 if version == 0 => drop(store.lift_cut_off([argument % 4; 32].into())),
             5 => {
                 let reason = "é".repeat(argument.into());
                 drop(store.record_cut_off(&CutOff {
-                    key: [argument % 4; 32],
+                    key: [argument % 4; 32].into(),
                     reason,
                     bad_pieces: 1,
                 }));

@@ -15,7 +15,7 @@ mod slow_disk;
 use std::io;
 
 use bytes::Bytes;
-use rhizome_mesh::{CutOff, Owner, Pruned};
+use rhizome_mesh::{CutOff, Owner, Pruned, PublicKey};
 
 use self::fake_disk::FakeDisk;
 use super::{Found, Header, Label, OpenError, Store};
@@ -43,7 +43,7 @@ impl Store {
         self.record(|changes| changes.cut_off(cut_off))
     }
 
-    fn lift_cut_off(&self, key: [u8; 32]) -> io::Result<()> {
+    fn lift_cut_off(&self, key: PublicKey) -> io::Result<()> {
         self.record(|changes| changes.lift(key))
     }
 }
@@ -66,7 +66,7 @@ impl TestBlock {
             .update(&[version])
             .finalize_xof()
             .fill(&mut bytes);
-        let hash = blake3::hash(&bytes).into();
+        let hash = crate::BlockHash::of(&bytes);
         let header = Header {
             height,
             previous: height - 1,
@@ -103,7 +103,7 @@ impl TestBlock {
 }
 
 fn try_open(disk: &FakeDisk) -> Result<(Store, Found), OpenError> {
-    Store::open(disk.clone(), Label::new([1; 32], [2; 32]), HISTORY, rand::random())
+    Store::open(disk.clone(), Label::new([1; 32], [2; 32].into()), HISTORY, rand::random())
 }
 
 fn open(disk: &FakeDisk) -> Store {

@@ -35,9 +35,10 @@ fn a_skip_is_reported_once_and_never_as_a_gap() {
 #[test]
 fn a_lifted_cut_off_stays_lifted() {
     let (disk, store) = delivered([]);
-    let cut_off = |key| CutOff { key: [key; 32], reason: "bad piece".into(), bad_pieces: 20 };
+    let cut_off =
+        |key| CutOff { key: [key; 32].into(), reason: "bad piece".into(), bad_pieces: 20 };
     (1..=2).for_each(|key| store.record_cut_off(&cut_off(key)).unwrap());
-    store.lift_cut_off([1; 32]).unwrap();
+    store.lift_cut_off([1; 32].into()).unwrap();
     disk.lose_power(Survivors::None);
     assert_eq!(Vec::from_iter(open(&disk).ledger().cut_offs()), [&cut_off(2)]);
 }
@@ -103,7 +104,7 @@ fn a_restart_goes_on_after_the_last_record() {
 fn another_nodes_records_are_not_believed() {
     let (theirs, _) = delivered(1..=2);
     let ours = FakeDisk::default();
-    let start = || Store::open(ours.clone(), Label::new([1; 32], [3; 32]), HISTORY, [0; 32]);
+    let start = || Store::open(ours.clone(), Label::new([1; 32], [3; 32].into()), HISTORY, [0; 32]);
     start().unwrap();
     let records = theirs.read(LOG, usize::MAX).unwrap().split_off(SLOT);
     for name in [LOG, MIRROR] {
@@ -117,7 +118,8 @@ fn a_log_that_cannot_be_read_is_not_taken_for_an_empty_one() {
     let dir = tempfile::tempdir().unwrap();
     std::fs::create_dir(dir.path().join(MIRROR)).unwrap();
     let (disk, _lock) = Directory::lock(dir.path()).unwrap();
-    let error = Store::open(disk, Label::new([1; 32], [2; 32]), HISTORY, [0; 32]).err().unwrap();
+    let error =
+        Store::open(disk, Label::new([1; 32], [2; 32].into()), HISTORY, [0; 32]).err().unwrap();
     assert!(error.to_string().contains("cannot read deliveries.mirror"), "{error}");
 }
 
@@ -147,7 +149,7 @@ fn other_bytes_that_were_written_ahead_are_replaced() {
 #[test]
 fn the_last_neighbours_are_remembered() {
     let (disk, store) = delivered([]);
-    let keys = Vec::from_iter((1..=12).map(|key| [key; 32]));
+    let keys = Vec::from_iter((1..=12).map(|key| [key; 32].into()));
     for keys in [&keys[..], &keys[9..]] {
         store.remember_neighbours(keys).unwrap();
         assert_eq!(try_open(&disk).unwrap().1.neighbours, keys);
@@ -177,7 +179,7 @@ fn the_manifests_of_the_smallest_and_of_a_large_block_are_read_back() {
     for (size, generations) in [(1, 1), (8 << 20, 256)] {
         let (_, store) = delivered([]);
         let bytes = Bytes::from(vec![7; size]);
-        let header = Header { size, hash: blake3::hash(&bytes).into(), ..TestBlock::at(1).header };
+        let header = Header { size, hash: crate::BlockHash::of(&bytes), ..TestBlock::at(1).header };
         let manifests = vec![Bytes::from(vec![9; 1088]); generations];
         store.deliver(&header, std::slice::from_ref(&bytes), &manifests).unwrap();
         assert!(store.read(1) == Ok((header, bytes, manifests)), "{size} bytes");

@@ -35,7 +35,7 @@ fn a_seats_floor_is_remembered_until_the_shared_one_passes_it() {
     let floors = [(5, seat(1)), (900, seat(2)), (100, Owner::Anyone)]
         .map(|(height, owner)| Pruned { height, owner, passed: 1 });
     floors.into_iter().for_each(|pruned| store.prune(pruned).unwrap());
-    (0..20).for_each(|key| store.lift_cut_off([key; 32]).unwrap());
+    (0..20).for_each(|key| store.lift_cut_off([key; 32].into()).unwrap());
 
     let remembered = open(&disk).ledger().pruned();
     assert_eq!(floors.map(|floor| remembered.contains(&floor)), [false, true, true]);
@@ -44,12 +44,12 @@ fn a_seats_floor_is_remembered_until_the_shared_one_passes_it() {
 #[test]
 fn a_producers_floor_passes_no_other_block_and_outlives_the_history() {
     let (disk, store) = delivered([1]);
-    let pruned = |height| Pruned { height, owner: Owner::Producer([7; 32]), passed: 1 };
+    let pruned = |height| Pruned { height, owner: Owner::Producer([7; 32].into()), passed: 1 };
     for height in (100..200).step_by(2) {
         TestBlock::at(height).deliver(&store).unwrap();
         store.prune(pruned(height)).unwrap();
     }
-    (0..20).for_each(|key| store.lift_cut_off([key; 32]).unwrap());
+    (0..20).for_each(|key| store.lift_cut_off([key; 32].into()).unwrap());
 
     let store = open(&disk);
     assert!(store.ledger().pruned().contains(&pruned(198)));
@@ -62,9 +62,11 @@ fn a_producers_floor_passes_no_other_block_and_outlives_the_history() {
 fn the_disk_stays_flat_and_cut_offs_outlive_the_history() {
     let (disk, store) = delivered([]);
     for key in [[1; 32], [2; 32]] {
-        store.record_cut_off(&CutOff { key, reason: "bad piece".into(), bad_pieces: 1 }).unwrap();
+        store
+            .record_cut_off(&CutOff { key: key.into(), reason: "bad piece".into(), bad_pieces: 1 })
+            .unwrap();
     }
-    store.lift_cut_off([1; 32]).unwrap();
+    store.lift_cut_off([1; 32].into()).unwrap();
     let [early, late] = [1..=50, 51..=1000].map(|heights| {
         heights.for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
         disk.bytes_used()
@@ -72,7 +74,7 @@ fn the_disk_stays_flat_and_cut_offs_outlive_the_history() {
     assert_eq!(early, late);
     assert_eq!(
         open(&disk).ledger().cut_offs().map(|cut_off| cut_off.key).collect::<Vec<_>>(),
-        [[2; 32]]
+        [[2; 32].into()]
     );
 }
 
@@ -107,7 +109,9 @@ fn the_end_of_turns_does_not_report_delivered_heights_as_missed() {
     let (_, store) = delivered([]);
     for height in 1..=40 {
         TestBlock::at(height).deliver(&store).unwrap();
-        store.prune(Pruned { height, owner: Owner::Producer([7; 32]), passed: height }).unwrap();
+        store
+            .prune(Pruned { height, owner: Owner::Producer([7; 32].into()), passed: height })
+            .unwrap();
     }
     (41..=44).for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
     assert_eq!(store.gaps(), 0, "{}", story(&store));
@@ -138,7 +142,9 @@ fn one_producer_cannot_use_up_the_room_for_evidence() {
     let (disk, store) = delivered([]);
     let keep = |producer, height, second: &'static str| {
         let (first, second) = ("a".into(), second.into());
-        store.keep_evidence(&Evidence { producer: [producer; 32], height, first, second }).unwrap();
+        store
+            .keep_evidence(&Evidence { producer: [producer; 32].into(), height, first, second })
+            .unwrap();
     };
     (1..=1000).for_each(|height| keep(0x11, height, "b"));
     keep(0x22, 1, "c");

@@ -101,7 +101,7 @@ fn gated_store() -> (FakeDisk, Arc<Gate>, Store) {
     let (disk, gate) = (FakeDisk::default(), Arc::<Gate>::default());
     let gated = Gated(disk.clone(), String::new(), gate.clone());
     let (store, _) =
-        Store::open(gated, Label::new([1; 32], [2; 32]), RECORDS_KEPT, [0; 32]).unwrap();
+        Store::open(gated, Label::new([1; 32], [2; 32].into()), RECORDS_KEPT, [0; 32]).unwrap();
     *gate.0.lock() = Some(Vec::new());
     (disk, gate, store)
 }
