@@ -11,7 +11,8 @@ had concluded again and again that a knob [made no difference](spreading.md#what
 
 Every run sets *every* knob at random to one of two values, and has a twin with all of them the other way.
 A regression then judges each knob by all the runs. A hundred runs give twenty knobs to within 5 ms each,
-where the same runs spent one knob at a time would give 15 or more. `scripts/sweep.py` does this.
+where the same runs spent one knob at a time would give 15 or more. A script did this. It went when most
+knobs became constants, and [paired batches](regressions.md) took its place.
 
 We made three sweeps of 84 to 108 runs, at 500 or 600 nodes with 2 % hostile and two blocks. Each drew
 twelve fresh seeds over six producer cities, and moved the defaults before the next. These effects were at
