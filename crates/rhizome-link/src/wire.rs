@@ -38,6 +38,12 @@ pub(crate) fn network_tag(network_id: &[u8; 32]) -> NetworkTag {
     std::array::from_fn(|i| network_id[i])
 }
 
+/// The version that a datagram states, if it is a probe or an initiation.
+#[inline]
+pub(crate) fn stated_version(datagram: &[u8]) -> u8 {
+    datagram.get(1).copied().unwrap_or(0)
+}
+
 /// Whether a datagram is a probe or its echo, which lead to no session.
 #[inline]
 pub fn is_probe(datagram: &[u8]) -> bool {

@@ -212,6 +212,7 @@ impl Snapshot {
         page.family("datagrams_dropped", "Datagrams that arrived and were thrown away, by reason.",
             "reason", links.drops(), ConstCounter::new)?;
         page.counter("handshakes", "Link handshakes, as dialler or responder.", links.handshakes)?;
+        page.counter("link_migrations", "Times that a link moved to another address of its peer.", links.migrations)?;
         page.counter("links_lost", "Links that ended in silence.", links.links_lost)?;
         page.counter("rate_backoffs", "Times that a standing queue cut the sending rate.", links.backoffs)
     }

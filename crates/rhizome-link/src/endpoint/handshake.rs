@@ -48,6 +48,7 @@ pub(super) struct Handshakes {
     uplink_bits_per_s: u64,
     mtu: usize,
     offer: Offer,
+    refused_offer: Option<Offer>,
 }
 
 /// What a handshake borrows from its endpoint.
@@ -110,6 +111,7 @@ impl Handshakes {
             key: link_key(&config.link_secret),
             noise: Noise::new(config.link_secret, &config.network_id, config.offer),
             offer: config.offer,
+            refused_offer: None,
             guard: Guard::new(config.network_id, mac_secret),
             uplink_bits_per_s: config.uplink_bits_per_s,
             mtu: config.mtu,
@@ -267,6 +269,11 @@ impl Handshakes {
         timed_out
     }
 
+    /// The offer that caused the last [`Dropped::OtherVersion`], for the log.
+    pub fn take_refused_offer(&mut self) -> Option<Offer> {
+        self.refused_offer.take()
+    }
+
     /// Abandons every handshake with this peer.
     pub fn forget(&mut self, peer: PeerId) {
         self.dials.retain(|dial| dial.peer != peer);
@@ -307,14 +314,17 @@ impl Handshakes {
 
     /// `None` if the two ends have no version in common.
     fn new_link(
-        &self,
+        &mut self,
         now: Time,
         peer: PeerId,
         address: SocketAddr,
         listed: Addresses,
         session: Session,
     ) -> Option<Box<Link>> {
-        let protocol = self.offer.agree(session.their_offer)?;
+        let Some(protocol) = self.offer.agree(session.their_offer) else {
+            self.refused_offer = Some(session.their_offer);
+            return None;
+        };
         let path = Path::new(address, listed, self.mtu, &session);
         Some(Box::new(Link::new(now, peer, protocol, path, session, self.uplink_bits_per_s)))
     }

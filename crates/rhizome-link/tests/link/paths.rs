@@ -149,6 +149,18 @@ fn a_member_cannot_aim_a_link_at_a_third_party() {
     }
 }
 
+#[test]
+fn a_member_cannot_lend_its_own_handshake_to_a_third_partys_address() {
+    let mut net = Net::new(2, ms(40), 0.0, 1);
+    net.tap = Some(Vec::new());
+    net.dial(1, 0);
+    // A copy of its initiation arrives first, with the victim as its source.
+    let initiation = net.tap.take().unwrap().remove(0).bytes;
+    net.inject(0, &initiation);
+    net.run(ms(500));
+    assert_eq!(net.stats(0, 1).path.address, address(1));
+}
+
 /// Runs with an attacker who overhears every datagram, and delivers it first from its own address.
 /// It also passes on whatever is sent to that address.
 fn run_with_racer(net: &mut Net, millis: u64) {

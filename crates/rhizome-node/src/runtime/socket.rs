@@ -7,8 +7,8 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use rhizome_mesh::{Place, Roster};
-use rustix::io::Errno;
-use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
+use rustix::io::{Errno, FdFlags, fcntl_setfd};
+use rustix::net::{AddressFamily, SocketType, sockopt};
 use tracing::warn;
 
 /// A tenth of a second at 300 Mbit/s, so that losing the CPU for a while loses no packets.
@@ -91,11 +91,11 @@ fn reaches(listen: SocketAddr, to: SocketAddr) -> bool {
 /// Binds `[::]` for both IP versions whatever the system's default is, or `0.0.0.0` on a host
 /// without IPv6.
 fn bind_everywhere(port: u16) -> io::Result<UdpSocket> {
-    let (family, flags) = (AddressFamily::INET6, SocketFlags::CLOEXEC);
-    let socket = match rustix::net::socket_with(family, SocketType::DGRAM, flags, None) {
+    let socket = match rustix::net::socket(AddressFamily::INET6, SocketType::DGRAM, None) {
         Err(Errno::AFNOSUPPORT) => return UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)),
         socket => socket?,
     };
+    fcntl_setfd(&socket, FdFlags::CLOEXEC)?;
     sockopt::set_ipv6_v6only(&socket, false)?;
     rustix::net::bind(&socket, &SocketAddr::from((Ipv6Addr::UNSPECIFIED, port)))?;
     Ok(socket.into())

@@ -40,6 +40,8 @@ fn keygen_prints_a_roster_entry_and_guards_its_key() {
     let secret = fs::read(dir.path().join("key")).unwrap();
     assert_eq!(fs::metadata(dir.path().join("key")).unwrap().permissions().mode() & 0o777, 0o600);
     assert_refused(&mut keygen(), "exists");
+    let mut again = rhizome(["keygen", "--producer", "--mtu", "9000", "--existing", "key"]);
+    assert_eq!(text(again.current_dir(&dir)), entry);
     assert_eq!(fs::read(dir.path().join("key")).unwrap(), secret);
     Roster::parse(&format!("network = \"mine\"\nmtu = 9000\n{entry}")).unwrap();
 }
@@ -65,6 +67,10 @@ fn init_lays_out_a_network_once() {
         ("[::]:7400".into(), true),
         "one member has only IPv6"
     );
+    let mut check =
+        rhizome("config check --config net/node-1/rhizome.toml --listen 0.0.0.0:7400".split(' '));
+    let warnings = String::from_utf8(check.current_dir(&dir).output().unwrap().stderr).unwrap();
+    assert!(warnings.contains("1 of the members cannot be reached"), "{warnings}");
     let roster = config.roster;
     assert_eq!(
         (roster.len(), roster.producers().len(), roster.schedule()),

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
+use rhizome_node::Config;
 use serde_json::Value;
 
 use crate::commands::{client, text};
@@ -105,12 +106,17 @@ fn members_have_names_several_addresses_and_either_ip_version() {
     if !has_ipv6 {
         eprintln!("this host has no IPv6, so only names and several addresses are tested");
     }
-    let free = [(); 3].map(|()| UdpSocket::bind("0.0.0.0:0").unwrap());
-    let [a, b, c] = free.map(|socket| socket.local_addr().unwrap().port());
+    let free = [(); 4].map(|()| UdpSocket::bind("0.0.0.0:0").unwrap());
+    let [a, b, c, d] = free.map(|socket| socket.local_addr().unwrap().port());
     let dead = addresses(1).next().unwrap();
     let other_version = format!("{}:{c}", if has_ipv6 { "[::1]" } else { "127.0.0.1" });
-    let written = [format!("localhost:{a}"), format!("{dead},127.0.0.1:{b}"), other_version];
-    let network = Network::laid_out(3, |layout| {
+    let written = [
+        format!("localhost:{a}"),
+        format!("{dead},127.0.0.1:{b}"),
+        other_version,
+        format!("127.0.0.1:{d}"),
+    ];
+    let network = Network::laid_out(4, |layout| {
         for (node, address) in layout.nodes.iter_mut().zip(&written) {
             node.address = address.parse().unwrap();
         }
@@ -118,10 +124,22 @@ fn members_have_names_several_addresses_and_either_ip_version() {
     let network = network.start();
     network.spread(1..=2);
     for node in &network.nodes {
-        eventually("it has both others", || {
-            (node.get("/v1/status").json()["neighbours"] == 2).then_some(())
+        eventually("it has all the others", || {
+            (node.get("/v1/status").json()["neighbours"] == 3).then_some(())
         });
     }
+}
+
+#[test]
+fn a_node_of_another_version_is_named_in_the_log_with_both_versions() {
+    let network = Network::ready(2);
+    let roster = Config::load(&network.nodes[0].files.config).unwrap().roster;
+    let probe = [&[1, 3], &roster.network_id()[..6], &[0; 48]].concat();
+    eventually("the log names both versions", || {
+        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&probe, network.nodes[0].address).unwrap();
+        let log = network.nodes[0].log();
+        (log.contains("ours=4..=4") && log.contains("theirs=3..=3")).then_some(())
+    });
 }
 
 #[test]
