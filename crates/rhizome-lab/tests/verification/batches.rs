@@ -3,10 +3,10 @@
 
 use std::collections::BTreeSet;
 
-use rhizome_mesh::PeerId;
+use rhizome_mesh::{Header, PeerId};
 
-use crate::spy::DRAWS;
-use crate::world::{HONEST, IDENTITIES};
+use crate::spy::{DRAWS, Spy};
+use crate::world::{HONEST, IDENTITIES, ROSTER, roster_of};
 use crate::{Block, FIRST, SECOND, Scene, VICTIM};
 
 #[test]
@@ -153,6 +153,30 @@ fn pieces_are_checked_against_their_own_producers_generators() {
         }
         assert!(scene.delivers(1) && scene.delivers(2));
     }
+}
+
+#[test]
+fn a_producers_new_generators_replace_those_that_a_node_has_used() {
+    let (mut scene, producer) = (Scene::new(), HONEST + SECOND);
+    let mut members = Vec::from_iter(ROSTER.ids().map(|id| ROSTER.member(id).clone()));
+    members[producer].generators.rotate_left(32);
+    let generators = Header::name_generators(&ROSTER, &members[producer].generators);
+    let now = scene.world.now;
+    scene.mesh().set_roster(now, &roster_of(members)).unwrap();
+    let Block { header, bytes } = Block::by(SECOND, 1, 1);
+    let header =
+        Header { generators, ..header.fields().clone() }.sign::<Spy>(&IDENTITIES[producer]);
+    let old = Block { header, bytes };
+    scene.announce(FIRST, &old);
+    scene.send_bad(FIRST, &old.part(0), 1);
+    scene.world.run(100);
+    assert_eq!(scene.cut_offs(), [(FIRST, 1)]);
+
+    let (now, new) = (scene.world.now, Block::by(SECOND, 2, 1));
+    scene.mesh().set_roster(now, &ROSTER).unwrap();
+    scene.announce(SECOND, &new);
+    scene.send_good(SECOND, &new.part(0), 40);
+    assert!(scene.delivers(2));
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! What waits for a header, a manifest or a worker, and how much of it a neighbour may leave.
 
-use crate::spy::DRAWS;
+use rhizome_mesh::Manifest;
+
+use crate::spy::{DRAWS, Spy};
 use crate::{Block, FIRST, SECOND, Scene, VICTIM, frames};
 
 #[test]
@@ -105,4 +107,27 @@ fn pieces_of_a_decoded_generation_are_cleared_without_the_homomorphic_check() {
     (0..2).for_each(|generation| scene.send_good(FIRST, &block.part(generation), 3));
     scene.world.run(100);
     assert_eq!((scene.mesh().counters().checks - checks, DRAWS.take().len()), (1, 0));
+}
+
+#[test]
+fn pieces_of_a_block_that_is_given_up_do_not_hold_up_their_senders_next() {
+    let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 2));
+    scene.send_header(FIRST, &block);
+    scene.send(FIRST, &[block.part(0).manifest_frame()]);
+    scene.world.settle();
+    // These wait for the rest of their run.
+    let run = scene.good(FIRST, &block.part(0), 40);
+    scene.send(FIRST, &run[..5]);
+    let (mut broken, no_points) = (block.part(1), vec![0xff; 32 * 32]);
+    broken.manifest =
+        Manifest::sign::<Spy>(frames::producer_of(&block.header), &block.header, 1, no_points);
+    scene.send(FIRST, &[broken.manifest_frame()]);
+    scene.world.settle();
+    let counters = scene.mesh().counters();
+    assert_eq!((counters.producer_faults, counters.checks), (1, 0));
+
+    let next = Block::by(SECOND, 2, 1);
+    scene.announce(FIRST, &next);
+    scene.send_good(FIRST, &next.part(0), 40);
+    assert!(scene.delivers(2));
 }
