@@ -54,4 +54,4 @@ pub use runtime::{SmallBuffers, UnreachableMembers};
 pub use status::{CutOffPeer, Peers, Status};
 #[cfg(all(fuzzing, not(test)))]
 pub use store::tests::fuzz::check as fuzz_store;
-pub use store::{Directory, Disk, OpenError, Writable};
+pub use store::{Directory, Disk, OpenError, Writable, Written};

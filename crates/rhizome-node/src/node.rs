@@ -146,13 +146,25 @@ impl Node {
         Ok(Deliveries { appended: shared.store.subscribe(), shared, position })
     }
 
-    /// A delivered block's bytes, read from disk and checked against the hash that its producer signed.
+    /// A delivered block's bytes, checked against the hash that its producer signed. The newest come
+    /// from memory, and the others from disk.
     pub async fn block(&self, height: u64) -> Result<Bytes, BlockError> {
+        Ok(match self.block_parts(height).await?.as_slice() {
+            [whole] => whole.clone(),
+            parts => parts.concat().into(),
+        })
+    }
+
+    /// As [`block`](Self::block), in parts that need not be copied together.
+    pub(crate) async fn block_parts(&self, height: u64) -> Result<Vec<Bytes>, BlockError> {
         let store = &self.0.shared.store;
         if self.block_size(height).is_none()
             && let Some(error) = self.ask(move |driver| driver.why_not(height)).await?
         {
             return Err(error);
+        }
+        if let Some(chunks) = store.in_memory(height) {
+            return Ok(chunks);
         }
         let _turn = self.0.reads.acquire().await;
         let (reply, answer) = oneshot::channel();
@@ -160,7 +172,7 @@ impl Node {
         let oldest = || store.ledger().heights().find(|&held| held > height);
         let is_lost = move |driver: &mut Driver| driver.mesh.is_unobtainable(driver.now(), height);
         match answer.await.map_err(|_| Stopped)? {
-            Ok(bytes) => Ok(bytes),
+            Ok(bytes) => Ok(vec![bytes]),
             Err(ReadError::Damaged) if self.ask(is_lost).await? => {
                 Err(BlockError::Missed { oldest: oldest() })
             }

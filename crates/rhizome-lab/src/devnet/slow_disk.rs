@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 use std::{io, thread};
 
-use rhizome_node::{Disk, Writable};
+use rhizome_node::{Disk, Writable, Written};
 
 /// Sleeps before each sync of a disk or of one of its files. The syncs of different threads overlap,
 /// as they do on a distant volume.
@@ -35,15 +35,15 @@ impl<D: Disk> Disk for SlowSyncs<D> {
         thread::sleep(self.1);
         self.0.sync_dir(dir)
     }
-
-    fn uncache(&self, name: &str) {
-        self.0.uncache(name);
-    }
 }
 
 impl Writable for SlowSyncs<Box<dyn Writable>> {
     fn write_at(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
         self.0.write_at(offset, bytes)
+    }
+
+    fn write_parts_at(&self, offset: usize, parts: &[&[u8]]) -> io::Result<Written> {
+        self.0.write_parts_at(offset, parts)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -47,11 +47,21 @@ impl Backend for Ristretto {
     }
 
     fn matches(chunks: &[Bytes], hash: &BlockHash) -> bool {
-        let mut hasher = blake3::Hasher::new();
-        for chunk in chunks {
-            hasher.update(chunk);
+        // BLAKE3 fills its vectors only with whole subtrees, which a generation's odd length cuts up.
+        const SUBTREE: usize = 64 << 10;
+        let (mut hasher, mut subtree) = (blake3::Hasher::new(), Vec::with_capacity(SUBTREE));
+        for mut rest in chunks.iter().map(|chunk| &**chunk) {
+            while !rest.is_empty() {
+                let part;
+                (part, rest) = rest.split_at(rest.len().min(SUBTREE - subtree.len()));
+                subtree.extend_from_slice(part);
+                if subtree.len() == SUBTREE {
+                    hasher.update(&subtree);
+                    subtree.clear();
+                }
+            }
         }
-        hasher.finalize() == hash.0
+        hasher.update(&subtree).finalize() == hash.0
     }
 
     fn chunk(block: &Bytes, geometry: Geometry, generation: usize) -> Bytes {

@@ -1,5 +1,6 @@
 //! `PUT` and `GET /v1/blocks/{height}`
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -35,10 +36,10 @@ pub struct PutOptions {
     leap: bool,
 }
 
-/// Keeps its room until the last byte is sent.
+/// Part of a block, which keeps the block's room until its last byte is sent.
 struct Download {
     bytes: Bytes,
-    _room: OwnedSemaphorePermit,
+    _room: Arc<OwnedSemaphorePermit>,
 }
 
 impl Room {
@@ -65,7 +66,14 @@ pub async fn get(
     let height = parse_height(&height)?;
     let read = async {
         let room = context.downloads.take(context.node.block_size(height).unwrap_or(0)).await?;
-        Ok(Bytes::from_owner(Download { bytes: context.node.block(height).await?, _room: room }))
+        let (parts, room) = (context.node.block_parts(height).await?, Arc::new(room));
+        let headers = [
+            (header::CONTENT_TYPE, "application/octet-stream".to_owned()),
+            (header::CONTENT_LENGTH, parts.iter().map(Bytes::len).sum::<usize>().to_string()),
+        ];
+        let download = move |bytes| Bytes::from_owner(Download { bytes, _room: room.clone() });
+        let parts = parts.into_iter().map(download).map(Ok::<_, Infallible>);
+        Ok((headers, Body::from_stream(stream::iter(parts))))
     };
     timeout(READ_PATIENCE, read).await.unwrap_or_else(|_| Err(busy()))
 }

@@ -19,7 +19,7 @@ use bytes::{Buf, BufMut, Bytes};
 use parking_lot::{Condvar, Mutex};
 
 use super::BLOCKS;
-use super::disk::{Disk, Pending, Writable};
+use super::disk::{Disk, Pending, Writable, Written};
 use super::record::Header;
 
 /// Manifests come to about 3 % of a block, and a small block has just one.
@@ -51,10 +51,18 @@ impl Draft {
         Ok(Self { file, naming, early: Pending::Done(Ok(())), parts: Vec::new(), len: 0 })
     }
 
-    /// Adds a chunk that may be the block's, unless there is one for its offset.
-    pub fn write_ahead(&mut self, offset: usize, chunk: &Bytes) -> io::Result<()> {
-        let is_known = self.parts.iter().any(|(start, _)| *start == offset);
-        if is_known { Ok(()) } else { self.append(offset, chunk) }
+    /// Adds chunks that may be the block's, unless there is one for their offset. If they stay in
+    /// the system's cache it begins to sync them, unless the disk is still at the last such sync.
+    pub fn write_ahead(&mut self, disk: &dyn Disk, chunks: &[(usize, Bytes)]) -> io::Result<()> {
+        let mut known: BTreeSet<_> = self.parts.iter().map(|(start, _)| *start).collect();
+        let new = chunks.iter().filter(|(offset, _)| known.insert(*offset));
+        let written = self.append(new.map(|(offset, chunk)| (*offset, chunk)))?;
+        if written == Written::ToCache && !chunks.is_empty() && !self.early.is_running() {
+            self.early.finish()?;
+            let file = self.file.clone();
+            self.early = Pending::start(disk, move || file.sync());
+        }
+        Ok(())
     }
 
     /// Makes the file begin with the bytes of these chunks and no others. A single one is in order.
@@ -67,7 +75,7 @@ impl Draft {
         if held.iter().map(|(_, chunk)| chunk.len()).sum::<usize>() != self.len {
             (self.parts, self.len, missing) = (Vec::new(), 0, all);
         }
-        missing.into_iter().try_for_each(|(offset, chunk)| self.append(offset, chunk))
+        self.append(missing).map(drop)
     }
 
     /// Follows [`Self::complete`].
@@ -78,16 +86,6 @@ impl Draft {
         let mut trailer = checksum(header, &body).as_bytes().to_vec();
         put_counted(&mut trailer, &body);
         self.file.write_at(header.size, &trailer)
-    }
-
-    /// Begins to sync what has been written, unless the disk is still at the last such sync.
-    pub fn start_sync(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        if !self.early.is_running() {
-            self.early.finish()?;
-            let file = self.file.clone();
-            self.early = Pending::start(disk, move || file.sync());
-        }
-        Ok(())
     }
 
     /// Makes the file and its name durable. Only one sync hears of a failed write, so the early
@@ -105,11 +103,15 @@ impl Draft {
         })
     }
 
-    fn append(&mut self, offset: usize, chunk: &Bytes) -> io::Result<()> {
-        self.file.write_at(self.len, chunk)?;
-        self.parts.push((offset, chunk.clone()));
-        self.len += chunk.len();
-        Ok(())
+    fn append<'a>(
+        &mut self,
+        chunks: impl IntoIterator<Item = (usize, &'a Bytes)>,
+    ) -> io::Result<Written> {
+        let (first, at) = (self.parts.len(), self.len);
+        self.parts.extend(chunks.into_iter().map(|(offset, chunk)| (offset, chunk.clone())));
+        let new: Vec<&[u8]> = self.parts[first..].iter().map(|(_, chunk)| &**chunk).collect();
+        self.len += new.iter().map(|chunk| chunk.len()).sum::<usize>();
+        self.file.write_parts_at(at, &new)
     }
 
     fn places(&self) -> Vec<u8> {

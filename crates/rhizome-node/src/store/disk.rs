@@ -10,6 +10,10 @@ use std::thread::{self, JoinHandle};
 
 use super::{BLOCKS, EVIDENCE, OpenError};
 
+const PAGE: usize = 4096;
+/// A direct write waits for the device, so the small last ones of a block are left to its sync.
+const LEAST_DIRECT: usize = 512 << 10;
+
 /// A data directory. Names are relative to it, and `""` is the directory itself.
 ///
 /// After a power loss, only what was synced is sure to be there: a file's contents by
@@ -27,8 +31,6 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes the names in a directory durable.
     fn sync_dir(&self, dir: &str) -> io::Result<()>;
-    /// A hint that a synced file is not worth keeping in memory.
-    fn uncache(&self, _name: &str) {}
 
     /// Whether the store may sync on threads of its own, so that the waits overlap. A disk that
     /// needs its operations in a repeatable order says no.
@@ -60,6 +62,20 @@ pub trait Writable: Send + Sync {
     fn write_at(&self, offset: usize, bytes: &[u8]) -> io::Result<()>;
     /// Makes the contents durable. After an error, what was written since the last sync may be gone.
     fn sync(&self) -> io::Result<()>;
+
+    /// Writes these parts one after another.
+    fn write_parts_at(&self, offset: usize, parts: &[&[u8]]) -> io::Result<Written> {
+        write_each(self, offset, parts.iter().copied())
+    }
+}
+
+/// How far a write has got. Either way it is not durable until it is synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Written {
+    /// The next sync will have to write it all.
+    ToCache,
+    /// That sync has little left to do.
+    ToDevice,
 }
 
 /// A sync that nobody waits for yet.
@@ -162,13 +178,6 @@ impl Disk for Directory {
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
         File::open(self.root.join(dir))?.sync_all()
     }
-
-    #[cfg(target_os = "linux")]
-    fn uncache(&self, name: &str) {
-        if let Ok(file) = File::open(self.root.join(name)) {
-            let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
-        }
-    }
 }
 
 struct OpenFile {
@@ -178,9 +187,22 @@ struct OpenFile {
 
 impl Writable for OpenFile {
     fn write_at(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset as u64)
+    }
+
+    /// Large writes go past the system's cache, because filling its pages and writing them back
+    /// costs several times the CPU. Only whole pages can, so the two ends go the usual way.
+    fn write_parts_at(&self, offset: usize, parts: &[&[u8]]) -> io::Result<Written> {
+        let len = parts.iter().map(|part| part.len()).sum::<usize>();
+        let head = offset.next_multiple_of(PAGE) - offset;
+        let pages = head..head + len.saturating_sub(head) / PAGE * PAGE;
         // If the direct write is refused, the ordinary one either works or gives the error to report.
-        let direct = if offset == 0 { write_direct(&self.path, bytes).unwrap_or(0) } else { 0 };
-        self.file.write_all_at(&bytes[direct..], (offset + direct) as u64)
+        if len < LEAST_DIRECT || write_direct(&self.path, offset, parts, pages.clone()).is_err() {
+            return write_each(self, offset, within(parts, 0..len));
+        }
+        write_each(self, offset, within(parts, 0..head))?;
+        write_each(self, offset + pages.end, within(parts, pages.end..len))?;
+        Ok(Written::ToDevice)
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -188,35 +210,55 @@ impl Writable for OpenFile {
     }
 }
 
-/// Writes the whole mebibytes of `bytes` past the page cache, and returns how many bytes that was.
-///
-/// A producer sends nothing until its block is synced. In a virtual machine, finding fresh pages
-/// for the block can take four times as long as the write itself.
-#[cfg(target_os = "linux")]
-fn write_direct(path: &Path, bytes: &[u8]) -> io::Result<usize> {
-    use rustix::fs::{Mode, OFlags};
-    const STEP: usize = 1 << 20;
-    const ALIGNMENT: usize = 4096;
+fn write_each<'a>(
+    file: &(impl Writable + ?Sized),
+    mut offset: usize,
+    parts: impl Iterator<Item = &'a [u8]>,
+) -> io::Result<Written> {
+    for part in parts {
+        file.write_at(offset, part)?;
+        offset += part.len();
+    }
+    Ok(Written::ToCache)
+}
 
-    if bytes.len() < STEP {
-        return Ok(0);
+/// A range of the bytes that `parts` make one after another.
+fn within<'a>(parts: &[&'a [u8]], range: Range<usize>) -> impl Iterator<Item = &'a [u8]> {
+    let mut end = 0;
+    let cut = parts.iter().map(move |part| {
+        let start = end;
+        end += part.len();
+        &part[range.start.clamp(start, end) - start..range.end.clamp(start, end) - start]
+    });
+    cut.filter(|part| !part.is_empty())
+}
+
+/// Writes the `pages` of what `parts` would put at `offset`, through memory that is aligned too.
+#[cfg(target_os = "linux")]
+fn write_direct(
+    path: &Path,
+    offset: usize,
+    parts: &[&[u8]],
+    pages: Range<usize>,
+) -> io::Result<()> {
+    use rustix::fs::{Mode, OFlags};
+    /// A batch of chunks in one request, and a whole block in a few.
+    const STEP: usize = 5 << 18;
+
+    let flags = OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::open(path, flags, Mode::empty())?);
+    let mut buffer = Vec::<u8>::with_capacity(STEP + PAGE);
+    let padding = buffer.as_ptr().addr().wrapping_neg() % PAGE;
+    for start in pages.clone().step_by(STEP) {
+        buffer.resize(padding, 0);
+        within(parts, start..pages.end.min(start + STEP))
+            .for_each(|it| buffer.extend_from_slice(it));
+        file.write_all_at(&buffer[padding..], (offset + start) as u64)?;
     }
-    let file = File::from(rustix::fs::open(
-        path,
-        OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC,
-        Mode::empty(),
-    )?);
-    let mut room = vec![0; STEP + ALIGNMENT];
-    let start = room.as_ptr().addr().wrapping_neg() % ALIGNMENT;
-    let aligned = &mut room[start..][..STEP];
-    for (index, part) in bytes.chunks_exact(STEP).enumerate() {
-        aligned.copy_from_slice(part);
-        file.write_all_at(aligned, (index * STEP) as u64)?;
-    }
-    Ok(bytes.len() / STEP * STEP)
+    Ok(())
 }
 
 #[cfg(not(target_os = "linux"))]
-fn write_direct(_: &Path, _: &[u8]) -> io::Result<usize> {
-    Ok(0)
+fn write_direct(_: &Path, _: usize, _: &[&[u8]], _: Range<usize>) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
 }

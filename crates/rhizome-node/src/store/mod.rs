@@ -21,6 +21,7 @@ mod disk;
 mod group_commit;
 mod ledger;
 mod log;
+mod newest;
 mod record;
 mod side_files;
 #[cfg(test)]
@@ -41,11 +42,12 @@ use tokio::sync::watch;
 use tracing::{error, warn};
 
 use self::blocks::{Draft, Drafts};
-pub use self::disk::{Directory, Disk, Writable};
+pub use self::disk::{Directory, Disk, Writable, Written};
 use self::group_commit::{GroupCommit, Staged};
 use self::ledger::Conflict;
 pub use self::ledger::{Found, Ledger, RECORDS_KEPT};
 use self::log::Log;
+use self::newest::Newest;
 use self::record::Record;
 pub use self::record::{Fact, Header, Label};
 pub use self::side_files::{EVIDENCE_PER_PRODUCER, Evidence};
@@ -54,9 +56,6 @@ const BLOCKS: &str = "blocks";
 const EVIDENCE: &str = "evidence";
 /// A draft holds on to its chunks, so this bounds memory if a block is neither finished nor discarded.
 const MAX_DRAFTS: usize = 16;
-/// How many of the newest blocks stay in the system's cache, beside the one being written. That one
-/// gets the pages of an older block: in a virtual machine, fresh ones can cost 25 ms a block.
-const CACHED_BLOCKS: usize = 2;
 
 /// Why a data directory cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -93,6 +92,7 @@ pub enum ReadError {
 pub struct Store {
     disk: Arc<dyn Disk>,
     drafts: Drafts,
+    newest: Newest,
     commits: GroupCommit,
     log: Mutex<Log>,
     /// Never held across I/O, so a reader does not wait for the disk.
@@ -125,6 +125,7 @@ impl Store {
         let store = Self {
             disk: Arc::new(disk),
             drafts: Drafts::default(),
+            newest: Newest::default(),
             commits: GroupCommit::new(ledger.clone()),
             log: Mutex::new(log),
             ledger: Mutex::new(ledger),
@@ -183,10 +184,7 @@ impl Store {
     pub fn write_ahead(&self, height: u64, chunks: &[(usize, Bytes)]) {
         self.drafts.with(height, |draft| {
             if !self.file_is_needed(height) {
-                let _ = self.edit(height, draft, |draft| {
-                    chunks.iter().try_for_each(|(at, chunk)| draft.write_ahead(*at, chunk))?;
-                    if chunks.is_empty() { Ok(()) } else { draft.start_sync(&*self.disk) }
-                });
+                let _ = self.edit(height, draft, |draft| draft.write_ahead(&*self.disk, chunks));
             }
         });
         self.drafts.beyond(MAX_DRAFTS).into_iter().for_each(|height| self.discard(height));
@@ -244,6 +242,9 @@ impl Store {
                 self.damaged.lock().remove(&height);
             }
             *draft = None;
+            if is_new {
+                self.newest.insert(header, chunks);
+            }
             let is_pruned = self.commit(|staged| {
                 let is_pruned = staged.ledger().is_pruned(height);
                 if is_new && !is_pruned {
@@ -256,6 +257,11 @@ impl Store {
             }
             Ok(())
         })
+    }
+
+    /// The chunks of a delivered block, if it is so new that they are still in memory.
+    pub fn in_memory(&self, height: u64) -> Option<Vec<Bytes>> {
+        self.newest.get(self.ledger().delivered(height)?)
     }
 
     /// A delivered block's header, bytes and manifests, checked against their hashes.
@@ -337,16 +343,10 @@ impl Store {
         if self.log_in_doubt.load(Ordering::SeqCst) {
             self.make_room(&mut self.log.lock())?;
         }
-        let opened = draft.take().map_or_else(|| self.new_draft(height), Ok);
+        let opened = draft.take().map_or_else(|| Draft::create(&self.disk, height), Ok);
         opened
             .and_then(|opened| work(draft.insert(opened)))
             .inspect_err(|_| self.abandon(height, draft))
-    }
-
-    fn new_draft(&self, height: u64) -> io::Result<Draft> {
-        let older = self.ledger().heights().rev().filter(|&held| held < height).nth(CACHED_BLOCKS);
-        older.inspect(|&older| self.disk.uncache(&blocks::file_name(older)));
-        Draft::create(&self.disk, height)
     }
 
     fn abandon(&self, height: u64, draft: &mut Option<Draft>) {

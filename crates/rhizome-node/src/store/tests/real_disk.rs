@@ -2,8 +2,12 @@
 
 use std::{fs, io};
 
-use crate::store::Directory;
+use bytes::Bytes;
+use rhizome_mesh::BlockHash;
+
+use super::{HISTORY, TestBlock};
 use crate::store::disk::Disk;
+use crate::store::{Directory, Header, Label, Store};
 
 /// No test can cut the power. But Linux takes any write to `/dev/null` and refuses to sync it, so
 /// the refusal shows that the kernel was asked.
@@ -19,7 +23,7 @@ fn a_sync_reaches_the_kernel() {
     assert_eq!(disk.sync_dir("null").unwrap_err().kind(), io::ErrorKind::InvalidInput);
 }
 
-/// Whole mebibytes at the start of a file go past the page cache, and the rest through it.
+/// The whole pages of a large write go past the page cache, and the rest through it.
 #[test]
 fn a_write_of_any_length_lands_where_it_should() {
     const MIB: usize = 1 << 20;
@@ -27,12 +31,18 @@ fn a_write_of_any_length_lands_where_it_should() {
     let (disk, _lock) = Directory::lock(dir.path()).unwrap();
     let mut bytes = vec![0; 3 * MIB + 5];
     blake3::Hasher::new().finalize_xof().fill(&mut bytes);
-    for offset in [0, 7] {
+    for offset in [0, 7, 4096] {
         for len in [1, MIB - 1, MIB, MIB + 1, bytes.len()] {
-            disk.remove("file").unwrap();
-            disk.open("file").unwrap().write_at(offset, &bytes[..len]).unwrap();
-            let expected = [&vec![0; offset], &bytes[..len]].concat();
-            assert!(fs::read(dir.path().join("file")).unwrap() == expected, "{len} at {offset}");
+            for part_len in [len, 42_337] {
+                disk.remove("file").unwrap();
+                let parts = Vec::from_iter(bytes[..len].chunks(part_len));
+                disk.open("file").unwrap().write_parts_at(offset, &parts).unwrap();
+                let expected = [&vec![0; offset], &bytes[..len]].concat();
+                assert!(
+                    fs::read(dir.path().join("file")).unwrap() == expected,
+                    "{len} at {offset}"
+                );
+            }
         }
     }
 }
@@ -46,4 +56,24 @@ fn files_are_listed_with_their_lengths_until_they_are_removed() {
     disk.remove("blocks/7").unwrap();
     assert_eq!(disk.list("blocks").unwrap(), []);
     assert!(disk.remove("blocks/7").is_ok() && disk.remove("blocks").is_err());
+}
+
+/// Neighbouring batches share a page, which goes through the cache while those around it do not.
+#[test]
+fn a_block_written_in_large_batches_reads_back_whole() {
+    const CHUNK: usize = 42_337;
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, _lock) = Directory::lock(dir.path()).unwrap();
+    let (store, _) =
+        Store::open(disk, Label::new([1; 32], [2; 32].into()), HISTORY, [0; 32]).unwrap();
+    let mut bytes = vec![0; 80 * CHUNK];
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    let (size, hash) = (bytes.len(), BlockHash::of(&bytes));
+    let header = Header { size, hash, ..TestBlock::at(1).header };
+
+    let chunks = Vec::from_iter(bytes.chunks(CHUNK).map(Bytes::copy_from_slice));
+    let backwards = Vec::from_iter((0..size).step_by(CHUNK).zip(chunks.clone()).rev());
+    backwards.chunks(25).take(2).for_each(|batch| store.write_ahead(1, batch));
+    store.deliver(&header, &chunks, &[]).unwrap();
+    assert!(store.read(1).unwrap().1 == bytes);
 }

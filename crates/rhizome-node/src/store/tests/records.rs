@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use rhizome_mesh::{CutOff, Owner, Pruned};
 
-use super::fake_disk::Survivors;
+use super::fake_disk::{Failure, Survivors};
 use super::{FakeDisk, HISTORY, TestBlock, delivered, entries, open, story, try_open};
 use crate::store::disk::Disk;
 use crate::store::log::{LOG, MIRROR};
@@ -193,4 +193,22 @@ fn a_file_that_has_a_blocks_bytes_and_no_manifests_is_found_at_the_start() {
     let header = TestBlock::at(1).header;
     disk.tamper("blocks/1", |file| file.truncate(header.size));
     assert_eq!(try_open(&disk).unwrap().1.lost, [header]);
+}
+
+#[test]
+fn only_the_newest_blocks_that_were_really_delivered_come_from_memory() {
+    let (disk, store) = delivered([1, 3, 2]);
+    let in_memory = |height| store.in_memory(height).map(|chunks| chunks.concat());
+    assert_eq!([1, 2].map(in_memory), [None, Some(TestBlock::at(2).bytes.to_vec())]);
+
+    for at in 0.. {
+        disk.fail_after(at, Failure::Once);
+        let _ = TestBlock::at(4).deliver(&store);
+        if store.ledger().delivered(4).is_some() {
+            break;
+        }
+        assert_eq!(in_memory(4), None);
+    }
+    assert!(TestBlock::version(4, 1).deliver(&store).is_err());
+    assert_eq!(in_memory(4), Some(TestBlock::at(4).bytes.to_vec()));
 }
