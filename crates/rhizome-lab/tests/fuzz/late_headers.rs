@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rhizome_lab::sim::Hollow;
-use rhizome_mesh::Header;
 use rhizome_mesh::wire::{Frame, Inventory};
+use rhizome_mesh::{BlockName, Header};
 
 use crate::findings::push;
 use crate::frames;
@@ -88,4 +88,23 @@ fn the_wait_for_copies_ends_when_the_producers_own_turns_out_to_be_damaged() {
     assert!(world.nodes[0].mesh.poll_confirmation().is_none());
     world.nodes[0].mesh.handle_loaded(world.now, 1, None);
     assert!(world.nodes[0].mesh.poll_confirmation().is_some_and(|it| !it.is_safe()));
+}
+
+#[test]
+fn a_producer_does_not_wait_for_the_spread_of_a_block_that_was_confirmed() {
+    let mut world = World::<Hollow>::new(4);
+    for height in 1..=4 {
+        world.publish(0, height, 1000);
+        world.nodes[0].mesh.confirm(world.now, height);
+        let receipt =
+            BlockName { height, hash: world.nodes[0].mesh.header(height).unwrap().hash() };
+        world.send(0, 0, &Frame::Receipt(receipt).to_vec());
+        assert!(world.run_until(1000, |world| world.nodes[1].delivered.contains_key(&height)));
+        world.run(200);
+        assert!(world.nodes[0].mesh.poll_confirmation().is_some_and(|it| it.is_safe()));
+    }
+    // Nobody offers them now, as when the holders have gone or their inventories are lost.
+    world.nodes[1].deaf = true;
+    world.run(3000);
+    assert_eq!(world.nodes[0].mesh.publish(world.now, 5, draft::<Hollow>(0, 5, 1000).1), Ok(()));
 }

@@ -35,6 +35,27 @@ const ONCE_FAILED: &[u64] = &[
     820923, 823077, 823164,
     // Requests every 200 ms always met the same periodic outage, until the supplier refused them.
     823190,
+    // A node kept to a first header, and the block had been signed again under another.
+    900686,
+];
+
+/// Seeds of the second edition, a few for each cause. `journal/fault-mixes.md` explains them.
+#[rustfmt::skip]
+const SECOND_ONCE_FAILED: &[u64] = &[
+    // A block's last pieces were lost or kept back, one round trip after another.
+    31090, 120509, 124611, 130376, 131536,
+    // Skips across a partition were never put right, or a pruned block was passed off as skipped.
+    56, 214, 300740, 311190,
+    // A restart forgot a block that was being fetched below the window's edge.
+    143813,
+    // The same bytes were signed under two headers.
+    102418,
+    // A fetch was given up just after its block had gone live.
+    134467,
+    // A producer's only copy was damaged, or it waited for a block that had long since spread.
+    122656, 134960, 135757, 144996, 301579,
+    // The checker or a hostile peer's testimony was wrong.
+    42645, 43125, 44734, 114215, 135815,
 ];
 
 fn assert_all_hold(edition: Edition, seeds: impl IntoIterator<Item = u64, IntoIter: Send>) {
@@ -51,6 +72,12 @@ fn the_first_fault_mixes_break_no_promise() {
 #[test]
 fn seeds_that_once_failed_break_no_promise() {
     assert_all_hold(Edition::First, ONCE_FAILED.iter().copied());
+}
+
+#[test]
+#[ignore = "takes three minutes of CPU time; .ci/run includes it"]
+fn the_first_wide_mixes_and_those_that_once_failed_break_no_promise() {
+    assert_all_hold(Edition::Second, (1..=50).chain(SECOND_ONCE_FAILED.iter().copied()));
 }
 
 #[test]

@@ -49,7 +49,7 @@ impl Gaps {
             if !seen.is_reported && now - seen.first >= REPORT_AFTER && to <= frontier {
                 seen.is_reported = true;
                 let named = window.get(to + 1).map_or(to, |next| next.previous);
-                let last_block = named.max(window.before(to + 1)).max(from - 1);
+                let last_block = named.max(window.previous(to + 1)).max(from - 1);
                 if last_block >= from {
                     events.push(Event::Gap { from, to: last_block });
                 }

@@ -35,7 +35,7 @@ use crate::window::{State, Window};
 const MAX_IN_HAND: usize = 16;
 /// The longest that a block keeps its place in the window for a neighbour that does not have it yet.
 const SPREADS_WITHIN: Duration = Duration::from_millis(1500);
-/// The same while no neighbour has it, unless they have moved past it.
+/// The same while no neighbour has it, unless it was confirmed or they have moved past it.
 const FIRST_COPY_WITHIN: Duration = Duration::from_secs(10);
 /// The most generations handed to workers at one review.
 const MAX_COMMITS_AT_ONCE: usize = 64;
@@ -157,7 +157,7 @@ impl<B: Backend> Producer<B> {
         }
 
         self.signing.insert(height);
-        let header = Header { previous: window.before(height).max(signing), ..draft };
+        let header = Header { previous: window.previous(height).max(signing), ..draft };
         Ok(Task::Sign { identity: self.identity.clone(), header, bytes })
     }
 
@@ -176,7 +176,9 @@ impl<B: Backend> Producer<B> {
             let Some(entry) = window.get(older) else { return older != height };
             let patience = match inventories.holders(older).count() {
                 0 if config.copies() == 0 => Duration::ZERO,
-                0 if !inventories.have_moved_past(older) => FIRST_COPY_WITHIN,
+                0 if !entry.is_confirmed && !inventories.have_moved_past(older) => {
+                    FIRST_COPY_WITHIN
+                }
                 copies if copies < neighbours.len().max(1) => SPREADS_WITHIN,
                 _ => Duration::ZERO,
             };

@@ -27,6 +27,8 @@ pub(crate) struct Entry {
     pub state: State,
     /// It is in the delivery log, even if its bytes have since been lost.
     pub delivered: bool,
+    /// It is this node's own, and enough others have said that they stored it.
+    pub is_confirmed: bool,
     /// Clients have been told of it as a gap.
     pub(super) is_gap: bool,
     pub failures: u32,
@@ -62,6 +64,7 @@ impl Entry {
             header,
             state,
             delivered: false,
+            is_confirmed: false,
             is_gap: false,
             failures: 0,
             former_peers: Vec::new(),

@@ -51,8 +51,8 @@ pub(crate) struct Window {
     crowd: Crowd,
     credit: Credit,
     passed: u64,
-    /// The highest height that has left without having been delivered.
-    highest_missed: u64,
+    /// The highest height that has left. The entries no longer show which below it had blocks.
+    highest_left: u64,
     /// No further height above this is listed.
     ceiling: u64,
     retain: usize,
@@ -74,7 +74,7 @@ impl Window {
             crowd: Crowd::new(retain),
             credit: Credit::default(),
             passed: 0,
-            highest_missed: 0,
+            highest_left: 0,
             ceiling: u64::MAX,
             retain,
             version: 0,
@@ -82,6 +82,7 @@ impl Window {
         for pruned in &recovered.pruned {
             window.watermarks.prune(&roster, pruned.owner, pruned.height);
             window.passed = window.passed.max(pruned.passed);
+            window.highest_left = window.highest_left.max(pruned.height);
         }
         window.set_roster(roster);
         window.ceiling = window.find_ceiling();
@@ -171,6 +172,11 @@ impl Window {
         listed.unwrap_or(self.passed.min(height - 1))
     }
 
+    /// The highest height below this one that may have had a block, or 0.
+    pub fn previous(&self, height: u64) -> u64 {
+        self.before(height).max(self.highest_left.min(height - 1))
+    }
+
     /// Whether a header for this height would be news.
     pub fn lacks(&self, height: u64) -> bool {
         height <= self.ceiling && !self.entries.contains_key(&height) && !self.is_closed(height)
@@ -193,6 +199,11 @@ impl Window {
         self.version += 1;
         self.entries.entry(header.height()).or_insert_with(|| Entry::new(now, header));
         self.ceiling = self.find_ceiling();
+    }
+
+    /// Records that enough other nodes have stored a block of this node's own.
+    pub fn record_confirmed(&mut self, height: u64) {
+        self.entries.entry(height).and_modify(|entry| entry.is_confirmed = true);
     }
 
     /// Records that clients have been told of these heights as a gap.
@@ -309,12 +320,13 @@ impl Window {
         let (mut gaps, mut skips) = (Vec::new(), Vec::new());
         for &height in leaving.iter().filter(|height| !self.entries[height].delivered) {
             gaps.extend((height <= self.passed).then_some((height, height)));
-            self.highest_missed = self.highest_missed.max(height);
+            self.highest_left = self.highest_left.max(height);
         }
         self.pass(now, &leaving, &mut gaps, &mut skips);
         events.extend(gaps.into_iter().map(|(from, to)| Event::Gap { from, to }));
         events.extend(skips.into_iter().map(|(from, to)| Event::Skipped { from, to }));
 
+        self.highest_left = self.highest_left.max(leaving.last().copied().unwrap_or(0));
         // A restart forgets the entries that were not delivered, so it has to pass them again.
         let mut open = self.entries.range(..=self.passed).filter(|(height, entry)| {
             !entry.delivered && !entry.is_gap && leaving.binary_search(height).is_err()
@@ -421,7 +433,7 @@ impl Window {
                 break;
             }
             let leaves = leaving.binary_search(&height).is_ok();
-            let previous = entry.previous.max(self.highest_missed).min(height - 1);
+            let previous = entry.previous.max(self.highest_left).min(height - 1);
             let lost = if leaves && !entry.delivered { height } else { previous };
             if lost > self.passed {
                 let from = gaps.pop_if(|gap| gap.1 == self.passed);

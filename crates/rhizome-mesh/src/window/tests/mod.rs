@@ -295,3 +295,16 @@ fn a_block_that_is_still_being_fetched_is_not_forgotten_by_a_restart() {
     node.hear(42, State::Held);
     assert!(node.has_reported(3));
 }
+
+/// The first producer is back after a long time, and its client puts height 5.
+#[test]
+fn a_block_that_has_been_pruned_is_never_passed_off_as_skipped() {
+    let mut node = Node::new(8);
+    [1, 3].into_iter().chain((4..=30).step_by(2)).for_each(|it| node.hear_at_once(it, State::Held));
+    assert!(node.window.get(3).is_some() && node.window.get(4).is_none());
+    assert_eq!(node.window.previous(5), 4);
+
+    let held = node.window.newest_first().map(|entry| entry.header.clone()).collect();
+    let disk = Recovered { held, pruned: node.remembered(), ..Recovered::default() };
+    assert_eq!(Window::new(node.now, &disk, roster(2), 8).previous(5), 4);
+}
