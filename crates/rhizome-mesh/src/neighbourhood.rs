@@ -35,7 +35,6 @@ impl Neighbourhood {
         binding_key: [u8; 32],
     ) -> Option<Slot> {
         let slot = self.neighbours.join(now, id, link, binding_key)?;
-        self.scores.join(slot, id);
         self.trees.reset(now, slot);
         Some(slot)
     }
@@ -43,8 +42,8 @@ impl Neighbourhood {
     /// Frees a slot. Returns whether the neighbour has failed: it fell silent, or was thrown out. A
     /// penalty is no sign of that, since it may date from a pause that is long over.
     pub fn leave(&mut self, now: Time, slot: Slot) -> bool {
-        let is_dead = self.neighbours.get(slot).is_some_and(|it| it.is_silent(now));
-        let failed = self.scores.leave(slot) || is_dead;
+        let Some(neighbour) = self.neighbours.get(slot) else { return false };
+        let failed = self.scores.leave(neighbour.id) || neighbour.is_silent(now);
         self.neighbours.leave(now, slot, failed);
         self.trees.reset(now, slot);
         failed
@@ -67,7 +66,7 @@ impl Neighbourhood {
                 loss_out: link.loss_out,
                 bytes_in: link.bytes_in,
                 bytes_out: link.bytes_out,
-                trust: self.scores.trust(slot),
+                trust: self.scores.trust(neighbour.id),
                 stripes_in,
                 stripes_out,
             }

@@ -1,12 +1,12 @@
-//! What a node holds against its peers.
+//! What a node holds against its peers: one score for each, fed by typed observations.
 //!
-//! This is peer scoring as in gossipsub v1.1 (Vyzovitis et al., 2020, arXiv:2007.02754): conduct
-//! adds to a penalty that decays, and thresholds on it steer traffic away and then end the link.
-//! The penalty is in milliseconds, so that routing and repair can add it to a delay.
+//! This is peer scoring as in gossipsub v1.1 (Vyzovitis et al., 2020, arXiv:2007.02754). Conduct adds
+//! to a penalty that decays, and thresholds on it first steer traffic away and then end the link. The
+//! penalty is in milliseconds, so that routing and repair can add it to a delay.
 //!
 //! Invariants:
 //! - Only proof cuts a peer off. Lateness, which an honest peer shares with a withholder, never does.
-//! - Penalties are kept by roster id, so leaving and coming back clears nothing.
+//! - Scores are kept by roster id, so leaving and coming back clears nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,96 +14,68 @@ use rhizome_link::{Budget, PeerId, Time};
 
 use crate::names::PublicKey;
 use crate::roster::Roster;
-use crate::slot::{Slot, Slots};
 
-/// From this penalty on, a neighbour's word is not believed.
+/// From this penalty on, a peer's word is not believed.
 const SUSPECT_MS: f32 = 100.0;
 /// At this penalty it is replaced.
 const USELESS_MS: f32 = 600.0;
 /// The penalty for being late with everything that was requested.
 const LATE_MS: f32 = 15.0;
-/// Lateness alone never makes a suspect. A busy relay is late too, and without it the rest are busier.
-const MOST_FOR_LATE_MS: f32 = SUSPECT_MS * 0.8;
 /// The most that one block adds for data that was kept back.
-pub(crate) const WITHHELD_MS: f32 = 250.0;
+const WITHHELD_MS: f32 = 250.0;
 
-/// How far a neighbour's word is believed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Standing {
-    Established,
-    /// It is new, and has yet to serve a block.
-    OnTrial,
-    /// It has kept data back.
-    Suspect,
-}
-
-/// A frame that an honest peer sends only now and then.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Nuisance {
-    /// It does not parse, or its signature is false.
-    Malformed,
-    /// It is of no use: a piece that raises no rank, a manifest that is known, a foreign header.
-    Useless,
-}
-
-/// What a neighbour did with one block.
+/// Something that a neighbour was seen to do. All but the first two are about one whole block.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Conduct {
-    Good,
+pub(crate) enum Observation {
+    /// It sent a frame that does not parse, or whose signature is false.
+    Malformed,
+    /// It sent one of no use: a piece that raises no rank, a known manifest, a foreign header.
+    Useless,
+    /// It delivered what was requested.
+    Served,
     /// Too little was asked of it to tell.
     Untried,
     /// It was late with this share of what was requested, as an honest relay may be.
     Late(f32),
-    /// It kept data back, which counts for this many milliseconds.
+    /// It kept data back, with this much certainty, from 0 to 1.
     Withheld(f32),
     /// Its link is up, yet it has not so much as acknowledged the header.
     Deaf,
     /// It told the producer that it had a generation which had been sent to nobody.
     Lied,
+    /// It had the block this many milliseconds later than the distance that it offers.
+    Lag(u16),
 }
 
-impl Conduct {
-    /// A penalty after one more block.
-    fn applied_to(self, penalty: f32) -> f32 {
-        match self {
-            Conduct::Good => penalty * 0.7,
-            Conduct::Untried => penalty * 0.97,
-            Conduct::Late(share) => {
-                (2.0 * penalty + LATE_MS * share).min(MOST_FOR_LATE_MS).max(penalty)
-            }
-            Conduct::Withheld(ms) => penalty + ms,
-            Conduct::Deaf => penalty + USELESS_MS / 2.0,
-            Conduct::Lied => penalty + USELESS_MS,
-        }
-    }
-}
-
-/// What one block showed of the neighbours that took part in it.
-#[derive(Default)]
-pub(crate) struct Marks {
-    pub conduct: Slots<Conduct>,
-    /// By how many milliseconds each understated its distance from the producer.
-    pub lags: Slots<u16>,
-}
-
-/// What is kept of a peer only while it is a neighbour.
-struct Current {
-    id: PeerId,
+struct Score {
     penalty: f32,
+    lag: u16,
+    has_served: bool,
+    is_cut_off: bool,
     /// This node is ending the link for what the peer did on it.
-    expelled: bool,
+    is_expelled: bool,
+    /// An honest peer sends a few of each now and then.
     malformed: Budget,
     useless: Budget,
 }
 
+impl Default for Score {
+    fn default() -> Score {
+        Score {
+            penalty: 0.0,
+            lag: 0,
+            has_served: false,
+            is_cut_off: false,
+            is_expelled: false,
+            malformed: Budget::per_second(1, 16),
+            useless: Budget::per_second(4_000, 16_000),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Scores {
-    current: Slots<Current>,
-    penalties: BTreeMap<PeerId, f32>,
-    /// Neighbours at the first block that this node saw, and those that have served well since.
-    established: BTreeSet<PeerId>,
-    lags: BTreeMap<PeerId, u16>,
-    cut_off: BTreeSet<PeerId>,
+    by_peer: BTreeMap<PeerId, Score>,
     /// The keys that are cut off, including those that are not in the roster just now.
     cut_off_keys: BTreeSet<PublicKey>,
 }
@@ -113,101 +85,71 @@ impl Scores {
         Scores { cut_off_keys: cut_off_keys.into_iter().collect(), ..Scores::default() }
     }
 
-    pub fn join(&mut self, slot: Slot, id: PeerId) {
-        let current = Current {
-            id,
-            penalty: self.penalties.get(&id).copied().unwrap_or(0.0),
-            expelled: false,
-            malformed: Budget::per_second(1, 16),
-            useless: Budget::per_second(4_000, 16_000),
-        };
-        self.current.insert(slot, current);
-    }
-
-    /// Returns whether the link ended for what the peer did.
-    pub fn leave(&mut self, slot: Slot) -> bool {
-        self.current.remove(slot).is_some_and(|peer| peer.expelled || self.is_cut_off(peer.id))
-    }
-
-    /// What a neighbour's past counts against it, in milliseconds.
-    pub fn penalty(&self, slot: Slot) -> f32 {
-        self.current.get(slot).map_or(0.0, |peer| peer.penalty)
+    /// What a peer's past counts against it, in milliseconds.
+    pub fn penalty(&self, peer: PeerId) -> f32 {
+        self.by_peer.get(&peer).map_or(0.0, |score| score.penalty)
     }
 
     /// The penalty on the operator's scale: 1 for none, and 0 for the one that ends the link.
-    pub fn trust(&self, slot: Slot) -> f32 {
-        (1.0 - self.penalty(slot) / USELESS_MS).max(0.0)
+    pub fn trust(&self, peer: PeerId) -> f32 {
+        (1.0 - self.penalty(peer) / USELESS_MS).max(0.0)
     }
 
-    pub fn is_suspect(&self, slot: Slot) -> bool {
-        self.penalty(slot) >= SUSPECT_MS
-    }
-
-    pub fn has_served(&self, peer: PeerId) -> bool {
-        self.established.contains(&peer)
-    }
-
-    /// Whoever is thrown out in one place turns up in another, so a latecomer starts on trial.
-    pub fn standing(&self, peer: PeerId) -> Standing {
-        if self.penalties.get(&peer).is_some_and(|&penalty| penalty >= SUSPECT_MS) {
-            Standing::Suspect
-        } else if self.established.is_empty() || self.has_served(peer) {
-            Standing::Established
-        } else {
-            Standing::OnTrial
-        }
+    pub fn is_suspect(&self, peer: PeerId) -> bool {
+        self.penalty(peer) >= SUSPECT_MS
     }
 
     /// By how many milliseconds the last block showed that a peer understates its distance.
     pub fn lag(&self, peer: PeerId) -> u16 {
-        self.lags.get(&peer).copied().unwrap_or(0)
+        self.by_peer.get(&peer).map_or(0, |score| score.lag)
     }
 
-    /// Counts a frame against its sender. Returns whether it has sent too many, and should go.
-    pub fn observe_frame(&mut self, now: Time, sender: PeerId, nuisance: Nuisance) -> bool {
-        let Some(peer) = self.current_mut(sender) else { return false };
-        match nuisance {
-            Nuisance::Malformed => !peer.malformed.take(now),
-            Nuisance::Useless => !peer.useless.take(now),
-        }
-    }
-
-    /// Takes in what a block showed. Returns the neighbours that should go.
-    pub fn observe_block(&mut self, marks: &Marks) -> Vec<PeerId> {
-        let is_first_block = self.established.is_empty();
-        let mut useless = Vec::new();
-        for (slot, peer) in self.current.iter_mut() {
-            if let Some(&lag) = marks.lags.get(slot) {
-                self.lags.insert(peer.id, lag);
-            }
-            let Some(&conduct) = marks.conduct.get(slot) else { continue };
-            peer.penalty = conduct.applied_to(peer.penalty);
-            if is_first_block || conduct == Conduct::Good {
-                self.established.insert(peer.id);
-            }
-            if peer.penalty >= USELESS_MS {
-                useless.push(peer.id);
-            }
-            if peer.penalty < 1.0 {
-                peer.penalty = 0.0;
-                self.penalties.remove(&peer.id);
-            } else {
-                self.penalties.insert(peer.id, peer.penalty);
-            }
-        }
-        useless
-    }
-
-    /// Records that a neighbour is being replaced. If it comes back, it is halfway to going again.
-    pub fn expel(&mut self, id: PeerId) {
-        self.penalties.insert(id, USELESS_MS / 2.0);
-        if let Some(peer) = self.current_mut(id) {
-            peer.expelled = true;
-        }
+    pub fn has_served(&self, peer: PeerId) -> bool {
+        self.by_peer.get(&peer).is_some_and(|score| score.has_served)
     }
 
     pub fn is_cut_off(&self, peer: PeerId) -> bool {
-        self.cut_off.contains(&peer)
+        self.by_peer.get(&peer).is_some_and(|score| score.is_cut_off)
+    }
+
+    /// Takes in an observation. Returns whether the peer should now be replaced. If it comes back, it
+    /// starts halfway to that.
+    pub fn observe(&mut self, now: Time, peer: PeerId, observation: Observation) -> bool {
+        let score = self.by_peer.entry(peer).or_default();
+        let penalty = score.penalty;
+        score.penalty = match observation {
+            Observation::Malformed if !score.malformed.take(now) => USELESS_MS,
+            Observation::Useless if !score.useless.take(now) => USELESS_MS,
+            Observation::Malformed | Observation::Useless => penalty,
+            Observation::Served => {
+                score.has_served = true;
+                penalty * 0.7
+            }
+            Observation::Untried => penalty * 0.97,
+            // It never makes a suspect. A busy relay is late too, and without it the rest are busier.
+            Observation::Late(share) => {
+                (2.0 * penalty + LATE_MS * share).min(SUSPECT_MS * 0.8).max(penalty)
+            }
+            Observation::Withheld(certainty) => penalty + WITHHELD_MS * certainty.min(1.0),
+            Observation::Deaf => penalty + USELESS_MS / 2.0,
+            Observation::Lied => USELESS_MS,
+            Observation::Lag(ms) => {
+                score.lag = ms;
+                penalty
+            }
+        };
+        let is_useless = score.penalty >= USELESS_MS;
+        if is_useless {
+            tracing::debug!(peer = peer.0, ?observation, "replacing a neighbour for its conduct");
+            (score.penalty, score.is_expelled) = (USELESS_MS / 2.0, true);
+        }
+        is_useless
+    }
+
+    /// A peer's link has ended. Returns whether that was for what it did.
+    pub fn leave(&mut self, peer: PeerId) -> bool {
+        let score = self.by_peer.get_mut(&peer);
+        score.is_some_and(|score| std::mem::take(&mut score.is_expelled) || score.is_cut_off)
     }
 
     /// The members of a roster whose keys are cut off.
@@ -216,7 +158,7 @@ impl Scores {
     }
 
     pub fn cut_off(&mut self, roster: &Roster, peer: PeerId) {
-        self.cut_off.insert(peer);
+        self.by_peer.entry(peer).or_default().is_cut_off = true;
         self.cut_off_keys.insert(roster.member(peer).key);
     }
 
@@ -224,12 +166,54 @@ impl Scores {
     pub fn lift_cut_off(&mut self, roster: &Roster, key: &PublicKey) -> Option<PeerId> {
         self.cut_off_keys.remove(key);
         let peer = roster.find_ever(key)?;
-        self.cut_off.remove(&peer);
-        self.penalties.remove(&peer);
+        self.by_peer.remove(&peer);
         Some(peer)
     }
+}
 
-    fn current_mut(&mut self, id: PeerId) -> Option<&mut Current> {
-        self.current.values_mut().find(|peer| peer.id == id)
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{ME, at, config, peer};
+
+    /// After how many such observations, 2 s apart, a peer is a suspect, and after how many replaced.
+    fn fate(observation: Observation) -> (Option<u64>, Option<u64>) {
+        let (mut scores, mut suspect) = (Scores::default(), None);
+        let replaced = (1..100).find(|&count| {
+            let is_replaced = scores.observe(at(2000 * count), peer(0), observation);
+            suspect = suspect.or(scores.is_suspect(peer(0)).then_some(count));
+            is_replaced
+        });
+        assert!(!scores.is_cut_off(peer(0)));
+        (suspect, replaced)
+    }
+
+    #[test]
+    fn lateness_costs_traffic_withholding_costs_the_link_and_neither_cuts_a_peer_off() {
+        assert_eq!(fate(Observation::Late(1.0)), (None, None));
+        assert_eq!(fate(Observation::Malformed), (None, None));
+        assert_eq!(fate(Observation::Withheld(1.0)), (Some(1), Some(3)));
+        assert_eq!(fate(Observation::Deaf), (Some(1), Some(2)));
+        assert_eq!(fate(Observation::Lied), (Some(1), Some(1)));
+    }
+
+    #[test]
+    fn a_peer_that_was_replaced_comes_back_as_a_suspect_and_can_earn_its_way_out() {
+        let mut scores = Scores::default();
+        assert!((0..20).any(|_| scores.observe(at(0), peer(0), Observation::Malformed)));
+        assert!(scores.leave(peer(0)) && scores.is_suspect(peer(0)));
+        (0..4).for_each(|_| assert!(!scores.observe(at(9000), peer(0), Observation::Served)));
+        assert!(!scores.is_suspect(peer(0)) && !scores.leave(peer(0)));
+    }
+
+    #[test]
+    fn a_cut_off_follows_the_key_until_it_is_lifted() {
+        let roster = config(ME).roster;
+        let key = roster.member(peer(3)).key;
+        let mut scores = Scores::new([key]);
+        assert_eq!(scores.cut_off_members(&roster), [peer(3)]);
+        scores.cut_off(&roster, peer(3));
+        assert_eq!(scores.lift_cut_off(&roster, &key), Some(peer(3)));
+        assert!(!scores.is_cut_off(peer(3)) && scores.cut_off_members(&roster).is_empty());
     }
 }

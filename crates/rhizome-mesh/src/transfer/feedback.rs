@@ -11,9 +11,6 @@ use crate::neighbours::Neighbour;
 use crate::uplink::Uplink;
 use crate::wire::{Feedback, Frame, MAX_REPORTS, RankReport};
 
-/// How much slower than its pace the producer may be before it reports what it has not yet sent.
-const PACE_SLACK: f32 = 1.3;
-
 /// Queues feedback on a block, in as many frames as it takes.
 pub(crate) fn queue_feedback(
     now: Time,
@@ -44,17 +41,6 @@ pub(super) fn ranks_for<B: Backend>(
         // Counting that parity, peers would think that this node has enough, and stop answering.
         for parity in (block.sources()..reports.len()).filter(|&it| block.is_complete(it)) {
             reports[parity] = RankReport::default();
-        }
-    }
-    if let Some(age) = view.age().filter(|_| block.is_own()) {
-        // The producer reports only what it has sent, or should have by now. Else its neighbours would
-        // think the rest late, and all request it at once.
-        let overdue = age.div_duration_f32(view.seeding_time(1).mul_f32(PACE_SLACK)) as usize;
-        for (generation, report) in reports.iter_mut().enumerate().skip(overdue) {
-            if view.peers.sent_to(generation).is_empty() {
-                *report = RankReport::default();
-                holds_back = true;
-            }
         }
     }
     if to.id == block.producer() {

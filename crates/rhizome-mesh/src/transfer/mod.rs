@@ -18,6 +18,8 @@ mod download;
 mod feedback;
 mod peer_set;
 mod seeding;
+#[cfg(test)]
+mod tests;
 mod upload;
 mod view;
 
@@ -43,7 +45,7 @@ use crate::job::{Challenge, Opened, Restored, Task, Ticket};
 use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbour;
 use crate::output::Output;
-use crate::score::{Conduct, Marks};
+use crate::score::Observation;
 use crate::slot::{Slot, SlotSet};
 use crate::time::{LIVE_FOR, ms};
 use crate::uplink::{Outgoing, Priority, Queued, Uplink};
@@ -438,8 +440,12 @@ impl<B: Backend> Transfer<B> {
         self.download.withdraw(now);
     }
 
-    /// The peers' marks for a block that was live. They are given once, when it is over or overdue.
-    pub fn poll_marks(&mut self, now: Time, around: &Neighbourhood) -> Option<Marks> {
+    /// What the peers did with a block that was live. It is given once, when it is over or overdue.
+    pub fn poll_conduct(
+        &mut self,
+        now: Time,
+        around: &Neighbourhood,
+    ) -> Option<Vec<(PeerId, Observation)>> {
         let born = self.assembly.born().filter(|_| !self.is_marked)?;
         // Peers have had only as long as this node has known of it, however old it is said to be.
         let age = now - born.max(self.assembly.opened_at());
@@ -452,18 +458,20 @@ impl<B: Backend> Transfer<B> {
         }
         self.is_marked = true;
         let view = self.view(now, around);
-        let mut conduct = match &self.seeding {
-            Some(seeding) => seeding.conduct(&view),
-            None => self.peers().iter().map(|it| (it, self.download.conduct(&view, it))).collect(),
-        };
-        for (slot, conduct) in conduct.iter_mut() {
-            let had_time =
-                view.neighbours.get(slot).is_some_and(|it| now - it.joined_at > MARK_BY * 2);
-            if had_time && !view.peers.has_answered(slot) {
-                *conduct = Conduct::Deaf;
-            }
+        let as_first_hop = self.seeding.as_ref().map(|seeding| seeding.conduct(&view));
+        let (lags, mut observations) = (self.download.understatements(), Vec::new());
+        for (slot, neighbour) in view.neighbours.iter().filter(|it| self.peers().contains(it.0)) {
+            let conduct = match as_first_hop.as_ref().and_then(|conduct| conduct.get(slot)) {
+                _ if !view.peers.has_answered(slot) && now - neighbour.joined_at > MARK_BY * 2 => {
+                    Observation::Deaf
+                }
+                Some(&conduct) => conduct,
+                None => self.download.conduct(&view, slot),
+            };
+            observations.push((neighbour.id, conduct));
+            observations.extend(lags.get(slot).map(|&ms| (neighbour.id, Observation::Lag(ms))));
         }
-        Some(Marks { conduct, lags: self.download.understatements() })
+        Some(observations)
     }
 
     // ---- Feedback ----
@@ -510,6 +518,15 @@ impl<B: Backend> Transfer<B> {
             self.download.feedback().answer(now, slot, ms(around.tuning.feedback_ms));
         }
         Some(awaits_verification)
+    }
+
+    /// Whether feedback claims a generation of this node's own block that nobody can have yet.
+    pub fn is_lie(&self, feedback: &Feedback) -> bool {
+        let Some(seeding) = &self.seeding else { return false };
+        feedback.generations().zip(&feedback.reports).any(|(generation, report)| {
+            report.is_complete(self.assembly.generation(generation).shape().pieces)
+                && seeding.is_secret(generation)
+        })
     }
 
     /// When feedback is next due.
@@ -576,17 +593,16 @@ impl<B: Backend> Transfer<B> {
     }
 
     /// Sorts the producer's queues again, by what has come of its block so far. Returns whether more
-    /// parity was released. `random` are the neighbours that it drew at random.
+    /// parity was released.
     pub fn review_seeding(
         &mut self,
         now: Time,
-        random: SlotSet,
         around: &Neighbourhood,
         uplink: &mut Uplink,
     ) -> bool {
         let view = View::new(now, &self.assembly, &self.availability, around);
         let Some(seeding) = self.seeding.as_mut().filter(|_| view.is_live()) else { return false };
-        let released = seeding.review(&view, random);
+        let released = seeding.review(&view);
         uplink.forget(self.assembly.id());
         self.upload.record_all_dequeued();
         self.offer_everything(now, around, uplink);
@@ -613,7 +629,7 @@ impl<B: Backend> Transfer<B> {
     }
 
     /// Makes the next run of a generation that has come to the front of the uplink's queue, and queues
-    /// the rest. Gives it with the priority that it has now.
+    /// the rest.
     pub fn serve(
         &mut self,
         now: Time,
@@ -622,7 +638,7 @@ impl<B: Backend> Transfer<B> {
         around: &Neighbourhood,
         out: &mut Output<B>,
         rng: &mut impl Rng,
-    ) -> Option<(Outgoing, Priority)> {
+    ) -> Option<Outgoing> {
         let (slot, generation) = (link.slot, queued.generation);
         let neighbour = around.neighbours.get(slot)?;
         let view = View::new(now, &self.assembly, &self.availability, around);
@@ -667,7 +683,7 @@ impl<B: Backend> Transfer<B> {
                 Some(run)
             };
         self.offer(now, generation, slot, around, &mut out.uplink);
-        Some((outgoing?, priority))
+        outgoing
     }
 
     fn offer_to_all(
@@ -732,10 +748,7 @@ impl<B: Backend> Transfer<B> {
             Some(seeding) => {
                 upload::step_ms(generation) + seeding.offset_ms(view, generation, slot)
             }
-            None => {
-                let withholds = self.download.withholds(slot);
-                self.upload.offset_ms(view, generation, slot, neighbour, withholds)
-            }
+            None => upload::offset_ms(view, generation, slot, neighbour),
         };
         Priority::Live((born.as_nanos() / 1000) as i64 + (offset_ms * 1e3) as i64)
     }
@@ -768,7 +781,7 @@ impl<B: Backend> Transfer<B> {
         if let Some(seeding) = &mut self.seeding
             && view.peers.is_complete(slot, generation)
         {
-            seeding.handle_complete(&view, slot, generation);
+            seeding.handle_complete(&view, generation);
         }
     }
 

@@ -8,7 +8,6 @@ use std::time::Duration;
 use rhizome_link::Time;
 
 use super::link_cost::LinkCost;
-use crate::score::Standing;
 use crate::slot::{PerSlot, Slot, SlotSet, Slots};
 use crate::wire::{Advert, Advertised, STRIPES};
 
@@ -23,8 +22,6 @@ const CROWDED_MS: f32 = 100.0;
 /// does not, it counts as [`SILENT_MS`] farther.
 const ECHO_WITHIN: Duration = Duration::from_secs(2);
 const SILENT_MS: f32 = 300.0;
-/// What each stripe counts against a neighbour that is on trial.
-const TRIAL_MS: f32 = 60.0;
 /// So much that a suspect gets no stripe, however near it is and however many the others have.
 const LAST_RESORT_MS: f32 = 1000.0;
 
@@ -70,11 +67,7 @@ impl FirstHops {
             let slowness = advert.map_or(1.0, |it| it.stripe_time as f32 / USUAL_STRIPE_TIME);
             let silence = if silent.contains(slot) || advert.is_none() { SILENT_MS } else { 0.0 };
             let crowding = if stripes > MOST_STRIPES { CROWDED_MS } else { 0.0 };
-            let doubt = match link.standing {
-                Standing::Established => 0.0,
-                Standing::OnTrial => TRIAL_MS * stripes,
-                Standing::Suspect => LAST_RESORT_MS,
-            };
+            let doubt = if link.is_suspect { LAST_RESORT_MS } else { 0.0 };
             f32::from(link.delay)
                 + crowding
                 + link.handicap

@@ -100,7 +100,7 @@ impl Trees {
     /// Works out again what each link costs.
     pub fn refresh_links(&mut self, neighbours: &Neighbours, scores: &Scores, hop_ms: f32) {
         for (slot, neighbour) in neighbours.iter() {
-            let cost = LinkCost::new(self.links.get(slot), slot, neighbour, scores, hop_ms);
+            let cost = LinkCost::new(self.links.get(slot), neighbour, scores, hop_ms);
             self.links.insert(slot, cost);
         }
     }

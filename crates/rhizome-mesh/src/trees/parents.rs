@@ -239,7 +239,7 @@ impl Parents {
             Advertised::Offer { distance, hops } if hops < MAX_HOPS => {
                 let link = inputs.links.get(parent)?;
                 let distance = link.extend(distance).saturating_add(self.corrections[parent]);
-                let distance = self.bounds.believe(distance, link.standing);
+                let distance = self.bounds.believe(distance, link.is_suspect);
                 Some(Route { parent, distance, hops: hops + 1 })
             }
             _ => None,

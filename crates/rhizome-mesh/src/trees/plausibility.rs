@@ -6,7 +6,6 @@
 //! liar can at best seem as good as the best honest relay, and only until a block shows its lag.
 
 use super::link_cost::LinkCost;
-use crate::score::Standing;
 use crate::wire::{Advert, Advertised, STRIPES};
 
 /// A producer that seems farther than this, in milliseconds, has only been slow to answer.
@@ -24,18 +23,16 @@ const TOO_MANY_STRIPES: usize = STRIPES * 5 / 8;
 /// The shortest distances that are believed here, in milliseconds. With `d` the direct delay:
 ///
 /// ```text
-/// established = d + min(0.3 d, 45)
-/// usual       = d + min(0.7 d + 30, 110)
-/// on trial    = d + 100
+/// best  = d + min(0.3 d, 45)
+/// usual = d + min(0.7 d + 30, 110)
 /// ```
 ///
 /// These are fitted to the detours of honest routes; see `journal/distances.md`.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Bounds {
-    established: u16,
+    best: u16,
     /// For all but the best quarter of one neighbour's stripes.
     usual: u16,
-    on_trial: u16,
 }
 
 impl Bounds {
@@ -43,9 +40,8 @@ impl Bounds {
         let step = f32::from(STEP_MS / 2);
         let direct = (direct_ms.min(MAX_DIRECT_MS) / step).round() * step;
         Bounds {
-            established: (direct + (direct * 0.3).min(45.0)) as u16,
+            best: (direct + (direct * 0.3).min(45.0)) as u16,
             usual: (direct + (30.0 + direct * 0.7).min(110.0)) as u16,
-            on_trial: (direct + 100.0) as u16,
         }
     }
 
@@ -62,12 +58,8 @@ impl Bounds {
 
     /// A distance through a neighbour, as this node believes it. One that is too short is raised only
     /// most of the way to the bound, so that shorter stays shorter.
-    pub fn believe(self, distance: u16, standing: Standing) -> u16 {
-        let least = match standing {
-            Standing::Established => self.established,
-            Standing::OnTrial => self.on_trial,
-            Standing::Suspect => LAST_RESORT_MS,
-        };
+    pub fn believe(self, distance: u16, is_suspect: bool) -> u16 {
+        let least = if is_suspect { LAST_RESORT_MS } else { self.best };
         distance + least.saturating_sub(distance) * 7 / 8
     }
 }
@@ -87,8 +79,7 @@ pub(super) fn discount_subtrees(advert: &mut Advert, neighbours: usize) {
 mod tests {
     use super::*;
 
-    const NEAR: LinkCost =
-        LinkCost { delay: 12, handicap: 0.0, standing: Standing::Established, lag: 0 };
+    const NEAR: LinkCost = LinkCost { delay: 12, handicap: 0.0, is_suspect: false, lag: 0 };
 
     /// The best stripe as believed 100 ms from the producer, if so many are offered at no distance.
     fn best_with_lies_in(lies: usize) -> u16 {
@@ -105,7 +96,7 @@ mod tests {
             stripes,
         };
         let bounds = Bounds::new(100.0);
-        bounds.believe(NEAR.extend(0) + bounds.correction(&advert, &NEAR), NEAR.standing)
+        bounds.believe(NEAR.extend(0) + bounds.correction(&advert, &NEAR), NEAR.is_suspect)
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //!
 //! Control frames go at once. Bursts of pieces wait in a queue for each neighbour, and are served by
 //! strict [`Priority`] classes, earliest deadline first within a class (Liu and Layland, 1973). Token
-//! buckets pace the whole uplink, catch-up's share of it, and any link that has a limit of its own.
+//! buckets pace the whole uplink, and any link that has a limit of its own.
 //!
 //! Invariant: every queue is bounded. Control frames are all repeated or asked for again, so one may
 //! be dropped, and a neighbour's queue holds each generation at most once.
@@ -73,8 +73,6 @@ struct Link {
     queue: Queue,
     /// Holds the link to its rate while a queue stands on its path.
     limit: Option<Pacer>,
-    /// Catch-up waits until then.
-    background_at: Time,
     /// Control frames that the neighbour may make this node send.
     replies: Budget,
     /// Generations that it is sent once more after it has had too much.
@@ -83,8 +81,6 @@ struct Link {
 
 pub(crate) struct Uplink {
     pacer: Pacer,
-    /// Catch-up is served within this part of the uplink.
-    background: Pacer,
     control: VecDeque<(PeerId, Vec<u8>)>,
     links: Slots<Link>,
 }
@@ -94,7 +90,6 @@ impl Uplink {
         let burst = (bits_per_s * BURST_MS / 8000) as usize;
         Uplink {
             pacer: Pacer::new(bits_per_s, burst),
-            background: Pacer::new(bits_per_s * 7 / 10, burst),
             control: VecDeque::new(),
             links: Slots::default(),
         }
@@ -104,7 +99,6 @@ impl Uplink {
         let link = Link {
             queue: Queue::default(),
             limit: None,
-            background_at: Time::ZERO,
             replies: Budget::per_second(500, 200),
             rations: Budget::per_second(16, 256),
         };
@@ -173,13 +167,10 @@ impl Uplink {
         first.map_or(Time::MAX, |at| at.max(self.pacer.ready_at(0)))
     }
 
-    /// Counts a burst against its link's limit, and against catch-up's share if it is that.
-    pub fn record_burst(&mut self, now: Time, slot: Slot, priority: Priority, bytes: usize) {
+    /// Counts a burst against its link's limit.
+    pub fn record_burst(&mut self, now: Time, slot: Slot, bytes: usize) {
         if let Some(limit) = self.links.get_mut(slot).and_then(|link| link.limit.as_mut()) {
             limit.spend(now, bytes);
-        }
-        if priority.is_background() {
-            self.background.spend(now, bytes);
         }
     }
 
@@ -190,15 +181,6 @@ impl Uplink {
 
     pub fn forget(&mut self, block: BlockId) {
         self.links.values_mut().for_each(|link| link.queue.forget(block));
-    }
-
-    /// Holds catch-up back on one link for a while, but never so often that mere headers could stop it.
-    pub fn pause_background(&mut self, now: Time, slot: Slot, pause: Duration) {
-        if let Some(link) = self.links.get_mut(slot)
-            && now >= link.background_at + pause * 3
-        {
-            link.background_at = now + pause;
-        }
     }
 
     /// How long the queued parts of live blocks will take, in pieces of this width at this rate.
@@ -212,10 +194,7 @@ impl Uplink {
     fn fronts(&self) -> impl Iterator<Item = (Slot, Priority, Time)> {
         self.links.iter().filter_map(|(slot, link)| {
             let priority = link.queue.next_priority()?;
-            let mut at = link.limit.as_ref().map_or(Time::ZERO, |limit| limit.ready_at(0));
-            if priority.is_background() {
-                at = at.max(self.background.ready_at(0)).max(link.background_at);
-            }
+            let at = link.limit.as_ref().map_or(Time::ZERO, |limit| limit.ready_at(0));
             Some((slot, priority, at))
         })
     }

@@ -22,7 +22,7 @@ pub(crate) enum Priority {
 }
 
 impl Priority {
-    pub fn is_background(self) -> bool {
+    fn is_background(self) -> bool {
         matches!(self, Priority::Background(_))
     }
 }

@@ -23,14 +23,14 @@ use rhizome_link::{Pacer, Time};
 use self::feedback_timers::FeedbackTimers;
 pub(super) use self::feedback_timers::Repeats;
 use self::lag::Lags;
-use self::lateness::{Lateness, MAX_DISTANCE, Progress, distance};
+use self::lateness::{Delay, Lateness, MAX_DISTANCE};
 use self::request::{Kind, Pending, Request, Sender};
 use self::source::{Source, best_source};
 use super::assembly::Change;
-use super::view::{TAIL, View};
+use super::view::View;
 use crate::backend::Backend;
 use crate::report::Counters;
-use crate::score::Conduct;
+use crate::score::Observation;
 use crate::slot::{PerSlot, Slot, SlotSet, Slots};
 use crate::time::{in_ms, ms};
 use crate::wire::{Advertised, STRIPES, piece_wire_bytes};
@@ -83,11 +83,7 @@ impl Download {
         self.senders[slot].useful > 0
     }
 
-    pub fn withholds(&self, slot: Slot) -> bool {
-        self.senders[slot].withholds()
-    }
-
-    pub fn conduct<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> Conduct {
+    pub fn conduct<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> Observation {
         self.senders[slot].conduct(view.peers.has_half(slot), view.block.lacking() == 0)
     }
 
@@ -192,9 +188,6 @@ impl Download {
                 pending.claimed_at = pending.claimed_at.min(view.now);
             }
         }
-        if view.peers.is_complete(slot, generation) {
-            pending.available_at = pending.available_at.min(view.now);
-        }
         let report = view.peers.report(slot, generation);
         if report.has_manifest() && report.rank() > 0 {
             self.date_by_peer(view, slot, generation);
@@ -208,9 +201,6 @@ impl Download {
         excluded: SlotSet,
         review: &mut Review<'_>,
     ) {
-        if view.is_live() {
-            self.date_by_later_arrivals(view);
-        }
         // Parity only saves time, and is not stored.
         let with_parity = view.is_live() && !view.block.has_false_parity();
         let count = if with_parity { self.generations.len() } else { view.block.sources() };
@@ -219,7 +209,7 @@ impl Download {
                 && view.block.generation(generation).rank() == 0;
             if is_unseen {
                 self.follow_parent(view, generation, excluded);
-            } else {
+            } else if review.downlink.available(view.now) >= 0 {
                 self.review_generation(view, generation, review);
             }
         }
@@ -233,7 +223,7 @@ impl Download {
     ) {
         let pending = &self.generations[generation];
         let Some(request) = pending.request else {
-            if let Some(source) = self.source(view, generation, review) {
+            if let Some(source) = best_source(view, generation, pending, &self.senders, false) {
                 self.pull(view, generation, source, false, review);
             }
             return;
@@ -242,37 +232,17 @@ impl Download {
         let (sender, has_outages) = (&self.senders[request.sender], review.has_outages);
         let lateness =
             Lateness { view, generation, pending, request, sender, neighbour, has_outages };
-        match lateness.progress() {
-            Progress::OnTime => {}
-            Progress::Late { by, lasting } => {
-                // The old sender may yet deliver, so a far longer way is not taken at once.
-                let worth_ms = in_ms(neighbour.link.rtt + by * 2) + 60.0;
-                let source = self.source(view, generation, review);
-                if let Some(source) = source.filter(|source| source.wait_ms <= worth_ms) {
-                    self.replace(view, generation, request, source, lasting, review);
-                }
+        let Some((remaining, delay)) = lateness.forecast() else { return };
+        // A sender that is only unlucky is not left for a peer that is still waiting itself.
+        let must_be_complete = matches!(delay, Delay::Repair | Delay::Passing);
+        let source = best_source(view, generation, pending, &self.senders, must_be_complete);
+        match source.filter(|source| source.wait_ms + WORTH_MOVING_MS < in_ms(remaining)) {
+            Some(source) if delay == Delay::Repair => {
+                self.pull(view, generation, source, false, review);
+                review.counters.nearby_top_ups += 1;
             }
-            Progress::Withheld => {
-                if let Some(source) = self.source(view, generation, review) {
-                    self.replace(view, generation, request, source, true, review);
-                    self.senders[request.sender].withheld += 1;
-                }
-            }
-            Progress::Lost { resent } => {
-                if let Some(source) = self.source_before(view, generation, resent, review) {
-                    self.pull(view, generation, source, false, review);
-                }
-            }
-            Progress::Short { repaired } => {
-                let source = self.source_before(view, generation, repaired, review);
-                if let Some(source) = source.filter(|source| source.is_complete) {
-                    self.pull(view, generation, source, false, review);
-                    review.counters.nearby_top_ups += 1;
-                }
-            }
-        }
-        if has_outages || (view.block.lacking() <= TAIL && view.is_before_deadline()) {
-            self.hedge(view, generation, review);
+            Some(source) => self.replace(view, generation, request, source, delay, review),
+            None => {}
         }
     }
 
@@ -291,14 +261,15 @@ impl Download {
         }
     }
 
-    /// Takes a generation from a late sender, and the rest of the stripe too if the cause is `lasting`.
+    /// Takes a generation from a sender whose request has timed out, and the rest of the stripe too
+    /// unless the delay is a passing one.
     fn replace<B: Backend>(
         &mut self,
         view: &View<'_, B>,
         generation: usize,
         old: Request,
         source: Source,
-        lasting: bool,
+        delay: Delay,
         review: &mut Review<'_>,
     ) {
         tracing::debug!(
@@ -306,98 +277,33 @@ impl Download {
             generation,
             from = view.neighbours.get(old.sender).map(|it| it.id.0),
             to = view.neighbours.get(source.slot).map(|it| it.id.0),
+            ?delay,
             "a generation is late, and is requested elsewhere"
         );
-        self.generations[generation].late.insert(old.sender);
-        let hedge = self.is_pressed(view, generation, source, review);
-        let hedges = &mut self.generations[generation].hedges;
-        hedges.set(old.sender, hedge && hedges.len() < MAX_HEDGES);
+        // Once time is short the old request stands beside the new one, although both may then deliver.
+        let pending = &mut self.generations[generation];
+        pending.late.insert(old.sender);
+        let seeded = view.seeding_time(view.block.sources());
+        let is_pressed =
+            pending.late.len() >= 2 || view.age().is_some_and(|it| it > seeded + HEDGE_AFTER);
+        if is_pressed && pending.hedges.len() < MAX_HEDGES {
+            pending.hedges.insert(old.sender);
+            review.counters.hedges += 1;
+        }
 
         let stalled = !view.block.generation(generation).is_half_full();
-        let failed = lasting && stalled && old.kind != Kind::Pull { failed: false };
+        let sender = &mut self.senders[old.sender];
+        // Outages excuse only a peer that has been seen to deliver.
+        let is_excused = delay == Delay::Passing && (sender.served > 0 || !review.has_outages);
+        sender.stalls += usize::from(stalled && !is_excused);
+        sender.withheld += usize::from(delay == Delay::Withheld);
+        review.counters.stalls += 1;
+
+        let failed = stalled && delay != Delay::Passing && old.kind != Kind::Pull { failed: false };
         self.pull(view, generation, source, failed, review);
         if failed && self.senders[source.slot].served > 0 {
             self.adopt_backup_parent(view, generation, source.slot);
         }
-        review.counters.stalls += 1;
-        // Outages excuse only a peer that has been seen to deliver.
-        let sender = &mut self.senders[old.sender];
-        sender.stalls += usize::from(stalled && (lasting || sender.served == 0));
-    }
-
-    /// Under outages half of all requests fail, and a far node has no time to find that out one
-    /// request after another. So as time runs short it makes more without waiting for the outcome.
-    /// It does the same for a block's tail once nothing at all arrives: the downlink is idle then,
-    /// and a few pieces are easily lost, or kept back, several times in a row.
-    fn hedge<B: Backend>(
-        &mut self,
-        view: &View<'_, B>,
-        generation: usize,
-        review: &mut Review<'_>,
-    ) {
-        let pending = &self.generations[generation];
-        let Some(old) = pending.request.filter(|_| pending.hedges.len() < MAX_HEDGES) else {
-            return;
-        };
-        let claimed_at = Some(pending.claimed_at).filter(|&at| at != Time::MAX);
-        let arrived_at = view.block.generation(generation).last_arrival().map(|last| last.at);
-        let progress_at = (!review.has_outages).then(|| view.block.progress_at());
-        let last_sign = claimed_at.max(arrived_at).max(progress_at).unwrap_or(Time::ZERO);
-        let waited = view.now - old.at.max(pending.due).max(pending.available_at).max(last_sign);
-        if waited > ms(view.tuning.feedback_ms)
-            && review.downlink.available(view.now) >= 0
-            && let Some(source) =
-                best_source(view, generation, pending, &self.senders, |it| it.is_complete)
-            && waited > view.time_for_a_try(source.rtt)
-        {
-            let keep_old = old.kind == (Kind::Pull { failed: false })
-                || self.is_pressed(view, generation, source, review);
-            self.generations[generation].hedges.set(old.sender, keep_old);
-            self.pull(view, generation, source, false, review);
-            review.counters.hedges += 1;
-        }
-    }
-
-    /// Whether time is so short that the old request should stand beside the `next`, although both
-    /// may then deliver.
-    fn is_pressed<B: Backend>(
-        &self,
-        view: &View<'_, B>,
-        generation: usize,
-        next: Source,
-        review: &Review<'_>,
-    ) -> bool {
-        if review.has_outages {
-            return view.time_for_a_try(next.rtt) < next.rtt;
-        }
-        let seeded = view.seeding_time(view.block.sources());
-        self.generations[generation].late.len() >= 2
-            || view.age().is_some_and(|age| age > seeded + HEDGE_AFTER)
-    }
-
-    /// The best peer to pull from, if the downlink has room.
-    fn source<B: Backend>(
-        &self,
-        view: &View<'_, B>,
-        generation: usize,
-        review: &Review<'_>,
-    ) -> Option<Source> {
-        if review.downlink.available(view.now) < 0 {
-            return None;
-        }
-        best_source(view, generation, &self.generations[generation], &self.senders, |_| true)
-    }
-
-    /// The same, if it would clearly beat `time`.
-    fn source_before<B: Backend>(
-        &self,
-        view: &View<'_, B>,
-        generation: usize,
-        time: Time,
-        review: &Review<'_>,
-    ) -> Option<Source> {
-        let within_ms = Some(in_ms(time - view.now) - WORTH_MOVING_MS).filter(|&ms| ms > 0.0)?;
-        self.source(view, generation, review).filter(|source| source.wait_ms < within_ms)
     }
 
     fn pull<B: Backend>(
@@ -500,18 +406,6 @@ impl Download {
         if let (Some(age), Some(since_sent)) = (view.age(), since_sent) {
             let expected = view.seeding_time(generation) + since_sent;
             self.lags.record(slot, stripe, in_ms(age) - in_ms(expected));
-        }
-    }
-
-    /// The producer sends generations in order, so one that is here dates all those before it.
-    fn date_by_later_arrivals<B: Backend>(&mut self, view: &View<'_, B>) {
-        let mut sent_by = Time::MAX;
-        for (generation, pending) in self.generations.iter_mut().enumerate().rev() {
-            let distance = distance(view, generation);
-            pending.due = pending.due.min(sent_by + distance);
-            if let Some(last) = view.block.generation(generation).last_arrival() {
-                sent_by = sent_by.min(last.at - distance);
-            }
         }
     }
 }

@@ -3,7 +3,7 @@
 use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
 
-use crate::score::{Conduct, WITHHELD_MS};
+use crate::score::Observation;
 use crate::slot::{Slot, SlotSet};
 
 /// A request to one peer, the *sender*, to raise this node's rank in a generation to its own.
@@ -41,8 +41,6 @@ pub(super) struct Pending {
     pub late: SlotSet,
     /// When it should be here, judging by when peers had it.
     pub due: Time,
-    /// When a peer first said that it had all of it.
-    pub available_at: Time,
     /// When the sender first said that it had most of it.
     pub claimed_at: Time,
 }
@@ -54,7 +52,6 @@ impl Default for Pending {
             hedges: SlotSet::default(),
             late: SlotSet::default(),
             due: Time::MAX,
-            available_at: Time::MAX,
             claimed_at: Time::MAX,
         }
     }
@@ -95,22 +92,22 @@ impl Sender {
     }
 
     /// Its mark for the block. `has_half` is whether it says that it got half of the block itself.
-    pub fn conduct(&self, has_half: bool, block_came: bool) -> Conduct {
+    pub fn conduct(&self, has_half: bool, block_came: bool) -> Observation {
         let &Sender { stalls, served, withheld, .. } = self;
         if stalls <= served {
-            return if served > 0 { Conduct::Good } else { Conduct::Untried };
+            return if served > 0 { Observation::Served } else { Observation::Untried };
         }
         // An honest relay that was itself kept waiting gets the block elsewhere, and says so.
         let hides_ranks = block_came && !has_half;
         let kept = if hides_ranks { stalls } else { withheld };
         let excused = self.excused();
         if kept > excused {
-            Conduct::Withheld(WITHHELD_MS * kept as f32 / (kept + excused) as f32)
+            Observation::Withheld(kept as f32 / (kept + excused) as f32)
         } else if block_came {
-            Conduct::Late(stalls as f32 / (stalls + served) as f32)
+            Observation::Late(stalls as f32 / (stalls + served) as f32)
         } else {
             // Nobody else could send it either, so the producer may be to blame.
-            Conduct::Untried
+            Observation::Untried
         }
     }
 }

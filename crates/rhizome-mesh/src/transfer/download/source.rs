@@ -1,7 +1,5 @@
 //! Choosing the peer to pull a generation from: the one whose pieces should be here soonest.
 
-use std::time::Duration;
-
 use super::lateness::is_out;
 use super::request::{Pending, Sender};
 use crate::backend::Backend;
@@ -18,25 +16,24 @@ const MAX_PULLS: usize = 48;
 #[derive(Clone, Copy)]
 pub(super) struct Source {
     pub slot: Slot,
-    pub rtt: Duration,
     /// About how long that would take, with what counts against the peer.
     pub wait_ms: f32,
     /// It has all of the generation.
-    pub is_complete: bool,
+    is_complete: bool,
 }
 
-/// The best peer that the generation is not yet requested from, among those that are `suitable`.
+/// The best peer that the generation is not yet requested from.
 /// Only a peer of higher rank will do, so requests cannot wait on each other in a circle.
 pub(super) fn best_source<B: Backend>(
     view: &View<'_, B>,
     generation: usize,
     pending: &Pending,
     senders: &PerSlot<Sender>,
-    suitable: impl Fn(&Source) -> bool,
+    must_be_complete: bool,
 ) -> Option<Source> {
     (view.peers.peers().iter())
         .filter_map(|slot| source(view, generation, pending, slot, &senders[slot]))
-        .filter(suitable)
+        .filter(|source| source.is_complete || !must_be_complete)
         .min_by(|a, b| a.wait_ms.total_cmp(&b.wait_ms))
 }
 
@@ -79,7 +76,7 @@ fn source<B: Backend>(
     let wait_ms = in_ms(neighbour.link.rtt + neighbour.backlog)
         + 2.0 * sender.pulls as f32
         + 100.0 * sender.withheld as f32
-        + view.scores.penalty(slot)
+        + view.scores.penalty(neighbour.id)
         + handicaps_ms.iter().filter(|(applies, _)| *applies).map(|(_, ms)| ms).sum::<f32>();
-    Some(Source { slot, rtt: neighbour.link.rtt, wait_ms, is_complete })
+    Some(Source { slot, wait_ms, is_complete })
 }

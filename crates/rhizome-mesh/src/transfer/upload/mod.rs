@@ -21,7 +21,7 @@ use rand::Rng;
 use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::{Class, Time};
 
-pub(super) use self::priority::step_ms;
+pub(super) use self::priority::{offset_ms, step_ms};
 use self::redundancy::{Receiver, Redundancy};
 use super::view::{TAIL, View};
 use crate::backend::Backend;
@@ -284,19 +284,6 @@ impl Upload {
             && !view.peers.report(slot, generation).has_manifest()
             && sent.manifests_in_flight == 0
             && sent.total < MAX_MANIFESTS_AHEAD
-    }
-
-    /// How pressing a relay's burst is. See [`priority`].
-    pub fn offset_ms<B: Backend>(
-        &self,
-        view: &View<'_, B>,
-        generation: usize,
-        slot: Slot,
-        neighbour: &Neighbour,
-        withholds: bool,
-    ) -> f32 {
-        let pieces_sent = self.peers[slot].pieces_sent;
-        priority::offset_ms(view, generation, slot, neighbour, pieces_sent, withholds)
     }
 
     /// Plans a burst that a peer has not requested, if both have only part of a generation and the

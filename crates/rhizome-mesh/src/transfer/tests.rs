@@ -1,0 +1,230 @@
+//! One transfer among scripted neighbours.
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rhizome_codec::{Combination, payload_len};
+use rhizome_link::Pacer;
+
+use super::*;
+use crate::backend::Ristretto;
+use crate::fixtures::{ME, PRODUCER, advert, at, config, header, link, neighbourhood};
+use crate::job::BlockId;
+use crate::report::Counters;
+use crate::wire::{Advertised, STRIPES};
+
+const GENERATIONS: usize = 3 * STRIPES;
+const BLOCK_LEN: usize = GENERATIONS * 32 * 1323;
+/// The parent in every stripe, which is far, and a near neighbour that offers no route.
+const PARENT: Slot = 0;
+const NEAR: Slot = 1;
+const RTTS_MS: [u64; 2] = [100, 10];
+/// When the block is published. Its first generation is expected 59 ms later.
+const BORN_MS: u64 = 1000;
+
+struct Node {
+    transfer: Transfer<Ristretto>,
+    around: Neighbourhood,
+    out: Output<Ristretto>,
+    now_ms: u64,
+    packets: u64,
+    rng: SmallRng,
+}
+
+impl Node {
+    fn new(me: PeerId) -> Node {
+        let (mut around, mut rng) = (neighbourhood(me, &RTTS_MS), SmallRng::seed_from_u64(1));
+        for _ in 0..2 {
+            around.trees.review(at(900), &config(me), &around.neighbours, 0, |_| None, &mut rng);
+            around.trees.handle_advert(PARENT, advert(Advertised::Offer { distance: 0, hops: 1 }));
+        }
+        let id = BlockId { height: 1, attempt: 1 };
+        let transfer =
+            Transfer::new(Assembly::new(at(BORN_MS), id, header(1, BLOCK_LEN), PRODUCER));
+        let mut out = Output::new(Uplink::new(1_000_000_000));
+        (0..2).for_each(|slot| out.uplink.join(slot));
+        Node { transfer, around, out, now_ms: BORN_MS, packets: 0, rng }
+    }
+
+    fn live() -> Node {
+        let mut node = Node::new(ME);
+        node.transfer.go_live(node.now(), node.now(), true, &node.around);
+        node
+    }
+
+    fn now(&self) -> Time {
+        at(self.now_ms)
+    }
+
+    fn feedback(&self, reports: Vec<RankReport>) -> Feedback {
+        let tag = self.transfer.block().header().tag();
+        Feedback { height: 1, tag, through: u32::MAX, backlog: Duration::ZERO, first: 0, reports }
+    }
+
+    fn hear(&mut self, slot: Slot, feedback: &Feedback) {
+        self.packets += 1;
+        let (now, uplink) = (self.now(), &mut self.out.uplink);
+        self.transfer.handle_feedback(now, slot, self.packets, feedback, &self.around, uplink);
+    }
+
+    /// A neighbour says that it has so many of the first generations.
+    fn hear_has(&mut self, slot: Slot, generations: usize) {
+        self.hear(slot, &self.feedback(vec![RankReport::new(32, true, false); generations]));
+    }
+
+    /// A neighbour sends the manifest, and pieces up to this rank.
+    fn receive(&mut self, slot: Slot, generation: usize, rank: usize, last_run: bool) {
+        let now = self.now();
+        if !self.transfer.block().reports()[generation].has_manifest() {
+            self.transfer.count_manifest(now, generation, Bytes::new(), &self.around);
+        }
+        while self.transfer.block().generation(generation).rank() < rank {
+            let shape = self.transfer.block().generation(generation).shape();
+            let coefficients = Combination::of_source(32, &mut self.rng).coefficients;
+            let mut bytes = Vec::new();
+            coefficients.write(32, coefficients.bits(), &mut bytes);
+            bytes.resize(bytes.len() + payload_len(shape.width), 0);
+            let piece = Ristretto::parse(&bytes, shape).unwrap();
+            let (generation, binding) = (generation as u16, [0; 6]);
+            let head = PieceHead { height: 1, generation, binding, left: 0, last_run };
+            self.transfer.count_piece(now, slot, head, &piece, &self.around);
+        }
+    }
+
+    fn review(&mut self) {
+        let now = self.now();
+        self.around.refresh(|id| Some(link(now, RTTS_MS[id.0 as usize - 2])));
+        let (downlink, counters) = (&mut Pacer::new(1 << 40, 1 << 30), &mut Counters::default());
+        let mut review = Review { has_outages: false, downlink, counters };
+        self.transfer.review_requests(now, &self.around, &mut review);
+    }
+
+    /// The block's age when generation 0 is first requested from the near neighbour. If the node
+    /// `is_busy`, pieces of the last generation trickle in meanwhile.
+    fn asks_near_at(&mut self, is_busy: bool) -> u64 {
+        while !self.requests(NEAR, 0) {
+            self.now_ms += 5;
+            if is_busy && self.now_ms.is_multiple_of(20) {
+                let rank = self.transfer.block().generation(GENERATIONS - 1).rank();
+                self.receive(PARENT, GENERATIONS - 1, rank + 1, false);
+            }
+            self.review();
+        }
+        self.now_ms - BORN_MS
+    }
+
+    fn requests(&self, slot: Slot, generation: usize) -> bool {
+        self.transfer.download.is_requested_from(slot, generation)
+    }
+
+    /// Sends all that is queued, and counts the datagrams.
+    fn send(&mut self) -> usize {
+        let (now, mut sent) = (self.now(), 0);
+        while let Some((slot, queued)) = self.out.uplink.poll_burst(now) {
+            let link = Link { slot, next_number: 100, uplink_bits_per_s: 1_000_000_000 };
+            let run =
+                self.transfer.serve(now, link, queued, &self.around, &mut self.out, &mut self.rng);
+            sent += run.map_or(0, |run| run.frames.len() / run.frame_len);
+        }
+        sent
+    }
+}
+
+#[test]
+fn a_parent_that_is_waiting_itself_is_given_far_longer_than_one_that_keeps_a_generation_back() {
+    let asks_at = |parent_has| {
+        let mut node = Node::live();
+        node.hear_has(PARENT, parent_has);
+        node.hear_has(NEAR, 1);
+        node.asks_near_at(true)
+    };
+    assert!((300..400).contains(&asks_at(0)), "{}", asks_at(0));
+    assert!((100..160).contains(&asks_at(1)), "{}", asks_at(1));
+}
+
+#[test]
+fn a_node_to_which_nothing_comes_has_little_patience() {
+    let mut node = Node::live();
+    node.hear_has(NEAR, 1);
+    assert!((100..160).contains(&node.asks_near_at(false)));
+}
+
+#[test]
+fn a_parent_that_has_nothing_while_others_have_plenty_is_not_waited_for() {
+    let mut node = Node::live();
+    node.hear_has(NEAR, 1);
+    (10..16).for_each(|generation| node.receive(NEAR, generation, 32, false));
+    assert!((100..160).contains(&node.asks_near_at(true)));
+}
+
+#[test]
+fn the_peer_that_makes_up_for_a_failed_parent_gets_the_rest_of_the_stripe() {
+    let mut node = Node::live();
+    node.hear_has(PARENT, 1);
+    node.hear_has(NEAR, 1);
+    node.asks_near_at(true);
+    assert!(node.requests(PARENT, STRIPES) && !node.requests(PARENT, 0));
+    node.receive(NEAR, 0, 32, true);
+    assert!(node.requests(NEAR, STRIPES) && node.requests(NEAR, 2 * STRIPES));
+    assert!(node.requests(PARENT, STRIPES + 1));
+}
+
+#[test]
+fn the_last_few_pieces_are_taken_from_a_peer_that_is_nearer_than_the_parent() {
+    let mut node = Node::live();
+    node.hear_has(PARENT, 1);
+    node.hear_has(NEAR, 1);
+    node.now_ms += 60;
+    node.receive(PARENT, 0, 30, true);
+    assert_eq!(node.asks_near_at(true), 65);
+}
+
+#[test]
+fn when_the_block_is_overdue_the_old_request_stands_until_one_of_the_two_is_answered() {
+    let mut node = Node::live();
+    node.now_ms += 600;
+    node.hear_has(PARENT, 1);
+    node.hear_has(NEAR, 1);
+    node.asks_near_at(true);
+    assert!(node.requests(PARENT, 0));
+    node.receive(NEAR, 0, 20, false);
+    assert!(node.requests(NEAR, 0) && !node.requests(PARENT, 0));
+}
+
+#[test]
+fn a_peer_is_asked_for_much_only_once_it_has_delivered() {
+    let mut node = Node::new(ME);
+    node.hear_has(NEAR, GENERATIONS);
+    let requested = |node: &mut Node| {
+        node.review();
+        (0..GENERATIONS).filter(|&generation| node.requests(NEAR, generation)).count()
+    };
+    assert_eq!(requested(&mut node), 12);
+    node.receive(NEAR, 0, 32, true);
+    assert_eq!(requested(&mut node), 48);
+}
+
+#[test]
+fn a_request_is_served_once_and_repaired_when_feedback_accounts_for_what_was_in_flight() {
+    let mut node = Node::new(ME);
+    let manifests = vec![Bytes::from(vec![0; 96]); GENERATIONS];
+    node.transfer.load(node.now(), manifests, &vec![0; BLOCK_LEN].into(), None);
+    let mut sends = |rank, through| {
+        let feedback = node.feedback(vec![RankReport::new(rank, true, true)]);
+        node.hear(NEAR, &Feedback { through, ..feedback });
+        node.send()
+    };
+    assert_eq!(sends(0, 99), 32);
+    assert_eq!(sends(0, 99), 0);
+    assert_eq!(sends(29, 131), 3);
+}
+
+#[test]
+fn a_claim_to_what_the_producer_has_not_sent_is_a_lie_unless_the_block_was_out_before() {
+    for is_first in [true, false] {
+        let mut node = Node::new(PRODUCER);
+        node.transfer.begin_own(0, is_first);
+        let claim = |rank| node.feedback(vec![RankReport::new(rank, true, false)]);
+        assert_eq!(node.transfer.is_lie(&claim(32)), is_first);
+        assert!(!node.transfer.is_lie(&claim(31)));
+    }
+}
