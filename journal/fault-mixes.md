@@ -1,0 +1,93 @@
+# A checker that can fail, and wider fault mixes
+
+All figures are simulated.
+
+## The problem
+
+An outside review found runs that lost blocks and still ended in "every promise held":
+
+- Outside the envelope nothing was judged, so a missing delivery was only a warning. A hostile producer could put a run
+  there just by publishing.
+- The node always reported one bad piece for a cut-off, so the limit of 20 could not be exceeded.
+- A skip and a gap were one record, so a block that was called skipped passed.
+
+And the fault mixes had nobody hostile, at most 10 blocks and a window that never filled. The first 430 mixes that had those
+broke a promise 18 times.
+
+## What the checker does now
+
+**Missing deliveries.** Outside the envelope the promise is that blocks "arrive wherever the links can carry them". Failing every
+run with a missing block would blame the mesh for a 1 Mbit/s line. Asking for each block that a first-come queue would have got
+through forbids serving the newest first under overload. So the limit `arrives` compares bytes, for each time that such a
+queue is busy: under a light load that is every block, and under overload any choice of as many.
+
+**Skips.** Our first rule was that an existing block must never be called skipped. No node can keep it: to one side of a
+partition, a producer on the other side looks just like one that is down. The rule is now that a node must not call a block
+skipped if the producer of the next block that it delivered had that block. The simulator also had to change. It ended a run as
+soon as every height was accounted for, so a false skip or a hasty gap ended it before the 60 s in which it could be found out.
+
+**Editions.** Kept seeds are regression tests, so a seed must draw the same for ever. Encoding the edition in the seed's high
+digits would have needed no flag, but nobody could have guessed it. `--edition` it is, and a test holds a digest of what each
+edition draws. The second has its own list of hostile kinds for the same reason.
+
+## What the mixes found
+
+We played about 100,000 mixes in six rounds, each on new seeds and with the last round's fixes. The share that broke a promise
+went from 4 % to about 1 in 4,000. To find a cause we printed the seed's publish calls and deliveries, and then, with a
+temporary patch, every frame to and from the late node.
+
+| Cause | Seeds | What changed |
+|---|---|---|
+| A producer with a backlog, cut off or just resumed, pushed its own blocks out of every window. | 5014, 5421 | It makes its client wait. See [the window](window.md). |
+| A producer with one lossy neighbour took itself for cut off, and then had no quorum. | 518, 5517 | Any live link counts. See the same. |
+| A block's last pieces cost a round trip for each loss. | 31090, 120509, 130376, 131536 | See below. |
+| A hedge looked only at the best peer, and gave up if that lacked part of the generation. | 124611 | It takes the best that has it all. |
+| Skips across a partition were never put right. | 56, 214 | A header that turns up below reported heights turns the skips under it into gaps. |
+| A block that had been pruned was passed off as skipped, by a returning producer's `previous` or by the node itself. | 300740, 311190 | The window remembers the highest height that has left. |
+| A restart forgot a block that was being fetched below the window's edge, and never reported it. | 143813 | The mark on the disk stays below such a block. |
+| A producer lost its disk and signed the same bytes again. Whoever had heard only the first header never got them. | 102418 | After a failed attempt, a node goes by a second header for the same bytes. |
+| A liar kept a fetch going, which was given up just after the block had gone live. | 134467 | Going live counts as progress. |
+| A producer's only copy was damaged. Its client waited 10 s for copies while the backlog pushed the block out. | 122656, 134960, 135757, 144996 | The call is answered at once, and the client puts the bytes again. |
+| A producer waited 10 s for the spread of a block that it had lost, or that had been confirmed long before. | 122656, 301579 | It waits for neither. |
+
+### The tail of a block
+
+A small run's p99 is its maximum, so 20,000 runs ask that none of some two million deliveries be late. The late ones all looked
+alike: a node lacked a few pieces, one sender sent them once a round trip, and they were lost again or kept back. On a route of
+240 ms three losses in a row miss the deadline, and with bursty loss a whole burst is lost three times in ten. After 800 ms
+without progress the receiver also slowed its feedback, which is what prompts the sender.
+
+Hedged requests existed, but only where two links had shown outages, and a small block is too short to show one. Now they also run
+when at most eight generations are lacking and nothing arrives. That does nothing for a node with one sender, so as the deadline
+nears a sender also repeats an unanswered tail before the round trip is over. Both stop at the deadline, so that a slow line,
+on which every block is "late", does not get everything several times.
+
+Deliveries over 1.5 s at 30 % loss, in scenarios chosen to make tails common:
+
+| Scenario | Deliveries | Before | After | Slowest, ms | Bytes |
+|---|--:|--:|--:|---|--:|
+| London to Sydney alone, outages of 150 ms | 7,200 | 56 | 0 | 5,215 → 1,000 | +9 % |
+| The same, outages of 20 ms | 7,200 | 53 | 0 | 2,685 → 1,269 | +18 % |
+| The same, independent loss | 7,200 | 0 | 0 | 716 → 682 | +1 % |
+| 5 nodes, one a `teaser`, 1 MB | 1,800 | 24 | 0 | 1,837 → 1,362 | +2 % |
+
+The first three have blocks of at most 300 kB. At the target, with 100 nodes and 48 seeds, the p99 moved by +2.2 ± 1.4 ms and
+the bytes received not at all.
+
+### Where the checker was wrong
+
+Each of these asked for something that the promises do not, and each has a test on both sides of the new line.
+
+| It asked for | Why that is wrong | Seeds |
+|---|---|---|
+| A turn to be delivered that other producers had left half a window behind. | Such a block would be pruned before it had spread, so it must be refused. | |
+| A backlog to be signed at once. | `stable` demands that the client wait rather than lose a block. | 44734 |
+| A block that a later header had pushed out of every window. | `catch-up` owes only what an honest node holds. | 114215 |
+| At most 12 peers for a block that never came, across a later partition. | Replacements after a fault are set aside. | 135815 |
+| A cut-off for bad pieces of a block whose producer had signed two manifests. | A piece counts from its manifest's arrival. | 43125 |
+| A confirmed block to survive when only hostile nodes could have given the receipts. | A receipt is a neighbour's word. | |
+
+In 42645 the witness was wrong: the `surplus-polluter` swore to pieces that were bound to a session which had ended.
+
+One excuse came and went. A producer that had been out of touch first needed a whole quorum again, and we taught the checker to
+accept that. The mixes then showed how often it left a small mesh without blocks, so the producer was changed and the excuse removed.
