@@ -17,6 +17,12 @@ pub type NodeId = u32;
 /// mesh is behind: then it waits for as long as `Retry-After` says.
 pub const PUBLISH_RETRY: Duration = Duration::from_millis(250);
 
+/// How long after a dispute a node's client asks for the blocks by hash. The times are spread, so that
+/// the first to ask have no neighbours that have just done so.
+pub(crate) fn time_to_decide(node: NodeId, height: u64) -> Duration {
+    Duration::from_millis(1500 + u64::from(node).wrapping_add(height) % 16 * 200)
+}
+
 /// One concrete run.
 #[derive(Clone, Debug)]
 pub struct Plan {

@@ -76,6 +76,10 @@ pub enum Fact {
     Skipped { node: NodeId, from: u64, to: u64 },
     /// A request for a block, at the time it began, and how long its answer took to begin.
     Fetched { node: NodeId, height: u64, took_us: u64, answer: Answer },
+    /// A `disputed` event: two blocks have been signed for this height.
+    Disputed { node: NodeId, height: u64, hashes: [Hash; 2] },
+    /// A request for the block with this hash, at the time it began.
+    FetchedByHash { node: NodeId, height: u64, hash: Hash, took_us: u64, answer: Answer },
     /// A node's neighbours, as it lists them. Read before each partition, to know who gets its
     /// grace.
     Neighbours { node: NodeId, peers: Vec<NodeId> },

@@ -228,10 +228,35 @@ fn a_node_catches_up_among_poisoners_and_diallers() {
 }
 
 #[test]
-fn of_two_blocks_for_one_height_no_node_delivers_both() {
+fn of_two_blocks_for_one_height_no_node_delivers_both_unasked() {
     let played = alone("equivocator", Full);
-    assert_eq!(played.deliveries(2..=2), 2, "each block should have reached some node");
+    let asked =
+        played.run.records.iter().filter(|it| matches!(it.fact, Fact::FetchedByHash { .. }));
+    let first_asked = asked.map(|record| record.at_us).min().unwrap();
+    let unasked = played.run.records.iter().filter_map(|record| match record.fact {
+        Fact::Delivered { height: 2, hash, .. } if record.at_us < first_asked => Some(hash),
+        _ => None,
+    });
+    assert_eq!(BTreeSet::from_iter(unasked).len(), 2, "each block should have reached some node");
     assert_eq!(played.count("cut_offs"), 0);
+}
+
+#[test]
+fn after_an_equivocation_every_node_is_told_and_gets_the_other_block_by_its_hash() {
+    let scenario = Scenario::parse(include_str!("../../../scenarios/attacks/split.toml")).unwrap();
+    let played = survive(&Scenario { blocks: 3, ..scenario }, Hollow);
+    played.assert_held(&["by-hash"]);
+    let told = played
+        .facts()
+        .filter(|fact| matches!(fact, Fact::Disputed { height: 2, node, .. } if *node != 1));
+    let delivered = played
+        .facts()
+        .filter(|fact| matches!(fact, Fact::Delivered { height: 2, node, .. } if *node != 1));
+    assert_eq!((told.count(), delivered.count()), (99, 2 * 99));
+    assert!(
+        played.count("blocks_relayed_by_hash") > 0,
+        "every node had a neighbour with the block"
+    );
 }
 
 #[test]

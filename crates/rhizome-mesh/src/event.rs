@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::header::SignedHeader;
-use crate::names::PublicKey;
+use crate::names::{BlockHash, BlockName, PublicKey};
 use crate::roster::Owner;
 
 /// A whole block, with all that is needed to serve it to another node.
@@ -16,6 +16,29 @@ pub struct Block {
     pub manifests: Vec<Bytes>,
     /// Its bytes, split anywhere.
     pub chunks: Vec<Bytes>,
+}
+
+impl Block {
+    /// Its bytes in one piece, which copies them unless they are.
+    pub fn bytes(&self) -> Bytes {
+        match &self.chunks[..] {
+            [whole] => whole.clone(),
+            chunks => chunks.concat().into(),
+        }
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        self.manifests.len() == self.header.fields().geometry.sources()
+    }
+}
+
+/// How a call to [`Mesh::fetch`](crate::Mesh::fetch) ended.
+#[derive(Clone, Debug)]
+pub struct Fetched {
+    /// What was asked for.
+    pub name: BlockName,
+    /// The block, if it came in time.
+    pub block: Option<Block>,
 }
 
 /// A peer that was proven to have sent bad pieces.
@@ -96,11 +119,22 @@ pub enum Event {
         /// False while catching up.
         live: bool,
     },
-    /// A neighbour wants a stored block. Read it, check it and call
+    /// A block that the host asked for by hash, or signed as a rival, matches its signed hash. It is
+    /// not the one that this node takes for its height unasked. Deliver it unless that has been done,
+    /// or can no longer be told.
+    Rival(Block),
+    /// Somebody wants a block that may be in the store. Read it, check it and call
     /// [`handle_loaded`](crate::Mesh::handle_loaded).
     Load {
-        /// The block's height.
+        /// The block.
+        name: BlockName,
+    },
+    /// Two different blocks have been signed for a height.
+    Disputed {
+        /// The height.
         height: u64,
+        /// The block that this node takes unasked, and the other.
+        hashes: [BlockHash; 2],
     },
     /// Record this durably, after the gaps that came before it, and then remove the block.
     Prune(Pruned),

@@ -55,6 +55,7 @@ mod transfers;
 // Where they come from.
 mod catch_up;
 mod produce;
+mod search;
 mod verify;
 
 // Dispatch.
@@ -66,7 +67,7 @@ mod fixtures;
 pub use allowance::Allowance;
 pub use backend::{Backend, Ristretto};
 pub use config::{Config, ConfigError, Tuning};
-pub use event::{Block, CutOff, Event, Pruned, Recovered};
+pub use event::{Block, CutOff, Event, Fetched, Pruned, Recovered};
 pub use header::{Header, SignedHeader};
 pub use identity::{Identity, KeyFileError};
 pub use job::{Done, Job, Work};

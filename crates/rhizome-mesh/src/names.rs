@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// Defines 32 bytes with a meaning of their own, which are written in hex.
 macro_rules! name {
-    ($(#[$doc:meta])* $name:ident) => {
+    ($(#[$doc:meta])* pub struct $name:ident;) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
         pub struct $name(#[serde(with = "hex")] pub [u8; 32]);
@@ -57,12 +57,12 @@ macro_rules! name {
 
 name! {
     /// BLAKE3 of a block's bytes.
-    BlockHash
+    pub struct BlockHash;
 }
 
 name! {
     /// A member's Ed25519 key.
-    PublicKey
+    pub struct PublicKey;
 }
 
 impl BlockHash {

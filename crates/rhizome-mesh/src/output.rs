@@ -2,14 +2,18 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use rhizome_link::Time;
 
 use crate::backend::Backend;
 use crate::event::Event;
+use crate::header::SignedHeader;
 use crate::job::Task;
+use crate::neighbours::Neighbours;
 use crate::report::Counters;
 use crate::time::{Timer, Timers};
 use crate::uplink::Uplink;
+use crate::wire::Frame;
 
 pub(crate) struct Output<B: Backend> {
     /// Frames for neighbours.
@@ -30,6 +34,29 @@ impl<B: Backend> Output<B> {
             events: VecDeque::new(),
             timers: Timers::default(),
             counters: Counters::default(),
+        }
+    }
+
+    /// Tells the host of a second header for a height. If it is for another block, neighbours are told
+    /// too, since most nodes have only neighbours that heard the same header first.
+    pub fn report_conflict(
+        &mut self,
+        first: &SignedHeader,
+        second: &SignedHeader,
+        neighbours: &Neighbours,
+    ) {
+        let (producer, height) = (first.fields().producer, first.height());
+        if producer == second.fields().producer {
+            let [first, second] = [first, second].map(|it| Bytes::copy_from_slice(it.as_bytes()));
+            self.events.push_back(Event::Evidence { producer, height, first, second });
+        }
+        if first.hash() != second.hash() {
+            self.events
+                .push_back(Event::Disputed { height, hashes: [first.hash(), second.hash()] });
+            for header in [first, second].map(SignedHeader::as_bytes) {
+                let frame = Frame::Header { age: None, header };
+                neighbours.iter().for_each(|(_, it)| self.uplink.queue_control(it.id, &frame));
+            }
         }
     }
 

@@ -1,11 +1,15 @@
 //! The blocks in memory, and which of them go when there is no room or no use for them.
 //!
-//! Invariants: there is at most one attempt at a height, each attempt has an id of its own, and
+//! A height stands for the block that the window lists for it. Any other is a *rival*, which is here
+//! because somebody has asked for it by hash, and is found by its header's tag.
+//!
+//! Invariants: there is at most one attempt at a header, each attempt has an id of its own, and
 //! there are at most [`MAX_BLOCKS`] blocks and [`MAX_BYTES`] of them, besides this node's own.
 //! Bytes are counted at each upkeep, so they can be over by what arrives between two.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rhizome_link::{Pacer, PeerId, Time};
@@ -13,9 +17,11 @@ use rhizome_link::{Pacer, PeerId, Time};
 use crate::backend::Backend;
 use crate::header::SignedHeader;
 use crate::job::BlockId;
+use crate::names::BlockName;
 use crate::neighbourhood::Neighbourhood;
 use crate::report::Counters;
 use crate::transfer::{Assembly, Review, Stage, Transfer};
+use crate::wire::Tag;
 
 const MAX_BLOCKS: usize = 48;
 const MAX_BYTES: usize = 160 << 20;
@@ -34,7 +40,8 @@ const OUTAGE_MEMORY: Duration = Duration::from_secs(10);
 const PULL_BURST_MS: u64 = 15;
 
 pub(crate) struct Transfers<B: Backend> {
-    by_height: BTreeMap<u64, Transfer<B>>,
+    /// By height, and by tag if it is a rival.
+    by_height: BTreeMap<(u64, Option<Tag>), Transfer<B>>,
     attempts: u32,
     /// The missed heights that neighbours are about to prune.
     expiring: Vec<u64>,
@@ -54,21 +61,37 @@ impl<B: Backend> Transfers<B> {
     }
 
     pub fn get_mut(&mut self, height: u64) -> Option<&mut Transfer<B>> {
-        self.by_height.get_mut(&height)
+        self.by_height.get_mut(&(height, None))
     }
 
     /// What this node has of the block at a height.
     pub fn block(&self, height: u64) -> Option<&Assembly<B>> {
-        self.by_height.get(&height).map(Transfer::block)
+        self.by_height.get(&(height, None)).map(Transfer::block)
     }
 
     /// Finds an attempt, unless it is over.
     pub fn find(&self, id: BlockId) -> Option<&Transfer<B>> {
-        self.by_height.get(&id.height).filter(|transfer| transfer.block().id() == id)
+        self.at(id.height).find(|transfer| transfer.block().id() == id)
     }
 
     pub fn find_mut(&mut self, id: BlockId) -> Option<&mut Transfer<B>> {
-        self.get_mut(id.height).filter(|transfer| transfer.block().id() == id)
+        let mut at_height = self.by_height.range_mut(keys_at(id.height)).map(|(_, it)| it);
+        at_height.find(|transfer| transfer.block().id() == id)
+    }
+
+    /// The attempts at a height, the listed block's first.
+    pub fn at(&self, height: u64) -> impl Iterator<Item = &Transfer<B>> + Clone {
+        self.by_height.range(keys_at(height)).map(|(_, transfer)| transfer)
+    }
+
+    /// The attempts at a block. Its producer may have signed it under several headers.
+    pub fn named(&self, name: BlockName) -> impl Iterator<Item = &Transfer<B>> + Clone {
+        self.at(name.height).filter(move |it| it.block().header().hash() == name.hash)
+    }
+
+    /// The attempt that a frame with this tag is about.
+    pub fn tagged(&self, height: u64, tag: Tag) -> Option<BlockId> {
+        self.at(height).map(Transfer::block).find(|it| it.header().tag() == tag).map(Assembly::id)
     }
 
     /// Lowest first.
@@ -84,29 +107,39 @@ impl<B: Backend> Transfers<B> {
         self.iter().map(Transfer::block)
     }
 
-    /// Begins an attempt. [`to_evict`](Self::to_evict) makes room for it.
+    /// Begins an attempt. [`to_evict`](Self::to_evict) makes room for it. If the window has come to
+    /// list a rival, the attempt at that goes on.
     pub fn insert(
         &mut self,
         now: Time,
         header: SignedHeader,
         producer: PeerId,
+        is_rival: bool,
     ) -> &mut Transfer<B> {
         self.attempts = self.attempts.wrapping_add(1);
         let id = BlockId { height: header.height(), attempt: self.attempts };
-        let new = || Transfer::new(Assembly::new(now, id, header, producer));
-        self.by_height.entry(id.height).or_insert_with(new)
+        let tag = Some(header.tag());
+        let begun = self.by_height.remove(&(id.height, tag));
+        let new =
+            || begun.unwrap_or_else(|| Transfer::new(Assembly::new(now, id, header, producer)));
+        let transfer =
+            self.by_height.entry((id.height, tag.filter(|_| is_rival))).or_insert_with(new);
+        transfer.set_rival(is_rival);
+        transfer
     }
 
-    pub fn remove(&mut self, height: u64) -> Option<Transfer<B>> {
-        self.by_height.remove(&height)
+    pub fn remove(&mut self, id: BlockId) -> Option<Transfer<B>> {
+        let mut found =
+            self.by_height.extract_if(keys_at(id.height), |_, it| it.block().id() == id);
+        found.next().map(|(_, transfer)| transfer)
     }
 
-    /// The height that must go next, if there is no room for so many `more` blocks. What counts is
+    /// The attempt that must go next, if there is no room for so many `more` blocks. What counts is
     /// what has arrived, because the length that a header claims costs its producer nothing.
     ///
     /// The producer with the most blocks makes room, so that its headers cannot oust another's block.
     /// Among its blocks stored ones go first, those of the peer that is using the most before others.
-    pub fn to_evict(&self, more: usize) -> Option<u64> {
+    pub fn to_evict(&self, more: usize) -> Option<BlockId> {
         let is_stored = |transfer: &Transfer<B>| transfer.block().stage() == Stage::Stored;
         let evictable = self.iter().filter(|it| !it.block().is_own() || is_stored(it));
         let bytes: usize = evictable.clone().map(|it| it.block().memory()).sum();
@@ -126,27 +159,30 @@ impl<B: Backend> Transfers<B> {
             let since = if is_stored { transfer.used_at() } else { block.opened_at() };
             (Reverse(share(block.producer())), !is_stored, Reverse(least_usage), since)
         });
-        first.map(|transfer| transfer.block().id().height)
+        first.map(|transfer| transfer.block().id())
     }
 
-    /// The heights that nobody has a use for any more, or that are getting nowhere.
-    pub fn expired(&self, now: Time) -> Vec<u64> {
+    /// The attempts that nobody has a use for any more, or that are getting nowhere.
+    pub fn expired(&self, now: Time, is_sought: impl Fn(BlockName) -> bool) -> Vec<BlockId> {
         let expired = self.iter().filter(|transfer| {
             let block = transfer.block();
             match block.stage() {
                 // While it is live it stays, so that the limit on its peers is not forgotten.
                 Stage::Stored => now - transfer.used_at() >= LINGER && !block.is_live(now),
+                Stage::Gathering if transfer.is_rival() && !block.is_own() => {
+                    !is_sought(block.header().name())
+                }
                 Stage::Gathering => now - block.progress_at() >= GIVE_UP_AFTER && !block.is_own(),
                 _ => false,
             }
         });
-        expired.map(|transfer| transfer.block().id().height).collect()
+        expired.map(|transfer| transfer.block().id()).collect()
     }
 
-    /// The heights that the disk refused, and should be offered again.
-    pub fn to_store_again(&self, now: Time) -> Vec<u64> {
+    /// The blocks that the disk refused, and should be offered again.
+    pub fn to_store_again(&self, now: Time) -> Vec<BlockId> {
         let due = self.blocks().filter(|it| matches!(it.stage(), Stage::Refused(at) if at <= now));
-        due.map(|block| block.id().height).collect()
+        due.map(Assembly::id).collect()
     }
 
     /// Whether a live block needs the downlink.
@@ -180,7 +216,7 @@ impl<B: Backend> Transfers<B> {
         // The downlink goes to live blocks, then to expiring ones, then to the newest.
         unfinished.sort_by_key(|transfer| {
             let block = transfer.block();
-            (!block.is_live(now), !self.expiring.contains(&block.id().height))
+            (!transfer.is_awaited(now), !self.expiring.contains(&block.id().height))
         });
         let is_any = !unfinished.is_empty();
         for transfer in unfinished {
@@ -188,7 +224,7 @@ impl<B: Backend> Transfers<B> {
             if block.is_own() || block.stage() != Stage::Gathering {
                 continue;
             }
-            if yields && !block.is_live(now) {
+            if yields && !transfer.is_awaited(now) {
                 transfer.withdraw_requests(now);
             } else {
                 transfer.review_requests(now, around, &mut review);
@@ -196,6 +232,10 @@ impl<B: Backend> Transfers<B> {
         }
         is_any
     }
+}
+
+fn keys_at(height: u64) -> RangeInclusive<(u64, Option<Tag>)> {
+    (height, None)..=(height, Some([u8::MAX; _]))
 }
 
 #[cfg(test)]
@@ -207,21 +247,22 @@ mod tests {
     #[test]
     fn headers_take_room_by_number_and_their_producer_makes_room_first() {
         let mut transfers = Transfers::<Ristretto>::new(300_000_000);
-        transfers.insert(at(0), header(1, 8 << 20), PRODUCER);
+        transfers.insert(at(0), header(1, 8 << 20), PRODUCER, false);
         for height in 2..=MAX_BLOCKS as u64 {
             assert_eq!(transfers.to_evict(1), None);
-            transfers.insert(at(height), header(height, 16 << 20), peer(0));
+            transfers.insert(at(height), header(height, 16 << 20), peer(0), false);
         }
-        assert_eq!(transfers.to_evict(1), Some(2));
+        assert_eq!(transfers.to_evict(1).map(|id| id.height), Some(2));
     }
 
     #[test]
     fn a_result_for_an_attempt_that_was_given_up_finds_nothing() {
         let mut transfers = Transfers::<Ristretto>::new(300_000_000);
-        let first = transfers.insert(at(0), header(1, 1000), PRODUCER).block().id();
-        assert_eq!((transfers.expired(at(3000)), transfers.expired(at(4000))), (vec![], vec![1]));
-        transfers.remove(1);
-        let second = transfers.insert(at(5000), header(1, 1000), PRODUCER).block().id();
+        let first = transfers.insert(at(0), header(1, 1000), PRODUCER, false).block().id();
+        let expired = |ms| transfers.expired(at(ms), |_| false);
+        assert_eq!((expired(3000), expired(4000)), (vec![], vec![first]));
+        transfers.remove(first);
+        let second = transfers.insert(at(5000), header(1, 1000), PRODUCER, false).block().id();
         assert!(transfers.find(first).is_none() && transfers.find(second).is_some());
     }
 }

@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rhizome_codec::{Geometry, Share, make_parity};
 use rhizome_mesh::BlockName;
 use rhizome_mesh::wire::{
-    Advert, Advertised, Feedback, Frame, Inventory, PieceHead, RankReport, STRIPES,
+    Advert, Advertised, Feedback, Flood, Frame, Inventory, PieceHead, Query, RankReport, STRIPES,
 };
 use rhizome_mesh::{Header, Identity, Manifest, Ristretto, SignedHeader};
 
@@ -60,6 +60,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         stripes,
     };
     let heights = vec![(9, false), (8, true), (7, true), (2, true)];
+    let flood = Flood { hops: 1, asker: [6; 32].into(), signature: [7; 64] };
     let frames = [
         (
             "header",
@@ -74,6 +75,9 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ("advert", Frame::Advert(Box::new(advert))),
         ("holdings", Frame::Inventory(Inventory { synced: true, heights })),
         ("ask", Frame::HeaderRequest(vec![7, 2])),
+        ("query", Frame::Query(Query { name: header.name(), flood: None })),
+        ("flooded", Frame::Query(Query { name: header.name(), flood: Some(flood) })),
+        ("offer", Frame::Offer { hops: 2, header: &[0xee; 4] }),
         ("receipt", Frame::Receipt(BlockName { height, hash: [5; 32].into() })),
         ("wanted", Frame::ReceiptRequest(BlockName { height, hash: [5; 32].into() })),
     ];

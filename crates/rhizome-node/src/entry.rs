@@ -16,9 +16,12 @@ pub enum Entry {
     Gap(Gap),
     /// Some heights have no block.
     Skipped(Skipped),
+    /// Two blocks have been signed for one height.
+    Disputed(Disputed),
 }
 
-/// A block that is verified and on disk. Heights may be delivered out of order, but never twice.
+/// A block that is verified and on disk. Heights may come out of order. No block is delivered twice,
+/// and a second one for a height only if it was asked for by hash.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
     /// Counts this disk's deliveries from 1.
@@ -57,6 +60,18 @@ pub struct Skipped {
     pub last: u64,
 }
 
+/// A height for which two blocks have been signed. There may be more. A node takes at most one of them
+/// unasked, so ask for the one that the consensus chooses by its hash.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disputed {
+    /// Resumes the stream after this entry.
+    pub cursor: Cursor,
+    /// The height.
+    pub height: u64,
+    /// The block whose header this node saw first, and the other.
+    pub hashes: [BlockHash; 2],
+}
+
 /// A place in one node's delivery log: the number of deliveries so far and the log's running hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
@@ -86,6 +101,7 @@ impl Entry {
     pub fn cursor(&self) -> Cursor {
         match self {
             Self::Delivered(Delivery { cursor, .. })
+            | Self::Disputed(Disputed { cursor, .. })
             | Self::Gap(Gap { cursor, .. })
             | Self::Skipped(Skipped { cursor, .. }) => *cursor,
         }

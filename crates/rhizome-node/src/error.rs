@@ -131,6 +131,18 @@ pub enum BlockError {
     Stopped(#[from] Stopped),
 }
 
+/// Why a block that was asked for by hash did not come.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum FetchError {
+    /// No node in reach has supplied it within five seconds. If it was on its way, it goes on coming
+    /// for a moment, so asking again at once loses nothing.
+    #[error("no node in reach has supplied this block")]
+    NotFound,
+    /// The node stopped.
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+}
+
 /// Why a cut-off was not lifted.
 #[derive(Debug, thiserror::Error)]
 pub enum LiftError {

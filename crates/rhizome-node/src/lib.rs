@@ -41,8 +41,10 @@ mod store;
 
 pub use api::{Api, RETRY_AFTER};
 pub use config::{ApiConfig, Config, ConfigError, Settings};
-pub use entry::{Cursor, CursorError, Delivery, Entry, Gap, Skipped};
-pub use error::{BlockError, LiftError, NotReady, PublishError, ReloadError, StartError, Stopped};
+pub use entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap, Skipped};
+pub use error::{
+    BlockError, FetchError, LiftError, NotReady, PublishError, ReloadError, StartError, Stopped,
+};
 pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
 pub use membership::Reloaded;
 pub use node::{Deliveries, Node, Published};

@@ -185,6 +185,7 @@ impl Snapshot {
             route_changes: "Changes of a stripe's parent.",
             restored_generations: "Source generations worked out from parity, rather than waited for.",
             caught_up_blocks: "Missed blocks that were fetched later.",
+            blocks_relayed_by_hash: "Blocks fetched only to pass them on to a node that asked by hash.",
             checks: "Batches of pieces given the homomorphic check.",
             bad_pieces: "Pieces that failed the homomorphic check.",
             cut_offs: "Peers cut off since the start.",

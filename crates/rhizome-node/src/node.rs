@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rhizome_mesh::{BlockHash, PublicKey};
+use rhizome_mesh::{Block, BlockHash, BlockName, PublicKey};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot, watch};
 
@@ -12,8 +12,8 @@ use crate::runtime::{self, Driver, Message, Read, Shared};
 use crate::sans_io::{Outcome, Publish, Repeat};
 use crate::store::{Directory, Disk, ReadError};
 use crate::{
-    BlockError, Config, Cursor, CursorError, Entry, LiftError, NotReady, Peers, PublishError,
-    StartError, Status, Stopped,
+    BlockError, Config, Cursor, CursorError, Entry, FetchError, LiftError, NotReady, Peers,
+    PublishError, StartError, Status, Stopped,
 };
 
 /// More calls than this wait their turn, which bounds the queues of the node's threads.
@@ -147,7 +147,7 @@ impl Node {
     }
 
     /// A delivered block's bytes, checked against the hash that its producer signed. The newest come
-    /// from memory, and the others from disk.
+    /// from memory, and the others from disk. If the height has several, it is the first.
     pub async fn block(&self, height: u64) -> Result<Bytes, BlockError> {
         Ok(match self.block_parts(height).await?.as_slice() {
             [whole] => whole.clone(),
@@ -163,13 +163,16 @@ impl Node {
         {
             return Err(error);
         }
-        if let Some(chunks) = store.in_memory(height) {
+        let oldest = || store.ledger().heights().find(|&held| held > height);
+        let name = store.ledger().first(height).map(|header| header.name());
+        let name = name.ok_or_else(|| BlockError::TooOld { oldest: oldest() })?;
+        let is_rival = store.ledger().rival(name).is_some();
+        if let Some(chunks) = store.in_memory(height).filter(|_| !is_rival) {
             return Ok(chunks);
         }
         let _turn = self.0.reads.acquire().await;
         let (reply, answer) = oneshot::channel();
-        self.0.shared.reads.push(Read::ForClient { height, reply });
-        let oldest = || store.ledger().heights().find(|&held| held > height);
+        self.0.shared.reads.push(Read::ForClient { name, reply });
         let is_lost = move |driver: &mut Driver| driver.mesh.is_unobtainable(driver.now(), height);
         match answer.await.map_err(|_| Stopped)? {
             Ok(bytes) => Ok(vec![bytes]),
@@ -181,9 +184,25 @@ impl Node {
         }
     }
 
+    /// That very block, from this disk or from any node in reach that holds it, even if another has
+    /// been delivered for its height. Then this one is delivered too, unless the height has been pruned.
+    pub async fn fetch(&self, name: BlockName) -> Result<Bytes, FetchError> {
+        Ok(self.fetch_block(name).await?.bytes())
+    }
+
+    pub(crate) async fn fetch_block(&self, name: BlockName) -> Result<Block, FetchError> {
+        let answer = self.ask(move |driver| driver.fetch(name)).await?;
+        answer.await.map_err(|_| Stopped)?.ok_or(FetchError::NotFound)
+    }
+
+    /// Stops sending and receiving a block that the consensus has no use for. It can still be fetched.
+    pub async fn cancel(&self, name: BlockName) -> Result<(), Stopped> {
+        self.ask(move |driver| driver.mesh.cancel(driver.now(), name)).await
+    }
+
     /// The length of a block that has been delivered and is still kept.
     pub fn block_size(&self, height: u64) -> Option<usize> {
-        self.0.shared.store.ledger().delivered(height).map(|header| header.size)
+        self.0.shared.store.ledger().first(height).map(|header| header.size)
     }
 
     /// Waits until this node has delivered `height`, or has given up on it.

@@ -5,6 +5,7 @@
 //! counter-example.
 
 mod arrives;
+mod by_hash;
 mod catch_up;
 mod clean;
 mod confirmed;
@@ -87,6 +88,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
             ("fair", fair::judge(&history)),
             ("catch-up", catch_up),
             ("lean", lean::judge(&history, &traffic)),
+            ("by-hash", by_hash::judge(&history)),
             ("stable", stable::judge(&history, &links, &owed)),
             ("polite", polite::judge(&queues)),
         ],

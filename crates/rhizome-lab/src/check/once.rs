@@ -1,10 +1,11 @@
-//! `once`: no height is delivered twice on one disk, and a delivery that a client has seen is never
-//! lost. Nor is a confirmed block, if only its producer's disk is.
+//! `once`: on one disk no block is delivered twice, nor a second one for a height unless it was asked
+//! for by hash. A delivery that a client has seen is never lost. Nor is a confirmed block, if only its
+//! producer's disk is.
 //!
 //! Clients read each node's log again from its oldest record after every restart and at the end. On
 //! one disk each reading must agree with all before it, and reach at least as far.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::confirmed::COPIES;
 use super::finding;
@@ -26,7 +27,10 @@ const SETTLES_FOR_FEWER: u64 = 1_500 * MILLISECOND;
 #[derive(Default)]
 struct Log {
     by_seq: BTreeMap<u64, (u64, Hash)>,
-    by_height: BTreeMap<u64, (u64, u64)>,
+    /// Each block's first delivery: its number, and when it was seen.
+    by_block: BTreeMap<(u64, Hash), (u64, u64)>,
+    /// The block of each height that came unasked.
+    unasked: BTreeMap<u64, Hash>,
     reading: Option<Reading>,
     /// The node has started with another disk, which the next reading will be of.
     replaced: bool,
@@ -42,7 +46,7 @@ struct Reading {
 pub(super) fn judge(history: &History) -> Finding {
     let mut logs = BTreeMap::<NodeId, Log>::new();
     let mut breaches = Vec::new();
-    let mut deliveries = 0;
+    let (mut deliveries, mut asked) = (0, BTreeSet::new());
     for record in history.records {
         let at = record.at_us;
         match record.fact {
@@ -63,12 +67,15 @@ pub(super) fn judge(history: &History) -> Finding {
                 let known = log.by_seq.last_key_value().map_or(0, |(&seq, _)| seq);
                 log.reading = Some(Reading { opened: at, known, reached: None });
             }
+            Fact::FetchedByHash { node, height, hash, .. } => {
+                _ = asked.insert((node, height, hash))
+            }
             Fact::Delivered { node, seq, height, hash, .. } if history.is_honest(node) => {
                 let log = logs.entry(node).or_default();
                 deliveries += usize::from(!log.by_seq.contains_key(&seq));
                 let kept = RECORDS_KEPT.min(history.retain_blocks) as u64;
                 breaches.extend(
-                    log.read(at, seq, (height, hash), kept)
+                    log.read(at, seq, (height, hash), asked.contains(&(node, height, hash)), kept)
                         .map(|breach| format!("node {node} {breach}")),
                 );
             }
@@ -76,8 +83,8 @@ pub(super) fn judge(history: &History) -> Finding {
                 let seen = logs
                     .get(&node)
                     .filter(|log| !log.replaced)
-                    .and_then(|log| log.by_height.get(&height));
-                if seen.is_some_and(|&(_, seen)| seen < at) {
+                    .and_then(|log| log.first_at(height));
+                if seen.is_some_and(|(_, seen)| seen < at) {
                     breaches.push(format!(
                         "node {node} did not know block {height}, which it had delivered"
                     ));
@@ -143,15 +150,33 @@ fn may_rest_on_false_receipts(history: &History, call: &Call) -> bool {
 }
 
 impl Log {
-    fn read(&mut self, at: u64, seq: u64, block: (u64, Hash), kept: u64) -> Option<String> {
+    /// The first delivery for a height: its number, and when it was seen.
+    fn first_at(&self, height: u64) -> Option<(u64, u64)> {
+        let blocks = self.by_block.range((height, Hash([0; 32]))..=(height, Hash([0xff; 32])));
+        blocks.map(|(_, &first)| first).min()
+    }
+
+    fn read(
+        &mut self,
+        at: u64,
+        seq: u64,
+        block: (u64, Hash),
+        is_asked: bool,
+        kept: u64,
+    ) -> Option<String> {
         let reading = self.reading.get_or_insert(Reading { opened: at, known: 0, reached: None });
         let previous = reading.reached.replace(seq);
         let before = *self.by_seq.entry(seq).or_insert(block);
-        let (first_seq, _) = *self.by_height.entry(block.0).or_insert((seq, at));
+        let (first_seq, _) = *self.by_block.entry(block).or_insert((seq, at));
         if before != block {
             Some(format!("changed delivery {seq} from block {} to block {}", before.0, block.0))
         } else if first_seq != seq {
             Some(format!("delivered block {} twice, as deliveries {first_seq} and {seq}", block.0))
+        } else if !is_asked && *self.unasked.entry(block.0).or_insert(block.1) != block.1 {
+            Some(format!(
+                "delivered block {} twice, with other bytes that nobody asked for",
+                block.0
+            ))
         } else {
             match previous {
                 Some(previous) if seq != previous + 1 => {

@@ -148,8 +148,8 @@ impl Live {
                     }
                     self.peer.handle_stored(now, height, true);
                 }
-                Event::Load { height } => {
-                    self.peer.handle_loaded(now, height, self.blocks.get(&height).cloned());
+                Event::Load { name } => {
+                    self.peer.handle_loaded(now, name, self.blocks.get(&name.height).cloned());
                 }
                 _ => {}
             }

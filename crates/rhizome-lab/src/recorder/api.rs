@@ -30,6 +30,7 @@ pub(super) enum Event {
     Delivered { cursor: String, seq: u64, height: u64, size: u64, hash: Hash },
     Gap { cursor: String, from: u64, to: u64 },
     Skipped { cursor: String, first: u64, last: u64 },
+    Disputed { cursor: String, height: u64, hashes: [Hash; 2] },
 }
 
 #[derive(Deserialize)]
@@ -98,9 +99,10 @@ impl Api {
 
     /// Asks for a block and hashes it as it comes, and says how long the answer took to begin.
     /// `None` if nothing listens.
-    pub(super) fn fetch(&self, height: u64) -> Option<(Answer, Duration)> {
+    pub(super) fn fetch(&self, height: u64, hash: Option<Hash>) -> Option<(Answer, Duration)> {
         let asked = Instant::now();
-        let response = self.get(&format!("/v1/blocks/{height}"), Some(BODY_PATIENCE));
+        let query = hash.map(|hash| format!("?hash={}", String::from(hash))).unwrap_or_default();
+        let response = self.get(&format!("/v1/blocks/{height}{query}"), Some(BODY_PATIENCE));
         let took = asked.elapsed();
         let answer = match response {
             Ok(response) if response.status() == 200 => blake3::Hasher::new()

@@ -9,8 +9,8 @@ use super::Shared;
 use super::api::{Api, Event};
 use super::inspect::{self, Seen};
 use crate::lock;
-use crate::plan::NodeId;
-use crate::record::Fact;
+use crate::plan::{NodeId, time_to_decide};
+use crate::record::{Fact, Hash};
 
 const RECONNECT: Duration = Duration::from_millis(50);
 /// The stream has no end, so the last reading stops after this long.
@@ -29,6 +29,8 @@ pub(super) struct Follower {
     pub(super) api: Api,
     /// The heights to fetch, and when.
     pub(super) fetches: Mutex<BTreeMap<u64, Instant>>,
+    /// The blocks of disputed heights, with when to ask for each by hash unless that has been done.
+    pub(super) disputed: Mutex<BTreeMap<(u64, Hash), Option<Instant>>>,
     pub(super) seen: Mutex<Seen>,
     /// The last cursor that the node gave. Whoever holds the lock may write down events.
     cursor: Mutex<Option<String>>,
@@ -41,13 +43,14 @@ impl Follower {
             node,
             api,
             fetches: Mutex::default(),
+            disputed: Mutex::default(),
             seen: Mutex::default(),
             cursor: Mutex::default(),
         }
     }
 
     pub(super) fn has_fetches(&self) -> bool {
-        !lock(&self.fetches).is_empty()
+        !lock(&self.fetches).is_empty() || lock(&self.disputed).values().any(Option::is_some)
     }
 
     pub(super) fn follow(&self) {
@@ -100,6 +103,14 @@ impl Follower {
                 }
                 Ok(Event::Skipped { cursor, first, last }) => {
                     self.shared.note(Fact::Skipped { node, from: first, to: last });
+                    *last_cursor = Some(cursor);
+                }
+                Ok(Event::Disputed { cursor, height, hashes }) => {
+                    self.shared.note(Fact::Disputed { node, height, hashes });
+                    let due = Instant::now() + time_to_decide(node, height);
+                    for hash in hashes {
+                        lock(&self.disputed).entry((height, hash)).or_insert(Some(due));
+                    }
                     *last_cursor = Some(cursor);
                 }
                 // A node that is killed may leave an event unfinished.

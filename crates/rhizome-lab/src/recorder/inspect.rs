@@ -36,6 +36,7 @@ pub(super) fn run(follower: &Follower) {
             look_round(follower);
             next_look = now + LOOK_INTERVAL;
         }
+        fetch_disputed(follower, now);
         let due = lock(&follower.fetches).iter().map(|(&height, &due)| (due, height)).min();
         match due.filter(|(due, _)| *due <= now) {
             Some((_, height)) => fetch(follower, height),
@@ -44,9 +45,22 @@ pub(super) fn run(follower: &Follower) {
     }
 }
 
+/// Asks for one block by hash, if one is due.
+fn fetch_disputed(follower: &Follower, now: Instant) {
+    let is_due =
+        |(&block, due): (_, &Option<Instant>)| due.filter(|&at| at <= now).and(Some(block));
+    let Some((height, hash)) = lock(&follower.disputed).iter().find_map(is_due) else { return };
+    let asked = Instant::now();
+    if let Some((answer, took)) = follower.api.fetch(height, Some(hash)) {
+        let (node, took_us) = (follower.node, took.as_micros() as u64);
+        follower.shared.note_at(asked, Fact::FetchedByHash { node, height, hash, took_us, answer });
+    }
+    lock(&follower.disputed).insert((height, hash), None);
+}
+
 fn fetch(follower: &Follower, height: u64) {
     let asked = Instant::now();
-    let answer = follower.api.fetch(height);
+    let answer = follower.api.fetch(height, None);
     if let Some((answer, took)) = answer {
         let fact =
             Fact::Fetched { node: follower.node, height, took_us: took.as_micros() as u64, answer };

@@ -61,8 +61,8 @@ impl Disk {
     /// Queues a request.
     pub fn submit(&mut self, now: Time, request: Request, store: &Store) {
         let (thread, write) = match &request {
-            &Request::Load { height } => {
-                let read = self.transfer(now, READER, store.block_len(height));
+            &Request::Load { name } => {
+                let read = self.transfer(now, READER, store.block_len(name));
                 return self.finishing.insert(read, request);
             }
             Request::Write(priority, write) => (*priority as usize, write),
@@ -82,7 +82,7 @@ impl Disk {
                 self.threads[thread] = synced + self.sync;
                 self.unlogged.insert(synced, request);
             }
-            Write::Deliver(block) => {
+            Write::Deliver(block) | Write::Rival(block) => {
                 let written = self.written.remove(&block.header.height()).unwrap_or(0);
                 let rest = block.header.block_len().saturating_sub(written);
                 let synced = self.transfer(now, thread, rest) + self.sync;

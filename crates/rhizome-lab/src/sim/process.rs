@@ -9,11 +9,12 @@ use bytes::Bytes;
 use rand::{Rng, RngExt};
 use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
-use rhizome_mesh::{BlockHash, Confirmation, Done, Job, Mesh};
+use rhizome_mesh::{BlockHash, Confirmation, Done, Fetched, Job, Mesh};
 use rhizome_node::PublishError;
 use rhizome_node::sans_io::{Dispatcher, Host, Outcome, Publish, Repeat, Request, Write};
 
 use super::LabBackend;
+use super::asker::Asker;
 use super::client::Client;
 use super::costs::{self, HAND_OVER, WAKE};
 use super::disk::Disk;
@@ -57,6 +58,7 @@ pub(super) struct Machine {
     pub port: Port,
     pub store: Store,
     pub client: Client,
+    pub asker: Asker,
     /// Each height, with each peer that was sent pieces of it.
     pub supplied: BTreeSet<(u64, NodeId)>,
 }
@@ -97,7 +99,8 @@ impl<B: LabBackend> Process<B> {
     /// When the packet thread next runs.
     pub fn due(&self, machine: &Machine) -> Time {
         let socket = machine.port.due().max(self.gathering_until);
-        (socket.min(self.alarm).min(machine.client.upload_due()) + WAKE).max(self.busy_until)
+        (socket.min(self.alarm).min(machine.client.upload_due()).min(machine.asker.due()) + WAKE)
+            .max(self.busy_until)
     }
 
     /// One turn of the packet thread.
@@ -222,11 +225,12 @@ impl<B: LabBackend> Turn<'_, '_, B> {
                 Some(Report::Stored { height, stored }) => {
                     dispatcher.handle_stored(clock, self, height, stored)
                 }
-                Some(Report::Loaded { height, block }) => {
-                    self.mesh.handle_loaded(clock, height, block)
-                }
+                Some(Report::Loaded { name, block }) => self.mesh.handle_loaded(clock, name, block),
                 None => {}
             }
+        }
+        while let Some(name) = self.machine.asker.poll(now) {
+            self.mesh.fetch(clock, name);
         }
         if let Some((block, hash, bytes)) = self.machine.client.take_upload(now) {
             self.publish(dispatcher, block.height, hash.0.into(), bytes);
@@ -339,5 +343,9 @@ impl<B: LabBackend> Host for Turn<'_, '_, B> {
 
     fn confirmed(&mut self, ended: Confirmation) {
         self.machine.client.answered(self.began, ended.height, ended.is_safe());
+    }
+
+    fn fetched(&mut self, fetched: Fetched) {
+        self.machine.asker.answered::<B>(self.reached, fetched);
     }
 }

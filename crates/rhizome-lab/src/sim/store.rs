@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use rhizome_mesh::{Block, CutOff, Pruned, PublicKey, Recovered, SignedHeader};
+use rhizome_mesh::{Block, BlockName, CutOff, Pruned, PublicKey, Recovered, SignedHeader};
 use rhizome_node::Entry;
 use rhizome_node::sans_io::{
     self as node, Found, Header, Ledger, Note, RECORDS_KEPT, Request, Write,
@@ -20,7 +20,7 @@ use crate::record::{Fact, Hash};
 pub(super) struct Store {
     node: NodeId,
     ledger: Ledger,
-    blocks: BTreeMap<u64, (Arc<Block>, Health)>,
+    blocks: BTreeMap<BlockName, (Arc<Block>, Health)>,
     /// The bytes of what is signed here and not yet delivered.
     signed: BTreeMap<u64, Bytes>,
     /// All that a client has read from the ledger, and its position there.
@@ -45,7 +45,7 @@ enum Health {
 pub(super) enum Report {
     Saved { height: u64, saved: bool },
     Stored { height: u64, stored: bool },
-    Loaded { height: u64, block: Option<Block> },
+    Loaded { name: BlockName, block: Option<Block> },
 }
 
 impl Store {
@@ -79,7 +79,7 @@ impl Store {
     pub fn recover(&self) -> Recovered {
         let delivered = self.ledger.heights().filter_map(|height| self.ledger.delivered(height));
         let (held, lost) = delivered.cloned().partition(|header: &Header| {
-            self.blocks.get(&header.height).is_some_and(|(_, health)| *health != Health::Damaged)
+            self.blocks.get(&header.name()).is_some_and(|(_, health)| *health != Health::Damaged)
         });
         let with_bytes = |it: &Header| Some((it.clone(), self.signed.get(&it.height)?.clone()));
         let unfinished = self.ledger.unfinished().filter_map(with_bytes).collect();
@@ -98,7 +98,9 @@ impl Store {
     }
 
     pub fn awaits_repair(&self) -> bool {
-        self.blocks.values().any(|(_, health)| *health == Health::Damaged)
+        // A rival is repaired only when it is asked for again.
+        let mut own = self.blocks.iter().filter(|&(&name, _)| self.ledger.rival(name).is_none());
+        own.any(|(_, (_, health))| *health == Health::Damaged)
     }
 
     /// Whether the log says that a height was delivered or, unless the block `is_held` by some node
@@ -111,13 +113,13 @@ impl Store {
         })
     }
 
-    pub fn block_len(&self, height: u64) -> usize {
-        self.blocks.get(&height).map_or(0, |(block, _)| block.header.block_len())
+    pub fn block_len(&self, name: BlockName) -> usize {
+        self.blocks.get(&name).map_or(0, |(block, _)| block.header.block_len())
     }
 
     /// A block that is there and sound.
-    pub fn peek(&self, height: u64) -> Option<&Block> {
-        let (block, health) = self.blocks.get(&height)?;
+    pub fn peek(&self, name: BlockName) -> Option<&Block> {
+        let (block, health) = self.blocks.get(&name)?;
         (*health == Health::Sound).then_some(block)
     }
 
@@ -128,8 +130,8 @@ impl Store {
         world: &World<B>,
     ) -> Option<Report> {
         let write = match request {
-            Request::Load { height } => {
-                return Some(Report::Loaded { height, block: self.read(height).cloned() });
+            Request::Load { name } => {
+                return Some(Report::Loaded { name, block: self.read(name).cloned() });
             }
             Request::Write(_, write) => write,
         };
@@ -144,9 +146,15 @@ impl Store {
                 let height = block.header.height();
                 return Some(Report::Stored { height, stored: self.deliver(world.share(block)) });
             }
+            Write::Rival(block) => self.deliver_rival(world.share(block)),
+            Write::Note(Note::Disputed { height, hashes }) => {
+                self.record_once(node::Fact::Disputed { height, hashes })
+            }
             Write::Note(Note::Prune(pruned)) => self.prune(pruned),
             Write::Note(Note::Gap { from, to }) => self.record_gap(from, to),
-            Write::Note(Note::Skipped { from, to }) => self.record_skipped(from, to),
+            Write::Note(Note::Skipped { from, to }) => {
+                self.record_once(node::Fact::Skipped { from, to })
+            }
             Write::Note(Note::CutOff(cut_off)) => self.record_cut_off(cut_off),
             Write::Neighbours(keys) => self.neighbours = keys,
             Write::Ahead(_) | Write::Discard { .. } | Write::Note(Note::Evidence(_)) => {}
@@ -155,8 +163,8 @@ impl Store {
     }
 
     /// A block, unless it is missing or turns out to be damaged.
-    fn read(&mut self, height: u64) -> Option<&Block> {
-        let (block, health) = self.blocks.get_mut(&height)?;
+    fn read(&mut self, name: BlockName) -> Option<&Block> {
+        let (block, health) = self.blocks.get_mut(&name)?;
         if *health != Health::Sound {
             *health = Health::Damaged;
             return None;
@@ -179,21 +187,36 @@ impl Store {
     /// pruned height. This one delivers it, so that the checker finds out a mesh that offers one.
     fn deliver(&mut self, block: Arc<Block>) -> bool {
         let header = Header::from(&block.header);
+        if self.ledger.rival(header.name()).is_some() {
+            self.deliver_rival(block);
+            return true;
+        }
         let Ok(is_new) = self.ledger.check_delivery(&header) else { return false };
         self.signed.remove(&header.height);
-        self.blocks.insert(header.height, (block, Health::Sound));
+        self.blocks.insert(header.name(), (block, Health::Sound));
         if is_new {
             self.append(node::Fact::Delivered(header));
         }
         true
     }
 
+    fn deliver_rival(&mut self, block: Arc<Block>) {
+        let header = Header::from(&block.header);
+        let is_new = self.ledger.admits_rival(&header);
+        if is_new || self.ledger.rival(header.name()) == Some(&header) {
+            self.blocks.insert(header.name(), (block, Health::Sound));
+        }
+        if is_new {
+            self.append(node::Fact::Rival(header));
+        }
+    }
+
     fn prune(&mut self, pruned: Pruned) {
         let pruning = self.ledger.plan_pruning(pruned);
         pruning.missed.into_iter().for_each(|(from, to)| self.record_gap(from, to));
         self.append(node::Fact::Pruned(pruned));
+        self.blocks.retain(|&name, _| self.ledger.find(name).is_some());
         for height in pruning.released {
-            self.blocks.remove(&height);
             self.signed.remove(&height);
         }
     }
@@ -204,8 +227,7 @@ impl Store {
         }
     }
 
-    fn record_skipped(&mut self, from: u64, to: u64) {
-        let fact = node::Fact::Skipped { from, to };
+    fn record_once(&mut self, fact: node::Fact) {
         if !self.ledger.has(&fact) {
             self.append(fact);
         }
@@ -225,6 +247,9 @@ impl Store {
             Entry::Delivered(it) => {
                 let (size, hash) = (it.size as u64, Hash(it.hash.0));
                 Fact::Delivered { node, seq: it.seq, height: it.height, size, hash }
+            }
+            Entry::Disputed(it) => {
+                Fact::Disputed { node, height: it.height, hashes: it.hashes.map(|it| Hash(it.0)) }
             }
             Entry::Gap(gap) => Fact::Gap { node, from: gap.from, to: gap.to },
             Entry::Skipped(it) => Fact::Skipped { node, from: it.first, to: it.last },

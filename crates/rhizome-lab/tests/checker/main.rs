@@ -29,6 +29,7 @@ fn a_faultless_run_holds_what_it_exercises_and_no_more() {
         ("fair", Held),
         ("catch-up", NotExercised),
         ("lean", NotExercised),
+        ("by-hash", NotExercised),
         ("stable", NotExercised),
         ("polite", NotExercised),
     ];
@@ -110,6 +111,34 @@ fn a_producer_that_accepts_two_blocks_for_a_height_breaks_once() {
         outcome: Outcome::Accepted,
     };
     Run::new(5, 3).add(40.0, other).breaks("once", "two blocks for height 2");
+}
+
+/// Node 2 asks at 30 s for a block at height 3.
+fn asks(run: Run, hash: Hash, seconds: f64, answer: Answer) -> Run {
+    let took_us = (seconds * 1e6) as u64;
+    run.add(30.0, Fact::FetchedByHash { node: 2, height: 3, hash, took_us, answer })
+}
+
+#[test]
+fn a_second_block_for_a_height_breaks_once_unless_it_was_asked_for() {
+    let rival = |seq| Fact::Delivered { node: 2, seq, height: 3, size: SIZE, hash: hash(99) };
+    Run::new(5, 3).add(31.0, rival(4)).breaks("once", "nobody asked for");
+    let asked = || asks(Run::new(5, 3), hash(99), 1.0, Answer::Bytes(hash(99))).add(31.0, rival(4));
+    asked().holds("once");
+    asked().add(32.0, rival(5)).breaks("once", "block 3 twice");
+}
+
+#[test]
+fn a_block_in_reach_that_is_late_wrong_or_refused_breaks_by_hash() {
+    let run = || Run::new(3, 3).omit(|node, height| node == 2 && height == 3);
+    asks(run(), hash(3), 2.9, Answer::Bytes(hash(3))).holds("by-hash");
+    asks(run(), hash(3), 3.1, Answer::Bytes(hash(3))).breaks("by-hash", "held it");
+    asks(run(), hash(3), 1.0, Answer::Bytes(hash(2))).breaks("by-hash", "got");
+    asks(run(), hash(3), 5.0, Answer::Error(404)).breaks("by-hash", "held it");
+    asks(run().kill(0, 29.0).kill(1, 29.0), hash(3), 5.0, Answer::Error(404)).holds("by-hash");
+    asks(run(), hash(99), 5.9, Answer::Error(404)).holds("by-hash");
+    asks(run(), hash(99), 6.1, Answer::Error(404)).breaks("by-hash", "no answer");
+    asks(run(), hash(99), 1.0, Answer::Nothing).breaks("by-hash", "no answer");
 }
 
 #[test]

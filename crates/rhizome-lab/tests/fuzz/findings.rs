@@ -258,15 +258,16 @@ fn neighbours_that_keep_reconnecting_cannot_keep_a_producer_from_signing() {
 }
 
 #[test]
-fn manifests_of_another_header_with_the_same_tag_are_not_held_against_their_sender() {
+fn manifests_of_another_header_whose_digest_begins_alike_are_not_held_against_their_sender() {
     let (header, bytes) = draft::<Hollow>(HONEST, 1, MIB);
-    let mut by_tag = BTreeMap::new();
+    let mut by_start = BTreeMap::new();
     let mut variants = (0..).map(|micros| {
         Header { pace: Duration::from_micros(micros), ..header.clone() }
             .sign::<Hollow>(&IDENTITIES[HONEST])
     });
-    let (first, second) =
-        variants.find_map(|new| Some((by_tag.insert(new.tag(), new.clone())?, new))).unwrap();
+    let (first, second) = variants
+        .find_map(|new| Some((by_start.insert(new.digest()[..4].to_vec(), new.clone())?, new)))
+        .unwrap();
 
     let mut world = World::<Hollow>::new(128);
     world.send(1, 1, &frames::live_header(&first));

@@ -86,7 +86,8 @@ fn the_wait_for_copies_ends_when_the_producers_own_turns_out_to_be_damaged() {
     world.nodes[0].mesh.confirm(world.now, 1);
     world.run(100);
     assert!(world.nodes[0].mesh.poll_confirmation().is_none());
-    world.nodes[0].mesh.handle_loaded(world.now, 1, None);
+    let name = world.nodes[0].mesh.header(1).unwrap().name();
+    world.nodes[0].mesh.handle_loaded(world.now, name, None);
     assert!(world.nodes[0].mesh.poll_confirmation().is_some_and(|it| !it.is_safe()));
 }
 

@@ -88,9 +88,10 @@ impl Star {
                         self.hub.handle_stored(now, block.header.height(), true);
                         self.stored.insert(block.header.height(), block);
                     }
-                    Event::Load { height } => {
+                    Event::Load { name } => {
+                        let height = name.height;
                         self.loads.push(height);
-                        self.hub.handle_loaded(now, height, self.stored.get(&height).cloned());
+                        self.hub.handle_loaded(now, name, self.stored.get(&height).cloned());
                     }
                     _ => {}
                 }

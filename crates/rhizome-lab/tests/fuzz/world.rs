@@ -326,9 +326,9 @@ impl<B: LabBackend> World<B> {
                 }
                 this.mesh.handle_stored(now, height, works);
             }
-            Some(Event::Load { height }) => {
-                let block = this.delivered.get(&height).filter(|_| works).cloned();
-                this.mesh.handle_loaded(now, height, block);
+            Some(Event::Load { name }) => {
+                let block = this.delivered.get(&name.height).filter(|_| works).cloned();
+                this.mesh.handle_loaded(now, name, block);
             }
             _ => return false,
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use rhizome_link::{Budget, PeerId, Time};
 
+use crate::names::BlockName;
 use crate::slot::{Slot, Slots};
 
 /// The most stored blocks that are being read at once.
@@ -13,8 +14,8 @@ const LOADS_PER_SECOND: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Loads {
-    /// The heights that are being read, and for whom.
-    running: BTreeMap<u64, PeerId>,
+    /// The blocks that are being read, and for whom.
+    running: BTreeMap<BlockName, PeerId>,
     budgets: Slots<Budget>,
 }
 
@@ -23,19 +24,19 @@ impl Loads {
         self.budgets.insert(slot, Budget::per_second(LOADS_PER_SECOND, LOADS_PER_SECOND));
     }
 
-    /// Whether the disk should be asked for a height now.
-    pub fn begin(&mut self, now: Time, height: u64, slot: Slot, asker: PeerId) -> bool {
+    /// Whether the disk should be asked for a block now.
+    pub fn begin(&mut self, now: Time, name: BlockName, slot: Slot, asker: PeerId) -> bool {
         let is_begun = self.running.len() < MAX_LOADS
-            && !self.running.contains_key(&height)
+            && !self.running.contains_key(&name)
             && self.budgets.get_mut(slot).is_some_and(|budget| budget.take(now));
         if is_begun {
-            self.running.insert(height, asker);
+            self.running.insert(name, asker);
         }
         is_begun
     }
 
     /// The disk has answered. Gives whom the block was for.
-    pub fn end(&mut self, height: u64) -> Option<PeerId> {
-        self.running.remove(&height)
+    pub fn end(&mut self, name: BlockName) -> Option<PeerId> {
+        self.running.remove(&name)
     }
 }

@@ -54,7 +54,7 @@ pub(crate) struct Missing<'a, B: Backend> {
 impl<B: Backend> Missing<'_, B> {
     pub fn next_step(&self) -> Option<Step> {
         let height = self.next_height()?;
-        let blocks = self.transfers.blocks();
+        let blocks = self.transfers.iter().filter(|it| !it.is_rival()).map(|it| it.block());
         let mut running = blocks.filter(|it| !it.is_live(self.now) && it.stage() != Stage::Stored);
         let bytes: usize = running.clone().map(|block| block.header().block_len()).sum();
         if running.clone().count() < MAX_FETCHES && bytes < MAX_FETCH_BYTES {
@@ -73,7 +73,8 @@ impl<B: Backend> Missing<'_, B> {
             return Err(NotReady::NoNeighbours);
         }
         self.inventories.synced(self.now)?;
-        let to_be_had = self.window.newest_first().filter(|entry| {
+        let wanted = self.window.newest_first().filter(|it| it.state != State::Cancelled);
+        let to_be_had = wanted.filter(|entry| {
             let height = entry.header.height();
             let block = self.transfers.block(height);
             let is_missed = match block.filter(|block| block.is_live(self.now)) {
@@ -100,7 +101,9 @@ impl<B: Backend> Missing<'_, B> {
     pub fn is_within_reach(&self, height: u64) -> bool {
         self.window.get(height).is_some_and(|entry| {
             matches!(entry.state, State::Storing | State::Held)
-                || (entry.failures < BELIEVE_FOR_TRIES && self.inventories.is_on_offer(height))
+                || (entry.state != State::Cancelled
+                    && entry.failures < BELIEVE_FOR_TRIES
+                    && self.inventories.is_on_offer(height))
         })
     }
 

@@ -24,6 +24,7 @@ use crate::config::Config;
 use crate::header::{Header, SignedHeader};
 use crate::identity::Identity;
 use crate::job::{BlockId, Commit, Task};
+use crate::names::BlockName;
 use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbours;
 use crate::report::PublishError;
@@ -161,6 +162,20 @@ impl<B: Backend> Producer<B> {
         Ok(Task::Sign { identity: self.identity.clone(), header, bytes })
     }
 
+    /// Gives the job that signs a [draft](Self::draft) for a height that has a block already.
+    pub fn sign_rival(
+        &self,
+        draft: Header,
+        bytes: Bytes,
+        window: &Window,
+        transfers: &Transfers<B>,
+    ) -> Result<Task<B>, PublishError> {
+        let listed = window.get(draft.height).ok_or(PublishError::BadHeight)?;
+        self.check_room(transfers)?;
+        let header = Header { previous: listed.previous, ..draft };
+        Ok(Task::Sign { identity: self.identity.clone(), header, bytes })
+    }
+
     /// Whether a block at this height would push one of this node's own out of everyone's window before
     /// it has spread. The waits are bounded, since neighbours may withhold or keep fewer blocks. But
     /// time without any neighbour does not count.
@@ -197,16 +212,20 @@ impl<B: Backend> Producer<B> {
         known.find(|header| header.producer == key).map(|header| header.height)
     }
 
-    /// Once the node has synced, gives the height of a block to read from disk and send live again.
+    /// Once the node has synced, gives the name of a block to read from disk and send live again.
     ///
     /// A producer stores its block before it has sent all of it, so a crash can leave it the only
     /// holder. Catch-up would take a whole copy from it for each neighbour, and a whole block's time
     /// at each further hop.
-    pub fn begin_resend(&mut self, window: &Window, inventories: &Inventories) -> Option<u64> {
+    pub fn begin_resend(
+        &mut self,
+        window: &Window,
+        inventories: &Inventories,
+    ) -> Option<BlockName> {
         self.resending = self.newest_signed(window).filter(|&height| {
             window.state(height) == Some(State::Held) && inventories.do_most_lack(height)
         });
-        self.resending
+        self.resending.and_then(|height| window.header(height)).map(SignedHeader::name)
     }
 
     /// The disk has answered for a height. Returns whether that block is to be sent again.

@@ -86,6 +86,10 @@ pub(crate) struct Transfer<B: Backend> {
     seeded: Vec<bool>,
     /// This attempt follows a live one that failed, and keeps to the same peers.
     is_resumed: bool,
+    /// It is not the block that the window lists for its height.
+    is_rival: bool,
+    /// Somebody has asked for it by hash, and is waiting.
+    is_sought: bool,
     is_ending: bool,
     is_marked: bool,
     /// When a peer last requested any of it.
@@ -106,6 +110,8 @@ impl<B: Backend> Transfer<B> {
             seeding: None,
             seeded: vec![false; geometry.generations()],
             is_resumed: false,
+            is_rival: false,
+            is_sought: false,
             is_ending: false,
             is_marked: false,
             requested_at: now,
@@ -118,9 +124,33 @@ impl<B: Backend> Transfer<B> {
         &self.assembly
     }
 
+    pub fn is_rival(&self) -> bool {
+        self.is_rival
+    }
+
+    pub fn set_rival(&mut self, is_rival: bool) {
+        self.is_rival = is_rival;
+    }
+
+    /// Whether somebody is waiting for it now, so that it gives way to no other block.
+    pub fn is_awaited(&self, now: Time) -> bool {
+        self.is_sought || self.assembly.is_live(now)
+    }
+
+    /// Pulls it from a neighbour that has offered it to a search.
+    pub fn seek(&mut self, now: Time, slot: Slot) {
+        self.is_sought = true;
+        self.invite(now, slot);
+    }
+
     /// The neighbours that take part.
     pub fn peers(&self) -> SlotSet {
         self.availability.peers()
+    }
+
+    /// Whether a neighbour has sent feedback on it, and so knows its header.
+    pub fn has_answered(&self, slot: Slot) -> bool {
+        self.availability.has_answered(slot)
     }
 
     /// Whether a peer is waiting for a generation.
@@ -383,7 +413,7 @@ impl<B: Backend> Transfer<B> {
             self.offer_to_all(now, generation, around, &mut out.uplink);
         }
         let block = &self.assembly;
-        if !block.is_own() && generation < block.sources() {
+        if !block.is_own() && !self.is_rival && generation < block.sources() {
             let (height, offset) = (block.id().height, block.geometry().bytes(generation).start);
             let (lacking, live) = (block.lacking(), block.born().is_some());
             out.events.push_back(Event::Chunk { height, offset, bytes, lacking, live });

@@ -30,7 +30,7 @@ use crate::slot::{Slot, Slots};
 use crate::transfer::Assembly;
 use crate::transfers::Transfers;
 use crate::trees::Trees;
-use crate::wire::Binding;
+use crate::wire::{Binding, PieceHead};
 
 /// The most pieces of one sender that may be in a batch.
 const MAX_PER_SENDER: usize = 20;
@@ -160,6 +160,30 @@ impl<B: Backend> Verifier<B> {
         self.senders.get_mut(slot).map_or(Vec::new(), |it| it.inbox.take_early_frames(height))
     }
 
+    /// The attempt that a piece is for. It has no room for a tag, so among rivals it goes to the one
+    /// whose manifest it is bound to, or else to one that awaits a manifest from this sender. A wrong
+    /// guess costs the piece, and is never held against anyone.
+    pub fn route(
+        &mut self,
+        slot: Slot,
+        head: PieceHead,
+        transfers: &Transfers<B>,
+    ) -> Option<BlockId> {
+        let (mut candidates, generation) =
+            (transfers.at(head.height), usize::from(head.generation));
+        if candidates.clone().nth(1).is_none() {
+            return candidates.next().map(|only| only.block().id());
+        }
+        let sender = self.senders.get_mut(slot)?;
+        let best = candidates.filter_map(|transfer| {
+            let block = transfer.block();
+            let is_guess = block.generations().get(generation)?.manifest().is_none();
+            let rank = (is_guess, !transfer.has_answered(slot));
+            sender.is_bound(block, generation, head.binding).then_some((rank, block.id()))
+        });
+        best.min().map(|(_, id)| id)
+    }
+
     /// Whether a piece with this binding could be verified, now or when its manifest has come.
     pub fn admits(
         &mut self,
@@ -261,15 +285,15 @@ impl<B: Backend> Verifier<B> {
         Challenge { generators, seed: self.secret_rng.random() }
     }
 
-    /// When the next batch is due, and the height of the piece that makes it so.
-    fn most_pressing(&self, around: &Neighbourhood) -> Option<(Time, u64)> {
+    /// When the next batch is due, and the block of the piece that makes it so.
+    fn most_pressing(&self, around: &Neighbourhood) -> Option<(Time, BlockId)> {
         if self.running >= MAX_BATCHES {
             return None;
         }
         let waiting = self.senders.iter().filter_map(|(slot, Sender { inbox, .. })| {
             let first = inbox.front().filter(|first| !self.busy.contains_key(&first.sender))?;
             let run_end = around.neighbours.get(slot)?.run_ends_at;
-            Some((inbox.due_at(self.batch, run_end), first.block.height))
+            Some((inbox.due_at(self.batch, run_end), first.block))
         });
         waiting.min()
     }
@@ -280,8 +304,8 @@ impl<B: Backend> Verifier<B> {
         transfers: &Transfers<B>,
         around: &Neighbourhood,
     ) -> Option<(PeerId, Vec<Suspect<B>>)> {
-        let (_, height) = self.most_pressing(around).filter(|&(at, _)| at <= now)?;
-        let producer = transfers.block(height)?.producer();
+        let (_, id) = self.most_pressing(around).filter(|&(at, _)| at <= now)?;
+        let producer = transfers.find(id)?.block().producer();
         let mut suspects = Vec::new();
         for (slot, Sender { inbox, .. }) in self.senders.iter_mut() {
             let Some(neighbour) = around.neighbours.get(slot) else { continue };
@@ -292,7 +316,7 @@ impl<B: Backend> Verifier<B> {
             }
             let before = suspects.len();
             while suspects.len() < before + self.batch
-                && let Some(block) = inbox.front().and_then(|it| transfers.block(it.block.height))
+                && let Some(block) = inbox.front().and_then(|it| Some(transfers.find(it.block)?.block()))
                 // One batch is against one producer's generators.
                 && block.producer() == producer
                 && let Some(piece) = inbox.pop()

@@ -17,6 +17,8 @@ pub(crate) enum State {
     /// Handed to the disk.
     Storing,
     Held,
+    /// The host has no use for it, so it is neither fetched nor offered.
+    Cancelled,
 }
 
 /// Only the window changes it.

@@ -5,6 +5,7 @@
 mod advert;
 mod feedback;
 mod inventory;
+mod search;
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use rhizome_codec::payload_len;
 pub use advert::{Advert, Advertised, STRIPES};
 pub use feedback::{Feedback, MAX_REPORTS, RankReport};
 pub use inventory::{Inventory, MAX_HEIGHTS};
+pub use search::{Flood, Query};
 
 const HEADER: u8 = 0x10;
 const MANIFEST: u8 = 0x11;
@@ -23,6 +25,8 @@ const FEEDBACK: u8 = 0x13;
 const ADVERT: u8 = 0x14;
 const INVENTORY: u8 = 0x15;
 const HEADER_REQUEST: u8 = 0x16;
+const QUERY: u8 = 0x17;
+const OFFER: u8 = 0x18;
 const RECEIPT: u8 = 0x1e;
 const RECEIPT_REQUEST: u8 = 0x1f;
 
@@ -43,9 +47,9 @@ impl From<TryGetError> for Malformed {
     }
 }
 
-/// The first bytes of a header's digest. Frames carry it so that two nodes who hold different
-/// headers for one height notice. It proves nothing.
-pub type Tag = [u8; 4];
+/// The first bytes of a header's digest, which say which block of a height a frame is about. They are
+/// too many for a producer to find two headers that share them.
+pub type Tag = [u8; 16];
 
 /// Ties a piece to the manifest that its sender meant. See
 /// [`Manifest::binding`](crate::Manifest::binding).
@@ -82,6 +86,15 @@ pub enum Frame<'a> {
     Inventory(Inventory),
     /// A request for the headers at these heights.
     HeaderRequest(Vec<u64>),
+    /// Somebody wants one particular block.
+    Query(Query),
+    /// The sender can supply the block that a query named.
+    Offer {
+        /// How many nodes would have to fetch it first, the sender included.
+        hops: u8,
+        /// A [`SignedHeader`](crate::SignedHeader).
+        header: &'a [u8],
+    },
     /// The sender has this block synced on its disk.
     Receipt(BlockName),
     /// A request for that, if it is so.
@@ -143,6 +156,8 @@ impl<'a> Frame<'a> {
             HEADER_REQUEST if rest.len() <= MAX_ASKED * 8 => {
                 Frame::HeaderRequest(std::iter::from_fn(|| rest.try_get_u64().ok()).collect())
             }
+            QUERY => Frame::Query(Query::parse(rest)?),
+            OFFER => Frame::Offer { hops: rest.try_get_u8()?, header: std::mem::take(rest) },
             kind @ (RECEIPT | RECEIPT_REQUEST) => {
                 let receipt = BlockName { height: rest.try_get_u64()?, hash: take(rest)?.into() };
                 if kind == RECEIPT {
@@ -203,6 +218,14 @@ impl<'a> Frame<'a> {
                 });
                 out.put_u64(receipt.height);
                 out.put_slice(&receipt.hash.0);
+            }
+            Frame::Query(query) => {
+                out.put_u8(QUERY);
+                query.write(out);
+            }
+            Frame::Offer { hops, header } => {
+                out.put_slice(&[OFFER, *hops]);
+                out.put_slice(header);
             }
             Frame::HeaderRequest(heights) => {
                 out.put_u8(HEADER_REQUEST);

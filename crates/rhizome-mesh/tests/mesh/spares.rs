@@ -80,9 +80,9 @@ impl Net {
                     self.disks[node] = Some(block);
                     mesh.handle_stored(now, 1, true);
                 }
-                Event::Load { .. } => {
+                Event::Load { name } => {
                     self.loads += 1;
-                    mesh.handle_loaded(now, 1, self.disks[node].clone());
+                    mesh.handle_loaded(now, name, self.disks[node].clone());
                 }
                 Event::CutOff(_) | Event::Evidence { .. } => panic!("everyone is honest"),
                 _ => {}

@@ -18,10 +18,12 @@ use tokio::time::timeout;
 
 use super::Ctx;
 use super::error::Refusal;
-use crate::PublishError;
+use crate::{BlockHash, BlockName, PublishError};
 
 /// A client gets its bytes or an explicit error within five seconds.
 const READ_PATIENCE: Duration = Duration::from_secs(4);
+/// Six, if it asks by hash.
+const FETCH_PATIENCE: Duration = Duration::from_millis(5500);
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(30);
 const SYNC_PATIENCE: Duration = Duration::from_secs(20);
 /// How long a publisher is kept waiting so that it can read its own block back at once.
@@ -29,6 +31,11 @@ const READ_BACK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Bounds the bytes of the blocks that are on their way from or to clients.
 pub struct Room(Arc<Semaphore>);
+
+#[derive(Deserialize)]
+pub struct GetOptions {
+    hash: Option<BlockHash>,
+}
 
 #[derive(Deserialize)]
 pub struct PutOptions {
@@ -62,11 +69,22 @@ impl AsRef<[u8]> for Download {
 pub async fn get(
     State(context): Ctx,
     Path(height): Path<String>,
+    options: Result<Query<GetOptions>, QueryRejection>,
 ) -> Result<impl IntoResponse, Refusal> {
     let height = parse_height(&height)?;
+    let hash = options.map_err(bad_query)?.hash;
+    let patience = if hash.is_some() { FETCH_PATIENCE } else { READ_PATIENCE };
     let read = async {
-        let room = context.downloads.take(context.node.block_size(height).unwrap_or(0)).await?;
-        let (parts, room) = (context.node.block_parts(height).await?, Arc::new(room));
+        let size = context.node.block_size(height).unwrap_or(0);
+        let mut room = context.downloads.take(size).await?;
+        let parts = match hash {
+            Some(hash) => context.node.fetch_block(BlockName { height, hash }).await?.chunks,
+            None => context.node.block_parts(height).await?,
+        };
+        // The length of a block that comes from the mesh is not known before.
+        let len: usize = parts.iter().map(Bytes::len).sum();
+        room.merge(context.downloads.take(len.saturating_sub(size)).await?);
+        let room = Arc::new(room);
         let headers = [
             (header::CONTENT_TYPE, "application/octet-stream".to_owned()),
             (header::CONTENT_LENGTH, parts.iter().map(Bytes::len).sum::<usize>().to_string()),
@@ -75,7 +93,7 @@ pub async fn get(
         let parts = parts.into_iter().map(download).map(Ok::<_, Infallible>);
         Ok((headers, Body::from_stream(stream::iter(parts))))
     };
-    timeout(READ_PATIENCE, read).await.unwrap_or_else(|_| Err(busy()))
+    timeout(patience, read).await.unwrap_or_else(|_| Err(busy()))
 }
 
 pub async fn put(
@@ -105,8 +123,7 @@ pub async fn put(
     let bytes = timeout(UPLOAD_PATIENCE, receive(body, capacity)).await.map_err(too_slow)??;
 
     let height = parse_height(&height)?;
-    let options =
-        options.map_err(|error| Refusal::new(StatusCode::BAD_REQUEST, "bad_query", error))?;
+    let options = options.map_err(bad_query)?;
     let bytes = bytes.ok_or(PublishError::TooLarge { max })?;
     let publishing = context.node.sign(height, bytes.into(), options.leap);
     let published = timeout(SYNC_PATIENCE, publishing).await.map_err(|_| undecided())??;
@@ -133,6 +150,10 @@ async fn receive(body: Body, capacity: usize) -> Result<Option<Vec<u8>>, Refusal
 
 fn parse_height(text: &str) -> Result<u64, Refusal> {
     text.parse().ok().filter(|&height| height > 0).ok_or_else(|| PublishError::BadHeight.into())
+}
+
+fn bad_query(error: QueryRejection) -> Refusal {
+    Refusal::new(StatusCode::BAD_REQUEST, "bad_query", error)
 }
 
 fn undecided() -> Refusal {

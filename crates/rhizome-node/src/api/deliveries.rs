@@ -48,6 +48,7 @@ async fn next_event(
             let name = match entry {
                 Entry::Delivered(_) => "delivered",
                 Entry::Gap(_) => "gap",
+                Entry::Disputed(_) => "disputed",
                 Entry::Skipped(_) => "skipped",
             };
             (

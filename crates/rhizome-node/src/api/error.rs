@@ -8,7 +8,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
 
-use crate::{BlockError, CursorError, LiftError, PublishError, ReloadError, Stopped};
+use crate::{BlockError, CursorError, FetchError, LiftError, PublishError, ReloadError, Stopped};
 
 /// What the `Retry-After` of a 503 says.
 pub const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -92,6 +92,15 @@ impl From<BlockError> for Refusal {
             BlockError::Fetching => refusal(StatusCode::SERVICE_UNAVAILABLE, "fetching"),
             BlockError::NotReady(_) => refusal(StatusCode::SERVICE_UNAVAILABLE, "not_ready"),
             BlockError::Stopped(stopped) => (*stopped).into(),
+        }
+    }
+}
+
+impl From<FetchError> for Refusal {
+    fn from(error: FetchError) -> Self {
+        match error {
+            FetchError::NotFound => Self::new(StatusCode::NOT_FOUND, "not_found", error),
+            FetchError::Stopped(stopped) => stopped.into(),
         }
     }
 }

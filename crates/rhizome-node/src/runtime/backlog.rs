@@ -4,7 +4,7 @@
 //! the backlog refuses none, however long the disk hangs or fails, and is bounded in other ways:
 //!
 //! - cut-offs by the roster, and prunings by the blocks on disk;
-//! - evidence by what the store would keep of each producer;
+//! - evidence by what the store would keep of each producer, and disputes by a fixed number;
 //! - gaps and skips, of which a hostile producer can cause any number, by merging neighbours into
 //!   wider gaps. A gap may cover heights that had no block, and a block that turns up in one is
 //!   still delivered, so a client is told too much and never too little.
@@ -43,6 +43,12 @@ impl Backlog {
                 let is_alike =
                     |it: &&Note| matches!(it, Note::Evidence(it) if it.producer == *producer);
                 if self.notes.iter().filter(is_alike).count() >= EVIDENCE_PER_PRODUCER {
+                    return;
+                }
+            }
+            Note::Disputed { .. } => {
+                let disputes = self.notes.iter().filter(|it| matches!(it, Note::Disputed { .. }));
+                if disputes.count() >= MAX_RANGES {
                     return;
                 }
             }

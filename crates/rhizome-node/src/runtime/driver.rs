@@ -6,10 +6,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use rhizome_link::Time;
-use rhizome_mesh::{Allowance, BlockHash, Confirmation, Done, Job, Mesh, PublicKey, Ristretto};
+use rhizome_mesh::{
+    Allowance, Block, BlockHash, BlockName, Confirmation, Done, Fetched, Job, Mesh, PublicKey,
+    Ristretto,
+};
 use tokio::sync::oneshot;
 
 use super::confirming::{Confirming, Verdict};
+use super::fetching::Fetching;
 use super::mailbox::Mailbox;
 use super::resolver::Resolver;
 use super::socket::Socket;
@@ -31,6 +35,7 @@ pub struct Driver {
     pub roster_error: Option<String>,
     dispatcher: Dispatcher<Reply>,
     confirming: Confirming,
+    fetching: Fetching,
     /// Room for the datagrams that are being sent.
     out: Vec<u8>,
 }
@@ -58,6 +63,7 @@ impl Driver {
             roster_error: None,
             dispatcher: Dispatcher::default(),
             confirming: Confirming::default(),
+            fetching: Fetching::default(),
             out: Vec::new(),
         }
     }
@@ -74,7 +80,7 @@ impl Driver {
     pub fn why_not(&self, height: u64) -> Option<BlockError> {
         let readiness = self.readiness();
         let ledger = self.store().ledger();
-        if ledger.delivered(height).is_some() {
+        if ledger.first(height).is_some() {
             return None;
         }
         let oldest = ledger.heights().find(|&held| held > height);
@@ -92,6 +98,10 @@ impl Driver {
 
     pub fn confirm(&mut self, height: u64) -> Verdict {
         self.confirming.begin(self.now(), &mut self.mesh, height)
+    }
+
+    pub fn fetch(&mut self, name: BlockName) -> oneshot::Receiver<Option<Block>> {
+        self.fetching.begin(self.now(), &mut self.mesh, name)
     }
 
     pub fn readiness(&self) -> Result<(), NotReady> {
@@ -167,7 +177,7 @@ impl Driver {
                 dispatcher.handle_stored(now, host, height, stored)
             }
             Message::Done(done) => self.mesh.handle_done(now, done),
-            Message::Loaded { height, block } => self.mesh.handle_loaded(now, height, block),
+            Message::Loaded { name, block } => self.mesh.handle_loaded(now, name, block),
             Message::Lifted { key } => self.mesh.lift_cut_off(key),
             Message::Ask(question) => question(self),
             Message::Stop => return ControlFlow::Break(()),
@@ -176,8 +186,12 @@ impl Driver {
     }
 
     fn split(&mut self) -> (&mut Dispatcher<Reply>, RealHost<'_>) {
-        let Self { dispatcher, shared, mesh, socket, out, confirming, started, .. } = self;
-        (dispatcher, RealHost { shared, mesh, socket, out, confirming, started: *started })
+        let Self { dispatcher, shared, mesh, socket, out, confirming, fetching, started, .. } =
+            self;
+        (
+            dispatcher,
+            RealHost { shared, mesh, socket, out, confirming, fetching, started: *started },
+        )
     }
 }
 
@@ -187,6 +201,7 @@ struct RealHost<'a> {
     socket: &'a mut Socket,
     out: &'a mut Vec<u8>,
     confirming: &'a mut Confirming,
+    fetching: &'a mut Fetching,
     started: Instant,
 }
 
@@ -221,7 +236,7 @@ impl Host for RealHost<'_> {
         match request {
             Request::Write(Priority::Live, write) => shared.live.push(shared, write),
             Request::Write(Priority::CatchUp, write) => shared.catch_up.push(shared, write),
-            Request::Load { height } => shared.reads.push(Read::ForMesh { height }),
+            Request::Load { name } => shared.reads.push(Read::ForMesh { name }),
         }
     }
 
@@ -236,5 +251,9 @@ impl Host for RealHost<'_> {
 
     fn confirmed(&mut self, confirmation: Confirmation) {
         self.confirming.end(confirmation);
+    }
+
+    fn fetched(&mut self, fetched: Fetched) {
+        self.fetching.end(fetched);
     }
 }

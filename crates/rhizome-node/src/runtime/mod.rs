@@ -16,6 +16,7 @@
 mod backlog;
 mod confirming;
 mod driver;
+mod fetching;
 mod mailbox;
 mod notes;
 mod queue;
@@ -32,7 +33,7 @@ use std::{io, thread};
 
 use parking_lot::Mutex;
 use rhizome_link::Time;
-use rhizome_mesh::{Block, Done, Job, Mesh, PublicKey, Ristretto, Roster};
+use rhizome_mesh::{Block, BlockName, Done, Job, Mesh, PublicKey, Ristretto, Roster};
 use tokio::sync::watch;
 use tracing::info;
 
@@ -46,7 +47,7 @@ use self::socket::Socket;
 pub use self::socket::{SmallBuffers, SocketCounters, UnreachableMembers, kernel_drops};
 use self::writer::{Writer, Writes};
 use crate::sans_io::{Publish, Repeat};
-use crate::store::{Directory, Disk, Label, RECORDS_KEPT, Store};
+use crate::store::{Directory, Disk, Header, Label, RECORDS_KEPT, Store};
 use crate::{Config, StartError};
 
 /// A write that takes this long has missed its block's deadline twice over.
@@ -57,7 +58,7 @@ pub enum Message {
     Done(Done<Ristretto>),
     Saved { height: u64, result: io::Result<()> },
     Stored { height: u64, stored: bool },
-    Loaded { height: u64, block: Option<Block> },
+    Loaded { name: BlockName, block: Option<Block> },
     Lifted { key: PublicKey },
     Repeat(Repeat, Reply),
     Publish(Publish, Reply),
@@ -139,7 +140,7 @@ pub fn start<D: Disk + 'static>(
         "starting"
     );
 
-    let unchecked = found.held.iter().map(|header| header.height).collect();
+    let unchecked = found.held.iter().map(Header::name).collect();
     rhizome_mesh::prepare_parity();
     let recovered = store.ledger().recover(found);
     let mesh = Mesh::new(Time::ZERO, mesh_config, recovered, rand::random())?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rhizome_mesh::{Block, SignedHeader};
+use rhizome_mesh::{Block, BlockName, SignedHeader};
 use tokio::sync::oneshot;
 
 use super::{Message, Shared};
@@ -14,41 +14,41 @@ use crate::store::{Header, ReadError};
 const CHECK_A_BLOCK_EVERY: Duration = Duration::from_millis(500);
 
 pub enum Read {
-    ForMesh { height: u64 },
-    ForClient { height: u64, reply: oneshot::Sender<Result<Bytes, ReadError>> },
+    ForMesh { name: BlockName },
+    ForClient { name: BlockName, reply: oneshot::Sender<Result<Bytes, ReadError>> },
 }
 
-/// `unchecked` are the heights found at the start, lowest first.
-pub fn run(shared: &Shared, mut unchecked: Vec<u64>) {
+/// `unchecked` are the blocks found at the start, lowest first.
+pub fn run(shared: &Shared, mut unchecked: Vec<BlockName>) {
     while let Ok(request) = shared.reads.pop((!unchecked.is_empty()).then_some(CHECK_A_BLOCK_EVERY))
     {
         match request {
-            Some(Read::ForMesh { height }) => {
+            Some(Read::ForMesh { name }) => {
                 let block =
-                    shared.store.read(height).ok().and_then(|(header, bytes, manifests)| {
+                    shared.store.read_named(name).ok().and_then(|(header, bytes, manifests)| {
                         Some(Block {
                             header: SignedHeader::parse(&header.signed).ok()?,
                             manifests,
                             chunks: vec![bytes],
                         })
                     });
-                shared.packets.send(Message::Loaded { height, block });
+                shared.packets.send(Message::Loaded { name, block });
             }
-            Some(Read::ForClient { height, reply }) if !reply.is_closed() => {
-                let _ = reply.send(read(shared, height).map(|(_, bytes, _)| bytes));
+            Some(Read::ForClient { name, reply }) if !reply.is_closed() => {
+                let _ = reply.send(read(shared, name).map(|(_, bytes, _)| bytes));
             }
             Some(Read::ForClient { .. }) => {}
-            None => drop(unchecked.pop().map(|height| read(shared, height))),
+            None => drop(unchecked.pop().map(|name| read(shared, name))),
         }
     }
 }
 
 /// Tells the mesh of damage the first time that it is seen.
-fn read(shared: &Shared, height: u64) -> Result<(Header, Bytes, Vec<Bytes>), ReadError> {
-    let known = shared.store.damaged().contains(&height);
-    shared.store.read(height).inspect_err(|error| {
+fn read(shared: &Shared, name: BlockName) -> Result<(Header, Bytes, Vec<Bytes>), ReadError> {
+    let known = shared.store.damaged().contains(&name.height);
+    shared.store.read_named(name).inspect_err(|error| {
         if *error == ReadError::Damaged && !known {
-            shared.packets.send(Message::Loaded { height, block: None });
+            shared.packets.send(Message::Loaded { name, block: None });
         }
     })
 }

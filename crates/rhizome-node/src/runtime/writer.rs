@@ -123,7 +123,9 @@ fn weight(write: &Write) -> usize {
     OVERHEAD_BYTES
         + match write {
             Write::Ahead(batch) => batch.len,
-            Write::Sign { header, .. } | Write::Deliver(Block { header, .. }) => header.block_len(),
+            Write::Sign { header, .. }
+            | Write::Deliver(Block { header, .. })
+            | Write::Rival(Block { header, .. }) => header.block_len(),
             _ => 0,
         }
 }
@@ -139,6 +141,11 @@ fn write_in_turn(shared: &Shared, write: Write) {
             shared.notes.tidy_soon();
         }
         Write::Deliver(block) => deliver(shared, block),
+        Write::Rival(Block { header, chunks, manifests }) => {
+            let result = store.deliver_rival(&(&header).into(), &chunks, &manifests);
+            note_health(shared, &header, result.err().as_ref());
+            shared.notes.tidy_soon();
+        }
         Write::Note(note) => shared.notes.push(note),
         // Without the hint a restart only takes a little longer to find neighbours.
         Write::Neighbours(keys) => drop(store.remember_neighbours(&keys)),

@@ -87,6 +87,9 @@ impl<R> Dispatcher<R> {
         while let Some(confirmation) = host.mesh().poll_confirmation() {
             host.confirmed(confirmation);
         }
+        while let Some(fetched) = host.mesh().poll_fetched() {
+            host.fetched(fetched);
+        }
     }
 
     /// Runs brief jobs here while the allowance lasts, and leaves the rest to the workers.
@@ -177,6 +180,7 @@ mod tests {
             self.answers.push((caller, answer));
         }
         fn confirmed(&mut self, _: Confirmation) {}
+        fn fetched(&mut self, _: rhizome_mesh::Fetched) {}
     }
 
     #[test]

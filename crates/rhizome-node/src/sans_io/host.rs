@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_mesh::{Backend, BlockHash, Confirmation, Done, Job, Mesh};
+use rhizome_mesh::{Backend, BlockHash, Confirmation, Done, Fetched, Job, Mesh};
 
 use super::requests::Request;
 use crate::PublishError;
@@ -48,6 +48,9 @@ pub trait Host {
 
     /// Ends a wait that the mesh's `confirm` began.
     fn confirmed(&mut self, confirmation: Confirmation);
+
+    /// Ends a wait that the mesh's `fetch` began.
+    fn fetched(&mut self, fetched: Fetched);
 }
 
 /// How a call to publish ended, if it was not refused.

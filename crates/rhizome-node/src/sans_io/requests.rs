@@ -1,7 +1,7 @@
 //! What the disk must do for each event of the mesh.
 
 use bytes::Bytes;
-use rhizome_mesh::{Block, CutOff, Event, Pruned, PublicKey, SignedHeader};
+use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, Event, Pruned, PublicKey, SignedHeader};
 use tracing::{debug, warn};
 
 use super::batches::{Batch, Batches};
@@ -13,7 +13,7 @@ pub enum Request {
     Write(Priority, Write),
     /// Read a block, for [`Mesh::handle_loaded`](rhizome_mesh::Mesh::handle_loaded).
     Load {
-        height: u64,
+        name: BlockName,
     },
 }
 
@@ -39,6 +39,8 @@ pub enum Write {
     },
     /// A verified block, for [`Mesh::handle_stored`](rhizome_mesh::Mesh::handle_stored).
     Deliver(Block),
+    /// A verified block that was asked for by hash. The mesh needs no answer.
+    Rival(Block),
     Note(Note),
     /// Whom to dial first after a restart.
     Neighbours(Vec<PublicKey>),
@@ -49,6 +51,7 @@ pub enum Write {
 pub enum Note {
     Gap { from: u64, to: u64 },
     Skipped { from: u64, to: u64 },
+    Disputed { height: u64, hashes: [BlockHash; 2] },
     Prune(Pruned),
     CutOff(CutOff),
     Evidence(Evidence),
@@ -70,7 +73,11 @@ impl Requests {
         use Priority::{CatchUp, Live};
         let priority = |live| if live { Live } else { CatchUp };
         let (priority, write) = match event {
-            Event::Load { height } => return Some(Request::Load { height }),
+            Event::Load { name } => return Some(Request::Load { name }),
+            Event::Rival(block) => (CatchUp, Write::Rival(block)),
+            Event::Disputed { height, hashes } => {
+                (Live, Write::Note(Note::Disputed { height, hashes }))
+            }
             Event::Signed { header, bytes } => (Live, Write::Sign { header, bytes }),
             Event::Chunk { height, offset, bytes, lacking, live } => {
                 let (len, lacking) = (chunk_len(&bytes), live.then_some(lacking));

@@ -45,8 +45,8 @@ pub struct Draft {
 
 impl Draft {
     /// Begins to sync the directory, while the block is still arriving.
-    pub fn create(disk: &Arc<dyn Disk>, height: u64) -> io::Result<Self> {
-        let (file, directory) = (disk.open(&file_name(height))?.into(), disk.clone());
+    pub fn create(disk: &Arc<dyn Disk>, name: &str) -> io::Result<Self> {
+        let (file, directory) = (disk.open(name)?.into(), disk.clone());
         let naming = Pending::start(&**disk, move || directory.sync_dir(BLOCKS));
         Ok(Self { file, naming, early: Pending::Done(Ok(())), parts: Vec::new(), len: 0 })
     }
@@ -131,13 +131,12 @@ pub fn read_signed(disk: &dyn Disk, header: &Header) -> io::Result<Bytes> {
 }
 
 /// The block's bytes and manifests, if both are intact.
-pub fn read(disk: &dyn Disk, header: &Header) -> io::Result<(Bytes, Vec<Bytes>)> {
-    let name = file_name(header.height);
+pub fn read(disk: &dyn Disk, name: &str, header: &Header) -> io::Result<(Bytes, Vec<Bytes>)> {
     let trailer =
-        disk.read_parts(&name, slice::from_ref(&(header.size..max_file_len(header.size))))?;
+        disk.read_parts(name, slice::from_ref(&(header.size..max_file_len(header.size))))?;
     let (places, manifests) = parse_trailer(header, trailer.into())
         .ok_or_else(|| damaged("its manifests do not match their checksum"))?;
-    Ok((checked(header, disk.read_parts(&name, &places)?.into())?, manifests))
+    Ok((checked(header, disk.read_parts(name, &places)?.into())?, manifests))
 }
 
 fn checked(header: &Header, bytes: Bytes) -> io::Result<Bytes> {

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rhizome_mesh::{CutOff, Pruned, PublicKey};
+use rhizome_mesh::{BlockHash, CutOff, Pruned, PublicKey};
 
 use super::Store;
 use super::group_commit::Staged;
@@ -25,6 +25,7 @@ impl Store {
             changes.released
         })?;
         released.into_iter().for_each(|height| self.discard(height));
+        self.remove_spent_rivals();
         Ok(())
     }
 }
@@ -39,7 +40,15 @@ impl Changes<'_> {
 
     /// Records heights without a block, unless that was done before a restart.
     pub fn skipped(&mut self, from: u64, to: u64) {
-        let fact = Fact::Skipped { from, to };
+        self.once(Fact::Skipped { from, to });
+    }
+
+    /// Records two blocks for one height, unless that was done before a restart.
+    pub fn disputed(&mut self, height: u64, hashes: [BlockHash; 2]) {
+        self.once(Fact::Disputed { height, hashes });
+    }
+
+    fn once(&mut self, fact: Fact) {
         if !self.staged.ledger().has(&fact) {
             self.staged.push(fact);
         }

@@ -4,14 +4,17 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rhizome_mesh::{CutOff, Owner, Pruned, PublicKey, Recovered, SignedHeader};
+use rhizome_mesh::{BlockName, CutOff, Owner, Pruned, PublicKey, Recovered, SignedHeader};
 use tracing::error;
 
 use super::record::{Fact, Header, Record};
-use crate::entry::{Cursor, CursorError, Delivery, Entry, Gap, Skipped};
+use crate::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap, Skipped};
 
 /// At a block every two seconds, an hour of a relay's log and 40 minutes of a producer's.
 pub const RECORDS_KEPT: u64 = 4096;
+
+/// The most blocks that are kept beside their heights' own. More are handed to the caller alone.
+const MAX_RIVALS: usize = 32;
 
 /// The ledger does not allow this header at its height.
 #[derive(Debug, PartialEq, Eq)]
@@ -50,6 +53,7 @@ pub struct Ledger {
     records: BTreeMap<u64, Record>,
     /// The index of the record in force for each height, owner or key.
     delivered: BTreeMap<u64, u64>,
+    rivals: BTreeMap<BlockName, u64>,
     signed: BTreeMap<u64, u64>,
     pruned: BTreeMap<Owner, u64>,
     cut_offs: BTreeMap<PublicKey, u64>,
@@ -64,6 +68,7 @@ impl Ledger {
             salt,
             records: BTreeMap::new(),
             delivered: empty(),
+            rivals: BTreeMap::new(),
             signed: empty(),
             pruned: BTreeMap::new(),
             cut_offs: BTreeMap::new(),
@@ -127,6 +132,15 @@ impl Ledger {
         }
     }
 
+    /// Whether a block that was asked for by hash is to be delivered. One whose height has been pruned
+    /// is not, since it may have been before.
+    pub fn admits_rival(&self, header: &Header) -> bool {
+        self.find(header.name()).is_none()
+            && !self.is_pruned(header.height)
+            && self.rivals.len() < MAX_RIVALS
+            && header.fits_a_record()
+    }
+
     /// Pruning lets go of one block, and of all below it if its height was anyone's.
     pub fn plan_pruning(&self, pruned: Pruned) -> Pruning {
         let (mut released, mut missed) = (vec![pruned.height], Vec::new());
@@ -152,7 +166,7 @@ impl Ledger {
             Fact::Pruned(Pruned { height, owner: Owner::Anyone, .. }) => height,
             _ => 0,
         };
-        let seq = last.seq + u64::from(matches!(fact, Fact::Delivered(_)));
+        let seq = last.seq + u64::from(matches!(fact, Fact::Delivered(_) | Fact::Rival(_)));
         self.chained(Record {
             index: last.index + 1,
             seq,
@@ -185,10 +199,12 @@ impl Ledger {
                 self.delivered.insert(header.height, record.index);
                 self.signed.remove(&header.height);
             }
+            Fact::Rival(header) => drop(self.rivals.insert(header.name(), record.index)),
             Fact::Signed(header) => drop(self.signed.insert(header.height, record.index)),
             Fact::Pruned(pruned) => {
                 self.delivered.remove(&pruned.height);
                 self.signed.remove(&pruned.height);
+                self.rivals.retain(|name, _| name.height != pruned.height);
                 let highest = self.pruned.get(&pruned.owner).and_then(|index| self.prune(index));
                 if highest.is_none_or(|highest| highest.height <= pruned.height) {
                     self.pruned.insert(pruned.owner, record.index);
@@ -199,11 +215,12 @@ impl Ledger {
             }
             Fact::CutOff(cut_off) => drop(self.cut_offs.insert(cut_off.key, record.index)),
             Fact::Lifted { key } => drop(self.cut_offs.remove(key)),
-            Fact::Gap { .. } | Fact::Skipped { .. } | Fact::Lost => {}
+            Fact::Gap { .. } | Fact::Skipped { .. } | Fact::Disputed { .. } | Fact::Lost => {}
         }
         // Nothing at or below the floor is signed again, so such a signature need not be remembered.
         self.delivered.retain(|&height, _| height > record.floor);
         self.signed.retain(|&height, _| height > record.floor);
+        self.rivals.retain(|name, _| name.height > record.floor);
         self.records.insert(record.index, record);
     }
 
@@ -219,12 +236,15 @@ impl Ledger {
             Some(index)
                 != match &record.fact {
                     Fact::Delivered(header) => self.delivered.get(&header.height),
+                    Fact::Rival(header) => self.rivals.get(&header.name()),
                     Fact::Signed(header) => self.signed.get(&header.height),
                     Fact::Pruned(pruned) => self.pruned.get(&pruned.owner),
                     Fact::CutOff(cut_off) => self.cut_offs.get(&cut_off.key),
-                    Fact::Gap { .. } | Fact::Skipped { .. } | Fact::Lifted { .. } | Fact::Lost => {
-                        None
-                    }
+                    Fact::Gap { .. }
+                    | Fact::Skipped { .. }
+                    | Fact::Disputed { .. }
+                    | Fact::Lifted { .. }
+                    | Fact::Lost => None,
                 }
         };
         self.records.extract_if(old, spent).for_each(drop);
@@ -241,7 +261,7 @@ impl Ledger {
 
     fn header(&self, index: &u64) -> Option<&Header> {
         match &self.records.get(index)?.fact {
-            Fact::Delivered(header) | Fact::Signed(header) => Some(header),
+            Fact::Delivered(header) | Fact::Rival(header) | Fact::Signed(header) => Some(header),
             _ => None,
         }
     }
@@ -288,6 +308,22 @@ impl Ledger {
         self.header(self.delivered.get(&height)?)
     }
 
+    /// This block, if it was delivered beside its height's own and has not been pruned.
+    pub fn rival(&self, name: BlockName) -> Option<&Header> {
+        self.header(self.rivals.get(&name)?)
+    }
+
+    /// This block, in whichever way it was delivered.
+    pub fn find(&self, name: BlockName) -> Option<&Header> {
+        self.delivered(name.height).filter(|it| it.hash == name.hash).or(self.rival(name))
+    }
+
+    /// Of the blocks that are kept for a height, the one that was delivered first.
+    pub fn first(&self, height: u64) -> Option<&Header> {
+        let rivals = self.rivals.iter().filter(|(name, _)| name.height == height);
+        self.header(rivals.map(|(_, index)| index).chain(self.delivered.get(&height)).min()?)
+    }
+
     /// The heights that are delivered and not pruned, lowest first.
     pub fn heights(&self) -> impl DoubleEndedIterator<Item = u64> + ExactSizeIterator {
         self.delivered.keys().copied()
@@ -318,7 +354,9 @@ impl Ledger {
     /// The stretches of `from..=to` that no record reports as delivered or as a gap.
     pub fn unreported(&self, from: u64, to: u64) -> Vec<(u64, u64)> {
         let span = |record: &Record| match record.fact {
-            Fact::Delivered(Header { height, .. }) => Some((height, height)),
+            Fact::Delivered(Header { height, .. }) | Fact::Rival(Header { height, .. }) => {
+                Some((height, height))
+            }
             Fact::Gap { from, to } => Some((from, to)),
             _ => None,
         };
@@ -369,7 +407,8 @@ impl Ledger {
             *position = index;
             let (seq, cursor) = (record.seq, cursor_of(record));
             match record.fact {
-                Fact::Delivered(Header { height, size, hash, .. }) => {
+                Fact::Delivered(Header { height, size, hash, .. })
+                | Fact::Rival(Header { height, size, hash, .. }) => {
                     return Ok(Some(Entry::Delivered(Delivery {
                         seq,
                         cursor,
@@ -379,6 +418,9 @@ impl Ledger {
                     })));
                 }
                 Fact::Gap { from, to } => return Ok(Some(Entry::Gap(Gap { cursor, from, to }))),
+                Fact::Disputed { height, hashes } => {
+                    return Ok(Some(Entry::Disputed(Disputed { cursor, height, hashes })));
+                }
                 Fact::Skipped { from: first, to: last } => {
                     return Ok(Some(Entry::Skipped(Skipped { cursor, first, last })));
                 }

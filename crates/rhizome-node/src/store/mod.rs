@@ -3,6 +3,7 @@
 //! ```text
 //! deliveries.log, deliveries.mirror   what was delivered, missed, signed, pruned and cut off
 //! blocks/HEIGHT                       a block's bytes and manifests
+//! blocks/HEIGHT-HASH                  the same for a block that was asked for by hash
 //! evidence/PRODUCER-HEIGHT            two conflicting things that one producer signed
 //! neighbours                          whom to dial first
 //! ```
@@ -23,6 +24,7 @@ mod ledger;
 mod log;
 mod newest;
 mod record;
+mod rivals;
 mod side_files;
 #[cfg(test)]
 mod tests;
@@ -37,7 +39,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use rhizome_mesh::PublicKey;
+use rhizome_mesh::{BlockName, PublicKey};
 use tokio::sync::watch;
 use tracing::{error, warn};
 
@@ -88,7 +90,7 @@ pub enum ReadError {
 
 /// One node's durable state.
 ///
-/// Locks are taken in this order: a height's draft, `commits` or `log`, `ledger`, `damaged`.
+/// Locks are taken in this order: a height's draft, `rival_files`, `commits` or `log`, `ledger`, `damaged`.
 pub struct Store {
     disk: Arc<dyn Disk>,
     drafts: Drafts,
@@ -98,6 +100,7 @@ pub struct Store {
     /// Never held across I/O, so a reader does not wait for the disk.
     ledger: Mutex<Ledger>,
     damaged: Mutex<BTreeSet<u64>>,
+    rival_files: Mutex<BTreeSet<BlockName>>,
     /// An append failed, so the log file may hold a record that the ledger does not. Until the log
     /// is rewritten no block file is removed, because a restart would bring that record to life.
     log_in_doubt: AtomicBool,
@@ -130,6 +133,7 @@ impl Store {
             log: Mutex::new(log),
             ledger: Mutex::new(ledger),
             damaged: Mutex::default(),
+            rival_files: Mutex::default(),
             log_in_doubt: AtomicBool::new(false),
             gaps: AtomicU64::new(0),
             appended: watch::Sender::new(()),
@@ -140,9 +144,13 @@ impl Store {
 
     fn take_stock(&self) -> io::Result<Found> {
         let mut found = Found { neighbours: self.remembered_neighbours(), ..Found::default() };
-        let files = self.disk.list(BLOCKS)?.into_iter();
+        let files = self.disk.list(BLOCKS)?;
+        self.rival_files
+            .lock()
+            .extend(files.iter().filter_map(|(name, _)| rivals::parse_file_name(name)));
+        self.remove_spent_rivals();
         let lengths: BTreeMap<u64, u64> =
-            files.filter_map(|(name, len)| Some((name.parse().ok()?, len))).collect();
+            files.into_iter().filter_map(|(name, len)| Some((name.parse().ok()?, len))).collect();
         let (delivered, signed): (Vec<Header>, Vec<Header>) = {
             let ledger = self.ledger();
             let delivered = ledger.heights().filter_map(|height| ledger.delivered(height));
@@ -231,6 +239,10 @@ impl Store {
     ) -> io::Result<()> {
         let height = header.height;
         self.drafts.with(height, |draft| {
+            if self.ledger().rival(header.name()).is_some() {
+                self.abandon(height, draft);
+                return self.store_rival(header, chunks, manifests);
+            }
             let is_new = self.ledger().check_delivery(header);
             let is_new = is_new.map_err(refusal("another block was delivered at this height"))?;
             if !self.is_intact(height) {
@@ -270,7 +282,7 @@ impl Store {
         if self.damaged.lock().contains(&height) {
             return Err(ReadError::Damaged);
         }
-        match blocks::read(&*self.disk, &header) {
+        match blocks::read(&*self.disk, &blocks::file_name(height), &header) {
             Ok((bytes, manifests)) => Ok((header, bytes, manifests)),
             Err(error) => {
                 let ledger = self.ledger();
@@ -343,7 +355,8 @@ impl Store {
         if self.log_in_doubt.load(Ordering::SeqCst) {
             self.make_room(&mut self.log.lock())?;
         }
-        let opened = draft.take().map_or_else(|| Draft::create(&self.disk, height), Ok);
+        let opened =
+            draft.take().map_or_else(|| Draft::create(&self.disk, &blocks::file_name(height)), Ok);
         opened
             .and_then(|opened| work(draft.insert(opened)))
             .inspect_err(|_| self.abandon(height, draft))

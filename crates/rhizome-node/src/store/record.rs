@@ -10,7 +10,9 @@
 //! `before` counts the earlier records that were written and synced together with this one.
 
 use bytes::{Buf, BufMut, Bytes};
-use rhizome_mesh::{BlockHash, CutOff, Owner, Pruned, PublicKey, Rotation, Seat, SignedHeader};
+use rhizome_mesh::{
+    BlockHash, BlockName, CutOff, Owner, Pruned, PublicKey, Rotation, Seat, SignedHeader,
+};
 
 pub const SLOT: usize = 512;
 const CHECKSUM: usize = 16;
@@ -36,6 +38,13 @@ pub enum Fact {
     /// Stands in for a record that was damaged in both copies of the log.
     Lost,
     Delivered(Header),
+    /// Delivered because it was asked for by hash, beside whatever block the height has.
+    Rival(Header),
+    /// Two blocks have been signed for this height.
+    Disputed {
+        height: u64,
+        hashes: [BlockHash; 2],
+    },
     /// These heights, both ends included, can no longer be had.
     Gap {
         from: u64,
@@ -70,6 +79,10 @@ pub struct Record {
 }
 
 impl Header {
+    pub fn name(&self) -> BlockName {
+        BlockName { height: self.height, hash: self.hash }
+    }
+
     pub fn fits_a_record(&self) -> bool {
         self.signed.len() <= TAIL
     }
@@ -106,6 +119,12 @@ impl Record {
                 slot.put_u8(if matches!(self.fact, Fact::Gap { .. }) { 2 } else { 6 });
                 slot.put_u64_le(*from);
                 slot.put_u64_le(*to);
+            }
+            Fact::Rival(header) => put_header(&mut slot, 10, header),
+            Fact::Disputed { height, hashes } => {
+                slot.put_u8(11);
+                slot.put_u64_le(*height);
+                hashes.iter().for_each(|hash| slot.put_slice(&hash.0));
             }
             Fact::Signed(header) => put_header(&mut slot, 3, header),
             Fact::Pruned(Pruned { height, owner, passed }) => {
@@ -161,6 +180,11 @@ impl Record {
                 bad_pieces: body.try_get_u32_le().ok()?,
                 reason: str::from_utf8(tail(body)?).ok()?.to_owned(),
             }),
+            10 => Fact::Rival(header(body)?),
+            11 => Fact::Disputed {
+                height: number(body)?,
+                hashes: [array(body)?.into(), array(body)?.into()],
+            },
             5 => Fact::Lifted { key: array(body)?.into() },
             6 => Fact::Skipped { from: number(body)?, to: number(body)? },
             kind @ 7..=9 => Fact::Pruned(Pruned {

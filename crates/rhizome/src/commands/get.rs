@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
+use rhizome_node::BlockHash;
 
 use crate::client::Client;
 use crate::output::stdout;
@@ -15,6 +16,10 @@ use crate::output::stdout;
 pub struct Args {
     /// The block's height.
     height: u64,
+    /// Get the block with this hash, from any node that holds it, even if this node has delivered
+    /// another for the height.
+    #[arg(long, value_name = "HEX")]
+    hash: Option<BlockHash>,
     /// Where to write the bytes [default: standard output].
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -22,13 +27,15 @@ pub struct Args {
     client: Client,
 }
 
-pub fn run(Args { height, out, client }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { height, hash, out, client }: Args) -> anyhow::Result<ExitCode> {
     ensure!(
         out.is_some() || !io::stdout().is_terminal(),
         "a block is binary: give --out, or redirect the output"
     );
     // All of it is read first, so that a broken connection leaves no half of a block behind.
-    let bytes = client.get(&format!("/v1/blocks/{height}"))?.into_with_config().read_to_vec()?;
+    let query = hash.map(|hash| format!("?hash={hash}")).unwrap_or_default();
+    let bytes =
+        client.get(&format!("/v1/blocks/{height}{query}"))?.into_with_config().read_to_vec()?;
     match out {
         Some(file) => {
             fs::write(&file, bytes).with_context(|| format!("cannot write {}", file.display()))?

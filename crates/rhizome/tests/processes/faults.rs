@@ -156,7 +156,7 @@ fn blocks_that_nobody_keeps_any_more_are_reported_as_a_gap() {
         match stream.entry().unwrap() {
             Entry::Delivered(delivery) => assert!(delivered.insert(delivery.height)),
             Entry::Gap(gap) => assert!((gap.from..=gap.to).all(|height| missed.insert(height))),
-            Entry::Skipped(skipped) => panic!("every height was published: {skipped:?}"),
+            other => panic!("every height was published once: {other:?}"),
         }
     }
     assert_eq!((delivered, missed), ([1, 6, 7, 8, 9].into(), [2, 3, 4, 5].into()));

@@ -4,6 +4,7 @@
 
 mod api;
 mod bad_input;
+mod by_hash;
 mod commands;
 mod copies;
 mod fast_links;

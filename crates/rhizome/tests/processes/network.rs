@@ -277,6 +277,7 @@ impl Stream {
             Entry::Delivered(_) => "delivered",
             Entry::Gap(_) => "gap",
             Entry::Skipped(_) => "skipped",
+            Entry::Disputed(_) => "disputed",
         };
         assert_eq!(name, expected);
         Some(entry)

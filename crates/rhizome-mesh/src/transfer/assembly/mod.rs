@@ -373,6 +373,11 @@ impl<B: Backend> Assembly<B> {
     /// Gives the block as it is stored, once it has matched its hash.
     pub fn begin_storing(&mut self) -> Block {
         self.stage = Stage::Storing;
+        self.to_block()
+    }
+
+    /// The block as it is stored. It is whole from [`Stage::Storing`] on.
+    pub fn to_block(&self) -> Block {
         let manifests = self.generations[..self.sources].iter().filter_map(Generation::manifest);
         Block {
             header: self.header.clone(),

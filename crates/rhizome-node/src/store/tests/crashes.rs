@@ -99,7 +99,7 @@ impl Witness {
                     assert_eq!(delivery.seq, self.delivered.len() as u64);
                 }
                 Entry::Gap(gap) => self.missed.extend(gap.from..=gap.to),
-                Entry::Skipped(skipped) => panic!("no step records {skipped:?}"),
+                other => panic!("no step records {other:?}"),
             }
         }
         let floor = store.ledger().floor();

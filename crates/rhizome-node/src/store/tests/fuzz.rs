@@ -94,7 +94,7 @@ fn follow(store: &Store, seen: &mut Vec<Entry>) {
         if let Entry::Delivered(new) = &entry {
             let earlier = seen.iter().filter_map(|entry| match entry {
                 Entry::Delivered(delivery) => Some(delivery),
-                Entry::Gap(_) | Entry::Skipped(_) => None,
+                _ => None,
             });
             assert!(
                 earlier.clone().all(|old| old.height != new.height),

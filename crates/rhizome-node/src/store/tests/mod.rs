@@ -10,6 +10,8 @@ mod real_disk;
 mod records;
 mod retention;
 #[cfg(test)]
+mod rivals;
+#[cfg(test)]
 mod slow_disk;
 
 use std::io;
@@ -129,6 +131,7 @@ fn story(store: &Store) -> String {
     let word = |entry: Entry| match entry {
         Entry::Delivered(delivery) => delivery.height.to_string(),
         Entry::Gap(gap) => format!("gap({}-{})", gap.from, gap.to),
+        Entry::Disputed(disputed) => format!("disputed({})", disputed.height),
         Entry::Skipped(skipped) => format!("skipped({}-{})", skipped.first, skipped.last),
     };
     entries(store, None).unwrap().into_iter().map(word).collect::<Vec<_>>().join(" ")

@@ -1,0 +1,270 @@
+//! Finding one particular block, by height and hash, wherever in the mesh it is.
+//!
+//! This is the flooded query of Gnutella, with the reverse path of Named Data Networking. A node
+//! looks in its own store, then asks its neighbours, and then has its query passed on to everyone.
+//! Offers come back the way that the query went, each saying how far off the block is. The node pulls
+//! from the nearest, which pulls from its own nearest, and so on. All of that is the ordinary transfer
+//! of verified pieces, and a node on the path keeps the block only in memory.
+//!
+//! Invariants:
+//! - A search for this node's host ends with one [`Fetched`] within [`GIVE_UP_AFTER`].
+//! - A node holds one search for a name, however many ask, and passes a query on a fixed number of
+//!   times. It does so only at the expense of the member that signed it.
+//! - A query moves no block. A node pulls for a neighbour only while that neighbour pulls from it.
+
+mod one;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rhizome_link::{Budget, Pacer, PeerId, Time};
+
+pub(crate) use self::one::Pull;
+use self::one::{Offer, Search};
+use crate::backend::Backend;
+use crate::config::Config;
+use crate::event::{Block, Event, Fetched};
+use crate::header::SignedHeader;
+use crate::names::{BlockHash, BlockName};
+use crate::neighbours::Neighbours;
+use crate::output::Output;
+use crate::slot::{Slot, Slots};
+use crate::transfer::{Assembly, Stage};
+use crate::transfers::Transfers;
+use crate::window::{State, Window};
+use crate::wire::{Flood, Query, Tag};
+
+/// A host has its answer by then.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+/// The most searches that a node holds for others.
+const MAX_SEARCHES: usize = 4096;
+/// How many names a member may have flooded in a second, and at once.
+const FLOODS_PER_SECOND: u32 = 4;
+const FLOOD_BURST: u32 = 16;
+/// The most blocks that a node pulls for others at once, and for any one neighbour.
+const MAX_RELAYED: usize = 8;
+const MAX_RELAYED_FOR_ONE: usize = 2;
+/// How many bytes one neighbour's queries may have read from the store in a second. Looking for a
+/// block counts as reading this many, whether or not it is there.
+const READ_PER_SECOND: usize = 64 << 20;
+const LOOKUP_BYTES: usize = 512 << 10;
+
+/// A frame that no honest node sends.
+pub(crate) struct Forged;
+
+/// What a search needs to know of the rest of the node.
+pub(crate) struct Context<'a, B: Backend> {
+    pub now: Time,
+    pub config: &'a Config,
+    pub window: &'a Window,
+    pub transfers: &'a Transfers<B>,
+    pub neighbours: &'a Neighbours,
+}
+
+#[derive(Default)]
+pub(crate) struct Searches {
+    by_name: BTreeMap<BlockName, Search>,
+    floods: BTreeMap<PeerId, Budget>,
+    reads: Slots<Pacer>,
+    ended: VecDeque<Fetched>,
+}
+
+impl Searches {
+    pub fn join(&mut self, slot: Slot) {
+        self.reads.insert(slot, Pacer::new(READ_PER_SECOND as u64 * 8, READ_PER_SECOND));
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.by_name.values_mut().for_each(|search| search.leave(slot));
+    }
+
+    /// Starts to look for a block for this node's host, unless that is under way.
+    pub fn begin(&mut self, now: Time, name: BlockName) {
+        self.by_name.entry(name).or_insert_with(|| Search::new(now)).begin_own(now);
+    }
+
+    /// Ends the search for a block, which this node has or no longer wants.
+    pub fn end(&mut self, now: Time, name: BlockName, block: Option<&Block>) {
+        let is_own = self.by_name.get_mut(&name).is_some_and(|it| it.end_own(now));
+        self.ended.extend(is_own.then(|| Fetched { name, block: block.cloned() }));
+    }
+
+    /// A rival has matched its hash. It is the host's if this node signed it, or once the host asks.
+    pub fn handle_rival<B: Backend>(&self, block: &Assembly<B>, out: &mut Output<B>) {
+        if block.is_own() {
+            out.events.push_back(Event::Rival(block.to_block()));
+        } else if !self.is_own(block.header().name()) {
+            out.counters.blocks_relayed_by_hash += 1;
+        }
+    }
+
+    fn is_own(&self, name: BlockName) -> bool {
+        self.by_name.get(&name).is_some_and(|search| search.own_since().is_some())
+    }
+
+    pub fn poll_fetched(&mut self) -> Option<Fetched> {
+        self.ended.pop_front()
+    }
+
+    pub fn contains(&self, name: BlockName) -> bool {
+        self.by_name.contains_key(&name)
+    }
+
+    /// Forgets the searches that are over, and gives the names of the rest.
+    pub fn handle_upkeep(&mut self, now: Time) -> Vec<BlockName> {
+        for (&name, search) in &mut self.by_name {
+            if search.own_since().is_some_and(|since| now - since >= GIVE_UP_AFTER) {
+                search.end_own(now);
+                self.ended.push_back(Fetched { name, block: None });
+            }
+        }
+        self.by_name.retain(|_, search| !search.is_over(now));
+        self.by_name.keys().copied().collect()
+    }
+
+    pub fn handle_query<B: Backend>(
+        &mut self,
+        now: Time,
+        config: &Config,
+        slot: Slot,
+        Query { name, flood }: Query,
+    ) -> Result<(), Forged> {
+        let flood = flood.filter(|_| self.by_name.get(&name).is_none_or(|it| !it.is_flooded()));
+        let flood = match flood {
+            Some(flood) => self.charge::<B>(now, config, name, flood)?,
+            None => None,
+        };
+        let is_checked = self.by_name.get(&name).is_some_and(|it| !it.needs_lookup());
+        let reads = self.reads.get_mut(slot).filter(|it| !is_checked && it.available(now) > 0);
+        let may_look = reads.map(|it| it.spend(now, LOOKUP_BYTES)).is_some();
+        if self.contains(name)
+            || (self.by_name.len() < MAX_SEARCHES && (may_look || flood.is_some()))
+        {
+            let search = self.by_name.entry(name).or_insert_with(|| Search::new(now));
+            search.handle_query(now, slot, flood, may_look);
+        }
+        Ok(())
+    }
+
+    /// Gives the name of the block, if the offer is news to a search.
+    pub fn handle_offer<B: Backend>(
+        &mut self,
+        config: &Config,
+        slot: Slot,
+        hops: u8,
+        header: &[u8],
+    ) -> Result<Option<BlockName>, Forged> {
+        let header = SignedHeader::parse(header).map_err(|_| Forged)?;
+        let name = header.name();
+        let search = self.by_name.get_mut(&name).filter(|it| it.takes_offer(slot, hops));
+        let Some(search) = search.filter(|_| header.fields().fits(&config.roster)) else {
+            return Ok(None);
+        };
+        if !search.knows(&header) && !header.is_signed::<B>() {
+            return Err(Forged);
+        }
+        search.add_offer(slot, Offer { hops, header });
+        Ok(Some(name))
+    }
+
+    /// A neighbour sends feedback on a block. Gives its name, if it is one that this node has offered.
+    pub fn handle_feedback(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        height: u64,
+        tag: Tag,
+    ) -> Option<BlockName> {
+        let names = [[0; 32], [0xff; 32]].map(|hash| BlockName { height, hash: BlockHash(hash) });
+        let mut at_height = self.by_name.range(names[0]..=names[1]);
+        let (&name, search) = at_height.find(|(_, it)| it.has_offered(slot, tag))?;
+        let has_room = || {
+            let relayed = self.by_name.values().filter_map(|it| it.relaying_for(now));
+            relayed.clone().count() < MAX_RELAYED
+                && relayed.filter(|&it| it == slot).count() < MAX_RELAYED_FOR_ONE
+        };
+        if search.is_held() || search.relaying_for(now).is_some() || has_room() {
+            self.by_name.get_mut(&name)?.record_request(now, slot);
+        }
+        Some(name)
+    }
+
+    /// The store has answered. Returns whether a neighbour is waiting for the block.
+    pub fn handle_loaded(&mut self, now: Time, name: BlockName, block: Option<&Block>) -> bool {
+        let Some(search) = self.by_name.get_mut(&name) else { return false };
+        let reader = search.end_lookup();
+        if let Some(block) = block {
+            let reads = reader.and_then(|slot| self.reads.get_mut(slot));
+            reads.into_iter().for_each(|it| it.spend(now, block.header.block_len()));
+            self.end(now, name, Some(block));
+        }
+        self.by_name.get(&name).is_some_and(Search::has_askers)
+    }
+
+    /// Sends what is due for one search, and says whom to pull its block from.
+    pub fn advance<B: Backend>(
+        &mut self,
+        name: BlockName,
+        context: &Context<'_, B>,
+        out: &mut Output<B>,
+    ) -> Vec<Pull> {
+        let &Context { now, config, window, transfers, neighbours } = context;
+        let in_memory = transfers.named(name).map(|it| it.block());
+        let is_whole = |stage| matches!(stage, Stage::Storing | Stage::Refused(_) | Stage::Stored);
+        let whole = transfers.named(name).find(|it| is_whole(it.block().stage()));
+        if let Some(transfer) = whole.filter(|_| self.is_own(name)) {
+            let block = transfer.block().to_block();
+            self.end(now, name, Some(&block));
+            // Below the window, the host's log could not tell whether it has delivered the block before.
+            let is_open = window.get(name.height).is_some() || !window.is_closed(name.height);
+            out.events.extend((transfer.is_rival() && is_open).then_some(Event::Rival(block)));
+        }
+        let whole = whole.map(|transfer| transfer.block());
+        let Some(search) = self.by_name.get_mut(&name) else { return Vec::new() };
+        let own = in_memory.clone().find(|it| it.is_own() && it.stage() != Stage::Saving);
+        let on_disk = window
+            .get(name.height)
+            .filter(|it| it.state == State::Held && it.header.hash() == name.hash);
+        search.set_held(whole.or(own).map(|it| it.header()).or(on_disk.map(|it| &it.header)));
+
+        if search.begin_lookup() {
+            out.events.push_back(Event::Load { name });
+        }
+        search.send_offers(now, neighbours, &mut out.uplink);
+        let is_on_course = in_memory.clone().any(|it| it.is_own() || one::is_on_course(now, it));
+        if !is_on_course {
+            let sign = || {
+                let digest = Query::digest(&config.roster.network_id(), name);
+                let signature = B::sign(config.identity.signing_key(), &digest);
+                Flood { hops: 0, asker: config.identity.key(), signature }
+            };
+            search.send_queries(now, name, sign, neighbours, &mut out.uplink);
+        }
+        search.pulls(now, is_on_course)
+    }
+
+    /// Gives a flood back if its signature holds and its asker can afford it.
+    fn charge<B: Backend>(
+        &mut self,
+        now: Time,
+        config: &Config,
+        name: BlockName,
+        flood: Flood,
+    ) -> Result<Option<Flood>, Forged> {
+        // The sender may hold another roster.
+        let Some(asker) = config.roster.find(&flood.asker) else { return Ok(None) };
+        let full = Budget::per_second(FLOODS_PER_SECOND, FLOOD_BURST);
+        let mut budget = self.floods.get(&asker).copied().unwrap_or(full);
+        if !budget.take(now) {
+            return Ok(None);
+        }
+        let digest = Query::digest(&config.roster.network_id(), name);
+        if !B::is_signed(&flood.asker, &digest, &flood.signature) {
+            return Err(Forged);
+        }
+        self.floods.insert(asker, budget);
+        Ok(Some(flood))
+    }
+}

@@ -1,0 +1,302 @@
+//! The search for one block: who has asked for it, who has offered it, and what is sent when.
+
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use crate::backend::Backend;
+use crate::header::SignedHeader;
+use crate::names::BlockName;
+use crate::neighbours::Neighbours;
+use crate::slot::{Slot, SlotSet, Slots};
+use crate::transfer::Assembly;
+use crate::uplink::Uplink;
+use crate::wire::{Flood, Frame, Query, Tag};
+
+/// Queries and offers are repeated at this interval, against loss.
+const REPEAT_EVERY: Duration = Duration::from_millis(100);
+/// How often a node sends another's query, or an offer that nobody has asked for again.
+const REPEATS: u8 = 3;
+/// How long a node leaves it to its store and its neighbours, before it has everyone asked.
+const FLOOD_AFTER: Duration = Duration::from_millis(200);
+/// Several times the diameter of any mesh. It stops a query that goes round in a circle.
+const MAX_HOPS: u8 = 16;
+/// How long a search is kept after it was last of use. A query that comes meanwhile is not news.
+const KEPT_FOR: Duration = Duration::from_millis(1500);
+/// How long a node goes on pulling for one neighbour after that one's last feedback, and in all.
+const RELAY_FOR: Duration = Duration::from_millis(600);
+const LONGEST_RELAY: Duration = Duration::from_secs(6);
+/// How many neighbours that lack the block a relay pulls from. Each will do the same.
+const MAX_UPSTREAM: usize = 2;
+/// A transfer has this long to get going, and should then be done in the second time.
+const STARTS_WITHIN: Duration = Duration::from_millis(400);
+const DONE_WITHIN: Duration = Duration::from_secs(2);
+
+pub(super) struct Offer {
+    /// How many nodes would have to fetch the block first.
+    pub hops: u8,
+    /// Its signature holds.
+    pub header: SignedHeader,
+}
+
+/// Pull the block with this header from this neighbour.
+pub(crate) struct Pull {
+    pub header: SignedHeader,
+    pub from: Slot,
+}
+
+/// Whether the host's store has been asked, and for which neighbour if not for the host.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lookup {
+    NotYet,
+    Due(Option<Slot>),
+    Running(Option<Slot>),
+    Done,
+}
+
+pub(super) struct Search {
+    began: Time,
+    used_at: Time,
+    /// Since when this node's host has been waiting.
+    own_since: Option<Time>,
+    lookup: Lookup,
+    /// The header under which this node can supply the block itself.
+    held: Option<SignedHeader>,
+
+    flood: Option<Flood>,
+    query_at: Time,
+    queries_left: u8,
+
+    askers: SlotSet,
+    /// The askers whose last query has had no answer.
+    unanswered: SlotSet,
+    offer_at: Time,
+    offers_left: u8,
+    /// The neighbour that began to pull the block from this node, and its or another's last feedback.
+    requested: Option<(Slot, Time)>,
+
+    offers: Slots<Offer>,
+    /// The neighbours that lack the block and are pulled from, and when the last was added.
+    upstream: SlotSet,
+    upstream_at: Time,
+}
+
+impl Search {
+    pub fn new(now: Time) -> Search {
+        Search {
+            began: now,
+            used_at: now,
+            own_since: None,
+            lookup: Lookup::NotYet,
+            held: None,
+            flood: None,
+            query_at: now,
+            queries_left: 0,
+            askers: SlotSet::default(),
+            unanswered: SlotSet::default(),
+            offer_at: now,
+            offers_left: REPEATS,
+            requested: None,
+            offers: Slots::default(),
+            upstream: SlotSet::default(),
+            upstream_at: Time::ZERO,
+        }
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        for set in [&mut self.askers, &mut self.unanswered, &mut self.upstream] {
+            set.remove(slot);
+        }
+        self.offers.remove(slot);
+    }
+
+    pub fn is_over(&self, now: Time) -> bool {
+        self.own_since.is_none() && now - self.used_at >= KEPT_FOR
+    }
+
+    // ---- For the host ----
+
+    pub fn own_since(&self) -> Option<Time> {
+        self.own_since
+    }
+
+    pub fn begin_own(&mut self, now: Time) {
+        if self.own_since.is_none() {
+            (self.own_since, self.flood, self.lookup) = (Some(now), None, Lookup::Due(None));
+            (self.offers, self.upstream) = Default::default();
+        }
+    }
+
+    /// Returns whether the host was waiting. A transfer goes on for a while, in case it asks again.
+    pub fn end_own(&mut self, now: Time) -> bool {
+        self.own_since.take().inspect(|_| self.used_at = now).is_some()
+    }
+
+    // ---- This node's own copy ----
+
+    pub fn needs_lookup(&self) -> bool {
+        self.lookup == Lookup::NotYet && self.held.is_none()
+    }
+
+    /// Whether the store is to be asked now.
+    pub fn begin_lookup(&mut self) -> bool {
+        let Lookup::Due(asker) = self.lookup else { return false };
+        let is_needed = self.held.is_none() || asker.is_none() && self.own_since.is_some();
+        self.lookup = if is_needed { Lookup::Running(asker) } else { Lookup::NotYet };
+        is_needed
+    }
+
+    /// Gives the neighbour that the store was asked for.
+    pub fn end_lookup(&mut self) -> Option<Slot> {
+        let Lookup::Running(asker) = self.lookup else { return None };
+        self.lookup = Lookup::Done;
+        asker
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.held.is_some()
+    }
+
+    pub fn set_held(&mut self, header: Option<&SignedHeader>) {
+        match (&self.held, header) {
+            (None, Some(_)) => (self.unanswered, self.offers_left) = (self.askers, REPEATS),
+            // It has left memory, but may be in the store.
+            (Some(_), None) if self.lookup == Lookup::Done => self.lookup = Lookup::NotYet,
+            _ => {}
+        }
+        self.held = header.cloned();
+    }
+
+    // ---- Queries ----
+
+    pub fn is_flooded(&self) -> bool {
+        self.flood.is_some()
+    }
+
+    pub fn has_askers(&self) -> bool {
+        !self.askers.is_empty()
+    }
+
+    pub fn handle_query(&mut self, now: Time, slot: Slot, flood: Option<Flood>, may_look: bool) {
+        self.askers.insert(slot);
+        self.unanswered.insert(slot);
+        if may_look {
+            self.lookup = Lookup::Due(Some(slot));
+        }
+        if let Some(flood) = flood.filter(|it| it.hops < MAX_HOPS) {
+            self.flood = Some(Flood { hops: flood.hops + 1, ..flood });
+            (self.queries_left, self.used_at) = (REPEATS, now);
+        }
+    }
+
+    pub fn send_queries(
+        &mut self,
+        now: Time,
+        name: BlockName,
+        sign: impl FnOnce() -> Flood,
+        neighbours: &Neighbours,
+        uplink: &mut Uplink,
+    ) {
+        match self.own_since {
+            _ if now < self.query_at => return,
+            Some(since) if now - since >= FLOOD_AFTER => _ = self.flood.get_or_insert_with(sign),
+            Some(_) if self.lookup != Lookup::Done => return,
+            Some(_) => {}
+            None if self.queries_left == 0 || self.is_held() => return,
+            None => self.queries_left -= 1,
+        }
+        self.query_at = now + REPEAT_EVERY;
+        let query = Frame::Query(Query { name, flood: self.flood });
+        neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &query));
+    }
+
+    // ---- Offers ----
+
+    /// A neighbour can only improve on its offer, so few of its signatures are ever verified.
+    pub fn takes_offer(&self, slot: Slot, hops: u8) -> bool {
+        (self.own_since.is_some() || self.is_flooded())
+            && hops < self.offers.get(slot).map_or(MAX_HOPS, |offer| offer.hops)
+    }
+
+    pub fn knows(&self, header: &SignedHeader) -> bool {
+        self.offers.values().any(|offer| offer.header == *header)
+    }
+
+    pub fn add_offer(&mut self, slot: Slot, offer: Offer) {
+        self.offers.insert(slot, offer);
+    }
+
+    /// Whether this node may have offered a neighbour the block under this header.
+    pub fn has_offered(&self, slot: Slot, tag: Tag) -> bool {
+        let mut headers = self.held.iter().chain(self.offers.values().map(|it| &it.header));
+        self.askers.contains(slot) && headers.any(|header| header.tag() == tag)
+    }
+
+    pub fn send_offers(&mut self, now: Time, neighbours: &Neighbours, uplink: &mut Uplink) {
+        let nearest = self.offers.values().min_by_key(|offer| offer.hops);
+        let held = self.held.as_ref().map(|header| (0, header));
+        let Some((hops, header)) = held.or(nearest.map(|it| (it.hops + 1, &it.header))) else {
+            return;
+        };
+        let mut to = std::mem::take(&mut self.unanswered);
+        if self.offers_left > 0 && now >= self.offer_at {
+            (to, self.offer_at) = (self.askers, now + REPEAT_EVERY);
+            self.offers_left -= 1;
+        }
+        for (slot, neighbour) in neighbours.iter().filter(|&(slot, _)| to.contains(slot)) {
+            // Split horizon: whoever is nearer to the block has no use for this node.
+            let is_nearer = self.offers.get(slot).is_some_and(|offer| offer.hops < hops);
+            if !is_nearer && uplink.allow_reply(now, slot) {
+                uplink
+                    .queue_control(neighbour.id, &Frame::Offer { hops, header: header.as_bytes() });
+            }
+        }
+    }
+
+    // ---- Pulling ----
+
+    pub fn record_request(&mut self, now: Time, slot: Slot) {
+        if now - self.began < LONGEST_RELAY {
+            self.requested = Some((self.relaying_for(now).unwrap_or(slot), now));
+            self.used_at = now;
+        }
+    }
+
+    /// The neighbour for which this node is pulling the block.
+    pub fn relaying_for(&self, now: Time) -> Option<Slot> {
+        let requested = self.requested.filter(|&(_, at)| now - at < RELAY_FOR && !self.is_held());
+        requested.map(|(slot, _)| slot)
+    }
+
+    /// Every neighbour that holds the block, and one more of the nearest others whenever it is late.
+    /// An offer is only a neighbour's word, so no time is spent on finding out who is to blame.
+    pub fn pulls(&mut self, now: Time, is_on_course: bool) -> Vec<Pull> {
+        let is_own = self.own_since.is_some();
+        if self.is_held() || !(is_own || self.relaying_for(now).is_some()) {
+            return Vec::new();
+        }
+        let is_first = self.upstream.is_empty() && self.offers.values().any(|it| it.hops == 0);
+        if is_first && self.upstream_at == Time::ZERO {
+            self.upstream_at = now;
+        }
+        let may_add = !is_on_course
+            && now - self.upstream_at >= STARTS_WITHIN
+            && (is_own || self.upstream.len() < MAX_UPSTREAM);
+        let untried =
+            self.offers.iter().filter(|&(slot, it)| it.hops > 0 && !self.upstream.contains(slot));
+        if let Some((slot, _)) = untried.min_by_key(|(_, it)| it.hops).filter(|_| may_add) {
+            self.upstream.insert(slot);
+            self.upstream_at = now;
+        }
+        let chosen =
+            self.offers.iter().filter(|&(slot, it)| it.hops == 0 || self.upstream.contains(slot));
+        chosen.map(|(from, offer)| Pull { header: offer.header.clone(), from }).collect()
+    }
+}
+
+/// Whether a transfer is coming fast enough that nobody else need be asked. That it moves at all is
+/// not enough, because a hostile neighbour could keep it moving for ever.
+pub(super) fn is_on_course<B: Backend>(now: Time, block: &Assembly<B>) -> bool {
+    let done = (block.sources() - block.lacking()) as f32 / block.sources() as f32;
+    now - block.opened_at() < STARTS_WITHIN + DONE_WITHIN.mul_f32(done)
+}

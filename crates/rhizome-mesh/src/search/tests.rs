@@ -1,0 +1,121 @@
+//! What queries can make a node do.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::backend::{Ristretto, Signatures};
+use crate::event::Recovered;
+use crate::fixtures::{ME, at, config, header, identity, neighbourhood, peer};
+use crate::neighbourhood::Neighbourhood;
+use crate::uplink::Uplink;
+use crate::wire::Frame;
+
+/// A node with three neighbours that holds no block.
+struct Node {
+    searches: Searches,
+    config: Config,
+    window: Window,
+    around: Neighbourhood,
+    out: Output<Ristretto>,
+}
+
+impl Node {
+    fn new() -> Node {
+        let config = config(ME);
+        let window = Window::new(at(0), &Recovered::default(), Arc::clone(&config.roster), 8);
+        let (mut searches, mut out) = (Searches::default(), Output::new(Uplink::new(1)));
+        for slot in 0..3 {
+            searches.join(slot);
+            out.uplink.join(slot);
+        }
+        Node { searches, config, window, around: neighbourhood(ME, &[20; 3]), out }
+    }
+
+    fn flooded(&self, asker: PeerId, name: BlockName) -> Query {
+        let (asker, digest) =
+            (identity(asker), Query::digest(&self.config.roster.network_id(), name));
+        let signature = Ristretto::sign(asker.signing_key(), &digest);
+        Query { name, flood: Some(Flood { hops: 0, asker: asker.key(), signature }) }
+    }
+
+    fn hear(&mut self, ms: u64, query: Query) -> bool {
+        self.searches.handle_query::<Ristretto>(at(ms), &self.config, 0, query).is_ok()
+    }
+
+    /// Gives the heights in the queries that it sends, and whom it pulls from.
+    fn run(&mut self, ms: u64) -> (Vec<u64>, Vec<Slot>) {
+        let Node { searches, config, window, around, out } = self;
+        let transfers = &Transfers::new(1_000_000);
+        let context =
+            Context { now: at(ms), config, window, transfers, neighbours: &around.neighbours };
+        let names = searches.handle_upkeep(at(ms)).into_iter();
+        let pulls = names
+            .flat_map(|name| searches.advance(name, &context, out))
+            .map(|it| it.from)
+            .collect();
+        let sent = std::iter::from_fn(|| out.uplink.poll_control());
+        let asked = sent.filter_map(|it| match Frame::parse(&it.frames) {
+            Ok(Frame::Query(query)) => Some(query.name.height),
+            _ => None,
+        });
+        (asked.collect(), pulls)
+    }
+}
+
+fn name(height: u64) -> BlockName {
+    BlockName { height, hash: BlockHash::default() }
+}
+
+#[test]
+fn a_member_can_flood_only_its_share_and_leaves_the_others_theirs() {
+    let mut node = Node::new();
+    for height in 1..=200 {
+        node.hear(0, node.flooded(peer(5), name(height)));
+    }
+    node.hear(0, node.flooded(peer(6), name(1000)));
+    let mut asked = node.run(0).0;
+    asked.dedup();
+    assert_eq!(asked, Vec::from_iter((1..=FLOOD_BURST.into()).chain([1000])));
+}
+
+#[test]
+fn a_query_is_passed_on_three_times_however_often_it_comes_and_never_unsigned() {
+    let mut node = Node::new();
+    let query = node.flooded(peer(5), name(1));
+    assert!(!node.hear(0, Query { name: name(2), ..query }));
+    let mut sent = Vec::new();
+    for ms in (0..1400).step_by(50) {
+        assert!(node.hear(ms, query) && node.hear(ms, Query { name: name(3), flood: None }));
+        sent.extend(node.run(ms).0);
+    }
+    assert_eq!(sent, [1; 3 * 3]);
+}
+
+#[test]
+fn a_node_pulls_for_a_neighbour_only_while_it_is_pulled_from_and_only_a_few_blocks() {
+    let mut node = Node::new();
+    let headers = [1, 2, 3].map(|height| header(height, 1000));
+    for header in &headers {
+        node.hear(0, node.flooded(peer(5), header.name()));
+        let taken = node.searches.handle_offer::<Ristretto>(&node.config, 2, 0, header.as_bytes());
+        assert!(matches!(taken, Ok(Some(_))));
+    }
+    assert_eq!(node.run(0).1, [0; 0]);
+    for header in &headers {
+        node.searches.handle_feedback(at(10), 0, header.height(), header.tag());
+    }
+    assert_eq!(node.run(10).1, [2; MAX_RELAYED_FOR_ONE]);
+    assert_eq!(node.run(700).1, [0; 0]);
+}
+
+#[test]
+fn the_host_is_answered_once_even_if_nobody_has_the_block() {
+    let mut node = Node::new();
+    [0, 1000].into_iter().for_each(|ms| node.searches.begin(at(ms), name(1)));
+    node.run(4950);
+    assert!(node.searches.poll_fetched().is_none());
+    node.run(5000);
+    assert!(node.searches.poll_fetched().is_some_and(|it| it.block.is_none()));
+    node.run(7000);
+    assert!(node.searches.poll_fetched().is_none() && !node.searches.contains(name(1)));
+}

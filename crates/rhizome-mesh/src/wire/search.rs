@@ -1,0 +1,51 @@
+//! The frames with which a node finds a block by its name.
+
+use bytes::{Buf, BufMut};
+
+use super::{Malformed, take};
+use crate::names::{BlockName, PublicKey};
+
+/// Asks who can supply a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Query {
+    /// The block.
+    pub name: BlockName,
+    /// Without this, the query is for the receiver alone.
+    pub flood: Option<Flood>,
+}
+
+/// What lets a query be passed on. That costs every node something, so it is charged to a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Flood {
+    /// How many nodes have passed it on.
+    pub hops: u8,
+    /// The member that wants the block.
+    pub asker: PublicKey,
+    /// Its signature of the query's [digest](Query::digest).
+    pub signature: [u8; 64],
+}
+
+impl Query {
+    /// What a member of this network signs to have a query for `name` flooded.
+    pub fn digest(network: &[u8; 32], name: BlockName) -> [u8; 32] {
+        let body = [&network[..], &name.height.to_be_bytes(), &name.hash.0].concat();
+        blake3::derive_key("rhizome 1 query", &body)
+    }
+
+    pub(super) fn parse(rest: &mut &[u8]) -> Result<Query, Malformed> {
+        let name = BlockName { height: rest.try_get_u64()?, hash: take(rest)?.into() };
+        let Ok(hops) = rest.try_get_u8() else { return Ok(Query { name, flood: None }) };
+        let flood = Flood { hops, asker: take(rest)?.into(), signature: take(rest)? };
+        Ok(Query { name, flood: Some(flood) })
+    }
+
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        out.put_u64(self.name.height);
+        out.put_slice(&self.name.hash.0);
+        if let Some(Flood { hops, asker, signature }) = &self.flood {
+            out.put_u8(*hops);
+            out.put_slice(&asker.0);
+            out.put_slice(signature);
+        }
+    }
+}

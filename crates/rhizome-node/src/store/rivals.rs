@@ -1,0 +1,83 @@
+//! Blocks that were delivered because a client asked for them by hash, beside their heights' own.
+//!
+//! They come whole and seldom, so they need no drafts. Each is kept for as long as its height is.
+
+use std::io;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use rhizome_mesh::BlockName;
+use tracing::warn;
+
+use super::blocks::{self, Draft};
+use super::{BLOCKS, Fact, Header, ReadError, Store};
+
+fn file_name(BlockName { height, hash }: BlockName) -> String {
+    format!("{BLOCKS}/{height}-{hash}")
+}
+
+/// The block that a file of the blocks' directory holds, if it is a rival.
+pub(super) fn parse_file_name(name: &str) -> Option<BlockName> {
+    let (height, hash) = name.split_once('-')?;
+    Some(BlockName { height: height.parse().ok()?, hash: hash.parse().ok()? })
+}
+
+impl Store {
+    /// Stores a verified block and delivers it, if the ledger [admits](super::Ledger::admits_rival)
+    /// it. If it was delivered before, this only repairs its file.
+    pub fn deliver_rival(
+        &self,
+        header: &Header,
+        chunks: &[Bytes],
+        manifests: &[Bytes],
+    ) -> io::Result<()> {
+        self.drafts.with(header.height, |_| self.store_rival(header, chunks, manifests))
+    }
+
+    /// The same, for a caller that has the height to itself.
+    pub(super) fn store_rival(
+        &self,
+        header: &Header,
+        chunks: &[Bytes],
+        manifests: &[Bytes],
+    ) -> io::Result<()> {
+        let (name, mut files) = (header.name(), self.rival_files.lock());
+        let is_known = self.ledger().rival(name) == Some(header);
+        if !(self.ledger().admits_rival(header) || (is_known && self.read_named(name).is_err())) {
+            return Ok(());
+        }
+        // A record in doubt may rely on the file.
+        self.make_room(&mut self.log.lock())?;
+        files.insert(name);
+        let mut draft = Draft::create(&self.disk, &file_name(name))?;
+        draft.complete(chunks)?;
+        draft.write_trailer(header, manifests)?;
+        draft.sync()?;
+        self.commit(|staged| {
+            if staged.ledger().admits_rival(header) {
+                staged.push(Fact::Rival(header.clone()));
+            }
+        })
+    }
+
+    /// One particular block's header, bytes and manifests, checked against their hashes.
+    pub fn read_named(&self, name: BlockName) -> Result<(Header, Bytes, Vec<Bytes>), ReadError> {
+        let header = self.ledger().find(name).cloned().ok_or(ReadError::NotHeld)?;
+        if self.ledger().rival(name).is_none() {
+            return self.read(name.height);
+        }
+        let read = blocks::read(&*self.disk, &file_name(name), &header);
+        read.map(|(bytes, manifests)| (header, bytes, manifests)).map_err(|_| ReadError::Damaged)
+    }
+
+    /// Removes the files that no record relies on. If one is being written, the next call does it.
+    pub(super) fn remove_spent_rivals(&self) {
+        let is_certain = |_: &_| !self.log_in_doubt.load(Ordering::SeqCst);
+        let Some(mut files) = self.rival_files.try_lock().filter(is_certain) else { return };
+        for name in files.extract_if(.., |&name| self.ledger().rival(name).is_none()) {
+            if let Err(error) = self.disk.remove(&file_name(name)) {
+                warn!(name.height, %error, "cannot remove a block file");
+            }
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! Blocks that were asked for by hash.
+
+use super::*;
+use crate::store::Disk;
+
+impl TestBlock {
+    fn deliver_rival(&self, store: &Store) {
+        store
+            .deliver_rival(&self.header, std::slice::from_ref(&self.bytes), &self.manifests)
+            .unwrap();
+    }
+
+    fn is_served(&self, store: &Store) -> bool {
+        store.read_named(self.header.name()).is_ok_and(|(_, bytes, _)| bytes == self.bytes)
+    }
+}
+
+#[test]
+fn a_rival_is_delivered_once_in_whichever_way_it_comes_again() {
+    let (disk, store) = delivered([1]);
+    let [own, rival, early] = [TestBlock::at(1), TestBlock::version(1, 1), TestBlock::at(2)];
+    [&rival, &early].into_iter().for_each(|block| block.deliver_rival(&store));
+    let store = open(&disk);
+    [&own, &rival, &early].into_iter().for_each(|block| block.deliver_rival(&store));
+    early.deliver(&store).unwrap();
+    assert_eq!(story(&store), "1 1 2");
+    assert!([&own, &rival, &early].iter().all(|block| block.is_served(&store)));
+    assert_eq!(store.ledger().first(1), Some(&own.header));
+}
+
+#[test]
+fn a_rival_goes_with_its_height_and_does_not_come_back() {
+    let (disk, store) = delivered([1]);
+    let rival = TestBlock::version(1, 1);
+    rival.deliver_rival(&store);
+    (2..=4).for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
+    rival.deliver_rival(&store);
+    assert_eq!(story(&store), "1 1 2 3 4");
+    assert_eq!(disk.list("blocks").unwrap().len(), BLOCKS_KEPT);
+}
+
+#[test]
+fn rivals_cannot_fill_the_disk() {
+    let (disk, store) = delivered([]);
+    (0..200).for_each(|version| TestBlock::version(1, version).deliver_rival(&store));
+    assert_eq!(disk.list("blocks").unwrap().len(), 32);
+}

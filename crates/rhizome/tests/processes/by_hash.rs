@@ -1,0 +1,55 @@
+//! Asking for one particular block.
+
+use std::fs;
+
+use rhizome_node::{BlockHash, Entry};
+
+use crate::network::{Network, eventually, noise, rhizome};
+
+#[test]
+fn a_node_that_delivered_one_block_of_a_height_gets_the_other_by_its_hash_and_only_once() {
+    let mut network = Network::laid_out(3, |layout| {
+        layout.nodes[0].settings.publish_quorum = Some(1);
+        layout.nodes[0].settings.publish_copies = Some(1);
+    });
+    let [producer, victim, other] = &mut network.nodes[..] else { unreachable!() };
+    let blocks = [1, 2].map(|seed| noise(seed, 300_000));
+    let hashes = blocks.each_ref().map(|block| BlockHash::of(block));
+    // With an empty disk and nobody to remind it, the producer signs the height again.
+    for (node, block) in [&mut *victim, &mut *other].into_iter().zip(&blocks) {
+        node.start();
+        producer.start();
+        assert_eq!(producer.publish(1, block).status, 201);
+        node.await_bytes(1, block);
+        producer.kill();
+        node.kill();
+        fs::remove_dir_all(&producer.files.data_dir).unwrap();
+    }
+    other.start();
+    victim.start();
+    eventually("the two are neighbours", || {
+        victim.get("/v1/peers").json()["neighbours"].get(0).cloned()
+    });
+
+    let by_hash = |hash| format!("/v1/blocks/1?hash={hash}");
+    assert!(victim.get(&by_hash(hashes[1])).body == blocks[1]);
+    let mut stream = victim.stream(None);
+    let entries = [(); 3].map(|()| stream.entry().unwrap());
+    let has = |is: &dyn Fn(&Entry) -> bool| entries.iter().any(is);
+    assert!(has(&|entry| matches!(entry, Entry::Disputed(it) if it.hashes == hashes)));
+    assert!(has(
+        &|entry| matches!(entry, Entry::Delivered(it) if (it.seq, it.hash) == (2, hashes[1]))
+    ));
+
+    other.kill();
+    victim.kill();
+    victim.start();
+    let (hash, api) = (hashes[1].to_string(), victim.files.api.to_string());
+    assert!(
+        rhizome(["get", "1", "--hash", &hash, "--api", &api]).output().unwrap().stdout == blocks[1]
+    );
+    assert!(victim.block(1).body == blocks[0] && victim.get(&by_hash(hashes[0])).body == blocks[0]);
+    victim.get(&by_hash(BlockHash::of(b"never signed"))).assert_error(404, "not_found");
+    victim.get("/v1/blocks/1?hash=12").assert_error(400, "bad_query");
+    assert_eq!(victim.get("/v1/status").json()["seq"], 2);
+}
