@@ -26,8 +26,8 @@ case $part-$pass in
   store-quick) targets=(--lib) tests=(store:: --skip=at_any_point) ;;
   store-slow) targets=(--lib) tests=() ;;
   verify-quick) package=rhizome-mesh targets=(--lib) tests=(verify::) ;;
-  verify-slow | trust-quick) targets=(--test=verification) tests=() ;;
-  trust-slow) targets=(--test=attacks) tests=(keeps_back ringed finds_them found_out) ;;
+  trust-quick) package=rhizome-mesh targets=(--lib) tests=(score::) ;;
+  verify-slow | trust-slow) targets=(--test=verification) tests=() ;;
   *) echo "there is no pass '$pass'" >&2 && exit 2 ;;
 esac
 [[ $pass == slow ]] && set -- --iterate "$@"
