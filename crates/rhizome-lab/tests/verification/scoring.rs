@@ -18,7 +18,8 @@ fn await_return(scene: &mut Scene) {
 #[test]
 fn a_few_malformed_frames_are_forgiven_and_many_get_only_their_sender_replaced() {
     let mut scene = Scene::new();
-    scene.send(SECOND, &vec![vec![0xff]; 8]);
+    // Each has an allowance of its own, which the two together would exceed.
+    [FIRST, SECOND].into_iter().for_each(|which| scene.send(which, &vec![vec![0xff]; 12]));
     assert_eq!(trust(&mut scene, HONEST + SECOND), Some(1.0));
     scene.make_leave(SECOND);
     assert_eq!(trust(&mut scene, HONEST + FIRST), Some(1.0));
