@@ -161,8 +161,9 @@ fn a_producers_new_generators_replace_those_that_a_node_has_used() {
     let mut members = Vec::from_iter(ROSTER.ids().map(|id| ROSTER.member(id).clone()));
     members[producer].generators.rotate_left(32);
     let generators = Header::name_generators(&ROSTER, &members[producer].generators);
-    let now = scene.world.now;
-    scene.mesh().set_roster(now, &roster_of(members)).unwrap();
+    scene.world.roster = roster_of(members);
+    scene.world.restart(VICTIM, false);
+    assert!(scene.world.run_until(5000, |it| it.nodes[VICTIM].mesh.status().neighbours == 3));
     let Block { header, bytes } = Block::by(SECOND, 1, 1);
     let header =
         Header { generators, ..header.fields().clone() }.sign::<Spy>(&IDENTITIES[producer]);
