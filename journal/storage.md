@@ -104,6 +104,17 @@ Blocks are checked against their hashes on every read. Checking all of them at t
 reading a gibibyte first, so the start looks only at lengths, and a background pass then reads two
 blocks a second.
 
+## When the disk falls behind
+
+A block that the disk has no time for is refused and fetched again. But the mesh reports a gap or a cut-off only once, and
+the writer used to drop those in silence beyond 4,096 of them or 192 MiB waiting. A full disk gets there in a few hours.
+
+An unbounded queue would let a hostile producer fill the memory with gaps, and stopping the node at a bound would let it
+stop every node with a slow disk. So beyond 1,024 waiting ranges the nearest are merged into wider gaps: a client is told of
+too much, never of too little, and a block that turns up in a gap is still delivered. Cut-offs are bounded by the roster.
+
+Evidence had 256 files for all producers together, which one could use up. Each producer now has eight of its own.
+
 ## How we know
 
 All file access goes through one trait, and the tests give it a disk that keeps only what POSIX
@@ -114,4 +125,4 @@ checks everything that it was ever told.
 
 To see that those tests can fail, we removed ten safeguards one at a time: eight syncs, the
 comparison of early chunks with the final block, and the rule that keeps a block whose record is in
-doubt after a failed sync. Nine were caught. The last was not, and now has a test of its own.
+doubt after a failed sync. Nine were caught. The last was not, and now has a test of its own. [Mutation testing](mutations.md) later found what they missed.

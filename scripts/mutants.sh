@@ -32,8 +32,8 @@ case $part-$pass in
 esac
 [[ $pass == slow ]] && set -- --iterate "$@"
 
-# A job's `work` is only what the simulator charges for it.
 mkdir -p target
+# A job's `work` is only what the simulator charges for it.
 exec cargo mutants --workspace --file "$files" --exclude-re 'Debug for|::work\b' \
   --profile mutants --output "target/mutants.$part" --test-package $package --cargo-arg=--package=$package \
   "${targets[@]/#/--cargo-arg=}" "$@" -- -- "${tests[@]}"

@@ -1,0 +1,73 @@
+# Would the tests notice?
+
+## The problem
+
+A review broke the code on purpose in 16 ways. Six of them passed every test, and a seventh failed only a test of the
+`status` command. All seven were in code that the safety promises rest on. The simulator could not see them: its disk is
+not the real one, its check draws no weights, and its checker compared the limit of 20 with a count that was always 1.
+
+## The seven, and what fails now
+
+We applied each change by hand, in every place where it can be made, and saw the test fail.
+
+| Change | Test | How it sees it |
+|---|---|---|
+| The real file's sync does nothing | `a_sync_reaches_the_kernel` | Linux takes writes to `/dev/null` and refuses to sync it. The error must arrive. |
+| A check takes 40 pieces of a sender | `a_check_takes_at_most_20_pieces…` | The test holds the node's workers and counts the pieces in their jobs, also with the batch size tuned to 40. |
+| A sender joins a second check | `a_sender_that_is_in_one_check…`, `a_sender_that_leaves…` | The same, while another sender starts a check, and after the sender has left. |
+| The real node never stores a cut-off | `a_polluter_stays_cut_off…` | A real process has only a polluter to catch up from. It is killed, and must come back with the cut-off. |
+| The weights have a constant seed | `no_two_checks_have_the_same_weights…`, `a_node_draws_a_new_secret_seed…` | A backend records the first random word of every check. A real process shows its seed in its ephemeral keys. |
+| The weights have 16 bits | `a_forger_has_to_guess_40_bits…` | Two pieces with opposite errors pass only if their weights are equal. A scripted generator counts the bits that change that. |
+| Anyone may sign another's turn | `a_block_signed_in_another_producers_turn…` | The block is refused, and the rightful one is then delivered. |
+
+We rejected `strace` for the sync, which needs a tool and a permission that CI may lack. We also rejected forging a batch
+against a known seed, which catches one constant and no other.
+
+## `cargo-mutants`
+
+`scripts/mutants.sh PART quick`, and then `slow`, runs cargo-mutants 27.1 over one part. All four took about 50 minutes
+on 8 cores. A mutant that makes a test hang counts as caught. Those that do not compile are left out here.
+
+| Part | Mutants | Survived | Killed or deleted since | Left |
+|---|--:|--:|--:|--:|
+| `codec`: `verify.rs`, `commit.rs` | 57 | 6 | 6 | 0 |
+| `verify`: the mesh's `verify/` and `job/` | 168 | 26 | 3 | 23 |
+| `trust`: the mesh's `score.rs` | 67 | 33 | 1 | 32 |
+| `store`, quick tests only, before any new test | 377 | 106 | | |
+| `store`, quick tests only, with the new tests and group commit | 403 | 32 | 0 | 32 |
+
+The mesh's two rows were taken after `rhizome-lab/tests/verification` was written, and without the simulator's tests, which
+take too long to run for each mutant. "Killed since" was checked by applying the mutant by hand.
+
+### What mattered
+
+The store's crash tests were thorough about the order of writes, and about little else. Its quick tests did not notice if:
+
+- a skip was never recorded, or a skip or a lifted cut-off could not be read back after a restart;
+- a pruned height could be signed again;
+- the mirror was never synced, or an unreadable log was taken for an empty one;
+- another node's records were accepted;
+- the direct write put a large block's bytes in the wrong place;
+- the manifests of a large block did not fit the read, or evidence was not kept at all.
+
+In the mesh, a node could go on checking against a producer's old generators after a new roster, and so cut honest peers
+off. Pieces of an abandoned block could stall their sender's queue, and one neighbour's malformed frames could count
+against another. In the codec, a batch check that always failed gave the right verdicts by way of single checks, only far
+more slowly. None of these was a bug in the code. Each has a test now.
+
+One new test was too weak at first: it changed the generators and changed them back, so a node that ignored both rosters passed.
+
+### What we left, and why
+
+| Where | How many | Why |
+|---|--:|---|
+| `write_direct`, `uncache`, `new_draft` | 14 | They choose whether the page cache is used. The bytes are the same, and one is not compiled on Linux. |
+| `max_file_len`, `Log::room` | 3 | A looser bound on a read, or a batch that grows the log where it could have rewritten it. |
+| `Directory::lock` | 1 | Which parents of a new directory are synced. Only a real power loss would show it. |
+| `Log::open`, `Ledger::{insert, plan_pruning, position}` | 9 | Equivalent, or a second guard for what is already refused elsewhere. |
+| `Ledger::replay`, `Ledger::chained` | 4 | A line in the log; and a running hash that the salt and the index already make unique. |
+| `Ledger::recover` | 1 | It fails the node's own tests, which the quick pass does not run. |
+| The fields of `Work` | 15 | What the simulator charges for a job. The script's filter cannot exclude them. |
+| The caches of generators and bindings, `is_parsed`, `hurry` | 7 | They cost time and change no verdict. |
+| The bound on pieces left behind | 1 | 2,049 in place of 2,048. |
+| How penalties grow and fade, standing and lag | 32 | They steer traffic and never cut a peer off. Only simulations of attacks can judge them, and we did not run those for each mutant. |
