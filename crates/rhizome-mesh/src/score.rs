@@ -216,4 +216,33 @@ mod tests {
         assert_eq!(scores.lift_cut_off(&roster, &key), Some(peer(3)));
         assert!(!scores.is_cut_off(peer(3)) && scores.cut_off_members(&roster).is_empty());
     }
+
+    #[test]
+    fn a_penalty_grows_with_the_offence_and_fades_faster_by_service_than_by_time() {
+        let after = |observations: &[Observation]| {
+            let mut scores = Scores::default();
+            observations.iter().for_each(|&it| assert!(!scores.observe(at(0), peer(0), it)));
+            assert_eq!((scores.penalty(peer(1)), scores.trust(peer(1))), (0.0, 1.0));
+            scores.penalty(peer(0))
+        };
+        let (late, withheld) = (Observation::Late(0.5), Observation::Withheld(0.5));
+        assert_eq!(after(&[late]), LATE_MS / 2.0);
+        assert_eq!(after(&[late, late]), 3.0 * after(&[late]), "a habit costs more than its sum");
+        assert_eq!(after(&[withheld]), WITHHELD_MS / 2.0);
+        assert_eq!(after(&[withheld, late]), after(&[withheld]));
+        let [served, untried] =
+            [Observation::Served, Observation::Untried].map(|it| after(&[withheld, it]));
+        assert!(0.0 < served && served < untried && untried < after(&[withheld]));
+    }
+
+    #[test]
+    fn service_lag_and_a_cut_off_are_remembered_of_one_peer_alone() {
+        let mut scores = Scores::default();
+        scores.observe(at(0), peer(0), Observation::Served);
+        scores.observe(at(0), peer(0), Observation::Lag(40));
+        scores.observe(at(0), peer(1), Observation::Untried);
+        scores.cut_off(&config(ME).roster, peer(0));
+        let mut known = |id| (scores.has_served(id), scores.lag(id), scores.leave(id));
+        assert_eq!([known(peer(0)), known(peer(1))], [(true, 40, true), (false, 0, false)]);
+    }
 }
