@@ -32,11 +32,12 @@ on 8 cores. A mutant that makes a test hang counts as caught. Those that do not 
 |---|--:|--:|--:|--:|
 | `codec`: `verify.rs`, `commit.rs` | 57 | 6 | 6 | 0 |
 | `verify`: the mesh's `verify/` and `job/` | 168 | 26 | 3 | 23 |
-| `trust`: the mesh's `score.rs` | 67 | 33 | 1 | 32 |
+| `trust`: the mesh's `score.rs`, before it had unit tests | 67 | 33 | | |
+| `trust`, as one score with unit tests | 56 | 0 | | 0 |
 | `store`, quick tests only, before any new test | 377 | 106 | | |
 | `store`, quick tests only, with the new tests and group commit | 403 | 32 | 0 | 32 |
 
-The mesh's two rows were taken after `rhizome-lab/tests/verification` was written, and without the simulator's tests, which
+The mesh's rows were taken after `rhizome-lab/tests/verification` was written, and without the simulator's tests, which
 take too long to run for each mutant. "Killed since" was checked by applying the mutant by hand.
 
 ### What mattered
@@ -70,4 +71,3 @@ One new test was too weak at first: it changed the generators and changed them b
 | The fields of `Work` | 15 | What the simulator charges for a job. The script's filter cannot exclude them. |
 | The caches of generators and bindings, `is_parsed`, `hurry` | 7 | They cost time and change no verdict. |
 | The bound on pieces left behind | 1 | 2,049 in place of 2,048. |
-| How penalties grow and fade, standing and lag | 32 | They steer traffic and never cut a peer off. Only simulations of attacks can judge them, and we did not run those for each mutant. |
