@@ -76,3 +76,20 @@ teasers about 50 ms more.
 - We had thought the first copies of a pulled generation too precious to queue behind second ones. That rule cost 29 ms.
 - With half of all mechanisms off, some look useful only because another is missing. Ignoring subtrees seemed to *cost* 209 ms under
   sinkholes, and we believe that is because honest nodes then take most stripes from one.
+
+## Shedding whoever takes too much
+
+With one score, this needed two more observations and no new mechanism. One attacker among 20 nodes for 60 blocks, one run each, in blocks for each block:
+
+| | First six blocks | Last six, before | Last six, now |
+|---|--:|--:|--:|
+| What the producer sends beside a polluter | 2.2 | 3.6 | 1.8 |
+| What a glutton receives | 6.9 | 6.6 | 2.6 |
+| What a flooder gets to send | 4.7 | 5.1 | 1.6 |
+
+A polluter that everyone else has cut off looks to the producer like a glutton: it takes the whole block. Our first rule, "over 70 % of the block",
+missed the real glutton, whose downlink fills when it has half a block from each neighbour. What gives that one away is that it admits to
+none of it. The limit on useless frames was a fixed rate, which a flooder stayed under by spreading over eleven links. Now each useful frame pays for a useless one.
+
+Shedding is slow, because each neighbour has to find out for itself, and the glutton moves on. One that takes just under 70 % from each and reports
+truly is not shed at all.

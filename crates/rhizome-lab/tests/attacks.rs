@@ -14,6 +14,7 @@ use rhizome_lab::record::{Fact, Record};
 use rhizome_lab::report::{Report, Verdict};
 use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::Arithmetic::{self, Full, Hollow, Unchecked};
+use rhizome_lab::sim::trace::Meter;
 use rhizome_lab::sim::{Run, Settings, simulate};
 
 /// Enough generations for every lane to carry one.
@@ -467,4 +468,25 @@ fn a_scenario_cannot_name_a_kind_that_the_node_cannot_be() {
         let scenario = Scenario { hostile: 0.1, hostile_kinds, ..Scenario::default() };
         assert!(scenario.resolve(Map::built_in()).is_err(), "{kind}");
     }
+}
+
+/// The producer never has proof against a polluter, and used to feed one for good once all others had
+/// cut it off.
+#[test]
+#[ignore = "takes three minutes of CPU time; .ci/run includes it"]
+fn whoever_takes_far_more_than_its_share_is_shed() {
+    let late_blocks = |kind: &str| {
+        let played = play(&Scenario { blocks: 60, ..attack(kind, Hollow) }, Hollow);
+        assert!(played.report.held(), "{}", played.report);
+        let used = |node: NodeId, bytes: fn(&Meter) -> u64| {
+            let rows = played.run.trace.iter().filter(|row| row.node == node && row.height > 50);
+            rows.map(|row| bytes(&row.used)).sum::<u64>() as f64 / f64::from(10 << 23)
+        };
+        let producer = played.plan.blocks[0].producer;
+        (used(producer, |it| it.sent_bytes), used(played.attacker(), |it| it.received_bytes))
+    };
+    let (producer_sent, _) = late_blocks("polluter");
+    assert!(producer_sent < 2.5, "the producer sent {producer_sent} times the block");
+    let (_, glutton_got) = late_blocks("glutton");
+    assert!(glutton_got < 4.5, "the glutton got {glutton_got} times the block");
 }

@@ -9,6 +9,7 @@
 //! - Scores are kept by roster id, so leaving and coming back clears nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rhizome_link::{Budget, PeerId, Time};
 
@@ -23,14 +24,20 @@ const USELESS_MS: f32 = 600.0;
 const LATE_MS: f32 = 15.0;
 /// The most that one block adds for data that was kept back.
 const WITHHELD_MS: f32 = 250.0;
+/// Beyond one for each useful frame, a peer may send a useless one this often. It may be so far ahead
+/// of that, which is 8,000 frames: a whole block with its redundancy, all in vain.
+const USELESS_INTERVAL: Duration = Duration::from_millis(5);
+const USELESS_AHEAD: Duration = Duration::from_secs(40);
 
-/// Something that a neighbour was seen to do. All but the first two are about one whole block.
+/// Something that a neighbour was seen to do. All but the first three are about one whole block.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Observation {
     /// It sent a frame that does not parse, or whose signature is false.
     Malformed,
     /// It sent one of no use: a piece that raises no rank, a known manifest, a foreign header.
     Useless,
+    /// It sent one of use.
+    Useful,
     /// It delivered what was requested.
     Served,
     /// Too little was asked of it to tell.
@@ -39,6 +46,8 @@ pub(crate) enum Observation {
     Late(f32),
     /// It kept data back, with this much certainty, from 0 to 1.
     Withheld(f32),
+    /// It took most of the block from this node, or far more than it owns up to.
+    Greedy,
     /// Its link is up, yet it has not so much as acknowledged the header.
     Deaf,
     /// It told the producer that it had a generation which had been sent to nobody.
@@ -54,9 +63,10 @@ struct Score {
     is_cut_off: bool,
     /// This node is ending the link for what the peer did on it.
     is_expelled: bool,
-    /// An honest peer sends a few of each now and then.
+    /// An honest peer sends a few now and then.
     malformed: Budget,
-    useless: Budget,
+    /// Until when it has used up the frames of no use that it is allowed. Each useful one earns another.
+    useless_until: Time,
 }
 
 impl Default for Score {
@@ -68,7 +78,7 @@ impl Default for Score {
             is_cut_off: false,
             is_expelled: false,
             malformed: Budget::per_second(1, 16),
-            useless: Budget::per_second(4_000, 16_000),
+            useless_until: Time::ZERO,
         }
     }
 }
@@ -119,8 +129,15 @@ impl Scores {
         let penalty = score.penalty;
         score.penalty = match observation {
             Observation::Malformed if !score.malformed.take(now) => USELESS_MS,
-            Observation::Useless if !score.useless.take(now) => USELESS_MS,
-            Observation::Malformed | Observation::Useless => penalty,
+            Observation::Malformed => penalty,
+            Observation::Useless => {
+                score.useless_until = score.useless_until.max(now) + USELESS_INTERVAL;
+                if score.useless_until > now + USELESS_AHEAD { USELESS_MS } else { penalty }
+            }
+            Observation::Useful => {
+                score.useless_until = score.useless_until - USELESS_INTERVAL;
+                penalty
+            }
             Observation::Served => {
                 score.has_served = true;
                 penalty * 0.7
@@ -131,6 +148,7 @@ impl Scores {
                 (2.0 * penalty + LATE_MS * share).min(SUSPECT_MS * 0.8).max(penalty)
             }
             Observation::Withheld(certainty) => penalty + WITHHELD_MS * certainty.min(1.0),
+            Observation::Greedy => penalty + USELESS_MS / 3.0,
             Observation::Deaf => penalty + USELESS_MS / 2.0,
             Observation::Lied => USELESS_MS,
             Observation::Lag(ms) => {
@@ -193,6 +211,7 @@ mod tests {
         assert_eq!(fate(Observation::Late(1.0)), (None, None));
         assert_eq!(fate(Observation::Malformed), (None, None));
         assert_eq!(fate(Observation::Withheld(1.0)), (Some(1), Some(3)));
+        assert_eq!(fate(Observation::Greedy), (Some(1), Some(3)));
         assert_eq!(fate(Observation::Deaf), (Some(1), Some(2)));
         assert_eq!(fate(Observation::Lied), (Some(1), Some(1)));
     }
@@ -204,6 +223,20 @@ mod tests {
         assert!(scores.leave(peer(0)) && scores.is_suspect(peer(0)));
         (0..4).for_each(|_| assert!(!scores.observe(at(9000), peer(0), Observation::Served)));
         assert!(!scores.is_suspect(peer(0)) && !scores.leave(peer(0)));
+    }
+
+    #[test]
+    fn useless_frames_at_any_rate_are_borne_only_from_a_peer_that_sends_as_many_useful_ones() {
+        let is_replaced = |useful_every: u64| {
+            let mut scores = Scores::default();
+            (0..200_000).any(|frame| {
+                let is_useful = frame % useful_every == 0;
+                let observation =
+                    if is_useful { Observation::Useful } else { Observation::Useless };
+                scores.observe(at(frame / 10), peer(0), observation)
+            })
+        };
+        assert!(!is_replaced(2) && is_replaced(5));
     }
 
     #[test]

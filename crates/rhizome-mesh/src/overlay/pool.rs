@@ -92,6 +92,7 @@ struct History {
     avoided_until: Time,
     /// It was useless, so we neither dial it nor accept it.
     shunned_until: Time,
+    shuns: u8,
     /// Each new session resets the layer above, which a peer must not be able to do at will.
     sessions: Budget,
     next_eviction: Time,
@@ -104,6 +105,7 @@ impl Default for History {
             banned: false,
             avoided_until: Time::ZERO,
             shunned_until: Time::ZERO,
+            shuns: 0,
             sessions: Budget::new(Duration::from_secs(2), 6),
             next_eviction: Time::ZERO,
             evictions: 0,
@@ -239,10 +241,11 @@ impl Pool {
         }
     }
 
-    /// Stops us from dialling or accepting the peer for a while.
-    pub fn shun(&mut self, peer: PeerId, until: Time) {
+    /// Stops us from dialling or accepting the peer for a while, which doubles each time up to 32 times `time`.
+    pub fn shun(&mut self, now: Time, peer: PeerId, time: Duration) {
         if let Some(history) = self.history_mut(peer) {
-            history.shunned_until = until;
+            history.shunned_until = now + time * (1 << history.shuns);
+            history.shuns = (history.shuns + 1).min(5);
         }
     }
 
@@ -306,7 +309,7 @@ mod tests {
         let (mut pool, now) = (pool(5), at_ms(0));
         let (avoided, shunned, banned) = (PeerId(2), PeerId(3), PeerId(4));
         pool.avoid(avoided, at_ms(10));
-        pool.shun(shunned, at_ms(10));
+        pool.shun(at_ms(0), shunned, Duration::from_millis(10));
         pool.set_banned(banned, true);
         let (strict, lenient) =
             (Leniency::default(), Leniency { whole_pool: true, ignore_history: true });

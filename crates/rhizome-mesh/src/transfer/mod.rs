@@ -45,11 +45,12 @@ use crate::job::{Challenge, Opened, Restored, Task, Ticket};
 use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbour;
 use crate::output::Output;
+use crate::overlay::MAX_NEIGHBOURS;
 use crate::score::Observation;
 use crate::slot::{Slot, SlotSet};
 use crate::time::{LIVE_FOR, ms};
 use crate::uplink::{Outgoing, Priority, Queued, Uplink};
-use crate::wire::{Feedback, Frame, PieceHead, RankReport};
+use crate::wire::{Feedback, Frame, PieceHead, RankReport, STRIPES};
 
 /// How often, on average, a peer gets feedback that it has no present use for.
 const SLOW_FEEDBACK: Duration = Duration::from_millis(200);
@@ -489,11 +490,17 @@ impl<B: Backend> Transfer<B> {
         self.is_marked = true;
         let view = self.view(now, around);
         let as_first_hop = self.seeding.as_ref().map(|seeding| seeding.conduct(&view));
+        // In a small mesh, or of a block with few generations, anyone may have to take most from one peer.
+        let has_choice =
+            self.peers().len() * 3 >= MAX_NEIGHBOURS * 2 && view.block.sources() >= STRIPES;
         let (lags, mut observations) = (self.download.understatements(), Vec::new());
         for (slot, neighbour) in view.neighbours.iter().filter(|it| self.peers().contains(it.0)) {
             let conduct = match as_first_hop.as_ref().and_then(|conduct| conduct.get(slot)) {
                 _ if !view.peers.has_answered(slot) && now - neighbour.joined_at > MARK_BY * 2 => {
                     Observation::Deaf
+                }
+                _ if has_choice && self.upload.is_greedy(&view, slot, neighbour.link.loss_out) => {
+                    Observation::Greedy
                 }
                 Some(&conduct) => conduct,
                 None => self.download.conduct(&view, slot),

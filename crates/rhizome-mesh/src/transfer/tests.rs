@@ -10,7 +10,7 @@ use crate::backend::Ristretto;
 use crate::fixtures::{ME, PRODUCER, advert, at, config, header, link, neighbourhood};
 use crate::job::BlockId;
 use crate::report::Counters;
-use crate::wire::{Advertised, STRIPES};
+use crate::wire::Advertised;
 
 const GENERATIONS: usize = 3 * STRIPES;
 const BLOCK_LEN: usize = GENERATIONS * 32 * 1323;

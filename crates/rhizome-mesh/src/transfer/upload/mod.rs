@@ -54,6 +54,10 @@ const WASTEFUL: u8 = 150;
 /// A peer that has wasted more generations than the first is served last, and than the second by ration.
 const WASTE_DEMOTED: usize = 1;
 const WASTE_RATIONED: usize = 8;
+/// A peer with its share of neighbours takes a tenth of a block from each, and a first hop a sixth.
+const GREEDY_SHARE: f32 = 0.7;
+/// What is in flight or incomplete when a block is over is far less than this share of it.
+const UNADMITTED_SHARE: f32 = 0.15;
 /// How often a manifest is sent ahead before it is left to go with its pieces.
 const MAX_MANIFESTS_AHEAD: u8 = 3;
 /// How many unrequested bursts one peer gets of a generation that nobody has in full.
@@ -128,6 +132,14 @@ impl Upload {
     /// Whether a peer has taken so much more than it can have needed that it should be served last.
     pub fn is_wasteful(&self, slot: Slot) -> bool {
         self.peers[slot].wasted > WASTE_DEMOTED
+    }
+
+    /// Whether a peer has taken most of the block from this node, or much more of it than
+    /// it says that it has from anyone.
+    pub fn is_greedy<B: Backend>(&self, view: &View<'_, B>, slot: Slot, loss: f32) -> bool {
+        let taken = self.peers[slot].pieces_sent as f32 * (1.0 - loss) / GENERATION_PIECES as f32;
+        let (sources, admitted) = (view.block.sources() as f32, view.peers.complete(slot) as f32);
+        taken > sources * GREEDY_SHARE || taken > admitted + sources * UNADMITTED_SHARE
     }
 
     pub fn is_queued(&self, slot: Slot, generation: usize) -> bool {
