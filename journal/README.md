@@ -12,4 +12,4 @@ Figures are those of the code at the time. [The benchmarks](../docs/benchmarks.m
 | When is a block safe? | [storage](storage.md), [receipts](receipts.md) |
 | How does a node run? | [transport](transport.md), [paths](paths.md), [threads](threads.md), [CPU](cpu.md), [changing the roster](membership.md) |
 | How is the code arranged? | [components](components.md), [fewer mechanisms](fewer-mechanisms.md) |
-| How do we measure? | [the simulator](simulator.md), [the checker and fault mixes](fault-mixes.md), [tuning](tuning.md), [regressions](regressions.md), [mutations](mutations.md), [the devnet's links](devnet-shaper.md), [hostile peers](hostile-peers.md), [baselines](baselines.md) |
+| How do we measure? | [the simulator](simulator.md), [the checker and fault mixes](fault-mixes.md), [tuning](tuning.md), [regressions](regressions.md), [mutations](mutations.md), [the devnet's links](devnet-shaper.md), [real networks](real-networks.md), [hostile peers](hostile-peers.md), [baselines](baselines.md) |

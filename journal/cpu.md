@@ -184,3 +184,53 @@ Nothing else helped. Each of these ran on half the nodes of a devnet:
 
 We also tried one buffer for all runs of pieces, and tighter loops for unpacking a chunk and for the check's weighted sum. Profiles before and after showed
 no gain beyond the noise, so none was kept.
+
+## A third look
+
+The aim was 0.7 of the CPU at `b20fbf1`, for a relay and for the producer. **The producer meets it, just barely with AVX2. The relay does not come near.**
+
+This is the mean relay of 12 at the target load, on a virtual EPYC with 8 cores and IFMA, in ms a block by `perf record -e cpu-clock`. The second
+column has blocks served from memory and written past the page cache, and the new layout of the mesh.
+
+| | `b20fbf1` | After |
+|---|---|---|
+| The codec's vector kernels: checking, decoding, mixing | 47 | 47 |
+| The kernel, for sockets and the disk | 42 | 33 |
+| The kernel, for sleeping and waking | 33 | 30 |
+| The mesh, the link and the runtime | 26 | 28 |
+| Allocating, copying and zeroing | 23 | 24 |
+| The rest of the codec | 19 | 18 |
+| AES-GCM | 12 | 12 |
+| Signatures | 10 | 11 |
+| BLAKE3 | 8 | 6 |
+| All else | 18 | 19 |
+| **Sampled** | **238** | **227** |
+
+Three things were work that need not be done:
+
+- **Reading a new block back** for a client and hashing it again, 6 ms. [It now comes from memory](storage.md#past-the-page-cache).
+- **The page cache.** The threads that write took 16 ms, and now take 8.5.
+- **Hashing a block in pieces of 42 KB**, which cut BLAKE3's subtrees and left its vectors half empty. It now gets 64 KiB at a time. This came after the
+  profile above, and we did not measure it apart.
+
+Whole processes, old and new in turns, each built with the release profile. CPU is in ms a block, and a relay's is the median node's.
+
+| | Relay, old | Relay, new | Producer, old | Producer, new |
+|---|---|---|---|---|
+| 12 nodes on that machine, IFMA, three seeds | 241, 262, 248 | 228, 259, 243 | 310, 322, 315 | 172, 190, 182 |
+| 20 nodes on an idle EPYC with 32 cores, AVX2, `b9b7de7` | 342, 323, 338, 339 | 348, 338, 348, 341 | 302, 278, 302, 288 | 199, 198, 205, 205 |
+
+So a relay takes 0.98 and 1.02 of what it did, and the producer, with [its cheaper commitments](curve-lanes.md#the-producers-commitments), 0.58 and 0.69.
+The new builds also have all other changes to the mesh and the link since `b20fbf1`. In three more pairs of runs on the second machine, around the storage
+change alone, its threads fell from 14 ms to between 3 and 7, and the whole process could not be told apart: 344, 353 and 356 before, and 355, 363 and 350 after, on a host
+that was busy by then.
+
+Huge pages were tried a third time: 257, 272 and 256 ms against 252, 260 and 260, with a p99 that was 70 to 85 ms worse.
+
+What is left is spread over lines of 1 to 5 ms, and the hottest of those that are not curve arithmetic are loads from memory. We see no way to 0.7 that does not change what the protocol asks of a relay:
+
+- **Fewer checks.** With AVX2 the curve's products and squares alone are 71 ms. A node that relays none of a generation might check a signed hash of it instead.
+- **One signature for a block**, 11 ms. That needs all commitments before the first manifest, which at 16 ms on four workers is now affordable.
+- **Fewer wake-ups.** There are 910 for a block, at some 25 µs each in a virtual machine. An idle relay's 185 a second would be two fifths of them.
+
+The simulator now charges 2.6 µs for a commitment in place of 13.6, and for writing and serving a block 0.54 and 0.45 of what it did, as in these profiles.

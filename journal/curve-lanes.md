@@ -91,3 +91,22 @@ The coefficients are small, so the multipliers of a fraction-free elimination ar
 
 To see that the tests bite, we broke the code in ten ways, one at a time: each of the five refusals in decoding, two
 parts of the identity test, the count of digits, the final reduction, and dalek's confirmation. Each failed a test.
+
+## The producer's commitments
+
+A commitment is one multiple of the base point, by a scalar that depends on the trapdoor. dalek's constant-time code took 13 µs for each,
+and 83 ms for a block, which is longer than a fast uplink needs to send it. The lanes now do four or eight at a time (`base.rs`).
+
+- The scalar is read in 51 windows of five bits, as odd digits from −31 to 31. That is 51 additions and no doubling, from a table of 104 KB that
+  all producers share. No digit is zero, and a constant first term takes the place of making the scalar odd, so nothing depends on its parity.
+- Each of a window's 16 entries is read and masked. A permutation could pick one in a single instruction with AVX-512, but we would have
+  needed new `unsafe` code for each instruction set, for what we estimate at a fifth of the time.
+- The doubles of a generation's points are encoded with one inversion, as dalek does it. A piece of zeros commits to the identity, which would
+  spoil that inversion for the others, so it is masked.
+
+| One core of a shared EPYC with IFMA, best of 15 | dalek | AVX2 | IFMA |
+|---|---|---|---|
+| Commit to a generation of 32 pieces | 407 µs | 170 µs | 79 µs |
+| The same for a block of 199 | 81 ms | 34 ms | 16 ms |
+
+A test compares every digit in every window with dalek. The code has no branch or address that depends on a scalar, but we have not measured its timing.

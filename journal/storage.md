@@ -76,6 +76,55 @@ file system refuses. The write starts while the block is still being hashed. Fro
 synced signature takes 9 to 13 ms (medians of two runs of 12 blocks), and the upload over loopback
 about 10 ms before that. Writing during the upload might hide some 7 ms more. We have not tried it.
 
+## Slow disks
+
+With 200 ms added to every sync, a block took 1.5 s where it had taken 0.4, and a node whose syncs took 800 ms fell behind for good.
+One thread did everything in turn: the directory's sync, an early one, the file's, the log's, the mirror's, and then two more for
+the pruning that follows each block. Only the file's and the log's have to come one after the other.
+
+| Design | Why not |
+|---|---|
+| One thread that takes all waiting writes as a batch | It shares syncs, but a block that comes during a batch waits for up to four. |
+| A few threads, with heights dealt among them | It overlaps but does not share, so it falls behind again at shorter intervals. |
+| The file's sync and the log's at once, so one in all | After a loss of power a record could name bytes that never reached the disk, and that looks just like a delivered block that was damaged later. |
+| Concurrent syncs of the log | Linux reports a failed write to only one of them. |
+
+These were argued, not built. What we built:
+
+- The directory's sync and the early ones run on threads of their own, and the final sync collects their results. An early one is
+  left out while the last is still running, so a slow disk gets few and no threshold is needed.
+- Each delivery waits on its own thread, and gaps and prunings have another. The mirror is synced outside the log's lock.
+- The log has **group commit**. Decisions are made against a second ledger that includes the staged records, and clients see only the
+  durable one. If a sync fails, everything staged after it fails too.
+
+A delivery now waits for two syncs, and for the rest of a third if the log is busy at that moment.
+
+Sharing a sync has a price that is easy to miss. A loss of power can keep a batch's second record and not its first, and a hole in the
+log meant damage, which voids every cursor. So each record says how many of its batch precede it. A hole in the last batch, with nothing
+beyond it in the mirror, is a torn write, and the rest of that batch is dropped. The field takes two bytes that were zeros, so the format stays.
+
+Twelve nodes on one machine, one run each, p50 / p99 in ms:
+
+| | Before (`1e70e82`) | After | After, simulated |
+|---|---|---|---|
+| Every sync takes 200 ms more | 1,496 / 1,618 | 1,197 / 1,309 | 1,219 / 1,273 |
+| One node's take 800 ms more, for 30 blocks | 7 blocks never came | p99 2,014, and 2,005 for the last block | 2,021 |
+
+In the first row two of the four syncs that remain are the producer's, which must not send what it could forget having signed. It still signs
+one block at a time, so a producer with 800 ms a sync can only just keep up.
+
+The crash tests run with these threads turned off, so that each operation can be broken in turn, and the torn batch failed them until the rule above
+worked. Further tests hold syncs at a gate to see which overlap and which are shared, and break the disk under six threads. We removed six of
+the new safeguards one at a time. Four were caught, and the other two now have tests of their own.
+
+## Past the page cache
+
+The newest two blocks are now served from memory, so nothing reads a file soon after it is written, and that was the reason against `O_DIRECT`
+above. Batches of half a mebibyte or more are written that way, and need no early sync. The small last ones go through the cache, because a direct
+write waits for the device. Dropping old blocks from the cache is gone. [The CPU's accounts](cpu.md#a-third-look) have what it saved.
+
+A client's `GET` of a new block therefore no longer shows that the disk holds the right bytes. Restarts, catch-up and the audit, which reads the files, still do.
+
 ## The log has two copies
 
 With one copy, a bad checksum in the last record has two readings. The write may have been torn, and

@@ -53,6 +53,7 @@ enum System {
 fn main() -> anyhow::Result<ExitCode> {
     let args = Args::parse();
     let plan = args.options.plan()?;
+    anyhow::ensure!(plan.bottlenecks.is_empty(), "the baselines cannot play shared bottlenecks");
     let Some((node, zero_us)) = args.node.zip(args.zero_us) else {
         return driver::run(&args, &plan);
     };

@@ -44,9 +44,9 @@ const UPLOAD_CALL: usize = 300_000;
 const UPLOAD_PER_KB: usize = 500;
 const DISK_PER_KB: usize = 1_000;
 /// Copying, and the file system's work in the syncs along the way.
-const DISK_CPU_PER_KB: usize = 1_300;
-/// Reading a block back, hashing it and sending it to a client.
-const SERVE_PER_KB: usize = 1_400;
+const DISK_CPU_PER_KB: usize = 700;
+/// Sending a new block to a client, from memory.
+const SERVE_PER_KB: usize = 630;
 
 /// One `fdatasync`, beyond the time that its bytes take.
 pub(super) const SYNC: Duration = Duration::from_micros(500);
