@@ -28,22 +28,21 @@ use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::slot::{PerSlot, Slot};
 use crate::time::{in_ms, ms};
-use crate::trees::{Forest, USUAL_TREE_DELAY_MS, subtree_weight};
+use crate::trees::{Forest, USUAL_TREE_DELAY_MS};
 use crate::uplink::Outgoing;
 use crate::wire::{Advertised, PieceHead};
 
 /// What a shortfall costs beyond the round trip: noticing it, and a place in the uplink's queue.
-const REPAIR_MS: f32 = 10.0;
+const REPAIR_MS: f32 = 5.0;
 /// Bursts aim to arrive within this share of the tree delay, which is that of the very last node.
 const TREE_DELAY_SHARE: f32 = 0.85;
-/// What is added to the margin for the largest subtrees. Few subscriptions are such.
-const MARGIN_SUBTREE: f32 = 1.6;
-/// The same at the producer, whose uplink sets the pace for everyone.
-const MARGIN_PRODUCER: f32 = 0.3;
-/// The margin while the sender lacks full rank, and will send again anyway.
-const MARGIN_PARTIAL: f32 = -0.8;
-/// Below this loss a block has time in hand, and margins shrink to save bytes.
-const FULL_MARGIN_LOSS: f32 = 0.3;
+/// A relay spends one piece to save one node this many milliseconds. This sets how many bytes go on
+/// redundancy, and so how many are left for parity.
+const PIECE_MS: f32 = 6.0;
+/// The price of a repair, in pieces, while the sender lacks full rank and will send again anyway.
+const PARTIAL_PRICE: f32 = 3.0;
+/// The same for a burst that the peer has not requested, and so will not ask to have repaired.
+const UNREQUESTED_PRICE: f32 = 15.0;
 
 /// The least time between two tries at a tail. Tries that are closer meet the same outage.
 const MIN_TRY_MS: f32 = 60.0;
@@ -249,8 +248,7 @@ impl Upload {
             return Burst::default();
         }
 
-        let loss = neighbour.link.loss_out;
-        let redundancy = Redundancy { loss, margin: margin(view, generation, slot, neighbour) };
+        let redundancy = redundancy(view, generation, slot, neighbour);
         let receiver = Receiver {
             rank: report.rank(),
             in_flight: sent.pieces_in_flight.into(),
@@ -267,7 +265,7 @@ impl Upload {
             // Each of these is sure to be useful. Their losses are covered once the rank has risen.
             rank.saturating_sub(receiver.rank + receiver.in_flight)
         } else {
-            Redundancy { loss, margin: MARGIN_PARTIAL }.pieces(rank, receiver)
+            Redundancy { repair_price: PARTIAL_PRICE, ..redundancy }.pieces(rank, receiver)
         };
 
         let copies = match (report.has_manifest(), pieces > 0 || sent.at_rank > 0) {
@@ -316,7 +314,8 @@ impl Upload {
             && (rank..pieces).contains(&theirs)
             && sent.unrequested_bursts < MAX_UNREQUESTED;
         if may_help {
-            let redundancy = Redundancy { loss: neighbour.link.loss_out, margin: 1.0 };
+            let redundancy =
+                Redundancy { loss: neighbour.link.loss_out, repair_price: UNREQUESTED_PRICE };
             sent.rest = redundancy.cover(rank.min(pieces - theirs)) as u8;
             sent.unrequested_bursts += 1;
         }
@@ -420,24 +419,26 @@ impl Sent {
     }
 }
 
-/// The margin of a burst, by the time that is left for a repair and the nodes that would wait for it.
-fn margin<B: Backend>(
+/// The redundancy of a burst, by the time that is left for a repair and the nodes that would wait for it.
+fn redundancy<B: Backend>(
     view: &View<'_, B>,
     generation: usize,
     slot: Slot,
     neighbour: &Neighbour,
-) -> f32 {
-    let Some(age) = view.age() else { return 0.0 };
+) -> Redundancy {
+    let loss = neighbour.link.loss_out;
+    let Some(age) = view.age() else { return Redundancy::unhurried(loss) };
     let tree_delay_ms = view.forest.map_or(USUAL_TREE_DELAY_MS.into(), Forest::tree_delay_ms);
-    let seeding_ms = in_ms(view.seeding_time(1)) * view.block.sources() as f32;
-    let slack_ms = seeding_ms + tree_delay_ms * TREE_DELAY_SHARE
+    let pace_ms = in_ms(view.seeding_time(1));
+    let slack_ms = pace_ms * view.block.sources() as f32 + tree_delay_ms * TREE_DELAY_SHARE
         - in_ms(age)
         - priority::reach_ms(view, generation, slot, neighbour);
-    let for_subtree = match view.advertised(slot, generation) {
-        _ if view.block.is_own() => MARGIN_PRODUCER,
-        Advertised::Subscription { size, .. } => MARGIN_SUBTREE * subtree_weight(size),
-        _ => 0.0,
+    let piece_ms = match view.advertised(slot, generation) {
+        // All nodes wait for a repair here, but all wait for the producer's uplink too.
+        _ if view.block.is_own() => pace_ms,
+        Advertised::Subscription { size, .. } => PIECE_MS / f32::from(size.max(1)),
+        _ => PIECE_MS,
     };
-    let margin = redundancy::margin(in_ms(neighbour.link.rtt) + REPAIR_MS, slack_ms) + for_subtree;
-    margin * (neighbour.link.loss_out / FULL_MARGIN_LOSS).min(1.0)
+    let repair_ms = in_ms(neighbour.link.rtt) + REPAIR_MS;
+    Redundancy { loss, repair_price: redundancy::repair_price(repair_ms, slack_ms, piece_ms) }
 }

@@ -1,29 +1,37 @@
 //! How many pieces to send so that enough arrive.
 //!
-//! Of `n` pieces sent at loss `p`, about `n (1 − p)` arrive, give or take `√(n p (1 − p))`. So for `k`
-//! to arrive, with a margin of `z` standard deviations, a burst has
+//! This is the newsvendor problem (Arrow, Harris and Marschak, 1951). A piece too many wastes a piece,
+//! and a piece too few takes a repair. So a burst grows for as long as
 //!
 //! ```text
-//! n = (k + z √(k p)) / (1 − p)
+//! price of a repair × P(the next piece is the one that completes it) > P(it is complete already)
 //! ```
 //!
-//! Too many waste the uplink, which is what a block waits for. Too few cost a round trip, which
-//! matters only if there is no time left for it. So `z` follows the time left.
+//! with the price counted in pieces. The chances follow from the link's loss, by the negative binomial
+//! distribution. A repair on a short link to a leaf is cheap, and one across an ocean, for a whole
+//! continent, is dear. Most links are of the first kind, so few bytes buy most of the time.
 
-/// The margin when there is no time for a repair, and what each 100 ms of the repair adds to it.
-const MARGIN_URGENT: f32 = 0.4;
-const MARGIN_PER_100_MS: f32 = 0.55;
-/// With time for this many rounds of repair, the margin is zero.
+/// What a repair costs in pieces even if nobody waits for it: feedback, and a batch to verify.
+const REPAIR_PIECES: f32 = 5.0;
+/// A delay does little harm if there is time for this many rounds of repair.
 const REPAIR_ROUNDS: f32 = 3.0;
-/// The accepted chance that all copies of a manifest are lost, at a margin of zero.
-const MANIFEST_RISK: f32 = 0.08;
+/// It still counts for this share, because the time that is left is only an estimate.
+const LEAST_URGENCY: f32 = 0.2;
+/// The share of pieces that arrive and raise no rank, because their small coefficients happen to be
+/// dependent. So a link without loss can need a repair too.
+const DEPENDENT: f32 = 0.004;
+/// A manifest is worth more than a piece, because nothing is verified or passed on without it.
+const MANIFEST_WEIGHT: f32 = 4.0;
+const MAX_MANIFEST_COPIES: usize = 6;
+/// A burst has at most this many pieces, whatever a peer claims about its loss and its subtree.
+const MAX_PIECES: usize = 120;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Redundancy {
-    /// `p`: the share of packets that the link loses.
+    /// The share of packets that the link loses.
     pub loss: f32,
-    /// `z`.
-    pub margin: f32,
+    /// How many pieces it is worth sending in vain to save one repair.
+    pub repair_price: f32,
 }
 
 /// What a sender knows of a receiver's state in one generation.
@@ -37,18 +45,43 @@ pub(super) struct Receiver {
     pub sent_at_rank: usize,
 }
 
-/// The margin for a burst whose repair would take `repair_ms`, with `slack_ms` to spare.
-pub(super) fn margin(repair_ms: f32, slack_ms: f32) -> f32 {
-    let urgency = (1.0 - slack_ms / (repair_ms * REPAIR_ROUNDS)).clamp(0.0, 1.0);
-    urgency * (MARGIN_URGENT + MARGIN_PER_100_MS * repair_ms.min(300.0) / 100.0)
+/// The price of a repair that takes `repair_ms`, when there is `slack_ms` to spare and a piece is worth
+/// `piece_ms` of delay:
+///
+/// ```text
+/// urgency = 1 − slack / (REPAIR_ROUNDS × repair), kept between LEAST_URGENCY and 1
+/// price   = REPAIR_PIECES + urgency × repair / piece
+/// ```
+pub(super) fn repair_price(repair_ms: f32, slack_ms: f32, piece_ms: f32) -> f32 {
+    let urgency = (1.0 - slack_ms / (repair_ms * REPAIR_ROUNDS)).clamp(LEAST_URGENCY, 1.0);
+    REPAIR_PIECES + urgency * repair_ms / piece_ms
 }
 
 impl Redundancy {
-    /// How many to send for `wanted` to arrive.
+    /// For a burst that nobody is waiting for.
+    pub fn unhurried(loss: f32) -> Redundancy {
+        Redundancy { loss, repair_price: REPAIR_PIECES }
+    }
+
+    /// How many pieces to send for a rank to rise by `wanted`.
     pub fn cover(self, wanted: usize) -> usize {
-        let wanted = wanted as f32;
-        let spread = (wanted * self.loss).sqrt();
-        ((wanted + self.margin * spread) / (1.0 - self.loss) + 0.6).max(wanted) as usize
+        Redundancy { loss: self.loss + DEPENDENT, ..self }.datagrams(wanted)
+    }
+
+    /// The formula at the top of this file, for datagrams that are all useful if they arrive.
+    fn datagrams(self, wanted: usize) -> usize {
+        let (loss, mut sent) = (f64::from(self.loss), wanted);
+        // The chances that exactly `sent` are needed, and that no more are.
+        let mut exactly = (1.0 - loss).powi(wanted as i32);
+        let mut enough = exactly;
+        while wanted > 0 && sent < MAX_PIECES {
+            exactly *= loss * sent as f64 / (sent + 1 - wanted) as f64;
+            if f64::from(self.repair_price) * exactly <= enough {
+                break;
+            }
+            (sent, enough) = (sent + 1, enough + exactly);
+        }
+        sent
     }
 
     /// How many more pieces a receiver needs from a sender of this rank.
@@ -67,11 +100,10 @@ impl Redundancy {
         self.cover(missing).saturating_sub(in_flight).max(self.cover(new))
     }
 
-    /// How many copies of a manifest must be on their way by the time its pieces are: the least `c`
-    /// with `p^c ≤ MANIFEST_RISK × e^−z`.
+    /// How many copies of a manifest must be on their way by the time its pieces are.
     pub fn manifest_copies(self) -> usize {
-        let acceptable = MANIFEST_RISK * (-self.margin).exp();
-        (acceptable.ln() / self.loss.max(1e-3).ln()).ceil().clamp(1.0, 6.0) as usize
+        let repair_price = self.repair_price * MANIFEST_WEIGHT;
+        Redundancy { repair_price, ..self }.datagrams(1).min(MAX_MANIFEST_COPIES)
     }
 }
 
@@ -79,21 +111,56 @@ impl Redundancy {
 mod tests {
     use super::*;
 
-    const LOSSY: Redundancy = Redundancy { loss: 0.3, margin: 0.0 };
+    const LOSSY: Redundancy = Redundancy { loss: 0.3, repair_price: REPAIR_PIECES };
 
     fn receiver(rank: usize, in_flight: usize, sent_at_rank: usize) -> Receiver {
         Receiver { rank, in_flight, sent_at_rank }
     }
 
+    /// The mean number of pieces sent in vain, plus the price of a repair times the chance of one.
+    fn expected_cost(redundancy: Redundancy, wanted: usize, sent: usize) -> f64 {
+        let loss = f64::from(redundancy.loss + DEPENDENT);
+        let (mut arrived, mut in_vain) = (vec![0.0; sent + 2], 0.0);
+        arrived[0] = 1.0;
+        for _ in 0..sent {
+            in_vain += arrived[wanted..].iter().sum::<f64>();
+            for count in (1..arrived.len()).rev() {
+                arrived[count] = arrived[count] * loss + arrived[count - 1] * (1.0 - loss);
+            }
+            arrived[0] *= loss;
+        }
+        in_vain + f64::from(redundancy.repair_price) * arrived[..wanted].iter().sum::<f64>()
+    }
+
     #[test]
-    fn a_clean_link_gets_no_redundancy() {
-        assert_eq!(Redundancy { loss: 0.0, margin: 2.0 }.pieces(32, receiver(0, 0, 0)), 32);
+    fn no_other_burst_has_a_lower_expected_cost() {
+        for (loss, wanted) in [(0.0, 32), (0.01, 32), (0.05, 3), (0.3, 1), (0.3, 32), (0.5, 20)] {
+            for repair_price in [2.0, 30.0, 5000.0] {
+                let redundancy = Redundancy { loss, repair_price };
+                let cost = |sent| expected_cost(redundancy, wanted, sent);
+                let best = (wanted..MAX_PIECES).min_by(|&a, &b| cost(a).total_cmp(&cost(b)));
+                assert_eq!(Some(redundancy.cover(wanted)), best, "{wanted} at {redundancy:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_slight_loss_is_covered_only_where_a_repair_is_dear() {
+        let cover = |repair_price| Redundancy { loss: 0.005, repair_price }.cover(32);
+        assert_eq!(cover(2.0), 32);
+        assert_eq!(cover(repair_price(200.0, 0.0, 0.05)), 36);
+    }
+
+    #[test]
+    fn a_clean_link_gets_no_redundancy_unless_a_repair_is_dear() {
+        assert_eq!(Redundancy::unhurried(0.0).pieces(32, receiver(0, 0, 0)), 32);
+        assert_eq!(Redundancy { loss: 0.0, repair_price: 5000.0 }.manifest_copies(), 1);
     }
 
     #[test]
     fn pieces_in_flight_are_not_sent_again() {
-        assert_eq!(LOSSY.pieces(32, receiver(0, 0, 0)), 46);
-        assert_eq!(LOSSY.pieces(32, receiver(0, 46, 32)), 0);
+        assert_eq!(LOSSY.pieces(32, receiver(0, 0, 0)), 45);
+        assert_eq!(LOSSY.pieces(32, receiver(0, 45, 32)), 0);
     }
 
     #[test]
