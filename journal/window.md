@@ -1,5 +1,7 @@
 # The window
 
+The floors for each producer, the places, the crowd and the credit below have since been replaced by [the position](position.md).
+
 A node keeps a bounded number of blocks, and must never deliver a height twice, so it has to refuse heights that
 it has let go. At first one floor did that for all producers. The lab's `runaway` signs headers for its own future
 turns, 100 a second. In under two seconds they were the 128 highest, the floor had passed the honest producer's next

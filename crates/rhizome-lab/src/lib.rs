@@ -12,6 +12,7 @@ pub mod hostile;
 pub mod map;
 pub mod network;
 pub mod plan;
+pub mod position;
 pub mod record;
 pub mod recorder;
 pub mod report;

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::hostile::Kind;
 use crate::map::{City, Map};
 use crate::network::{Bottleneck, Buffer, Conditions, Flow, Line, LinkRule};
+use crate::position::{PositionPlan, Source};
 use crate::record::{Fact, Record, Setting};
 
 /// A node's position in the roster. Producers come first.
@@ -41,6 +43,8 @@ pub struct Plan {
     /// How many heights each producer has in a row, in roster order; `None` if any may produce any
     /// height.
     pub turn: Option<u64>,
+    /// How the nodes learn where the chain is.
+    pub position: PositionPlan,
     /// The blocks, in order of time and height. Never empty.
     pub blocks: Vec<BlockPlan>,
     /// What all links are like unless a rule says otherwise.
@@ -151,7 +155,7 @@ pub enum Role {
     Observer,
     /// A lab peer that misbehaves, and testifies to what it sends and gets.
     Hostile {
-        /// The behaviour's name: see [`Kind`](crate::hostile::Kind).
+        /// The behaviour's name: see [`Kind`].
         kind: String,
         /// The node that it tries to sit next to.
         target: Option<NodeId>,
@@ -349,6 +353,12 @@ impl Plan {
             Duration::ZERO,
             Fact::Run { setting, payloads, retain_blocks: self.retain_blocks, bound_ms },
         );
+        if self.position.source != Source::None {
+            note(
+                Duration::ZERO,
+                Fact::PositionGiven { producers: self.ids().take(self.producers).collect() },
+            );
+        }
         for node in self.ids() {
             let (plan, city) = (self.node(node), self.city(node));
             let (city, continent) = (city.name.clone(), city.continent.clone());
@@ -358,6 +368,13 @@ impl Plan {
                 let caps =
                     Caps { uplink_mbit: up.fair_mbit_at(at), downlink_mbit: down.fair_mbit_at(at) };
                 note(at, Fact::Capped { node, caps });
+            }
+        }
+        for block in &self.blocks {
+            if let Role::Hostile { kind, .. } = &self.node(block.producer).role
+                && kind.parse().is_ok_and(Kind::is_producer)
+            {
+                note(block.at, Fact::HostileTurn { height: block.height });
             }
         }
         for Bottleneck { name, from, to, line, .. } in &self.bottlenecks {

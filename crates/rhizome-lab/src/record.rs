@@ -31,6 +31,8 @@ pub enum Fact {
     Run { setting: Setting, payloads: bool, retain_blocks: usize, bound_ms: Option<f64> },
     /// A member of the roster. It runs from the beginning unless a record stops it.
     Node { node: NodeId, city: String, continent: String, role: Role },
+    /// A client or a clock gives each node the position, and these nodes may produce.
+    PositionGiven { producers: Vec<NodeId> },
     /// A node's rate caps from now on, less what other people's traffic is due.
     Capped { node: NodeId, caps: Caps },
     /// The same for a line that carries all which the nodes `from` send to the nodes `to`.
@@ -44,6 +46,9 @@ pub enum Fact {
     Warning { text: String },
     /// The run is over. Of several such records the last counts.
     Ended,
+    /// The turn of a hostile producer has come. Whatever it signs for the height takes a place in
+    /// each node's window, like an honest block.
+    HostileTurn { height: u64 },
 
     // Faults.
     /// A node is about to be stopped.

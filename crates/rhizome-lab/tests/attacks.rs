@@ -289,11 +289,15 @@ fn false_spares_get_nobody_blamed_and_the_block_comes_without_them() {
     }
 }
 
+/// With the usual horizon most duds would wait, and never get as far as what is being tested.
+fn taking_every_dud(scenario: &str) -> Scenario {
+    Scenario::parse(&format!("horizon = 1000000\n{scenario}")).unwrap()
+}
+
 #[test]
 fn a_feigned_round_trip_gets_no_honest_neighbour_expelled() {
-    let scenario = Scenario::parse(include_str!("../../../scenarios/attacks/deafener.toml"));
-    let small =
-        Scenario { nodes: 16, blocks: 3, block_sizes: vec![SMALL_BLOCK], ..scenario.unwrap() };
+    let scenario = taking_every_dud(include_str!("../../../scenarios/attacks/deafener.toml"));
+    let small = Scenario { nodes: 16, blocks: 3, block_sizes: vec![SMALL_BLOCK], ..scenario };
     let played = survive(&small, Hollow);
     assert_eq!(played.count("expelled"), 0);
     let plain = play(&Scenario { groups: Vec::new(), ..small }, Hollow);
@@ -318,7 +322,68 @@ fn duds_at_the_target_load_evict_no_block_and_get_nobody_expelled() {
         include_str!("../../../scenarios/attacks/deafener.toml"),
         include_str!("../../../scenarios/attacks/evictor.toml"),
     ] {
-        assert_eq!(survive(&Scenario::parse(scenario).unwrap(), Hollow).count("expelled"), 0);
+        for scenario in [Scenario::parse(scenario).unwrap(), taking_every_dud(scenario)] {
+            assert_eq!(survive(&scenario, Hollow).count("expelled"), 0);
+        }
+    }
+}
+
+#[test]
+fn producers_that_publish_out_of_turn_are_isolated_by_a_client_or_by_clocks_that_differ() {
+    for (kind, position) in [
+        ("spammer", "position = 'client'"),
+        ("crowder", "position = 'clock'\nposition_skew_s = 4"),
+        ("latecomer", "position = 'client'\nposition_skew_s = 0.5"),
+    ] {
+        let scenario = format!(
+            "nodes = 12\nproducers = 3\nblocks = 5\nwarmup_s = 8\n{position}\n\
+             group = [{{ among = 'node:2', hostile = '{kind}' }}]"
+        );
+        let played = survive(&Scenario::parse(&scenario).unwrap(), Hollow);
+        played.assert_held(&["isolated"]);
+        assert_eq!((played.deliveries(3..=3), played.count("expelled")), (1, 0), "{kind}");
+    }
+}
+
+#[test]
+fn without_a_position_the_same_producer_stalls_the_others() {
+    let scenario = |position| {
+        let text = format!(
+            "nodes = 8\nproducers = 3\nblocks = 5\nblock_sizes = [2000]\nwarmup_s = 8\n\
+             position = '{position}'\ngroup = [{{ among = 'node:2', hostile = 'runaway' }}]"
+        );
+        Scenario::parse(&text).unwrap()
+    };
+    survive(&scenario("client"), Hollow).assert_held(&["isolated"]);
+    assert_eq!(play(&scenario("none"), Hollow).report.verdict("on-time"), Some(Verdict::Broken));
+}
+
+/// The node's consensus says nothing for the rest of the run, and the runaway is its neighbour.
+#[test]
+fn a_node_that_returns_without_knowing_the_position_catches_up_beside_a_runaway() {
+    for fault in ["do = 'kill', disk = 'empty'", "do = 'pause'"] {
+        let scenario = format!(
+            "nodes = 8\nproducers = 3\nblocks = 30\nblock_sizes = [2000]\nwarmup_s = 8\n\
+             horizon = 4\nposition_lost_s = 1000\ngroup = [{{ among = 'node:2', hostile = 'runaway' }}]\n\
+             fault = [{{ {fault}, nodes = 'node:5', at_s = 3, for_s = 30 }}]"
+        );
+        survive(&Scenario::parse(&scenario).unwrap(), Hollow)
+            .assert_held(&["isolated", "catch-up"]);
+    }
+}
+
+#[test]
+#[ignore = "takes minutes; .ci/run includes it"]
+fn future_turns_at_the_target_load_keep_the_honest_p99_under_a_second() {
+    for scenario in [
+        include_str!("../../../scenarios/attacks/spammer.toml"),
+        include_str!("../../../scenarios/attacks/hopper.toml"),
+        include_str!("../../../scenarios/attacks/evictor.toml"),
+        include_str!("../../../scenarios/attacks/a-third.toml"),
+    ] {
+        let played = survive(&Scenario::parse(scenario).unwrap(), Hollow);
+        played.assert_held(&["isolated"]);
+        assert!(played.report.latency_ms.overall.unwrap().p99 <= 1000.0, "{}", played.report);
     }
 }
 

@@ -154,10 +154,8 @@ fn mistakes_are_refused_and_named() {
 #[test]
 fn every_attack_scenario_resolves_at_its_own_size() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    for folder in ["attacks", "open-attacks"] {
-        for file in directory.join(folder).read_dir().unwrap().map(|entry| entry.unwrap().path()) {
-            let text = std::fs::read_to_string(&file).unwrap();
-            plan(&text).unwrap_or_else(|error| panic!("{file:?}: {error}"));
-        }
+    for file in directory.join("attacks").read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        let text = std::fs::read_to_string(&file).unwrap();
+        plan(&text).unwrap_or_else(|error| panic!("{file:?}: {error}"));
     }
 }

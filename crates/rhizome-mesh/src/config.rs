@@ -9,6 +9,11 @@ use crate::identity::Identity;
 use crate::overlay::OverlayTuning;
 use crate::roster::Roster;
 
+/// The most blocks that are kept above the position, besides one of each producer.
+pub(crate) const EARLY_BLOCKS: usize = 64;
+/// The most that are kept below the newest [`Config::retain_blocks`], while those are spreading.
+pub(crate) const SPREADING_BLOCKS: usize = 32;
+
 /// A node's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -89,6 +94,13 @@ impl Default for Tuning {
 }
 
 impl Config {
+    /// The most blocks that a node keeps, unless its host is behind the mesh.
+    pub fn most_blocks_kept(&self) -> usize {
+        let early = self.roster.reach().min((EARLY_BLOCKS + self.roster.producers().len()) as u64);
+        let has_several = self.roster.producers().len() > 1;
+        self.retain_blocks + if has_several { SPREADING_BLOCKS + early as usize } else { 0 }
+    }
+
     /// [`publish_quorum`](Self::publish_quorum), or as many as the roster allows.
     pub(crate) fn quorum(&self) -> usize {
         self.publish_quorum.min(self.roster.len() - 1)

@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::header::SignedHeader;
 use crate::names::{BlockHash, BlockName, PublicKey};
-use crate::roster::Owner;
 
 /// A whole block, with all that is needed to serve it to another node.
 #[derive(Clone, Debug)]
@@ -53,17 +52,6 @@ pub struct CutOff {
     pub bad_pieces: u32,
 }
 
-/// A block that is no longer kept. None of its owner's heights up to it is delivered again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Pruned {
-    /// Its height.
-    pub height: u64,
-    /// Whose floor it raises.
-    pub owner: Owner,
-    /// How far missing heights had been reported by then.
-    pub passed: u64,
-}
-
 /// What a node's disk remembers when it starts.
 #[derive(Clone, Debug, Default)]
 pub struct Recovered {
@@ -71,8 +59,8 @@ pub struct Recovered {
     pub held: Vec<SignedHeader>,
     /// Delivered blocks whose bytes are damaged or missing, to be fetched again.
     pub lost: Vec<SignedHeader>,
-    /// The highest pruned block of each owner.
-    pub pruned: Vec<Pruned>,
+    /// The highest height that has been pruned, or 0.
+    pub floor: u64,
     /// Blocks that this node signed but has not delivered to itself.
     pub unfinished: Vec<(SignedHeader, Bytes)>,
     /// Peers that stay cut off.
@@ -136,10 +124,14 @@ pub enum Event {
         /// The block that this node takes unasked, and the other.
         hashes: [BlockHash; 2],
     },
-    /// Record this durably, after the gaps that came before it, and then remove the block.
-    Prune(Pruned),
+    /// No height up to this one is ever delivered again. Record that durably, after the gaps that came
+    /// before it, and then remove the blocks.
+    Prune {
+        /// The height of the block that is no longer kept.
+        height: u64,
+    },
     /// These heights can no longer be had. The producer may have skipped some of them. One that
-    /// turns up after all, above its floor, is still delivered.
+    /// turns up after all, above the floor, is still delivered.
     Gap {
         /// The first height.
         from: u64,

@@ -11,6 +11,7 @@ use crate::names::{BlockHash, BlockName, PublicKey};
 use crate::roster::Roster;
 use crate::wire::{Malformed, Tag, take};
 
+/// Without the note, which takes up the rest before the signature.
 const BODY_BYTES: usize = 32 + 32 + 8 + 8 + 4 + 2 + 1 + 4 + 32 + 32;
 
 /// A block's header, before signing.
@@ -33,9 +34,15 @@ pub struct Header {
     pub generators: [u8; 32],
     /// BLAKE3 of the block's bytes.
     pub hash: BlockHash,
+    /// Up to [`MAX_NOTE`](Self::MAX_NOTE) bytes for the hosts' [judges](crate::Judge), such as a proof
+    /// that the producer has been elected.
+    pub note: Bytes,
 }
 
 impl Header {
+    /// The longest note. A VRF proof takes 80 bytes, and a BLS signature 96.
+    pub const MAX_NOTE: usize = 128;
+
     /// The hash by which a header names a producer's generators.
     pub fn name_generators(roster: &Roster, generators: &[u8]) -> [u8; 32] {
         let used = generators.len().min(roster.width() * 32);
@@ -60,7 +67,7 @@ impl Header {
 
     /// Signs the header.
     pub fn sign<S: Signatures>(self, identity: &Identity) -> SignedHeader {
-        let mut bytes = Vec::with_capacity(BODY_BYTES + 64);
+        let mut bytes = Vec::with_capacity(BODY_BYTES + self.note.len() + 64);
         bytes.put_slice(&self.network);
         bytes.put_slice(&self.producer.0);
         bytes.put_u64(self.height);
@@ -71,6 +78,7 @@ impl Header {
         bytes.put_u32(self.pace.as_micros() as u32);
         bytes.put_slice(&self.generators);
         bytes.put_slice(&self.hash.0);
+        bytes.put_slice(&self.note);
         let digest = digest(&bytes);
         bytes.put_slice(&S::sign(identity.signing_key(), &digest));
         SignedHeader { fields: self, digest, bytes: bytes.into() }
@@ -98,10 +106,11 @@ pub struct SignedHeader {
 impl SignedHeader {
     /// Reads a header without verifying its signature.
     pub fn parse(bytes: &[u8]) -> Result<SignedHeader, Malformed> {
-        if bytes.len() != BODY_BYTES + 64 {
+        let (body, _) = bytes.split_last_chunk::<64>().ok_or(Malformed)?;
+        if body.len() > BODY_BYTES + Header::MAX_NOTE {
             return Err(Malformed);
         }
-        let mut rest = bytes;
+        let mut rest = body;
         let fields = Header {
             network: take(&mut rest)?,
             producer: take(&mut rest)?.into(),
@@ -111,11 +120,12 @@ impl SignedHeader {
             pace: Duration::from_micros(rest.try_get_u32()?.into()),
             generators: take(&mut rest)?,
             hash: take(&mut rest)?.into(),
+            note: Bytes::copy_from_slice(rest),
         };
         if fields.previous >= fields.height {
             return Err(Malformed);
         }
-        let digest = digest(&bytes[..BODY_BYTES]);
+        let digest = digest(body);
         Ok(SignedHeader { fields, digest, bytes: Bytes::copy_from_slice(bytes) })
     }
 

@@ -24,6 +24,7 @@ mod config;
 mod event;
 mod header;
 mod identity;
+mod judge;
 mod manifest;
 mod names;
 mod report;
@@ -67,10 +68,11 @@ mod fixtures;
 pub use allowance::Allowance;
 pub use backend::{Backend, Ristretto};
 pub use config::{Config, ConfigError, Tuning};
-pub use event::{Block, CutOff, Event, Fetched, Pruned, Recovered};
+pub use event::{Block, CutOff, Event, Fetched, Recovered};
 pub use header::{Header, SignedHeader};
 pub use identity::{Identity, KeyFileError};
 pub use job::{Done, Job, Work};
+pub use judge::{Admission, Judge};
 pub use manifest::Manifest;
 pub use mesh::Mesh;
 pub use names::{BlockHash, BlockName, PublicKey};
@@ -78,8 +80,8 @@ pub use report::{Confirmation, Counters, NotReady, PeerStatus, PublishError, Sta
 pub use rhizome_codec::prepare_parity;
 pub use rhizome_link::{PeerId, Time};
 pub use roster::{
-    AddressError, Member, MemberAddress, MemberFault, Owner, Place, Roster, RosterError, Rotation,
-    Schedule, Seat, SuccessionError,
+    AddressError, Member, MemberAddress, MemberFault, Place, Roster, RosterError, Schedule,
+    SlotClock, SuccessionError,
 };
 pub use uplink::{Outgoing, Transmit};
 pub use wire::{Binding, Tag};

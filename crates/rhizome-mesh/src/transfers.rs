@@ -108,20 +108,24 @@ impl<B: Backend> Transfers<B> {
     }
 
     /// Begins an attempt. [`to_evict`](Self::to_evict) makes room for it. If the window has come to
-    /// list a rival, the attempt at that goes on.
+    /// list a rival, the attempt at that goes on. Only a rival has no `distance` from the position.
     pub fn insert(
         &mut self,
         now: Time,
         header: SignedHeader,
         producer: PeerId,
-        is_rival: bool,
+        distance: Option<u64>,
     ) -> &mut Transfer<B> {
+        let (is_rival, distance) = (distance.is_none(), distance.unwrap_or(0));
         self.attempts = self.attempts.wrapping_add(1);
         let id = BlockId { height: header.height(), attempt: self.attempts };
         let tag = Some(header.tag());
         let begun = self.by_height.remove(&(id.height, tag));
-        let new =
-            || begun.unwrap_or_else(|| Transfer::new(Assembly::new(now, id, header, producer)));
+        let new = || {
+            begun.unwrap_or_else(|| {
+                Transfer::new(Assembly::new(now, id, header, producer).at_distance(distance))
+            })
+        };
         let transfer =
             self.by_height.entry((id.height, tag.filter(|_| is_rival))).or_insert_with(new);
         transfer.set_rival(is_rival);
@@ -154,10 +158,11 @@ impl<B: Backend> Transfers<B> {
             let (block, is_stored) = (transfer.block(), is_stored(transfer));
             let users = transfer.peers().iter().filter(|_| is_stored);
             let least_usage = users.map(usage).min().unwrap_or(usize::MAX);
-            // One piece makes an unfinished block look busy, so those go by age. To oust one, an
-            // attacker has to fill the whole memory after it began.
+            // One piece makes an unfinished block look busy, so those go by their distance from the
+            // position, and then by age.
             let since = if is_stored { transfer.used_at() } else { block.opened_at() };
-            (Reverse(share(block.producer())), !is_stored, Reverse(least_usage), since)
+            let share = share(block.producer());
+            (Reverse(share), !is_stored, Reverse((least_usage, block.distance())), since)
         });
         first.map(|transfer| transfer.block().id())
     }
@@ -213,10 +218,11 @@ impl<B: Backend> Transfers<B> {
         let mut review = Review { has_outages, downlink: &mut self.downlink, counters };
         let unfinished = self.by_height.values_mut().rev().filter(|it| it.block().lacking() > 0);
         let mut unfinished: Vec<_> = unfinished.collect();
-        // The downlink goes to live blocks, then to expiring ones, then to the newest.
+        // The downlink goes to live blocks, those in turn first, then to expiring ones, then to the newest.
         unfinished.sort_by_key(|transfer| {
             let block = transfer.block();
-            (!transfer.is_awaited(now), !self.expiring.contains(&block.id().height))
+            let distance = transfer.is_awaited(now).then(|| block.distance());
+            (distance.is_none(), distance, !self.expiring.contains(&block.id().height))
         });
         let is_any = !unfinished.is_empty();
         for transfer in unfinished {
@@ -247,10 +253,10 @@ mod tests {
     #[test]
     fn headers_take_room_by_number_and_their_producer_makes_room_first() {
         let mut transfers = Transfers::<Ristretto>::new(300_000_000);
-        transfers.insert(at(0), header(1, 8 << 20), PRODUCER, false);
+        transfers.insert(at(0), header(1, 8 << 20), PRODUCER, Some(0));
         for height in 2..=MAX_BLOCKS as u64 {
             assert_eq!(transfers.to_evict(1), None);
-            transfers.insert(at(height), header(height, 16 << 20), peer(0), false);
+            transfers.insert(at(height), header(height, 16 << 20), peer(0), Some(0));
         }
         assert_eq!(transfers.to_evict(1).map(|id| id.height), Some(2));
     }
@@ -258,11 +264,11 @@ mod tests {
     #[test]
     fn a_result_for_an_attempt_that_was_given_up_finds_nothing() {
         let mut transfers = Transfers::<Ristretto>::new(300_000_000);
-        let first = transfers.insert(at(0), header(1, 1000), PRODUCER, false).block().id();
+        let first = transfers.insert(at(0), header(1, 1000), PRODUCER, Some(0)).block().id();
         let expired = |ms| transfers.expired(at(ms), |_| false);
         assert_eq!((expired(3000), expired(4000)), (vec![], vec![first]));
         transfers.remove(first);
-        let second = transfers.insert(at(5000), header(1, 1000), PRODUCER, false).block().id();
+        let second = transfers.insert(at(5000), header(1, 1000), PRODUCER, Some(0)).block().id();
         assert!(transfers.find(first).is_none() && transfers.find(second).is_some());
     }
 }

@@ -54,7 +54,7 @@ fn no_modules_use_each_other_in_a_circle() {
 
 #[test]
 fn each_type_has_its_methods_in_the_file_that_defines_it() {
-    for (path, code) in sources().into_iter().filter(|(path, _)| module_of(path) != "roster") {
+    for (path, code) in sources() {
         for line in code.lines().filter(|line| line.starts_with("impl") && !line.contains(" for "))
         {
             let name = first_word(

@@ -31,6 +31,7 @@ fn header() -> SignedHeader {
         pace: Duration::from_micros(1900),
         generators: [3; 32],
         hash: [4; 32].into(),
+        note: Default::default(),
     };
     header.sign::<Ristretto>(&producer())
 }
@@ -73,7 +74,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
             Frame::Feedback(Feedback { height, tag, through: 258, backlog, first: 0, reports }),
         ),
         ("advert", Frame::Advert(Box::new(advert))),
-        ("holdings", Frame::Inventory(Inventory { synced: true, heights })),
+        ("holdings", Frame::Inventory(Inventory { synced: true, position: None, heights })),
         ("ask", Frame::HeaderRequest(vec![7, 2])),
         ("query", Frame::Query(Query { name: header.name(), flood: None })),
         ("flooded", Frame::Query(Query { name: header.name(), flood: Some(flood) })),
@@ -164,7 +165,7 @@ fn whatever_parses_is_written_back_with_the_same_meaning() {
 #[test]
 fn the_most_scattered_holdings_fit_the_smallest_datagram() {
     let heights = (1..=160u64).rev().map(|i| (i << 56, i % 2 == 0)).collect();
-    let bytes = Frame::Inventory(Inventory { synced: true, heights }).to_vec();
+    let bytes = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
     assert!(bytes.len() + rhizome_link::CONTROL_OVERHEAD + 48 <= 1280);
     assert!(Frame::parse(&bytes).is_ok());
 }

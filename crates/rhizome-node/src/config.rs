@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::{fmt, fs, io, thread};
 
 use rhizome_mesh::{
-    Identity, KeyFileError, Member, MemberAddress, PublicKey, Roster, RosterError, Tuning,
+    Identity, Judge, KeyFileError, Member, MemberAddress, PublicKey, Roster, RosterError, Tuning,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,8 +68,8 @@ pub struct Config {
     pub uplink_mbit: u32,
     /// The rate that the node may ask its neighbours for, in Mbit/s of IP packets.
     pub downlink_mbit: u32,
-    /// How many of the highest blocks are kept for clients and for neighbours that catch up. Where
-    /// producers take turns, up to three quarters as many again are kept below them.
+    /// How many of the highest blocks are kept for clients and for neighbours that catch up. Among
+    /// several producers, those above the position and those that are still spreading come on top.
     pub retain_blocks: usize,
     /// How many neighbours must have told a producer their newest height before it signs anything.
     pub publish_quorum: usize,
@@ -78,6 +78,8 @@ pub struct Config {
     pub publish_copies: usize,
     /// Threads for checking, decoding and committing.
     pub workers: usize,
+    /// Decides which headers' blocks are carried. Without one, all that the roster allows are.
+    pub judge: Option<Arc<dyn Judge>>,
     /// Where the HTTP API is served, by a program that serves it.
     pub api: ApiConfig,
 }
@@ -220,6 +222,7 @@ impl Config {
             publish_quorum: (roster.len() / 2).min(3),
             publish_copies: DEFAULT_PUBLISH_COPIES,
             workers,
+            judge: None,
             api: ApiConfig { address: default_api_address(&member.address), token: None },
             identity,
             roster,

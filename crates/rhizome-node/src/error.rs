@@ -49,6 +49,9 @@ pub enum PublishError {
     /// The block has no bytes.
     #[error("a block must have at least one byte")]
     Empty,
+    /// The note is longer than [`Header::MAX_NOTE`](crate::Header::MAX_NOTE).
+    #[error("a note may have at most {} bytes", crate::Header::MAX_NOTE)]
+    LongNote,
     /// The block is larger than the network allows.
     #[error("a block may have at most {max} bytes")]
     TooLarge {

@@ -3,10 +3,13 @@
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use rhizome_mesh::{Identity, Member, MemberAddress, PublicKey, Roster, RosterError, Schedule};
+use rhizome_mesh::{
+    Identity, Member, MemberAddress, PublicKey, Roster, RosterError, Schedule, SlotClock,
+};
 
 use crate::config::{Settings, default_api_address};
 
@@ -21,6 +24,10 @@ pub struct Layout {
     pub max_block_size: usize,
     /// Which producer may sign which height.
     pub schedule: Schedule,
+    /// See [`Roster::with_horizon`].
+    pub horizon: NonZeroU64,
+    /// See [`Roster::with_clock`].
+    pub clock: Option<SlotClock>,
     /// The members, in roster order.
     pub nodes: Vec<NodePlan>,
 }
@@ -89,6 +96,8 @@ impl Layout {
             mtu: Roster::DEFAULT_MTU,
             max_block_size: Roster::DEFAULT_MAX_BLOCK_SIZE,
             schedule: Schedule::Any,
+            horizon: Roster::DEFAULT_HORIZON,
+            clock: None,
             nodes: addresses.into_iter().enumerate().map(plan).collect(),
         }
     }
@@ -100,7 +109,9 @@ impl Layout {
             false => Ok(Member::relay(&node.identity, node.address.clone())),
         };
         let members = self.nodes.iter().map(member).collect::<Result<_, _>>()?;
-        Roster::new(&self.network, self.mtu, self.max_block_size, self.schedule, members)
+        let roster =
+            Roster::new(&self.network, self.mtu, self.max_block_size, self.schedule, members)?;
+        Ok(self.clock.into_iter().fold(roster.with_horizon(self.horizon), Roster::with_clock))
     }
 
     /// Writes `dir/roster.toml` and, for each node, `dir/node-I/rhizome.toml` with its key.

@@ -21,7 +21,8 @@
 //! ```
 //!
 //! [`Api`] serves the same handle over HTTP. [`Node::set_roster`] changes the members, and
-//! [`Roster::with_schedule`] lets the program say who produces. [`Node::register_metrics`] adds the
+//! [`Node::set_position`] says where the chain is, which several producers need unless they trust each other.
+//! [`Roster::with_schedule`] or a [`Judge`] says who produces. [`Node::register_metrics`] adds the
 //! node's metrics to the program's own. `examples/` has programs that run.
 
 mod api;
@@ -50,7 +51,8 @@ pub use membership::Reloaded;
 pub use node::{Deliveries, Node, Published};
 pub use prometheus_client;
 pub use rhizome_mesh::{
-    BlockHash, BlockName, Identity, Member, MemberAddress, PeerStatus, PublicKey, Roster, Schedule,
+    Admission, BlockHash, BlockName, Header, Identity, Judge, Member, MemberAddress, PeerStatus,
+    PublicKey, Roster, Schedule, SlotClock,
 };
 pub use runtime::{SmallBuffers, UnreachableMembers};
 pub use status::{CutOffPeer, Peers, Status};

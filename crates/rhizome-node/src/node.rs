@@ -89,7 +89,18 @@ impl Node {
         height: u64,
         bytes: impl Into<Bytes>,
     ) -> Result<Published, PublishError> {
-        let published = self.sign(height, bytes.into(), false).await?;
+        self.publish_with_note(height, Bytes::new(), bytes).await
+    }
+
+    /// Like [`publish`](Self::publish), with a signed [note](crate::Header::note) for the other nodes'
+    /// [judges](Config::judge).
+    pub async fn publish_with_note(
+        &self,
+        height: u64,
+        note: impl Into<Bytes>,
+        bytes: impl Into<Bytes>,
+    ) -> Result<Published, PublishError> {
+        let published = self.sign(height, note.into(), bytes.into(), false).await?;
         self.confirm(height).await.map(|()| published)
     }
 
@@ -100,7 +111,7 @@ impl Node {
         height: u64,
         bytes: impl Into<Bytes>,
     ) -> Result<Published, PublishError> {
-        let published = self.sign(height, bytes.into(), true).await?;
+        let published = self.sign(height, Bytes::new(), bytes.into(), true).await?;
         self.confirm(height).await.map(|()| published)
     }
 
@@ -119,13 +130,14 @@ impl Node {
     pub(crate) async fn sign(
         &self,
         height: u64,
+        note: Bytes,
         bytes: Bytes,
         may_leap: bool,
     ) -> Result<Published, PublishError> {
         let size = bytes.len();
         let _turn = self.0.calls.acquire().await;
         let (reply, answer) = oneshot::channel();
-        let call = Publish { height, bytes: bytes.clone(), may_leap };
+        let call = Publish { height, note, bytes: bytes.clone(), may_leap };
         self.0.shared.packets.send(Message::Publish(call, reply));
         match answer.await.map_err(|_| Stopped)?? {
             Outcome::Signed { hash } => Ok(Published { height, hash, size, is_new: true }),
@@ -137,6 +149,21 @@ impl Node {
             }
             Outcome::Taken { hash } => Err(PublishError::Conflict { hash }),
         }
+    }
+
+    /// Says that the consensus has reached this height. It never goes back. Headers beyond the roster's
+    /// [horizon](crate::Roster::with_horizon) wait, so no producer can stall another with its future turns.
+    ///
+    /// Call it after every start, with 0 if the consensus does not know yet. Until it has caught up,
+    /// the node fetches by the position of most of its neighbours. A single producer needs none.
+    pub async fn set_position(&self, height: u64) -> Result<(), Stopped> {
+        self.ask(move |driver| driver.mesh.set_position(driver.now(), height)).await
+    }
+
+    /// Names the next few producers, soonest first, so that their trees are ready. It is a hint and
+    /// never a permission. The [judge](Config::judge) is asked again about the headers that it put off.
+    pub async fn expect(&self, producers: Vec<PublicKey>) -> Result<(), Stopped> {
+        self.ask(move |driver| driver.mesh.expect(driver.now(), &producers)).await
     }
 
     /// The entries after `cursor`, or from the oldest that the log still has.

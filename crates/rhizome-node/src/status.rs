@@ -41,6 +41,8 @@ pub struct Status {
     pub oldest_height: Option<u64>,
     /// The highest height that it holds or has a signed header for.
     pub newest_height: Option<u64>,
+    /// The position that it goes by: its client's or clock's, or its neighbours' until that has caught up.
+    pub position: Option<u64>,
     /// How many blocks it knows of and does not hold.
     pub missing: usize,
     /// The delivered heights whose files await repair.
@@ -105,6 +107,7 @@ impl Status {
                 .collect(),
             oldest_height: held.first().copied(),
             newest_height: mesh.newest_known.max(held.last().copied()),
+            position: mesh.position,
             missing: mesh.missing,
             damaged,
             delivery_ms: vitals.recent.iter().map(|took| took.as_millis() as u64).collect(),

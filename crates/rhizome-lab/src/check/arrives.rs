@@ -15,12 +15,16 @@ use crate::plan::NodeId;
 use crate::report::Finding;
 
 pub(super) fn judge(links: &Links, owed: &[Owed]) -> Finding {
+    let arrived = owed.iter().filter(|delivery| !delivery.promised && delivery.happened()).count();
+    let summary = format!("{arrived} deliveries outside the envelope");
+    finding(arrived, breaches(links, owed), summary, "nothing was delivered outside the envelope")
+}
+
+pub(super) fn breaches(links: &Links, owed: &[Owed]) -> Vec<String> {
     let breaches = missed(links, owed).into_iter().map(|&Owed { node, height, .. }| {
         format!("node {node} never delivered block {height}, which its links could carry")
     });
-    let arrived = owed.iter().filter(|delivery| !delivery.promised && delivery.happened()).count();
-    let summary = format!("{arrived} deliveries outside the envelope");
-    finding(arrived, breaches.collect(), summary, "nothing was delivered outside the envelope")
+    breaches.collect()
 }
 
 /// For each node and each time that its queue was busy, the first delivery that it should have made.

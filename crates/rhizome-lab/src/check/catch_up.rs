@@ -194,7 +194,8 @@ impl Check<'_> {
     fn is_retained(&self, height: u64, at: u64) -> bool {
         let is_out = |call: &Call| call.at <= at && self.history.is_honest(call.producer);
         let later = self.history.blocks.range(height..).skip(1);
-        later.filter(|(_, block)| block.signed().any(is_out)).count() < self.history.retain_blocks
+        let honest = later.filter(|(_, block)| block.signed().any(is_out)).count();
+        honest + self.history.hostile_turns(height, at) < self.history.retain_blocks
     }
 
     /// Whether some honest node has a block undamaged, and can be reached from a node all through a

@@ -15,6 +15,7 @@ mod fair;
 mod faults;
 mod footprint;
 mod history;
+mod isolated;
 mod lean;
 mod load;
 mod neighbours;
@@ -88,6 +89,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
             ("fair", fair::judge(&history)),
             ("catch-up", catch_up),
             ("lean", lean::judge(&history, &traffic)),
+            ("isolated", isolated::judge(&history, &links, &owed)),
             ("by-hash", by_hash::judge(&history)),
             ("stable", stable::judge(&history, &links, &owed)),
             ("polite", polite::judge(&queues)),

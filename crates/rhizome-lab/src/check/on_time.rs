@@ -14,6 +14,16 @@ const BLOCKS_FOR_P99: usize = 100;
 
 pub(super) fn judge(history: &History, owed: &[Owed]) -> Finding {
     let promised: Vec<_> = owed.iter().filter(|delivery| delivery.promised).collect();
+    let overall = spread(promised.iter().filter(|it| !it.graced).map(|delivery| delivery.ms));
+    let breaches = breaches(history, owed);
+    let p99 = overall.map_or(String::new(), |spread| format!(", p99 {:.0} ms", spread.p99));
+    let untried =
+        if owed.is_empty() { "no delivery was owed" } else { "the run is outside the envelope" };
+    finding(promised.len(), breaches, format!("{} owed deliveries{p99}", promised.len()), untried)
+}
+
+pub(super) fn breaches(history: &History, owed: &[Owed]) -> Vec<String> {
+    let promised: Vec<_> = owed.iter().filter(|delivery| delivery.promised).collect();
     let regular = || promised.iter().copied().filter(|delivery| !delivery.graced);
     let mut breaches = Vec::new();
 
@@ -52,10 +62,7 @@ pub(super) fn judge(history: &History, owed: &[Owed]) -> Finding {
         }
     }
 
-    let p99 = overall.map_or(String::new(), |spread| format!(", p99 {:.0} ms", spread.p99));
-    let untried =
-        if owed.is_empty() { "no delivery was owed" } else { "the run is outside the envelope" };
-    finding(promised.len(), breaches, format!("{} owed deliveries{p99}", promised.len()), untried)
+    breaches
 }
 
 /// The figures, which unlike the verdict include deliveries outside the envelope.

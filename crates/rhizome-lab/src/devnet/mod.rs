@@ -16,7 +16,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use rhizome_mesh::Schedule;
 use rhizome_node::{Layout, LayoutError};
@@ -30,6 +30,7 @@ pub use self::slow_disk::SlowSyncs;
 use self::workspace::Workspace;
 use crate::check::{self, LoadError};
 use crate::plan::{Action, Ending, NodeId, Plan, Role, Step};
+use crate::position::Source;
 use crate::record::{Fact, Record, Setting};
 use crate::recorder::{Api, Clock, Recorder};
 use crate::shaper::{Addresses, Shaper};
@@ -93,6 +94,8 @@ impl<'a> Devnet<'a> {
         layout.mtu = plan.mtu;
         layout.max_block_size = layout.max_block_size.max(plan.max_block_size());
         layout.schedule = plan.turn.map_or(Schedule::Any, |length| Schedule::Turns { length });
+        layout.horizon = plan.position.horizon;
+        layout.clock = plan.position.clock(&plan.blocks, UNIX_EPOCH.elapsed().unwrap_or_default());
         for ((node, planned), addresses) in layout.nodes.iter_mut().zip(&plan.nodes).zip(&addresses)
         {
             node.settings.listen = Some(addresses.listen);
@@ -201,6 +204,12 @@ impl<'a> Devnet<'a> {
                 self.plan.blocks.iter().copied().filter(|block| block.producer == node).collect();
             if !blocks.is_empty() {
                 recorder.publish(api.clone(), blocks, self.plan.seed, self.start);
+            }
+            if self.plan.position.source == Source::Client {
+                let (plan, blocks, start) =
+                    (self.plan.position, self.plan.blocks.clone(), self.start);
+                recorder
+                    .give_position(api.clone(), move || plan.told(&blocks, node, start.elapsed()));
             }
             recorder.follow(node, api);
         }

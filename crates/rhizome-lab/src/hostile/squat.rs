@@ -89,7 +89,11 @@ impl<B: LabBackend> Tactic<B> for Squat {
         }
         if self.tell.is_due(now, TELL_EVERY_MS) {
             let mut frames = adverts(scene, Advertised::Offer { distance: DISTANCE_MS, hops: 8 });
-            frames.push(Frame::Inventory(Inventory { synced: true, heights: Vec::new() }));
+            frames.push(Frame::Inventory(Inventory {
+                synced: true,
+                position: None,
+                heights: Vec::new(),
+            }));
             for frame in frames.iter().map(Frame::to_vec) {
                 for &peer in &self.linked {
                     let mut datagram = Vec::new();

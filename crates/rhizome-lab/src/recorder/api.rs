@@ -85,6 +85,13 @@ impl Api {
         }
     }
 
+    /// Gives the node the position, if it is there to take it.
+    pub(super) fn set_position(&self, height: u64) {
+        let request = self.authorised(self.agent.put(self.url("/v1/position")));
+        let request = request.config().timeout_global(Some(PATIENCE)).build();
+        request.send(format!("{{\"height\": {height}}}")).ok();
+    }
+
     /// Whether the node has this height on its disk.
     pub(super) fn holds(&self, height: u64) -> bool {
         #[derive(Deserialize)]

@@ -25,6 +25,9 @@ use crate::plan::{BlockPlan, NodeId};
 use crate::record::{Fact, Record};
 use rhizome_mesh::PublicKey;
 
+const POSITION_POLL: Duration = Duration::from_millis(20);
+const RETELL_EVERY: Duration = Duration::from_millis(500);
+
 /// Follows some nodes and publishes through some.
 pub struct Recorder {
     shared: Arc<Shared>,
@@ -77,6 +80,24 @@ impl Recorder {
         let shared = Arc::clone(&self.shared);
         shared.unpublished.fetch_add(blocks.len(), Ordering::Relaxed);
         thread::spawn(move || publish::run(&shared, &api, &blocks, seed, start));
+    }
+
+    /// Tells a node the position whenever that moves, and now and then in case it has restarted.
+    pub fn give_position(&self, api: Api, position: impl Fn() -> u64 + Send + 'static) {
+        let shared = Arc::clone(&self.shared);
+        thread::spawn(move || {
+            let mut told = None;
+            while !shared.is_finished() {
+                let height = position();
+                if told.is_none_or(|(last, at): (_, Instant)| {
+                    last < height || at.elapsed() > RETELL_EVERY
+                }) {
+                    api.set_position(height);
+                    told = Some((height, Instant::now()));
+                }
+                thread::sleep(POSITION_POLL);
+            }
+        });
     }
 
     /// Adds a fact that the caller knows, as of now.

@@ -9,6 +9,9 @@ mod timeline;
 
 use std::path::PathBuf;
 
+use std::num::NonZeroU64;
+
+use rhizome_mesh::Roster;
 use serde::Deserialize;
 
 pub use self::lines::{Bottleneck, Told};
@@ -17,6 +20,7 @@ use crate::hostile::Kind;
 use crate::map::MapError;
 use crate::network::{Change, FlowKind};
 use crate::plan::{Disk, NodeId};
+use crate::position::Source;
 
 /// A scenario as it is written. The default is the project's target on a small mesh, without
 /// hostile nodes.
@@ -53,6 +57,14 @@ pub struct Scenario {
     pub producers: usize,
     /// How many heights each producer has in a row.
     pub turn: u64,
+    /// Who tells the nodes where the chain is. By default their clients, if there are several producers.
+    pub position: Option<Source>,
+    /// Each node learns the position up to this much late. Clocks are up to this far apart.
+    pub position_skew_s: f64,
+    /// How long after a restart or a pause a client takes to know the position again.
+    pub position_lost_s: f64,
+    /// How many heights beyond the position a header may be.
+    pub horizon: NonZeroU64,
     /// Where the first producer is; by default wherever the seed puts it.
     pub producer_city: Option<String>,
     /// The cities of the first nodes, in order.
@@ -98,6 +110,10 @@ impl Default for Scenario {
             retain_blocks: 128,
             producers: 1,
             turn: 1,
+            position: None,
+            position_skew_s: 0.0,
+            position_lost_s: 0.0,
+            horizon: Roster::DEFAULT_HORIZON,
             producer_city: None,
             cities: Vec::new(),
             blocks: 10,

@@ -11,6 +11,7 @@ use super::{Scenario, ScenarioError, invalid, within};
 use crate::map::Map;
 use crate::network::Conditions;
 use crate::plan::{BlockPlan, NodeId, Plan};
+use crate::position::{PositionPlan, Source};
 
 const DEFAULT_LOSS: f64 = 0.3;
 const MAX_NODES: usize = 60_000;
@@ -40,6 +41,7 @@ impl Scenario {
             nodes: placement.nodes,
             producers: self.producers,
             turn: (self.producers > 1 && self.block_producers.is_empty()).then_some(self.turn),
+            position: self.position_plan()?,
             blocks,
             conditions: checked(self.links)?
                 .applied_to(Conditions { loss: DEFAULT_LOSS, ..Conditions::default() }),
@@ -52,6 +54,20 @@ impl Scenario {
             map,
         };
         Ok(Plan { end: plan.end.max(backlog_ends(&plan) + BLOCK_WAIT / 2), ..plan })
+    }
+
+    fn position_plan(&self) -> Result<PositionPlan, ScenarioError> {
+        let usual = if self.producers > 1 { Source::Client } else { Source::None };
+        let source = self.position.unwrap_or(usual);
+        if source == Source::Clock && self.block_intervals_s.len() > 1 {
+            return Err(invalid("a clock needs one block interval"));
+        }
+        Ok(PositionPlan {
+            source,
+            skew: seconds("position_skew_s", self.position_skew_s)?,
+            lost_for: seconds("position_lost_s", self.position_lost_s)?,
+            horizon: self.horizon,
+        })
     }
 
     fn block_plans(&self, first: Duration) -> Result<Vec<BlockPlan>, ScenarioError> {

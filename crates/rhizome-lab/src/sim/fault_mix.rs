@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::network::{Change, FlowKind};
 use crate::plan::Disk;
+use crate::position::Source;
 use crate::scenario::{Bottleneck, Fault, FaultKind, Group, Outage, Scenario, Told};
 
 const BLOCK_INTERVAL_S: f64 = 2.0;
@@ -41,6 +42,13 @@ const RELAYS: &[&str] = &[
 const PRODUCERS: &[&str] =
     &["equivocator", "framer", "false-spares", "trapdoor-forger", "misdater"];
 
+/// The hostile producers of the fourth edition, which sign out of turn.
+#[rustfmt::skip]
+const OUT_OF_TURN: &[&str] = &[
+    "far-future", "header-flooder", "runaway", "spammer", "pecker", "deafener", "dud-only", "reviver",
+    "hopper", "evictor", "crowder", "latecomer",
+];
+
 /// What a seed may draw. The same seed means unrelated scenarios in different editions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Edition {
@@ -53,6 +61,10 @@ pub enum Edition {
     /// Also unknown and changing rates, policers, shared lines, cross traffic and slow machines.
     #[value(name = "3")]
     Third,
+    /// As the second, with up to a third of the producers signing out of turn, and with a position
+    /// that comes late, from a clock, or not until some time after a restart.
+    #[value(name = "4")]
+    Fourth,
 }
 
 #[derive(Clone, Copy)]
@@ -65,7 +77,7 @@ enum Trouble {
     Links,
 }
 
-/// The scenario that `seed` stands for. Before the third edition its links stay inside the
+/// The scenario that `seed` stands for. Except in the third edition its links stay inside the
 /// envelope of the promises.
 pub fn fault_mix(edition: Edition, seed: u64) -> Scenario {
     let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
@@ -80,6 +92,7 @@ pub fn fault_mix(edition: Edition, seed: u64) -> Scenario {
         Edition::First => draw(&[0.0, 0.0, 0.05]).first_edition(base),
         Edition::Second => draw(&[0.0, 0.0, 0.05, 0.3]).second_edition(base),
         Edition::Third => draw(&[0.0, 0.0, 0.05, 0.3]).third_edition(base),
+        Edition::Fourth => draw(&[0.0, 0.0, 0.05, 0.3]).fourth_edition(base),
     }
 }
 
@@ -111,7 +124,7 @@ impl Draw {
         }
     }
 
-    fn second_edition(mut self, base: Scenario) -> Scenario {
+    fn second_edition(&mut self, base: Scenario) -> Scenario {
         let window_fills = self.rng.random_bool(1.0 / 3.0);
         let nodes = self.nodes(if window_fills { 16 } else { 24 });
         let (retain_blocks, blocks, sizes, lengths_s) = if window_fills {
@@ -168,6 +181,28 @@ impl Draw {
             mbit: self.pick(&[100, 200, 300, 1000, 10_000]),
             block_sizes: (0..blocks).map(|_| self.pick(LARGE_BLOCK_SIZES)).collect(),
             links: Change { reorder_ms: Some(self.pick(&[2.0, 10.0])), ..self.links() },
+            ..base
+        }
+    }
+
+    fn fourth_edition(mut self, base: Scenario) -> Scenario {
+        let base = self.second_edition(base);
+        let producers = self.rng.random_range(3..=base.nodes);
+        let mut others: Vec<usize> = (1..producers).collect();
+        others.shuffle(&mut self.rng);
+        let hostile = &others[..self.rng.random_range(1..=producers / 3)];
+        let group = |&node: &usize| Group {
+            among: Some(selection(&[node])),
+            hostile: Some(self.pick(OUT_OF_TURN).into()),
+            ..Group::default()
+        };
+        Scenario {
+            producers,
+            groups: hostile.iter().map(group).collect(),
+            turn: self.pick(&[1, 1, 3]),
+            position: Some(self.pick(&[Source::Client, Source::Client, Source::Clock])),
+            position_skew_s: self.pick(&[0.0, 0.5, 4.0]),
+            position_lost_s: self.pick(&[0.0, 0.0, 5.0]),
             ..base
         }
     }

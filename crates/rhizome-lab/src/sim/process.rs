@@ -23,7 +23,8 @@ use super::player::Player;
 use super::port::{Buffers, Burst, Port};
 use super::store::{Report, Store};
 use super::world::World;
-use crate::plan::{Ending, NodeId};
+use crate::plan::{Ending, NodeId, Plan};
+use crate::position::Source;
 use crate::record::Fact;
 
 const WORKERS: usize = 2;
@@ -37,6 +38,8 @@ pub(super) struct Process<B: LabBackend> {
     /// The packet thread cannot run before this.
     pub busy_until: Time,
     gathering_until: Time,
+    /// Its client says nothing of the position before this.
+    pub knows_position_at: Time,
     /// The earliest thing to wake up for, other than the socket and the client.
     alarm: Time,
     /// The client makes one call at a time, so a reply needs no address.
@@ -83,6 +86,7 @@ impl<B: LabBackend> Process<B> {
             started: (now, clock),
             busy_until: now,
             gathering_until: now,
+            knows_position_at: Time::ZERO,
             alarm: now,
             dispatcher: Dispatcher::default(),
             workers: workers.map(|_| Worker { free_at: now, results: VecDeque::new() }).collect(),
@@ -113,6 +117,7 @@ impl<B: LabBackend> Process<B> {
         post: &mut Post<Burst>,
     ) {
         let (clock, cpu_before) = (self.clock(now), self.cpu());
+        self.give_position(now, world.plan);
         let (mut datagrams, mut bytes) = (0, 0);
         machine.port.receive(now, buffers, |from, datagram, size| {
             self.mesh.handle_datagram(clock, from, datagram);
@@ -175,6 +180,17 @@ impl<B: LabBackend> Process<B> {
         // That file is never synced.
         if ending == Ending::PowerLoss && rng.random() {
             store.neighbours.clear();
+        }
+    }
+
+    fn give_position(&mut self, now: Time, Plan { position, blocks, .. }: &Plan) {
+        let (clock, at) = (self.clock(now), now - Time::ZERO);
+        match position.source {
+            Source::Clock => self.mesh.handle_clock(clock, position.clock_reading(self.node, at)),
+            Source::Client if now >= self.knows_position_at => {
+                self.mesh.set_position(clock, position.told(blocks, self.node, at));
+            }
+            Source::Client | Source::None => {}
         }
     }
 
@@ -248,7 +264,7 @@ impl<B: LabBackend> Turn<'_, '_, B> {
         dispatcher.publish(
             self.clock,
             self,
-            Publish { height, bytes: bytes.clone(), may_leap: false },
+            Publish { height, note: Bytes::new(), bytes: bytes.clone(), may_leap: false },
             (),
         );
         if let Some(Ok(Outcome::Taken { hash: signed })) = self.answer {

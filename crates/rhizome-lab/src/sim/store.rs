@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use rhizome_mesh::{Block, BlockName, CutOff, Pruned, PublicKey, Recovered, SignedHeader};
+use rhizome_mesh::{Block, BlockName, CutOff, PublicKey, Recovered, SignedHeader};
 use rhizome_node::Entry;
 use rhizome_node::sans_io::{
     self as node, Found, Header, Ledger, Note, RECORDS_KEPT, Request, Write,
@@ -150,7 +150,7 @@ impl Store {
             Write::Note(Note::Disputed { height, hashes }) => {
                 self.record_once(node::Fact::Disputed { height, hashes })
             }
-            Write::Note(Note::Prune(pruned)) => self.prune(pruned),
+            Write::Note(Note::Prune { height }) => self.prune(height),
             Write::Note(Note::Gap { from, to }) => self.record_gap(from, to),
             Write::Note(Note::Skipped { from, to }) => {
                 self.record_once(node::Fact::Skipped { from, to })
@@ -211,10 +211,10 @@ impl Store {
         }
     }
 
-    fn prune(&mut self, pruned: Pruned) {
-        let pruning = self.ledger.plan_pruning(pruned);
+    fn prune(&mut self, height: u64) {
+        let pruning = self.ledger.plan_pruning(height);
         pruning.missed.into_iter().for_each(|(from, to)| self.record_gap(from, to));
-        self.append(node::Fact::Pruned(pruned));
+        self.append(node::Fact::Pruned { height });
         self.blocks.retain(|&name, _| self.ledger.find(name).is_some());
         for height in pruning.released {
             self.signed.remove(&height);

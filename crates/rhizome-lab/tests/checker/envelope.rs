@@ -1,6 +1,6 @@
 //! What takes a run out of the envelope, and what is still owed outside it.
 
-use rhizome_lab::plan::{Caps, NodeId};
+use rhizome_lab::plan::{Caps, NodeId, Role};
 use rhizome_lab::record::{Fact, Outcome};
 use rhizome_lab::report::Verdict::NotExercised;
 
@@ -99,4 +99,25 @@ fn a_call_that_the_end_of_the_run_cuts_short_is_owed_to_nobody() {
     assert!(report.held(), "{report}");
     assert_eq!(report.verdict("arrives"), Some(NotExercised));
     run(1.6).breaks("on-time", "infinite");
+}
+
+#[test]
+fn a_block_that_is_late_or_lost_beside_a_hostile_producer_breaks_isolated() {
+    let among = |producers: &[NodeId]| {
+        let role = Role::Hostile { kind: "spammer".into(), target: None };
+        let hostile = Fact::Node { node: 4, city: String::new(), continent: String::new(), role };
+        let run = Run::new(5, 10).add(0.0, hostile);
+        let run = (100..200).fold(run, |run, height| {
+            run.add(published(1) + height as f64 / 100.0, call(4, height, SIZE, Outcome::Accepted))
+        });
+        run.add(0.0, Fact::PositionGiven { producers: producers.to_vec() })
+    };
+    let lost = |node, height| (node, height) == (3, 2);
+    among(&[0, 1, 4]).holds("isolated");
+    among(&[0, 1, 4]).delay(1.6, |node, _| node == 3).breaks("isolated", "node 3 was late");
+    among(&[0, 1, 4]).omit(lost).breaks("isolated", "never delivered block 2");
+    among(&[0, 1, 4]).add(1.0, capped(3, 300, 100)).omit(lost).breaks("isolated", "block 2");
+    for producers in [&[0, 4][..], &[0, 1, 2]] {
+        assert_eq!(among(producers).omit(lost).report().verdict("isolated"), Some(NotExercised));
+    }
 }

@@ -29,6 +29,7 @@ fn a_faultless_run_holds_what_it_exercises_and_no_more() {
         ("fair", Held),
         ("catch-up", NotExercised),
         ("lean", NotExercised),
+        ("isolated", NotExercised),
         ("by-hash", NotExercised),
         ("stable", NotExercised),
         ("polite", NotExercised),

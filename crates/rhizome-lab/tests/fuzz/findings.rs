@@ -152,7 +152,7 @@ fn catches_up_despite(keep_busy: impl Fn(&mut World<Hollow>, &(SignedHeader, Byt
     world.run(1000);
     let baits: Vec<_> = (3..19).rev().map(|it| hostile_block::<Hollow>(it, 16 * MIB)).collect();
     let heights = baits.iter().map(|bait| (bait.0.height(), true)).collect();
-    let offer = Frame::Inventory(Inventory { synced: true, heights }).to_vec();
+    let offer = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
 
     world.restart(1, true);
     world.nodes[0].deaf = true;
@@ -187,7 +187,9 @@ fn a_block_that_trickles_does_not_keep_a_starting_node_from_being_ready() {
     let mut world = World::<Hollow>::new(128);
     world.restart(1, false);
     let (header, bytes) = hostile_block::<Hollow>(1, 8 * MIB);
-    let offer = Frame::Inventory(Inventory { synced: true, heights: vec![(1, true)] }).to_vec();
+    let offer =
+        Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(1, true)] })
+            .to_vec();
     for second in 0..30 {
         world.send(0, 1, &offer);
         world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
@@ -205,7 +207,9 @@ fn a_node_is_not_ready_without_a_block_that_most_neighbours_hold_however_slowly_
         let mut world = World::<Hollow>::new(128);
         world.restart(1, false);
         let (header, bytes) = hostile_block::<Hollow>(1, 8 * MIB);
-        let offer = Frame::Inventory(Inventory { synced: true, heights: vec![(1, true)] }).to_vec();
+        let offer =
+            Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(1, true)] })
+                .to_vec();
         for second in 0..30 {
             (0..2).for_each(|which| world.send(which, 1, &offer));
             world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
@@ -245,7 +249,9 @@ fn neighbours_that_keep_reconnecting_cannot_keep_a_producer_from_signing() {
     let mut world = World::<Hollow>::new(128);
     world.publish_quorum = 1;
     world.restart(0, false);
-    let boast = Frame::Inventory(Inventory { synced: true, heights: vec![(77, true)] }).to_vec();
+    let boast =
+        Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(77, true)] })
+            .to_vec();
     for step in 0..1000 {
         if step % 200 == 199 {
             world.hostile[step / 200 % 2] = world.start_hostile(step / 200 % 2);
@@ -296,7 +302,9 @@ fn a_neighbour_that_claims_to_hold_a_lost_block_does_not_silence_its_gap() {
     let mut world = World::<Hollow>::new(128);
     world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
     world.publish(0, 2, 1000);
-    let boast = Frame::Inventory(Inventory { synced: true, heights: vec![(1, true)] }).to_vec();
+    let boast =
+        Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(1, true)] })
+            .to_vec();
     for _ in 0..60 {
         world.send(0, 1, &boast);
         world.run(1000);
@@ -314,7 +322,11 @@ fn a_lost_block_is_reported_within_40_s_whenever_it_is_lost_and_offered() {
         world.publish(0, 2, 1000);
         for second in 0..40 {
             let heights = vec![(1, second % offered_every_s == 0)];
-            world.send(0, 1, &Frame::Inventory(Inventory { synced: true, heights }).to_vec());
+            world.send(
+                0,
+                1,
+                &Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec(),
+            );
             world.run(1000);
         }
         assert_eq!(world.nodes[1].gaps, [(1, 1)], "lost at {lost_at_s} s");
@@ -329,7 +341,8 @@ fn a_height_that_nobody_offers_is_known_to_be_unobtainable_within_5_s() {
     for height in [3, 4] {
         world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(height, MIB).0));
     }
-    let offer = Frame::Inventory(Inventory { synced: true, heights: vec![(4, true)] });
+    let offer =
+        Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(4, true)] });
     world.send(0, 1, &offer.to_vec());
     let mut unobtainable_after = |ms| {
         world.run(ms);
@@ -366,7 +379,9 @@ fn a_node_is_not_ready_without_a_block_that_was_still_live_when_it_came_back() {
     let mut world = World::<Hollow>::new(128);
     world.publish_quorum = 2;
     world.restart(1, false);
-    let inventory = Frame::Inventory(Inventory { synced: true, heights: vec![(1, true)] }).to_vec();
+    let inventory =
+        Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(1, true)] })
+            .to_vec();
     for _ in 0..25 {
         world.send(0, 1, &inventory);
         world.run(100);
@@ -381,14 +396,16 @@ fn a_node_is_not_ready_without_a_block_that_was_still_live_when_it_came_back() {
 #[test]
 fn a_producer_whose_blocks_do_not_come_gets_only_so_many_treated_as_live() {
     let mut world = World::<Hollow>::new(128);
+    world.set_position(0);
     for height in 1..=100 {
         world.send(0, 0, &frames::live_header(&hostile_block::<Hollow>(height, 1000).0));
         world.run(10);
     }
-    assert!(world.nodes.iter().all(|node| node.mesh.status().in_memory <= 24));
+    assert!(world.nodes.iter().all(|node| node.mesh.status().in_memory <= 16));
 
-    // Blocks that do come use up nothing, and nor do another producer's headers.
+    // Another producer's blocks come at once, also while those duds enter.
     for height in 101..=200 {
+        world.set_position(height - 1);
         world.publish(0, height, 1000);
         assert!(world.run_until(30, |world| world.nodes[1].delivered.contains_key(&height)));
     }
@@ -402,9 +419,14 @@ fn signs_while_behind_on(turn: u64) -> bool {
     let turns = Roster::new("fuzz", ROSTER.mtu(), MIB, Schedule::Turns { length: 1 }, members);
     (world.roster, world.publish_quorum) = (turns.expect("a sound roster").into(), 2);
     world.restart(0, false);
+    world.set_position(0);
     for round in 1..100 {
         let heights = vec![(5 * round + turn, false)];
-        world.send(0, 0, &Frame::Inventory(Inventory { synced: true, heights }).to_vec());
+        world.send(
+            0,
+            0,
+            &Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec(),
+        );
         world.run(100);
     }
     world.publish(0, 1, 1000);
@@ -441,13 +463,18 @@ fn a_wiped_producer_among_a_crowd_never_signs_below_the_window_whatever_its_neig
         world.send(0, 0, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
         world.run(1);
     }
-    let nothing_new = Frame::Inventory(Inventory { synced: true, heights: vec![] }).to_vec();
+    let nothing_new =
+        Frame::Inventory(Inventory { synced: true, position: None, heights: vec![] }).to_vec();
     (0..2).for_each(|which| world.send(which, 0, &nothing_new));
     world.run(200);
     let mut signs_if_held_by = |holders: usize| {
         for which in 0..2 {
             let heights = (380..=480).rev().map(|height| (height, which < holders)).collect();
-            world.send(which, 0, &Frame::Inventory(Inventory { synced: true, heights }).to_vec());
+            world.send(
+                which,
+                0,
+                &Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec(),
+            );
         }
         world.nodes[0].mesh.publish(world.now, 481, draft::<Hollow>(0, 481, 1000).1)
     };
@@ -486,7 +513,9 @@ fn headers_of_lost_blocks_do_not_make_a_node_ready_without_an_older_block() {
         world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
         world.run(1);
     }
-    let inventory = Frame::Inventory(Inventory { synced: true, heights: vec![(1, true)] }).to_vec();
+    let inventory =
+        Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(1, true)] })
+            .to_vec();
     for _ in 0..5 {
         world.send(0, 1, &inventory);
         world.run(100);
@@ -559,4 +588,28 @@ fn a_producer_keeps_its_only_copy_of_a_block_that_its_neighbours_have_not_heard_
     assert!(world.nodes[0].mesh.status().neighbours > 0);
     let ninth = world.nodes[0].mesh.publish(world.now, 9, draft::<Hollow>(0, 9, 1000).1);
     assert_eq!(ninth, Err(PublishError::Busy));
+}
+
+#[test]
+fn a_wiped_producer_learns_of_a_block_that_it_signed_far_beyond_its_position() {
+    let mut world = World::<Hollow>::new(128);
+    world.publish_quorum = 2;
+    world.restart(0, false);
+    world.set_position(0);
+    let header = draft::<Hollow>(0, 900, 1000).0.sign::<Hollow>(&IDENTITIES[0]);
+    let inventory = Inventory { synced: true, position: Some(0), heights: vec![(900, true)] };
+    for is_shown in [false, true] {
+        for _ in 0..40 {
+            (0..2).for_each(|it| world.send(it, 0, &Frame::Inventory(inventory.clone()).to_vec()));
+            if is_shown {
+                world.send(0, 0, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
+            }
+            world.run(100);
+        }
+        let other = world.nodes[0].mesh.publish(world.now, 900, draft::<Hollow>(0, 900, 2000).1);
+        match is_shown {
+            false => assert!(matches!(other, Err(PublishError::NotReady(_))), "{other:?}"),
+            true => assert_eq!(other, Err(PublishError::Taken { hash: header.hash() })),
+        }
+    }
 }

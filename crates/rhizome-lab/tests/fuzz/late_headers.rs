@@ -55,7 +55,8 @@ fn an_attempt_that_was_about_to_be_given_up_starts_afresh_when_the_block_goes_li
     world.send(
         0,
         1,
-        &Frame::Inventory(Inventory { synced: true, heights: vec![(1, true)] }).to_vec(),
+        &Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(1, true)] })
+            .to_vec(),
     );
     assert!(world.run_until(100, |world| world.nodes[1].mesh.status().in_memory == 1));
     world.run(3900);

@@ -227,7 +227,11 @@ impl<B: LabBackend> Script<'_, B> {
         let (heights, held) = (self.heights(), self.byte());
         let heights =
             heights.into_iter().zip(1..).map(|(height, bit)| (height, held >> bit & 1 == 0));
-        Frame::Inventory(Inventory { synced: held & 1 == 0, heights: heights.collect() })
+        Frame::Inventory(Inventory {
+            synced: held & 1 == 0,
+            position: (held & 2 == 0).then_some(u64::from(held) >> 2),
+            heights: heights.collect(),
+        })
     }
 
     /// Up to seven, newest first.

@@ -14,8 +14,8 @@ use rhizome_lab::{hostile::LabBackend, plan::BlockPlan};
 use rhizome_link::Class;
 use rhizome_mesh::overlay::Overlay;
 use rhizome_mesh::{
-    Block, Config, CutOff, Event, Header, Identity, Job, Member, Mesh, PeerId, Pruned, Recovered,
-    Roster, Schedule, SignedHeader, Time, Tuning,
+    Block, Config, CutOff, Event, Header, Identity, Job, Member, Mesh, PeerId, Recovered, Roster,
+    Schedule, SignedHeader, Time, Tuning,
 };
 
 pub const HONEST: usize = 2;
@@ -52,6 +52,7 @@ pub fn draft<B: LabBackend>(producer: usize, height: u64, size: usize) -> (Heade
         pace: Duration::from_millis(1),
         generators: Header::name_generators(&ROSTER, &member.generators),
         hash: B::hash(&bytes),
+        note: Default::default(),
     };
     (header, bytes)
 }
@@ -67,7 +68,7 @@ pub struct Node<B: LabBackend> {
     pub deaf: bool,
     pub delivered: BTreeMap<u64, Block>,
     signed: BTreeMap<u64, (SignedHeader, Bytes)>,
-    pruned: Vec<Pruned>,
+    floor: u64,
     pub cut_offs: Vec<CutOff>,
     pub gaps: Vec<(u64, u64)>,
 }
@@ -117,7 +118,7 @@ impl<B: LabBackend> World<B> {
                 deaf: false,
                 delivered: BTreeMap::new(),
                 signed: BTreeMap::new(),
-                pruned: Vec::new(),
+                floor: 0,
                 cut_offs: Vec::new(),
                 gaps: Vec::new(),
             });
@@ -158,8 +159,8 @@ impl<B: LabBackend> World<B> {
 
     /// Restarts an honest node. If `damaged`, its log survives and its block files do not.
     pub fn restart(&mut self, node: usize, damaged: bool) {
-        let Node { delivered, signed, pruned, cut_offs, .. } = &self.nodes[node];
-        let floor = pruned.iter().map(|pruned| pruned.height).max().unwrap_or(0);
+        let Node { delivered, signed, floor, cut_offs, .. } = &self.nodes[node];
+        let floor = *floor;
         let kept = delivered.values().map(|block| block.header.clone());
         let kept: Vec<_> = kept.filter(|header| header.height() > floor).collect();
         let (held, lost) = if damaged { (Vec::new(), kept) } else { (kept, Vec::new()) };
@@ -168,7 +169,7 @@ impl<B: LabBackend> World<B> {
         let recovered = Recovered {
             held,
             lost,
-            pruned: pruned.clone(),
+            floor,
             unfinished,
             cut_offs: cut_offs.clone(),
             neighbours: vec![],
@@ -176,6 +177,11 @@ impl<B: LabBackend> World<B> {
         self.nodes[node].mesh = self.start(node, recovered);
         self.nodes[node].jobs.clear();
         self.nodes[node].requests.clear();
+    }
+
+    /// Tells each honest node where the chain is.
+    pub fn set_position(&mut self, height: u64) {
+        self.nodes.iter_mut().for_each(|node| node.mesh.set_position(self.now, height));
     }
 
     pub fn publish(&mut self, node: usize, height: u64, size: usize) {
@@ -293,7 +299,7 @@ impl<B: LabBackend> World<B> {
                 assert!(0 < from && from <= to);
                 return this.gaps.push((from, to));
             }
-            &Event::Prune(pruned) => return this.pruned.push(pruned),
+            &Event::Prune { height } => return this.floor = this.floor.max(height),
             Event::Signed { .. } | Event::Load { .. } => {}
             _ => return,
         }

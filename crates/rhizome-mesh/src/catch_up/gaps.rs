@@ -14,7 +14,7 @@ use crate::backend::Backend;
 use crate::event::Event;
 
 /// A range of missing heights is reported once it is this old and unchanged: well inside the minute
-/// that a node has to catch up. The range below a far-future height shrinks with each honest block.
+/// that a node has to catch up.
 const REPORT_AFTER: Duration = Duration::from_secs(20);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -41,15 +41,14 @@ impl Gaps {
         }
         self.next_look = now + LOOK_EVERY;
         self.ranges.retain(|_, seen| now - seen.last <= REPORT_AFTER);
-        let frontier = window.frontier(now);
         for (from, to) in missing.ranges() {
             let new = Seen { first: now, last: now, is_reported: false };
             let seen = self.ranges.entry((from, to)).or_insert(new);
             seen.last = now;
-            if !seen.is_reported && now - seen.first >= REPORT_AFTER && to <= frontier {
+            if !seen.is_reported && now - seen.first >= REPORT_AFTER {
                 seen.is_reported = true;
                 let named = window.get(to + 1).map_or(to, |next| next.previous);
-                let last_block = named.max(window.previous(to + 1)).max(from - 1);
+                let last_block = named.max(window.before(to + 1)).max(from - 1);
                 if last_block >= from {
                     events.push(Event::Gap { from, to: last_block });
                 }

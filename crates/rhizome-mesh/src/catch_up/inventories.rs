@@ -1,6 +1,7 @@
 //! Learning how far the mesh has got, from the heights that neighbours list and their headers.
 //!
-//! A node is *synced* once a quorum of neighbours list no height whose header it lacks.
+//! A node is *synced* once a quorum of neighbours list no height whose header it lacks and could
+//! take.
 
 use std::time::Duration;
 
@@ -8,13 +9,12 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use rhizome_link::Time;
 
-use crate::config::Config;
+use crate::config::{Config, EARLY_BLOCKS};
 use crate::neighbours::Neighbours;
 use crate::report::NotReady;
-use crate::roster::{Owner, capacity};
 use crate::slot::{Slot, Slots};
 use crate::uplink::Uplink;
-use crate::window::{TOLD_BLOCKS, Window};
+use crate::window::{Gate, TOLD_BLOCKS, Window};
 use crate::wire::{Frame, Inventory, MAX_ASKED};
 
 /// How often the inventory is sent when nothing has changed.
@@ -49,8 +49,6 @@ pub(crate) struct Inventories {
     quorum_at: Time,
     synced_at: Option<Time>,
     has_ever_synced: bool,
-    /// The highest height that this node knew of, the first time that it synced.
-    synced_to: u64,
     /// The window's version when this node last looked.
     version: u64,
     send_at: Time,
@@ -69,7 +67,6 @@ impl Inventories {
             quorum_at: Time::MAX,
             synced_at: None,
             has_ever_synced: false,
-            synced_to: u64::MAX,
             version: 0,
             send_at: now,
             repeats_left: 0,
@@ -108,10 +105,11 @@ impl Inventories {
         self.synced_at
     }
 
-    /// Whether this height is above every one that was known when this node synced after its start.
-    /// Then it cannot have signed the height before, whatever has filled the window since.
-    pub fn is_new_since_start(&self, height: u64) -> bool {
-        height > self.synced_to
+    /// The position that each neighbour has been given, or nothing until enough have been heard.
+    pub fn positions(&self, now: Time) -> Vec<Option<u64>> {
+        let are_enough =
+            self.heard.len() >= self.quorum || now - self.first_heard_at >= TRUST_UNSYNCED_AFTER;
+        self.heard.values().filter(|_| are_enough).map(|(it, _)| it.position).collect()
     }
 
     /// The neighbours that say that they hold a block.
@@ -135,10 +133,15 @@ impl Inventories {
     /// Below the end of a full window, any height may have had one.
     pub fn previous(&self, height: u64, retain: usize) -> u64 {
         let window = retain.min(TOLD_BLOCKS);
-        let previous = self.heard.values().filter_map(|(Inventory { heights, .. }, _)| {
-            let listed = heights.iter().take(window).map(|it| it.0).find(|&lower| lower < height);
-            listed.or((heights.len() >= window).then_some(height - 1))
-        });
+        let previous =
+            self.heard.values().filter_map(|(Inventory { heights, position, .. }, _)| {
+                // Blocks that came early take no place, and what lies beyond the end is about to go.
+                let early =
+                    heights.partition_point(|it| position.is_some_and(|reached| it.0 > reached));
+                let mut listed = heights.iter().take(early + window).map(|it| it.0);
+                let lower = listed.find(|&lower| lower < height);
+                lower.or((heights.len() >= window).then_some(height - 1))
+            });
         previous.max().unwrap_or(0)
     }
 
@@ -161,7 +164,7 @@ impl Inventories {
         &mut self,
         now: Time,
         config: &Config,
-        window: &Window,
+        (window, gate): (&Window, &Gate),
         neighbours: &Neighbours,
         uplink: &mut Uplink,
         rng: &mut impl Rng,
@@ -173,13 +176,20 @@ impl Inventories {
         if let Some(frame) = self.poll_inventory(now, window).map(Frame::Inventory) {
             neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &frame));
         }
+        let me = config.roster.find(&config.identity.key());
         let (mut answered, mut is_waiting) = (0, false);
         for (slot, neighbour) in neighbours.iter() {
             let Some((inventory, since)) = self.heard.get(slot) else { continue };
-            let newest = inventory.heights.iter().take(capacity(config.retain_blocks));
-            let lacking: Vec<_> = newest.map(|it| it.0).filter(|&it| window.lacks(it)).collect();
-            let has_asked_enough = self.synced_at.is_none() && now - *since >= BACK_UP_WITHIN;
-            if lacking.is_empty() || (has_asked_enough && is_outrun(&lacking, config, window)) {
+            // It must hear of all that it has signed, wherever it takes the chain to be.
+            let is_near = |&height: &u64| {
+                height <= window.position.limit()
+                    || me.is_some_and(|me| config.roster.may_produce(me, height))
+            };
+            let listed = inventory.heights.iter().map(|it| it.0).filter(is_near);
+            let lacking: Vec<_> = (listed.take(config.retain_blocks + EARLY_BLOCKS))
+                .filter(|&height| window.lacks(height) && !gate.has_shown(slot, height))
+                .collect();
+            if lacking.is_empty() {
                 let is_patient = now - self.first_heard_at >= TRUST_UNSYNCED_AFTER;
                 answered += usize::from(inventory.synced || is_patient);
             }
@@ -197,7 +207,6 @@ impl Inventories {
         self.quorum_at = self.quorum_at.min(now);
         if self.synced_at.is_none() && !is_waiting {
             (self.synced_at, self.has_ever_synced) = (Some(now), true);
-            self.synced_to = self.synced_to.min(window.newest().unwrap_or(0));
             self.send_soon();
         }
     }
@@ -211,7 +220,8 @@ impl Inventories {
         }
         self.send_at = now + if self.repeats_left > 0 { REPEAT_EVERY } else { SEND_EVERY };
         self.repeats_left = self.repeats_left.saturating_sub(1);
-        Some(Inventory { synced: self.synced_at.is_some(), heights: window.heights() })
+        let (synced, position) = (self.synced_at.is_some(), window.position.told());
+        Some(Inventory { synced, position, heights: window.heights() })
     }
 
     /// How many neighbours must answer. The quorum guards against signing a height twice with an old
@@ -239,22 +249,8 @@ impl Inventories {
     }
 }
 
-/// Whether all these heights belong to other producers that may be signing faster than anyone can ask
-/// for their headers: any that have been seen to, and one more. A node would wait for those for ever.
-fn is_outrun(lacking: &[u64], config: &Config, window: &Window) -> bool {
-    let (me, mut suspect) = (config.identity.key(), None);
-    lacking.iter().all(|&height| match config.roster.owner_of(height) {
-        Owner::Producer(key) if key != me => {
-            window.has_overflowed(&key) || *suspect.get_or_insert(key) == key
-        }
-        _ => false,
-    })
-}
-
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use rand::SeedableRng;
     use rand::rngs::SmallRng;
 
@@ -269,11 +265,18 @@ mod tests {
             inventories.handle_inventory(
                 at(ms),
                 slot,
-                Inventory { synced: true, heights: vec![(1, true)] },
+                Inventory { synced: true, position: None, heights: vec![(1, true)] },
             );
         }
         let rng = &mut SmallRng::seed_from_u64(1);
-        inventories.handle_upkeep(at(ms), &config(ME), window, &neighbours, &mut uplink, rng);
+        inventories.handle_upkeep(
+            at(ms),
+            &config(ME),
+            (window, &Gate::default()),
+            &neighbours,
+            &mut uplink,
+            rng,
+        );
         let sent = std::iter::from_fn(|| uplink.poll_control());
         let asked = sent.flat_map(|it| match Frame::parse(&it.frames) {
             Ok(Frame::HeaderRequest(heights)) => heights,
@@ -285,7 +288,7 @@ mod tests {
     #[test]
     fn a_node_is_synced_once_it_has_the_headers_that_a_quorum_lists_and_until_it_loses_touch() {
         let config = config(ME);
-        let mut window = Window::new(at(0), &Recovered::default(), Arc::clone(&config.roster), 8);
+        let mut window = Window::new(at(0), &Recovered::default(), &config);
         let mut inventories = Inventories::new(at(0), &config);
         assert_eq!(round(&mut inventories, &window, 100), [1, 1]);
         assert!(inventories.synced(at(100)).is_err());

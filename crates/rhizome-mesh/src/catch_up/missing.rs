@@ -112,7 +112,7 @@ impl<B: Backend> Missing<'_, B> {
     pub fn is_unobtainable(&self, height: u64) -> bool {
         let Some(next) = self.window.at_or_above(height) else { return false };
         let has_existed = next.header.height() == height
-            || (height <= next.previous && height <= self.window.frontier(self.now));
+            || (height <= next.previous && height <= self.window.position.reached());
         let is_coming = self.transfers.block(height).is_some_and(|block| {
             block.stage() != Stage::Gathering || self.now - block.progress_at() < OFFERED_WITHIN
         });
@@ -129,20 +129,11 @@ impl<B: Backend> Missing<'_, B> {
 
     /// The first and last heights of each range that is neither delivered, nor within reach, nor reported.
     pub(super) fn ranges(&self) -> Vec<(u64, u64)> {
-        let passed = self.window.passed();
-        let (mut edges, mut singles) = (Vec::new(), Vec::new());
-        for entry in self.window.newest_first() {
-            let height = entry.header.height();
-            match (height > passed, entry.delivered || self.is_within_reach(height)) {
-                (true, true) => edges.push(height),
-                // It is kept below the highest, and the heights around it have been seen to.
-                (false, false) => singles.push((height, height)),
-                _ => {}
-            }
-        }
-        edges.push(passed);
-        let apart = edges.windows(2).filter(|edges| edges[0] - edges[1] > 1);
-        apart.map(|edges| (edges[1] + 1, edges[0] - 1)).chain(singles).collect()
+        let is_edge = |it: &&Entry| it.delivered || self.is_within_reach(it.header.height());
+        let edges = self.window.reached().filter(is_edge).map(|entry| entry.header.height());
+        let edges: Vec<_> = edges.chain([self.window.floor()]).collect();
+        let apart = edges.windows(2).filter(|edges| edges[0].saturating_sub(edges[1]) > 1);
+        apart.map(|edges| (edges[1] + 1, edges[0] - 1)).collect()
     }
 
     /// A missing block of the producer whose blocks have failed least: the oldest that is expiring, or
@@ -167,7 +158,7 @@ impl<B: Backend> Missing<'_, B> {
     pub fn expiring(&self) -> Vec<u64> {
         let is_awaited = |it: &&Entry| !it.delivered && self.is_within_reach(it.header.height());
         let retain = self.config.retain_blocks;
-        let old_end = self.window.newest_first().take(retain).skip(retain.saturating_sub(EXPIRING));
+        let old_end = self.window.reached().take(retain).skip(retain.saturating_sub(EXPIRING));
         let mut heights: Vec<_> = old_end.filter(is_awaited).map(|it| it.header.height()).collect();
         heights.reverse();
         if heights.is_empty() || self.inventories.synced(self.now).is_err() {
@@ -175,7 +166,7 @@ impl<B: Backend> Missing<'_, B> {
         }
         // There is time while (waiting + EXPIRING) / 64 <= time left / NEWEST_WITHIN. So a node that
         // lacks all 64 must first show that its downlink is fast enough.
-        let missed = self.window.newest_first().filter(|entry| entry.was_missed());
+        let missed = self.window.newest_first().filter(|entry| entry.was_missed);
         let newest: Vec<_> = missed.take(READY_WINDOW).filter(is_awaited).collect();
         let since = newest.iter().map(|entry| entry.listed_at).min().unwrap_or(self.now);
         let needed = NEWEST_WITHIN * (newest.len() + EXPIRING) as u32 / READY_WINDOW as u32;
@@ -185,9 +176,10 @@ impl<B: Backend> Missing<'_, B> {
         heights
     }
 
-    /// The missing blocks that could be fetched now, newest first.
+    /// The missing blocks that could be fetched now: those that are due, newest first, and then those
+    /// that came early.
     fn fetchable(&self) -> impl Iterator<Item = &SignedHeader> {
-        let due = self.window.newest_first().filter(|entry| {
+        let due = self.window.reached().chain(self.window.early()).filter(|entry| {
             matches!(entry.state, State::Missing(at) if at <= self.now)
                 && self.inventories.is_on_offer(entry.header.height())
         });

@@ -92,7 +92,7 @@ impl<B: Backend> Producer<B> {
     pub fn draft(
         &self,
         height: u64,
-        len: usize,
+        (note, len): (Bytes, usize),
         config: &Config,
         around: &Neighbourhood,
         uplink_bits_per_s: u64,
@@ -104,6 +104,8 @@ impl<B: Backend> Producer<B> {
             return Err(PublishError::NotProducer);
         } else if len == 0 {
             return Err(PublishError::Empty);
+        } else if note.len() > Header::MAX_NOTE {
+            return Err(PublishError::LongNote);
         }
         let geometry = Geometry::new(len, roster.width()).ok();
         let geometry = geometry.filter(|_| len <= roster.max_block_size());
@@ -121,6 +123,7 @@ impl<B: Backend> Producer<B> {
             pace: plan::pace(roster.width(), uplink_bits_per_s, loss),
             generators: Header::name_generators(roster, &roster.member(around.me).generators),
             hash: [0; 32].into(),
+            note,
         })
     }
 
@@ -145,20 +148,17 @@ impl<B: Backend> Producer<B> {
 
         let signing = self.signing.last().copied().unwrap_or(0);
         // Below the window, no neighbour could have told it that it had signed this height before.
-        let is_open = window.lacks(height)
-            && !window.is_left_behind(height)
-            && (window.has_place_for(height)
-                || (window.may_be_current(height) && inventories.is_new_since_start(height)));
+        let is_open = window.lacks(height) && !window.is_left_behind(height);
         if height <= self.newest_signed(window).unwrap_or(0).max(signing) || !is_open {
             return Err(PublishError::BadHeight);
         }
         self.check_room(transfers)?;
-        if self.would_evict_unspread(height, missing, neighbours) {
+        if !window.has_room_for(height) || self.would_evict_unspread(height, missing, neighbours) {
             return Err(PublishError::Busy);
         }
 
         self.signing.insert(height);
-        let header = Header { previous: window.previous(height).max(signing), ..draft };
+        let header = Header { previous: window.before(height).max(signing), ..draft };
         Ok(Task::Sign { identity: self.identity.clone(), header, bytes })
     }
 
@@ -202,7 +202,7 @@ impl<B: Backend> Producer<B> {
                 && now - entry.listed_at.max(linked_at) < patience
         };
         let added: Vec<_> = self.signing.iter().copied().chain([height]).collect();
-        window.without_place(&added).into_iter().any(is_spreading)
+        window.pushed_out_by(&added).into_iter().any(is_spreading)
     }
 
     /// The highest height in the window that this node has signed.
@@ -233,10 +233,11 @@ impl<B: Backend> Producer<B> {
         self.resending.take_if(|own| *own == height).is_some()
     }
 
-    /// The highest height up to this one that is known or being signed, or 0.
+    /// The highest height up to this one that is known, reached or being signed, or 0.
     pub fn step_from(&self, window: &Window, height: u64) -> u64 {
         let listed = window.get(height).map_or(window.before(height), |_| height);
-        self.signing.range(..=height).fold(listed, |a, &b| a.max(b))
+        let reached = window.position.get().unwrap_or(0).min(height);
+        self.signing.range(..=height).fold(listed.max(reached), |a, &b| a.max(b))
     }
 
     /// Gives the header of a block of `len` bytes that this node has signed and does not have, if any.

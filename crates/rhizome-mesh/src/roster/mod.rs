@@ -1,11 +1,12 @@
 //! Who is in the network, where they are and who may produce which height.
 
 mod address;
+mod clock;
 mod member;
 mod schedule;
-mod succession;
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::num::NonZeroU64;
+use std::{borrow::Cow, collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use rhizome_codec::Geometry;
 use rhizome_link::PeerId;
@@ -13,17 +14,20 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use self::schedule::OwnSchedule;
-pub(crate) use self::schedule::capacity;
 pub use self::{
     address::{AddressError, MemberAddress, Place},
+    clock::SlotClock,
     member::{Member, MemberFault},
-    schedule::{Owner, Rotation, Schedule, Seat},
-    succession::SuccessionError,
+    schedule::Schedule,
 };
 use crate::names::PublicKey;
 
 /// What surrounds a piece in a packet: IPv6 and UDP headers, the link's seal and the longest head.
 const PIECE_OVERHEAD: usize = 48 + 24 + 19;
+/// How many heights ahead a new term, or a schedule of the embedder's, is looked at.
+const LOOK_AHEAD: u64 = 16;
+/// The most ids that a process hands out, to present and former members together.
+const MAX_IDS: usize = 2 * Roster::MAX_MEMBERS;
 
 /// The members of one network and the settings that they must share.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +37,8 @@ pub struct Roster {
     max_block_size: usize,
     schedule: Schedule,
     own_schedule: Option<OwnSchedule>,
+    horizon: NonZeroU64,
+    clock: Option<SlotClock>,
     /// By id. After [`Self::succeeded_by`] it includes those who have left, as `by_key` does.
     members: Vec<Member>,
     present: Vec<bool>,
@@ -79,6 +85,20 @@ pub enum RosterError {
     },
 }
 
+/// Why a running node cannot change to a roster that is valid in itself.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SuccessionError {
+    /// Links, signatures and the data directory are bound to these two settings.
+    #[error("it has another `network` or `mtu`, which makes it the roster of another network")]
+    OtherNetwork,
+    /// The node itself would no longer be a member.
+    #[error("this node's key is not in it")]
+    NotInRoster,
+    /// The table of keys is full.
+    #[error("this node has known {MAX_IDS} keys since it started; restart it")]
+    TooManyKeys,
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RosterFile {
@@ -87,6 +107,8 @@ struct RosterFile {
     max_block_size: Option<usize>,
     #[serde(default)]
     schedule: Schedule,
+    horizon: Option<NonZeroU64>,
+    clock: Option<SlotClock>,
     #[serde(default)]
     member: Vec<Spanned<Member>>,
 }
@@ -100,6 +122,8 @@ impl Roster {
     pub const BLOCK_SIZES: RangeInclusive<usize> = 1..=32 << 20;
     /// The largest block of a roster file that names none.
     pub const DEFAULT_MAX_BLOCK_SIZE: usize = 16 << 20;
+    /// The [horizon](Self::with_horizon) of a roster file that names none.
+    pub const DEFAULT_HORIZON: NonZeroU64 = NonZeroU64::new(16).expect("it is not zero");
     /// The most members that a network can have.
     pub const MAX_MEMBERS: usize = 1 << 16;
 
@@ -151,12 +175,14 @@ impl Roster {
         if producers.is_empty() {
             return Err(RosterError::NoProducer);
         }
-        let mut roster = Self {
+        let roster = Self {
             network: network.to_owned(),
             mtu,
             max_block_size,
             schedule,
             own_schedule: None,
+            horizon: Self::DEFAULT_HORIZON,
+            clock: None,
             present: vec![true; members.len()],
             has_terms: members.iter().any(Member::has_term),
             digest: [0; 8],
@@ -165,11 +191,27 @@ impl Roster {
             by_key,
             by_link_key,
         };
+        Ok(roster.digested())
+    }
+
+    fn digested(mut self) -> Self {
         blake3::Hasher::new()
-            .update(roster.to_toml().as_bytes())
+            .update(self.to_toml().as_bytes())
             .finalize_xof()
-            .fill(&mut roster.digest);
-        Ok(roster)
+            .fill(&mut self.digest);
+        self
+    }
+
+    /// Sets how many heights beyond the position a header may be before it has to wait. That is how
+    /// far a node's host may lag without delay, and how far ahead a hostile producer can publish.
+    /// A chain that packs rounds or authors into its heights needs as many times more.
+    pub fn with_horizon(self, horizon: NonZeroU64) -> Self {
+        Self { horizon, ..self }.digested()
+    }
+
+    /// Has every node read the position off its clock.
+    pub fn with_clock(self, clock: SlotClock) -> Self {
+        Self { clock: Some(clock), ..self }.digested()
     }
 
     /// Reads and checks the text of a roster file.
@@ -201,7 +243,8 @@ impl Roster {
         for (index, member) in roster.members.iter().enumerate() {
             member.check_points().map_err(|fault| at_line(index, fault))?;
         }
-        Ok(roster)
+        let horizon = file.horizon.unwrap_or(Self::DEFAULT_HORIZON);
+        Ok(Self { horizon, clock: file.clock, ..roster }.digested())
     }
 
     /// The text of this roster's file.
@@ -214,6 +257,12 @@ impl Roster {
         let mut text = format!(
             "network = \"{network}\"\nmtu = {mtu}\nmax_block_size = {max_block_size}\nschedule = {schedule}\n"
         );
+        if self.horizon != Self::DEFAULT_HORIZON {
+            text += &format!("horizon = {}\n", self.horizon);
+        }
+        if let Some(clock) = self.clock {
+            text += &format!("clock = {}\n", clock.to_toml());
+        }
         let mut producers = self.producers.iter().copied();
         for id in self.ids() {
             // Turns go by the order of the producers, which after a reload is not that of their ids.
@@ -262,6 +311,16 @@ impl Roster {
         self.schedule
     }
 
+    /// The clock that gives the position, if the hosts do not.
+    pub fn clock(&self) -> Option<SlotClock> {
+        self.clock
+    }
+
+    /// The horizon, and the heights by which clocks may differ.
+    pub(crate) fn reach(&self) -> u64 {
+        self.horizon.get().saturating_add(self.clock.map_or(0, |clock| clock.heights_in_doubt()))
+    }
+
     /// The number of members.
     #[expect(clippy::len_without_is_empty, reason = "a roster always has a producer")]
     pub fn len(&self) -> usize {
@@ -295,6 +354,127 @@ impl Roster {
     pub fn producers(&self) -> &[PeerId] {
         &self.producers
     }
+
+    /// Replaces the [`Schedule`] with the embedding program's own: the key of the producer of a
+    /// height, or `None` if it has none or that is not known yet.
+    ///
+    /// It is asked on the packet thread, about heights that peers choose, so it must be quick and
+    /// never panic. It should know some seconds ahead, so that routes are ready, and remember as
+    /// far back as blocks are kept. Every node must get the same answers.
+    pub fn with_schedule(
+        self,
+        producer_of: impl Fn(u64) -> Option<PublicKey> + Send + Sync + 'static,
+    ) -> Self {
+        Self { own_schedule: Some(OwnSchedule(Arc::new(producer_of))), ..self }
+    }
+
+    /// Whether `id` may sign the block at `height`. Heights start at 1.
+    pub fn may_produce(&self, id: PeerId, height: u64) -> bool {
+        let member = self.member(id);
+        if height == 0 || !member.is_in_office(height) || self.find(&member.key).is_none() {
+            return false;
+        }
+        match (&self.own_schedule, self.schedule) {
+            (Some(OwnSchedule(producer_of)), _) => producer_of(height) == Some(member.key),
+            (None, Schedule::Any) => true,
+            (None, Schedule::Turns { .. }) => {
+                let in_office = self.in_office(height);
+                in_office.get(self.turn_at(height, in_office.len())) == Some(&id)
+            }
+        }
+    }
+
+    /// At most `most` distinct producers that may sign a block after `newest_height`, soonest first.
+    pub fn upcoming(&self, newest_height: u64, most: usize) -> Vec<PeerId> {
+        let next = newest_height.saturating_add(1);
+        let soon = next..=next.saturating_add(LOOK_AHEAD);
+        if let Some(OwnSchedule(producer_of)) = &self.own_schedule {
+            let named = soon.filter_map(|height| {
+                self.find(&producer_of(height)?).filter(|&id| self.member(id).is_in_office(height))
+            });
+            return first_distinct(named, most);
+        }
+        let in_office = self.in_office(next);
+        let (later, sooner) = in_office.split_at(self.turn_at(next, in_office.len()));
+        let with_terms = if self.has_terms { &self.producers[..] } else { &[] };
+        let incoming = (with_terms.iter())
+            .filter(|&&id| self.member(id).first_height.is_some_and(|first| soon.contains(&first)));
+        first_distinct(
+            sooner.iter().take(1).chain(incoming).chain(sooner).chain(later).copied(),
+            most,
+        )
+    }
+
+    /// The producers whose terms include `height`, in roster order.
+    fn in_office(&self, height: u64) -> Cow<'_, [PeerId]> {
+        if !self.has_terms {
+            return Cow::Borrowed(&self.producers);
+        }
+        self.producers.iter().copied().filter(|&id| self.member(id).is_in_office(height)).collect()
+    }
+
+    /// The position, among so many producers, of the one whose turn includes `height`.
+    fn turn_at(&self, height: u64, producers: usize) -> usize {
+        match self.schedule {
+            Schedule::Any => 0,
+            Schedule::Turns { length } => {
+                ((height - 1) / length % producers.max(1) as u64) as usize
+            }
+        }
+    }
+
+    /// `next`, renumbered so that each key has the id that it has here. A schedule given to
+    /// [`Self::with_schedule`] stays, unless `next` has its own.
+    ///
+    /// A key keeps its [`PeerId`] for as long as the process lives, wherever its entry moves in the
+    /// file and even while it is out of the roster. So whatever a node holds for or against an id, in
+    /// a table or in a job that is still running, follows the key with nothing to translate.
+    pub fn succeeded_by(&self, next: &Roster) -> Result<Roster, SuccessionError> {
+        if next.network_id() != self.network_id() {
+            return Err(SuccessionError::OtherNetwork);
+        }
+        let mut roster = Roster {
+            members: self.members.clone(),
+            present: vec![false; self.members.len()],
+            by_key: self.by_key.clone(),
+            own_schedule: next.own_schedule.clone().or_else(|| self.own_schedule.clone()),
+            ..next.clone()
+        };
+        for member in next.ids().map(|id| next.member(id)) {
+            let unused = PeerId(roster.members.len() as u32);
+            let id = *roster.by_key.entry(member.key).or_insert(unused);
+            if id == unused {
+                roster.members.push(member.clone());
+                roster.present.push(true);
+            } else {
+                roster.members[id.0 as usize].clone_from(member);
+                roster.present[id.0 as usize] = true;
+            }
+            roster.by_link_key.insert(member.link_key, id);
+        }
+        for id in &mut roster.producers {
+            *id = roster.by_key[&next.member(*id).key];
+        }
+        if roster.members.len() > MAX_IDS {
+            return Err(SuccessionError::TooManyKeys);
+        }
+        Ok(roster)
+    }
+
+    /// The id of a member, or of one that was in an earlier roster.
+    pub(crate) fn find_ever(&self, key: &PublicKey) -> Option<PeerId> {
+        self.by_key.get(key).copied()
+    }
+}
+
+fn first_distinct(mut ids: impl Iterator<Item = PeerId>, most: usize) -> Vec<PeerId> {
+    let mut found = Vec::new();
+    while found.len() < most
+        && let Some(id) = ids.find(|id| !found.contains(id))
+    {
+        found.push(id);
+    }
+    found
 }
 
 fn width_at(mtu: usize) -> Result<usize, RosterError> {

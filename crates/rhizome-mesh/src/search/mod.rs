@@ -218,7 +218,7 @@ impl Searches {
             let block = transfer.block().to_block();
             self.end(now, name, Some(&block));
             // Below the window, the host's log could not tell whether it has delivered the block before.
-            let is_open = window.get(name.height).is_some() || !window.is_closed(name.height);
+            let is_open = name.height > window.floor();
             out.events.extend((transfer.is_rival() && is_open).then_some(Event::Rival(block)));
         }
         let whole = whole.map(|transfer| transfer.block());

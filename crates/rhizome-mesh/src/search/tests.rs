@@ -1,7 +1,5 @@
 //! What queries can make a node do.
 
-use std::sync::Arc;
-
 use super::*;
 use crate::backend::{Ristretto, Signatures};
 use crate::event::Recovered;
@@ -22,7 +20,7 @@ struct Node {
 impl Node {
     fn new() -> Node {
         let config = config(ME);
-        let window = Window::new(at(0), &Recovered::default(), Arc::clone(&config.roster), 8);
+        let window = Window::new(at(0), &Recovered::default(), &config);
         let (mut searches, mut out) = (Searches::default(), Output::new(Uplink::new(1)));
         for slot in 0..3 {
             searches.join(slot);

@@ -34,7 +34,14 @@ impl Node {
     fn new(me: PeerId) -> Node {
         let (mut around, mut rng) = (neighbourhood(me, &RTTS_MS), SmallRng::seed_from_u64(1));
         for _ in 0..2 {
-            around.trees.review(at(900), &config(me), &around.neighbours, 0, |_| None, &mut rng);
+            around.trees.review(
+                at(900),
+                &config(me),
+                &around.neighbours,
+                (None, 0),
+                |_| None,
+                &mut rng,
+            );
             around.trees.handle_advert(PARENT, advert(Advertised::Offer { distance: 0, hops: 1 }));
         }
         let id = BlockId { height: 1, attempt: 1 };

@@ -61,7 +61,9 @@ pub(crate) struct Trees {
     /// By producer, with when that was last expected or sending.
     forests: BTreeMap<PeerId, (Forest, Time)>,
     links: Slots<LinkCost>,
-    /// The height of the last live block, from which the next producers follow.
+    /// The producers that the host has named, if it names any.
+    named: Vec<PeerId>,
+    /// The height of the last live block, from which the next producers follow if there is no position.
     current_height: Option<u64>,
     expects_producer: bool,
     /// When a subscription last ran to or from each neighbour, or none could have.
@@ -75,6 +77,7 @@ impl Trees {
             me,
             forests: BTreeMap::new(),
             links: Slots::default(),
+            named: Vec::new(),
             current_height: None,
             expects_producer: false,
             used_at: PerSlot::default(),
@@ -113,22 +116,21 @@ impl Trees {
         forest.is_incomplete().then_some(producer)
     }
 
-    /// Builds trees for a live block's producer, and from now on for those after it. Returns whether
-    /// a forest was started. A block that is far ahead of the chain, or `is_early`, must neither turn
-    /// the node away from the true next producers nor use up their room.
+    /// Builds trees for a live block's producer, if there is room. Returns whether a forest was started.
     pub fn follow_block(
         &mut self,
         now: Time,
         config: &Config,
         producer: PeerId,
         height: u64,
-        is_early: bool,
     ) -> bool {
-        let is_timely = producer == self.me || !is_early;
-        if is_timely {
-            self.current_height = Some(height);
-        }
-        (is_timely || self.forests.len() < MAX_FORESTS / 2) && self.keep(now, config, producer)
+        self.current_height = Some(height);
+        self.keep(now, config, producer)
+    }
+
+    /// Takes the host's word for who produces next, in place of the roster's.
+    pub fn expect(&mut self, producers: impl Iterator<Item = PeerId>) {
+        self.named = producers.take(MAX_FORESTS).collect();
     }
 
     /// Keeps or starts a producer's forest. Returns whether it was started.
@@ -145,22 +147,31 @@ impl Trees {
         has_room
     }
 
-    /// Chooses parents again in each forest that is due. `newest_height` stands in until a live
-    /// block has been seen, and `range` gives the one-way delay straight to a producer.
+    /// Chooses parents again in each forest that is due. Without a `position`, the `newest` height stands
+    /// in until a live block has been seen. `range` gives the one-way delay straight to a producer.
     pub fn review(
         &mut self,
         now: Time,
         config: &Config,
         neighbours: &Neighbours,
-        newest_height: u64,
+        (position, newest): (Option<u64>, u64),
         mut range: impl FnMut(PeerId) -> Option<Duration>,
         rng: &mut impl Rng,
     ) -> Review {
         let mut review = Review::default();
-        let height = self.current_height.unwrap_or(newest_height);
-        let expected = config.roster.upcoming(height, config.tuning.warm_producers);
+        let height = position.or(self.current_height).unwrap_or(newest);
+        let expected = match self.named.is_empty() {
+            true => config.roster.upcoming(height, config.tuning.warm_producers),
+            false => self.named.clone(),
+        };
         self.expects_producer = !expected.is_empty();
-        for producer in expected {
+        for &producer in &expected {
+            // Producers that publish out of turn must not keep the next ones from having trees.
+            if self.forests.len() == MAX_FORESTS && !self.forests.contains_key(&producer) {
+                let others = self.forests.iter().filter(|(id, _)| !expected.contains(id));
+                let stalest = others.min_by_key(|(_, (_, needed_at))| *needed_at).map(|it| *it.0);
+                self.forests.retain(|&id, _| Some(id) != stalest);
+            }
             review.started |= self.keep(now, config, producer);
         }
         self.forests.retain(|_, (_, needed_at)| now - *needed_at < KEEP_FOR);
@@ -261,7 +272,7 @@ mod tests {
         fn review(&mut self) -> Review {
             self.now += Duration::from_millis(50);
             let Neighbourhood { trees, neighbours, .. } = &mut self.around;
-            trees.review(self.now, &self.config, neighbours, 0, |_| None, &mut self.rng)
+            trees.review(self.now, &self.config, neighbours, (None, 0), |_| None, &mut self.rng)
         }
 
         fn children_of(&self, slot: Slot) -> usize {

@@ -1,13 +1,8 @@
 //! What the window knows of one height.
 
-use std::collections::BTreeMap;
-
 use rhizome_link::{PeerId, Time};
 
 use crate::header::SignedHeader;
-use crate::roster::{Owner, Roster};
-
-pub(super) type Entries = BTreeMap<u64, Entry>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum State {
@@ -31,8 +26,6 @@ pub(crate) struct Entry {
     pub delivered: bool,
     /// It is this node's own, and enough others have said that they stored it.
     pub is_confirmed: bool,
-    /// Clients have been told of it as a gap.
-    pub(super) is_gap: bool,
     pub failures: u32,
     /// Whom a live attempt that failed had exchanged pieces with.
     pub former_peers: Vec<PeerId>,
@@ -41,24 +34,11 @@ pub(crate) struct Entry {
     /// The present roster would not admit its header.
     pub(super) disowned: bool,
     pub listed_at: Time,
-    /// When it was first said to be live.
-    pub(super) announced_at: Option<Time>,
+    /// This node never heard of it as a live block.
+    pub was_missed: bool,
 }
 
 impl Entry {
-    /// Whether this node never heard of it as a live block.
-    pub fn was_missed(&self) -> bool {
-        self.announced_at.is_none()
-    }
-
-    /// Whose watermark it counts towards.
-    pub(super) fn owner(&self, roster: &Roster) -> Owner {
-        match roster.deals_heights() {
-            true => Owner::Producer(self.header.fields().producer),
-            false => Owner::Anyone,
-        }
-    }
-
     pub(super) fn new(now: Time, header: SignedHeader) -> Entry {
         let state = State::Missing(Time::ZERO);
         Entry {
@@ -67,13 +47,12 @@ impl Entry {
             state,
             delivered: false,
             is_confirmed: false,
-            is_gap: false,
             failures: 0,
             former_peers: Vec::new(),
             disputed: false,
             disowned: false,
             listed_at: now,
-            announced_at: None,
+            was_missed: true,
         }
     }
 }

@@ -7,20 +7,24 @@ use super::Malformed;
 /// The most heights that one frame names.
 pub const MAX_HEIGHTS: usize = 280;
 /// The most bytes of runs in a frame, which must fit the smallest MTU.
-const MAX_RUN_BYTES: usize = 1099;
+const MAX_RUN_BYTES: usize = 1091;
 
 /// Heights that a node has signed headers for. It is a hint: only a header proves a height.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inventory {
     /// The sender has compared notes with its neighbours since it started.
     pub synced: bool,
+    /// The position that its own host has given it.
+    pub position: Option<u64>,
     /// Each height, newest first, and whether the sender holds the whole block.
     pub heights: Vec<(u64, bool)>,
 }
 
 impl Inventory {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<Inventory, Malformed> {
-        let synced = rest.try_get_u8()? & 1 == 1;
+        let flags = rest.try_get_u8()?;
+        let synced = flags & 1 != 0;
+        let position = (flags & 2 != 0).then(|| rest.try_get_u64()).transpose()?;
         let mut heights = Vec::new();
         let mut above = 0u64;
         while !rest.is_empty() {
@@ -38,12 +42,13 @@ impl Inventory {
                 (above, height) = (height, height - 1);
             }
         }
-        Ok(Inventory { synced, heights })
+        Ok(Inventory { synced, position, heights })
     }
 
-    /// The oldest heights are left out unless they [fit](Self::fit).
+    /// The oldest heights are left out if they are too scattered for one frame.
     pub(super) fn write(&self, out: &mut Vec<u8>) {
-        out.put_u8(self.synced.into());
+        out.put_u8(u8::from(self.synced) | u8::from(self.position.is_some()) << 1);
+        self.position.into_iter().for_each(|position| out.put_u64(position));
         let limit = out.len() + MAX_RUN_BYTES;
         for (head, width, step) in runs(&self.heights) {
             if out.len() + 2 + width > limit {
@@ -53,11 +58,6 @@ impl Inventory {
             out.put_u8(width as u8);
             out.put_uint(step, width);
         }
-    }
-
-    /// Whether one frame has room for all these heights.
-    pub(crate) fn fit(heights: &[(u64, bool)]) -> bool {
-        runs(heights).map(|(_, width, _)| 2 + width).sum::<usize>() <= MAX_RUN_BYTES
     }
 
     /// Whether the sender holds the whole block at this height.

@@ -125,7 +125,7 @@ pub async fn put(
     let height = parse_height(&height)?;
     let options = options.map_err(bad_query)?;
     let bytes = bytes.ok_or(PublishError::TooLarge { max })?;
-    let publishing = context.node.sign(height, bytes.into(), options.leap);
+    let publishing = context.node.sign(height, Bytes::new(), bytes.into(), options.leap);
     let published = timeout(SYNC_PATIENCE, publishing).await.map_err(|_| undecided())??;
     drop(room);
     context.node.confirm(height).await?;

@@ -53,6 +53,7 @@ impl From<PublishError> for Refusal {
         let refusal = |status, name| Self::new(status, name, &error);
         match &error {
             PublishError::Empty => refusal(StatusCode::BAD_REQUEST, "empty"),
+            PublishError::LongNote => refusal(StatusCode::BAD_REQUEST, "bad_query"),
             PublishError::BadHeight => refusal(StatusCode::BAD_REQUEST, "bad_height"),
             PublishError::NotProducer => refusal(StatusCode::FORBIDDEN, "not_producer"),
             PublishError::Conflict { hash } => {

@@ -9,14 +9,17 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
+use axum::extract::rejection::BytesRejection;
 use axum::extract::{Path, Request, State};
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{MethodRouter, delete, get, post};
+use axum::routing::{MethodRouter, delete, get, post, put};
 use axum::{Json, Router};
+use bytes::Bytes;
 use prometheus_client::encoding::prometheus_text;
+use serde::Deserialize;
 use serde_json::json;
 use tokio::net::TcpListener;
 use tracing::info;
@@ -82,10 +85,11 @@ impl Api {
 }
 
 /// Every path, with its methods. `openapi.json` must agree, and a test sees to it.
-fn routes() -> [(&'static str, Access, MethodRouter<Arc<Context>>); 10] {
+fn routes() -> [(&'static str, Access, MethodRouter<Arc<Context>>); 11] {
     [
         ("/v1/blocks/{height}", Access::Token, get(blocks::get).put(blocks::put)),
         ("/v1/deliveries", Access::Token, get(deliveries::stream)),
+        ("/v1/position", Access::Token, put(set_position)),
         ("/v1/status", Access::Token, get(status)),
         ("/v1/peers", Access::Token, get(peers)),
         ("/v1/peers/{key}/cut-off", Access::Token, delete(lift_cut_off)),
@@ -152,6 +156,23 @@ async fn authorize(State(context): Ctx, request: Request, next: Next) -> Respons
     let refusal =
         Refusal::new(StatusCode::UNAUTHORIZED, "unauthorized", "this API needs its bearer token");
     ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response()
+}
+
+/// The body is read as JSON whatever its content type, so that a plain `curl -d` will do.
+async fn set_position(
+    State(context): Ctx,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<StatusCode, Refusal> {
+    #[derive(Deserialize)]
+    struct Position {
+        height: u64,
+    }
+    let bad_body = |error: String| Refusal::new(StatusCode::BAD_REQUEST, "bad_body", error);
+    let body = body.map_err(|error| bad_body(error.body_text()))?;
+    let Position { height } =
+        serde_json::from_slice(&body).map_err(|error| bad_body(error.to_string()))?;
+    context.node.set_position(height).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 async fn status(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {

@@ -11,7 +11,6 @@
 
 use std::collections::VecDeque;
 
-use rhizome_mesh::{Owner, Pruned};
 use tracing::warn;
 
 use crate::sans_io::Note;
@@ -36,9 +35,9 @@ impl Backlog {
         match &note {
             Note::Gap { .. } | Note::Skipped { .. } => self.ranges += 1,
             // It lets go of everything below it, and so does the work of the earlier ones.
-            Note::Prune(Pruned { height, owner: Owner::Anyone, .. }) => self.notes.retain(
-                |it| !matches!(it, Note::Prune(it) if it.owner == Owner::Anyone && it.height <= *height),
-            ),
+            Note::Prune { height } => self
+                .notes
+                .retain(|it| !matches!(it, Note::Prune { height: lower } if lower <= height)),
             Note::Evidence(Evidence { producer, .. }) => {
                 let is_alike =
                     |it: &&Note| matches!(it, Note::Evidence(it) if it.producer == *producer);
@@ -52,7 +51,7 @@ impl Backlog {
                     return;
                 }
             }
-            Note::Prune(_) | Note::CutOff(_) => {}
+            Note::CutOff(_) => {}
         }
         self.notes.push_back(note);
         if self.ranges > MAX_RANGES {
@@ -97,8 +96,8 @@ impl Backlog {
 mod tests {
     use super::*;
 
-    fn pruned(height: u64, owner: Owner) -> Note {
-        Note::Prune(Pruned { height, owner, passed: height })
+    fn pruned(height: u64) -> Note {
+        Note::Prune { height }
     }
 
     #[test]
@@ -107,7 +106,7 @@ mod tests {
             0 => Note::Gap { from: at, to: at },
             _ => Note::Skipped { from: at, to: at },
         };
-        let notes = || (1..=MAX_RANGES as u64).rev().map(range).chain([pruned(1, Owner::Anyone)]);
+        let notes = || (1..=MAX_RANGES as u64).rev().map(range).chain([pruned(1)]);
         let mut backlog = Backlog::default();
         for _ in 0..2 {
             notes().for_each(|note| backlog.push(note));
@@ -120,7 +119,7 @@ mod tests {
         let far = 1 << 60;
         let starts = || (1..20_000).flat_map(|step: u64| [step * step, far + step * 7 % 9973 * 50]);
         let mut backlog = Backlog::default();
-        backlog.push(pruned(1, Owner::Anyone));
+        backlog.push(pruned(1));
         for from in starts() {
             let to = from + from % 90;
             backlog.push(if from < far {
@@ -140,18 +139,14 @@ mod tests {
         };
         assert!(starts().all(|from| reports(from, from + from % 90)));
         assert!(!reports(far / 2, far / 2), "the widest space is the last to be closed");
-        assert!(notes[0] != pruned(1, Owner::Anyone) && notes.contains(&pruned(1, Owner::Anyone)));
+        assert!(notes[0] != pruned(1) && notes.contains(&pruned(1)));
     }
 
     #[test]
-    fn only_a_pruning_of_everything_below_replaces_earlier_ones() {
-        let (anyone, one) = (Owner::Anyone, Owner::Producer([1; 32].into()));
+    fn a_pruning_replaces_the_earlier_ones_below_it() {
         let mut backlog = Backlog::default();
-        for (height, owner) in [(1, one), (2, anyone), (9, anyone), (3, one), (4, anyone)] {
-            backlog.push(pruned(height, owner));
-        }
-        let left = [pruned(1, one), pruned(9, anyone), pruned(3, one), pruned(4, anyone)];
-        assert_eq!(backlog.take(), left);
+        [1, 2, 9, 3, 4].into_iter().for_each(|height| backlog.push(pruned(height)));
+        assert_eq!(backlog.take(), [pruned(9), pruned(4)]);
     }
 
     #[test]

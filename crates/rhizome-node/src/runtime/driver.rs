@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, UNIX_EPOCH};
 
 use rhizome_link::Time;
 use rhizome_mesh::{
@@ -119,6 +119,7 @@ impl Driver {
         let mut readable = true;
         loop {
             let now = self.now();
+            self.mesh.handle_clock(now, UNIX_EPOCH.elapsed().unwrap_or_default());
 
             let more = readable && self.receive(now);
 

@@ -143,7 +143,8 @@ pub fn start<D: Disk + 'static>(
     let unchecked = found.held.iter().map(Header::name).collect();
     rhizome_mesh::prepare_parity();
     let recovered = store.ledger().recover(found);
-    let mesh = Mesh::new(Time::ZERO, mesh_config, recovered, rand::random())?;
+    let mut mesh = Mesh::new(Time::ZERO, mesh_config, recovered, rand::random())?;
+    config.judge.iter().for_each(|judge| mesh.set_judge(Arc::clone(judge)));
 
     let (packets, mailbox) = mailbox().map_err(StartError::Threads)?;
     let shared = Arc::new(Shared {

@@ -99,7 +99,7 @@ fn record(store: &Store, notes: &mut VecDeque<Note>) -> io::Result<()> {
                 &Note::Gap { from, to } => changes.gap(from, to),
                 &Note::Skipped { from, to } => changes.skipped(from, to),
                 &Note::Disputed { height, hashes } => changes.disputed(height, hashes),
-                &Note::Prune(pruned) => changes.prune(pruned),
+                &Note::Prune { height } => changes.prune(height),
                 Note::CutOff(cut_off) => changes.cut_off(cut_off),
                 Note::Evidence(_) => {}
             }

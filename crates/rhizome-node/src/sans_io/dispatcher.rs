@@ -197,7 +197,12 @@ mod tests {
         dispatcher.turn(host);
 
         for caller in [1, 2] {
-            let call = Publish { height: 1, bytes: vec![caller; 100].into(), may_leap: false };
+            let call = Publish {
+                height: 1,
+                note: Default::default(),
+                bytes: vec![caller; 100].into(),
+                may_leap: false,
+            };
             dispatcher.publish(now, host, call, caller);
             (0..2).for_each(|_| dispatcher.turn(host));
         }

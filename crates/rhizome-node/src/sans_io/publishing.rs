@@ -20,6 +20,7 @@ const MAX_QUEUED: usize = 8;
 /// A call to publish.
 pub struct Publish {
     pub height: u64,
+    pub note: Bytes,
     pub bytes: Bytes,
     /// Whether the height may be more than [`Node::MAX_STEP`] above the last known one.
     pub may_leap: bool,
@@ -40,7 +41,7 @@ struct Waiting<R> {
     since: Time,
     hash: BlockHash,
     /// Later callers for the same height, whose answer depends on what becomes of the first.
-    queued: Vec<(Bytes, R)>,
+    queued: Vec<(Publish, R)>,
 }
 
 impl<R> Default for Publishing<R> {
@@ -55,14 +56,14 @@ impl<R> Publishing<R> {
         now: Time,
         host: &mut impl Host<Reply = R>,
         vitals: &mut Vitals,
-        Publish { height, bytes, may_leap }: Publish,
+        call: Publish,
         reply: R,
     ) {
-        match host.mesh().step_from(now, height) {
-            Some(previous) if height - previous > Node::MAX_STEP && !may_leap => {
+        match host.mesh().step_from(now, call.height) {
+            Some(previous) if call.height - previous > Node::MAX_STEP && !call.may_leap => {
                 host.answer(reply, Err(PublishError::Leap { previous }));
             }
-            _ => self.begin(now, host, vitals, height, bytes, reply),
+            _ => self.begin(now, host, vitals, call, reply),
         }
     }
 
@@ -75,7 +76,8 @@ impl<R> Publishing<R> {
         reply: R,
     ) {
         if self.0.contains_key(&height) {
-            return self.begin(now, host, vitals, height, bytes, reply);
+            let call = Publish { height, note: Bytes::new(), bytes, may_leap: true };
+            return self.begin(now, host, vitals, call, reply);
         }
         match host.mesh().publish_again(now, height, bytes) {
             Ok(true) => self.wait(now, height, hash, reply),
@@ -109,8 +111,8 @@ impl<R> Publishing<R> {
             (Err(error), _) => Err(PublishError::Disk(error)),
         };
         host.answer(first, answer);
-        for (bytes, reply) in queued {
-            self.begin(now, host, vitals, height, bytes, reply);
+        for (call, reply) in queued {
+            self.begin(now, host, vitals, call, reply);
         }
     }
 
@@ -119,18 +121,18 @@ impl<R> Publishing<R> {
         now: Time,
         host: &mut H,
         vitals: &mut Vitals,
-        height: u64,
-        bytes: Bytes,
+        call: Publish,
         reply: R,
     ) {
-        if let Some(waiting) = self.0.get_mut(&height) {
+        if let Some(waiting) = self.0.get_mut(&call.height) {
             match waiting.queued.len() < MAX_QUEUED {
-                true => waiting.queued.push((bytes, reply)),
+                true => waiting.queued.push((call, reply)),
                 false => host.answer(reply, Err(PublishError::Busy)),
             }
             return;
         }
-        let answer = match host.mesh().publish(now, height, bytes.clone()) {
+        let Publish { height, note, bytes, .. } = call;
+        let answer = match host.mesh().publish_with_note(now, height, note, bytes.clone()) {
             Ok(()) => {
                 vitals.refused_height = None;
                 // The disk need not wait while the block is hashed and signed.
@@ -142,6 +144,7 @@ impl<R> Publishing<R> {
             Err(Refused::Taken { hash }) => Ok(Outcome::Taken { hash }),
             Err(Refused::NotProducer) => Err(PublishError::NotProducer),
             Err(Refused::Empty) => Err(PublishError::Empty),
+            Err(Refused::LongNote) => Err(PublishError::LongNote),
             Err(Refused::TooLarge) => {
                 Err(PublishError::TooLarge { max: host.mesh().roster().max_block_size() })
             }

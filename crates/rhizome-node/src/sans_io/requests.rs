@@ -1,7 +1,7 @@
 //! What the disk must do for each event of the mesh.
 
 use bytes::Bytes;
-use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, Event, Pruned, PublicKey, SignedHeader};
+use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, Event, PublicKey, SignedHeader};
 use tracing::{debug, warn};
 
 use super::batches::{Batch, Batches};
@@ -52,7 +52,7 @@ pub enum Note {
     Gap { from: u64, to: u64 },
     Skipped { from: u64, to: u64 },
     Disputed { height: u64, hashes: [BlockHash; 2] },
-    Prune(Pruned),
+    Prune { height: u64 },
     CutOff(CutOff),
     Evidence(Evidence),
 }
@@ -92,7 +92,7 @@ impl Requests {
                 self.batches.forget(block.header.height());
                 (priority(live), Write::Deliver(block))
             }
-            Event::Prune(pruned) => (Live, Write::Note(Note::Prune(pruned))),
+            Event::Prune { height } => (Live, Write::Note(Note::Prune { height })),
             Event::Gap { from, to } => (Live, Write::Note(Note::Gap { from, to })),
             Event::Skipped { from, to } => (Live, Write::Note(Note::Skipped { from, to })),
             Event::CutOff(cut_off) => {

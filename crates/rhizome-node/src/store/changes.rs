@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rhizome_mesh::{BlockHash, CutOff, Pruned, PublicKey};
+use rhizome_mesh::{BlockHash, CutOff, PublicKey};
 
 use super::Store;
 use super::group_commit::Staged;
@@ -54,11 +54,11 @@ impl Changes<'_> {
         }
     }
 
-    /// Lets go of a block, and of all below it if its height was anyone's.
-    pub fn prune(&mut self, pruned: Pruned) {
-        let Pruning { missed, released } = self.staged.ledger().plan_pruning(pruned);
+    /// Lets go of every block up to a height.
+    pub fn prune(&mut self, height: u64) {
+        let Pruning { missed, released } = self.staged.ledger().plan_pruning(height);
         missed.into_iter().for_each(|(from, to)| self.gap(from, to));
-        self.staged.push(Fact::Pruned(pruned));
+        self.staged.push(Fact::Pruned { height });
         self.released.extend(released);
     }
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rhizome_mesh::{BlockName, CutOff, Owner, Pruned, PublicKey, Recovered, SignedHeader};
+use rhizome_mesh::{BlockName, CutOff, PublicKey, Recovered, SignedHeader};
 use tracing::error;
 
 use super::record::{Fact, Header, Record};
@@ -51,11 +51,10 @@ pub struct Ledger {
     salt: [u8; 32],
     /// The newest `history` records, and older ones for as long as they are in force.
     records: BTreeMap<u64, Record>,
-    /// The index of the record in force for each height, owner or key.
+    /// The index of the record in force for each height or key.
     delivered: BTreeMap<u64, u64>,
     rivals: BTreeMap<BlockName, u64>,
     signed: BTreeMap<u64, u64>,
-    pruned: BTreeMap<Owner, u64>,
     cut_offs: BTreeMap<PublicKey, u64>,
 }
 
@@ -70,7 +69,6 @@ impl Ledger {
             delivered: empty(),
             rivals: BTreeMap::new(),
             signed: empty(),
-            pruned: BTreeMap::new(),
             cut_offs: BTreeMap::new(),
         };
         let newest = records.last().map_or(0, |record| record.index);
@@ -106,7 +104,7 @@ impl Ledger {
         Recovered {
             held: found.held.iter().filter_map(parse).collect(),
             lost: found.lost.iter().filter_map(parse).collect(),
-            pruned: self.pruned(),
+            floor: self.floor(),
             unfinished: unfinished.filter_map(|(it, bytes)| Some((parse(&it)?, bytes))).collect(),
             cut_offs: self.cut_offs().cloned().collect(),
             neighbours: found.neighbours,
@@ -118,7 +116,7 @@ impl Ledger {
     pub fn check_signing(&self, header: &Header) -> Result<bool, Conflict> {
         match self.signed(header.height).or(self.delivered(header.height)) {
             Some(known) if known == header => Ok(false),
-            None if !self.is_pruned(header.height) && header.fits_a_record() => Ok(true),
+            None if header.height > self.floor() && header.fits_a_record() => Ok(true),
             _ => Err(Conflict),
         }
     }
@@ -136,25 +134,19 @@ impl Ledger {
     /// is not, since it may have been before.
     pub fn admits_rival(&self, header: &Header) -> bool {
         self.find(header.name()).is_none()
-            && !self.is_pruned(header.height)
+            && header.height > self.floor()
             && self.rivals.len() < MAX_RIVALS
             && header.fits_a_record()
     }
 
-    /// Pruning lets go of one block, and of all below it if its height was anyone's.
-    pub fn plan_pruning(&self, pruned: Pruned) -> Pruning {
-        let (mut released, mut missed) = (vec![pruned.height], Vec::new());
-        if pruned.owner == Owner::Anyone {
-            let mut after = self.floor();
-            // While producers took turns the floor lay still, and those records may be long gone.
-            let in_turns = self.pruned().into_iter().filter(|it| it.owner != Owner::Anyone);
-            let passed = in_turns.map(|it| it.passed).max().unwrap_or(0);
-            let heights = self.heights().take_while(|&height| height <= pruned.height);
-            for header in heights.filter_map(|height| self.delivered(height)) {
-                missed.push((after.max(passed) + 1, header.previous.min(header.height - 1)));
-                after = header.height;
-                released.extend((after < pruned.height).then_some(after));
-            }
+    /// Pruning lets go of every block up to a height.
+    pub fn plan_pruning(&self, up_to: u64) -> Pruning {
+        let (mut released, mut missed, mut after) = (vec![up_to], Vec::new(), self.floor());
+        let heights = self.heights().take_while(|&height| height <= up_to);
+        for header in heights.filter_map(|height| self.delivered(height)) {
+            missed.push((after + 1, header.previous.min(header.height - 1)));
+            after = header.height;
+            released.extend((after < up_to).then_some(after));
         }
         Pruning { missed, released }
     }
@@ -163,7 +155,7 @@ impl Ledger {
     pub fn next(&self, fact: Fact) -> Record {
         let last = self.last();
         let floor = match fact {
-            Fact::Pruned(Pruned { height, owner: Owner::Anyone, .. }) => height,
+            Fact::Pruned { height } => height,
             _ => 0,
         };
         let seq = last.seq + u64::from(matches!(fact, Fact::Delivered(_) | Fact::Rival(_)));
@@ -201,33 +193,19 @@ impl Ledger {
             }
             Fact::Rival(header) => drop(self.rivals.insert(header.name(), record.index)),
             Fact::Signed(header) => drop(self.signed.insert(header.height, record.index)),
-            Fact::Pruned(pruned) => {
-                self.delivered.remove(&pruned.height);
-                self.signed.remove(&pruned.height);
-                self.rivals.retain(|name, _| name.height != pruned.height);
-                let highest = self.pruned.get(&pruned.owner).and_then(|index| self.prune(index));
-                if highest.is_none_or(|highest| highest.height <= pruned.height) {
-                    self.pruned.insert(pruned.owner, record.index);
-                }
-                if pruned.owner == Owner::Anyone {
-                    self.forget_floors_below(record.floor);
-                }
-            }
             Fact::CutOff(cut_off) => drop(self.cut_offs.insert(cut_off.key, record.index)),
             Fact::Lifted { key } => drop(self.cut_offs.remove(key)),
-            Fact::Gap { .. } | Fact::Skipped { .. } | Fact::Disputed { .. } | Fact::Lost => {}
+            Fact::Gap { .. }
+            | Fact::Skipped { .. }
+            | Fact::Disputed { .. }
+            | Fact::Pruned { .. }
+            | Fact::Lost => {}
         }
         // Nothing at or below the floor is signed again, so such a signature need not be remembered.
         self.delivered.retain(|&height, _| height > record.floor);
         self.signed.retain(|&height, _| height > record.floor);
         self.rivals.retain(|name, _| name.height > record.floor);
         self.records.insert(record.index, record);
-    }
-
-    fn forget_floors_below(&mut self, floor: u64) {
-        let mut pruned = std::mem::take(&mut self.pruned);
-        pruned.retain(|_, index| self.prune(index).is_none_or(|pruned| pruned.height >= floor));
-        self.pruned = pruned;
     }
 
     fn forget_old(&mut self) {
@@ -238,11 +216,11 @@ impl Ledger {
                     Fact::Delivered(header) => self.delivered.get(&header.height),
                     Fact::Rival(header) => self.rivals.get(&header.name()),
                     Fact::Signed(header) => self.signed.get(&header.height),
-                    Fact::Pruned(pruned) => self.pruned.get(&pruned.owner),
                     Fact::CutOff(cut_off) => self.cut_offs.get(&cut_off.key),
                     Fact::Gap { .. }
                     | Fact::Skipped { .. }
                     | Fact::Disputed { .. }
+                    | Fact::Pruned { .. }
                     | Fact::Lifted { .. }
                     | Fact::Lost => None,
                 }
@@ -266,13 +244,6 @@ impl Ledger {
         }
     }
 
-    fn prune(&self, index: &u64) -> Option<Pruned> {
-        match self.records.get(index)?.fact {
-            Fact::Pruned(pruned) => Some(pruned),
-            _ => None,
-        }
-    }
-
     /// Every record that a rewritten log must hold.
     pub fn records(&self) -> Vec<Record> {
         self.records.values().cloned().collect()
@@ -283,24 +254,9 @@ impl Ledger {
         self.last().seq
     }
 
-    /// No height up to this one is delivered again, whoever signs it.
+    /// No height up to this one is delivered again.
     pub fn floor(&self) -> u64 {
         self.last().floor
-    }
-
-    /// The highest pruned block of each owner.
-    pub fn pruned(&self) -> Vec<Pruned> {
-        // Every record carries the floor, so that one does not depend on any of them surviving.
-        let floor = Pruned { height: self.floor(), owner: Owner::Anyone, passed: self.floor() };
-        self.pruned.values().filter_map(|index| self.prune(index)).chain([floor]).collect()
-    }
-
-    /// Whether the log shows that a height was pruned. Of the producers' floors it knows only what
-    /// its records name; the mesh, which has the roster, refuses the rest.
-    pub fn is_pruned(&self, height: u64) -> bool {
-        let names =
-            |record: &Record| matches!(record.fact, Fact::Pruned(it) if it.height == height);
-        height <= self.floor() || self.records.values().any(names)
     }
 
     /// The block delivered at `height`, unless it has been pruned.

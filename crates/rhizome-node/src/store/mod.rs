@@ -258,7 +258,7 @@ impl Store {
                 self.newest.insert(header, chunks);
             }
             let is_pruned = self.commit(|staged| {
-                let is_pruned = staged.ledger().is_pruned(height);
+                let is_pruned = height <= staged.ledger().floor();
                 if is_new && !is_pruned {
                     staged.push(Fact::Delivered(header.clone()));
                 }

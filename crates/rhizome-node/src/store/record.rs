@@ -10,9 +10,7 @@
 //! `before` counts the earlier records that were written and synced together with this one.
 
 use bytes::{Buf, BufMut, Bytes};
-use rhizome_mesh::{
-    BlockHash, BlockName, CutOff, Owner, Pruned, PublicKey, Rotation, Seat, SignedHeader,
-};
+use rhizome_mesh::{BlockHash, BlockName, CutOff, PublicKey, SignedHeader};
 
 pub const SLOT: usize = 512;
 const CHECKSUM: usize = 16;
@@ -57,7 +55,10 @@ pub enum Fact {
     },
     /// This node signed the header, so it may never sign another for the height.
     Signed(Header),
-    Pruned(Pruned),
+    /// No height up to this one is kept, or ever delivered again.
+    Pruned {
+        height: u64,
+    },
     CutOff(CutOff),
     Lifted {
         key: PublicKey,
@@ -73,7 +74,7 @@ pub struct Record {
     pub seq: u64,
     /// The running hash of the log.
     pub chain: u64,
-    /// The highest pruned height that was no one producer's own.
+    /// The highest pruned height.
     pub floor: u64,
     pub fact: Fact,
 }
@@ -127,24 +128,9 @@ impl Record {
                 hashes.iter().for_each(|hash| slot.put_slice(&hash.0));
             }
             Fact::Signed(header) => put_header(&mut slot, 3, header),
-            Fact::Pruned(Pruned { height, owner, passed }) => {
-                slot.put_u8(match owner {
-                    Owner::Anyone => 7,
-                    Owner::Producer(_) => 8,
-                    Owner::Seat(_) => 9,
-                });
+            Fact::Pruned { height } => {
+                slot.put_u8(7);
                 slot.put_u64_le(*height);
-                slot.put_u64_le(*passed);
-                match owner {
-                    Owner::Anyone => {}
-                    Owner::Producer(key) => slot.put_slice(&key.0),
-                    Owner::Seat(Seat { rotation, index }) => {
-                        slot.put_u64_le(rotation.since);
-                        slot.put_u64_le(rotation.length.get());
-                        slot.put_u32_le(rotation.seats.get());
-                        slot.put_u32_le(*index);
-                    }
-                }
             }
             Fact::CutOff(CutOff { key, reason, bad_pieces }) => {
                 slot.put_u8(4);
@@ -187,15 +173,7 @@ impl Record {
             },
             5 => Fact::Lifted { key: array(body)?.into() },
             6 => Fact::Skipped { from: number(body)?, to: number(body)? },
-            kind @ 7..=9 => Fact::Pruned(Pruned {
-                height: number(body)?,
-                passed: number(body)?,
-                owner: match kind {
-                    7 => Owner::Anyone,
-                    8 => Owner::Producer(array(body)?.into()),
-                    _ => Owner::Seat(seat(body)?),
-                },
-            }),
+            7 => Fact::Pruned { height: number(body)? },
             _ => return None,
         };
         Some((Self { index, seq, chain, floor, fact }, u16::from_le_bytes(*before)))
@@ -229,7 +207,7 @@ impl Label {
     const CHECKSUM_KEY: &[u8; 32] = b"rhizome v1 data directory label.";
 
     pub fn new(network: [u8; 32], key: PublicKey) -> Self {
-        Self { format: 3, network, key }
+        Self { format: 4, network, key }
     }
 
     /// The key for the checksums of this owner's records.
@@ -275,15 +253,6 @@ fn header(body: &mut &[u8]) -> Option<Header> {
         hash: array(body)?.into(),
         signed: Bytes::copy_from_slice(tail(body)?),
     })
-}
-
-fn seat(body: &mut &[u8]) -> Option<Seat> {
-    let rotation = Rotation {
-        since: number(body)?,
-        length: number(body)?.try_into().ok()?,
-        seats: body.try_get_u32_le().ok()?.try_into().ok()?,
-    };
-    Some(Seat { rotation, index: body.try_get_u32_le().ok()? })
 }
 
 fn number(body: &mut &[u8]) -> Option<u64> {

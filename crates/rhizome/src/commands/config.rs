@@ -45,7 +45,7 @@ pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<Exit
         roster.len(),
         roster.producers().len(),
     )?;
-    let disk_mib = (roster.most_blocks_kept(config.retain_blocks) * roster.max_block_size()) >> 20;
+    let disk_mib = (config.for_mesh().most_blocks_kept() * roster.max_block_size()) >> 20;
     writeln!(stdout(), "# Blocks of the largest size would take {disk_mib} MiB of disk.")?;
     let effective = Settings {
         listen: Some(config.listen),

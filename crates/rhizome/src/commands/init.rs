@@ -49,6 +49,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         mtu: args.mtu,
         max_block_size: args.max_block_size,
         schedule: args.turn.map_or(Schedule::Any, |length| Schedule::Turns { length }),
+        horizon: Roster::DEFAULT_HORIZON,
+        clock: None,
         nodes: default.nodes,
     };
     for (plan, node) in layout.nodes.iter().zip(layout.write(&args.dir)?) {

@@ -15,4 +15,5 @@ mod monitoring;
 mod network;
 mod openapi;
 mod paths;
+mod position;
 mod python;

@@ -71,6 +71,8 @@ pub(crate) struct Assembly<B: Backend> {
     producer: PeerId,
     /// When it was published, by this node's clock. None for a block that is being caught up on.
     born: Option<Time>,
+    /// How many heights it was from the position when this attempt began.
+    distance: u64,
     /// This node is making it from the block's bytes, and receives none of it.
     is_own: bool,
     stage: Stage,
@@ -97,6 +99,7 @@ impl<B: Backend> Assembly<B> {
             header,
             producer,
             born: None,
+            distance: 0,
             is_own: false,
             stage: Stage::Gathering,
             parity: Parity::Usable,
@@ -109,6 +112,14 @@ impl<B: Backend> Assembly<B> {
             opened_at: now,
             progress_at: now,
         }
+    }
+
+    pub fn at_distance(self, distance: u64) -> Self {
+        Assembly { distance, ..self }
+    }
+
+    pub fn distance(&self) -> u64 {
+        self.distance
     }
 
     pub fn id(&self) -> BlockId {

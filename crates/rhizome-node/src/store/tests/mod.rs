@@ -17,7 +17,7 @@ mod slow_disk;
 use std::io;
 
 use bytes::Bytes;
-use rhizome_mesh::{CutOff, Owner, Pruned, PublicKey};
+use rhizome_mesh::{CutOff, PublicKey};
 
 use self::fake_disk::FakeDisk;
 use super::{Found, Header, Label, OpenError, Store};
@@ -29,8 +29,8 @@ const HISTORY: u64 = 12;
 
 /// One change at a time.
 impl Store {
-    fn prune(&self, pruned: Pruned) -> io::Result<()> {
-        self.record(|changes| changes.prune(pruned))
+    fn prune(&self, height: u64) -> io::Result<()> {
+        self.record(|changes| changes.prune(height))
     }
 
     pub(crate) fn record_gap(&self, from: u64, to: u64) -> io::Result<()> {
@@ -90,7 +90,7 @@ impl TestBlock {
         store.deliver(&self.header, &chunks, &self.manifests)?;
         let leaving = store.ledger().heights().nth_back(BLOCKS_KEPT);
         if let Some(height) = leaving {
-            store.prune(Pruned { height, owner: Owner::Anyone, passed: height })?;
+            store.prune(height)?;
         }
         store.tidy()
     }

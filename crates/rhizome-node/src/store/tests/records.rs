@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use rhizome_mesh::{CutOff, Owner, Pruned};
+use rhizome_mesh::CutOff;
 
 use super::fake_disk::{Failure, Survivors};
 use super::{FakeDisk, HISTORY, TestBlock, delivered, entries, open, story, try_open};
@@ -13,7 +13,7 @@ use crate::store::record::SLOT;
 use crate::store::{Directory, Header, Label, Store};
 
 fn prune_up_to(store: &Store, height: u64) {
-    store.prune(Pruned { height, owner: Owner::Anyone, passed: height }).unwrap();
+    store.prune(height).unwrap();
 }
 
 #[test]

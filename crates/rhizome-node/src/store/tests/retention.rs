@@ -1,6 +1,6 @@
 //! What the store keeps, for how long, and what it says about the rest.
 
-use rhizome_mesh::{CutOff, Owner, Pruned, Rotation, Seat};
+use rhizome_mesh::CutOff;
 
 use super::fake_disk::Survivors;
 use super::{TestBlock, delivered, entries, open, story};
@@ -28,33 +28,14 @@ fn a_pruned_height_is_never_delivered_again() {
 }
 
 #[test]
-fn a_seats_floor_is_remembered_until_the_shared_one_passes_it() {
-    let (disk, store) = delivered([]);
-    let (length, seats) = (4.try_into().unwrap(), 3.try_into().unwrap());
-    let seat = |index| Owner::Seat(Seat { rotation: Rotation { since: 2, length, seats }, index });
-    let floors = [(5, seat(1)), (900, seat(2)), (100, Owner::Anyone)]
-        .map(|(height, owner)| Pruned { height, owner, passed: 1 });
-    floors.into_iter().for_each(|pruned| store.prune(pruned).unwrap());
-    (0..20).for_each(|key| store.lift_cut_off([key; 32].into()).unwrap());
-
-    let remembered = open(&disk).ledger().pruned();
-    assert_eq!(floors.map(|floor| remembered.contains(&floor)), [false, true, true]);
-}
-
-#[test]
-fn a_producers_floor_passes_no_other_block_and_outlives_the_history() {
-    let (disk, store) = delivered([1]);
-    let pruned = |height| Pruned { height, owner: Owner::Producer([7; 32].into()), passed: 1 };
-    for height in (100..200).step_by(2) {
-        TestBlock::at(height).deliver(&store).unwrap();
-        store.prune(pruned(height)).unwrap();
-    }
+fn the_floor_outlives_the_history() {
+    let (disk, store) = delivered([100, 200]);
+    store.prune(100).unwrap();
     (0..20).for_each(|key| store.lift_cut_off([key; 32].into()).unwrap());
 
     let store = open(&disk);
-    assert!(store.ledger().pruned().contains(&pruned(198)));
-    [198, 3].into_iter().for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
-    assert_eq!(store.ledger().heights().collect::<Vec<_>>(), [1, 3]);
+    [100, 3, 101].into_iter().for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
+    assert_eq!(store.ledger().heights().collect::<Vec<_>>(), [101, 200]);
     assert_eq!(disk.list("blocks").unwrap().len(), 2);
 }
 
@@ -102,19 +83,6 @@ fn a_gap_names_only_heights_that_were_neither_delivered_nor_reported() {
 fn pruning_reports_the_missed_heights_that_it_passes() {
     let (_, store) = delivered([1, 4, 5, 6, 3, 7]);
     assert_eq!(story(&store), "1 4 5 6 3 gap(2-2) 7");
-}
-
-#[test]
-fn the_end_of_turns_does_not_report_delivered_heights_as_missed() {
-    let (_, store) = delivered([]);
-    for height in 1..=40 {
-        TestBlock::at(height).deliver(&store).unwrap();
-        store
-            .prune(Pruned { height, owner: Owner::Producer([7; 32].into()), passed: height })
-            .unwrap();
-    }
-    (41..=44).for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
-    assert_eq!(store.gaps(), 0, "{}", story(&store));
 }
 
 #[test]

@@ -1,0 +1,72 @@
+//! The consensus that the lab stands in for: what it tells each node of where the chain is.
+//!
+//! It keeps to the plan. It reaches a height at the moment that the next block is due, whether or not
+//! that height's block has come, as a consensus does whose leaders time out.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use rhizome_mesh::SlotClock;
+use serde::Deserialize;
+
+use crate::plan::{BlockPlan, NodeId};
+
+/// How long after the last block the consensus reaches its height.
+const LAST_TURN: Duration = Duration::from_secs(2);
+
+/// Who gives a node the position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Source {
+    /// Nobody, so the producers are trusted.
+    None,
+    /// Its client.
+    Client,
+    /// Its clock, with one slot for each block.
+    Clock,
+}
+
+/// How the nodes of a run get the position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PositionPlan {
+    /// Who gives it.
+    pub source: Source,
+    /// Each node learns it up to this much late. Clocks are up to this far apart.
+    pub skew: Duration,
+    /// How long after a restart or a pause a client takes to know it again.
+    pub lost_for: Duration,
+    /// The roster's horizon.
+    pub horizon: NonZeroU64,
+}
+
+impl PositionPlan {
+    /// What a node's client says at a time of the run.
+    pub fn told(&self, blocks: &[BlockPlan], node: NodeId, at: Duration) -> u64 {
+        let at = at.saturating_sub(self.lag(node));
+        let due = blocks.partition_point(|block| block.at <= at);
+        let is_over = blocks.last().is_some_and(|last| at >= last.at + LAST_TURN);
+        let reached = &blocks[..due.saturating_sub(usize::from(!is_over))];
+        reached.last().map_or(0, |block| block.height)
+    }
+
+    /// The roster's clock, if it has one, for a run that starts at a Unix time.
+    pub fn clock(&self, blocks: &[BlockPlan], start: Duration) -> Option<SlotClock> {
+        let first = blocks.first().filter(|_| self.source == Source::Clock)?;
+        let slot = blocks.get(1).map_or(LAST_TURN, |second| second.at - first.at);
+        Some(SlotClock {
+            genesis_ms: (start + first.at).as_millis() as u64,
+            slot_ms: NonZeroU64::new(slot.as_millis() as u64).unwrap_or(NonZeroU64::MIN),
+            heights_per_slot: NonZeroU64::MIN,
+        })
+    }
+
+    /// What a node's clock shows at a true time. As many clocks are fast as slow.
+    pub fn clock_reading(&self, node: NodeId, time: Duration) -> Duration {
+        (time + self.skew / 2).saturating_sub(self.lag(node))
+    }
+
+    /// Multiples of the golden ratio spread any number of nodes evenly over the skew.
+    fn lag(&self, node: NodeId) -> Duration {
+        self.skew.mul_f64((f64::from(node) * 0.618_033_988_75).fract())
+    }
+}

@@ -1,0 +1,41 @@
+//! The host's say on which blocks are carried.
+
+use std::fmt;
+
+use crate::header::Header;
+
+/// Decides whether a block is taken and passed on, before any piece of it is.
+///
+/// It sees only headers whose signatures hold, that the roster allows and that are near the position.
+/// So a chain whose leaders are known only at the last moment lets any producer sign any height, puts
+/// the proof of leadership in the [`note`](Header::note), and checks it here.
+///
+/// It runs on the packet thread, on headers that peers choose, so it must be quick and never panic.
+/// Honest nodes should come to the same verdict, sooner or later.
+pub trait Judge: Send + Sync {
+    /// The verdict on one header.
+    fn judge(&self, header: &Header) -> Admission;
+}
+
+impl<F: Fn(&Header) -> Admission + Send + Sync> Judge for F {
+    fn judge(&self, header: &Header) -> Admission {
+        self(header)
+    }
+}
+
+impl fmt::Debug for dyn Judge {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Judge")
+    }
+}
+
+/// What a [`Judge`] says of a header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// Take the block, deliver it and pass it on.
+    Relay,
+    /// Ask again whenever the position moves or the host names the coming producers.
+    Later,
+    /// Leave it alone. Its height stays open to other headers.
+    Ignore,
+}

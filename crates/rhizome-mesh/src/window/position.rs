@@ -1,0 +1,142 @@
+//! How far the consensus has got.
+//!
+//! The host says so. But after a start or an absence its consensus may need blocks before it knows,
+//! so until it has caught up the node borrows the position that most of its neighbours were given.
+//! A borrowed position only decides what is fetched. Heights are closed by the host's word alone,
+//! unless it has never spoken.
+
+use crate::roster::Roster;
+
+/// Stands for no position: every height counts as reached.
+const NONE: u64 = u64::MAX;
+
+pub(crate) struct Position {
+    /// The highest that the host has given.
+    told: Option<u64>,
+    borrowed: u64,
+    /// The host has not caught up with the neighbours since the node's start or its last absence.
+    is_returning: bool,
+    horizon: u64,
+    /// A single producer has nobody to run ahead of, so its nodes borrow nothing unless they are told.
+    is_trusted: bool,
+}
+
+impl Position {
+    pub(super) fn new(roster: &Roster) -> Position {
+        let mut position =
+            Position { told: None, borrowed: 0, is_returning: true, horizon: 0, is_trusted: false };
+        position.handle_roster(roster);
+        position
+    }
+
+    pub(super) fn handle_roster(&mut self, roster: &Roster) {
+        (self.horizon, self.is_trusted) = (roster.reach(), roster.producers().len() == 1);
+    }
+
+    /// Takes the host's word. Returns whether that is news.
+    pub fn tell(&mut self, height: u64) -> bool {
+        if self.told.is_none() && self.borrowed == NONE {
+            self.borrowed = 0;
+        }
+        let is_news = Some(height) > self.told;
+        self.told = self.told.max(Some(height));
+        is_news
+    }
+
+    /// Goes by what each neighbour's host has told it, for as long as that is needed. `is_synced`
+    /// is false after an absence. Returns whether the position has moved.
+    pub fn follow(&mut self, neighbours: &[Option<u64>], is_synced: bool) -> bool {
+        let before = self.reached();
+        self.is_returning |= !is_synced;
+        // Where most nodes have no position, a node that has none either takes any height.
+        let untold = if self.told.is_some() { 0 } else { NONE };
+        let mut heights: Vec<_> = neighbours.iter().map(|told| told.unwrap_or(untold)).collect();
+        heights.sort_unstable();
+        // More than half have got this far.
+        if let Some(&median) = heights.get(heights.len().saturating_sub(1) / 2) {
+            let has_caught_up = self.told >= Some(median);
+            self.is_returning &= !(has_caught_up && is_synced);
+            self.borrowed = if self.is_returning && !has_caught_up { median } else { 0 };
+        }
+        self.reached() != before
+    }
+
+    /// The highest that the host has given.
+    pub fn told(&self) -> Option<u64> {
+        self.told
+    }
+
+    /// The position that the node goes by, if any.
+    pub fn get(&self) -> Option<u64> {
+        Some(self.reached()).filter(|&height| height != NONE)
+    }
+
+    /// No height above this one is due yet.
+    pub fn reached(&self) -> u64 {
+        match self.told {
+            Some(told) => told.max(self.borrowed),
+            None if self.is_trusted => NONE,
+            None => self.borrowed,
+        }
+    }
+
+    /// No height above this one may be closed.
+    pub(super) fn settled(&self) -> u64 {
+        self.told.unwrap_or(self.reached())
+    }
+
+    /// Headers above this height wait.
+    pub fn limit(&self) -> u64 {
+        self.reached().saturating_add(self.horizon)
+    }
+
+    /// How many heights a block is from those that the consensus is waiting for: the position and
+    /// the one after it.
+    pub fn distance(&self, height: u64) -> u64 {
+        self.get().map_or(0, |at| if height > at { height - at - 1 } else { at - height })
+    }
+
+    /// Whether neighbours whose hosts lag a little take a block at this distance too.
+    pub fn is_near(&self, distance: u64) -> bool {
+        distance <= self.horizon / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn among_several() -> Position {
+        Position { told: None, borrowed: 0, is_returning: true, horizon: 16, is_trusted: false }
+    }
+
+    #[test]
+    fn it_never_goes_back() {
+        let mut position = among_several();
+        assert_eq!([0, 7, 7, 3].map(|height| position.tell(height)), [true, true, false, false]);
+        assert_eq!((position.get(), position.limit()), (Some(7), 23));
+    }
+
+    #[test]
+    fn without_a_host_a_minority_can_neither_impose_a_position_nor_lift_it() {
+        let mut position = among_several();
+        position.follow(&[Some(1), None, None], true);
+        assert_eq!(position.get(), None);
+        position.follow(&[None, Some(500), Some(501), Some(NONE - 1)], true);
+        assert_eq!((position.get(), position.settled()), (Some(501), 501));
+    }
+
+    #[test]
+    fn a_host_that_is_behind_borrows_until_it_has_caught_up_and_again_after_an_absence() {
+        let (mut position, ahead) = (among_several(), |height| [Some(height); 3]);
+        position.tell(100);
+        position.follow(&ahead(500), true);
+        assert_eq!((position.reached(), position.settled()), (500, 100));
+        position.tell(501);
+        position.follow(&ahead(501), true);
+        position.follow(&ahead(900), true);
+        assert_eq!(position.reached(), 501);
+        position.follow(&ahead(900), false);
+        assert_eq!((position.reached(), position.settled()), (900, 501));
+    }
+}

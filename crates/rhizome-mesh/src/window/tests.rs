@@ -1,0 +1,290 @@
+//! The window and its gate, among producers of which some sign all their future turns.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+
+use super::*;
+use crate::fixtures::{ME, config, header};
+use crate::wire::{Frame, Inventory, MAX_HEIGHTS};
+use crate::{Admission, Header, Identity, Member, Ristretto, Roster, Schedule};
+
+fn identity(number: u64) -> Identity {
+    Identity::from_secret(blake3::hash(&number.to_le_bytes()).into())
+}
+
+/// A header of the producer with this number. The window leaves the schedule to its caller.
+fn signed(producer: u64, height: u64) -> SignedHeader {
+    static DRAFT: std::sync::LazyLock<Header> =
+        std::sync::LazyLock::new(|| header(1, 1).fields().clone());
+    let signer = identity(producer);
+    Header { producer: signer.key(), height, previous: height - 1, ..DRAFT.clone() }
+        .sign::<Ristretto>(&signer)
+}
+
+fn settings(producers: u64, retain_blocks: usize, horizon: u64) -> Config {
+    let member = |n: u64| {
+        let address = SocketAddr::from(([127, 0, 0, 1], 1 + n as u16));
+        Member::producer(&identity(n), address, 1500).unwrap()
+    };
+    let members = (0..producers).map(member).collect();
+    let roster = Roster::new("test", 1500, 1000, Schedule::Turns { length: 1 }, members).unwrap();
+    let roster = Arc::new(roster.with_horizon(NonZeroU64::new(horizon).unwrap()));
+    Config { roster, retain_blocks, ..config(ME) }
+}
+
+struct Node {
+    window: Window,
+    gate: Gate,
+    now: Time,
+    events: VecDeque<Event>,
+}
+
+impl Node {
+    /// Among several producers, with a host that has said 0.
+    fn new(retain: usize) -> Node {
+        Node::with(&settings(2, retain, 16), &Recovered::default())
+    }
+
+    fn with(config: &Config, disk: &Recovered) -> Node {
+        let mut window = Window::new(Time::ZERO, disk, config);
+        window.position.tell(0);
+        Node { window, gate: Gate::default(), now: Time::ZERO, events: VecDeque::new() }
+    }
+
+    /// A neighbour sends a header, and the block follows if it is taken. Returns whether it was.
+    fn hear(&mut self, header: SignedHeader, state: State) -> bool {
+        let height = header.height();
+        let is_taken =
+            self.window.lacks(height) && self.gate.admit(Some(0), &header, None, &self.window);
+        if is_taken {
+            self.window.insert(self.now, header);
+            self.window.set_state(height, state);
+            self.window.trim(self.now, &mut self.events);
+        }
+        is_taken
+    }
+
+    /// Two seconds pass, and the consensus reaches a height. Gives the heights that then enter.
+    fn reach(&mut self, height: u64) -> Vec<u64> {
+        self.now += Duration::from_secs(2);
+        self.window.position.tell(height);
+        self.gate.reconsider(&self.window);
+        let mut entered = Vec::new();
+        while let Some((header, _)) = self.gate.poll_admitted(self.now, &self.window) {
+            entered.push(header.height());
+            self.window.insert(self.now, header);
+        }
+        self.window.trim(self.now, &mut self.events);
+        entered
+    }
+
+    fn publish(&mut self, height: u64) {
+        self.reach(height - 1);
+        assert!(self.hear(signed(0, height), State::Held), "height {height} is refused");
+    }
+
+    fn is_gap(&self, height: u64) -> bool {
+        (self.events.iter())
+            .any(|it| matches!(*it, Event::Gap { from, to } if (from..=to).contains(&height)))
+    }
+
+    fn disk(&self) -> Recovered {
+        let pruned = self.events.iter().filter_map(|event| match event {
+            Event::Prune { height } => Some(*height),
+            _ => None,
+        });
+        let held = self.window.newest_first().filter(|it| it.delivered).map(|it| it.header.clone());
+        Recovered { held: held.collect(), floor: pruned.max().unwrap_or(0), ..Recovered::default() }
+    }
+}
+
+#[test]
+fn a_runaway_neither_closes_nor_gaps_the_heights_of_a_producer_at_work() {
+    let mut node = Node::new(8);
+    for round in 0..50 {
+        node.publish(2 * round + 1);
+        (1..=3).for_each(|n| _ = node.hear(signed(1, 2 * (3 * round + n)), State::Fetching));
+        assert!(node.window.newest_first().count() <= 8 + 2 + 8);
+    }
+    assert!((0..100).all(|round| !node.is_gap(2 * round + 1)));
+    assert!((1..=45).all(|round| node.is_gap(2 * round)), "{:?}", node.events);
+}
+
+/// A node that comes back is owed 64 blocks, and 30 more are published in the minute that it has.
+#[test]
+fn a_third_of_thousands_of_producers_push_out_nothing_by_signing_ahead() {
+    for turn in [1, 4, 32] {
+        let (mut node, producer_of) = (Node::new(128), |height: u64| (height - 1) / turn % 3000);
+        let is_hostile = |height: &u64| producer_of(*height) >= 2000;
+        (1..=200).for_each(|height| node.publish(height));
+        for round in [0, 1, 1000] {
+            let ahead = (round * 3000 * turn + 1..).filter(is_hostile).step_by(turn as usize);
+            for height in ahead.take(400) {
+                assert!(!node.hear(signed(producer_of(height), height), State::Held));
+            }
+            node.publish(node.window.newest().unwrap() + 1);
+            let (told, newest) = (node.window.heights(), node.window.newest().unwrap());
+            assert!((newest - 127..=newest).all(|height| told.contains(&(height, true))));
+        }
+    }
+}
+
+#[test]
+fn a_header_beyond_the_horizon_enters_when_the_position_comes_near() {
+    let mut node = Node::new(8);
+    assert_eq!(
+        [16, 17, 18, 40].map(|it| node.hear(signed(1, it), State::Held)),
+        [true, false, false, false]
+    );
+    assert_eq!([1, 1, 5].map(|height| node.reach(height)), [vec![17], vec![], vec![18]]);
+}
+
+#[test]
+fn however_many_headers_wait_the_nearest_are_kept() {
+    let mut node = Node::new(8);
+    (100..1000).rev().for_each(|height| _ = node.hear(signed(1, height), State::Held));
+    let shown = (100..1000).filter(|&height| node.gate.has_shown(0, height));
+    assert!(shown.eq(100..100 + MAX_HEIGHTS as u64));
+    node.gate.leave(0);
+    assert_eq!(node.reach(100), [0; 0]);
+}
+
+#[test]
+fn the_judge_is_asked_again_about_what_it_put_off_and_an_ignored_height_stays_open() {
+    let (mut node, knows) = (Node::new(8), Arc::new(AtomicBool::new(false)));
+    let knows_leader = Arc::clone(&knows);
+    node.gate.set_judge(Arc::new(move |header: &Header| match &header.note[..] {
+        _ if !knows_leader.load(Ordering::Relaxed) => Admission::Later,
+        b"elected" => Admission::Relay,
+        _ => Admission::Ignore,
+    }));
+    let elected = |height| {
+        Header { note: Bytes::from("elected"), ..signed(0, height).fields().clone() }
+            .sign::<Ristretto>(&identity(0))
+    };
+    for header in [signed(1, 1), elected(1), signed(1, 2)] {
+        assert!(!node.hear(header, State::Held));
+    }
+    assert_eq!(node.reach(0), [0; 0]);
+    knows.store(true, Ordering::Relaxed);
+    assert_eq!((node.reach(0), node.window.header(1)), (vec![1], Some(&elected(1))));
+    assert!(node.gate.has_shown(0, 2) && node.hear(elected(2), State::Held));
+}
+
+#[test]
+fn among_sparse_heights_one_producer_cannot_take_all_the_room_above_the_position() {
+    let mut node = Node::with(&settings(2, 8, 1 << 20), &Recovered::default());
+    let taken = (1000..2000).filter(|&height| node.hear(signed(1, height), State::Held));
+    assert_eq!(taken.count(), EARLY_BLOCKS);
+    assert!(node.hear(signed(0, 256), State::Held));
+
+    let (heights, position) = (node.window.heights(), Some(u64::MAX));
+    let frame = Frame::Inventory(Inventory { synced: true, position, heights }).to_vec();
+    assert!(matches!(Frame::parse(&frame), Ok(Frame::Inventory(told)) if told.holds(256)));
+}
+
+#[test]
+fn lying_neighbours_close_no_height_above_the_hosts_position() {
+    let mut node = Node::new(8);
+    (1..=20).for_each(|height| node.publish(height));
+    node.window.position.follow(&[Some(5000); 3], false);
+    let taken = (4000..5000).filter(|&height| node.hear(signed(1, height), State::Fetching));
+    assert_eq!(taken.count(), 8 + EARLY_BLOCKS - 1);
+    node.reach(19);
+    assert_eq!(node.window.floor(), 19);
+
+    node.window.position.follow(&[Some(19); 3], true);
+    node.publish(21);
+    assert_eq!(node.window.newest(), Some(21));
+}
+
+#[test]
+fn a_pruned_height_stays_closed_after_a_restart_even_if_it_is_dealt_to_another() {
+    let (mut node, rosters) = (Node::new(8), [1, 2, 3, 4].map(|it| settings(it, 8, 16)));
+    for height in 1..=72 {
+        node.publish(height);
+        for config in &rosters {
+            let mut restarted = Node::with(config, &node.disk()).window;
+            assert!((1..=height).all(|height| !restarted.lacks(height)));
+            restarted.handle_roster(&rosters[1]);
+            assert!((1..=height).all(|height| !restarted.lacks(height)));
+        }
+    }
+    assert!(node.window.floor() > 60 && (1..=72).all(|height| !node.is_gap(height)));
+}
+
+#[test]
+fn new_producers_lose_only_the_heights_that_a_runaway_had_within_the_horizon() {
+    for (from, lost) in [(20, (20..=34).step_by(2).collect()), (1 << 40, Vec::new())] {
+        let mut node = Node::new(8);
+        (1..=19).for_each(|height| node.publish(height));
+        (0..100).for_each(|round| _ = node.hear(signed(1, from + 2 * round), State::Held));
+        let mut node = Node::with(&settings(1, 8, 16), &node.disk());
+        let is_refused = |&height: &u64| {
+            node.reach(height - 1);
+            !node.hear(signed(0, height), State::Held)
+        };
+        assert_eq!((20..220).filter(is_refused).collect::<Vec<_>>(), lost);
+    }
+}
+
+#[test]
+fn a_block_that_is_still_being_fetched_is_not_forgotten_by_a_restart() {
+    let mut node = Node::new(8);
+    for height in 1..=10 {
+        node.reach(height - 1);
+        node.hear(signed(0, height), if height == 3 { State::Fetching } else { State::Held });
+    }
+    assert!(node.window.floor() > 0 && !node.is_gap(3));
+    let mut node = Node::with(&settings(2, 8, 16), &node.disk());
+    (11..=14).for_each(|height| node.publish(height));
+    assert!(node.is_gap(3));
+}
+
+#[test]
+fn the_floor_waits_for_a_block_that_the_disk_has_been_given() {
+    let mut node = Node::new(8);
+    node.hear(signed(0, 1), State::Storing);
+    (2..=30).for_each(|height| node.publish(height));
+    assert_eq!(node.window.floor(), 0);
+    node.window.set_state(1, State::Held);
+    node.publish(31);
+    assert!(node.window.floor() > 20 && !node.is_gap(1));
+}
+
+#[test]
+fn one_producers_backlog_closes_no_height_until_it_has_had_time_to_spread() {
+    let mut node = Node::new(8);
+    node.reach(40);
+    assert!((11..=40).chain(1..=10).take(39).all(|it| node.hear(signed(it % 2, it), State::Held)));
+    node.reach(40);
+    assert_eq!(node.window.floor(), 32);
+}
+
+#[test]
+fn a_height_that_the_window_has_left_behind_is_not_signed_on_an_empty_disk() {
+    let mut node = Node::new(8);
+    node.reach(120);
+    (113..=120).for_each(|height| _ = node.hear(signed(1, height), State::Held));
+    (121..=136).for_each(|height| _ = node.hear(signed(1, height), State::Held));
+    assert!(node.window.lacks(95) && node.window.is_left_behind(95));
+    assert!(!node.window.is_left_behind(121), "blocks that came early leave nobody behind");
+}
+
+#[test]
+fn skips_below_the_floor_become_gaps_when_a_block_is_heard_of_among_them() {
+    let mut node = Node::new(4);
+    for height in (2..=40).step_by(2) {
+        let header = Header { previous: height - 2, ..signed(0, height).fields().clone() };
+        node.reach(height - 1);
+        node.hear(header.sign::<Ristretto>(&identity(0)), State::Held);
+    }
+    node.window.revoke_skips(10, &mut node.events);
+    assert!((1..40).all(|height| !node.is_gap(height)));
+    node.window.revoke_skips(11, &mut node.events);
+    assert!((1..40).filter(|&height| node.is_gap(height)).eq([1, 3, 5, 7, 9, 11]));
+}

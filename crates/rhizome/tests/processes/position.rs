@@ -1,0 +1,83 @@
+//! Where the chain is, as a client or a clock says.
+
+use std::num::NonZeroU64;
+use std::thread::sleep;
+use std::time::{Duration, UNIX_EPOCH};
+
+use rhizome_node::{Layout, Schedule, SlotClock};
+
+use crate::network::{Network, Node, block, eventually};
+
+/// Nodes 0 and 1 take turns, and keep four blocks. A `PUT` does not wait for copies.
+fn two_producers(clock: Option<SlotClock>) -> Network {
+    let change = |layout: &mut Layout| {
+        layout.nodes[1].producer = true;
+        (layout.schedule, layout.clock) = (Schedule::Turns { length: 1 }, clock);
+        for node in &mut layout.nodes {
+            (node.settings.retain_blocks, node.settings.publish_copies) = (Some(4), Some(0));
+        }
+    };
+    Network::laid_out(3, change).start()
+}
+
+fn set_position(node: &Node, height: u64) {
+    let body = format!("{{\"height\": {height}}}");
+    assert_eq!(node.request("PUT", "/v1/position", &[], body.as_bytes()).status, 204);
+}
+
+fn position(node: &Node) -> Option<u64> {
+    node.get("/v1/status").json()["position"].as_u64()
+}
+
+/// The second producer signs three windows of far turns, and then the first signs its own.
+fn run_ahead_and_publish(network: &Network, honest: u64) {
+    for height in (1000..1024).step_by(2) {
+        assert_eq!(network.nodes[1].publish(height, &block(height)).status, 201);
+    }
+    // Time enough for those to spread, and to push older heights out.
+    sleep(Duration::from_secs(3));
+    assert_eq!(network.nodes[0].publish(honest, &block(honest)).status, 201);
+    network.nodes[2].await_blocks([honest]);
+    network.nodes[2].block(1000).assert_error(404, "not_found");
+}
+
+#[test]
+fn future_turns_wait_until_the_client_says_that_they_are_near() {
+    let network = two_producers(None);
+    network.nodes.iter().for_each(|node| set_position(node, 0));
+    run_ahead_and_publish(&network, 1);
+
+    let relay = &network.nodes[2];
+    [990, 5].into_iter().for_each(|height| set_position(relay, height));
+    assert_eq!(position(relay), Some(990));
+    relay.await_blocks([1000, 1006]);
+    relay.block(1008).assert_error(404, "not_found");
+    relay.request("PUT", "/v1/position", &[], b"990").assert_error(400, "bad_body");
+}
+
+#[test]
+fn a_clock_in_the_roster_gives_the_position() {
+    let (hour_ms, one) = (NonZeroU64::new(3_600_000).unwrap(), NonZeroU64::MIN);
+    let genesis_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - 100 * hour_ms.get();
+    let network =
+        two_producers(Some(SlotClock { genesis_ms, slot_ms: hour_ms, heights_per_slot: one }));
+    assert_eq!(position(&network.nodes[2]), Some(100));
+    run_ahead_and_publish(&network, 101);
+}
+
+#[test]
+fn a_node_whose_client_knows_nothing_yet_catches_up_by_its_neighbours_position() {
+    let mut network = two_producers(None);
+    network.nodes[2].kill();
+    network.nodes[..2].iter().for_each(|node| set_position(node, 500));
+    assert_eq!(network.nodes[0].publish(501, &block(501)).status, 201);
+    assert_eq!(network.nodes[1].publish(1000, &block(1000)).status, 201);
+
+    network.nodes[2].start();
+    let relay = &network.nodes[2];
+    set_position(relay, 0);
+    relay.await_blocks([501]);
+    eventually("it goes by its neighbours", || (position(relay) == Some(500)).then_some(()));
+    relay.await_ready();
+    relay.block(1000).assert_error(404, "not_found");
+}
