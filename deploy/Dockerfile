@@ -3,7 +3,7 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .
-RUN cargo build --release --locked -p rhizome
+RUN cargo build --release --locked -p rhizome-cli --no-default-features
 
 FROM debian:bookworm-slim
 RUN useradd --system --uid 7400 rhizome && install -d -o rhizome -m 700 /var/lib/rhizome

@@ -17,7 +17,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Carries large signed blocks to every validator, over lossy links and past hostile peers.
 #[derive(Parser)]
-#[command(version)]
+#[command(name = "rhizome", version)]
 enum Command {
     Keygen(commands::keygen::Args),
     Init(commands::init::Args),
@@ -29,15 +29,10 @@ enum Command {
     Status(commands::status::Args),
     Reload(commands::reload::Args),
     Lift(commands::lift::Args),
-    Devnet(commands::devnet::Args),
-    Sim(commands::sim::Args),
-    Record(commands::record::Args),
-    Check(commands::check::Args),
+    #[cfg(feature = "lab")]
+    #[command(flatten)]
+    Lab(Box<commands::lab::Command>),
     Completions(commands::completions::Args),
-    #[command(hide = true)]
-    Tether(commands::tether::Args),
-    #[command(hide = true)]
-    Peer(commands::peer::Args),
 }
 
 /// A command that ran and has a verdict returns its own exit code. Whatever stops it from running,
@@ -54,13 +49,9 @@ fn main() -> ExitCode {
         Command::Status(args) => commands::status::run(args),
         Command::Reload(args) => commands::reload::run(args),
         Command::Lift(args) => commands::lift::run(args),
-        Command::Devnet(args) => commands::devnet::run(args),
-        Command::Sim(args) => commands::sim::run(args),
-        Command::Record(args) => commands::record::run(args),
-        Command::Check(args) => commands::check::run(args),
+        #[cfg(feature = "lab")]
+        Command::Lab(command) => commands::lab::run(*command),
         Command::Completions(args) => commands::completions::run(args),
-        Command::Tether(args) => commands::tether::run(args),
-        Command::Peer(args) => commands::peer::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use rhizome_node::{ConfigError, Settings};
 
 // A doc comment here would replace that of the command.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Options {
     /// The node's settings, as `rhizome init` writes them.
     #[arg(long, env = "RHIZOME_CONFIG", value_name = "FILE")]

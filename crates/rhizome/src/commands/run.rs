@@ -5,8 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
-use rhizome_lab::devnet::SlowSyncs;
-use rhizome_node::{Api, Config, Node};
+use rhizome_node::{Api, Config, Node, StartError};
 use signal_hook::consts::SIGXFSZ;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
@@ -35,8 +34,19 @@ pub struct Args {
     #[arg(long, env = "RHIZOME_LOG_JSON")]
     log_json: bool,
     /// Make every sync take this much longer. The devnet plays slow disks this way.
-    #[arg(long, hide = true, default_value_t = 0)]
-    sync_delay_us: u64,
+    #[cfg(feature = "lab")]
+    #[arg(long, hide = true)]
+    sync_delay_us: Option<u64>,
+}
+
+impl Args {
+    fn start(&self, config: Config) -> Result<Node, StartError> {
+        #[cfg(feature = "lab")]
+        if let Some(delay) = self.sync_delay_us.map(Duration::from_micros) {
+            return Node::start_on(config, |disk| rhizome_lab::devnet::SlowSyncs(disk, delay));
+        }
+        Node::start(config)
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -54,20 +64,18 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         logs.init()
     }
 
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(
-        args.options.settings()?.resolve()?,
-        Duration::from_micros(args.sync_delay_us),
-    ))
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args))
 }
 
-async fn serve(config: Config, sync_delay: Duration) -> anyhow::Result<ExitCode> {
+async fn serve(args: Args) -> anyhow::Result<ExitCode> {
+    let config = args.options.clone().settings()?.resolve()?;
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // A limit on file size is then an error that the node reports, and does not end it.
     let _file_too_large = signal(SignalKind::from_raw(SIGXFSZ))?;
     let hangup = signal(SignalKind::hangup())?;
     let api = config.api.clone();
-    let node = Node::start_on(config, |directory| SlowSyncs(directory, sync_delay))?;
+    let node = args.start(config)?;
     let api = Api::bind(&api)
         .await
         .with_context(|| format!("cannot serve the API on {}", api.address))?;

@@ -179,3 +179,12 @@ fn a_closed_pipe_changes_nothing_but_the_output() {
         assert!(status.success(), "{command:?}: {status}");
     }
 }
+
+#[test]
+fn only_a_build_with_the_lab_has_its_commands() {
+    for command in ["devnet", "sim", "record", "check", "tether", "peer"] {
+        let help = rhizome([command, "--help"]).output().unwrap();
+        assert_eq!(help.status.success(), cfg!(feature = "lab"), "{command}");
+    }
+    assert!(text(&mut rhizome(["--version"])).starts_with("rhizome "));
+}

@@ -9,6 +9,7 @@ mod commands;
 mod copies;
 mod fast_links;
 mod faults;
+#[cfg(feature = "lab")]
 mod hostile;
 mod membership;
 mod monitoring;

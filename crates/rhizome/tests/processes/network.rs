@@ -95,6 +95,7 @@ impl Node {
     }
 
     /// Starts one of the lab's hostile peers in this node's place. It has no API.
+    #[cfg(feature = "lab")]
     pub fn start_hostile(&mut self, kind: &str) {
         let mut command = rhizome(["peer", "--kind", kind, "--records", "/dev/null", "--config"]);
         command.arg(&self.files.config);
