@@ -4,7 +4,7 @@
 //! because somebody has asked for it by hash, and is found by its header's tag.
 //!
 //! Invariants: there is at most one attempt at a header, each attempt has an id of its own, and
-//! there are at most [`MAX_BLOCKS`] blocks and [`MAX_BYTES`] of them, besides this node's own.
+//! there are at most [`MAX_BLOCKS`] whole blocks and [`MAX_BYTES`] of them, besides this node's own.
 //! Bytes are counted at each upkeep, so they can be over by what arrives between two.
 
 use std::cmp::Reverse;
@@ -20,10 +20,14 @@ use crate::job::BlockId;
 use crate::names::BlockName;
 use crate::neighbourhood::Neighbourhood;
 use crate::report::Counters;
+use crate::slot::PerSlot;
 use crate::transfer::{Assembly, Review, Stage, Transfer};
 use crate::wire::Tag;
 
 const MAX_BLOCKS: usize = 48;
+/// A block of fewer generations than this counts as that part of one. Otherwise, at a hundred small
+/// blocks a second, each would leave before its last repair.
+const WHOLE_BLOCK: usize = 4;
 const MAX_BYTES: usize = 160 << 20;
 /// How long a stored block stays in memory after a peer last requested any of it.
 const LINGER: Duration = Duration::from_millis(1500);
@@ -147,21 +151,26 @@ impl<B: Backend> Transfers<B> {
         let is_stored = |transfer: &Transfer<B>| transfer.block().stage() == Stage::Stored;
         let evictable = self.iter().filter(|it| !it.block().is_own() || is_stored(it));
         let bytes: usize = evictable.clone().map(|it| it.block().memory()).sum();
-        if self.len() + more <= MAX_BLOCKS && bytes <= MAX_BYTES {
+        let generations: usize = self.blocks().map(|it| it.sources().min(WHOLE_BLOCK)).sum();
+        if generations.div_ceil(WHOLE_BLOCK) + more <= MAX_BLOCKS && bytes <= MAX_BYTES {
             return None;
         }
-        let share =
-            |producer| evictable.clone().filter(|it| it.block().producer() == producer).count();
-        let stored = evictable.clone().filter(|it| is_stored(it));
-        let usage = |slot| stored.clone().filter(|it| it.peers().contains(slot)).count();
+        let (mut shares, mut usage) = (BTreeMap::<_, usize>::new(), PerSlot::<usize>::default());
+        for transfer in evictable.clone() {
+            *shares.entry(transfer.block().producer()).or_default() += 1;
+            transfer
+                .peers()
+                .iter()
+                .for_each(|slot| usage[slot] += usize::from(is_stored(transfer)));
+        }
         let first = evictable.clone().min_by_key(|transfer| {
             let (block, is_stored) = (transfer.block(), is_stored(transfer));
             let users = transfer.peers().iter().filter(|_| is_stored);
-            let least_usage = users.map(usage).min().unwrap_or(usize::MAX);
+            let least_usage = users.map(|slot| usage[slot]).min().unwrap_or(usize::MAX);
             // One piece makes an unfinished block look busy, so those go by their distance from the
             // position, and then by age.
             let since = if is_stored { transfer.used_at() } else { block.opened_at() };
-            let share = share(block.producer());
+            let share = shares[&block.producer()];
             (Reverse(share), !is_stored, Reverse((least_usage, block.distance())), since)
         });
         first.map(|transfer| transfer.block().id())
@@ -259,6 +268,26 @@ mod tests {
             transfers.insert(at(height), header(height, 16 << 20), peer(0), Some(0));
         }
         assert_eq!(transfers.to_evict(1).map(|id| id.height), Some(2));
+    }
+
+    #[test]
+    fn four_times_as_many_small_blocks_fit() {
+        let mut transfers = Transfers::<Ristretto>::new(300_000_000);
+        let fitting = (1..).take_while(|&height| {
+            transfers.insert(at(height), header(height, 32 << 10), PRODUCER, Some(0));
+            transfers.to_evict(0).is_none()
+        });
+        assert_eq!(fitting.count(), MAX_BLOCKS * 4);
+    }
+
+    #[test]
+    fn of_two_producers_unfinished_blocks_the_one_farther_from_the_position_goes() {
+        let mut transfers = Transfers::<Ristretto>::new(300_000_000);
+        for height in 1..=MAX_BLOCKS as u64 {
+            let (producer, distance) = (peer(height as usize % 2), u64::from(height == 7));
+            transfers.insert(at(height), header(height, 8 << 20), producer, Some(distance));
+        }
+        assert_eq!(transfers.to_evict(1).map(|id| id.height), Some(7));
     }
 
     #[test]

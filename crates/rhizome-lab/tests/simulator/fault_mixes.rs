@@ -81,6 +81,12 @@ fn the_first_wide_mixes_and_those_that_once_failed_break_no_promise() {
 }
 
 #[test]
+#[ignore = "takes five minutes of CPU time; .ci/run includes it"]
+fn the_first_mixes_with_producers_that_sign_out_of_turn_break_no_promise() {
+    assert_all_hold(Edition::Fourth, 1..=12);
+}
+
+#[test]
 fn every_seed_gives_a_valid_plan_with_a_fault() {
     for (edition, seed) in EDITIONS.into_iter().flat_map(|it| repeat(it).zip(1..=2_000)) {
         let plan = fault_mix(edition, seed).resolve(Map::built_in()).unwrap();
@@ -138,4 +144,18 @@ fn the_second_edition_mixes_hostile_nodes_producers_full_windows_and_reordering(
             && plan.conditions.reorder > 0.0
     };
     assert!((1..=1_000).filter(has_everything).count() > 20);
+}
+
+#[test]
+fn the_fourth_edition_has_up_to_a_third_of_its_producers_sign_out_of_turn_and_never_changes() {
+    let mut hasher = blake3::Hasher::new();
+    for seed in 1..=200 {
+        let plan = fault_mix(Edition::Fourth, seed).resolve(Map::built_in()).unwrap();
+        let roles = Vec::from_iter(plan.nodes.iter().map(|node| &node.role));
+        let hostile = roles[..plan.producers].iter().filter(|role| role.is_hostile()).count();
+        assert!((1..=plan.producers / 3).contains(&hostile), "seed {seed}");
+        hasher
+            .update(format!("{:?}", (roles, plan.position, &plan.blocks, &plan.steps)).as_bytes());
+    }
+    assert_eq!(&hasher.finalize().to_hex()[..8], "1eca76f8");
 }

@@ -148,3 +148,15 @@ fn skips_across_a_partition_become_gaps_when_it_heals() {
     assert!(never_came.contains(&10));
     assert_eq!(&never_came - &named(true), BTreeSet::new());
 }
+
+/// As under a DAG consensus. The window is then 1.3 s long.
+#[test]
+#[ignore = "takes two minutes of CPU time; .ci/run includes it"]
+fn fifty_nodes_that_each_publish_twice_a_second_all_get_every_block() {
+    let run = survive(
+        "nodes = 50\nproducers = 50\nblocks = 500\nblock_sizes = [32768]\n\
+         block_intervals_s = [0.01]\nlinks.loss = 0.01",
+        &["once"],
+    );
+    (0..50).for_each(|node| assert_eq!(delivered(&run, node), (1..=500).collect(), "at {node}"));
+}

@@ -30,9 +30,11 @@ use crate::config::Config;
 use crate::neighbours::Neighbours;
 use crate::score::Scores;
 use crate::slot::{PerSlot, Slot, Slots};
+use crate::time::LIVE_FOR;
 use crate::wire::{Advert, STRIPES};
 
-/// How long a forest is kept once its producer is neither expected nor sending.
+/// How long a forest is kept once its producer is no longer expected. One whose producer was not
+/// expected is kept while its block is live.
 const KEEP_FOR: Duration = Duration::from_secs(5);
 /// The most producers that forests are kept for, counting unexpected ones.
 const MAX_FORESTS: usize = 16;
@@ -58,7 +60,7 @@ pub(crate) struct Review {
 
 pub(crate) struct Trees {
     me: PeerId,
-    /// By producer, with when that was last expected or sending.
+    /// By producer, with until when it is kept.
     forests: BTreeMap<PeerId, (Forest, Time)>,
     links: Slots<LinkCost>,
     /// The producers that the host has named, if it names any.
@@ -125,7 +127,7 @@ impl Trees {
         height: u64,
     ) -> bool {
         self.current_height = Some(height);
-        self.keep(now, config, producer)
+        self.keep(now + LIVE_FOR, config, producer)
     }
 
     /// Takes the host's word for who produces next, in place of the roster's.
@@ -134,15 +136,15 @@ impl Trees {
     }
 
     /// Keeps or starts a producer's forest. Returns whether it was started.
-    fn keep(&mut self, now: Time, config: &Config, producer: PeerId) -> bool {
-        if let Some((_, needed_at)) = self.forests.get_mut(&producer) {
-            *needed_at = now;
+    fn keep(&mut self, until: Time, config: &Config, producer: PeerId) -> bool {
+        if let Some((_, kept_until)) = self.forests.get_mut(&producer) {
+            *kept_until = until.max(*kept_until);
             return false;
         }
         let has_room = config.tuning.push && self.forests.len() < MAX_FORESTS;
         if has_room {
             let forest = Forest::new(&config.roster.member(producer).key, producer == self.me);
-            self.forests.insert(producer, (forest, now));
+            self.forests.insert(producer, (forest, until));
         }
         has_room
     }
@@ -166,15 +168,16 @@ impl Trees {
         };
         self.expects_producer = !expected.is_empty();
         for &producer in &expected {
-            // Producers that publish out of turn must not keep the next ones from having trees.
+            // Producers that publish out of turn must not keep the next ones from having trees. One
+            // that was expected within the last second stays, or fast turns would leave none standing.
             if self.forests.len() == MAX_FORESTS && !self.forests.contains_key(&producer) {
-                let others = self.forests.iter().filter(|(id, _)| !expected.contains(id));
-                let stalest = others.min_by_key(|(_, (_, needed_at))| *needed_at).map(|it| *it.0);
+                let ends = self.forests.iter().map(|(&id, &(_, kept_until))| (kept_until, id));
+                let stalest = ends.min().filter(|it| it.0 <= now + LIVE_FOR).map(|(_, id)| id);
                 self.forests.retain(|&id, _| Some(id) != stalest);
             }
-            review.started |= self.keep(now, config, producer);
+            review.started |= self.keep(now + KEEP_FOR, config, producer);
         }
-        self.forests.retain(|_, (_, needed_at)| now - *needed_at < KEEP_FOR);
+        self.forests.retain(|_, (_, kept_until)| now < *kept_until);
 
         let mbit = config.uplink_mbit.min(config.downlink_mbit);
         let stripe_time = STRIPE_BITS / mbit.min(MOST_MBIT_OFFERED);
@@ -246,7 +249,7 @@ mod tests {
     use rand::rngs::SmallRng;
 
     use super::*;
-    use crate::fixtures::{ME, PRODUCER, advert, at, config, neighbourhood, peer};
+    use crate::fixtures::{ME, PRODUCER, advert, at, config, identity, neighbourhood, peer};
     use crate::neighbourhood::Neighbourhood;
     use crate::wire::Advertised;
 
@@ -325,5 +328,23 @@ mod tests {
             let offers = adverts.iter().filter(|(_, it)| it.stripes[stripe] != Advertised::Nothing);
             assert_eq!(offers.count(), 1);
         }
+    }
+
+    #[test]
+    fn blocks_out_of_turn_leave_room_for_the_producers_that_the_host_names() {
+        let mut node = Node::new(ME, &[20]);
+        for id in 1..16 {
+            node.around.trees.follow_block(node.now, &node.config, PeerId(id), 1);
+        }
+        assert_eq!(node.around.trees.forests.len(), MAX_FORESTS);
+        node.around
+            .trees
+            .forests
+            .insert(PeerId(99), (Forest::new(&identity(ME).key(), false), at(4000)));
+        node.around.trees.forests.remove(&PeerId(15));
+        node.around.trees.expect([PeerId(15)].into_iter());
+        node.review();
+        let kept = [15, 99, 0].map(|id| node.around.trees.forest(PeerId(id)).is_some());
+        assert_eq!(kept, [true, false, true]);
     }
 }
