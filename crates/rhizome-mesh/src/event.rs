@@ -1,6 +1,6 @@
 //! What the mesh asks of the disk and tells the rest of the node.
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::header::SignedHeader;
@@ -24,6 +24,38 @@ impl Block {
             [whole] => whole.clone(),
             chunks => chunks.concat().into(),
         }
+    }
+
+    /// Its height and hash.
+    pub fn name(&self) -> BlockName {
+        self.header.name()
+    }
+
+    /// All but its bytes, for a host that stores blocks itself: what its producer signed, without which
+    /// no other node could verify its pieces. That is about 3 % of a large block.
+    pub fn proof(&self) -> Vec<u8> {
+        let mut proof = Vec::new();
+        for part in
+            [self.header.as_bytes()].into_iter().chain(self.manifests.iter().map(|it| &it[..]))
+        {
+            proof.put_u32(part.len() as u32);
+            proof.put_slice(part);
+        }
+        proof.extend(blake3::hash(&proof).as_bytes());
+        proof
+    }
+
+    /// Puts a block together from its [proof](Self::proof) and its bytes, unless either is damaged.
+    pub fn from_parts(proof: &[u8], bytes: Bytes) -> Option<Block> {
+        let (body, checksum) = proof.split_last_chunk::<32>()?;
+        let mut rest = Bytes::copy_from_slice(body);
+        let mut parts = std::iter::from_fn(|| {
+            let len = rest.try_get_u32().ok()? as usize;
+            (len <= rest.len()).then(|| rest.split_to(len))
+        });
+        let header = SignedHeader::parse(&parts.next()?).ok()?;
+        let is_intact = blake3::hash(body) == *checksum && BlockHash::of(&bytes) == header.hash();
+        is_intact.then(|| Block { header, manifests: parts.collect(), chunks: vec![bytes] })
     }
 
     pub(crate) fn is_whole(&self) -> bool {

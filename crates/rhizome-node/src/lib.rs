@@ -24,7 +24,11 @@
 //! [`Node::set_position`] says where the chain is, which several producers need unless they trust each other.
 //! [`Roster::with_schedule`] or a [`Judge`] says who produces. [`Node::register_metrics`] adds the
 //! node's metrics to the program's own. `examples/` has programs that run.
+//!
+//! A consensus engine with a store of its own embeds a [`Transport`] instead: the same mesh, with no
+//! disk, no log and no HTTP. Without the default feature `http`, the server is not even built.
 
+#[cfg(feature = "http")]
 mod api;
 mod config;
 mod entry;
@@ -39,7 +43,9 @@ pub mod sans_io;
 mod status;
 #[allow(missing_docs, reason = "parts of it are public only through the hidden `sans_io`")]
 mod store;
+mod transport;
 
+#[cfg(feature = "http")]
 pub use api::{Api, RETRY_AFTER};
 pub use config::{ApiConfig, Config, ConfigError, Settings};
 pub use entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap, Skipped};
@@ -51,11 +57,12 @@ pub use membership::Reloaded;
 pub use node::{Deliveries, Node, Published};
 pub use prometheus_client;
 pub use rhizome_mesh::{
-    Admission, BlockHash, BlockName, Header, Identity, Judge, Member, MemberAddress, PeerStatus,
-    PublicKey, Roster, Schedule, SlotClock,
+    Admission, Block, BlockHash, BlockName, Header, Identity, Judge, Member, MemberAddress,
+    PeerStatus, PublicKey, Roster, Schedule, SlotClock,
 };
 pub use runtime::{SmallBuffers, UnreachableMembers};
 pub use status::{CutOffPeer, Peers, Status};
 #[cfg(all(fuzzing, not(test)))]
 pub use store::tests::fuzz::check as fuzz_store;
 pub use store::{Directory, Disk, OpenError, Writable, Written};
+pub use transport::{Archive, Event, Events, Transport, TransportConfig};

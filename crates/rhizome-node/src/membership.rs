@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tracing::{error, info, warn};
 
 use crate::config::{own_entry, read_roster};
-use crate::runtime::Driver;
+use crate::runtime::{Driver, Storage};
 use crate::{Config, ConfigError, Node, ReloadError, Stopped};
 
 /// What a new roster changed.
@@ -47,7 +47,7 @@ impl Membership {
 impl Node {
     /// The roster in force.
     pub fn roster(&self) -> Arc<Roster> {
-        self.0.shared.roster.lock().clone()
+        self.0.shared.engine.roster.lock().clone()
     }
 
     /// Reads the roster file again, and goes on as [`Self::set_roster`] does.
@@ -87,11 +87,14 @@ impl Node {
     }
 }
 
-fn change(driver: &mut Driver, next: &Roster) -> Result<Reloaded, ReloadError> {
+pub(crate) fn change<S: Storage>(
+    driver: &mut Driver<S>,
+    next: &Roster,
+) -> Result<Reloaded, ReloadError> {
     let old = driver.mesh.roster().clone();
     let disowned = driver.mesh.set_roster(driver.now(), next)?;
     let new = driver.mesh.roster();
-    *driver.shared.roster.lock() = new.clone();
+    *driver.shared.engine().roster.lock() = new.clone();
     driver.resolver.set_roster(new);
     driver.socket.warn_of_unreachable(new);
 

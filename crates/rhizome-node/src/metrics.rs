@@ -45,7 +45,7 @@ impl Collector for Live {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (reply, answer) = mpsc::channel();
         let ask = move |driver: &mut Driver| drop(reply.send(Snapshot::of(driver)));
-        self.0.packets.send(Message::Ask(Box::new(ask)));
+        self.0.engine.packets.send(Message::Ask(Box::new(ask)));
         // An error would cost the embedding program all its other metrics.
         answer.recv_timeout(PATIENCE).map_or(Ok(()), |snapshot| snapshot.encode(encoder))
     }
@@ -87,8 +87,8 @@ impl Snapshot {
             socket_inode: driver.socket.inode(),
             vitals: driver.vitals().clone(),
             gaps: shared.store.gaps(),
-            worked: Duration::from_micros(shared.worked_us.load(Ordering::Relaxed)),
-            jobs_waiting: shared.jobs.len(),
+            worked: Duration::from_micros(shared.engine.worked_us.load(Ordering::Relaxed)),
+            jobs_waiting: shared.engine.jobs.len(),
             reads_waiting: shared.reads.len(),
             bytes_waiting: [
                 ("live", shared.live.waiting_bytes()),
@@ -98,6 +98,7 @@ impl Snapshot {
     }
 
     /// The Prometheus text format. It blocks, because it reads the kernel's table of sockets.
+    #[cfg(feature = "http")]
     pub fn into_text(self) -> Result<String, fmt::Error> {
         let (mut registry, mut text) = (Registry::with_prefix(PREFIX), String::new());
         registry.register_collector(Box::new(self));

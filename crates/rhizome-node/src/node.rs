@@ -3,21 +3,18 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rhizome_mesh::{Block, BlockHash, BlockName, PublicKey};
+use rhizome_mesh::{BlockHash, BlockName, PublicKey};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::membership::Membership;
-use crate::runtime::{self, Driver, Message, Read, Shared};
-use crate::sans_io::{Outcome, Publish, Repeat};
+use crate::runtime::{self, Driver, MAX_CALLS, Read, Shared};
+use crate::sans_io::Publish;
 use crate::store::{Directory, Disk, ReadError};
 use crate::{
     BlockError, Config, Cursor, CursorError, Entry, FetchError, LiftError, NotReady, Peers,
     PublishError, StartError, Status, Stopped,
 };
-
-/// More calls than this wait their turn, which bounds the queues of the node's threads.
-const MAX_CALLS: usize = 64;
 
 /// A running node. Clones share it, and it stops when the last one is dropped.
 #[derive(Clone)]
@@ -28,7 +25,6 @@ pub(crate) struct Inner {
     pub membership: Membership,
     /// Bounds the reads apart from the rest, so that a slow disk holds up nothing but them.
     reads: Semaphore,
-    calls: Semaphore,
 }
 
 /// A block that is signed, and on the disks of its producer and of [`Config::publish_copies`] others.
@@ -70,13 +66,8 @@ impl Node {
     ) -> Result<Self, StartError> {
         config.check()?;
         let membership = Membership::new(&config);
-        let (reads, calls) = (Semaphore::new(MAX_CALLS), Semaphore::new(MAX_CALLS));
-        Ok(Self(Arc::new(Inner {
-            shared: runtime::start(config, wrap)?,
-            membership,
-            reads,
-            calls,
-        })))
+        let reads = Semaphore::new(MAX_CALLS);
+        Ok(Self(Arc::new(Inner { shared: runtime::start(config, wrap)?, membership, reads })))
     }
 
     /// Signs a block, syncs it, sends it, and waits up to 10 s until [`Config::publish_copies`] other
@@ -134,21 +125,7 @@ impl Node {
         bytes: Bytes,
         may_leap: bool,
     ) -> Result<Published, PublishError> {
-        let size = bytes.len();
-        let _turn = self.0.calls.acquire().await;
-        let (reply, answer) = oneshot::channel();
-        let call = Publish { height, note, bytes: bytes.clone(), may_leap };
-        self.0.shared.packets.send(Message::Publish(call, reply));
-        match answer.await.map_err(|_| Stopped)?? {
-            Outcome::Signed { hash } => Ok(Published { height, hash, size, is_new: true }),
-            Outcome::Taken { hash } if BlockHash::of(&bytes) == hash => {
-                let (reply, answer) = oneshot::channel();
-                self.0.shared.packets.send(Message::Repeat(Repeat { height, hash, bytes }, reply));
-                answer.await.map_err(|_| Stopped)??;
-                Ok(Published { height, hash, size, is_new: false })
-            }
-            Outcome::Taken { hash } => Err(PublishError::Conflict { hash }),
-        }
+        self.0.shared.engine.sign(Publish { height, note, bytes, may_leap }).await
     }
 
     /// Says that the consensus has reached this height. It never goes back. Headers beyond the roster's
@@ -214,12 +191,7 @@ impl Node {
     /// That very block, from this disk or from any node in reach that holds it, even if another has
     /// been delivered for its height. Then this one is delivered too, unless the height has been pruned.
     pub async fn fetch(&self, name: BlockName) -> Result<Bytes, FetchError> {
-        Ok(self.fetch_block(name).await?.bytes())
-    }
-
-    pub(crate) async fn fetch_block(&self, name: BlockName) -> Result<Block, FetchError> {
-        let answer = self.ask(move |driver| driver.fetch(name)).await?;
-        answer.await.map_err(|_| Stopped)?.ok_or(FetchError::NotFound)
+        Ok(self.0.shared.engine.fetch(name).await?.bytes())
     }
 
     /// Stops sending and receiving a block that the consensus has no use for. It can still be fetched.
@@ -250,11 +222,7 @@ impl Node {
 
     /// Waits until the node is ready, as a producer must before its first block.
     pub async fn ready(&self) -> Result<(), Stopped> {
-        let mut ready = self.0.shared.ready.subscribe();
-        tokio::select! {
-            _ = ready.changed() => Ok(()),
-            () = self.stopped() => Err(Stopped),
-        }
+        self.0.shared.engine.await_ready().await
     }
 
     /// What the node holds, and how it is doing.
@@ -280,13 +248,13 @@ impl Node {
 
     /// Stops the node, and waits until its threads have let go of the socket and the data directory.
     pub async fn stop(&self) {
-        self.0.shared.stop();
+        self.0.shared.engine.stop();
         self.stopped().await;
     }
 
     /// Waits until the node has been stopped, or one of its threads has panicked.
     pub async fn stopped(&self) {
-        self.0.shared.ended().await;
+        self.0.shared.engine.ended().await;
     }
 
     /// Has the packet thread, which alone owns the mesh, answer a question.
@@ -294,19 +262,13 @@ impl Node {
         &self,
         question: impl FnOnce(&mut Driver) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
-        let _turn = self.0.calls.acquire().await;
-        let (reply, answer) = oneshot::channel();
-        self.0
-            .shared
-            .packets
-            .send(Message::Ask(Box::new(move |driver| drop(reply.send(question(driver))))));
-        answer.await.map_err(|_| Stopped)
+        self.0.shared.engine.ask(question).await
     }
 }
 
 impl Drop for Inner {
     fn drop(&mut self) {
-        self.shared.stop();
+        self.shared.engine.stop();
     }
 }
 
@@ -321,7 +283,7 @@ impl Deliveries {
             tokio::select! {
                 biased;
                 _ = self.appended.changed() => {}
-                () = self.shared.ended() => return Ok(None),
+                () = self.shared.engine.ended() => return Ok(None),
             }
         }
     }

@@ -78,7 +78,9 @@ pub async fn get(
         let size = context.node.block_size(height).unwrap_or(0);
         let mut room = context.downloads.take(size).await?;
         let parts = match hash {
-            Some(hash) => context.node.fetch_block(BlockName { height, hash }).await?.chunks,
+            Some(hash) => {
+                context.node.0.shared.engine.fetch(BlockName { height, hash }).await?.chunks
+            }
             None => context.node.block_parts(height).await?,
         };
         // The length of a block that comes from the mesh is not known before.

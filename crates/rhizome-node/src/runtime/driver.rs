@@ -1,4 +1,4 @@
-//! The packet thread: a [`Dispatcher`] with a real clock, socket, workers and disk.
+//! The packet thread: a [`Dispatcher`] with a real clock, socket and workers, and a host's storage.
 
 use std::ops::ControlFlow;
 use std::os::fd::AsFd;
@@ -17,15 +17,15 @@ use super::fetching::Fetching;
 use super::mailbox::Mailbox;
 use super::resolver::Resolver;
 use super::socket::Socket;
-use super::{Message, Read, Shared};
-use crate::sans_io::{Dispatcher, Host, Outcome, Priority, Request, Vitals};
+use super::{Message, Shared, Storage};
+use crate::sans_io::{Dispatcher, Host, Outcome, Request, Vitals};
 use crate::store::Store;
 use crate::{BlockError, NotReady, PublishError};
 
 pub type Reply = oneshot::Sender<Result<Outcome, PublishError>>;
 
-pub struct Driver {
-    pub shared: Arc<Shared>,
+pub struct Driver<S: Storage = Shared> {
+    pub shared: Arc<S>,
     pub key: PublicKey,
     pub mesh: Mesh<Ristretto>,
     pub socket: Socket,
@@ -40,9 +40,9 @@ pub struct Driver {
     out: Vec<u8>,
 }
 
-impl Driver {
-    pub fn new(shared: Arc<Shared>, key: PublicKey, mesh: Mesh<Ristretto>, socket: Socket) -> Self {
-        let packets = shared.packets.clone();
+impl<S: Storage> Driver<S> {
+    pub fn new(shared: Arc<S>, key: PublicKey, mesh: Mesh<Ristretto>, socket: Socket) -> Self {
+        let packets = shared.engine().packets.clone();
         let mut resolver = Resolver::new(move |peer, entry, addresses| {
             packets.send(Message::Ask(Box::new(move |driver| {
                 // The roster may have changed while this message waited.
@@ -68,32 +68,8 @@ impl Driver {
         }
     }
 
-    pub fn store(&self) -> &Store {
-        &self.shared.store
-    }
-
     pub fn vitals(&self) -> &Vitals {
         self.dispatcher.vitals()
-    }
-
-    /// Why there are no bytes for a height, unless the store has delivered it.
-    pub fn why_not(&self, height: u64) -> Option<BlockError> {
-        let readiness = self.readiness();
-        let ledger = self.store().ledger();
-        if ledger.first(height).is_some() {
-            return None;
-        }
-        let oldest = ledger.heights().find(|&held| held > height);
-        let given_up = (ledger.has_settled(height) && !self.mesh.is_within_reach(height))
-            || self.mesh.is_unobtainable(self.now(), height);
-        Some(match readiness {
-            _ if self.mesh.is_closed(height) => BlockError::TooOld { oldest },
-            _ if ledger.signed(height).is_some() => BlockError::Fetching,
-            _ if given_up => BlockError::Missed { oldest },
-            _ if self.mesh.is_fetching(height) => BlockError::Fetching,
-            Err(reason) => BlockError::NotReady(reason),
-            Ok(()) => BlockError::Unknown,
-        })
     }
 
     pub fn confirm(&mut self, height: u64) -> Verdict {
@@ -105,7 +81,7 @@ impl Driver {
     }
 
     pub fn readiness(&self) -> Result<(), NotReady> {
-        match self.shared.disk_trouble() {
+        match self.shared.trouble() {
             Some(error) => Err(NotReady::Disk(error)),
             None => Ok(self.mesh.readiness(self.now())?),
         }
@@ -115,7 +91,7 @@ impl Driver {
         Time::ZERO + self.started.elapsed()
     }
 
-    pub fn run(mut self, mailbox: Mailbox<Message>) {
+    pub fn run(mut self, mailbox: Mailbox<Message<S>>) {
         let mut readable = true;
         loop {
             let now = self.now();
@@ -132,8 +108,8 @@ impl Driver {
             let (dispatcher, mut host) = self.split();
             dispatcher.turn(&mut host);
 
-            if self.shared.ready.receiver_count() > 0 && self.readiness().is_ok() {
-                self.shared.ready.send_replace(());
+            if self.shared.engine().ready.receiver_count() > 0 && self.readiness().is_ok() {
+                self.shared.engine().ready.send_replace(());
             }
 
             readable = more || self.wait(&mailbox);
@@ -158,7 +134,7 @@ impl Driver {
     }
 
     /// Sleeps until there is something to do. Returns whether the socket is worth reading.
-    fn wait(&self, mailbox: &Mailbox<Message>) -> bool {
+    fn wait(&self, mailbox: &Mailbox<Message<S>>) -> bool {
         let (now, gathering_until) = (self.now(), self.mesh.gathering_until());
         if now < gathering_until {
             mailbox.wait(None, gathering_until - now)
@@ -167,7 +143,7 @@ impl Driver {
         }
     }
 
-    fn handle(&mut self, now: Time, message: Message) -> ControlFlow<()> {
+    fn handle(&mut self, now: Time, message: Message<S>) -> ControlFlow<()> {
         let (dispatcher, mut host) = self.split();
         let host = &mut host;
         match message {
@@ -186,7 +162,7 @@ impl Driver {
         ControlFlow::Continue(())
     }
 
-    fn split(&mut self) -> (&mut Dispatcher<Reply>, RealHost<'_>) {
+    fn split(&mut self) -> (&mut Dispatcher<Reply>, RealHost<'_, S>) {
         let Self { dispatcher, shared, mesh, socket, out, confirming, fetching, started, .. } =
             self;
         (
@@ -196,8 +172,34 @@ impl Driver {
     }
 }
 
-struct RealHost<'a> {
-    shared: &'a Shared,
+impl Driver {
+    pub fn store(&self) -> &Store {
+        &self.shared.store
+    }
+
+    /// Why there are no bytes for a height, unless the store has delivered it.
+    pub fn why_not(&self, height: u64) -> Option<BlockError> {
+        let readiness = self.readiness();
+        let ledger = self.store().ledger();
+        if ledger.first(height).is_some() {
+            return None;
+        }
+        let oldest = ledger.heights().find(|&held| held > height);
+        let given_up = (ledger.has_settled(height) && !self.mesh.is_within_reach(height))
+            || self.mesh.is_unobtainable(self.now(), height);
+        Some(match readiness {
+            _ if self.mesh.is_closed(height) => BlockError::TooOld { oldest },
+            _ if ledger.signed(height).is_some() => BlockError::Fetching,
+            _ if given_up => BlockError::Missed { oldest },
+            _ if self.mesh.is_fetching(height) => BlockError::Fetching,
+            Err(reason) => BlockError::NotReady(reason),
+            Ok(()) => BlockError::Unknown,
+        })
+    }
+}
+
+struct RealHost<'a, S> {
+    shared: &'a S,
     mesh: &'a mut Mesh<Ristretto>,
     socket: &'a mut Socket,
     out: &'a mut Vec<u8>,
@@ -206,7 +208,7 @@ struct RealHost<'a> {
     started: Instant,
 }
 
-impl Host for RealHost<'_> {
+impl<S: Storage> Host for RealHost<'_, S> {
     type Backend = Ristretto;
     type Reply = Reply;
 
@@ -229,20 +231,15 @@ impl Host for RealHost<'_> {
     }
 
     fn spawn(&mut self, job: Job<Ristretto>) {
-        self.shared.jobs.push(job);
+        self.shared.engine().jobs.push(job);
     }
 
     fn submit(&mut self, request: Request) {
-        let shared = self.shared;
-        match request {
-            Request::Write(Priority::Live, write) => shared.live.push(shared, write),
-            Request::Write(Priority::CatchUp, write) => shared.catch_up.push(shared, write),
-            Request::Load { name } => shared.reads.push(Read::ForMesh { name }),
-        }
+        self.shared.submit(request);
     }
 
     fn signed_hash(&self, height: u64) -> Option<BlockHash> {
-        self.shared.store.ledger().signed(height).map(|header| header.hash)
+        self.shared.signed_hash(height)
     }
 
     fn answer(&mut self, reply: Reply, answer: Result<Outcome, PublishError>) {

@@ -78,7 +78,7 @@ impl Notes {
                 let result = result.and_then(|()| shared.store.record(|changes| changes.lift(key)));
                 if result.is_ok() {
                     info!(key = %key, "lifted a cut-off");
-                    shared.packets.send(Message::Lifted { key });
+                    shared.engine.packets.send(Message::Lifted { key });
                 }
                 let _ = reply.send(result);
             }

@@ -32,7 +32,7 @@ pub fn run(shared: &Shared, mut unchecked: Vec<BlockName>) {
                             chunks: vec![bytes],
                         })
                     });
-                shared.packets.send(Message::Loaded { name, block });
+                shared.engine.packets.send(Message::Loaded { name, block });
             }
             Some(Read::ForClient { name, reply }) if !reply.is_closed() => {
                 let _ = reply.send(read(shared, name).map(|(_, bytes, _)| bytes));
@@ -48,7 +48,7 @@ fn read(shared: &Shared, name: BlockName) -> Result<(Header, Bytes, Vec<Bytes>),
     let known = shared.store.damaged().contains(&name.height);
     shared.store.read_named(name).inspect_err(|error| {
         if *error == ReadError::Damaged && !known {
-            shared.packets.send(Message::Loaded { name, block: None });
+            shared.engine.packets.send(Message::Loaded { name, block: None });
         }
     })
 }

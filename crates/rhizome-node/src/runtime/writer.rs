@@ -99,7 +99,7 @@ impl Writer {
                 let work = move || {
                     let _alarm = OnDrop(|| {
                         if thread::panicking() {
-                            shared.stop()
+                            shared.engine.stop()
                         }
                     });
                     deliver(shared, block);
@@ -169,13 +169,13 @@ pub fn tidy(store: &Store) {
 
 fn report_signed(shared: &Shared, header: &SignedHeader, result: io::Result<()>) {
     note_health(shared, header, result.as_ref().err());
-    shared.packets.send(Message::Saved { height: header.height(), result });
+    shared.engine.packets.send(Message::Saved { height: header.height(), result });
 }
 
 fn report_stored(shared: &Shared, header: &SignedHeader, result: io::Result<()>) {
     note_health(shared, header, result.as_ref().err());
 
-    shared.packets.send(Message::Stored { height: header.height(), stored: result.is_ok() });
+    shared.engine.packets.send(Message::Stored { height: header.height(), stored: result.is_ok() });
 }
 
 fn note_health(shared: &Shared, header: &SignedHeader, error: Option<&io::Error>) {

@@ -14,6 +14,7 @@ mod vitals;
 pub use self::batches::Batch;
 pub use self::dispatcher::Dispatcher;
 pub use self::host::{Host, Outcome};
+pub(crate) use self::publishing::explain;
 pub use self::publishing::{Publish, Repeat};
 pub use self::requests::{Note, Priority, Request, Write};
 pub(crate) use self::vitals::Vitals;

@@ -5,7 +5,7 @@ use std::io;
 
 use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_mesh::{Backend, BlockHash, PublishError as Refused};
+use rhizome_mesh::{Backend, BlockHash, PublishError as Refused, Roster};
 use tracing::info;
 
 use super::batches::Batch;
@@ -142,24 +142,32 @@ impl<R> Publishing<R> {
                 return self.wait(now, height, [0; 32].into(), reply);
             }
             Err(Refused::Taken { hash }) => Ok(Outcome::Taken { hash }),
-            Err(Refused::NotProducer) => Err(PublishError::NotProducer),
-            Err(Refused::Empty) => Err(PublishError::Empty),
-            Err(Refused::LongNote) => Err(PublishError::LongNote),
-            Err(Refused::TooLarge) => {
-                Err(PublishError::TooLarge { max: host.mesh().roster().max_block_size() })
+            Err(why) => {
+                if why == Refused::BadHeight && height > 0 {
+                    vitals.refused_height = Some(height);
+                }
+                Err(explain(why, height, host.mesh().roster()))
             }
-            Err(Refused::BadHeight) if height == 0 => Err(PublishError::BadHeight),
-            Err(Refused::BadHeight) => {
-                vitals.refused_height = Some(height);
-                Err(PublishError::TooOld)
-            }
-            Err(Refused::NotReady(reason)) => Err(PublishError::NotReady(reason.into())),
-            Err(Refused::Busy | Refused::InProgress) => Err(PublishError::Busy),
         };
         host.answer(reply, answer);
     }
 
     fn wait(&mut self, now: Time, height: u64, hash: BlockHash, first: R) {
         self.0.insert(height, Waiting { first, since: now, hash, queued: Vec::new() });
+    }
+}
+
+/// The mesh's refusal to sign for a height, as a caller is told of it.
+pub(crate) fn explain(why: Refused, height: u64, roster: &Roster) -> PublishError {
+    match why {
+        Refused::Taken { hash } => PublishError::Conflict { hash },
+        Refused::NotProducer => PublishError::NotProducer,
+        Refused::Empty => PublishError::Empty,
+        Refused::LongNote => PublishError::LongNote,
+        Refused::TooLarge => PublishError::TooLarge { max: roster.max_block_size() },
+        Refused::BadHeight if height == 0 => PublishError::BadHeight,
+        Refused::BadHeight => PublishError::TooOld,
+        Refused::NotReady(reason) => PublishError::NotReady(reason.into()),
+        Refused::Busy | Refused::InProgress => PublishError::Busy,
     }
 }

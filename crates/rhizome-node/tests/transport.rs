@@ -1,0 +1,161 @@
+//! Transports in one process, over loopback.
+#![cfg(test)]
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rhizome_node::{
+    Admission, Archive, Block, BlockHash, BlockName, Event, Events, FetchError, Header, Identity,
+    Member, PublishError, Roster, Schedule, Transport, TransportConfig,
+};
+use tokio::time::{sleep, timeout};
+
+/// Starts members in a line: each knows the true addresses of only the two beside it. The first produces.
+async fn line<const N: usize>(
+    change: impl Fn(usize, &mut TransportConfig),
+) -> [(Transport, Events); N] {
+    let (subnet, port) = (rand::random(), rand::random_range(20_000..30_000));
+    let identity = |index: usize| Identity::from_secret([index as u8; 32]);
+    let members = std::array::from_fn(|me| {
+        let member = |index: usize| {
+            let host = index as u8 + if index.abs_diff(me) <= 1 { 1 } else { 101 };
+            let address = SocketAddr::from(([127, 122, subnet, host], port));
+            match index {
+                0 => Member::producer(&identity(0), address, 1500).unwrap(),
+                _ => Member::relay(&identity(index), address),
+            }
+        };
+        let roster =
+            Roster::new("line", 1500, 16 << 20, Schedule::Any, (0..N).map(member).collect());
+        let mut config = TransportConfig::new(identity(me), roster.unwrap());
+        config.publish_quorum = Some(1);
+        change(me, &mut config);
+        Transport::start(config).unwrap()
+    });
+    for (index, (transport, _)) in members.iter().enumerate() {
+        while transport.peers().await.unwrap().len()
+            < usize::from(index > 0) + usize::from(index < N - 1)
+        {
+            sleep(Duration::from_millis(20)).await;
+        }
+        transport.ready().await.unwrap();
+    }
+    members
+}
+
+fn block(seed: u8, len: usize) -> Bytes {
+    let mut bytes = vec![0; len];
+    blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut bytes);
+    bytes.into()
+}
+
+async fn next_delivery(events: &mut Events) -> Block {
+    loop {
+        if let Event::Delivered(block) = events.next().await.unwrap() {
+            return block;
+        }
+    }
+}
+
+async fn patiently(story: impl Future<Output = ()>) {
+    timeout(Duration::from_secs(120), story).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_rival_comes_from_three_hops_away_and_is_delivered_only_where_it_was_asked_for() {
+    patiently(async {
+        let [(producer, _), (_a, mut between), _b, (far, mut events)] = line(|_, _| {}).await;
+        let first = producer.publish(1, "", block(1, 500_000)).await.unwrap();
+        assert_eq!(next_delivery(&mut events).await.bytes(), block(1, 500_000));
+        let refused = producer.publish(1, "", block(2, 500_000)).await;
+        assert!(matches!(refused, Err(PublishError::Conflict { hash }) if hash == first.hash));
+
+        let second = producer.publish_rival(1, "", block(2, 500_000)).await.unwrap();
+        while !matches!(events.next().await.unwrap(), Event::Disputed { hashes, .. } if hashes == [first.hash, second.hash]) {}
+        for _ in 0..2 {
+            assert_eq!(far.fetch(second).await.unwrap().bytes(), block(2, 500_000));
+        }
+        let next = producer.publish(2, "", block(3, 10)).await.unwrap();
+        for (events, expected) in [(&mut events, [second, next]), (&mut between, [first, next])] {
+            assert_eq!([next_delivery(events).await.name(), next_delivery(events).await.name()], expected);
+        }
+    })
+    .await;
+}
+
+#[derive(Default)]
+struct Shelf(Mutex<BTreeMap<BlockName, (Vec<u8>, Bytes)>>);
+
+impl Archive for Shelf {
+    fn load(&self, name: BlockName) -> Option<Block> {
+        let (proof, bytes) = self.0.lock().unwrap().get(&name)?.clone();
+        Block::from_parts(&proof, bytes)
+    }
+}
+
+#[tokio::test]
+async fn a_block_that_has_left_every_window_comes_from_a_hosts_archive_unless_it_is_damaged() {
+    patiently(async {
+        let shelf = Arc::new(Shelf::default());
+        let [(producer, mut own), _between, (far, mut events)] = line(|index, config| {
+            config.retain_blocks = 2;
+            config.archive = (index == 0).then(|| shelf.clone() as _);
+        })
+        .await;
+        let mut names = Vec::new();
+        for height in 1..=6 {
+            // So small a window has the producer wait until each block has spread.
+            while let Err(PublishError::Busy) =
+                producer.publish(height, "", block(height as u8, 100_000)).await
+            {
+                sleep(Duration::from_millis(20)).await;
+            }
+            let kept = next_delivery(&mut own).await;
+            names.push(kept.name());
+            let bytes = if height == 2 { block(0, 100_000) } else { kept.bytes() };
+            shelf.0.lock().unwrap().insert(kept.name(), (kept.proof(), bytes));
+            next_delivery(&mut events).await;
+        }
+        assert_eq!(far.fetch(names[0]).await.unwrap().bytes(), block(1, 100_000));
+        assert!(matches!(far.fetch(names[1]).await, Err(FetchError::NotFound)));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_block_that_the_judge_refuses_comes_only_when_it_is_fetched() {
+    patiently(async {
+        let judge = |header: &Header| {
+            if header.note == "proof" { Admission::Relay } else { Admission::Ignore }
+        };
+        let [(producer, _), (other, mut events)] =
+            line(|_, config| config.judge = Some(Arc::new(judge))).await;
+        let refused = producer.publish(1, "", block(1, 1000)).await.unwrap();
+        let proven = producer.publish(2, "proof", block(2, 1000)).await.unwrap();
+        assert_eq!(next_delivery(&mut events).await.name(), proven);
+        assert_eq!(other.fetch(refused).await.unwrap().bytes(), block(1, 1000));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cancelled_block_leaves_the_uplink_to_the_next() {
+    patiently(async {
+        // In the two seconds that follow, a megabyte of the first block would go out.
+        let [(producer, _), (_other, mut events)] =
+            line(|_, config| config.uplink_mbit = Some(4)).await;
+        let dead = block(1, 10_000_000);
+        producer.publish(1, "", dead.clone()).await.unwrap();
+        producer.cancel(BlockName { height: 1, hash: BlockHash::of(&dead) });
+        let sent = async || producer.peers().await.unwrap()[0].bytes_out;
+        let before = sent().await;
+        let next = producer.publish(2, "", block(2, 1000)).await.unwrap();
+        assert_eq!(next_delivery(&mut events).await.name(), next);
+        sleep(Duration::from_secs(2)).await;
+        assert!(sent().await - before < 100_000);
+    })
+    .await;
+}

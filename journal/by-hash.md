@@ -1,0 +1,60 @@
+# Blocks by hash
+
+**The problem.** A node took the first header of a height for the block. In `scenarios/attacks/split.toml` one producer left 62 and 38 of
+100 nodes with different blocks, for good and without a word to their clients. Under Commonware's simplex the same thing halted a chain of four with one fault.
+Which block counts is the consensus's decision, and every engine names it by a hash.
+
+## What was chosen
+
+**The window still has one block a height.** That is the block taken unasked, and all that trees, inventories and catch-up know of.
+Any other is a *rival*: a second transfer at the height, which exists only while somebody asks for it. So a producer that signs a thousand
+blocks costs a node nothing more than before, and a run without requests takes the path that it took.
+
+Keying the window by height and author was the alternative, for several rounds or authors at one height. Heights are the application's numbers,
+so both fit into the height, and the position needs one order anyway.
+
+**The mesh keeps no list of rivals.** A node asks its store by name, with the same event that reads a block for a neighbour. That one path serves
+rivals, blocks below the window and a host's own archive.
+
+**Tags have 16 bytes.** Four were enough to notice a dispute, but a test found two headers with one tag in a fraction of a second, and now the tag says which
+transfer a frame is for. A tag keyed by the link would have stayed short, at the cost of a hash for each frame. Pieces have no room for a tag.
+Their binding already names a manifest, so a piece goes to the transfer whose manifest it fits.
+
+**A query is flooded, and the block comes back along its path.** A node has 12 neighbours, and after an equivocation whole regions hold the same block.
+
+| Option | Why not |
+|---|---|
+| Ask neighbours only | In `split.toml` some nodes have none with the other block. |
+| Flood the query, and dial whoever answers | It takes a neighbour's slot or a second kind of link, and any liar could draw every asker to itself. |
+| Send every rival to everyone | A producer could double the mesh's load at will, and the third block would still be out of reach. |
+
+These were weighed and not built.
+
+**Floods are signed.** With a budget for each link alone, an attacker's queries spend the budgets of the honest links that pass them on. With the asker's
+signature, each member spends its own: 4 names a second. A query moves no block. A node pulls for a neighbour only while that neighbour's feedback keeps coming,
+from at most two that lack the block, and for at most two blocks of one neighbour.
+
+**Progress is not trusted.** A hostile holder can trickle. So a search adds a source whenever the transfer is behind a line that would finish it in 2.4 s.
+
+## What it measured
+
+Simulated, `split.toml`: 100 nodes, 30 % loss, 300 Mbit/s, one seed each. Every client asks for both blocks of each disputed height, while honest blocks go on.
+
+| Block | Requests | Slowest | Honest blocks' p99 |
+|---|--:|--:|--:|
+| 1.4 MB | 594 | 788 ms | 376 ms |
+| 8 MiB | 396 | 1,641 ms | 836 ms |
+
+At 8 MiB one downlink dropped 10.8 % of what was sent to it, which breaks `polite`: a block that is asked for does not give way to a live one.
+
+## What went wrong
+
+- A node that had relayed a rival, and was then asked for it by its own client, answered from memory and recorded no delivery. All promises held, since
+  the client had its bytes. Counting the deliveries showed 173 of 198.
+- Only the nodes on the border between two blocks saw both headers. Each now sends both to its neighbours once, and all 99 were told.
+
+## Left open
+
+- A flooded query carries no time, so a hostile node can replay a member's old ones to spend its budget. Its neighbours still answer it.
+- Inventories list heights and not hashes. Two sides of a partition that each had a block for a height see no dispute until somebody asks by hash.
+- No attacker in the lab sends queries or false offers. The bounds have unit tests.
