@@ -1,0 +1,102 @@
+//! Ways in which a block relay can halt a chain. Four validator processes bear one fault, and Rhizome
+//! is their only way to get blocks.
+
+#[path = "../src/bin/chain/network.rs"]
+mod network;
+
+use anyhow::{Result, ensure};
+
+use self::network::{Log, Network, free_address};
+
+/// Starts four validators, of which the first few get options of their own.
+fn start(options: &str, own: &[&[&str]]) -> Result<Network> {
+    let options = ["--block-size", "262144"].into_iter().chain(options.split_whitespace());
+    let mut network =
+        Network::new(env!("CARGO_BIN_EXE_chain").into(), 4, options.map(Into::into).collect())?;
+    (0..4).try_for_each(|index| network.start(index, own.get(index).unwrap_or(&&[][..])))?;
+    Ok(network)
+}
+
+/// Waits until these validators have executed so many blocks more than any has now.
+fn advance(network: &Network, validators: &[usize], blocks: usize) -> Result<()> {
+    let now = network.logs().iter().map(|log| log.executed.len()).max().unwrap_or(0);
+    network.wait("progress", |logs| {
+        validators.iter().all(|&it| logs[it].executed.len() >= now + blocks)
+    })?;
+    network.check_agreement()
+}
+
+/// The blocks that a validator has executed after taking another for their views.
+fn misled_about(log: &Log) -> impl Iterator<Item = &String> {
+    let disputes =
+        log.others.iter().filter_map(|line| line.strip_prefix("disputed ")?.split_once(": took "));
+    disputes.filter_map(|(view, taken)| {
+        let view = format!("view {view},");
+        log.executed.iter().find(|block| block.contains(&view) && !block.ends_with(taken))
+    })
+}
+
+/// With one validator gone, every vote of the other three is needed.
+fn go_on_without(mut network: Network, gone: usize) -> Result<()> {
+    network.kill(gone);
+    advance(&network, &Vec::from_iter((0..4).filter(|&it| it != gone)), 20)
+}
+
+#[test]
+fn a_leader_that_shows_one_validator_another_block_and_falls_silent_halts_nothing() -> Result<()> {
+    let twin = free_address().to_string();
+    let network = start("", &[&["--attack", "twin", "--twin", &twin], &["--twin", &twin]])?;
+    network.wait("the victim to be misled", |logs| misled_about(&logs[1]).count() >= 3)?;
+    go_on_without(network, 0)
+}
+
+#[test]
+fn a_leaders_second_block_for_a_view_is_finalised_if_that_is_the_one_it_votes_for() -> Result<()> {
+    let network = start("", &[&["--attack", "decoy"]])?;
+    network.wait("all to be misled", |logs| {
+        logs[1..].iter().all(|log| misled_about(log).count() >= 3)
+    })?;
+    go_on_without(network, 0)
+}
+
+#[test]
+fn a_validator_that_signs_all_coming_heights_takes_none_from_a_random_leader() -> Result<()> {
+    let network = start("--random-leaders", &[&["--attack", "squat"]])?;
+    network.wait("the attack", |logs| {
+        logs[0].others.iter().filter(|it| it.starts_with("squatted")).count() >= 50
+    })?;
+    advance(&network, &[1, 2, 3], 40)?;
+    // Had they taken its blocks, the chain would have gone on by hash, at a round trip more.
+    for log in &network.logs()[1..] {
+        ensure!(
+            misled_about(log).all(|block| block.contains("validator 0")),
+            "it took an honest leader's height"
+        );
+    }
+    Ok(())
+}
+
+/// Validator 2 misses so many blocks. Then the chain depends on its votes.
+fn return_after(options: &str, blocks: usize) -> Result<()> {
+    let mut network = start(options, &[])?;
+    advance(&network, &[0, 1, 2, 3], 10)?;
+    network.kill(2);
+    advance(&network, &[0, 1, 3], blocks)?;
+    let missed = network.logs()[0].executed.len();
+    network.start(2, &[])?;
+    network.wait("a block of its own", |logs| {
+        logs[2].executed.iter().skip(missed).any(|it| it.contains("validator 2"))
+    })?;
+    go_on_without(network, 3)
+}
+
+#[test]
+fn a_validator_that_cannot_know_who_led_while_it_was_away_catches_up_and_leads_again() -> Result<()>
+{
+    return_after("--random-leaders", 20)
+}
+
+#[test]
+fn a_validator_that_was_away_for_many_windows_catches_up_from_the_others_stores() -> Result<()> {
+    return_after("--retain-blocks 8", 150)
+}
