@@ -11,7 +11,6 @@ use std::time::Duration;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{
     DescriptorEncoder, EncodeCounterValue, EncodeGaugeValue, EncodeMetric, MetricEncoder,
-    prometheus_text,
 };
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -102,7 +101,7 @@ impl Snapshot {
     pub fn into_text(self) -> Result<String, fmt::Error> {
         let (mut registry, mut text) = (Registry::with_prefix(PREFIX), String::new());
         registry.register_collector(Box::new(self));
-        prometheus_text::encode(&mut text, &registry).map(|()| text)
+        prometheus_client::encoding::prometheus_text::encode(&mut text, &registry).map(|()| text)
     }
 }
 
