@@ -154,6 +154,7 @@ fn main() -> Result<()> {
         });
         *process = Some(child);
     }
+    let began = Instant::now();
     thread::sleep(Duration::from_secs(args.seconds));
 
     // A block counts when most validators have executed it.
@@ -163,7 +164,11 @@ fn main() -> Result<()> {
     match times[..] {
         [first, .., last] => {
             let mean = (last - first) / (times.len() as u32 - 1);
-            println!("{} blocks in {} s, one every {mean:.2?}", times.len(), args.seconds);
+            let (count, first, last) = (times.len(), first - began, last - began);
+            println!(
+                "{count} blocks from {first:.0?} to {last:.0?} of {} s, one every {mean:.2?}",
+                args.seconds
+            );
         }
         _ => println!("{} blocks in {} s", times.len(), args.seconds),
     }
