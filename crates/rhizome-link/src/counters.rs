@@ -63,8 +63,6 @@ pub struct Counters {
     pub links_lost: u64,
     /// Times that a link moved to another address of its peer.
     pub migrations: u64,
-    /// Times that a standing queue cut the rate of a link or of the whole node.
-    pub backoffs: u64,
 }
 
 impl Counters {

@@ -21,10 +21,16 @@ impl Pacer {
         Pacer { bits_per_s: rate(bits_per_s), burst, credit: burst, counted_at: Time::ZERO }
     }
 
-    /// Changes the rate from `now` on.
-    pub fn set_rate(&mut self, now: Time, bits_per_s: u64) {
+    /// Changes the rate and the burst from `now` on.
+    pub fn set(&mut self, now: Time, bits_per_s: u64, burst_bytes: usize) {
         self.spend(now, 0);
-        self.bits_per_s = rate(bits_per_s);
+        (self.bits_per_s, self.burst) = (rate(bits_per_s), credit_for(burst_bytes));
+    }
+
+    /// Gives up the burst that has been earned. A debt stays.
+    pub fn forfeit(&mut self, now: Time) {
+        self.spend(now, 0);
+        self.credit = self.credit.min(0);
     }
 
     /// Counts bytes as sent. It may go into debt, which delays whatever follows.
@@ -91,7 +97,7 @@ mod tests {
         pacer.spend(later, 3000);
         assert_eq!(pacer.available(later), -2000);
         assert_eq!(pacer.ready_at(0), later + Duration::from_millis(2));
-        pacer.set_rate(later + Duration::from_millis(1), 4_000_000);
+        pacer.set(later + Duration::from_millis(1), 4_000_000, 1000);
         assert_eq!(pacer.ready_at(5000), later + Duration::from_millis(5));
     }
 }

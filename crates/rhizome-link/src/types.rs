@@ -34,13 +34,16 @@ pub enum CloseReason {
     Replaced,
 }
 
-/// The two kinds of sealed packet.
+/// The kinds of sealed packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
     /// Carries a link report (acknowledgement, loss and timing) before its payload.
     Control,
     /// Carries its payload and nothing else.
     Bulk,
+    /// Like bulk, but sent only to find out how fast a path is. The receiver discards the payload,
+    /// and keeps the losses out of its estimate.
+    Padding,
 }
 
 /// A payload that has been authenticated and was not seen before.
@@ -71,8 +74,14 @@ pub struct LinkStats {
     pub loss_in: f32,
     /// When the last authentic packet arrived.
     pub last_heard: Time,
-    /// The most to send on this link, in bit/s, for as long as a queue stands on its path.
-    pub rate_limit: Option<u64>,
+    /// The most that the peer wants us to send, in IP bit/s. See [`Endpoint::set_grant`].
+    ///
+    /// [`Endpoint::set_grant`]: crate::Endpoint::set_grant
+    pub grant: Option<u64>,
+    /// What has become of our packets, by the peer's word.
+    pub outward: Outward,
+    /// What has become of the peer's packets.
+    pub inward: Inward,
     /// UDP payload bytes of the authentic packets received.
     pub bytes_in: u64,
     /// UDP payload bytes sealed.
@@ -94,4 +103,51 @@ pub struct PathStats {
     pub fragmented_out: u64,
     /// Packets that arrived in fragments.
     pub fragmented_in: u64,
+}
+
+/// Feedback on the packets that we sent. A hostile peer can say what it likes, except that `settled`
+/// and `lost` never fall, and `lost <= settled <= sent`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Outward {
+    /// How many packets were sent, which is also the number of the next.
+    pub sent: u64,
+    /// Every packet with a lower number has either arrived or is lost.
+    pub settled: u64,
+    /// How many of those are lost.
+    pub lost: u64,
+    /// How long the newest control packet that the peer has echoed waited in queues.
+    pub queue: Duration,
+    /// The number of the newest bulk or padding packet that arrived, and how long it waited.
+    pub bulk_queue: Option<(u64, Duration)>,
+}
+
+/// What we have seen of the packets that the peer sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Inward {
+    /// Totals since the link came up, without the times when padding arrived.
+    pub losses: Losses,
+    /// How long the newest control packet waited in queues.
+    pub queue: Duration,
+}
+
+/// A count of packets and of the losses among them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Losses {
+    /// The packets that are known to have either arrived or been lost.
+    pub packets: u64,
+    /// The lost ones.
+    pub lost: u64,
+    /// The sum of the squared lengths of the runs of losses, from which their variance follows.
+    pub runs_squared: u64,
+}
+
+impl Losses {
+    /// What has been added to these totals since an `earlier` copy of them.
+    pub fn since(self, earlier: Losses) -> Losses {
+        Losses {
+            packets: self.packets.saturating_sub(earlier.packets),
+            lost: self.lost.saturating_sub(earlier.lost),
+            runs_squared: self.runs_squared.saturating_sub(earlier.runs_squared),
+        }
+    }
 }

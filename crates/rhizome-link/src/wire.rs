@@ -8,7 +8,7 @@ pub const VERSION: u8 = 4;
 
 pub(crate) const HEADER_LEN: usize = 8;
 pub(crate) const TAG_LEN: usize = 16;
-pub(crate) const REPORT_LEN: usize = 18;
+pub(crate) const REPORT_LEN: usize = 30;
 /// Noise's first message: an ephemeral key, then the index, the greeting and the offer, sealed.
 pub(crate) const CALL_LEN: usize = 32 + 4 + Offer::LEN + TAG_LEN;
 /// Noise's second message: an ephemeral key, then the index and the offer, sealed.
@@ -30,6 +30,7 @@ const COOKIE: u8 = 5;
 const CONTROL: u8 = 6;
 const BULK: u8 = 7;
 const CLOSE: u8 = 8;
+const PADDING: u8 = 9;
 const PATH: u8 = 10;
 /// The low six bits say which fragment of how many.
 const FRAGMENT: u8 = 0x40;
@@ -56,6 +57,7 @@ pub(crate) enum Sealed {
     Control,
     Bulk,
     Close,
+    Padding,
     Path,
     Fragment(Part),
 }
@@ -78,6 +80,7 @@ impl Sealed {
             CONTROL => Some(Sealed::Control),
             BULK => Some(Sealed::Bulk),
             CLOSE => Some(Sealed::Close),
+            PADDING => Some(Sealed::Padding),
             PATH => Some(Sealed::Path),
             FRAGMENT..0x80 if part.index <= part.last => Some(Sealed::Fragment(part)),
             _ => None,
@@ -90,6 +93,7 @@ impl Sealed {
             Sealed::Control => CONTROL,
             Sealed::Bulk => BULK,
             Sealed::Close => CLOSE,
+            Sealed::Padding => PADDING,
             Sealed::Path => PATH,
             Sealed::Fragment(Part { index, last }) => FRAGMENT | index << 3 | last,
         }
@@ -144,9 +148,21 @@ pub(crate) struct Report {
     pub doubt: bool,
     /// A byte that belongs to the layer above.
     pub beacon: u8,
+    /// How many of the numbers just below `seen` may still arrive. The rest are settled.
+    pub unsettled: u16,
+    /// How many settled packets are lost, wrapping.
+    pub lost: u16,
+    /// `seen` less the number of the newest bulk or padding packet, or 0 if that does not fit.
+    pub bulk_behind: u16,
+    /// The sender's clock when that packet arrived.
+    pub bulk_clock: u32,
+    /// The most that the peer should send, in [`Report::GRANT_UNIT`], or 0 for no limit.
+    pub grant: u16,
 }
 
 impl Report {
+    /// In bit/s.
+    pub const GRANT_UNIT: u64 = 100_000;
     pub const HELD_UNIT_MICROS: u32 = 32;
     pub const NO_ECHO: u16 = u16::MAX;
 
@@ -163,6 +179,11 @@ impl Report {
             samples: reader.byte()?,
             doubt: reader.byte()? & 1 != 0,
             beacon: reader.byte()?,
+            unsettled: u16::from_le_bytes(reader.take()?),
+            lost: u16::from_le_bytes(reader.take()?),
+            bulk_behind: u16::from_le_bytes(reader.take()?),
+            bulk_clock: u32::from_le_bytes(reader.take()?),
+            grant: u16::from_le_bytes(reader.take()?),
         };
         Ok((report, reader.0))
     }
@@ -174,7 +195,12 @@ impl Report {
         bytes[4..8].copy_from_slice(&self.clock.to_le_bytes());
         bytes[8..12].copy_from_slice(&self.echo.to_le_bytes());
         bytes[12..14].copy_from_slice(&self.held.to_le_bytes());
-        bytes[14..].copy_from_slice(&[self.loss, self.samples, self.doubt.into(), self.beacon]);
+        bytes[14..18].copy_from_slice(&[self.loss, self.samples, self.doubt.into(), self.beacon]);
+        bytes[18..20].copy_from_slice(&self.unsettled.to_le_bytes());
+        bytes[20..22].copy_from_slice(&self.lost.to_le_bytes());
+        bytes[22..24].copy_from_slice(&self.bulk_behind.to_le_bytes());
+        bytes[24..28].copy_from_slice(&self.bulk_clock.to_le_bytes());
+        bytes[28..].copy_from_slice(&self.grant.to_le_bytes());
         bytes
     }
 }

@@ -21,10 +21,10 @@ pub struct Config {
     pub identity: Identity,
     /// Everyone in the network, this node included.
     pub roster: Arc<Roster>,
-    /// The most it may send.
-    pub uplink_mbit: u32,
-    /// The most it can receive.
-    pub downlink_mbit: u32,
+    /// A ceiling on the rate at which it sends. Below that it finds the rate itself.
+    pub uplink_mbit: Option<u32>,
+    /// A ceiling on the rate at which it lets its neighbours send to it, together.
+    pub downlink_mbit: Option<u32>,
     /// How many of the newest blocks it keeps, and fetches if it missed them.
     pub retain_blocks: usize,
     /// How many neighbours must have told it their heights before it signs or calls itself ready.
@@ -119,8 +119,8 @@ impl Config {
     pub(crate) fn validate(&self) -> Result<PeerId, ConfigError> {
         let me = self.roster.find(&self.identity.key()).ok_or(ConfigError::NotInRoster)?;
         for (name, value) in [
-            ("uplink_mbit", self.uplink_mbit as usize),
-            ("downlink_mbit", self.downlink_mbit as usize),
+            ("uplink_mbit", self.uplink_mbit.unwrap_or(1) as usize),
+            ("downlink_mbit", self.downlink_mbit.unwrap_or(1) as usize),
             ("retain_blocks", self.retain_blocks),
         ] {
             if value == 0 {

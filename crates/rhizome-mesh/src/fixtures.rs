@@ -9,6 +9,7 @@ use rhizome_link::{LinkStats, Offer, PathStats, PeerId, Protocol, Time};
 
 use crate::backend::Ristretto;
 use crate::config::{Config, Tuning};
+use crate::congestion::Congestion;
 use crate::header::{Header, SignedHeader};
 use crate::identity::Identity;
 use crate::neighbourhood::Neighbourhood;
@@ -40,8 +41,8 @@ pub fn config(me: PeerId) -> Config {
     Config {
         identity: identity(me),
         roster: Arc::new(Roster::new("test", 1500, 16 << 20, Schedule::Any, members).unwrap()),
-        uplink_mbit: 300,
-        downlink_mbit: 300,
+        uplink_mbit: Some(300),
+        downlink_mbit: Some(300),
         retain_blocks: 8,
         publish_quorum: 2,
         publish_copies: 2,
@@ -74,7 +75,9 @@ pub fn link(now: Time, rtt_ms: u64) -> LinkStats {
         loss_out: 0.0,
         loss_in: 0.0,
         last_heard: now,
-        rate_limit: None,
+        grant: None,
+        outward: Default::default(),
+        inward: Default::default(),
         bytes_in: 0,
         bytes_out: 0,
         protocol: Protocol { version: Offer::CURRENT.newest, features: 0 },
@@ -89,11 +92,12 @@ pub fn link(now: Time, rtt_ms: u64) -> LinkStats {
 
 /// A node with one neighbour for each of these round trips.
 pub fn neighbourhood(me: PeerId, rtts_ms: &[u64]) -> Neighbourhood {
-    let mut around = Neighbourhood::new(me, Tuning::default(), Scores::default());
+    let mut around =
+        Neighbourhood::new(me, Tuning::default(), Scores::default(), Congestion::new(None, None));
     for (slot, &rtt_ms) in rtts_ms.iter().enumerate() {
         around.join(Time::ZERO, peer(slot), link(Time::ZERO, rtt_ms), [slot as u8; 32]);
     }
-    around.refresh(|_| None);
+    around.refresh(Time::ZERO, |_| None);
     around
 }
 

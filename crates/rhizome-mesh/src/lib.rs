@@ -37,6 +37,7 @@ mod allowance;
 mod job;
 
 // Who the neighbours are, what they are worth, and the trees through them.
+mod congestion;
 mod neighbourhood;
 mod neighbours;
 pub mod overlay;

@@ -4,11 +4,12 @@
 use rhizome_link::{LinkStats, PeerId, Time};
 
 use crate::config::Tuning;
+use crate::congestion::Congestion;
 use crate::neighbours::Neighbours;
-use crate::report::PeerStatus;
+use crate::report::{PeerStatus, in_mbit};
 use crate::roster::Roster;
 use crate::score::Scores;
-use crate::slot::Slot;
+use crate::slot::{PerSlot, Slot};
 use crate::time::in_ms;
 use crate::trees::Trees;
 
@@ -16,14 +17,20 @@ pub(crate) struct Neighbourhood {
     pub me: PeerId,
     pub tuning: Tuning,
     pub neighbours: Neighbours,
+    pub congestion: Congestion,
     pub scores: Scores,
     pub trees: Trees,
 }
 
 impl Neighbourhood {
-    pub fn new(me: PeerId, tuning: Tuning, scores: Scores) -> Neighbourhood {
+    pub fn new(
+        me: PeerId,
+        tuning: Tuning,
+        scores: Scores,
+        congestion: Congestion,
+    ) -> Neighbourhood {
         let (neighbours, trees) = (Neighbours::default(), Trees::new(me));
-        Neighbourhood { me, tuning, neighbours, scores, trees }
+        Neighbourhood { me, tuning, neighbours, congestion, scores, trees }
     }
 
     /// Gives a new neighbour a slot, if one is free.
@@ -35,6 +42,7 @@ impl Neighbourhood {
         binding_key: [u8; 32],
     ) -> Option<Slot> {
         let slot = self.neighbours.join(now, id, link, binding_key)?;
+        self.congestion.join(now, slot, &link);
         self.trees.reset(now, slot);
         Some(slot)
     }
@@ -45,6 +53,7 @@ impl Neighbourhood {
         let Some(neighbour) = self.neighbours.get(slot) else { return false };
         let failed = self.scores.leave(neighbour.id) || neighbour.is_silent(now);
         self.neighbours.leave(now, slot, failed);
+        self.congestion.leave(slot);
         self.trees.reset(now, slot);
         failed
     }
@@ -54,6 +63,7 @@ impl Neighbourhood {
         let statuses = self.neighbours.iter().map(|(slot, neighbour)| {
             let (member, link) = (roster.member(neighbour.id), &neighbour.link);
             let (stripes_in, stripes_out) = self.trees.subscriptions(slot);
+            let (random_loss_in, random_loss_out) = self.congestion.random_loss(slot);
             PeerStatus {
                 key: hex::encode(member.key),
                 address: link.path.address,
@@ -64,6 +74,10 @@ impl Neighbourhood {
                 rtt_ms: in_ms(link.rtt),
                 loss_in: link.loss_in,
                 loss_out: link.loss_out,
+                random_loss_in,
+                random_loss_out,
+                path_mbit: neighbour.rates.path_limit.map(in_mbit),
+                granted_mbit: link.grant.map(in_mbit),
                 bytes_in: link.bytes_in,
                 bytes_out: link.bytes_out,
                 trust: self.scores.trust(neighbour.id),
@@ -74,9 +88,28 @@ impl Neighbourhood {
         statuses.collect()
     }
 
-    /// Takes in the links' latest estimates.
-    pub fn refresh(&mut self, stats: impl Fn(PeerId) -> Option<LinkStats>) {
+    /// Takes in the links' latest estimates. Returns how many rates they have cut.
+    pub fn refresh(&mut self, now: Time, stats: impl Fn(PeerId) -> Option<LinkStats>) -> u64 {
         self.neighbours.refresh(stats);
+        let links = self.neighbours.iter().map(|(slot, neighbour)| (slot, neighbour.link));
+        let cuts = self.congestion.update(now, &links.collect());
+        self.neighbours.record_rates(|slot, link| self.congestion.link(now, slot, link));
         self.trees.refresh_links(&self.neighbours, &self.scores, self.tuning.hop_ms);
+        let rate = self.congestion.uplink_rate().min(self.congestion.downlink_rate());
+        self.trees.set_rate(rate);
+        cuts
+    }
+
+    /// The rate at which each neighbour may send. The downlink is divided by the generations that are
+    /// `requested` from each, so that all finish together, or between blocks by their stripes.
+    pub fn grants(&self, requested: PerSlot<usize>) -> impl Iterator<Item = (PeerId, Option<u64>)> {
+        let mut demand = requested;
+        if demand.iter().all(|&count| count == 0) && self.congestion.downlink_limit().is_some() {
+            demand = std::array::from_fn(|slot| self.trees.subscriptions(slot).0);
+        }
+        let total = demand.iter().sum::<usize>().max(1) as f64;
+        self.neighbours.iter().map(move |(slot, neighbour)| {
+            (neighbour.id, self.congestion.grant(slot, demand[slot] as f64 / total))
+        })
     }
 }

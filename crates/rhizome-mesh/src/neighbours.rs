@@ -9,12 +9,15 @@ use std::time::Duration;
 
 use rhizome_link::{Budget, LinkStats, PeerId, Time};
 
+use crate::congestion::{LinkRates, Reordering};
 use crate::slot::{Slot, Slots};
 use crate::time::LIVE_FOR;
 
 /// A gap of this many packet numbers is an outage. At 30 % independent loss it has a chance of
 /// 0.3^16, or 4 in a billion.
 const OUTAGE_PACKETS: u64 = 16;
+/// That is, if nothing arrived for this long. A full queue drops long runs too, but is not silent.
+const OUTAGE_SILENCE: Duration = Duration::from_millis(30);
 /// Allowed for scheduling, on top of the time that the rest of a run takes to arrive.
 const RUN_SLACK: Duration = Duration::from_micros(300);
 /// The most age that a live header is believed to have. An honest one crosses the world in less,
@@ -34,6 +37,8 @@ pub(crate) struct Neighbour {
     pub joined_at: Time,
     /// The link's estimates, as of the last [`Neighbours::refresh`].
     pub link: LinkStats,
+    /// What congestion control has made of them.
+    pub rates: LinkRates,
     /// The secret with which pieces on this link are bound to their manifests.
     pub binding_key: [u8; 32],
     /// How long it says that its uplink needs for what is already requested from it.
@@ -44,7 +49,9 @@ pub(crate) struct Neighbour {
     pub run_ends_at: Time,
     /// The packet number that ends that run.
     run_last: u64,
-    highest_seen: u64,
+    order: Reordering,
+    /// The number of the packet that arrived last, and when it did.
+    latest: (u64, Time),
     /// A few bytes of feedback can speak of a thousand generations, so reading it is rate-limited.
     feedback: Budget,
 }
@@ -67,11 +74,18 @@ impl Neighbour {
 
     /// The packet number up to which everything that it sent has either arrived or is lost.
     pub fn accounted_through(&self, now: Time) -> u64 {
-        if now >= self.run_ends_at {
-            self.highest_seen.max(self.run_last)
-        } else {
-            self.highest_seen
-        }
+        let settled = self.order.settled(now);
+        if now >= self.run_settles_at() { settled.max(self.run_last) } else { settled }
+    }
+
+    /// How long after a later packet a missing one may still come.
+    pub fn reordering(&self) -> Duration {
+        self.order.window()
+    }
+
+    /// When even the stragglers of the run that is now arriving will have come or been lost.
+    pub fn run_settles_at(&self) -> Time {
+        self.run_ends_at + self.reordering()
     }
 }
 
@@ -101,7 +115,7 @@ impl Neighbours {
 
     /// The mean share of this node's packets that its neighbours do not get.
     pub fn mean_loss_out(&self) -> f32 {
-        let sum: f32 = self.slots.values().map(|neighbour| neighbour.link.loss_out).sum();
+        let sum: f32 = self.slots.values().map(|neighbour| neighbour.rates.loss_to_cover).sum();
         sum / self.len().max(1) as f32
     }
 
@@ -123,12 +137,14 @@ impl Neighbours {
             id,
             joined_at: now,
             link,
+            rates: LinkRates::default(),
             binding_key,
             backlog: Duration::ZERO,
             outage_ended: None,
             run_ends_at: Time::ZERO,
             run_last: 0,
-            highest_seen: 0,
+            order: Reordering::default(),
+            latest: (0, now),
             feedback: Budget::per_second(4_000, 4_000),
         };
         self.slots.insert(slot, neighbour);
@@ -153,20 +169,34 @@ impl Neighbours {
         }
     }
 
+    pub fn record_rates(&mut self, rates: impl Fn(Slot, &LinkStats) -> LinkRates) {
+        for (slot, neighbour) in self.slots.iter_mut() {
+            neighbour.rates = rates(slot, &neighbour.link);
+        }
+    }
+
     pub fn record_packet(&mut self, now: Time, slot: Slot, number: u64) {
         let Some(neighbour) = self.slots.get_mut(slot) else { return };
-        let highest = neighbour.highest_seen;
-        if highest > 0 && number > highest.saturating_add(OUTAGE_PACKETS) {
+        let (highest, silence) = (neighbour.order.highest(), now - neighbour.latest.1);
+        if highest > 0
+            && number > highest.saturating_add(OUTAGE_PACKETS)
+            && silence >= OUTAGE_SILENCE
+        {
             neighbour.outage_ended = Some(now);
         }
-        neighbour.highest_seen = highest.max(number);
+        neighbour.order.saw_packet(now, number);
+        neighbour.latest = (number, now);
     }
 
     /// Records that `left` more packets follow the latest, about `spacing` apart.
     pub fn record_run(&mut self, now: Time, slot: Slot, left: u8, spacing: Duration) {
         let Some(neighbour) = self.slots.get_mut(slot) else { return };
+        if neighbour.latest.0 < neighbour.order.highest() {
+            // A straggler says nothing about when its run ends.
+            return;
+        }
         let wait = if left == 0 { Duration::ZERO } else { spacing * left.into() + RUN_SLACK };
-        neighbour.run_last = neighbour.highest_seen.saturating_add(left.into());
+        neighbour.run_last = neighbour.latest.0.saturating_add(left.into());
         neighbour.run_ends_at = now + wait;
     }
 
@@ -197,13 +227,15 @@ mod tests {
     }
 
     #[test]
-    fn only_a_long_gap_in_packet_numbers_is_an_outage() {
+    fn only_a_long_gap_in_packet_numbers_that_ends_a_silence_is_an_outage() {
         let mut neighbours = neighbourhood(ME, &[20]).neighbours;
         neighbours.record_packet(at(1), 0, 100);
-        neighbours.record_packet(at(2), 0, 110);
+        neighbours.record_packet(at(42), 0, 110);
+        // A full queue has dropped a run.
+        neighbours.record_packet(at(43), 0, 140);
         assert_eq!(neighbours.get(0).unwrap().outage_ended, None);
-        neighbours.record_packet(at(3), 0, 140);
-        assert_eq!(neighbours.get(0).unwrap().outage_ended, Some(at(3)));
+        neighbours.record_packet(at(83), 0, 170);
+        assert_eq!(neighbours.get(0).unwrap().outage_ended, Some(at(83)));
     }
 
     #[test]

@@ -42,6 +42,8 @@ const OUTAGE_LINKS: usize = 2;
 const OUTAGE_MEMORY: Duration = Duration::from_secs(10);
 /// Pulls may run ahead of the downlink's rate by this many milliseconds.
 const PULL_BURST_MS: u64 = 15;
+/// The mesh is behind if one of the node's own blocks has not reached its peers in this time.
+const MAX_UNSPREAD_AGE: Duration = Duration::from_millis(1500);
 
 pub(crate) struct Transfers<B: Backend> {
     /// By height, and by tag if it is a rival.
@@ -51,13 +53,38 @@ pub(crate) struct Transfers<B: Backend> {
     expiring: Vec<u64>,
     /// Meters pulls, whose pieces arrive all at once.
     downlink: Pacer,
+    downlink_bits_per_s: u64,
 }
 
 impl<B: Backend> Transfers<B> {
     pub fn new(downlink_bits_per_s: u64) -> Self {
-        let burst = (downlink_bits_per_s * PULL_BURST_MS / 8000) as usize;
-        let downlink = Pacer::new(downlink_bits_per_s * 9 / 10, burst);
-        Transfers { by_height: BTreeMap::new(), attempts: 0, expiring: Vec::new(), downlink }
+        let (by_height, downlink) = (BTreeMap::new(), Pacer::new(downlink_bits_per_s, 0));
+        Transfers { by_height, attempts: 0, expiring: Vec::new(), downlink, downlink_bits_per_s }
+    }
+
+    pub fn downlink_rate(&self) -> u64 {
+        self.downlink_bits_per_s
+    }
+
+    pub fn set_downlink_rate(&mut self, now: Time, bits_per_s: u64) {
+        self.downlink.set(now, bits_per_s * 9 / 10, (bits_per_s * PULL_BURST_MS / 8000) as usize);
+        self.downlink_bits_per_s = bits_per_s;
+    }
+
+    /// How many source generations of unfinished blocks are requested from each neighbour.
+    pub fn demand(&self) -> PerSlot<usize> {
+        let mut demand = PerSlot::default();
+        let unfinished = self.iter().filter(|transfer| transfer.block().lacking() > 0);
+        unfinished.flat_map(Transfer::requests).for_each(|slot| demand[slot] += 1);
+        demand
+    }
+
+    /// Whether this node's blocks are piling up at its neighbours, which are then slower than its
+    /// uplink. One block alone never is: it may take long, but nothing is queued behind it.
+    pub fn is_behind(&self, now: Time) -> bool {
+        let unspread = self.iter().filter(|it| it.block().is_own() && !it.has_spread());
+        let ages: Vec<_> = unspread.filter_map(|it| it.block().age(now)).collect();
+        ages.len() >= 2 && ages.iter().any(|&age| age > MAX_UNSPREAD_AGE)
     }
 
     pub fn len(&self) -> usize {
@@ -222,7 +249,11 @@ impl<B: Backend> Transfers<B> {
         around: &Neighbourhood,
         counters: &mut Counters,
     ) -> bool {
-        let outages = around.neighbours.iter().filter_map(|(_, neighbour)| neighbour.outage_ended);
+        let outages = around
+            .neighbours
+            .iter()
+            .filter(|(_, it)| it.rates.path_limit.is_none())
+            .filter_map(|(_, neighbour)| neighbour.outage_ended);
         let has_outages = outages.filter(|&at| now - at < OUTAGE_MEMORY).count() >= OUTAGE_LINKS;
         let mut review = Review { has_outages, downlink: &mut self.downlink, counters };
         let unfinished = self.by_height.values_mut().rev().filter(|it| it.block().lacking() > 0);

@@ -12,7 +12,6 @@ use rhizome_mesh::{
 };
 use serde::{Deserialize, Serialize};
 
-const DEFAULT_MBIT: u32 = 300;
 /// Twice the 64 blocks that a returning node is owed, because that window moves while it catches up.
 const DEFAULT_RETAIN_BLOCKS: usize = 128;
 /// One more than the loss of the producer's disk needs, against a liar or another lost disk.
@@ -36,9 +35,9 @@ pub struct Settings {
     pub api: Option<SocketAddr>,
     /// A file with the bearer token that clients must show. Needed unless the API is on loopback.
     pub api_token_file: Option<PathBuf>,
-    /// See [`Config::uplink_mbit`]. By default 300.
+    /// See [`Config::uplink_mbit`].
     pub uplink_mbit: Option<u32>,
-    /// See [`Config::downlink_mbit`]. By default 300.
+    /// See [`Config::downlink_mbit`].
     pub downlink_mbit: Option<u32>,
     /// See [`Config::retain_blocks`]. By default 128.
     pub retain_blocks: Option<usize>,
@@ -64,10 +63,11 @@ pub struct Config {
     /// The UDP address to bind; `[::]` is every address of both IP versions.
     /// Behind NAT it differs from the one in the roster.
     pub listen: SocketAddr,
-    /// The rate that the node paces its sending to, in Mbit/s of IP packets.
-    pub uplink_mbit: u32,
-    /// The rate that the node may ask its neighbours for, in Mbit/s of IP packets.
-    pub downlink_mbit: u32,
+    /// A ceiling on the rate at which the node sends, in Mbit/s of IP packets. It measures what
+    /// its line can carry, so this is needed only to leave some of the line to others.
+    pub uplink_mbit: Option<u32>,
+    /// The same for the rate at which it lets its neighbours send to it.
+    pub downlink_mbit: Option<u32>,
     /// How many of the highest blocks are kept for clients and for neighbours that catch up. Among
     /// several producers, those above the position and those that are still spreading come on top.
     pub retain_blocks: usize,
@@ -168,8 +168,8 @@ impl Settings {
         let config = Config {
             roster_file: Some(self.roster),
             listen: self.listen.unwrap_or(default.listen),
-            uplink_mbit: self.uplink_mbit.unwrap_or(default.uplink_mbit),
-            downlink_mbit: self.downlink_mbit.unwrap_or(default.downlink_mbit),
+            uplink_mbit: self.uplink_mbit,
+            downlink_mbit: self.downlink_mbit,
             retain_blocks: self.retain_blocks.unwrap_or(default.retain_blocks),
             publish_quorum: self.publish_quorum.unwrap_or(default.publish_quorum),
             publish_copies: self.publish_copies.unwrap_or(default.publish_copies),
@@ -216,8 +216,8 @@ impl Config {
             roster_file: None,
             data_dir: data_dir.into(),
             listen: default_listen_address(&member.address, &roster),
-            uplink_mbit: DEFAULT_MBIT,
-            downlink_mbit: DEFAULT_MBIT,
+            uplink_mbit: None,
+            downlink_mbit: None,
             retain_blocks: DEFAULT_RETAIN_BLOCKS,
             publish_quorum: (roster.len() / 2).min(3),
             publish_copies: DEFAULT_PUBLISH_COPIES,
@@ -232,8 +232,8 @@ impl Config {
     pub(crate) fn check(&self) -> Result<(), ConfigError> {
         let most_neighbours = (self.roster.len() - 1).min(8);
         for (name, value, allowed) in [
-            ("uplink_mbit", self.uplink_mbit as usize, 1..=100_000),
-            ("downlink_mbit", self.downlink_mbit as usize, 1..=100_000),
+            ("uplink_mbit", self.uplink_mbit.unwrap_or(1) as usize, 1..=100_000),
+            ("downlink_mbit", self.downlink_mbit.unwrap_or(1) as usize, 1..=100_000),
             ("retain_blocks", self.retain_blocks, 1..=4096),
             ("publish_quorum", self.publish_quorum, 0..=most_neighbours),
             ("publish_copies", self.publish_copies, 0..=8),

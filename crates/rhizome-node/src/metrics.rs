@@ -141,6 +141,9 @@ impl Snapshot {
         page.gauge("roster_refused", "1 if the last roster that the node was given was refused.",
             u32::from(status.roster_error.is_some()))?;
         page.gauge("neighbours", "Links that are up.", status.neighbours)?;
+        page.gauge("uplink_bits_per_second", "The rate at which the node sends.", status.uplink_mbit * 1e6)?;
+        page.gauge("downlink_limit_bits_per_second", "The most that the node lets arrive, or 0 if it sets no limit.",
+            status.downlink_mbit.unwrap_or(0.0) * 1e6)?;
         page.gauge("peers_cut_off", "Peers that are cut off for sending bad pieces.", peers.cut_off.len())
     }
 
@@ -183,6 +186,8 @@ impl Snapshot {
             hedges: "Further requests for a generation because outages left little time.",
             nearby_top_ups: "Generations finished by a nearer neighbour than their parent.",
             route_changes: "Changes of a stripe's parent.",
+            rate_cuts: "Times that congestion cut the rate of the uplink, the downlink or a path.",
+            padding_bytes: "Bytes of padding sent to measure the uplink.",
             restored_generations: "Source generations worked out from parity, rather than waited for.",
             caught_up_blocks: "Missed blocks that were fetched later.",
             blocks_relayed_by_hash: "Blocks fetched only to pass them on to a node that asked by hash.",
@@ -214,8 +219,7 @@ impl Snapshot {
             "reason", links.drops(), ConstCounter::new)?;
         page.counter("handshakes", "Link handshakes, as dialler or responder.", links.handshakes)?;
         page.counter("link_migrations", "Times that a link moved to another address of its peer.", links.migrations)?;
-        page.counter("links_lost", "Links that ended in silence.", links.links_lost)?;
-        page.counter("rate_backoffs", "Times that a standing queue cut the sending rate.", links.backoffs)
+        page.counter("links_lost", "Links that ended in silence.", links.links_lost)
     }
 
     fn queues(&self, page: &mut Page) -> fmt::Result {
@@ -236,6 +240,14 @@ impl Snapshot {
         each("neighbour_loss_in_ratio", "The share of a neighbour's packets that are lost.", |peer| peer.loss_in)?;
         each("neighbour_loss_out_ratio", "The share of our packets to a neighbour that are lost.",
             |peer| peer.loss_out)?;
+        each("neighbour_random_loss_in_ratio", "The part of the loss inward that is there while the node is idle.",
+            |peer| peer.random_loss_in)?;
+        each("neighbour_random_loss_out_ratio", "The part of the loss outward that is there while the node is idle.",
+            |peer| peer.random_loss_out)?;
+        each("neighbour_path_bits_per_second", "The limit that the path from a neighbour has shown, or 0.",
+            |peer| peer.path_mbit.unwrap_or(0.0) * 1e6)?;
+        each("neighbour_granted_bits_per_second", "The most that a neighbour lets this node send, or 0 for no limit.",
+            |peer| peer.granted_mbit.unwrap_or(0.0) * 1e6)?;
         each("neighbour_trust_ratio",
             "From 1, for a neighbour that has not been late, down to 0, at which it is replaced.", |peer| peer.trust)
     }

@@ -312,7 +312,7 @@ mod tests {
         let config = |index: usize| Config::load(&files[index].config).unwrap();
         // At this rate only the header gets out.
         let producer =
-            Node::start(Config { uplink_mbit: 1, publish_copies: 0, ..config(0) }).unwrap();
+            Node::start(Config { uplink_mbit: Some(1), publish_copies: 0, ..config(0) }).unwrap();
         let relay = Node::start(config(1)).unwrap();
         let story = async {
             producer.ready().await.unwrap();
@@ -338,7 +338,7 @@ mod tests {
         let files = Layout::new(addresses, 1).write(dir.path()).unwrap();
         let config = |index: usize| Config::load(&files[index].config).unwrap();
         let producer =
-            Node::start(Config { uplink_mbit: 1, publish_copies: 0, ..config(0) }).unwrap();
+            Node::start(Config { uplink_mbit: Some(1), publish_copies: 0, ..config(0) }).unwrap();
         let relay = Node::start(config(1)).unwrap();
         let is_fetching = async || matches!(relay.block(1).await, Err(BlockError::Fetching));
         let story = async {

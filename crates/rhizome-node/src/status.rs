@@ -33,6 +33,10 @@ pub struct Status {
     pub reason: Option<String>,
     /// How many neighbours it has.
     pub neighbours: usize,
+    /// The rate at which it sends, in Mbit/s, as it has measured it or as its ceiling allows.
+    pub uplink_mbit: f32,
+    /// The most that it lets arrive, if its downlink or its CPU has shown a limit or it has a ceiling.
+    pub downlink_mbit: Option<f32>,
     /// How many blocks this disk has delivered.
     pub seq: u64,
     /// The heights that it holds, as runs with both ends included.
@@ -100,6 +104,8 @@ impl Status {
             ready: reason.is_none(),
             reason: reason.map(|reason| reason.to_string()),
             neighbours: mesh.neighbours,
+            uplink_mbit: mesh.uplink_mbit,
+            downlink_mbit: mesh.downlink_mbit,
             seq: ledger.seq(),
             heights: held
                 .chunk_by(|low, high| high - low == 1)

@@ -23,10 +23,10 @@ pub struct Options {
     /// Where to keep blocks and the delivery log.
     #[arg(long, env = "RHIZOME_DATA_DIR", value_name = "DIR")]
     data_dir: Option<PathBuf>,
-    /// The rate to send at.
+    /// A ceiling on the rate to send at. Below it the node finds the rate itself.
     #[arg(long, env = "RHIZOME_UPLINK_MBIT", value_name = "MBIT/S")]
     uplink_mbit: Option<u32>,
-    /// The rate that the node can receive at.
+    /// A ceiling on the rate to receive at.
     #[arg(long, env = "RHIZOME_DOWNLINK_MBIT", value_name = "MBIT/S")]
     downlink_mbit: Option<u32>,
 }

@@ -41,7 +41,8 @@ impl<B: LabBackend> Tactic<B> for Flood {
         if scene.latest.is_none() {
             return;
         }
-        let mut room = (scene.config.uplink_mbit as usize * TICK.as_micros() as usize) / 10;
+        let mut room =
+            (scene.config.uplink_mbit.unwrap_or(300) as usize * TICK.as_micros() as usize) / 10;
         for outgoing in self.latest.values().sample(&mut scene.rng, 2 * RESENDS) {
             let copies = if outgoing.class == Class::Control { SMALL_COPIES } else { 1 };
             let frames = outgoing.frames.repeat(copies);

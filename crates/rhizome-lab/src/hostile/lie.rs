@@ -74,6 +74,11 @@ impl<B: LabBackend> Tactic<B> for ClaimLoss {
     fn admit(&mut self, scene: &mut Scene<B>, _: SocketAddr, _: &mut [u8]) -> bool {
         scene.latest.is_none() || scene.rng.random()
     }
+
+    fn tick(&mut self, scene: &mut Scene<B>) {
+        // Its own mesh would take the loss for congestion, and ask for less.
+        scene.mesh.grant_everything();
+    }
 }
 
 /// Claims a full uplink, which excuses lateness. While a block passes it also sits on what arrives,

@@ -38,7 +38,6 @@ impl Squat {
         let config = Config {
             link_secret: scene.config.identity.link_secret(),
             network_id: roster.network_id(),
-            uplink_bits_per_s: u64::from(scene.config.uplink_mbit) * 1_000_000,
             mtu: scene.config.roster.mtu(),
             offer: Offer::CURRENT,
             max_links: MAX_LINKS,

@@ -103,7 +103,7 @@ impl Default for Scenario {
             mbit: 300,
             queue_ms: 25.0,
             policer_kb: None,
-            told: Told::Caps,
+            told: Told::Nothing,
             cores: None,
             sync_ms: 0.0,
             warmup_s: 20.0,

@@ -43,8 +43,7 @@ impl Star {
         let (now, roster) = (Time::ZERO, roster_of((0..=OTHERS).map(member).collect()));
         let other = |node: u8| {
             let (me, roster) = (PeerId(node.into()), Arc::clone(&roster));
-            let mut it =
-                Overlay::new(now, &identity(node), me, roster, &[HUB], 1 << 30, [node; 32]);
+            let mut it = Overlay::new(now, &identity(node), me, roster, &[HUB], [node; 32]);
             let first = u32::from(node <= 11);
             (first..=OTHERS.into())
                 .map(PeerId)
@@ -56,8 +55,8 @@ impl Star {
         let config = Config {
             identity: identity(0),
             roster,
-            uplink_mbit: 300,
-            downlink_mbit: 300,
+            uplink_mbit: Some(300),
+            downlink_mbit: Some(300),
             retain_blocks: 128,
             publish_quorum: 0,
             publish_copies: 0,

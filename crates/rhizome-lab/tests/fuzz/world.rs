@@ -138,8 +138,8 @@ impl<B: LabBackend> World<B> {
         let config = Config {
             identity: IDENTITIES[node].clone(),
             roster: self.roster.clone(),
-            uplink_mbit: 300,
-            downlink_mbit: 300,
+            uplink_mbit: Some(300),
+            downlink_mbit: Some(300),
             retain_blocks: self.retain_blocks,
             publish_quorum: self.publish_quorum,
             publish_copies: 2,
@@ -151,8 +151,7 @@ impl<B: LabBackend> World<B> {
     pub fn start_hostile(&mut self, which: usize) -> Overlay {
         let (node, seed) = (HONEST + which, self.seed());
         let (identity, me, known) = (&IDENTITIES[node], PeerId(node as u32), [0, 1].map(PeerId));
-        let mut overlay =
-            Overlay::new(self.now, identity, me, ROSTER.clone(), &known, 1 << 30, seed);
+        let mut overlay = Overlay::new(self.now, identity, me, ROSTER.clone(), &known, seed);
         overlay.ban(self.now, PeerId((HONEST + 1 - which) as u32));
         overlay
     }

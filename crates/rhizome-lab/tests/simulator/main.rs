@@ -1,6 +1,7 @@
 //! The protocol in the simulator, and the simulator itself.
 
 mod bottlenecks;
+mod congestion;
 mod delivery;
 mod fault_mixes;
 mod faults;

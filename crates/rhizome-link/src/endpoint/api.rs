@@ -11,8 +11,6 @@ pub struct Config {
     pub link_secret: [u8; 32],
     /// Only nodes with the same id can link.
     pub network_id: [u8; 32],
-    /// The rate that the node believes it can send at.
-    pub uplink_bits_per_s: u64,
     /// The largest IP packet that any node of the network sends; at least 1,280.
     pub mtu: usize,
     /// The versions and features that it speaks: [`Offer::CURRENT`], but for tests.

@@ -45,7 +45,6 @@ pub(super) struct Handshakes {
     key: Key,
     noise: Noise,
     guard: Guard,
-    uplink_bits_per_s: u64,
     mtu: usize,
     offer: Offer,
     refused_offer: Option<Offer>,
@@ -113,7 +112,6 @@ impl Handshakes {
             offer: config.offer,
             refused_offer: None,
             guard: Guard::new(config.network_id, mac_secret),
-            uplink_bits_per_s: config.uplink_bits_per_s,
             mtu: config.mtu,
         }
     }
@@ -234,11 +232,10 @@ impl Handshakes {
         from: SocketAddr,
         header: Header,
         datagram: &'a mut [u8],
-        counters: &mut Counters,
     ) -> Result<Confirmed<'a>, Dropped> {
         let (first_packet, mut link, since, greeting) =
             if let Some(at) = self.responses.iter().position(|it| it.index == header.index) {
-                let opened = self.responses[at].link.open(now, from, header, datagram, counters)?;
+                let opened = self.responses[at].link.open(now, from, header, datagram)?;
                 let response = self.responses.remove(at).ok_or(Dropped::NoSession)?;
                 (opened, response.link, response.since, Some(response.greeting))
             } else {
@@ -247,7 +244,7 @@ impl Handshakes {
                 let Stage::Confirming { link, .. } = &mut self.dials[at].stage else {
                     return Err(Dropped::NoSession);
                 };
-                let opened = link.open(now, from, header, datagram, counters)?;
+                let opened = link.open(now, from, header, datagram)?;
                 let Stage::Confirming { link, since } = self.dials.remove(at).stage else {
                     return Err(Dropped::NoSession);
                 };
@@ -326,7 +323,7 @@ impl Handshakes {
             return None;
         };
         let path = Path::new(address, listed, self.mtu, &session);
-        Some(Box::new(Link::new(now, peer, protocol, path, session, self.uplink_bits_per_s)))
+        Some(Box::new(Link::new(now, peer, protocol, path, session)))
     }
 
     fn is_dialling(&self, peer: PeerId) -> bool {
@@ -395,7 +392,6 @@ mod tests {
             let config = Config {
                 link_secret: [id; 32],
                 network_id: NETWORK,
-                uplink_bits_per_s: 1_000_000,
                 mtu: 1500,
                 offer: Offer::CURRENT,
                 max_links: 4,
@@ -416,7 +412,7 @@ mod tests {
 
         /// Returns the datagrams that `action` sends.
         fn act(&mut self, action: impl FnOnce(&mut Handshakes, &mut Context)) -> Vec<Vec<u8>> {
-            let (links, outbox) = (&Links::new(1_000_000), &mut Outbox::new(network_tag(&NETWORK)));
+            let (links, outbox) = (&Links::new(), &mut Outbox::new(network_tag(&NETWORK)));
             let Side { handshakes, counters, rng, .. } = self;
             action(handshakes, &mut Context { links, outbox, counters, rng, beacon: 0 });
             let next = || {
@@ -444,10 +440,7 @@ mod tests {
 
         fn confirm(&mut self, mut packet: Vec<u8>) -> Result<Option<u8>, Dropped> {
             let header = Header::parse(&packet).unwrap();
-            Ok(self
-                .handshakes
-                .confirm(NOW, SOURCE, header, &mut packet, &mut self.counters)?
-                .greeting)
+            Ok(self.handshakes.confirm(NOW, SOURCE, header, &mut packet)?.greeting)
         }
     }
 

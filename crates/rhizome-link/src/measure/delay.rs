@@ -1,8 +1,8 @@
-//! The round trip, and how much of the way out is spent in queues.
+//! The round trip, and how long packets wait in queues in each direction.
 //!
 //! The two clocks share no origin, so a one-way delay is known only up to a constant. That is enough:
-//! its excess over the recent minimum is the queue. Using the round trip instead would blame us for
-//! queues on the way back, which our sending less cannot drain.
+//! its excess over the recent minimum is the queue. The round trip would mix up the two directions,
+//! and sending less drains only one of them.
 
 use std::time::Duration;
 
@@ -34,45 +34,63 @@ impl RecentMin {
     }
 }
 
+/// The queueing delay in one direction, from one-way delays that are known up to a constant.
+#[derive(Default)]
+pub(crate) struct OneWay {
+    least: Option<RecentMin>,
+    latest: Duration,
+}
+
+impl OneWay {
+    /// `delay` is the receiver's clock when a packet arrived less the sender's when it left.
+    pub fn sample(&mut self, now: Time, delay: u32) {
+        self.least.get_or_insert(RecentMin::new(now, delay)).update(now, delay);
+        self.latest = self.queue_of(delay);
+    }
+
+    /// How long a packet with this one-way delay waited, up to a second.
+    pub fn queue_of(&self, delay: u32) -> Duration {
+        let excess = self.least.map_or(0, |least| delay.wrapping_sub(least.overall).cast_signed());
+        micros(excess.clamp(0, 1_000_000).cast_unsigned())
+    }
+
+    /// How long the packet of the latest sample waited.
+    #[inline]
+    pub fn queue(&self) -> Duration {
+        self.latest
+    }
+}
+
 /// All figures are in microseconds.
 pub(crate) struct Delay {
     rtt: u32,
     min_rtt: RecentMin,
-    /// `None` until the first sample; the round trips are the handshake's guess until then.
-    min_outward: Option<RecentMin>,
-    /// The usual excess while we send no bulk: jitter and other people's traffic.
-    background: u32,
-    queue: u32,
+    /// Until the first sample the round trips are the handshake's guess.
+    is_guess: bool,
+    pub outward: OneWay,
+    pub inward: OneWay,
 }
 
 impl Delay {
-    pub fn new(now: Time, rtt: u32) -> Delay {
-        Delay { rtt, min_rtt: RecentMin::new(now, rtt), min_outward: None, background: 0, queue: 0 }
+    pub fn new(now: Time) -> Delay {
+        let (outward, inward) = Default::default();
+        Delay { rtt: 0, min_rtt: RecentMin::new(now, 0), is_guess: true, outward, inward }
     }
 
     /// Gives a round trip to use until there is a sample.
     pub fn guess(&mut self, now: Time, rtt: Duration) {
-        if self.min_outward.is_none() {
-            *self = Delay::new(now, rtt.as_micros() as u32);
+        if self.is_guess {
+            self.rtt = rtt.as_micros() as u32;
+            self.min_rtt = RecentMin::new(now, self.rtt);
         }
     }
 
-    /// `outward` is the peer's clock when a packet arrived less ours when it left.
-    pub fn sample(&mut self, now: Time, rtt: u32, outward: u32, idle: bool) {
-        let Some(min_outward) = &mut self.min_outward else {
-            *self = Delay::new(now, rtt);
-            self.min_outward = Some(RecentMin::new(now, outward));
-            return;
-        };
-        min_outward.update(now, outward);
+    pub fn sample_rtt(&mut self, now: Time, rtt: u32) {
+        self.guess(now, micros(rtt));
+        self.is_guess = false;
         self.min_rtt.update(now, rtt);
         // One stall of either host says little about the next round trip.
         self.rtt = (self.rtt * 7 + rtt.min(2 * self.rtt + 20_000)) / 8;
-        let excess = outward.wrapping_sub(min_outward.overall).min(1_000_000);
-        if idle {
-            self.background = (self.background * 15 + excess.min(self.background + 30_000)) / 16;
-        }
-        self.queue = excess.saturating_sub(2 * self.background);
     }
 
     #[inline]
@@ -83,12 +101,6 @@ impl Delay {
     #[inline]
     pub fn min_rtt(&self) -> Duration {
         micros(self.min_rtt.overall)
-    }
-
-    /// The latest queueing delay on the way out, beyond what the path shows when left alone.
-    #[inline]
-    pub fn queue(&self) -> Duration {
-        micros(self.queue)
     }
 }
 

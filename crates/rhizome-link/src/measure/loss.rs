@@ -4,6 +4,10 @@
 //! A long average gives the figure. A short one only watches: when the two disagree by more than
 //! chance allows, the long one forgets its past.
 
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::Losses;
 use crate::replay::ReplayWindow;
 
 /// The most loss that a peer is believed to suffer, and so the most redundancy it can ask for.
@@ -19,6 +23,9 @@ const RESTART: f32 = 24.0;
 /// A longer run of losses is an outage, which redundancy cannot cure, and is not counted.
 /// Independent loss at [`MAX_LOSS`] exceeds it once in 750 runs.
 const LONGEST_RUN: u64 = 12;
+/// A longer run during which nothing at all arrived for this long is not congestion either: a full
+/// queue still lets packets through at its own rate.
+const OUTAGE_SILENCE: Duration = Duration::from_millis(45);
 /// On a very fast link a packet this far behind is counted before it leaves the replay window.
 const LONGEST_WAIT: u64 = 1000;
 /// What the node's other links are worth as a guess at this one, in packets.
@@ -62,21 +69,58 @@ pub(crate) struct LossMeter {
     overdue: u64,
     /// The losses since the last counted arrival.
     run: u64,
+    /// The numbers that the latest outage swallowed.
+    outage: Range<u64>,
+    /// The packets that are known to be lost, other than to outages.
+    lost: u64,
+    /// Without outages and padding.
+    totals: Losses,
 }
 
 impl LossMeter {
-    /// Counts the packets that had been sent by the last call. Call it at every tick.
-    pub fn update(&mut self, window: &ReplayWindow) {
+    /// Takes note that these numbers are missing after a `silence`.
+    #[inline]
+    pub fn saw_gap(&mut self, numbers: Range<u64>, silence: Duration) {
+        if numbers.end > numbers.start + LONGEST_RUN && silence >= OUTAGE_SILENCE {
+            self.outage = numbers;
+        }
+    }
+
+    /// Counts the packets that had been sent by the last call. Call it at every tick. Padding is
+    /// meant to overflow a queue, so while it is `padded` the losses say nothing about the link.
+    pub fn update(&mut self, window: &ReplayWindow, padded: bool) {
         let until = self.overdue.max(window.end().saturating_sub(LONGEST_WAIT));
         for number in self.counted.max(window.start())..until {
-            if !window.contains(number) {
+            if self.outage.contains(&number) {
+                continue;
+            } else if !window.contains(number) {
                 self.run += 1;
-            } else if let run @ ..=LONGEST_RUN = std::mem::take(&mut self.run) {
-                self.count_arrival(run as f32);
+                self.lost += 1;
+                continue;
+            }
+            let run = std::mem::take(&mut self.run);
+            if !padded {
+                self.totals.packets += run + 1;
+                self.totals.lost += run;
+                self.totals.runs_squared += run * run;
+                if run <= LONGEST_RUN {
+                    self.count_arrival(run as f32);
+                }
             }
         }
         self.counted = until;
         self.overdue = window.end();
+    }
+
+    /// The number below which every packet has arrived or is lost, and how many of those are lost.
+    #[inline]
+    pub fn settled(&self) -> (u64, u64) {
+        (self.counted, self.lost)
+    }
+
+    #[inline]
+    pub fn totals(&self) -> Losses {
+        self.totals
     }
 
     fn count_arrival(&mut self, lost: f32) {

@@ -1,10 +1,11 @@
-//! What a link learns about its path: loss, delay, and whether a queue stands on it.
+//! What a link learns about its path: loss, delay and queues. What to do about them is decided
+//! above, where all of a node's links can be compared.
 
-mod backoff;
 mod delay;
 mod loss;
+mod send_log;
 
-pub(crate) use backoff::Backoff;
 pub(crate) use delay::Delay;
 pub use loss::MAX_LOSS;
 pub(crate) use loss::{Estimate, LossMeter};
+pub(crate) use send_log::SendLog;

@@ -94,7 +94,6 @@ impl Pair {
         let config = Config {
             link_secret: SECRETS[0],
             network_id: NETWORK,
-            uplink_bits_per_s: 10_000_000,
             mtu: 1500,
             offer: Offer::CURRENT,
             max_links: 4,

@@ -1,7 +1,7 @@
 //! Endpoints in virtual time. Run with `--nocapture` to see the figures.
 
 mod attacks;
-mod backoff;
+mod feedback;
 mod handshake;
 mod liveness;
 mod measuring;

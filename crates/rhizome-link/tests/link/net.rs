@@ -31,7 +31,6 @@ pub fn config(node: usize, seed: [u8; 32]) -> Config {
     Config {
         link_secret,
         network_id: [0xab; 32],
-        uplink_bits_per_s: UPLINK,
         mtu: 1500,
         offer: Offer::CURRENT,
         max_links: 16,

@@ -190,7 +190,7 @@ impl<B: Backend> Missing<'_, B> {
     /// pieces can keep it open for ever. Each failure doubles the time, for links that are slow.
     fn is_overdue(&self, block: &Assembly<B>) -> bool {
         let failures = self.window.get(block.id().height).map_or(0, |entry| entry.failures);
-        let micros = MAX_FETCH_BYTES as u64 * 8 / u64::from(self.config.downlink_mbit);
+        let micros = MAX_FETCH_BYTES as u64 * 8_000_000 / self.transfers.downlink_rate().max(1);
         let allowed = Duration::from_micros(micros << failures.min(8)) * OVERDUE_FACTOR;
         block.stage() == Stage::Gathering
             && !block.is_own()

@@ -7,6 +7,7 @@
 //! and after a start it signs nothing until a quorum of neighbours have told it their heights.
 
 mod plan;
+mod queue;
 mod receipts;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use rhizome_codec::Geometry;
 use rhizome_link::Time;
 
+use self::queue::Queue;
 pub(crate) use self::receipts::Receipts;
 use crate::backend::Backend;
 use crate::catch_up::{Inventories, Missing};
@@ -67,6 +69,8 @@ pub(crate) struct Producer<B: Backend> {
     identity: Identity,
     /// Heights between the call to publish and the disk's word that they are saved.
     signing: BTreeSet<u64>,
+    /// The jobs that sign some of those, while they wait for the uplink.
+    queue: Queue<Task<B>>,
     sources: BTreeMap<BlockId, Source>,
     /// The stored block that is being read from disk to be sent again.
     resending: Option<u64>,
@@ -78,6 +82,7 @@ impl<B: Backend> Producer<B> {
         Producer {
             identity,
             signing: BTreeSet::new(),
+            queue: Queue::default(),
             sources: BTreeMap::new(),
             resending: None,
             trapdoor: None,
@@ -127,7 +132,7 @@ impl<B: Backend> Producer<B> {
         })
     }
 
-    /// Gives the job that signs a [draft](Self::draft), if this node cannot have signed its height
+    /// Queues the job that signs a [draft](Self::draft), if this node cannot have signed its height
     /// before, and has room for the block.
     pub fn sign(
         &mut self,
@@ -135,7 +140,7 @@ impl<B: Backend> Producer<B> {
         bytes: Bytes,
         missing: &Missing<'_, B>,
         neighbours: &Neighbours,
-    ) -> Result<Task<B>, PublishError> {
+    ) -> Result<(), PublishError> {
         let (height, &Missing { now, window, inventories, transfers, .. }) =
             (draft.height, missing);
         if let Some(entry) = window.get(height) {
@@ -153,13 +158,32 @@ impl<B: Backend> Producer<B> {
             return Err(PublishError::BadHeight);
         }
         self.check_room(transfers)?;
-        if !window.has_room_for(height) || self.would_evict_unspread(height, missing, neighbours) {
+        if !window.has_room_for(height)
+            || self.queue.is_full(now)
+            || transfers.is_behind(now)
+            || self.would_evict_unspread(height, missing, neighbours)
+        {
             return Err(PublishError::Busy);
         }
 
         self.signing.insert(height);
         let header = Header { previous: window.before(height).max(signing), ..draft };
-        Ok(Task::Sign { identity: self.identity.clone(), header, bytes })
+        let parity =
+            plan::usual_parity(header.geometry, neighbours.mean_loss_out(), &missing.config.tuning);
+        // A block of one generation may be far smaller than a full one, and holds nothing up.
+        let sending_time = header.pace * (header.geometry.sources() - 1 + parity) as u32;
+        let task = Task::Sign { identity: self.identity.clone(), header, bytes };
+        self.queue.push(now, task, sending_time);
+        Ok(())
+    }
+
+    /// The job that signs the next block, once its turn has come.
+    pub fn poll_signing(&mut self, now: Time) -> Option<Task<B>> {
+        self.queue.pop(now)
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.queue.poll_timeout()
     }
 
     /// Gives the job that signs a [draft](Self::draft) for a height that has a block already.

@@ -168,6 +168,19 @@ impl<B: Backend> Transfer<B> {
         self.assembly.progress_at().max(self.requested_at)
     }
 
+    /// Whether a third of the peers that answer have enough of it. Slow or lying peers cannot deny
+    /// that unless they are more than two in three.
+    pub fn has_spread(&self) -> bool {
+        let answering = self.peers().iter().filter(|&slot| self.availability.has_answered(slot));
+        let finished = answering.clone().filter(|&slot| self.availability.has_enough(slot));
+        finished.count() * 3 >= answering.count()
+    }
+
+    /// The sender that each source generation is requested from.
+    pub fn requests(&self) -> impl Iterator<Item = Slot> {
+        self.download.senders_of(self.assembly.sources())
+    }
+
     /// Whether its last generations have begun to arrive.
     pub fn is_ending(&self) -> bool {
         self.is_ending
@@ -314,7 +327,7 @@ impl<B: Backend> Transfer<B> {
         }
         if head.last_run && !self.assembly.is_complete(generation) && around.tuning.fast_repair {
             self.add_peer(slot);
-            self.download.feedback().await_last_run(now, slot, generation, sender.run_ends_at);
+            self.download.feedback().await_last_run(now, slot, generation, sender.run_settles_at());
         }
         counted.map(|(ticket, _)| ticket)
     }

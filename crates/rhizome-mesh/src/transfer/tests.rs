@@ -99,7 +99,7 @@ impl Node {
 
     fn review(&mut self) {
         let now = self.now();
-        self.around.refresh(|id| Some(link(now, RTTS_MS[id.0 as usize - 2])));
+        self.around.refresh(now, |id| Some(link(now, RTTS_MS[id.0 as usize - 2])));
         let (downlink, counters) = (&mut Pacer::new(1 << 40, 1 << 30), &mut Counters::default());
         let mut review = Review { has_outages: false, downlink, counters };
         self.transfer.review_requests(now, &self.around, &mut review);

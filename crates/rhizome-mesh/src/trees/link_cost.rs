@@ -4,6 +4,11 @@ use crate::neighbours::Neighbour;
 use crate::score::Scores;
 use crate::time::in_ms;
 
+/// The bits that must arrive of one stripe of an 8 MiB block.
+const STRIPE_BITS_ARRIVING: f32 = 2.4e6;
+/// A path that brings them in this many milliseconds is as wide as a node's own line.
+const WIDE_STRIPE_MS: f32 = 10.0;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct LinkCost {
     /// One way, with the time that a relay takes, in milliseconds.
@@ -15,6 +20,8 @@ pub(super) struct LinkCost {
     pub is_suspect: bool,
     /// By how much the last block showed that the neighbour understates its distance.
     pub lag: u16,
+    /// How many milliseconds longer one stripe takes on it than on a wide path.
+    pub narrowness: f32,
 }
 
 impl LinkCost {
@@ -30,11 +37,14 @@ impl LinkCost {
             Some(old) if old.delay.abs_diff(measured) <= 1 + measured / 16 => old.delay,
             _ => measured.max(1),
         };
+        let stripe_ms =
+            neighbour.rates.path_limit.map(|rate| STRIPE_BITS_ARRIVING * 1e3 / rate as f32);
         LinkCost {
             delay,
             handicap: scores.penalty(neighbour.id),
             is_suspect: scores.is_suspect(neighbour.id),
             lag: scores.lag(neighbour.id),
+            narrowness: stripe_ms.map_or(0.0, |ms| (ms - WIDE_STRIPE_MS).max(0.0)),
         }
     }
 

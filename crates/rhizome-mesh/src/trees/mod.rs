@@ -42,6 +42,8 @@ const MAX_FORESTS: usize = 16;
 const STRIPE_BITS: u32 = 108_000_000 / STRIPES as u32;
 /// Relaying costs CPU too, so a node with wider links than this offers itself no cheaper.
 const MOST_MBIT_OFFERED: u32 = 300;
+/// A block comes over about this many links, so each needs that part of the line's rate.
+const BUSY_LINKS: u64 = 6;
 /// How long a node goes without any route before it tries strangers.
 const STARVED_AFTER: Duration = Duration::from_secs(2);
 /// How long a new neighbour may go without a subscription in either direction.
@@ -68,6 +70,8 @@ pub(crate) struct Trees {
     /// The height of the last live block, from which the next producers follow if there is no position.
     current_height: Option<u64>,
     expects_producer: bool,
+    /// The rate at which this node can relay.
+    bits_per_s: u64,
     /// When a subscription last ran to or from each neighbour, or none could have.
     used_at: PerSlot<Time>,
     unfed_since: Option<Time>,
@@ -81,6 +85,7 @@ impl Trees {
             links: Slots::default(),
             named: Vec::new(),
             current_height: None,
+            bits_per_s: u64::MAX,
             expects_producer: false,
             used_at: PerSlot::default(),
             unfed_since: None,
@@ -179,8 +184,6 @@ impl Trees {
         }
         self.forests.retain(|_, (_, kept_until)| now < *kept_until);
 
-        let mbit = config.uplink_mbit.min(config.downlink_mbit);
-        let stripe_time = STRIPE_BITS / mbit.min(MOST_MBIT_OFFERED);
         for (&producer, (forest, _)) in &mut self.forests {
             if !forest.is_due(now) {
                 continue;
@@ -196,11 +199,19 @@ impl Trees {
             }
             review.changes += changes;
             for (slot, neighbour) in neighbours.iter() {
-                let advert = forest.poll_advert(now, slot, stripe_time);
+                // A producer shares out its stripes by this figure, so it is told of a narrow path.
+                let path = neighbour.rates.path_limit.filter(|_| neighbour.id == producer);
+                let rate = path.map_or(u64::MAX, |rate| rate * BUSY_LINKS).min(self.bits_per_s);
+                let advert = forest.poll_advert(now, slot, stripe_time(rate));
                 review.adverts.extend(advert.map(|advert| (neighbour.id, advert)));
             }
         }
         review
+    }
+
+    /// Sets the rate at which this node can relay, and so its price.
+    pub fn set_rate(&mut self, bits_per_s: u64) {
+        self.bits_per_s = bits_per_s;
     }
 
     /// In how many stripes a neighbour is this node's parent, and in how many its child.
@@ -241,6 +252,14 @@ impl Trees {
     pub fn is_idle(&self, now: Time, slot: Slot) -> bool {
         now - self.used_at[slot] > IDLE_AFTER
     }
+}
+
+/// The microseconds that one stripe takes at a rate. They go in steps of a quarter, because every
+/// change is advertised to every neighbour.
+fn stripe_time(bits_per_s: u64) -> u32 {
+    let slowness = MOST_MBIT_OFFERED as f32 * 1e6 / bits_per_s.max(1) as f32;
+    let steps = slowness.log(1.25).round().max(0.0) as i32;
+    ((STRIPE_BITS / MOST_MBIT_OFFERED) as f32 * 1.25f32.powi(steps)) as u32
 }
 
 #[cfg(test)]

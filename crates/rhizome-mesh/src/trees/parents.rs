@@ -7,10 +7,12 @@
 //! delay = distance + handicap + step × (large subtrees it serves / ROOM)^4
 //! late  = max(0, delay + subtree delay − tree delay / 2)² / (2 × LATE_SCALE_MS)
 //! cost  = subtree size^SIZE_POWER × (delay + late) + price of its load
+//!         + time for a stripe on a narrow path × (stripes taken over it + TOLL)
 //! ```
 //!
 //! So a node with a large subtree takes the shortest route whatever the price, and a leaf, which has
-//! time to spare, takes the idlest neighbour. The constants come from `journal/tuning.md`.
+//! time to spare, takes the idlest neighbour. Once a stripe has crossed a narrow path, it is far
+//! cheaper to take it from there than to bring it across again. The constants come from `journal/tuning.md`.
 
 use std::time::Duration;
 
@@ -29,6 +31,8 @@ const LATE_SCALE_MS: f32 = 60.0;
 const PRICE_GAIN: f32 = 2.0;
 /// What each stripe already taken from a neighbour counts against taking another from it.
 const SPREAD_MS: f32 = 3.0;
+/// A stripe on a narrow path also delays this many others, which are not this node's.
+const TOLL: f32 = 3.0;
 /// A route must be shorter by this many milliseconds to be worth a change.
 const HYSTERESIS_MS: f32 = 1.5;
 /// A route that is better by the price of one stripe is taken once in this many reviews. All
@@ -211,7 +215,8 @@ impl Parents {
         let farthest = delay + f32::from(inputs.subtrees[stripe].delay);
         let excess = (farthest - 0.5 * inputs.tree_delay_ms).max(0.0);
         let late = excess * excess / (2.0 * LATE_SCALE_MS);
-        weight * (delay + late) + prices.now[parent]
+        let stripes = self.stripes_from(parent) + f32::from(joining);
+        weight * (delay + late) + prices.now[parent] + link.narrowness * (stripes + TOLL)
     }
 
     /// Load cannot be verified either, so no neighbour is believed to be far cheaper than the median.
@@ -225,13 +230,17 @@ impl Parents {
 
         let mut prices = Prices { now: PerSlot::default(), step: PerSlot::default() };
         for (slot, advert) in heard.iter() {
-            let routes = self.stripes.iter().filter_map(|stripe| stripe.route);
-            let taken = routes.filter(|route| route.parent == slot).count() as f32;
+            let taken = self.stripes_from(slot);
             let least = usual_price - (BARGAIN_STRIPES - taken) * usual_step;
             prices.now[slot] = price(advert).max(least.min(usual_price * 2.0)) + taken * SPREAD_MS;
             prices.step[slot] = stripe_ms(advert).max(usual_step / 2.0) + SPREAD_MS;
         }
         prices
+    }
+
+    fn stripes_from(&self, parent: Slot) -> f32 {
+        let routes = self.stripes.iter().filter_map(|stripe| stripe.route);
+        routes.filter(|route| route.parent == parent).count() as f32
     }
 
     fn route_via(&self, parent: Slot, stripe: usize, inputs: &Inputs<'_>) -> Option<Route> {

@@ -2,7 +2,8 @@
 //!
 //! Control frames go at once. Bursts of pieces wait in a queue for each neighbour, and are served by
 //! strict [`Priority`] classes, earliest deadline first within a class (Liu and Layland, 1973). Token
-//! buckets pace the whole uplink, and any link that has a limit of its own.
+//! buckets pace the whole uplink, and each link at the rate that its receiver grants.
+//! [`congestion`](crate::congestion) sets the rates.
 //!
 //! Invariant: every queue is bounded. Control frames are all repeated or asked for again, so one may
 //! be dropped, and a neighbour's queue holds each generation at most once.
@@ -29,7 +30,7 @@ const MAX_CONTROL_FRAMES: usize = 1024;
 /// How many milliseconds of a late timer are made up for: too few to fill a queue on the path.
 const BURST_MS: u64 = 3;
 /// The same for one link, in bytes.
-const LINK_BURST: usize = 16 << 10;
+const LINK_BURST: usize = 4 << 10;
 
 /// Frames of one size for one neighbour, not yet sealed.
 #[derive(Clone, Debug)]
@@ -49,7 +50,7 @@ pub struct Outgoing {
 impl Outgoing {
     /// The length of each frame once it is sealed.
     fn segment_size(&self) -> usize {
-        self.frame_len + if self.class == Class::Bulk { BULK_OVERHEAD } else { CONTROL_OVERHEAD }
+        self.frame_len + if self.class == Class::Control { CONTROL_OVERHEAD } else { BULK_OVERHEAD }
     }
 
     /// The IP bytes that the frames come to.
@@ -71,7 +72,7 @@ pub struct Transmit {
 
 struct Link {
     queue: Queue,
-    /// Holds the link to its rate while a queue stands on its path.
+    /// Holds the link to the rate that the neighbour grants, if it sets one.
     limit: Option<Pacer>,
     /// Control frames that the neighbour may make this node send.
     replies: Budget,
@@ -81,15 +82,17 @@ struct Link {
 
 pub(crate) struct Uplink {
     pacer: Pacer,
+    /// Nothing was ready to go when the pacer last had room.
+    is_idle: bool,
     control: VecDeque<(PeerId, Vec<u8>)>,
     links: Slots<Link>,
 }
 
 impl Uplink {
     pub fn new(bits_per_s: u64) -> Uplink {
-        let burst = (bits_per_s * BURST_MS / 8000) as usize;
         Uplink {
-            pacer: Pacer::new(bits_per_s, burst),
+            pacer: Pacer::new(bits_per_s, (bits_per_s * BURST_MS / 8000) as usize),
+            is_idle: true,
             control: VecDeque::new(),
             links: Slots::default(),
         }
@@ -111,10 +114,11 @@ impl Uplink {
 
     /// Follows the rate of the whole uplink, and each link's own limit.
     pub fn set_rates(&mut self, now: Time, bits_per_s: u64, neighbours: &Neighbours) {
-        self.pacer.set_rate(now, bits_per_s);
+        let burst = (bits_per_s * BURST_MS / 8000) as usize;
+        self.pacer.set(now, bits_per_s, burst);
         for (slot, link) in self.links.iter_mut() {
-            match (&mut link.limit, neighbours.get(slot).and_then(|it| it.link.rate_limit)) {
-                (Some(pacer), Some(rate)) => pacer.set_rate(now, rate),
+            match (&mut link.limit, neighbours.get(slot).and_then(|it| it.link.grant)) {
+                (Some(pacer), Some(rate)) => pacer.set(now, rate, LINK_BURST),
                 (limit, rate) => *limit = rate.map(|rate| Pacer::new(rate, LINK_BURST)),
             }
         }
@@ -157,8 +161,25 @@ impl Uplink {
             return None;
         }
         let ready = self.fronts().filter(|&(_, _, at)| at <= now);
-        let (slot, ..) = ready.min_by_key(|&(_, priority, _)| priority)?;
+        let Some((slot, ..)) = ready.min_by_key(|&(_, priority, _)| priority) else {
+            self.is_idle = true;
+            return None;
+        };
+        self.wake(now);
         Some((slot, self.links.get_mut(slot)?.queue.pop()?))
+    }
+
+    /// When padding may go next. It takes only what nothing else wants.
+    pub fn padding_at(&self) -> Time {
+        if self.fronts().next().is_none() { self.pacer.ready_at(0) } else { Time::MAX }
+    }
+
+    /// The pacer's burst is there to make up for late timers. An idle line saves up nothing, and a
+    /// burst after it would overflow a shallow queue or a policer.
+    pub fn wake(&mut self, now: Time) {
+        if std::mem::take(&mut self.is_idle) {
+            self.pacer.forfeit(now);
+        }
     }
 
     /// When [`poll_burst`](Self::poll_burst) next has something.

@@ -22,8 +22,8 @@ fn config(node: usize, roster: &Arc<Roster>) -> Config {
     Config {
         identity: identity(node),
         roster: Arc::clone(roster),
-        uplink_mbit: 300,
-        downlink_mbit: 300,
+        uplink_mbit: Some(300),
+        downlink_mbit: Some(300),
         retain_blocks: 8,
         publish_quorum: 1,
         publish_copies: 0,

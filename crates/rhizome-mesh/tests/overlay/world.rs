@@ -24,7 +24,6 @@ const RTT_MS: [[f64; CONTINENTS]; CONTINENTS] = [
 ];
 /// The round trip across one continent, which is a line.
 const BREADTH_MS: f64 = 50.0;
-const UPLINK: u64 = 300_000_000;
 const BASE_PORT: u16 = 10_000;
 
 pub fn ms(millis: u64) -> Duration {
@@ -120,15 +119,8 @@ impl World {
     pub fn start(&mut self, node: usize, remembered: &[PeerId]) {
         self.stop(node);
         let (identity, roster) = (&self.nodes[node].identity, self.roster.clone());
-        let overlay = Overlay::new(
-            self.now,
-            identity,
-            id(node),
-            roster,
-            remembered,
-            UPLINK,
-            self.rng.random(),
-        );
+        let overlay =
+            Overlay::new(self.now, identity, id(node), roster, remembered, self.rng.random());
         self.nodes[node].program = Program::Honest(Box::new(overlay.with_tuning(self.tuning)));
         self.flush(node);
     }
@@ -139,7 +131,6 @@ impl World {
         let config = Config {
             link_secret: self.nodes[node].identity.link_secret(),
             network_id: self.roster.network_id(),
-            uplink_bits_per_s: UPLINK,
             mtu: 1500,
             offer: Offer::CURRENT,
             max_links: self.nodes.len(),

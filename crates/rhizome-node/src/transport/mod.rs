@@ -129,8 +129,8 @@ impl Transport {
         let default = Config::new(given.identity, Arc::new(given.roster), PathBuf::new())?;
         let config = Config {
             listen: given.listen.unwrap_or(default.listen),
-            uplink_mbit: given.uplink_mbit.unwrap_or(default.uplink_mbit),
-            downlink_mbit: given.downlink_mbit.unwrap_or(default.downlink_mbit),
+            uplink_mbit: given.uplink_mbit,
+            downlink_mbit: given.downlink_mbit,
             retain_blocks: given.retain_blocks,
             publish_quorum: given.publish_quorum.unwrap_or(default.publish_quorum),
             judge: given.judge,

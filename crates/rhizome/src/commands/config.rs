@@ -50,8 +50,8 @@ pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<Exit
     let effective = Settings {
         listen: Some(config.listen),
         api: Some(config.api.address),
-        uplink_mbit: Some(config.uplink_mbit),
-        downlink_mbit: Some(config.downlink_mbit),
+        uplink_mbit: config.uplink_mbit,
+        downlink_mbit: config.downlink_mbit,
         retain_blocks: Some(config.retain_blocks),
         publish_quorum: Some(config.publish_quorum),
         publish_copies: Some(config.publish_copies),
@@ -79,7 +79,7 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
             "`retain_blocks` is below the {OWED_BLOCKS} blocks that a returning node needs"
         ));
     }
-    if config.uplink_mbit.min(config.downlink_mbit) < ENOUGH_MBIT {
+    if [config.uplink_mbit, config.downlink_mbit].iter().flatten().any(|&mbit| mbit < ENOUGH_MBIT) {
         warnings.push(format!("below {ENOUGH_MBIT} Mbit/s, large blocks may be late"));
     }
     if is_producer && config.publish_quorum == 0 && config.roster.len() > 1 {

@@ -14,6 +14,8 @@ const DEADLINE_MS: u64 = 1500;
 const LOW_TRUST: f32 = 0.8;
 /// Well beyond the 30 % that the mesh is made for, because estimates vary by chance.
 const HEAVY_LOSS: f32 = 0.45;
+/// Below this rate a block of 8 MiB may be late.
+const ENOUGH_MBIT: f32 = 180.0;
 const FEW_NEIGHBOURS: usize = 4;
 /// For this long, a header that the roster does not allow counts against the node's health.
 const RECENT_S: u64 = 60;
@@ -41,7 +43,8 @@ struct Health {
 pub fn run(Args { json, client }: Args) -> anyhow::Result<ExitCode> {
     let (status, peers) = (client.status()?, client.peers()?);
     let problems = [own_problems(&status), blame(&peers.neighbours)].concat();
-    let notes = narrow_paths(&peers.neighbours);
+    let limits = rate_limits(status.uplink_mbit, status.downlink_mbit, &peers.neighbours);
+    let notes = [limits, narrow_paths(&peers.neighbours)].concat();
     let verdict = if status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     let out = &mut stdout();
     if json {
@@ -113,6 +116,23 @@ fn blame(neighbours: &[PeerStatus]) -> Vec<String> {
     neighbours.into_iter().filter_map(fault).collect()
 }
 
+/// The lines and paths that have shown themselves too slow for large blocks.
+fn rate_limits(uplink: f32, downlink: Option<f32>, neighbours: &[PeerStatus]) -> Vec<String> {
+    let mut notes = Vec::new();
+    if uplink < ENOUGH_MBIT {
+        notes.push(format!("its own uplink holds it to {uplink:.0} Mbit/s"));
+    }
+    if let Some(mbit) = downlink.filter(|&mbit| mbit < ENOUGH_MBIT) {
+        notes.push(format!("its own downlink or CPU holds it to {mbit:.0} Mbit/s"));
+    }
+    // One link carries about a sixth of a block.
+    notes.extend(neighbours.iter().filter_map(|peer| {
+        let mbit = peer.path_mbit.filter(|&mbit| mbit < ENOUGH_MBIT / 6.0)?;
+        Some(format!("the path from {} is congested, and brings {mbit:.0} Mbit/s", peer.address))
+    }));
+    notes
+}
+
 /// The links on which more than a few packets travel in fragments.
 fn narrow_paths(neighbours: &[PeerStatus]) -> Vec<String> {
     const COST: &str = "an MTU too small for a piece; fragments cost bytes and raise the loss";
@@ -163,6 +183,8 @@ fn print_status(out: &mut impl Write, status: &Status, problems: &[String]) -> i
         status.missing,
         status.damaged.len()
     )?;
+    let downlink = status.downlink_mbit.map_or("no limit".into(), |it| format!("{it:.0} Mbit/s"));
+    writeln!(out, "rates    {:.0} Mbit/s up, {downlink} down", status.uplink_mbit)?;
     let mut times = status.delivery_ms.clone();
     times.sort_unstable();
     if let (Some(worst), Some(ago)) = (times.last(), status.last_block_s) {
@@ -222,6 +244,10 @@ mod tests {
             rtt_ms: 20.0,
             loss_in,
             loss_out: 0.3,
+            random_loss_in: loss_in,
+            random_loss_out: 0.3,
+            path_mbit: None,
+            granted_mbit: None,
             bytes_in: 0,
             bytes_out: 0,
             trust: 1.0,
@@ -242,6 +268,20 @@ mod tests {
         assert!(one.len() == 1 && one[0].starts_with("the path to 10.0.0.1:7400 (1400 bytes)"));
         let most = narrow_paths(&[link(1, 1000), link(2, 1000), link(3, 0)]);
         assert!(most.len() == 1 && most[0].starts_with("this host's own line (1400 bytes"));
+    }
+
+    #[test]
+    fn a_slow_line_or_path_is_named_and_a_fast_one_is_not() {
+        let link = |host, mbit| PeerStatus { path_mbit: Some(mbit), ..peer(host, 0.0) };
+        assert!(rate_limits(300.0, None, &[link(1, 90.0)]).is_empty());
+        assert_eq!(
+            rate_limits(99.6, Some(48.0), &[link(1, 90.0), link(2, 5.0)]),
+            [
+                "its own uplink holds it to 100 Mbit/s",
+                "its own downlink or CPU holds it to 48 Mbit/s",
+                "the path from 10.0.0.2:7400 is congested, and brings 5 Mbit/s",
+            ]
+        );
     }
 
     #[test]

@@ -73,6 +73,13 @@ impl<B: Backend> Lateness<'_, B> {
     /// How much longer the request should take, and why. Nothing while it is on its way as planned.
     pub fn forecast(&self) -> Option<(Duration, Delay)> {
         let (view, link, expected) = (self.view, &self.neighbour.link, self.expected());
+        // Being slow itself is no reason for a node to ask twice.
+        let theirs = view.peers.report(self.request.sender, self.generation).rank();
+        if self.neighbour.rates.is_held_back
+            && theirs > view.block.generation(self.generation).rank()
+        {
+            return None;
+        }
         let has_run_out = |since: Time| view.now > expected.max(since) + SHORT;
         let is_at_fault = view.is_live() && has_run_out(self.at_fault_since());
         let is_late = view.now > expected + self.long_patience()
@@ -153,7 +160,7 @@ impl<B: Backend> Lateness<'_, B> {
         let state = view.block.generation(self.generation);
         let last =
             state.last_arrival().filter(|it| it.at > request.at && view.tuning.fast_repair)?;
-        let is_short = view.now - last.at >= RUN_OVER
+        let is_short = view.now - last.at >= RUN_OVER + neighbour.reordering()
             && (last.last_run || state.shape().pieces - state.rank() <= FEW);
         is_short.then(|| last.at + neighbour.link.rtt - view.now)
     }

@@ -91,6 +91,11 @@ impl Download {
         self.lags.understatements()
     }
 
+    /// The sender of each of the first `count` generations that is requested from anyone.
+    pub fn senders_of(&self, count: usize) -> impl Iterator<Item = Slot> {
+        self.generations[..count].iter().filter_map(|pending| Some(pending.request?.sender))
+    }
+
     /// When each peer next gets feedback.
     pub fn feedback(&mut self) -> &mut FeedbackTimers {
         &mut self.feedback

@@ -6,11 +6,15 @@ use crate::backend::Backend;
 use crate::slot::{PerSlot, Slot};
 use crate::time::in_ms;
 use crate::transfer::view::View;
+use crate::wire::piece_wire_bytes;
 
 /// How many generations may be pulled at once from a peer that has yet to complete one.
 const PULLS_ON_TRIAL: usize = 12;
 /// How many may from one that has.
 const MAX_PULLS: usize = 48;
+/// A pull over a narrow path counts as waiting behind this many more generations. It brings across
+/// what is probably on its way already, and delays what others are waiting for.
+const NARROW_TOLL: f32 = 64.0;
 
 /// A peer that could send more of a generation.
 #[derive(Clone, Copy)]
@@ -73,7 +77,13 @@ fn source<B: Backend>(
         // It would have to read the whole block from its disk.
         (!was_live && sender.useful + sender.pulls == 0, 20.0),
     ];
+    // Over a narrow path the generation waits its turn.
+    let generation_bits = (pieces * piece_wire_bytes(state.shape().width) * 8) as f32;
+    let turns = sender.requested as f32 + NARROW_TOLL;
+    let narrow_ms =
+        neighbour.rates.path_limit.map(|rate| turns * generation_bits * 1e3 / rate as f32);
     let wait_ms = in_ms(neighbour.link.rtt + neighbour.backlog)
+        + narrow_ms.unwrap_or(0.0)
         + 2.0 * sender.pulls as f32
         + 100.0 * sender.withheld as f32
         + view.scores.penalty(neighbour.id)

@@ -315,7 +315,7 @@ impl Upload {
             && sent.unrequested_bursts < MAX_UNREQUESTED;
         if may_help {
             let redundancy =
-                Redundancy { loss: neighbour.link.loss_out, repair_price: UNREQUESTED_PRICE };
+                Redundancy { loss: neighbour.rates.loss_to_cover, repair_price: UNREQUESTED_PRICE };
             sent.rest = redundancy.cover(rank.min(pieces - theirs)) as u8;
             sent.unrequested_bursts += 1;
         }
@@ -352,7 +352,9 @@ impl Upload {
         rng: &mut impl Rng,
     ) -> Option<(Outgoing, usize)> {
         let state = view.block.generation(generation);
-        let rate = to.neighbour.link.rate_limit.unwrap_or(u64::MAX).min(uplink_bits_per_s);
+        // A link is one of several into its bottleneck, so its runs may last twice as long.
+        let granted = to.neighbour.link.grant.map_or(u64::MAX, |grant| 2 * grant);
+        let rate = granted.min(uplink_bits_per_s);
         let length = run::length(pieces, state.shape().width, rate);
         let (drawn, recoded_early) = state.draw(length, rng);
         let head = PieceHead {
@@ -426,7 +428,7 @@ fn redundancy<B: Backend>(
     slot: Slot,
     neighbour: &Neighbour,
 ) -> Redundancy {
-    let loss = neighbour.link.loss_out;
+    let loss = neighbour.rates.loss_to_cover;
     let Some(age) = view.age() else { return Redundancy::unhurried(loss) };
     let tree_delay_ms = view.forest.map_or(USUAL_TREE_DELAY_MS.into(), Forest::tree_delay_ms);
     let pace_ms = in_ms(view.seeding_time(1));

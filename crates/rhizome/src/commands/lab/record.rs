@@ -123,8 +123,9 @@ fn start_recorder(
         let (node, api) = (id.0, Api::new(config.api.address, config.api.token.clone()));
         let (city, continent) = (roster.member(id).address.host(), args.continent.clone());
         recorder.note(Fact::Node { node, city, continent, role: Role::Honest });
-        let caps = Caps { uplink_mbit: config.uplink_mbit, downlink_mbit: config.downlink_mbit };
-        recorder.note(Fact::Capped { node, caps });
+        if let Some((uplink_mbit, downlink_mbit)) = config.uplink_mbit.zip(config.downlink_mbit) {
+            recorder.note(Fact::Capped { node, caps: Caps { uplink_mbit, downlink_mbit } });
+        }
 
         let own = schedule.extract_if(.., |(_, height)| roster.may_produce(id, *height));
         let own = own.map(|(at, height)| BlockPlan { at, height, size, producer: node }).collect();

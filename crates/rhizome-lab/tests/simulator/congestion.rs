@@ -1,0 +1,63 @@
+//! Nodes that are told no rates, on lines that are slow, shared or changing.
+
+use rhizome_lab::report::Report;
+use rhizome_lab::sim::Arithmetic;
+
+use crate::{assert_held, play, scenario};
+
+/// Twelve nodes, half of them in Europe, with no random loss.
+const TWELVE: &str = r#"
+    nodes = 12
+    links.loss = 0
+    cities = ["Frankfurt", "Frankfurt", "Amsterdam", "London", "Helsinki", "Paris",
+              "Washington", "Chicago", "SanJose", "Singapore", "Tokyo", "Sydney"]
+"#;
+
+#[track_caller]
+fn held(text: &str, exercised: &[&str]) -> Report {
+    let scenario = scenario(text);
+    assert_held(&scenario, &play(&scenario, Arithmetic::Hollow, 2), exercised)
+}
+
+fn p99(report: &Report) -> f64 {
+    report.latency_ms.overall.expect("deliveries").p99
+}
+
+#[test]
+fn the_first_block_is_as_fast_as_with_exact_ceilings_through_random_loss() {
+    for line in ["mbit = 150\npolicer_kb = 128", "mbit = 200\nqueue_ms = 250", "mbit = 1000"] {
+        let run = |told| held(&format!("nodes = 16\nblocks = 2\ntold = '{told}'\n{line}"), &[]);
+        let (untold, told) = (p99(&run("nothing")), p99(&run("caps")));
+        assert!(untold < 1.15 * told, "{line}: {untold} ms against {told}");
+    }
+}
+
+#[test]
+fn a_node_with_a_slow_line_gets_every_block_and_is_not_flooded() {
+    let slow = "[[group]]\namong = 'node:3'\nuplink_mbit = 50\ndownlink_mbit = 50";
+    let report = held(&format!("{TWELVE}mbit = 1000\nblocks = 8\n{slow}"), &["stable", "polite"]);
+    assert!(p99(&report) < 2000.0, "{report}");
+}
+
+#[test]
+fn a_shared_ocean_path_is_not_flooded() {
+    let ocean = "[[bottleneck]]\nname = 'ocean'\nroute = ['continent:europe', 'all']\nmbit = 500";
+    held(&format!("{TWELVE}mbit = 1000\nblocks = 7\n{ocean}"), &["polite", "on-time", "lean"]);
+}
+
+#[test]
+fn halving_every_rate_costs_no_more_than_two_blocks() {
+    let halve =
+        "[[fault]]\ndo = 'caps'\nnodes = 'all'\nuplink_mbit = 200\ndownlink_mbit = 200\nat_s = 1.9";
+    held(&format!("nodes = 16\nblocks = 6\nmbit = 400\n{halve}"), &["polite", "on-time"]);
+}
+
+#[test]
+fn reordering_is_not_taken_for_loss() {
+    let received = |reorder| {
+        let links = format!("links = {{ loss = 0.2, reorder = {reorder}, reorder_ms = 10 }}");
+        let report = held(&format!("nodes = 16\nblocks = 3\n{links}"), &["lean"]);
+        report.received_ratio.expect("traffic").p50
+    };
+    assert!(received(0.3) < 1.05 * received(0.0));
+}

@@ -1,0 +1,81 @@
+//! What a link tells the layer above about loss and queues, and the grants that it carries.
+
+use crate::net::{MBIT, Net, id, ms};
+
+/// Node 0 sends so many bulk packets a millisecond to node 1, and then waits for the last reports.
+fn send_for(net: &mut Net, millis: u64, packets: usize) {
+    for _ in 0..millis {
+        net.send(0, 1, packets);
+        net.run(ms(1));
+    }
+    net.run(ms(500));
+}
+
+#[test]
+fn both_ends_count_every_loss_and_no_reordered_packet() {
+    let mut net = Net::star(2, ms(40), 0.0, 1);
+    net.jitter = ms(10);
+    send_for(&mut net, 200, 10);
+    assert_eq!((net.stats(0, 1).outward.lost, net.stats(1, 0).inward.losses.lost), (0, 0));
+
+    net.nodes[1].down.bits_per_s = 60 * MBIT;
+    send_for(&mut net, 200, 10);
+    assert!(net.overflows > 500);
+    let lost = net.stats(0, 1).outward.lost;
+    // The probes of the path's MTU have numbers of their own, and do not count.
+    assert!((net.overflows - 5..=net.overflows).contains(&lost), "{lost} of {}", net.overflows);
+    assert_eq!(net.stats(1, 0).inward.losses.lost, lost);
+}
+
+#[test]
+fn an_outage_is_not_counted_as_loss() {
+    let mut net = Net::star(2, ms(40), 0.0, 2);
+    for loss in [0.0, 1.0, 0.0] {
+        net.nodes[0].loss = loss;
+        for _ in 0..100 {
+            net.send(0, 1, 5);
+            net.run(ms(1));
+        }
+    }
+    net.run(ms(500));
+    let outward = net.stats(0, 1).outward;
+    assert!(outward.settled >= 1500 && outward.lost == 0, "{outward:?}");
+}
+
+#[test]
+fn the_last_packet_of_a_burst_is_timed_through_the_queue() {
+    let mut net = Net::star(2, ms(40), 0.0, 3);
+    net.nodes[1].down.bits_per_s = 100 * MBIT;
+    net.run(ms(1000));
+    // A hundred full packets take 12 ms at that rate.
+    send_for(&mut net, 1, 100);
+    let (_, queue) = net.stats(0, 1).outward.bulk_queue.unwrap();
+    assert!((ms(11)..ms(13)).contains(&queue), "{queue:?}");
+}
+
+#[test]
+fn a_queue_on_the_way_back_is_not_ours_to_drain() {
+    let mut net = Net::star(2, ms(40), 0.0, 5);
+    net.nodes[0].down.bits_per_s = 20 * MBIT;
+    net.run(ms(2000));
+    for _ in 0..1000 {
+        net.send(0, 1, 10);
+        net.send(1, 0, 2);
+        net.run(ms(1));
+    }
+    let (ours, theirs) = (net.stats(0, 1), net.stats(1, 0));
+    assert!(ours.rtt > ms(55));
+    assert!(ours.outward.queue < ms(2) && ours.outward.bulk_queue.unwrap().1 < ms(2));
+    assert!(ours.inward.queue > ms(15) && theirs.outward.queue > ms(15));
+}
+
+#[test]
+fn a_grant_reaches_the_peer_and_can_be_lifted() {
+    let mut net = Net::star(2, ms(40), 0.3, 4);
+    for (grant, seen) in
+        [(Some(42 * MBIT), Some(42 * MBIT)), (Some(1), Some(100_000)), (None, None)]
+    {
+        net.act(1, |endpoint, _| endpoint.set_grant(id(0), grant));
+        net.run_until(ms(1000), |net| net.stats(0, 1).grant == seen);
+    }
+}

@@ -1,0 +1,236 @@
+//! What the links are like when the node leaves them alone.
+//!
+//! Loss and delay that are there while the node is idle are not its doing, and sending less would not
+//! cure them. They are measured on the reports that every link carries ten times a second.
+
+use std::time::Duration;
+
+use rhizome_link::MAX_LOSS;
+
+use super::sample::Evidence;
+use crate::slot::{Slot, Slots};
+
+/// The packets that a link's baseline remembers: about ten seconds of reports.
+const MEMORY: f64 = 128.0;
+/// How many packets the other links are worth as a guess at a young one.
+const PRIOR_PACKETS: f64 = 24.0;
+/// The most that one report counts for, in packets. A long gap must not wipe out what is known.
+const MAX_WEIGHT: f64 = 16.0;
+/// The packets of all links together that are watched for a change: about half a second's.
+const WATCHED: f64 = 64.0;
+/// The packets that the two averages under load remember.
+const BUSY_MEMORY: f64 = 1024.0;
+const LATEST_MEMORY: f64 = 16.0;
+/// By how much the average under load may be below the random loss by chance, if losses come in runs.
+const BUSY_SLACK: f64 = 0.1;
+/// A node that starts in the middle of traffic takes this much of its loss for random, until it has
+/// been idle.
+const MAX_ASSUMED_LOSS: f64 = 0.35;
+/// How many standard errors count as a change.
+const SURPRISE: f64 = 3.5;
+
+/// An exponential average of loss, and the number of packets behind it.
+#[derive(Clone, Copy, Debug, Default)]
+struct Average {
+    loss: f64,
+    packets: f64,
+}
+
+impl Average {
+    fn add(&mut self, weight: f64, loss: f64, memory: f64) {
+        self.packets = (self.packets + weight).min(memory);
+        self.loss += (loss - self.loss) * weight / self.packets.max(1.0);
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Link {
+    average: Average,
+    /// The loss under load: of the last block or so, and of the very latest packets.
+    busy: Average,
+    latest: Average,
+    /// The mean queueing delay in seconds: jitter, and other people's traffic.
+    queue: f64,
+}
+
+/// The baselines of all links in one direction.
+#[derive(Default)]
+pub(super) struct Baselines {
+    links: Slots<Link>,
+    /// The mean of the links' losses, which is the prior for each.
+    mean: f64,
+    /// The latest packets of all links. One link alone would take ten seconds to show a change.
+    watched: Average,
+    has_jumped: bool,
+}
+
+impl Baselines {
+    pub fn join(&mut self, slot: Slot) {
+        self.links.insert(slot, Link::default());
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.links.remove(slot);
+    }
+
+    /// Counts packets that travelled while the node was idle, the last of which waited for `queue`.
+    pub fn record_idle(&mut self, slot: Slot, packets: u64, lost: u64, queue: Duration) {
+        let Some(link) = self.links.get_mut(slot).filter(|_| packets > 0) else { return };
+        let (weight, loss) = ((packets as f64).min(MAX_WEIGHT), lost as f64 / packets as f64);
+        link.average.add(weight, loss, MEMORY);
+        link.queue += (queue.as_secs_f64() - link.queue) / link.average.packets.min(16.0);
+        // No one link may fake a change for all.
+        self.watched.add(weight.min(2.0), loss, WATCHED);
+        self.update_mean();
+        if self.watched.packets < WATCHED {
+            return;
+        }
+
+        let variance = (self.mean * (1.0 - self.mean)).max(0.05) / (2.0 * WATCHED);
+        if (self.watched.loss - self.mean).powi(2) > SURPRISE * SURPRISE * variance {
+            // All links move together, and the next few packets of each will outweigh that guess.
+            self.has_jumped = true;
+            let shift = self.watched.loss - self.mean;
+            for Link { average, busy, .. } in self.links.values_mut() {
+                average.loss = (average.loss + shift).clamp(0.0, 1.0);
+                average.packets = average.packets.min(1.0);
+                *busy = Average::default();
+            }
+            self.update_mean();
+        }
+    }
+
+    /// Whether the loss on all links has jumped since the last call. Then what was measured against
+    /// the old baselines means nothing.
+    pub fn take_jump(&mut self) -> bool {
+        std::mem::take(&mut self.has_jumped)
+    }
+
+    /// Counts packets that travelled under load.
+    pub fn record_busy(&mut self, slot: Slot, packets: u64, lost: u64) {
+        let Some(link) = self.links.get_mut(slot).filter(|_| packets > 0) else { return };
+        let (packets, loss) = (packets as f64, lost as f64 / packets as f64);
+        link.busy.add(packets.min(BUSY_MEMORY / 2.0), loss, BUSY_MEMORY);
+        link.latest.add(packets.min(LATEST_MEMORY / 2.0), loss, LATEST_MEMORY);
+        if self.watched.packets < WATCHED {
+            self.update_mean();
+        }
+    }
+
+    /// Starts again from a loss that has been shown not to depend on the rate.
+    pub fn restart(&mut self, slot: Slot, loss: f32) {
+        if let Some(link) = self.links.get_mut(slot) {
+            link.average = Average { loss: loss.into(), packets: MEMORY / 2.0 };
+            link.busy = Average::default();
+        }
+        self.watched.packets = WATCHED;
+        self.update_mean();
+        self.watched.loss = self.mean;
+    }
+
+    /// A link's random loss, drawn towards the mean while few of its packets have been counted.
+    pub fn loss(&self, slot: Slot) -> f64 {
+        let Link { average: Average { loss, packets }, busy, .. } = self.link(slot);
+        let weight = PRIOR_PACKETS * (1.0 - packets / MEMORY);
+        let idle = (loss * packets + self.mean * weight) / (packets + weight);
+        // Load never lessens loss. But an outage takes too few reports to be recognised while idle.
+        let most = if busy.packets >= BUSY_MEMORY / 2.0 { busy.loss + BUSY_SLACK } else { 1.0 };
+        idle.min(most).min(MAX_LOSS.into())
+    }
+
+    /// What these packets of a link, the last of which waited for `queue`, show beyond its baseline.
+    pub fn compare(&self, slot: Slot, packets: f64, lost: f64, queue: Duration) -> Evidence {
+        let (link, random) = (self.link(slot), self.loss(slot));
+        // The relative variance of a binomial count, for the packets and for the baseline's own. An
+        // exponential average rests on up to twice its memory.
+        let known = PRIOR_PACKETS + 1.5 * link.average.packets;
+        Evidence {
+            survival: (1.0 - lost / packets) / (1.0 - random),
+            error: (random / (1.0 - random) * (1.0 / packets + 1.0 / known)).sqrt(),
+            loss: lost / packets,
+            queue: queue.as_secs_f64() - link.queue,
+            jitter: link.queue,
+        }
+    }
+
+    /// The same for the link's latest packets under load, which may be control packets only.
+    pub fn compare_latest(&self, slot: Slot, queue: Duration) -> Evidence {
+        self.compare(slot, LATEST_MEMORY, self.link(slot).latest.loss * LATEST_MEMORY, queue)
+    }
+
+    fn link(&self, slot: Slot) -> Link {
+        self.links.get(slot).copied().unwrap_or_default()
+    }
+
+    fn update_mean(&mut self) {
+        let pool = |of: fn(&Link) -> Average| {
+            let packets: f64 = self.links.values().map(|link| of(link).packets).sum();
+            let lost: f64 = self.links.values().map(|link| of(link).loss * of(link).packets).sum();
+            lost / packets.max(1.0)
+        };
+        let known = self.watched.packets / WATCHED;
+        self.mean = known * pool(|link| link.average)
+            + (1.0 - known) * pool(|link| link.busy).min(MAX_ASSUMED_LOSS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each of twelve links reports ten times a second, and loses so many packets in ten.
+    fn idle(baselines: &mut Baselines, reports: u64, lost_in_ten: impl Fn(Slot) -> u64) {
+        for report in 0..reports {
+            for slot in 0..12 {
+                let is_lost = (report + slot as u64) * 3 % 10 < lost_in_ten(slot);
+                baselines.record_idle(slot, 1, is_lost.into(), Duration::ZERO);
+            }
+        }
+    }
+
+    fn settled_at(lost_in_ten: u64) -> Baselines {
+        let mut baselines = Baselines::default();
+        (0..12).for_each(|slot| baselines.join(slot));
+        idle(&mut baselines, 200, |_| lost_in_ten);
+        baselines
+    }
+
+    #[test]
+    fn loss_that_is_there_when_idle_is_not_held_against_the_load() {
+        let baselines = settled_at(3);
+        let survival = |lost| baselines.compare(0, 1000.0, lost, Duration::ZERO).survival;
+        assert!((survival(300.0) - 1.0).abs() < 0.03);
+        assert!((survival(650.0) - 0.5).abs() < 0.03);
+    }
+
+    #[test]
+    fn a_change_on_all_links_is_followed_within_the_pause_between_two_blocks() {
+        let mut baselines = settled_at(0);
+        idle(&mut baselines, 12, |_| 3);
+        assert!((0..12).all(|slot| baselines.loss(slot) > 0.17), "{}", baselines.loss(0));
+    }
+
+    #[test]
+    fn one_link_that_loses_everything_leaves_the_others_as_they_were() {
+        let mut baselines = settled_at(0);
+        idle(&mut baselines, 300, |slot| if slot == 0 { 10 } else { 0 });
+        assert!((1..12).all(|slot| baselines.loss(slot) < 0.02), "{}", baselines.loss(1));
+    }
+
+    #[test]
+    fn a_node_that_has_never_been_idle_takes_moderate_loss_for_random() {
+        let mut baselines = Baselines::default();
+        (0..12).for_each(|slot| baselines.join(slot));
+        (0..12).for_each(|slot| baselines.record_busy(slot, 100, 30));
+        assert!((baselines.loss(0) - 0.3).abs() < 0.01);
+        (0..12).for_each(|slot| baselines.record_busy(slot, 400, 360));
+        assert!((baselines.loss(0) - MAX_ASSUMED_LOSS).abs() < 0.01);
+    }
+
+    #[test]
+    fn less_loss_under_load_bounds_the_random_loss() {
+        let mut baselines = settled_at(3);
+        (0..10).for_each(|_| baselines.record_busy(0, 100, 0));
+        assert_eq!(baselines.loss(0), BUSY_SLACK);
+    }
+}

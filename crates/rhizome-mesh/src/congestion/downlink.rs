@@ -1,0 +1,395 @@
+//! How fast this node lets each neighbour send to it.
+//!
+//! The receiver sets the rates, as in Homa and in WebRTC's REMB, because only it sees all that
+//! shares its downlink. What the links have in common moves one [`Limit`] for the downlink, which is
+//! divided among them by demand. What a link shows alone moves a limit for its path. A process that
+//! cannot keep up looks like a narrow downlink, since packets wait in its socket, and is treated so.
+//!
+//! Both limits are infinite until there has been congestion. They count what arrives, and so leave out
+//! random loss.
+
+use std::f64::consts::LN_2;
+use std::time::Duration;
+
+use rhizome_link::{LinkStats, Losses, Time};
+
+use super::baseline::Baselines;
+use super::limit::{CLEARLY_LESS, Change, Limit, Policy};
+use super::sample::{Evidence, Sample};
+use crate::slot::{Slot, Slots, median};
+
+/// Bursts from a dozen senders collide at a downlink in the normal course of a block. Smoothing them
+/// delays every hop, so it is done only for drops or a long queue.
+const DOWNLINK: Policy = Policy {
+    drops: 0.06,
+    significance: 2.5,
+    queue: 0.030,
+    in_use: 0.8,
+    headroom: 1.3,
+    inertia: 0.0,
+    first_step: 0.03,
+    streak: 2,
+    is_shared: false,
+    floor: 4e6,
+};
+/// Once they are being smoothed anyway, it costs little more to keep the queue short.
+const NARROW_DOWNLINK: Policy = Policy { drops: 0.03, queue: 0.015, ..DOWNLINK };
+/// One link gives few packets to go by, and its share of a bottleneck changes with every route.
+const PATH: Policy = Policy {
+    significance: 3.0,
+    queue: 0.040,
+    in_use: 0.7,
+    first_step: 0.06,
+    streak: 1,
+    is_shared: true,
+    ..DOWNLINK
+};
+/// A path that has been congested is known to have a bottleneck, which others probably share. There
+/// the first sign of a queue counts, so that their packets are not dropped along with ours.
+const NARROW_PATH: Policy = Policy { drops: 0.03, queue: 0.008, ..PATH };
+/// A path whose limit has risen to this many times the most that the node ever received has none any more.
+const OUTGROWN: f64 = 4.0;
+
+/// The shortest interval of the downlink and of a path, and the fewest packets in one.
+const DOWNLINK_INTERVAL: (Duration, u64) = (Duration::from_millis(50), 200);
+const PATH_INTERVAL: (Duration, u64) = (Duration::from_millis(100), 40);
+/// An interval of the downlink lasts until two links in three have carried this many packets.
+const MIN_PACKETS: u64 = 6;
+/// With fewer links than this, nothing is put down to the downlink.
+const QUORUM: usize = 4;
+/// While the links share a queue of this many seconds, none is blamed for its own path.
+const SHARED_QUEUE: f64 = 0.010;
+/// A new grant takes a round trip to show, and the losses under the old one this much longer.
+const LOSS_LAG: Duration = Duration::from_millis(50);
+/// A path's limit doubles in this many seconds by itself. Else one that routes avoid would never be retried.
+const DOUBLING_TIME: f64 = 45.0;
+/// Every neighbour gets at least this share of the downlink, for what is requested of it next.
+const LEAST_SHARE: f64 = 0.02;
+/// A peak of arrivals is remembered for one to two of these.
+const PEAK_WINDOW: Duration = Duration::from_millis(600);
+/// The time constant of [`RecentRate`], in seconds.
+const RECENT: f64 = 0.1;
+/// The downlink is holding senders back if this share of it is being used.
+const FULL: f64 = 0.5;
+
+/// A rate of arrivals, averaged exponentially.
+#[derive(Clone, Copy, Default)]
+struct RecentRate {
+    bits: f64,
+    at: Time,
+}
+
+impl RecentRate {
+    #[inline]
+    fn add(&mut self, now: Time, bytes: usize) {
+        if now != self.at {
+            (self.bits, self.at) = (self.at(now) * RECENT, now);
+        }
+        self.bits += bytes as f64 * 8.0;
+    }
+
+    fn at(&self, now: Time) -> f64 {
+        self.bits * (-(now - self.at).as_secs_f64() / RECENT).exp() / RECENT
+    }
+}
+
+/// The highest of the recent values.
+#[derive(Clone, Copy, Debug, Default)]
+struct Peak {
+    windows: [f64; 2],
+    window_end: Time,
+}
+
+impl Peak {
+    fn update(&mut self, now: Time, value: f64) -> f64 {
+        if now >= self.window_end {
+            let previous = if now < self.window_end + PEAK_WINDOW { self.windows[0] } else { 0.0 };
+            *self = Peak { windows: [0.0, previous], window_end: now + PEAK_WINDOW };
+        }
+        self.windows[0] = self.windows[0].max(value);
+        self.windows[0].max(self.windows[1])
+    }
+}
+
+/// A limit on arrivals, and the interval that is being measured for it.
+struct Gate {
+    limit: Limit,
+    peak: Peak,
+    /// When the interval's first packet came, and the IP bytes since.
+    start: Option<Time>,
+    bytes: usize,
+    /// The queueing delay at its start, in seconds.
+    queue: f64,
+    /// No interval starts before the last change of the limit has shown.
+    settled_at: Time,
+}
+
+impl Gate {
+    fn new(policy: Policy, ceiling: f64) -> Gate {
+        let limit = Limit::new(policy, ceiling, ceiling);
+        Gate {
+            limit,
+            peak: Peak::default(),
+            start: None,
+            bytes: 0,
+            queue: 0.0,
+            settled_at: Time::ZERO,
+        }
+    }
+
+    #[inline]
+    fn count(&mut self, now: Time, bytes: usize) {
+        if now >= self.settled_at {
+            self.start.get_or_insert(now);
+            self.bytes += bytes;
+        }
+    }
+
+    fn discard(&mut self) {
+        (self.start, self.bytes, self.queue) = (None, 0, 0.0);
+    }
+
+    fn length(&self, now: Time) -> Duration {
+        self.start.map_or(Duration::ZERO, |start| now - start)
+    }
+
+    fn arrived(&self, now: Time) -> f64 {
+        self.bytes as f64 * 8.0 / self.length(now).as_secs_f64()
+    }
+
+    /// Ends the interval, and moves the limit by what it showed.
+    fn judge(&mut self, now: Time, evidence: Evidence, rtt: Duration) -> Change {
+        // Here the interval is timed behind the queue, so its length is already `T + dq`.
+        let growth = (evidence.queue.max(0.0) - self.queue) / self.length(now).as_secs_f64();
+        let stretch = (1.0 - growth).clamp(0.25, 2.0);
+        let offered = self.arrived(now) / (evidence.survival.clamp(0.02, 1.0) * stretch.min(1.0));
+        // What has just got through can get through again, so losses at a light load cut nothing.
+        let (limit, least) =
+            (self.limit.rate(), CLEARLY_LESS * self.peak.update(now, self.arrived(now)));
+        let sample = Sample { evidence, limit, offered, stretch, least };
+        let change = self.limit.update(now, &sample);
+        self.discard();
+        self.queue = evidence.queue.max(0.0);
+        if change != Change::None {
+            self.settled_at = now + rtt.min(Duration::from_secs(1)) + LOSS_LAG;
+        }
+        change
+    }
+}
+
+struct Link {
+    path: Gate,
+    useful: RecentRate,
+    /// The link's totals: now, when the downlink's interval began, and when the path's did.
+    totals: Losses,
+    at_downlink_start: Losses,
+    at_path_start: Losses,
+}
+
+pub(super) struct Downlink {
+    gate: Gate,
+    /// The arrivals that raised a rank.
+    useful: RecentRate,
+    links: Slots<Link>,
+    baselines: Baselines,
+    /// The last interval showed drops or a queue on all links.
+    is_congested: bool,
+    /// The highest rate of arrivals in any interval.
+    peak: f64,
+    last_received: Time,
+    updated_at: Time,
+}
+
+impl Downlink {
+    pub fn new(ceiling: f64) -> Downlink {
+        Downlink {
+            gate: Gate::new(DOWNLINK, ceiling),
+            useful: RecentRate::default(),
+            links: Slots::default(),
+            baselines: Baselines::default(),
+            is_congested: false,
+            peak: 0.0,
+            last_received: Time::ZERO,
+            updated_at: Time::ZERO,
+        }
+    }
+
+    pub fn limit(&self) -> f64 {
+        self.gate.limit.rate()
+    }
+
+    pub fn peak(&self) -> f64 {
+        self.peak
+    }
+
+    pub fn last_received(&self) -> Time {
+        self.last_received
+    }
+
+    /// The most that may arrive over a link, by its path alone.
+    pub fn path_limit(&self, slot: Slot) -> f64 {
+        self.links.get(slot).map_or(f64::INFINITY, |link| link.path.limit.rate())
+    }
+
+    /// The share of a link's packets that are lost while the node is idle.
+    pub fn random_loss(&self, slot: Slot) -> f64 {
+        self.baselines.loss(slot)
+    }
+
+    /// The rate at which a neighbour may send, if it is to have this share of the downlink.
+    pub fn grant(&self, slot: Slot, share: f64) -> f64 {
+        let arriving = self.path_limit(slot).min(self.limit() * share.max(LEAST_SHARE));
+        if arriving.is_finite() { arriving / (1.0 - self.random_loss(slot)) } else { arriving }
+    }
+
+    /// Whether a neighbour is sending, and it is this node's downlink that keeps it from sending more.
+    /// A narrow path is no such excuse: another may be wider, and the neighbour could feign it.
+    pub fn is_holding_back(&self, now: Time, slot: Slot) -> bool {
+        self.limit().is_finite()
+            && self.useful.at(now) > FULL * self.limit()
+            && (self.links.get(slot))
+                .is_some_and(|link| link.useful.at(now) > FULL * LEAST_SHARE * self.limit())
+    }
+
+    pub fn join(&mut self, slot: Slot, totals: Losses) {
+        self.baselines.join(slot);
+        let path = Gate::new(PATH, f64::INFINITY);
+        let link = Link {
+            path,
+            useful: RecentRate::default(),
+            totals,
+            at_downlink_start: totals,
+            at_path_start: totals,
+        };
+        self.links.insert(slot, link);
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.links.remove(slot);
+        self.baselines.leave(slot);
+    }
+
+    /// Counts a piece's IP bytes. Only a useful one ends idleness, or a neighbour could prevent it.
+    #[inline]
+    pub fn received(&mut self, now: Time, slot: Slot, bytes: usize, is_useful: bool) {
+        let Some(link) = self.links.get_mut(slot) else { return };
+        self.gate.count(now, bytes);
+        link.path.count(now, bytes);
+        if is_useful {
+            self.last_received = now;
+            self.useful.add(now, bytes);
+            link.useful.add(now, bytes);
+        }
+    }
+
+    /// Takes in what the links have measured. Returns how many limits were cut.
+    pub fn update(&mut self, now: Time, stats: &Slots<LinkStats>, is_idle: bool) -> u64 {
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        let relief = 1.0 + elapsed.as_secs_f64().min(1.0) * LN_2 / DOUBLING_TIME;
+        for (slot, link) in self.links.iter_mut() {
+            let Some(inward) = stats.get(slot).map(|stats| stats.inward) else { continue };
+            let new = inward.losses.since(std::mem::replace(&mut link.totals, inward.losses));
+            link.path.limit.raise(relief);
+            if (OUTGROWN * self.peak..f64::INFINITY).contains(&link.path.limit.rate())
+                && self.peak > 0.0
+            {
+                link.path.limit = Limit::new(PATH, f64::INFINITY, f64::INFINITY);
+            }
+            if is_idle {
+                self.baselines.record_idle(slot, new.packets, new.lost, inward.queue);
+                link.path.discard();
+            } else {
+                self.baselines.record_busy(slot, new.packets, new.lost);
+            }
+            if is_idle || now < self.gate.settled_at {
+                link.at_downlink_start = link.totals;
+            }
+            if is_idle || now < link.path.settled_at {
+                link.at_path_start = link.totals;
+            }
+        }
+        if self.baselines.take_jump() {
+            self.gate.limit.drop_suspicion();
+            self.links.values_mut().for_each(|link| link.path.limit.drop_suspicion());
+        }
+        if is_idle {
+            self.gate.discard();
+            self.is_congested = false;
+            return 0;
+        }
+        u64::from(self.judge_downlink(now, stats) == Some(Change::Cut))
+            + self.judge_paths(now, stats)
+    }
+
+    fn judge_downlink(&mut self, now: Time, stats: &Slots<LinkStats>) -> Option<Change> {
+        let (shortest, fewest) = DOWNLINK_INTERVAL;
+        if self.gate.length(now) < shortest {
+            return None;
+        }
+        let counted = self.links.iter().filter_map(|(slot, link)| {
+            Some((slot, stats.get(slot)?, link.totals.since(link.at_downlink_start)))
+        });
+        let counted = counted.filter(|(.., losses)| losses.packets >= MIN_PACKETS);
+        if counted.clone().map(|(.., losses)| losses.packets).sum::<u64>() < fewest
+            || counted.clone().count() * 3 < self.links.len() * 2
+        {
+            return None;
+        }
+        let rtt = median(counted.clone().map(|(_, stats, _)| stats.rtt))?;
+        let evidence = counted.map(|(slot, stats, Losses { packets, lost, .. })| {
+            self.baselines.compare(slot, packets as f64, lost as f64, stats.inward.queue)
+        });
+        let evidence: Vec<_> = evidence.collect();
+        self.peak = self.peak.max(self.gate.arrived(now));
+        self.links.values_mut().for_each(|link| link.at_downlink_start = link.totals);
+        let Some(common) = Evidence::common(&evidence, false).filter(|_| evidence.len() >= QUORUM)
+        else {
+            self.gate.discard();
+            return None;
+        };
+
+        self.is_congested = 1.0 - common.survival > DOWNLINK.drops.max(2.0 * common.error)
+            || common.queue_exceeds(SHARED_QUEUE);
+        let change = self.gate.judge(now, common, rtt);
+        if change == Change::Cut {
+            self.gate.limit.set_policy(NARROW_DOWNLINK);
+        } else if change == Change::Restored {
+            self.gate.limit.set_policy(DOWNLINK);
+            stats.iter().for_each(|(slot, stats)| self.baselines.restart(slot, stats.loss_in));
+        }
+        Some(change)
+    }
+
+    fn judge_paths(&mut self, now: Time, stats: &Slots<LinkStats>) -> u64 {
+        let (shortest, fewest) = PATH_INTERVAL;
+        let mut cuts = 0;
+        for (slot, link) in self.links.iter_mut() {
+            let Losses { packets, lost, runs_squared } = link.totals.since(link.at_path_start);
+            let is_over = link.path.length(now) >= shortest && packets >= fewest;
+            let Some(stats) = stats.get(slot).filter(|_| is_over) else { continue };
+            link.at_path_start = link.totals;
+            if self.is_congested || now < self.gate.settled_at {
+                link.path.discard();
+                continue;
+            }
+            let (packets, lost) = (packets as f64, lost as f64);
+            let mut evidence = self.baselines.compare(slot, packets, lost, stats.inward.queue);
+            // Losses that come in a few long runs prove less than their number suggests. The variance
+            // of their sum is that of the runs, of which there is one before each arrival.
+            let variance = (runs_squared as f64 - lost * lost / (packets - lost)).max(0.0);
+            evidence.error = evidence.error.max(variance.sqrt() / packets * evidence.survival);
+            match link.path.judge(now, evidence, stats.rtt) {
+                Change::Cut => {
+                    link.path.limit.set_policy(NARROW_PATH);
+                    cuts += 1;
+                }
+                Change::Restored => {
+                    link.path.limit.set_policy(PATH);
+                    self.baselines.restart(slot, stats.loss_in);
+                }
+                Change::None | Change::Raised => {}
+            }
+        }
+        cuts
+    }
+}

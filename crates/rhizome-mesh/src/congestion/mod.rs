@@ -1,0 +1,197 @@
+//! Congestion control: finding the rates at which to send and receive, with none configured.
+//!
+//! Two things set this apart from TCP's problem. Up to 30 % of packets are lost at random, and that
+//! must slow nothing. And traffic is a burst every two seconds that is over within a few round trips,
+//! so a rate has to be known beforehand and remembered.
+//!
+//! ```text
+//!             what the links have in common          what one link shows alone
+//!  sender     the uplink's limit (uplink, probe)
+//!  receiver   the downlink's limit (downlink)        the path's limit (downlink)
+//!                         └────── a grant to each neighbour ──────┘
+//! ```
+//!
+//! All three are the same controller, [`limit`], fed with the same kind of [`sample`]: the loss and
+//! the queueing delay under load, less what they are while the node is idle: the [`baseline`].
+//!
+//! Invariant: a neighbour's grant slows only its own link, and its reports or its packets move a
+//! limit of the whole node only together with more than two thirds of the links in use.
+//!
+//! `journal/congestion.md` has the designs that lost, and the measurements behind the constants.
+
+mod baseline;
+mod downlink;
+mod limit;
+mod probe;
+mod reorder;
+mod sample;
+#[cfg(test)]
+mod tests;
+mod uplink;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rhizome_link::{Class, LinkStats, Time};
+
+use self::downlink::Downlink;
+use self::limit::MAX_SUDDEN_LOSS;
+pub(crate) use self::probe::PADDING_LEN;
+pub(crate) use self::reorder::Reordering;
+use self::uplink::Uplink;
+use crate::slot::{Slot, Slots};
+
+/// The uplink's rate until something is known, in bit/s: the least at which blocks are on time.
+const FIRST_GUESS: f64 = 200e6;
+/// A ceiling up to this rate is a better guess.
+const LIKELY_CEILING: f64 = 400e6;
+/// A limit beyond this is none.
+const HIGHEST_RATE: f64 = 100e9;
+/// The node is idle once it has neither sent nor received bulk for this long.
+const IDLE_AFTER: Duration = Duration::from_millis(120);
+/// How often the links are read while feedback on the uplink is awaited.
+const READ_EVERY: Duration = Duration::from_millis(20);
+/// For this long after a cut, a link's measured loss is taken to include drops that have now ended.
+const DROPS_LINGER: Duration = Duration::from_secs(5);
+
+/// What congestion control has found out about one link.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LinkRates {
+    /// The most that can arrive over it, in bit/s, if its path has shown a limit.
+    pub path_limit: Option<u64>,
+    /// The neighbour is sending, and this node's downlink has no room for more.
+    pub is_held_back: bool,
+    /// The loss that redundancy on this link should cover.
+    pub loss_to_cover: f32,
+}
+
+pub(crate) struct Congestion {
+    uplink: Uplink,
+    downlink: Downlink,
+    updated_at: Time,
+    /// False only in a hostile lab peer.
+    sets_grants: bool,
+}
+
+impl Congestion {
+    /// The arguments are the operator's ceilings.
+    pub fn new(uplink_mbit: Option<u32>, downlink_mbit: Option<u32>) -> Congestion {
+        let in_bits = |mbit: u32| f64::from(mbit) * 1e6;
+        let (uplink, downlink) = (uplink_mbit.map(in_bits), downlink_mbit.map(in_bits));
+        let guess = uplink.filter(|&ceiling| ceiling <= LIKELY_CEILING).unwrap_or(FIRST_GUESS);
+        Congestion {
+            uplink: Uplink::new(guess, uplink.unwrap_or(HIGHEST_RATE)),
+            downlink: Downlink::new(downlink.unwrap_or(f64::INFINITY)),
+            updated_at: Time::ZERO,
+            sets_grants: true,
+        }
+    }
+
+    pub fn join(&mut self, now: Time, slot: Slot, stats: &LinkStats) {
+        self.uplink.join(now, slot);
+        self.downlink.join(slot, stats.inward.losses);
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.uplink.leave(slot);
+        self.downlink.leave(slot);
+    }
+
+    /// Counts a run of packets that has been sealed, with their numbers and their IP bytes.
+    pub fn sent(&mut self, now: Time, slot: Slot, class: Class, numbers: Range<u64>, bytes: usize) {
+        if class != Class::Control {
+            self.uplink.sent(now, slot, numbers, bytes, class == Class::Padding);
+        }
+    }
+
+    /// Counts the IP bytes of a piece that has arrived.
+    #[inline]
+    pub fn received(&mut self, now: Time, slot: Slot, bytes: usize, is_useful: bool) {
+        self.downlink.received(now, slot, bytes, is_useful);
+        if is_useful {
+            self.uplink.count_block_bytes(bytes);
+        }
+    }
+
+    /// Takes in what the links have measured. Returns how many limits were cut.
+    pub fn update(&mut self, now: Time, stats: &Slots<LinkStats>) -> u64 {
+        self.updated_at = now;
+        let busy_at = self.uplink.last_sent().max(self.downlink.last_received());
+        self.uplink.update(now, stats, busy_at)
+            + self.downlink.update(now, stats, is_idle(now, busy_at))
+    }
+
+    /// When [`update`](Self::update) is next needed, beyond the node's regular upkeep.
+    pub fn poll_timeout(&self) -> Time {
+        if self.uplink.awaits_feedback() { self.updated_at + READ_EVERY } else { Time::MAX }
+    }
+
+    /// Whether the uplink should be filled with padding, as far as nothing else needs it.
+    pub fn wants_padding(&self) -> bool {
+        self.uplink.wants_padding()
+    }
+
+    /// The next run of padding: for which neighbour, and how many packets of [`PADDING_LEN`].
+    pub fn poll_padding(&mut self) -> Option<(Slot, usize)> {
+        self.uplink.poll_padding()
+    }
+
+    /// The rate to pace the uplink at now, which is higher during a round of padding.
+    pub fn pacing_rate(&self) -> u64 {
+        self.uplink.pacing_rate() as u64
+    }
+
+    /// The rate at which blocks are sent, in IP bit/s.
+    pub fn uplink_rate(&self) -> u64 {
+        self.uplink.rate() as u64
+    }
+
+    /// The limit on all arrivals together, if there is one.
+    pub fn downlink_limit(&self) -> Option<u64> {
+        finite(self.downlink.limit())
+    }
+
+    /// The best guess at the rate at which the node can receive. A downlink that has never been
+    /// full is taken to be as fast as the uplink, and somewhat faster than anything seen.
+    pub fn downlink_rate(&self) -> u64 {
+        let guess = self.uplink.rate().max(1.15 * self.downlink.peak());
+        self.downlink_limit().map_or(guess as u64, |limit| limit.min(2 * guess as u64))
+    }
+
+    /// The rate at which a neighbour may send, if it is to have this share of the downlink.
+    pub fn grant(&self, slot: Slot, share: f64) -> Option<u64> {
+        finite(self.downlink.grant(slot, share)).filter(|_| self.sets_grants)
+    }
+
+    pub fn grant_everything(&mut self) {
+        self.sets_grants = false;
+    }
+
+    /// The shares of a link's packets that are lost while the node is idle, inward and outward.
+    pub fn random_loss(&self, slot: Slot) -> (f32, f32) {
+        (self.downlink.random_loss(slot) as f32, self.uplink.random_loss(slot) as f32)
+    }
+
+    pub fn link(&self, now: Time, slot: Slot, stats: &LinkStats) -> LinkRates {
+        // The link's own estimate is precise and follows a change at once, so it is the better one
+        // unless congestion has gone into it. Then the idle loss bounds it, give or take its error.
+        let was_congested = stats.grant.is_some()
+            || self.uplink.last_cut().is_some_and(|at| now - at < DROPS_LINGER);
+        let random = self.uplink.random_loss(slot);
+        let most = random + 0.01 + 2.0 * (random * (1.0 - random) / 200.0).sqrt();
+        let most = if was_congested { most } else { most.max(MAX_SUDDEN_LOSS) };
+        LinkRates {
+            path_limit: finite(self.downlink.path_limit(slot)),
+            is_held_back: self.downlink.is_holding_back(now, slot),
+            loss_to_cover: stats.loss_out.min(most as f32),
+        }
+    }
+}
+
+fn is_idle(now: Time, busy_at: Time) -> bool {
+    now - busy_at >= IDLE_AFTER
+}
+
+fn finite(rate: f64) -> Option<u64> {
+    (rate < HIGHEST_RATE).then_some(rate as u64)
+}

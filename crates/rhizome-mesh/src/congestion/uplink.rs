@@ -1,0 +1,327 @@
+//! How fast this node may send, over all its links together.
+//!
+//! Sending is cut into intervals. Each link's feedback says how many of its packets of an interval
+//! were lost, and how long the last of them waited. What the links have in common is the uplink's
+//! doing, and makes one [`Sample`].
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use rhizome_link::{LinkStats, Outward, Time};
+
+use super::baseline::Baselines;
+use super::limit::{CLEARLY_LESS, Change, Limit, Policy};
+use super::probe::{Probe, Purpose};
+use super::sample::{Evidence, SLIGHT_QUEUE, Sample};
+use crate::slot::{PerSlot, Slot, Slots};
+
+/// The node paces its own uplink, so any queue there is a mistake. Neighbours' downlinks often fill
+/// all at once, though, so a sample at a light load counts for little.
+const POLICY: Policy = Policy {
+    drops: 0.03,
+    significance: 2.0,
+    queue: SLIGHT_QUEUE,
+    in_use: 0.93,
+    headroom: 1.1,
+    inertia: 0.75,
+    first_step: 0.02,
+    streak: 4,
+    is_shared: false,
+    floor: 2e6,
+};
+
+/// An interval of blocks ends after this long, or with this many packets.
+const INTERVAL: Duration = Duration::from_millis(60);
+const INTERVAL_PACKETS: u64 = 1200;
+/// An interval is judged by the links that have answered within this time.
+const ANSWER_WITHIN: Duration = Duration::from_millis(800);
+/// The most intervals that await their feedback.
+const MAX_INTERVALS: usize = 64;
+/// A link says nothing about an interval in which it carried fewer packets.
+const MIN_PACKETS: u64 = 4;
+/// An interval says nothing about the uplink if it used fewer links, unless there are no more.
+const QUORUM: usize = 4;
+
+/// What one link carried in one interval.
+#[derive(Clone, Debug, Default)]
+struct Share {
+    numbers: Range<u64>,
+    lost: f64,
+    /// How long the last of them waited in queues. None if none has arrived, as in an outage.
+    queue: Option<Duration>,
+}
+
+/// A stretch of sending under one rate limit.
+struct Interval {
+    start: Time,
+    /// When the pacer lets the packet after its last one go.
+    end: Time,
+    limit: f64,
+    /// None for blocks.
+    padding: Option<Purpose>,
+    packets: u64,
+    bytes: usize,
+    shares: PerSlot<Share>,
+}
+
+impl Interval {
+    fn is_over(&self, now: Time) -> bool {
+        now - self.start >= INTERVAL || self.packets >= INTERVAL_PACKETS
+    }
+}
+
+#[derive(Default)]
+struct Link {
+    feedback: Outward,
+    /// The packets from this number on were sent while the node was idle.
+    idle_from: u64,
+}
+
+pub(super) struct Uplink {
+    limit: Limit,
+    probe: Probe,
+    links: Slots<Link>,
+    baselines: Baselines,
+    /// Oldest first. Only the last may still grow.
+    intervals: VecDeque<Interval>,
+    /// The end of the last interval that was judged, and the queue then, in seconds.
+    queue: (Time, f64),
+    /// The rate as of the last probe, or the last congestion that most links had a part in.
+    confirmed: f64,
+    last_sent: Time,
+    last_cut: Option<Time>,
+    /// The neighbour that was last sent padding, and for what.
+    padded: (Slot, Purpose),
+}
+
+impl Uplink {
+    pub fn new(rate: f64, ceiling: f64) -> Uplink {
+        Uplink {
+            limit: Limit::new(POLICY, rate, ceiling),
+            probe: Probe::new(rate, ceiling),
+            links: Slots::default(),
+            baselines: Baselines::default(),
+            intervals: VecDeque::new(),
+            queue: (Time::ZERO, 0.0),
+            confirmed: 0.0,
+            last_sent: Time::ZERO,
+            last_cut: None,
+            padded: (0, Purpose::Measure),
+        }
+    }
+
+    pub fn rate(&self) -> f64 {
+        self.limit.rate()
+    }
+
+    pub fn pacing_rate(&self) -> f64 {
+        self.probe.sending_at().unwrap_or(self.rate())
+    }
+
+    pub fn last_sent(&self) -> Time {
+        self.last_sent
+    }
+
+    pub fn last_cut(&self) -> Option<Time> {
+        self.last_cut
+    }
+
+    pub fn awaits_feedback(&self) -> bool {
+        !self.intervals.is_empty()
+    }
+
+    /// The share of this link's packets that are lost while the node is idle.
+    pub fn random_loss(&self, slot: Slot) -> f64 {
+        self.baselines.loss(slot)
+    }
+
+    pub fn join(&mut self, now: Time, slot: Slot) {
+        self.links.insert(slot, Link::default());
+        self.baselines.join(slot);
+        self.probe.link_came_up(now);
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.links.remove(slot);
+        self.baselines.leave(slot);
+        self.intervals.iter_mut().for_each(|interval| interval.shares[slot] = Share::default());
+    }
+
+    /// Counts bytes of blocks, sent or received. They end a round of padding, and pay for later ones.
+    #[inline]
+    pub fn count_block_bytes(&mut self, bytes: usize) {
+        self.probe.earn(bytes);
+        if self.probe.sending_at().is_some() {
+            self.probe.interrupt();
+            self.intervals.clear();
+        }
+    }
+
+    /// Counts a run of bulk or padding packets, with their IP bytes.
+    pub fn sent(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        numbers: Range<u64>,
+        bytes: usize,
+        is_padding: bool,
+    ) {
+        self.last_sent = now;
+        let padding = is_padding.then_some(self.padded.1);
+        if !is_padding {
+            self.count_block_bytes(bytes);
+        }
+        let limit = self.probe.rate().filter(|_| is_padding).unwrap_or(self.rate());
+        let fits = |it: &Interval| {
+            (it.limit, it.padding) == (limit, padding) && (is_padding || !it.is_over(now))
+        };
+        if !self.intervals.back().is_some_and(fits) {
+            if self.intervals.len() == MAX_INTERVALS {
+                self.intervals.pop_front();
+            }
+            let (start, end, shares) = (now, now, PerSlot::default());
+            let interval = Interval { start, end, limit, padding, packets: 0, bytes: 0, shares };
+            self.intervals.push_back(interval);
+        }
+        let Some(interval) = self.intervals.back_mut() else { return };
+        interval.end = now.max(interval.end) + Duration::from_secs_f64(bytes as f64 * 8.0 / limit);
+        interval.packets += numbers.end - numbers.start;
+        interval.bytes += bytes;
+        let share = &mut interval.shares[slot].numbers;
+        *share = if share.is_empty() { numbers } else { share.start..numbers.end };
+    }
+
+    pub fn wants_padding(&self) -> bool {
+        self.probe.sending_at().is_some() && self.links.len() > 0
+    }
+
+    /// The next run of padding: for which neighbour, and how many packets.
+    pub fn poll_padding(&mut self) -> Option<(Slot, usize)> {
+        let slots = self.links.iter().map(|(slot, _)| slot);
+        let slot = slots.min_by_key(|&slot| (slot <= self.padded.0, slot))?;
+        let (packets, purpose) = self.probe.poll_run()?;
+        self.padded = (slot, purpose);
+        Some((slot, packets))
+    }
+
+    /// Takes in the links' feedback. The node last sent or received bulk at `busy_at`. Returns how
+    /// many times the rate was cut.
+    pub fn update(&mut self, now: Time, stats: &Slots<LinkStats>, busy_at: Time) -> u64 {
+        for (slot, stats) in stats.iter() {
+            self.read(slot, stats.outward, super::is_idle(now, busy_at));
+        }
+        if self.baselines.take_jump() {
+            self.limit.drop_suspicion();
+        }
+        let mut cuts = 0;
+        while let Some((interval, evidence)) = self.poll_answered(now) {
+            let Some(sample) = self.sample(&interval, &evidence) else { continue };
+            match interval.padding {
+                Some(Purpose::LeadIn) => {}
+                Some(Purpose::Measure) => {
+                    self.confirmed = self.probe.handle_sample(&sample, self.rate());
+                    self.limit.restart(self.confirmed, !self.probe.has_found());
+                }
+                None => cuts += u64::from(self.judge(now, sample, stats) == Change::Cut),
+            }
+        }
+        if !self.awaits_feedback() && self.links.len() > 0 {
+            self.probe.handle_idle(now, self.rate(), busy_at);
+        }
+        cuts
+    }
+
+    fn read(&mut self, slot: Slot, feedback: Outward, is_idle: bool) {
+        let Some(link) = self.links.get_mut(slot) else { return };
+        let before = std::mem::replace(&mut link.feedback, feedback);
+        let packets = feedback.settled.saturating_sub(before.settled);
+        let lost = feedback.lost.saturating_sub(before.lost).min(packets);
+        if !is_idle {
+            link.idle_from = feedback.sent;
+        }
+        if is_idle && before.settled >= link.idle_from {
+            self.baselines.record_idle(slot, packets, lost, feedback.queue);
+        } else {
+            self.baselines.record_busy(slot, packets, lost);
+        }
+        for share in self.intervals.iter_mut().map(|interval| &mut interval.shares[slot]) {
+            // A report does not say which packets were lost, so they are spread evenly.
+            let Range { start, end } = share.numbers;
+            let overlap = end.min(feedback.settled).saturating_sub(start.max(before.settled));
+            share.lost += lost as f64 * overlap as f64 / packets.max(1) as f64;
+            if let Some((_, queue)) = feedback.bulk_queue.filter(|&(number, _)| {
+                // If no report timed a packet of this interval, the next one after it stands in.
+                number >= start && (number < end || share.queue.is_none())
+            }) {
+                share.queue = Some(queue);
+            }
+        }
+    }
+
+    /// Takes the oldest interval and what each link says of it, once four links in five have answered.
+    fn poll_answered(&mut self, now: Time) -> Option<(Interval, Vec<Evidence>)> {
+        let is_over = |it: &&Interval| match it.padding {
+            Some(_) => self.probe.sending_at().is_none(),
+            None => it.is_over(now),
+        };
+        let interval = self.intervals.front().filter(is_over)?;
+        let shares = self.links.iter().map(|(slot, link)| (slot, link, &interval.shares[slot]));
+        let used = shares.filter(|(.., it)| it.numbers.end >= it.numbers.start + MIN_PACKETS);
+        let answered = used.clone().filter(|(_, link, it)| link.feedback.settled >= it.numbers.end);
+        if answered.clone().count() * 5 < used.count() * 4 && now - interval.end < ANSWER_WITHIN {
+            return None;
+        }
+        let evidence = answered.filter_map(|(slot, _, share)| {
+            let packets = (share.numbers.end - share.numbers.start) as f64;
+            Some(self.baselines.compare(slot, packets, share.lost, share.queue?))
+        });
+        let evidence = evidence.collect();
+        Some((self.intervals.pop_front()?, evidence))
+    }
+
+    /// What an interval says about the uplink, if it was long enough and used enough links.
+    fn sample(&mut self, interval: &Interval, links: &[Evidence]) -> Option<Sample> {
+        let &Interval { start, end, limit, padding, packets, bytes, .. } = interval;
+        let has_quorum = links.len() >= QUORUM.min((self.links.len() * 4).div_ceil(5));
+        let evidence = Evidence::common(links, padding.is_some()).filter(|_| has_quorum)?;
+        let (judged_until, queue) = std::mem::replace(&mut self.queue, (end, evidence.queue));
+        let length = (end - start).as_secs_f64();
+        let queue_at_start = (queue - (start - judged_until).as_secs_f64()).max(0.0);
+        let growth = evidence.queue.max(0.0) - queue_at_start;
+        // A few packets fit through any line.
+        (end - start >= INTERVAL / 2 || packets >= INTERVAL_PACKETS / 2).then(|| Sample {
+            evidence,
+            limit,
+            offered: bytes as f64 * 8.0 / length,
+            stretch: length / (length + growth).max(length / 2.0),
+            least: 0.0,
+        })
+    }
+
+    /// Moves the limit by a sample of blocks.
+    fn judge(&mut self, now: Time, sample: Sample, stats: &Slots<LinkStats>) -> Change {
+        // The links that an interval happened to use may have a narrow path in common. They can halve
+        // the rate, but to go lower takes two thirds of all links, or a search.
+        let suffering = self.links.iter().filter(|&(slot, link)| {
+            let latest = self.baselines.compare_latest(slot, link.feedback.queue);
+            latest.survival < CLEARLY_LESS || latest.queue_exceeds(2.0 * SLIGHT_QUEUE)
+        });
+        let is_broad = suffering.count() * 3 >= self.links.len() * 2;
+        let least = if is_broad { 0.0 } else { self.confirmed / 2.0 };
+        let change = self.limit.update(now, &Sample { least, ..sample });
+        if is_broad {
+            self.confirmed = self.confirmed.min(self.rate());
+        }
+        match change {
+            Change::Cut => self.last_cut = Some(now),
+            Change::Restored => {
+                self.last_cut = None;
+                stats.iter().for_each(|(slot, it)| self.baselines.restart(slot, it.loss_out));
+            }
+            Change::Raised => self.confirmed = self.confirmed.max(sample.limit),
+            Change::None => {}
+        }
+        change
+    }
+}
