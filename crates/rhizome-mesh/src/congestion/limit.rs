@@ -1,19 +1,48 @@
-//! The controller as a max filter, after BBR (Cardwell et al., 2016).
+//! The controller: one rate limit, and the rule that moves it.
 //!
-//! The limit is a little over the best throughput of the last few samples that say something about
-//! the capacity, or a little under it while a queue stands.
+//! - **Cut.** A [`Sample`] that shows drops beyond random loss, or a growing queue, also says what
+//!   the capacity is. Such samples add up their shortfalls `1 - C/r`, as in Page's CUSUM test (1954),
+//!   so a large overload is cut after two samples and a slight one only if it lasts. The limit then
+//!   goes straight to the median of their capacities, because a block is over within a few round
+//!   trips and there is no time to halve one's way there.
+//! - **Wait.** Moderate drops with no queue may be a policer, or random loss that has just set in.
+//!   They count only once they have outlasted a pause between blocks, in which the baseline would have
+//!   caught up with random loss.
+//! - **Trial.** Sending less into a bottleneck gets as much through as before. If clearly less gets
+//!   through after a cut, with the same losses and no queue, then the loss is random: the cut is
+//!   taken back. This is the experiment on which PCC is built (Dong et al., 2015).
+//! - **Raise.** After some clean samples at the limit it rises by a step, and each step is twice
+//!   the last. An unused limit is never raised by this rule, and never forgotten.
 
-// The policies and changes that only the other design uses are kept, so that its callers are too.
-#![allow(dead_code)]
+use std::time::Duration;
 
 use rhizome_link::Time;
 
-use super::sample::Sample;
+use super::sample::{SLIGHT_QUEUE, Sample};
+use crate::slot::median;
 
+/// The sum of shortfalls at which the limit is cut.
+const SHORTFALL_TO_CUT: f64 = 0.3;
+/// The most that one sample adds to that sum, so that one alone never cuts.
+const MAX_SHORTFALL: f64 = 0.21;
+/// What a sample takes off the sum if it got through faster than the suspected capacity.
+const REFUTATION: f64 = 0.1;
+/// Samples further apart than this do not add up.
+const SUSPICION_LASTS: Duration = Duration::from_millis(2500);
+/// The newest so many of them decide how deep the cut is.
+const MAX_SUSPECTS: usize = 16;
+/// A queue that grows by less than this share of the time is taken to be level.
+const LEVEL: f64 = 0.02;
+/// A cut leaves room to drain the queue within a second, but no more than this share of the capacity.
+const MAX_DRAIN: f64 = 0.1;
+/// How long drops that may be random must go on before the limit is cut.
+const DOUBT_LASTS: Duration = Duration::from_millis(1200);
+/// A throughput below this share of another is lower by more than noise or a policer's bucket.
 pub(super) const CLEARLY_LESS: f64 = 0.85;
+/// More loss than this is put down to chance only if it is there while the node is idle.
 pub(super) const MAX_SUDDEN_LOSS: f64 = 0.42;
-/// How many samples the filter remembers.
-const WINDOW: usize = 10;
+/// Steps from this size on follow each other without waiting for a streak of clean samples.
+const LARGE_STEP: f64 = 0.25;
 
 /// What differs between the places where a [`Limit`] is used.
 #[derive(Clone, Copy, Debug)]
@@ -51,59 +80,250 @@ pub(super) enum Change {
     Restored,
 }
 
+/// Samples that showed congestion, and have not led to a cut yet.
+#[derive(Clone, Debug, Default)]
+struct Suspicion {
+    first: Time,
+    last: Time,
+    capacities: Vec<f64>,
+    shortfall: f64,
+    throughput: f64,
+    /// There was a queue, or more loss than is ever taken for random.
+    is_certain: bool,
+}
+
+impl Suspicion {
+    /// Of two, this is the milder. One bad interval may be an outage or a stalled host.
+    fn capacity(&self) -> f64 {
+        median(self.capacities.iter().copied()).unwrap_or(f64::INFINITY)
+    }
+}
+
+/// The limit and the throughput before a series of cuts that may yet be taken back.
+#[derive(Clone, Copy, Debug)]
+struct Trial {
+    rate: f64,
+    throughput: f64,
+}
+
 /// A rate limit in bit/s. It may be infinite, and never exceeds its ceiling.
 #[derive(Clone, Debug)]
 pub(super) struct Limit {
     policy: Policy,
     rate: f64,
     ceiling: f64,
-    throughputs: Vec<f64>,
+    /// The share by which the rate rises next.
+    step: f64,
+    streak: u32,
+    suspicion: Option<Suspicion>,
+    trial: Option<Trial>,
 }
 
 impl Limit {
     pub fn new(policy: Policy, rate: f64, ceiling: f64) -> Limit {
-        Limit { policy, rate: rate.min(ceiling), ceiling, throughputs: Vec::new() }
+        let rate = rate.min(ceiling);
+        Limit { policy, rate, ceiling, step: LARGE_STEP, streak: 0, suspicion: None, trial: None }
     }
 
     pub fn rate(&self) -> f64 {
         self.rate
     }
 
+    /// Changes the policy, and keeps all that has been learnt.
     pub fn set_policy(&mut self, policy: Policy) {
         self.policy = policy;
     }
 
-    pub fn drop_suspicion(&mut self) {}
+    /// Forgets the samples that have not led to a cut yet.
+    pub fn drop_suspicion(&mut self) {
+        self.suspicion = None;
+    }
 
+    /// Multiplies the rate, without evidence.
     pub fn raise(&mut self, factor: f64) {
         self.rate = (self.rate * factor).min(self.ceiling);
     }
 
-    pub fn restart(&mut self, rate: f64, _is_guess: bool) {
-        *self = Limit::new(self.policy, rate.max(self.policy.floor), self.ceiling);
+    /// Forgets all that has been learnt, and starts from `rate`. If that is a mere `guess`, the limit
+    /// rises in large steps until it meets congestion.
+    pub fn restart(&mut self, rate: f64, is_guess: bool) {
+        let step = if is_guess { LARGE_STEP } else { self.policy.first_step };
+        *self =
+            Limit { step, ..Limit::new(self.policy, rate.max(self.policy.floor), self.ceiling) };
     }
 
-    pub fn update(&mut self, _now: Time, sample: &Sample) -> Change {
+    pub fn update(&mut self, now: Time, sample: &Sample) -> Change {
+        let Sample { evidence, stretch, .. } = *sample;
+        let Policy { drops, significance, queue, .. } = self.policy;
+        self.suspicion.take_if(|suspicion| now - suspicion.last > SUSPICION_LASTS);
+        let is_dropping = 1.0 - evidence.survival > drops.max(significance * evidence.error);
+        if is_dropping || (evidence.queue_exceeds(queue) && stretch < 1.0 - LEVEL) {
+            (self.step, self.streak) = (self.policy.first_step, 0);
+            self.handle_congested(now, sample, is_dropping)
+        } else {
+            self.handle_uncongested(sample)
+        }
+    }
+
+    fn handle_uncongested(&mut self, sample: &Sample) -> Change {
         let (evidence, policy) = (sample.evidence, self.policy);
-        let is_queueing = evidence.queue_exceeds(policy.queue);
-        let is_congested = is_queueing
-            || 1.0 - evidence.survival > policy.drops.max(policy.significance * evidence.error);
-        let is_in_use = sample.offered >= policy.in_use * sample.limit;
-        if !is_congested && !is_in_use && sample.throughput() <= self.best() {
+        // A lighter load than the suspected capacity refutes nothing.
+        self.suspicion.take_if(|suspicion| {
+            if sample.throughput() > suspicion.capacity() {
+                suspicion.shortfall -= REFUTATION;
+            }
+            suspicion.shortfall <= 0.0
+        });
+        if sample.limit > self.rate {
             return Change::None;
         }
-        self.throughputs.drain(..self.throughputs.len().saturating_sub(WINDOW - 1));
-        self.throughputs.push(sample.throughput());
-        if self.rate.is_infinite() && !is_congested {
+        self.trial = None;
+        let may_be_dropping = 1.0 - evidence.survival > (policy.drops / 2.0).max(evidence.error);
+        let is_queueing = evidence.queue_exceeds(SLIGHT_QUEUE.max(policy.queue / 4.0));
+        if self.suspicion.is_some() || is_queueing || may_be_dropping {
+            self.streak = 0;
             return Change::None;
         }
-        let gain = if is_queueing { 0.95 } else { 1.05 };
-        let rate = (gain * self.best()).max(sample.least).max(policy.floor).min(self.ceiling);
-        let before = std::mem::replace(&mut self.rate, rate);
-        if self.rate < 0.9 * before { Change::Cut } else { Change::None }
+        if sample.limit < self.rate || sample.offered < policy.in_use * sample.limit {
+            return Change::None;
+        }
+        self.streak += 1;
+        if self.streak < policy.streak && self.step < LARGE_STEP {
+            return Change::None;
+        }
+        self.raise(1.0 + self.step);
+        (self.step, self.streak) = ((2.0 * self.step).min(1.0), 0);
+        Change::Raised
     }
 
-    fn best(&self) -> f64 {
-        self.throughputs.iter().copied().fold(0.0, f64::max)
+    fn handle_congested(&mut self, now: Time, sample: &Sample, is_dropping: bool) -> Change {
+        let (&Sample { evidence, limit, offered, .. }, policy) = (sample, self.policy);
+        let is_in_use = offered >= policy.in_use * limit;
+        let passed = sample.passed(is_dropping, SLIGHT_QUEUE);
+        let inert = if limit.is_finite() { policy.inertia * limit } else { 0.0 };
+        let effective = limit.min((policy.headroom * offered).max(inert));
+        let capacity = effective * passed * (1.0 - evidence.queue.clamp(0.0, MAX_DRAIN));
+        let capacity = capacity.max(sample.least).max(policy.floor);
+        if limit > self.rate {
+            // These packets left before the last cut. They call for no other, but sharpen that one.
+            if is_in_use {
+                self.rate = self.rate.min(self.rate.midpoint(capacity));
+            }
+            return Change::None;
+        }
+
+        let mut suspicion =
+            self.suspicion.take().unwrap_or(Suspicion { first: now, ..Default::default() });
+        suspicion.last = now;
+        suspicion.capacities.drain(..suspicion.capacities.len().saturating_sub(MAX_SUSPECTS - 1));
+        suspicion.capacities.push(capacity);
+        suspicion.shortfall += (1.0 - passed).min(MAX_SHORTFALL);
+        suspicion.throughput = suspicion.throughput.max(sample.throughput());
+        suspicion.is_certain |=
+            evidence.queue_exceeds(2.0 * SLIGHT_QUEUE) || evidence.loss > MAX_SUDDEN_LOSS;
+        let is_doubtful =
+            !suspicion.is_certain && self.trial.is_none() && now - suspicion.first < DOUBT_LASTS;
+        if suspicion.shortfall < SHORTFALL_TO_CUT || is_doubtful {
+            self.suspicion = Some(suspicion);
+            return Change::None;
+        }
+
+        let Suspicion { throughput, is_certain, .. } = suspicion;
+        let trial = self.trial.take().filter(|_| !is_certain);
+        if let Some(trial) = trial.filter(|_| is_in_use || !policy.is_shared)
+            && throughput < CLEARLY_LESS * trial.throughput
+        {
+            self.rate = trial.rate;
+            return Change::Restored;
+        }
+        self.trial = trial.or((!is_certain).then_some(Trial { rate: self.rate, throughput }));
+        self.rate = self.rate.min(suspicion.capacity());
+        Change::Cut
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::congestion::sample::Evidence;
+    use crate::fixtures::at;
+
+    const POLICY: Policy = Policy {
+        drops: 0.03,
+        significance: 2.0,
+        queue: 0.004,
+        in_use: 0.9,
+        headroom: 1.1,
+        inertia: 0.0,
+        first_step: 0.02,
+        streak: 4,
+        is_shared: false,
+        floor: 1.0,
+    };
+
+    /// A limit that is in full use, and the time in milliseconds.
+    struct Loop(Limit, u64);
+
+    impl Loop {
+        fn at_rate(rate: f64) -> Loop {
+            let mut limit = Limit::new(POLICY, rate, 1000.0);
+            limit.restart(rate, false);
+            Loop(limit, 0)
+        }
+
+        /// Plays intervals of 60 ms. `line` gives the survival, the queue and the stretch at a rate.
+        fn play(&mut self, intervals: usize, line: impl Fn(f64) -> (f64, f64, f64)) -> Vec<Change> {
+            let changes = (0..intervals).map(|_| {
+                let rate = self.0.rate();
+                let (survival, queue, stretch) = line(rate);
+                let loss = 1.0 - survival;
+                let evidence = Evidence { survival, error: 0.01, loss, queue, jitter: 0.0 };
+                self.1 += 60;
+                let sample = Sample { evidence, limit: rate, offered: rate, stretch, least: 0.0 };
+                self.0.update(at(self.1), &sample)
+            });
+            changes.filter(|&change| change != Change::None).collect()
+        }
+    }
+
+    fn policer(capacity: f64) -> impl Fn(f64) -> (f64, f64, f64) {
+        move |rate| ((capacity / rate).min(1.0), 0.0, 1.0)
+    }
+
+    #[test]
+    fn two_samples_take_it_straight_to_the_capacity_of_a_policer_or_a_queue() {
+        let (mut policed, mut queued) = (Loop::at_rate(300.0), Loop::at_rate(300.0));
+        assert_eq!(policed.play(2, policer(100.0)), [Change::Cut]);
+        assert_eq!(queued.play(2, |rate| (1.0, 0.03, 100.0 / rate)), [Change::Cut]);
+        assert_eq!((policed.0.rate().round(), queued.0.rate().round()), (100.0, 97.0));
+    }
+
+    #[test]
+    fn one_bad_interval_cuts_nothing() {
+        let mut it = Loop::at_rate(300.0);
+        for _ in 0..10 {
+            it.play(1, policer(10.0));
+            it.play(3, policer(1000.0));
+        }
+        assert_eq!(it.0.rate(), 300.0);
+    }
+
+    #[test]
+    fn loss_that_a_lower_rate_does_not_cure_is_waited_out_and_then_found_random() {
+        let mut it = Loop::at_rate(300.0);
+        assert_eq!(it.play(15, |_| (0.7, 0.0, 1.0)), []);
+        assert_eq!(it.play(8, |_| (0.7, 0.0, 1.0)), [Change::Cut, Change::Restored]);
+        assert_eq!(it.0.rate(), 300.0);
+    }
+
+    #[test]
+    fn it_stays_close_to_a_capacity_and_finds_a_higher_one() {
+        let mut it = Loop::at_rate(100.0);
+        for _ in 0..500 {
+            it.play(1, policer(100.0));
+            assert!((95.0..110.0).contains(&it.0.rate()), "{}", it.0.rate());
+        }
+        it.play(60, policer(5000.0));
+        assert_eq!(it.0.rate(), 1000.0, "the ceiling");
     }
 }
