@@ -1,0 +1,49 @@
+# Common tasks, for https://just.systems. Each is a plain command that also works without it.
+
+[private]
+default:
+    @just --list --unsorted
+
+# Run a mesh of real nodes on this machine, and judge the promises
+devnet *args:
+    cargo run --release -- devnet {{ args }}
+
+# Run the same in virtual time
+sim *args:
+    cargo run --release -- sim {{ args }}
+
+# Run the tests
+test *args:
+    cargo test --workspace {{ args }}
+
+# Check formatting and lints
+lint:
+    cargo fmt --all --check
+    cargo clippy --workspace --all-targets --locked -- -D warnings
+
+# Run everything that must pass before a change lands
+ci:
+    .ci/run
+
+# Build the Debian package into target/debian (needs cargo-deb)
+deb:
+    cargo deb -p rhizome-cli --locked
+
+# Pack every crate as for publishing, and build each from its package
+package:
+    cargo package --workspace --locked
+
+# Check the dependencies' advisories, licences and sources (needs cargo-deny)
+deny *checks:
+    cargo deny --locked check {{ checks }}
+
+# Test the codec's unsafe kernels under AddressSanitizer (needs nightly Rust)
+sanitize:
+    RUSTFLAGS=-Zsanitizer=address cargo +nightly test -p rhizome-codec --lib --tests --locked --target x86_64-unknown-linux-gnu
+
+# Build for 64-bit ARM and test the portable kernel (needs the Rust target, gcc-aarch64-linux-gnu and qemu-user)
+[env("CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER", "aarch64-linux-gnu-gcc")]
+[env("CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER", "qemu-aarch64 -L /usr/aarch64-linux-gnu")]
+arm:
+    cargo build -p rhizome-cli --no-default-features --locked --target aarch64-unknown-linux-gnu
+    cargo test -p rhizome-codec --lib --tests --locked --target aarch64-unknown-linux-gnu
