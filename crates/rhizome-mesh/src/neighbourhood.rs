@@ -6,12 +6,16 @@ use rhizome_link::{LinkStats, PeerId, Time};
 use crate::config::Tuning;
 use crate::congestion::Congestion;
 use crate::neighbours::Neighbours;
+use crate::overlay::{Overlay, Role};
 use crate::report::{PeerStatus, in_mbit};
 use crate::roster::Roster;
 use crate::score::Scores;
 use crate::slot::{PerSlot, Slot};
 use crate::time::in_ms;
 use crate::trees::Trees;
+
+/// With fewer neighbours than this, even an idle one is worth keeping.
+const ENOUGH_NEIGHBOURS: usize = 8;
 
 pub(crate) struct Neighbourhood {
     pub me: PeerId,
@@ -56,6 +60,32 @@ impl Neighbourhood {
         self.congestion.leave(slot);
         self.trees.reset(now, slot);
         failed
+    }
+
+    /// A neighbour that has no use for its slot, and can be spared. Whoever is there only to take up
+    /// room would otherwise be found out by a block, and at that block's cost.
+    pub fn poll_idle(&mut self, now: Time, overlay: &Overlay) -> Option<PeerId> {
+        self.trees.record_use(now, &self.neighbours);
+        // Random links hold the graph together, whether or not they carry anything.
+        let is_random = |id| {
+            overlay.neighbours().any(|(peer, role)| {
+                peer == id && matches!(role, Role::RandomOutbound | Role::RandomInbound)
+            })
+        };
+        let idle = self.neighbours.iter().find(|&(slot, it)| {
+            self.trees.is_idle(now, slot) && !self.scores.has_served(it.id) && !is_random(it.id)
+        });
+        idle.map(|(_, neighbour)| neighbour.id)
+            .filter(|_| self.neighbours.len() >= ENOUGH_NEIGHBOURS)
+    }
+
+    /// Tells the overlay what each neighbour is worth to the trees, and whether they need others.
+    pub fn advise(&mut self, now: Time, overlay: &mut Overlay) {
+        for (slot, neighbour) in self.neighbours.iter() {
+            let utility = self.trees.utility(slot) / (1.0 + self.scores.penalty(neighbour.id));
+            overlay.set_utility(neighbour.id, utility);
+        }
+        overlay.set_needs_route(now, self.trees.poll_starved(now));
     }
 
     /// Each neighbour, as an operator sees it.

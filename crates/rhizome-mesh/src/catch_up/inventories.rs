@@ -14,7 +14,7 @@ use crate::neighbours::Neighbours;
 use crate::report::NotReady;
 use crate::slot::{Slot, Slots};
 use crate::uplink::Uplink;
-use crate::window::{Gate, TOLD_BLOCKS, Window};
+use crate::window::{Position, TOLD_BLOCKS, Window};
 use crate::wire::{Frame, Inventory, MAX_ASKED};
 
 /// How often the inventory is sent when nothing has changed.
@@ -105,11 +105,12 @@ impl Inventories {
         self.synced_at
     }
 
-    /// The position that each neighbour has been given, or nothing until enough have been heard.
-    pub fn positions(&self, now: Time) -> Vec<Option<u64>> {
+    /// Passes on the neighbours' positions, once enough have been heard. Returns whether this node's moved.
+    pub fn lend_position(&self, now: Time, position: &mut Position) -> bool {
         let are_enough =
             self.heard.len() >= self.quorum || now - self.first_heard_at >= TRUST_UNSYNCED_AFTER;
-        self.heard.values().filter(|_| are_enough).map(|(it, _)| it.position).collect()
+        let told = self.heard.values().filter(|_| are_enough).map(|(it, _)| it.position);
+        position.follow(&told.collect::<Vec<_>>(), self.synced(now).is_ok())
     }
 
     /// The neighbours that say that they hold a block.
@@ -164,7 +165,7 @@ impl Inventories {
         &mut self,
         now: Time,
         config: &Config,
-        (window, gate): (&Window, &Gate),
+        window: &Window,
         neighbours: &Neighbours,
         uplink: &mut Uplink,
         rng: &mut impl Rng,
@@ -187,7 +188,7 @@ impl Inventories {
             };
             let listed = inventory.heights.iter().map(|it| it.0).filter(is_near);
             let lacking: Vec<_> = (listed.take(config.retain_blocks + EARLY_BLOCKS))
-                .filter(|&height| window.lacks(height) && !gate.has_shown(slot, height))
+                .filter(|&height| window.lacks(height) && !window.gate.has_shown(slot, height))
                 .collect();
             if lacking.is_empty() {
                 let is_patient = now - self.first_heard_at >= TRUST_UNSYNCED_AFTER;
@@ -269,14 +270,7 @@ mod tests {
             );
         }
         let rng = &mut SmallRng::seed_from_u64(1);
-        inventories.handle_upkeep(
-            at(ms),
-            &config(ME),
-            (window, &Gate::default()),
-            &neighbours,
-            &mut uplink,
-            rng,
-        );
+        inventories.handle_upkeep(at(ms), &config(ME), window, &neighbours, &mut uplink, rng);
         let sent = std::iter::from_fn(|| uplink.poll_control());
         let asked = sent.flat_map(|it| match Frame::parse(&it.frames) {
             Ok(Frame::HeaderRequest(heights)) => heights,

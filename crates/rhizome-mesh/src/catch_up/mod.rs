@@ -21,8 +21,10 @@ use self::gaps::Gaps;
 pub(crate) use self::inventories::Inventories;
 use self::loads::Loads;
 pub(crate) use self::missing::{Missing, Step};
+use crate::backend::Backend;
 use crate::config::Config;
 use crate::slot::Slot;
+use crate::transfers::Transfers;
 
 pub(crate) struct CatchUp {
     pub inventories: Inventories,
@@ -44,6 +46,17 @@ impl CatchUp {
     pub fn join(&mut self, slot: Slot) {
         self.inventories.join(slot);
         self.loads.join(slot);
+    }
+
+    /// Has each unfinished block requested from the neighbours that say that they hold it.
+    pub fn invite_holders<B: Backend>(&self, now: Time, transfers: &mut Transfers<B>) {
+        for transfer in transfers.iter_mut() {
+            let block = transfer.block();
+            if !block.is_own() && block.lacking() > 0 && !transfer.is_rival() {
+                let holders = self.inventories.holders(block.id().height);
+                holders.for_each(|slot| transfer.invite(now, slot));
+            }
+        }
     }
 
     pub fn leave(&mut self, slot: Slot) {

@@ -28,6 +28,17 @@ pub(crate) fn queue_feedback(
     }
 }
 
+/// The ranks of a node that has no transfer of a block: all of it if it `is_held`, and else nothing
+/// and no request, which ends any subscription.
+pub(crate) fn ranks_at_rest(header: &SignedHeader, is_held: bool) -> Vec<RankReport> {
+    let geometry = header.fields().geometry;
+    let complete = |generation| RankReport::new(geometry.pieces(generation), true, false);
+    match is_held {
+        true => (0..geometry.sources()).map(complete).collect(),
+        false => vec![RankReport::default(); geometry.generations()],
+    }
+}
+
 /// This node's ranks as it tells them to one peer, and whether any is lower than the truth.
 /// `seeded` says of a generation whether a piece of it has come from the producer itself.
 pub(super) fn ranks_for<B: Backend>(

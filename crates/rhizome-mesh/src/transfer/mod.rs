@@ -34,7 +34,7 @@ pub(crate) use self::assembly::{Assembly, Stage};
 use self::availability::Availability;
 pub(crate) use self::download::Review;
 use self::download::{Download, Repeats};
-pub(crate) use self::feedback::queue_feedback;
+pub(crate) use self::feedback::{queue_feedback, ranks_at_rest};
 use self::peer_set::PeerSet;
 use self::seeding::Seeding;
 use self::upload::{Destination, Upload};

@@ -15,6 +15,7 @@ mod inbox;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rhizome_link::{PeerId, Time};
@@ -22,6 +23,7 @@ use rhizome_link::{PeerId, Time};
 use self::inbox::Inbox;
 pub(crate) use self::inbox::Unverified;
 use crate::backend::Backend;
+use crate::event::CutOff;
 use crate::header::SignedHeader;
 use crate::job::{BlockId, Challenge, LazyGenerators, Origin, Suspect, Task};
 use crate::neighbourhood::Neighbourhood;
@@ -137,8 +139,48 @@ impl<B: Backend> Verifier<B> {
         self.headers.retain(|(_, other)| other != header);
     }
 
+    /// The job that verifies a manifest from the neighbour in a slot, if it is new and the neighbour
+    /// may have one more verified. A second one for a generation is of interest only `as_evidence`.
+    pub fn manifest_task(
+        &mut self,
+        (slot, from): (Slot, PeerId),
+        block: &Assembly<B>,
+        generation: usize,
+        bytes: &[u8],
+        as_evidence: bool,
+    ) -> Option<(Task<B>, Bytes)> {
+        let state = block.generations().get(generation)?;
+        let is_new =
+            state.manifest().map_or(!block.is_own(), |it| it.bytes() != bytes && as_evidence);
+        (is_new && state.admits_manifest(bytes) && self.begin_manifest(slot)).then(|| {
+            let (header, bytes) = (block.header().clone(), Bytes::copy_from_slice(bytes));
+            (
+                Task::Manifest {
+                    from,
+                    block: block.id(),
+                    header,
+                    generation,
+                    bytes: bytes.clone(),
+                },
+                bytes,
+            )
+        })
+    }
+
+    /// The case against the sender of a piece that has failed.
+    pub fn cut_off(&self, &Origin { sender, block, generation, .. }: &Origin) -> CutOff {
+        CutOff {
+            key: self.roster.member(sender).key,
+            reason: format!(
+                "sent a piece of height {}, generation {generation}, that fails the homomorphic check",
+                block.height
+            ),
+            bad_pieces: self.examining(sender),
+        }
+    }
+
     /// Whether one more of a neighbour's manifests may go to a worker.
-    pub fn begin_manifest(&mut self, slot: Slot) -> bool {
+    fn begin_manifest(&mut self, slot: Slot) -> bool {
         let sender = self.senders.get_mut(slot).filter(|sender| sender.manifests < MAX_MANIFESTS);
         sender.map(|sender| sender.manifests += 1).is_some()
     }

@@ -1,4 +1,4 @@
-//! Which signed headers enter the window, and where the others wait.
+//! Where signed headers wait that may not enter the window yet.
 //!
 //! A header enters once the position is near enough and the host's [`Judge`] agrees. Until then no
 //! piece of its block is taken and it is not passed on, so it costs a signature check and a place here.
@@ -8,13 +8,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Unbounded};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rhizome_link::Time;
 
-use super::Window;
-use crate::header::SignedHeader;
+use crate::header::{Header, SignedHeader};
 use crate::judge::{Admission, Judge};
 use crate::slot::{Slot, SlotSet};
 use crate::wire::MAX_HEIGHTS;
@@ -40,7 +40,7 @@ struct Waiting {
 pub(crate) struct Gate {
     judge: Option<Arc<dyn Judge>>,
     waiting: BTreeMap<Key, Waiting>,
-    /// How far [`poll_admitted`](Self::poll_admitted) has got, while it has more to look at.
+    /// How far [`poll_waiting`](Self::poll_waiting) has got, while it has more to look at.
     cursor: Option<Bound<Key>>,
 }
 
@@ -49,22 +49,22 @@ impl Gate {
         self.judge = Some(judge);
     }
 
-    /// Whether a header with a true signature may enter now. If not, it waits.
-    pub fn admit(
+    pub(super) fn judge(&self, header: &Header) -> Admission {
+        self.judge.as_ref().map_or(Admission::Relay, |judge| judge.judge(header))
+    }
+
+    /// Keeps a header that a neighbour has sent, and that may not enter.
+    pub(super) fn keep(
         &mut self,
-        from: Option<Slot>,
+        slot: Slot,
         header: &SignedHeader,
         born: Option<Time>,
-        window: &Window,
-    ) -> bool {
-        let admission = self.admission(header, window);
-        if let Some(slot) = from.filter(|_| admission != Admission::Relay) {
-            let (shown_by, is_ignored) = (SlotSet::default(), admission == Admission::Ignore);
-            let waiting = Waiting { header: header.clone(), born, shown_by, is_ignored };
-            self.waiting.entry(key_of(header)).or_insert(waiting);
-            self.record_shown(slot, header, born);
-        }
-        admission == Admission::Relay
+        is_ignored: bool,
+    ) {
+        let waiting =
+            Waiting { header: header.clone(), born, shown_by: SlotSet::default(), is_ignored };
+        self.waiting.entry(key_of(header)).or_insert(waiting);
+        self.record_shown(slot, header, born);
     }
 
     /// Notes that a neighbour has sent a header. Returns whether that one is waiting.
@@ -93,42 +93,34 @@ impl Gate {
         self.waiting.retain(|_, waiting| !waiting.shown_by.is_empty());
     }
 
-    /// Has the waiting headers looked at again, because the position or the host's mind has changed.
-    pub fn reconsider(&mut self, window: &Window) {
-        self.waiting.retain(|&(height, _), _| height > window.floor());
+    /// The heights in a range for which headers wait to be judged again.
+    pub(super) fn put_off(&self, heights: RangeInclusive<u64>) -> impl Iterator<Item = u64> {
+        let waiting = self.waiting.iter().filter(|(_, waiting)| !waiting.is_ignored);
+        waiting.map(|(&(height, _), _)| height).filter(move |height| heights.contains(height))
+    }
+
+    /// Forgets the headers up to the floor, and has [`poll_waiting`](Self::poll_waiting) give the rest.
+    pub(super) fn reconsider(&mut self, floor: u64) {
+        self.waiting.retain(|&(height, _), _| height > floor);
         self.cursor = Some(Unbounded);
     }
 
-    /// The next header that may enter after all, lowest first, and when it was published if it is live.
-    pub fn poll_admitted(
-        &mut self,
-        now: Time,
-        window: &Window,
-    ) -> Option<(SignedHeader, Option<Time>)> {
-        loop {
-            let mut rest = self.waiting.range((self.cursor.take()?, Unbounded));
-            let (&key, waiting) = rest.find(|(_, waiting)| !waiting.is_ignored)?;
-            self.cursor = (key.0 <= window.position.limit()).then_some(Excluded(key));
-            match self.admission(&waiting.header, window) {
-                Admission::Later => {}
-                Admission::Ignore => self.waiting.get_mut(&key)?.is_ignored = true,
-                Admission::Relay => {
-                    let Waiting { header, born, .. } = self.waiting.remove(&key)?;
-                    return Some((header, born.filter(|&born| now - born < LIVE_IF_WITHIN)));
-                }
-            }
-        }
+    /// The next header up to a height that is to be judged again, lowest first.
+    pub(super) fn poll_waiting(&mut self, limit: u64) -> Option<SignedHeader> {
+        let rest = self.waiting.range((self.cursor.take()?, Unbounded));
+        let (&key, waiting) =
+            rest.take_while(|(key, _)| key.0 <= limit).find(|it| !it.1.is_ignored)?;
+        self.cursor = Some(Excluded(key));
+        Some(waiting.header.clone())
     }
 
-    fn admission(&self, header: &SignedHeader, window: &Window) -> Admission {
-        // A producer must learn of all that it has signed, or it might sign a height again.
-        if header.fields().producer == window.me {
-            Admission::Relay
-        } else if !window.is_due(header) && window.get(header.height()).is_none() {
-            Admission::Later
-        } else {
-            self.judge.as_ref().map_or(Admission::Relay, |judge| judge.judge(header.fields()))
-        }
+    pub(super) fn ignore(&mut self, header: &SignedHeader) {
+        self.waiting.entry(key_of(header)).and_modify(|waiting| waiting.is_ignored = true);
+    }
+
+    /// Lets a header go, and gives when its block was published if that is still live.
+    pub(super) fn release(&mut self, now: Time, header: &SignedHeader) -> Option<Time> {
+        self.waiting.remove(&key_of(header))?.born.filter(|&born| now - born < LIVE_IF_WITHIN)
     }
 }
 

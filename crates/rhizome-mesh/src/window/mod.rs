@@ -29,12 +29,15 @@ use std::time::Duration;
 use rhizome_link::{PeerId, Time};
 
 pub(crate) use self::entry::{Entry, State};
-pub(crate) use self::gate::Gate;
+use self::gate::Gate;
 pub(crate) use self::position::Position;
 use crate::config::{Config, EARLY_BLOCKS, SPREADING_BLOCKS};
 use crate::event::{Event, Recovered};
 use crate::header::SignedHeader;
+use crate::judge::Admission;
 use crate::names::PublicKey;
+use crate::slot::Slot;
+use crate::wire::Inventory;
 
 /// The longest wait before another try at a block that could not be fetched.
 const MAX_BACKOFF: Duration = Duration::from_secs(16);
@@ -48,6 +51,7 @@ const SKIPS_KEPT: usize = 1024;
 
 pub(crate) struct Window {
     pub position: Position,
+    pub gate: Gate,
     entries: BTreeMap<u64, Entry>,
     floor: u64,
     /// The first and last heights of the ranges that the floor has passed as skipped, lowest first.
@@ -68,6 +72,7 @@ impl Window {
         });
         Window {
             position: Position::new(&config.roster),
+            gate: Gate::default(),
             entries: entries.collect(),
             floor: recovered.floor,
             skips: VecDeque::new(),
@@ -157,6 +162,46 @@ impl Window {
         height > self.floor && !self.entries.contains_key(&height)
     }
 
+    /// Whether a header with a true signature may enter now. If not, it waits at the gate.
+    pub fn admit(&mut self, from: Option<Slot>, header: &SignedHeader, born: Option<Time>) -> bool {
+        let admission = self.admission(header);
+        if let Some(slot) = from.filter(|_| admission != Admission::Relay) {
+            self.gate.keep(slot, header, born, admission == Admission::Ignore);
+        }
+        admission == Admission::Relay
+    }
+
+    /// Has the waiting headers looked at again, because the position or the host's mind has changed.
+    pub fn reconsider(&mut self) {
+        self.gate.reconsider(self.floor);
+    }
+
+    /// The next header that may enter after all, and when its block was published if that is live.
+    pub fn poll_admitted(&mut self, now: Time) -> Option<(SignedHeader, Option<Time>)> {
+        loop {
+            let header = self.gate.poll_waiting(self.position.limit())?;
+            match self.admission(&header) {
+                Admission::Later => {}
+                Admission::Ignore => self.gate.ignore(&header),
+                Admission::Relay => {
+                    let born = self.gate.release(now, &header);
+                    return Some((header, born));
+                }
+            }
+        }
+    }
+
+    fn admission(&self, header: &SignedHeader) -> Admission {
+        // A producer must learn of all that it has signed, or it might sign a height again.
+        if header.fields().producer == self.me {
+            Admission::Relay
+        } else if self.is_due(header) || self.entries.contains_key(&header.height()) {
+            self.gate.judge(header.fields())
+        } else {
+            Admission::Later
+        }
+    }
+
     /// Whether a header is near enough to the position to be listed, and has room. Where heights are
     /// sparse a few producers could take all the room above the position, so each can always have one.
     fn is_due(&self, header: &SignedHeader) -> bool {
@@ -179,9 +224,16 @@ impl Window {
         self.entries.range((Excluded(self.position.settled()), Unbounded))
     }
 
+    /// Lists a header that was announced as live, or signed here.
     pub fn insert(&mut self, now: Time, header: SignedHeader) {
         self.version += 1;
-        self.entries.entry(header.height()).or_insert_with(|| Entry::new(now, header));
+        let entry = self.entries.entry(header.height()).or_insert_with(|| Entry::new(now, header));
+        entry.was_missed = false;
+    }
+
+    /// Whether every listed block is held, or not wanted.
+    pub fn is_complete(&self) -> bool {
+        self.entries.values().all(|it| matches!(it.state, State::Held | State::Cancelled))
     }
 
     /// Records that a listed block has been announced as live.
@@ -218,9 +270,14 @@ impl Window {
         }
     }
 
+    /// Takes a neighbour's word that there were blocks at the heights that it lists.
+    pub fn handle_inventory(&mut self, inventory: &Inventory, events: &mut impl Extend<Event>) {
+        inventory.heights.iter().for_each(|&(height, _)| self.revoke_skips(height, events));
+    }
+
     /// Takes somebody's word that there was a block at a height. If the floor has passed that as
     /// skipped, some producer was at work out of reach, and it and the skips before it become gaps.
-    pub fn revoke_skips(&mut self, height: u64, events: &mut impl Extend<Event>) {
+    fn revoke_skips(&mut self, height: u64, events: &mut impl Extend<Event>) {
         let up_to = self.skips.partition_point(|&(from, _)| from <= height);
         if up_to > 0 && height <= self.skips[up_to - 1].1 {
             events.extend(self.skips.drain(..up_to).map(|(from, to)| Event::Gap { from, to }));
@@ -287,10 +344,14 @@ impl Window {
     }
 
     /// Whether a block signed for this height now might leave the window before it has spread: other
-    /// producers are half a window beyond it.
+    /// producers are half a window beyond it. Headers that the judge has put off count too, or a
+    /// producer with an empty disk would not see that its neighbours have forgotten the height.
     pub fn is_left_behind(&self, height: u64) -> bool {
-        let later: Vec<_> = self.reached().take_while(|it| it.header.height() > height).collect();
-        later.iter().rev().skip(self.retain / 2).any(|it| it.header.fields().producer != self.me)
+        let later = self.reached().take_while(|it| it.header.height() > height);
+        let later = later.map(|it| (it.header.height(), it.header.fields().producer == self.me));
+        let put_off = self.gate.put_off(height.saturating_add(1)..=self.position.reached());
+        let is_own: BTreeMap<_, _> = put_off.map(|height| (height, false)).chain(later).collect();
+        is_own.values().skip(self.retain / 2).any(|is_own| !is_own)
     }
 
     /// The heights that would have to leave, if these were listed too and the position reached them.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::*;
 use crate::fixtures::{ME, config, header};
-use crate::wire::{Frame, Inventory, MAX_HEIGHTS};
+use crate::wire::{Frame, MAX_HEIGHTS};
 use crate::{Admission, Header, Identity, Member, Ristretto, Roster, Schedule};
 
 fn identity(number: u64) -> Identity {
@@ -38,7 +38,6 @@ fn settings(producers: u64, retain_blocks: usize, horizon: u64) -> Config {
 
 struct Node {
     window: Window,
-    gate: Gate,
     now: Time,
     events: VecDeque<Event>,
 }
@@ -52,14 +51,13 @@ impl Node {
     fn with(config: &Config, disk: &Recovered) -> Node {
         let mut window = Window::new(Time::ZERO, disk, config);
         window.position.tell(0);
-        Node { window, gate: Gate::default(), now: Time::ZERO, events: VecDeque::new() }
+        Node { window, now: Time::ZERO, events: VecDeque::new() }
     }
 
     /// A neighbour sends a header, and the block follows if it is taken. Returns whether it was.
     fn hear(&mut self, header: SignedHeader, state: State) -> bool {
         let height = header.height();
-        let is_taken =
-            self.window.lacks(height) && self.gate.admit(Some(0), &header, None, &self.window);
+        let is_taken = self.window.lacks(height) && self.window.admit(Some(0), &header, None);
         if is_taken {
             self.window.insert(self.now, header);
             self.window.set_state(height, state);
@@ -72,9 +70,9 @@ impl Node {
     fn reach(&mut self, height: u64) -> Vec<u64> {
         self.now += Duration::from_secs(2);
         self.window.position.tell(height);
-        self.gate.reconsider(&self.window);
+        self.window.reconsider();
         let mut entered = Vec::new();
-        while let Some((header, _)) = self.gate.poll_admitted(self.now, &self.window) {
+        while let Some((header, _)) = self.window.poll_admitted(self.now) {
             entered.push(header.height());
             self.window.insert(self.now, header);
         }
@@ -147,9 +145,9 @@ fn a_header_beyond_the_horizon_enters_when_the_position_comes_near() {
 fn however_many_headers_wait_the_nearest_are_kept() {
     let mut node = Node::new(8);
     (100..1000).rev().for_each(|height| _ = node.hear(signed(1, height), State::Held));
-    let shown = (100..1000).filter(|&height| node.gate.has_shown(0, height));
+    let shown = (100..1000).filter(|&height| node.window.gate.has_shown(0, height));
     assert!(shown.eq(100..100 + MAX_HEIGHTS as u64));
-    node.gate.leave(0);
+    node.window.gate.leave(0);
     assert_eq!(node.reach(100), [0; 0]);
 }
 
@@ -157,7 +155,7 @@ fn however_many_headers_wait_the_nearest_are_kept() {
 fn the_judge_is_asked_again_about_what_it_put_off_and_an_ignored_height_stays_open() {
     let (mut node, knows) = (Node::new(8), Arc::new(AtomicBool::new(false)));
     let knows_leader = Arc::clone(&knows);
-    node.gate.set_judge(Arc::new(move |header: &Header| match &header.note[..] {
+    node.window.gate.set_judge(Arc::new(move |header: &Header| match &header.note[..] {
         _ if !knows_leader.load(Ordering::Relaxed) => Admission::Later,
         b"elected" => Admission::Relay,
         _ => Admission::Ignore,
@@ -172,7 +170,7 @@ fn the_judge_is_asked_again_about_what_it_put_off_and_an_ignored_height_stays_op
     assert_eq!(node.reach(0), [0; 0]);
     knows.store(true, Ordering::Relaxed);
     assert_eq!((node.reach(0), node.window.header(1)), (vec![1], Some(&elected(1))));
-    assert!(node.gate.has_shown(0, 2) && node.hear(elected(2), State::Held));
+    assert!(node.window.gate.has_shown(0, 2) && node.hear(elected(2), State::Held));
 }
 
 #[test]
@@ -273,6 +271,15 @@ fn a_height_that_the_window_has_left_behind_is_not_signed_on_an_empty_disk() {
     (121..=136).for_each(|height| _ = node.hear(signed(1, height), State::Held));
     assert!(node.window.lacks(95) && node.window.is_left_behind(95));
     assert!(!node.window.is_left_behind(121), "blocks that came early leave nobody behind");
+}
+
+#[test]
+fn nor_is_it_while_the_judge_puts_the_later_headers_off() {
+    let mut node = Node::new(8);
+    node.window.gate.set_judge(Arc::new(|_: &Header| Admission::Later));
+    node.reach(120);
+    (113..=136).for_each(|height| assert!(!node.hear(signed(1, height), State::Held)));
+    assert!(node.window.is_left_behind(95) && !node.window.is_left_behind(121));
 }
 
 #[test]
