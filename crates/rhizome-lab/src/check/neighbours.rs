@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::finding;
-use super::history::{History, SECOND};
+use super::history::{History, MILLISECOND, SECOND};
 use crate::plan::NodeId;
 use crate::record::Fact;
 use crate::report::Finding;
@@ -11,6 +11,7 @@ use crate::report::Finding;
 const MAX_PEERS: usize = 12;
 /// How long after a publish a peer may be replaced while that block is still being passed round.
 const BLOCK_LIFE: u64 = 6 * SECOND;
+const LINK_TIMEOUT: u64 = 1_500 * MILLISECOND;
 
 pub(super) fn judge(history: &History) -> Finding {
     let mut exchanges = BTreeMap::<(NodeId, u64), BTreeSet<NodeId>>::new();
@@ -45,7 +46,8 @@ pub(super) fn judge(history: &History) -> Finding {
         let life = published..got.unwrap_or(history.end).max(published + BLOCK_LIFE);
         let cut =
             history.partitions.iter().any(|(cut, _)| cut.start <= life.end && cut.end > life.start);
-        if cut || !history.runs(node, &since) {
+        // Its neighbours from before a restart send to it until their links time out.
+        if cut || !history.runs(node, &(published.saturating_sub(LINK_TIMEOUT)..history.end)) {
             continue;
         }
         let sound = peers

@@ -117,7 +117,7 @@ fn lacks_a_quorum(history: &History, call: &Call) -> bool {
 /// yet passed, as when a client puts a whole window's backlog at once. No accepted block may be lost.
 fn would_overrun_the_window(history: &History, height: u64, call: &Call) -> bool {
     let leaving = history.blocks.range(..=height.saturating_sub(history.retain_blocks as u64));
-    leaving.filter_map(|(_, block)| block.signed().next()).any(|older| {
+    leaving.flat_map(|(_, block)| block.signed()).any(|older| {
         older.producer == call.producer && (older.at..older.at + DEADLINE).contains(&call.at)
     })
 }

@@ -83,6 +83,9 @@ fn a_thirteenth_peer_breaks_the_limit_unless_it_replaces_one_that_failed() {
     wide(12).holds("neighbours");
     wide(13).breaks("neighbours", "with 13 peers");
     wide(13).kill(5, 20.2).holds("neighbours");
+    let restarted = wide(13).restart(0, 18.0, 18.6, Disk::Empty);
+    assert_eq!(restarted.report().verdict("neighbours"), Some(NotExercised));
+    wide(13).restart(0, 18.0, 18.4, Disk::Empty).breaks("neighbours", "with 13 peers");
     let cut = || Fact::Partitioned { sides: vec![vec![0, 1], vec![2, 3]], one_way: false };
     wide(13).add(30.0, cut()).breaks("neighbours", "with 13 peers");
     let unfinished = wide(13).omit(|_, height| height == 1).add(30.0, cut());

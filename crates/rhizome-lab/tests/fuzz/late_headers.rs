@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::wire::{Frame, Inventory};
-use rhizome_mesh::{BlockName, Header};
+use rhizome_mesh::{BlockName, Header, PeerId, PublishError};
 
 use crate::findings::push;
 use crate::frames;
@@ -109,4 +109,44 @@ fn a_producer_does_not_wait_for_the_spread_of_a_block_that_was_confirmed() {
     world.nodes[1].deaf = true;
     world.run(3000);
     assert_eq!(world.nodes[0].mesh.publish(world.now, 5, draft::<Hollow>(0, 5, 1000).1), Ok(()));
+}
+
+/// Four blocks are out, which all three neighbours say that they hold.
+fn spread_window() -> World<Hollow> {
+    let mut world = World::<Hollow>::new(4);
+    (1..=4).for_each(|height| world.publish(0, height, 1000));
+    world.run(3000);
+    (0..2).for_each(|which| world.send(which, 0, &holds_everything()));
+    world
+}
+
+fn holds_everything() -> Vec<u8> {
+    let heights = (1..=4).rev().map(|height| (height, true)).collect();
+    Frame::Inventory(Inventory { synced: true, heights }).to_vec()
+}
+
+fn publish_fifth(world: &mut World<Hollow>) -> Result<(), PublishError> {
+    world.nodes[0].mesh.publish(world.now, 5, draft::<Hollow>(0, 5, 1000).1)
+}
+
+#[test]
+fn a_block_keeps_its_place_for_a_while_if_its_client_still_waits_for_receipts() {
+    let mut world = spread_window();
+    world.nodes[0].mesh.confirm(world.now, 1);
+    assert_eq!(publish_fifth(&mut world), Err(PublishError::Busy));
+    world.run(1600);
+    assert_eq!(publish_fifth(&mut world), Ok(()));
+}
+
+#[test]
+fn the_word_of_a_returning_producers_first_neighbour_does_not_show_that_a_block_has_spread() {
+    let mut world = spread_window();
+    world.nodes[1].deaf = true;
+    world.hostile[1].ban(world.now, PeerId(0));
+    world.restart(0, false);
+    assert!(world.run_until(5000, |world| world.nodes[0].mesh.status().neighbours == 1));
+    world.send(0, 0, &holds_everything());
+    assert_eq!(publish_fifth(&mut world), Err(PublishError::Busy));
+    world.run(1600);
+    assert_eq!(publish_fifth(&mut world), Ok(()));
 }

@@ -54,8 +54,12 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     134467,
     // A producer's only copy was damaged, or it waited for a block that had long since spread.
     122656, 134960, 135757, 144996, 301579,
+    // A backlog pushed out a block on a liar's word, or before its receipts had come.
+    1000643, 1015528,
+    // Every neighbour refused a node for a minute, because it had crashed as several blocks began.
+    1014240,
     // The checker or a hostile peer's testimony was wrong.
-    42645, 43125, 44734, 114215, 135815,
+    42645, 43125, 44734, 114215, 135815, 1007365, 1008048,
 ];
 
 fn assert_all_hold(edition: Edition, seeds: impl IntoIterator<Item = u64, IntoIter: Send>) {

@@ -97,3 +97,15 @@ fn a_block_arrives_whenever_in_its_publish_its_producer_loses_its_disk() {
         catch_up(&format!("{{ do = 'power-loss', nodes = 'producers', {outage} }}"));
     }
 }
+
+/// Every neighbour marks it for each of four blocks, before its links have timed out.
+#[test]
+fn a_node_that_crashes_as_several_blocks_begin_is_not_refused_when_it_returns() {
+    let scenario = scenario(
+        "nodes = 10\nblocks = 5\nblock_sizes = [3000]\nblock_intervals_s = [0.01, 0.01, 0.01, 10]\n\
+         warmup_s = 10\n\
+         fault = [{ do = 'kill', nodes = 'node:3', at_s = 0, for_s = 5 },\
+                  { do = 'kill', nodes = 'node:7', at_s = -9 }]",
+    );
+    assert_held(&scenario, &play(&scenario, Arithmetic::Hollow, 1), &["on-time"]);
+}

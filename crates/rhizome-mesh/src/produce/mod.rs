@@ -140,6 +140,7 @@ impl<B: Backend> Producer<B> {
         bytes: Bytes,
         missing: &Missing<'_, B>,
         neighbours: &Neighbours,
+        receipts: &Receipts,
     ) -> Result<(), PublishError> {
         let (height, &Missing { now, window, inventories, transfers, .. }) =
             (draft.height, missing);
@@ -161,7 +162,7 @@ impl<B: Backend> Producer<B> {
         if !window.has_room_for(height)
             || self.queue.is_full(now)
             || transfers.is_behind(now)
-            || self.would_evict_unspread(height, missing, neighbours)
+            || self.would_evict_unspread(height, missing, neighbours, receipts)
         {
             return Err(PublishError::Busy);
         }
@@ -208,6 +209,7 @@ impl<B: Backend> Producer<B> {
         height: u64,
         missing: &Missing<'_, B>,
         neighbours: &Neighbours,
+        receipts: &Receipts,
     ) -> bool {
         let &Missing { now, config, window, inventories, .. } = missing;
         let linked_at = neighbours.iter().map(|(_, it)| it.joined_at).min().unwrap_or(now);
@@ -218,12 +220,16 @@ impl<B: Backend> Producer<B> {
                 0 if !entry.is_confirmed && !inventories.have_moved_past(older) => {
                     FIRST_COPY_WITHIN
                 }
-                copies if copies < neighbours.len().max(1) => SPREADS_WITHIN,
+                // The first few to link may be liars, and more neighbours may be on their way.
+                copies if copies < neighbours.len().max(config.copies()) => SPREADS_WITHIN,
                 _ => Duration::ZERO,
             };
+            // A neighbour gives no receipt for a block that it has pruned.
+            let is_awaited =
+                receipts.awaited_since(older).is_some_and(|at| now - at < SPREADS_WITHIN);
             entry.header.fields().producer == self.identity.key()
                 && !matches!(entry.state, State::Missing(_))
-                && now - entry.listed_at.max(linked_at) < patience
+                && (is_awaited || now - entry.listed_at.max(linked_at) < patience)
         };
         let added: Vec<_> = self.signing.iter().copied().chain([height]).collect();
         window.pushed_out_by(&added).into_iter().any(is_spreading)

@@ -62,6 +62,11 @@ impl Receipts {
         }
     }
 
+    /// Since when a client has been waiting for copies of a block, if one is.
+    pub fn awaited_since(&self, height: u64) -> Option<Time> {
+        self.waiting.get(&height).map(|wait| wait.since)
+    }
+
     pub fn poll_confirmation(&mut self) -> Option<Confirmation> {
         self.ended.pop_front()
     }
