@@ -150,3 +150,16 @@ fn the_word_of_a_returning_producers_first_neighbour_does_not_show_that_a_block_
     world.run(1600);
     assert_eq!(publish_fifth(&mut world), Ok(()));
 }
+
+#[test]
+fn a_producer_that_loses_its_neighbours_does_not_settle_for_the_one_receipt_that_it_has() {
+    let mut world = World::<Hollow>::new(128);
+    world.nodes[1].deaf = true;
+    world.publish(0, 1, 1000);
+    world.nodes[0].mesh.confirm(world.now, 1);
+    let receipt = BlockName { height: 1, hash: world.nodes[0].mesh.header(1).unwrap().hash() };
+    world.send(0, 0, &Frame::Receipt(receipt).to_vec());
+    world.nodes[0].deaf = true;
+    world.run(10_100);
+    assert!(world.nodes[0].mesh.poll_confirmation().is_some_and(|it| !it.is_safe()));
+}

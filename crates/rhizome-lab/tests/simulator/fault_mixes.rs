@@ -43,7 +43,7 @@ const ONCE_FAILED: &[u64] = &[
 #[rustfmt::skip]
 const SECOND_ONCE_FAILED: &[u64] = &[
     // A block's last pieces were lost or kept back, one round trip after another.
-    31090, 120509, 124611, 130376, 131536,
+    31090, 120509, 124611, 130376, 131536, 1103536, 1106950, 1109493, 1112938, 1117808,
     // Skips across a partition were never put right, or a pruned block was passed off as skipped.
     56, 214, 300740, 311190,
     // A restart forgot a block that was being fetched below the window's edge.
@@ -58,6 +58,8 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     1000643, 1015528,
     // Every neighbour refused a node for a minute, because it had crashed as several blocks began.
     1014240,
+    // A producer that was cut off confirmed a block on the one receipt that it had, a liar's.
+    1104179,
     // The checker or a hostile peer's testimony was wrong.
     42645, 43125, 44734, 114215, 135815, 1007365, 1008048,
 ];

@@ -84,7 +84,7 @@ impl Receipts {
             && !wait.holders.contains(&from)
         {
             wait.holders.push(from);
-            self.end_waits(now, wanted, neighbours.len());
+            self.end_waits(now, wanted, neighbours);
         }
     }
 
@@ -96,7 +96,7 @@ impl Receipts {
         neighbours: &Neighbours,
         uplink: &mut Uplink,
     ) {
-        self.end_waits(now, wanted, neighbours.len());
+        self.end_waits(now, wanted, neighbours);
         let mut waits: Vec<_> = self.waiting.iter_mut().collect();
         waits.sort_by_key(|(_, wait)| wait.asked_at);
         for (&height, wait) in waits.into_iter().take(MAX_ASKED_AT_ONCE) {
@@ -108,10 +108,16 @@ impl Receipts {
         }
     }
 
-    fn end_waits(&mut self, now: Time, wanted: usize, neighbours: usize) {
+    fn end_waits(&mut self, now: Time, wanted: usize, neighbours: &Neighbours) {
         self.waiting.retain(|&height, wait| {
             let (waited, copies) = (now - wait.since, wait.holders.len());
-            let needed = if waited < SETTLE_AFTER { wanted } else { wanted.min(neighbours.max(1)) };
+            // Neighbours that are gone or going do not show that there are no others.
+            let has_all = neighbours.len() > 0
+                && neighbours
+                    .iter()
+                    .all(|(_, it)| wait.holders.contains(&it.id) && !it.is_silent(now));
+            let needed =
+                if waited >= SETTLE_AFTER && has_all { wanted.min(copies) } else { wanted };
             let is_over = copies >= needed || waited >= GIVE_UP_AFTER;
             if is_over {
                 self.ended.push_back(Confirmation { height, copies, needed });

@@ -88,6 +88,7 @@ pub(crate) struct Assembly<B: Backend> {
     faults: usize,
     opened_at: Time,
     progress_at: Time,
+    completed_at: Time,
 }
 
 impl<B: Backend> Assembly<B> {
@@ -111,6 +112,7 @@ impl<B: Backend> Assembly<B> {
             faults: 0,
             opened_at: now,
             progress_at: now,
+            completed_at: now,
         }
     }
 
@@ -158,6 +160,11 @@ impl<B: Backend> Assembly<B> {
     /// When a rank last changed, a manifest came or it went live.
     pub fn progress_at(&self) -> Time {
         self.progress_at
+    }
+
+    /// When a generation last became complete, or else when the attempt began.
+    pub fn completed_at(&self) -> Time {
+        self.completed_at
     }
 
     /// How long ago it was published, if it is live.
@@ -414,6 +421,7 @@ impl<B: Backend> Assembly<B> {
         match (was_complete, self.is_complete(generation)) {
             (false, true) => {
                 self.complete += 1;
+                self.completed_at = now;
                 Change::Completed { is_last: lacked > 0 && self.lacking() == 0 }
             }
             (true, false) => {

@@ -13,6 +13,7 @@
 //! subtrees; so that the rest are served without having to move.
 //!
 //! Patience is there to save bytes, so it is also short while nothing at all arrives of the block.
+//! And no excuse outlasts the deadline: a block's tail gets only the time for one try with each sender.
 //!
 //! Until the timeout, a request is forecast to take only as long as a repair that is known to be
 //! needed. After it, a round trip and twice the time that it is overdue.
@@ -25,7 +26,7 @@ use super::request::{Kind, Pending, Request, Sender};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::time::ms;
-use crate::transfer::view::View;
+use crate::transfer::view::{TAIL, View};
 use crate::trees::subtree_weight;
 use crate::wire::STRIPES;
 
@@ -86,7 +87,8 @@ impl<B: Backend> Lateness<'_, B> {
             || is_at_fault
             || (view.is_live() && has_run_out(link.last_heard));
         let is_idle = view.is_live() && has_run_out(view.block.progress_at());
-        if !is_late && !is_idle {
+        let is_out_of_time = self.is_out_of_time();
+        if !is_late && !is_idle && !is_out_of_time {
             return self.repair_time().map(|remaining| (remaining, Delay::Repair));
         }
         // Moving stripes at every outage would wreck the trees, for parents no better than these.
@@ -96,7 +98,18 @@ impl<B: Backend> Lateness<'_, B> {
             true => Delay::Withheld,
             false => Delay::Late,
         };
-        Some((link.rtt + (view.now - expected) * 2 + SHORT, delay))
+        let remaining = link.rtt + (view.now - expected) * 2 + SHORT;
+        Some((if is_out_of_time { Duration::MAX } else { remaining }, delay))
+    }
+
+    /// Whether the block's tail has stood for as long as one try may take. Outages and a trickle of
+    /// pieces can each keep a request from timing out until the block is late.
+    fn is_out_of_time(&self) -> bool {
+        let &Lateness { view, request, neighbour, .. } = self;
+        let waited = view.now - request.at.max(view.block.completed_at());
+        view.block.lacking() <= TAIL
+            && view.is_before_deadline()
+            && waited > view.time_for_a_try(neighbour.link.rtt).max(SHORT * 2)
     }
 
     /// When the generation should be complete, at the latest of all the reasons to wait.

@@ -44,8 +44,8 @@ const PARTIAL_PRICE: f32 = 3.0;
 /// The same for a burst that the peer has not requested, and so will not ask to have repaired.
 const UNREQUESTED_PRICE: f32 = 15.0;
 
-/// The least time between two tries at a tail. Tries that are closer meet the same outage.
-const MIN_TRY_MS: f32 = 60.0;
+/// The least time between two tries at a tail, on average. Tries that are closer meet the same outage.
+const MIN_TRY_MS: f32 = 45.0;
 
 /// A generation that has taken this many datagrams is wasted: it is three times what one takes at
 /// 30 % loss, and nearly twice what it takes at 60 %.
@@ -202,9 +202,11 @@ impl Upload {
         if view.peers.lacking(slot) > TAIL || !view.is_before_deadline() {
             return;
         }
-        let allowed = view.time_for_a_try(neighbour.one_way()).max(ms(MIN_TRY_MS));
+        let allowed = view.time_for_a_try(neighbour.one_way());
         let flights = &mut self.peers[slot].flights;
-        while let Some(flight) = flights.pop_front_if(|it| view.now - it.sent_at > allowed) {
+        let is_overdue =
+            |it: &mut Flight| view.now - it.sent_at > allowed.max(ms(MIN_TRY_MS * it.jitter()));
+        while let Some(flight) = flights.pop_front_if(is_overdue) {
             let in_flight = self.generations[flight.generation][slot].in_flight(flight.is_manifest);
             *in_flight = in_flight.saturating_sub(flight.count);
         }
@@ -412,6 +414,15 @@ impl Upload {
             is_manifest,
             sent_at: now,
         });
+    }
+}
+
+impl Flight {
+    /// A factor from 0.5 to 1.5 that is the same for the runs of one burst, and scattered otherwise.
+    /// At a fixed interval, every try could meet the same periodic outage.
+    fn jitter(&self) -> f32 {
+        let tick = (self.sent_at.as_nanos() / 4_000_000) as u32;
+        0.5 + tick.wrapping_mul(0x9e37_79b9) as f32 / u32::MAX as f32
     }
 }
 
