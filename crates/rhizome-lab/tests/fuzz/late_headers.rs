@@ -122,7 +122,7 @@ fn spread_window() -> World<Hollow> {
 
 fn holds_everything() -> Vec<u8> {
     let heights = (1..=4).rev().map(|height| (height, true)).collect();
-    Frame::Inventory(Inventory { synced: true, heights }).to_vec()
+    Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec()
 }
 
 fn publish_fifth(world: &mut World<Hollow>) -> Result<(), PublishError> {
