@@ -85,7 +85,7 @@ With one score, this needed two more observations and no new mechanism. One atta
 |---|--:|--:|--:|
 | What the producer sends beside a polluter | 2.2 | 3.6 | 1.8 |
 | What a glutton receives | 6.9 | 6.6 | 2.6 |
-| What a flooder gets to send | 4.7 | 5.1 | 1.6 |
+| What a flooder gets to send | 4.7 | 5.1 | 1.1 |
 
 A polluter that everyone else has cut off looks to the producer like a glutton: it takes the whole block. Our first rule, "over 70 % of the block",
 missed the real glutton, whose downlink fills when it has half a block from each neighbour. What gives that one away is that it admits to
