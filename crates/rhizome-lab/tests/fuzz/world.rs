@@ -179,6 +179,7 @@ impl<B: LabBackend> World<B> {
     }
 
     /// Tells each honest node where the chain is.
+    #[allow(dead_code, reason = "the fuzz targets share this file, and only the tests call it")]
     pub fn set_position(&mut self, height: u64) {
         self.nodes.iter_mut().for_each(|node| node.mesh.set_position(self.now, height));
     }
