@@ -41,6 +41,10 @@ deny *checks:
 sanitize:
     RUSTFLAGS=-Zsanitizer=address cargo +nightly test -p rhizome-codec --lib --tests --locked --target x86_64-unknown-linux-gnu
 
+# Deliver a large block in the debug build of a program that embeds a node, which has no optimisation
+unoptimised:
+    cargo test -p rhizome-node --no-default-features --test embedded --locked --config profile.dev.opt-level=0 a_large_block
+
 # Build for 64-bit ARM and test the portable kernel (needs the Rust target, gcc-aarch64-linux-gnu and qemu-user)
 [env("CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER", "aarch64-linux-gnu-gcc")]
 [env("CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER", "qemu-aarch64 -L /usr/aarch64-linux-gnu")]

@@ -31,6 +31,8 @@ jobs:
         include:
           - task: package
             setup: "true"
+          - task: unoptimised
+            setup: "true"
           - task: deb
             setup: cargo install --locked cargo-deb
           - task: deny

@@ -31,7 +31,7 @@ const WHOLE_BLOCK: usize = 4;
 const MAX_BYTES: usize = 160 << 20;
 /// How long a stored block stays in memory after a peer last requested any of it.
 const LINGER: Duration = Duration::from_millis(1500);
-/// How long an unfinished block stays after it last got anywhere.
+/// How long an unfinished block waits for its peers after it last got anywhere.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 /// Catch-up requests nothing while a block younger than this is arriving, except for that block's
 /// last fifth, which will be here before anything that is requested now.
@@ -213,7 +213,7 @@ impl<B: Backend> Transfers<B> {
                 Stage::Gathering if transfer.is_rival() && !block.is_own() => {
                     !is_sought(block.header().name())
                 }
-                Stage::Gathering => now - block.progress_at() >= GIVE_UP_AFTER && !block.is_own(),
+                Stage::Gathering => block.stalled_for(now) >= GIVE_UP_AFTER && !block.is_own(),
                 _ => false,
             }
         });

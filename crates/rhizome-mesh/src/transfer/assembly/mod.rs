@@ -167,6 +167,12 @@ impl<B: Backend> Assembly<B> {
         self.completed_at
     }
 
+    /// How long it has waited in vain for its peers. A block that lacks nothing waits only for this
+    /// node's workers, and however slow they are, fetching it again would only add to their work.
+    pub fn stalled_for(&self, now: Time) -> Duration {
+        if self.lacking() == 0 { Duration::ZERO } else { now - self.progress_at }
+    }
+
     /// How long ago it was published, if it is live.
     pub fn age(&self, now: Time) -> Option<Duration> {
         self.born.map(|born| now - born).filter(|&age| age < LIVE_FOR)
@@ -477,6 +483,16 @@ mod tests {
         assert_eq!((block.lacking(), block.generation(0).rank()), (1, 3));
         let _ = fill(&mut block);
         assert_eq!(block.reject_manifest(at(3), 0, b"manifest"), Change::Undone);
+    }
+
+    #[test]
+    fn waiting_for_slow_workers_is_no_stall() {
+        let mut block = assembly();
+        assert_eq!(block.stalled_for(at(1)), Duration::from_millis(1));
+        let (ticket, _) = fill(&mut block);
+        assert_eq!(block.stalled_for(at(60_000)), Duration::ZERO);
+        let _ = block.take_back(at(60_000), 0, ticket);
+        assert_eq!(block.stalled_for(at(65_000)), Duration::from_secs(5));
     }
 
     #[test]
