@@ -12,7 +12,7 @@ variants were compared in small devnets that ran side by side, and felt the same
 ## The accounts
 
 Milliseconds a block for the mean relay, from `perf record -e cpu-clock` on two devnets of 16 nodes side by side. "After"
-has the new decode, the new mixing and the allowance, but no gathering. It also has [spare generations](../docs/protocol.md#spare-generations), which
+has the new decode, the new mixing and the allowance, but no gathering. It also has [spare generations](../docs/protocol.md#parity-generations), which
 came in between and add 8 % to every line that goes by generations. The last column is a later run of 40 nodes, with gathering.
 
 | | Before | After | 40 nodes |

@@ -109,6 +109,23 @@ draws one random neighbour afresh.
 With 16 diallers among 100 nodes every node now got every block in three runs of three. The slowest took 7.8 to
 8.8 s for the first block, and from the fourth on all were within 1.5 s. `on-time` still breaks there.
 
+## A fifth of the members dial everyone: not solved
+
+An honest node holds 12 links and a dialler holds hundreds. So diallers fill the slots for callers first, honest nodes then
+refuse each other, and whoever is refused tries again until a dialler accepts. We guessed that a few links which no caller can
+take would carry the block, and tried two ways to get them. Sixty diallers among 300 nodes, 3 blocks, seeds 11 to 18, at `b84c0eb`:
+
+| | p99: best | median | worst |
+|---|--:|--:|--:|
+| Unchanged | 2,008 | 5,623 | 13,383 |
+| A hash ranks random callers, the better evicts the worse, and a node draws among its best six | 2,403 | 6,171 | 7,503 |
+| Only 8 members may draw a node, not 40, and they may evict any near caller | 1,884 | 4,895 | 6,728 |
+
+Every run broke `on-time`, so neither was kept. We did not trace why. Three random links may simply be too few, which would leave the
+near ones to protect. An untried idea: give each pair one cost, such as `hash × round trip²`, dial in that order whatever vacancies
+are claimed, and let a cheaper caller evict a dearer one. That is a stable matching, in which dialling everyone should gain little.
+The responder would have to know the round trip before it decides, and today it does not.
+
 ## Neighbours that lead nowhere
 
 `hostile-around-victim` broke `on-time` on 40 real processes: one block took 1,514 ms. The producer was near the victim,
