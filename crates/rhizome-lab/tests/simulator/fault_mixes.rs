@@ -45,7 +45,7 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     // A block's last pieces were lost or kept back, one round trip after another.
     31090, 120509, 124611, 130376, 131536, 1103536, 1106950, 1109493, 1112938, 1117808,
     // Skips across a partition were never put right, or a pruned block was passed off as skipped.
-    56, 214, 300740, 311190,
+    56, 214, 300740, 311190, 1119850,
     // A restart forgot a block that was being fetched below the window's edge.
     143813,
     // The same bytes were signed under two headers.

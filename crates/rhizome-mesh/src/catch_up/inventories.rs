@@ -14,7 +14,7 @@ use crate::neighbours::Neighbours;
 use crate::report::NotReady;
 use crate::slot::{Slot, Slots};
 use crate::uplink::Uplink;
-use crate::window::{Position, TOLD_BLOCKS, Window};
+use crate::window::{Position, Window, previous_in};
 use crate::wire::{Frame, Inventory, MAX_ASKED};
 
 /// How often the inventory is sent when nothing has changed.
@@ -131,19 +131,9 @@ impl Inventories {
 
     /// The highest height below this one that may have had a block, going by the inventories. A
     /// header's `previous` is one producer's word, which must not pass missed blocks off as skipped.
-    /// Below the end of a full window, any height may have had one.
     pub fn previous(&self, height: u64, retain: usize) -> u64 {
-        let window = retain.min(TOLD_BLOCKS);
-        let previous =
-            self.heard.values().filter_map(|(Inventory { heights, position, .. }, _)| {
-                // Blocks that came early take no place, and what lies beyond the end is about to go.
-                let early =
-                    heights.partition_point(|it| position.is_some_and(|reached| it.0 > reached));
-                let mut listed = heights.iter().take(early + window).map(|it| it.0);
-                let lower = listed.find(|&lower| lower < height);
-                lower.or((heights.len() >= window).then_some(height - 1))
-            });
-        previous.max().unwrap_or(0)
+        let each = self.heard.values().map(|(inventory, _)| previous_in(inventory, height, retain));
+        each.max().unwrap_or(0)
     }
 
     pub fn handle_inventory(&mut self, now: Time, slot: Slot, inventory: Inventory) {

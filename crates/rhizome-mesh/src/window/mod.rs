@@ -42,10 +42,13 @@ use crate::wire::Inventory;
 /// The longest wait before another try at a block that could not be fetched.
 const MAX_BACKOFF: Duration = Duration::from_secs(16);
 /// Neighbours are told of this many blocks up to the position, and of those that came early.
-pub(crate) const TOLD_BLOCKS: usize = 160;
+const TOLD_BLOCKS: usize = 160;
 /// Among several producers, a block pushes an older one out only after this long. Otherwise one
 /// producer's backlog would close the heights of another's blocks while those are still spreading.
 const SPREADS_WITHIN: Duration = Duration::from_secs(2);
+/// For this long after a missed header, inventories may show that blocks came before it. The first
+/// few may be from liars or from nodes that are catching up too. Much later, the window has moved on.
+const WITNESSES_WITHIN: Duration = Duration::from_secs(5);
 /// How many ranges below the floor are remembered as skipped, in case that turns out to be wrong.
 const SKIPS_KEPT: usize = 1024;
 
@@ -271,8 +274,18 @@ impl Window {
     }
 
     /// Takes a neighbour's word that there were blocks at the heights that it lists.
-    pub fn handle_inventory(&mut self, inventory: &Inventory, events: &mut impl Extend<Event>) {
+    pub fn handle_inventory(
+        &mut self,
+        now: Time,
+        inventory: &Inventory,
+        events: &mut impl Extend<Event>,
+    ) {
         inventory.heights.iter().for_each(|&(height, _)| self.revoke_skips(height, events));
+        for (&height, entry) in &mut self.entries {
+            if entry.was_missed && now - entry.listed_at < WITNESSES_WITHIN {
+                entry.previous = entry.previous.max(previous_in(inventory, height, self.retain));
+            }
+        }
     }
 
     /// Takes somebody's word that there was a block at a height. If the floor has passed that as
@@ -428,4 +441,15 @@ impl Window {
             self.skips.push_back((from, to));
         }
     }
+}
+
+/// The highest height below this one that may have had a block, going by one inventory, or 0. Below
+/// the end of a full window, any height may have had one.
+pub(crate) fn previous_in(inventory: &Inventory, height: u64, retain: usize) -> u64 {
+    let (Inventory { heights, position, .. }, window) = (inventory, retain.min(TOLD_BLOCKS));
+    // Blocks that came early take no place, and what lies beyond the end is about to go.
+    let early = heights.partition_point(|it| position.is_some_and(|reached| it.0 > reached));
+    let mut listed = heights.iter().take(early + window).map(|it| it.0);
+    let below_the_end = if heights.len() >= window { height - 1 } else { 0 };
+    listed.find(|&lower| lower < height).unwrap_or(below_the_end)
 }

@@ -295,3 +295,25 @@ fn skips_below_the_floor_become_gaps_when_a_block_is_heard_of_among_them() {
     node.window.revoke_skips(11, &mut node.events);
     assert!((1..40).filter(|&height| node.is_gap(height)).eq([1, 3, 5, 7, 9, 11]));
 }
+
+/// The first to offer the header is itself catching up, and the header says that nothing came before.
+#[test]
+fn an_inventory_that_comes_soon_after_a_missed_header_is_a_witness_too() {
+    let is_gap = |seconds: u64| {
+        let mut node = Node::new(4);
+        node.reach(23);
+        for height in 20..=23 {
+            let header = Header { previous: 0, ..signed(0, height).fields().clone() };
+            let header = header.sign::<Ristretto>(&identity(0));
+            node.window.insert_missed(node.now, header, 0, &mut node.events);
+        }
+        node.now += Duration::from_secs(seconds);
+        let heights = (20..=23).rev().map(|height| (height, true)).collect();
+        let inventory = Inventory { synced: true, position: None, heights };
+        node.window.handle_inventory(node.now, &inventory, &mut node.events);
+        node.reach(24);
+        node.is_gap(19)
+    };
+    assert!(is_gap(1));
+    assert!(!is_gap(60));
+}
