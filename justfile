@@ -31,7 +31,8 @@ deb:
 
 # Pack every crate as for publishing, and build each from its package
 package:
-    cargo package --workspace --locked
+    @# Cargo caches the packed crates by version and target folder, and would build against an earlier commit's.
+    cargo package --workspace --locked --target-dir "target/package-$(git rev-parse --short HEAD)"
 
 # Check the dependencies' advisories, licences and sources (needs cargo-deny)
 deny *checks:
