@@ -13,6 +13,8 @@ use crate::report::Finding;
 const WINDOW_BLOCKS: usize = 64;
 const DEADLINE: u64 = 60 * SECOND;
 const ANSWER_DEADLINE: u64 = 5 * SECOND;
+/// For finding neighbours after a fault, and hearing what they have.
+const TIME_TO_LINK: u64 = 2 * SECOND;
 
 /// The finding, and how long the slowest recovery took in milliseconds.
 pub(super) fn judge(history: &History) -> (Finding, Option<f64>) {
@@ -131,7 +133,8 @@ impl Check<'_> {
                 && node.delivered(height, disk).is_none()
                 && !node.gaps.name(height, disk)
                 && self.has_holder(id, height, call, &last_minute)
-                && !self.was_passed_over(node, height, disk)
+                && !(self.was_passed_over(node, height, disk)
+                    && self.was_pruned_out_of_reach(id, height, call, disk))
         })?;
         Some(format!("node {id} called block {height} skipped"))
     }
@@ -147,6 +150,19 @@ impl Check<'_> {
         calls.filter(|call| self.history.is_honest(call.producer)).any(|call| {
             let producer = &self.history.nodes[&call.producer];
             producer.delivered(height, producer.disk_since(call.at)).is_none_or(|at| at > call.at)
+        })
+    }
+
+    /// Whether a block had left the window before a node, with its present disk, was first in reach of
+    /// a holder for long enough to hear of it. Then no inventory or header can tell it of the block.
+    fn was_pruned_out_of_reach(&self, id: NodeId, height: u64, call: Call, disk: u64) -> bool {
+        let returns = self.history.nodes.values().flat_map(|node| &node.absences);
+        let heals = self.history.partitions.iter().map(|(cut, _)| cut);
+        let earliest = call.at.max(disk);
+        let moments = returns.chain(heals).map(|fault| fault.end).filter(|&at| at > earliest);
+        !moments.chain([earliest]).any(|at| {
+            let contact = at..at + TIME_TO_LINK;
+            self.has_holder(id, height, call, &contact) && self.is_retained(height, contact.end)
         })
     }
 

@@ -82,7 +82,7 @@ fn a_block_that_no_disk_remembers_may_be_called_skipped() {
 }
 
 #[test]
-fn a_skip_is_excused_only_if_the_next_producer_is_honest_and_did_not_have_the_block() {
+fn a_skip_is_excused_only_if_the_next_producer_lacked_the_block_and_it_was_pruned_out_of_reach() {
     // Node 1 produces block 3, and node 2 takes its word that there is no block 2.
     let run = |lacking: &'static [u32]| {
         Run::new(4, 3)
@@ -95,9 +95,19 @@ fn a_skip_is_excused_only_if_the_next_producer_is_honest_and_did_not_have_the_bl
             .add(50.0, Fact::Skipped { node: 2, from: 2, to: 2 })
     };
     let is_blamed = |run: Run| run.report().to_string().contains("node 2 called block 2 skipped");
-    assert!(is_blamed(run(&[2])));
-    assert!(!is_blamed(run(&[1, 2])));
-    assert!(is_blamed(run(&[1, 2]).hostile(1)));
+    let keeping = |blocks, run: Run| {
+        run.edit(|record| {
+            if let Fact::Run { retain_blocks, .. } = &mut record.fact {
+                *retain_blocks = blocks;
+            }
+        })
+    };
+    let away = |lacking| run(lacking).restart(2, published(2) - 0.5, 30.0, Disk::Intact);
+    assert!(!is_blamed(keeping(1, away(&[1, 2]))));
+    assert!(is_blamed(keeping(2, away(&[1, 2]))));
+    assert!(is_blamed(keeping(2, run(&[1, 2]))));
+    assert!(is_blamed(keeping(1, away(&[2]))));
+    assert!(is_blamed(keeping(1, away(&[1, 2]).hostile(1))));
 }
 
 #[test]
