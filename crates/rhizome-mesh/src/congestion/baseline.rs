@@ -135,7 +135,8 @@ impl Baselines {
         let idle = (loss * packets + self.mean * weight) / (packets + weight);
         // Load never lessens loss. But an outage takes too few reports to be recognised while idle.
         let most = if busy.packets >= BUSY_MEMORY / 2.0 { busy.loss + BUSY_SLACK } else { 1.0 };
-        idle.min(most).min(MAX_LOSS.into())
+        // Rounding can leave an average just below zero.
+        idle.min(most).clamp(0.0, MAX_LOSS.into())
     }
 
     /// What these packets of a link, the last of which waited for `queue`, show beyond its baseline.
@@ -193,6 +194,19 @@ mod tests {
         (0..12).for_each(|slot| baselines.join(slot));
         idle(&mut baselines, 200, |_| lost_in_ten);
         baselines
+    }
+
+    /// A jump gives a link that has not reported yet a loss, which its first report takes away.
+    #[test]
+    fn rounding_never_makes_a_loss_negative() {
+        for (lost, packets) in (1..10).flat_map(|lost| (1..=8).map(move |packets| (lost, packets)))
+        {
+            let mut baselines = Baselines::default();
+            baselines.join(0);
+            baselines.links.get_mut(0).unwrap().average.loss = f64::from(lost) / 10.0;
+            baselines.record_idle(0, packets, 0, Duration::ZERO);
+            assert!(baselines.compare(0, 10.0, 0.0, Duration::ZERO).error >= 0.0);
+        }
     }
 
     #[test]
