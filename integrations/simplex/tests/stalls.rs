@@ -46,7 +46,14 @@ fn go_on_without(mut network: Network, gone: usize) -> Result<()> {
 fn a_leader_that_shows_one_validator_another_block_and_falls_silent_halts_nothing() -> Result<()> {
     let twin = free_address().to_string();
     let network = start("", &[&["--attack", "twin", "--twin", &twin], &["--twin", &twin]])?;
-    network.wait("the victim to be misled", |logs| misled_about(&logs[1]).count() >= 3)?;
+    network.wait("the victim alone to be misled", |logs| {
+        let is_alone = |block: &&String| {
+            logs[2..]
+                .iter()
+                .all(|log| log.executed.contains(block) && misled_about(log).all(|it| it != *block))
+        };
+        misled_about(&logs[1]).filter(is_alone).count() >= 3
+    })?;
     go_on_without(network, 0)
 }
 

@@ -186,10 +186,10 @@ impl Automaton for App {
         answer(async move {
             app.ancestry(parent).await?;
             let build = || Head { parent, proposer: app.0.me }.build(app.0.block_size);
-            if let Some(attacker) = &app.0.attacker {
-                attacker.before_proposing(context.round, build()).await;
-            }
             let block = build();
+            if let Some(attacker) = &app.0.attacker {
+                attacker.before_proposing(context.round, block.clone(), build()).await;
+            }
             Some(match &app.0.carrier {
                 Carrier::Rhizome(relay) => relay.stage(context.round, block),
                 Carrier::Engine(outgoing) => {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_consensus::types::Round;
-use rhizome_node::Transport;
+use rhizome_node::{PublishError, Transport};
 use rhizome_simplex::height;
 
 /// In this time a block gets to a neighbour first.
@@ -12,18 +12,27 @@ const HEAD_START: Duration = Duration::from_millis(50);
 const SQUATTED_HEIGHTS: u64 = 100;
 
 pub enum Attacker {
-    /// Sends another block ahead of each of its proposals, through this transport.
-    Equivocator(Transport),
+    /// Sends each proposal through the first transport, and at the same moment another through the second.
+    Twin(Transport, Transport),
+    /// Sends another block ahead of each of its proposals.
+    Decoy(Transport),
     /// Signs one byte for each of the coming heights, whoever leads them.
     Squatter(Transport),
 }
 
 impl Attacker {
-    pub async fn before_proposing(&self, round: Round, other: Bytes) {
+    /// Is given the block that the validator is about to vote for, and another that it could have.
+    pub async fn before_proposing(&self, round: Round, block: Bytes, other: Bytes) {
         let height = height(round);
         match self {
-            Self::Equivocator(transport) => {
-                transport.set_position(height);
+            Self::Twin(first, second) => {
+                second.set_position(height);
+                let _ = tokio::join!(
+                    first.publish(height, "", block),
+                    second.publish(height, "", other)
+                );
+            }
+            Self::Decoy(transport) => {
                 if transport.publish(height, "", other).await.is_ok() {
                     tokio::time::sleep(HEAD_START).await;
                 }
@@ -32,12 +41,14 @@ impl Attacker {
                 // It tells its own transport whatever makes that sign.
                 for coming in height..height + SQUATTED_HEIGHTS {
                     transport.set_position(coming);
-                    while let Err(rhizome_node::PublishError::Busy) = transport
-                        .publish(coming, "", "x")
-                        .await
-                        .inspect(|_| println!("squatted {coming}"))
-                    {
-                        tokio::time::sleep(Duration::from_millis(1)).await;
+                    loop {
+                        match transport.publish(coming, "", "x").await {
+                            Ok(_) => break println!("squatted {coming}"),
+                            Err(PublishError::Busy) => {
+                                tokio::time::sleep(Duration::from_millis(1)).await
+                            }
+                            Err(_) => break,
+                        }
                     }
                 }
             }

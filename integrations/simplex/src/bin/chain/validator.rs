@@ -195,10 +195,11 @@ async fn validate(context: commonware_runtime::tokio::Context, args: Args) -> Re
         BlockRelay::start(config, (0..count).map(|it| identity(it).key()).collect())?;
     tokio::spawn(print_disputes(events));
     let attacker = match args.attack {
-        Some(Attack::Twin) => {
-            Some(Attacker::Equivocator(Transport::start(transport_config(&args, true)?)?.0))
-        }
-        Some(Attack::Decoy) => Some(Attacker::Equivocator(relay.transport().clone())),
+        Some(Attack::Twin) => Some(Attacker::Twin(
+            relay.transport().clone(),
+            Transport::start(transport_config(&args, true)?)?.0,
+        )),
+        Some(Attack::Decoy) => Some(Attacker::Decoy(relay.transport().clone())),
         Some(Attack::Squat) => Some(Attacker::Squatter(relay.transport().clone())),
         None => None,
     };
