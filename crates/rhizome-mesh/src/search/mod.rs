@@ -22,7 +22,7 @@ use std::time::Duration;
 use rhizome_link::{Budget, Pacer, PeerId, Time};
 
 pub(crate) use self::one::Pull;
-use self::one::{Offer, Search};
+use self::one::{Offer, Pace, Search};
 use crate::backend::Backend;
 use crate::config::Config;
 use crate::event::{Block, Event, Fetched};
@@ -233,8 +233,8 @@ impl Searches {
             out.events.push_back(Event::Load { name });
         }
         search.send_offers(now, neighbours, &mut out.uplink);
-        let is_on_course = in_memory.clone().any(|it| it.is_own() || one::is_on_course(now, it));
-        if !is_on_course {
+        let pace = in_memory.map(|block| Pace::of(now, block)).max().unwrap_or(Pace::Still);
+        if pace != Pace::OnCourse {
             let sign = || {
                 let digest = Query::digest(&config.roster.network_id(), name);
                 let signature = B::sign(config.identity.signing_key(), &digest);
@@ -242,7 +242,7 @@ impl Searches {
             };
             search.send_queries(now, name, sign, neighbours, &mut out.uplink);
         }
-        search.pulls(now, is_on_course)
+        search.pulls(now, pace)
     }
 
     /// Gives a flood back if its signature holds and its asker can afford it.

@@ -28,8 +28,9 @@ const RELAY_FOR: Duration = Duration::from_millis(600);
 const LONGEST_RELAY: Duration = Duration::from_secs(6);
 /// How many neighbours that lack the block a relay pulls from. Each will do the same.
 const MAX_UPSTREAM: usize = 2;
-/// A transfer has this long to get going, and should then be done in the second time.
-const STARTS_WITHIN: Duration = Duration::from_millis(400);
+/// A transfer has this long to get going, and should then be done in the second time. The first allows
+/// for a chain of relays: a second path would only share the holder's uplink with the first.
+const STARTS_WITHIN: Duration = Duration::from_millis(800);
 const DONE_WITHIN: Duration = Duration::from_secs(2);
 
 pub(super) struct Offer {
@@ -78,7 +79,7 @@ pub(super) struct Search {
     offers: Slots<Offer>,
     /// The neighbours that lack the block and are pulled from, and when the last was added.
     upstream: SlotSet,
-    upstream_at: Time,
+    widened_at: Option<Time>,
 }
 
 impl Search {
@@ -99,7 +100,7 @@ impl Search {
             requested: None,
             offers: Slots::default(),
             upstream: SlotSet::default(),
-            upstream_at: Time::ZERO,
+            widened_at: None,
         }
     }
 
@@ -123,7 +124,7 @@ impl Search {
     pub fn begin_own(&mut self, now: Time) {
         if self.own_since.is_none() {
             (self.own_since, self.flood, self.lookup) = (Some(now), None, Lookup::Due(None));
-            (self.offers, self.upstream) = Default::default();
+            (self.offers, self.upstream, self.widened_at) = Default::default();
         }
     }
 
@@ -270,23 +271,25 @@ impl Search {
 
     /// Every neighbour that holds the block, and one more of the nearest others whenever it is late.
     /// An offer is only a neighbour's word, so no time is spent on finding out who is to blame.
-    pub fn pulls(&mut self, now: Time, is_on_course: bool) -> Vec<Pull> {
+    pub fn pulls(&mut self, now: Time, pace: Pace) -> Vec<Pull> {
         let is_own = self.own_since.is_some();
         if self.is_held() || !(is_own || self.relaying_for(now).is_some()) {
             return Vec::new();
         }
-        let is_first = self.upstream.is_empty() && self.offers.values().any(|it| it.hops == 0);
-        if is_first && self.upstream_at == Time::ZERO {
-            self.upstream_at = now;
+        if self.offers.values().any(|offer| offer.hops == 0) {
+            self.widened_at.get_or_insert(now);
         }
-        let may_add = !is_on_course
-            && now - self.upstream_at >= STARTS_WITHIN
-            && (is_own || self.upstream.len() < MAX_UPSTREAM);
+        // Each node on a slow path sees it slow, so it is left to the asker to try another.
+        let is_needed = match is_own {
+            true => pace != Pace::OnCourse,
+            false => pace == Pace::Still && self.upstream.len() < MAX_UPSTREAM,
+        };
+        let may_add = is_needed && self.widened_at.is_none_or(|at| now - at >= STARTS_WITHIN);
         let untried =
             self.offers.iter().filter(|&(slot, it)| it.hops > 0 && !self.upstream.contains(slot));
         if let Some((slot, _)) = untried.min_by_key(|(_, it)| it.hops).filter(|_| may_add) {
             self.upstream.insert(slot);
-            self.upstream_at = now;
+            self.widened_at = Some(now);
         }
         let chosen =
             self.offers.iter().filter(|&(slot, it)| it.hops == 0 || self.upstream.contains(slot));
@@ -294,9 +297,25 @@ impl Search {
     }
 }
 
-/// Whether a transfer is coming fast enough that nobody else need be asked. That it moves at all is
-/// not enough, because a hostile neighbour could keep it moving for ever.
-pub(super) fn is_on_course<B: Backend>(now: Time, block: &Assembly<B>) -> bool {
-    let done = (block.sources() - block.lacking()) as f32 / block.sources() as f32;
-    now - block.opened_at() < STARTS_WITHIN + DONE_WITHIN.mul_f32(done)
+/// How a block is coming along, from worst to best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Pace {
+    Still,
+    /// That it moves is not enough, because a hostile neighbour could keep it moving for ever.
+    Slow,
+    /// Nobody else need be asked.
+    OnCourse,
+}
+
+impl Pace {
+    pub fn of<B: Backend>(now: Time, block: &Assembly<B>) -> Pace {
+        let done = (block.sources() - block.lacking()) as f32 / block.sources() as f32;
+        if block.is_own() || now - block.opened_at() < STARTS_WITHIN + DONE_WITHIN.mul_f32(done) {
+            Pace::OnCourse
+        } else if now - block.progress_at() < STARTS_WITHIN {
+            Pace::Slow
+        } else {
+            Pace::Still
+        }
+    }
 }
