@@ -179,3 +179,28 @@ fn bad_input_exits_with_2() {
         assert_eq!(rhizome().args(arguments).output().unwrap().status.code(), Some(2));
     }
 }
+
+#[test]
+fn after_an_equivocation_clients_get_both_blocks_by_hash() {
+    let scenario = r#"
+        nodes = 8
+        producers = 2
+        warmup_s = 6
+        blocks = 3
+        block_sizes = [50000]
+        group = [{ among = "node:1", hostile = "equivocator" }]
+    "#;
+    let (dir, mut command) = devnet(scenario);
+    let report = report(command.args(["--out", "out"]));
+    for promise in ["right-bytes", "once", "fair"] {
+        assert_eq!(report["promises"][promise], "held", "{report:#}");
+    }
+    // `by-hash` is about times too, so the answers are looked at instead.
+    let files = fs::read_dir(dir.path().join("out")).unwrap().map(|file| file.unwrap().path());
+    let records = files.filter(|file| file.extension().is_some_and(|it| it == "jsonl"));
+    let text: String = records.map(|file| fs::read_to_string(file).unwrap()).collect();
+    let lines = text.lines().filter(|line| line.contains("fetched-by-hash"));
+    let requests: Vec<Value> = lines.map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(requests.len() >= 2, "{report:#}");
+    assert!(requests.iter().all(|it| it["answer"]["bytes"] == it["hash"]), "{requests:#?}");
+}

@@ -82,7 +82,7 @@ fn ip(command: &str) -> Result<()> {
     Ok(())
 }
 
-/// Carries packets between the devices. The one at index `i` has the address 10.77.0.`i + 1`.
+/// Carries packets between the devices. The one at index `i` has the address 192.0.2.`i + 1`.
 fn connect(devices: Vec<Arc<SyncDevice>>, args: &Args) {
     let (mbit, loss, delay) = (args.mbit, args.loss, Duration::from_millis(args.one_way_ms));
     let line = move || Line { mbit, free_at: Instant::now() };
@@ -121,7 +121,7 @@ fn connect(devices: Vec<Arc<SyncDevice>>, args: &Args) {
 fn main() -> Result<()> {
     let (args, dir) = (Args::parse(), tempfile::tempdir()?);
     let addresses: Vec<_> =
-        (1..=args.validators).map(|host| format!("10.77.0.{host}:7400")).collect();
+        (1..=args.validators).map(|host| format!("192.0.2.{host}:7400")).collect();
     let (mut hosts, mut devices) = (Vec::new(), Vec::new());
     for host in 1..=args.validators {
         let name = format!("rz{}-{host}", std::process::id());
@@ -130,7 +130,7 @@ fn main() -> Result<()> {
         hosts.push(Host(name.clone(), None));
         ip(&format!("link set {name} netns {name}"))?;
         ip(&format!("-n {name} link set {name} up txqueuelen 20000"))?;
-        ip(&format!("-n {name} address add 10.77.0.{host}/32 dev {name}"))?;
+        ip(&format!("-n {name} address add 192.0.2.{host}/32 dev {name}"))?;
         ip(&format!("-n {name} route add default dev {name} congctl {}", args.tcp))?;
     }
     connect(devices, &args);
