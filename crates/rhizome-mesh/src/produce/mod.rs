@@ -309,6 +309,13 @@ impl<B: Backend> Producer<B> {
         }
     }
 
+    /// The host has cancelled a block. If it is the one that has the uplink, the next need not wait.
+    pub fn handle_cancelled(&mut self, now: Time, height: u64, window: &Window) {
+        if self.newest_signed(window) == Some(height) && self.signing.len() == self.queue.len() {
+            self.queue.cancel_last(now);
+        }
+    }
+
     pub fn forget(&mut self, id: BlockId) {
         self.sources.remove(&id);
     }

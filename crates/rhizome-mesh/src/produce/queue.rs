@@ -41,6 +41,17 @@ impl<T> Queue<T> {
         self.free_at = self.free_at.max(now) + sending_time;
     }
 
+    /// The block that was let go last will not be sent after all, so the others move up.
+    pub fn cancel_last(&mut self, now: Time) {
+        let saved = self.waiting.front().map_or(self.free_at, |&(at, _)| at) - now;
+        self.waiting.iter_mut().for_each(|(at, _)| *at = *at - saved);
+        self.free_at = self.free_at - saved;
+    }
+
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub fn pop(&mut self, now: Time) -> Option<T> {
         self.waiting.pop_front_if(|(at, _)| *at <= now).map(|(_, block)| block)
     }

@@ -52,6 +52,9 @@ pub struct Args {
     /// How many blocks Rhizome keeps in memory.
     #[arg(long, default_value_t = 32)]
     retain_blocks: usize,
+    /// A ceiling on Rhizome's rate in each direction. Without one it measures the line.
+    #[arg(long)]
+    mbit: Option<u32>,
     /// Elect leaders by threshold randomness, so that each is known only as its view begins.
     #[arg(long)]
     random_leaders: bool,
@@ -230,6 +233,7 @@ fn transport_config(args: &Args, is_twin: bool) -> Result<TransportConfig> {
     let roster = Roster::new(NAMESPACE, Roster::DEFAULT_MTU, 16 << 20, Schedule::Any, members)?;
     let mut config = TransportConfig::new(identity(me), roster);
     config.retain_blocks = args.retain_blocks;
+    (config.uplink_mbit, config.downlink_mbit) = (args.mbit, args.mbit);
     config.publish_quorum = is_twin.then_some(1);
     Ok(config)
 }
