@@ -261,8 +261,8 @@ impl<B: Backend> Transfers<B> {
         // The downlink goes to live blocks, those in turn first, then to expiring ones, then to the newest.
         unfinished.sort_by_key(|transfer| {
             let block = transfer.block();
-            let distance = transfer.is_awaited(now).then(|| block.distance());
-            (distance.is_none(), distance, !self.expiring.contains(&block.id().height))
+            let setback = transfer.is_awaited(now).then(|| block.setback());
+            (setback.is_none(), setback, !self.expiring.contains(&block.id().height))
         });
         let is_any = !unfinished.is_empty();
         for transfer in unfinished {

@@ -52,10 +52,6 @@ use crate::time::{LIVE_FOR, ms};
 use crate::uplink::{Outgoing, Priority, Queued, Uplink};
 use crate::wire::{Feedback, Frame, PieceHead, RankReport, STRIPES};
 
-/// How far back in the uplink's order a live block goes for each height that it is from the position,
-/// up to so many. The block that the consensus waits for then never queues behind another.
-const OUT_OF_TURN: Duration = Duration::from_secs(1);
-const MAX_OUT_OF_TURN: u64 = 64;
 /// How often, on average, a peer gets feedback that it has no present use for.
 const SLOW_FEEDBACK: Duration = Duration::from_millis(200);
 /// A block that has got nowhere for this long is reported on that slowly.
@@ -804,7 +800,7 @@ impl<B: Backend> Transfer<B> {
             }
             None => upload::offset_ms(view, generation, slot, neighbour),
         };
-        let due = born + OUT_OF_TURN * view.block.distance().min(MAX_OUT_OF_TURN) as u32;
+        let due = born + view.block.setback();
         Priority::Live((due.as_nanos() / 1000) as i64 + (offset_ms * 1e3) as i64)
     }
 

@@ -27,6 +27,11 @@ use crate::manifest::Manifest;
 use crate::time::LIVE_FOR;
 use crate::wire::RankReport;
 
+/// A leader knows of its turn before the others do, so its block often seems one height early. That
+/// must cost it less than a rival's being twice as large.
+const SETBACK_PER_HEIGHT: Duration = Duration::from_millis(200);
+/// What a MiB takes on the slowest promised line, 200 Mbit/s at 30 % loss.
+const SETBACK_PER_MIB: Duration = Duration::from_millis(60);
 /// How many generations may decode to nonsense before the attempt at a block is given up.
 const MAX_FAULTS: usize = 16;
 
@@ -122,6 +127,14 @@ impl<B: Backend> Assembly<B> {
 
     pub fn distance(&self) -> u64 {
         self.distance
+    }
+
+    /// How far it goes back in the order of live blocks, which is otherwise by age. The block that
+    /// the consensus waits for comes first. Of two that are as near, the smaller does, so that one
+    /// which is published just too late delays the next by no more than that one's own size.
+    pub fn setback(&self) -> Duration {
+        let by_size = SETBACK_PER_MIB * (self.header.block_len() >> 20) as u32;
+        SETBACK_PER_HEIGHT * self.distance.min(u16::MAX.into()) as u32 + by_size
     }
 
     pub fn id(&self) -> BlockId {
