@@ -86,6 +86,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let Scenario { nodes, producers, turn, blocks, retain_blocks, links, .. } = &scenario;
             eprintln!("{nodes} nodes, {producers} producers with turns of {turn}");
             eprintln!("{blocks} blocks, of which {retain_blocks} are kept\n{links:?}");
+            let Scenario { position, position_skew_s: skew, position_lost_s: lost, .. } = &scenario;
+            if let Some(source) = position {
+                eprintln!("position from {source:?}, up to {skew} s apart, lost for {lost} s");
+            }
             scenario.groups.iter().for_each(|group| eprintln!("{group:?}"));
             scenario.faults.iter().for_each(|fault| eprintln!("{fault:?}"));
             scenario.resolve(Map::built_in())?
