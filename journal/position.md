@@ -57,16 +57,33 @@ So that even such a majority does no lasting harm, a borrowed position decides o
 word, and what is fetched above that is bounded. Borrowing ends once the host has caught up with the neighbours. At first "within a horizon" was to be
 enough, but with a small window a wiped producer could then miss that the mesh had left a height behind.
 
+The first 300 fault mixes of the fourth edition found two faults in this.
+
+- **Most nodes restart together.** None then has a position, which looks like a network whose producers trust each other, and a runaway closed
+  a node's window before its client had spoken. So for 10 s after its start a node that sees no position closes nothing. Waiting
+  to *fetch* for that long would have made blocks late in networks that have none.
+- **An early header is no witness.** Its `previous` knows nothing of the blocks that come below it later, and a node that was away for those called
+  them skipped. After an absence, inventories are a second witness for the last horizon of headers.
+
 ## Sharing
 
 The plan was fair queueing between producers. The position makes that needless, and it would have been worse: with a third of the
 producers hostile and a horizon of 16, an honest block would share the uplink with five others. Each height has one producer and the position opens one height
 at a time, so every producer gets one block for each turn, of the links, the disk and the log alike. What is left is the order.
-A live block goes back 1 s in the uplink's queue for each height that it is from the position, and the same distance orders requests and evictions.
+A live block goes back in the uplink's queue by 200 ms for each height that it is from the position, and by 60 ms for each MiB. The same orders requests, and the distance orders evictions.
 The distance is fixed when the block begins, so that an honest block does not lose its place because the consensus has moved on.
 
 `crowder` and `latecomer` were written to attack this. The second is the worst case: its block is as near to the position as the honest
-one, and begins at the same moment.
+one, and begins at the same moment. The first rule was 1 s for each height and nothing for size. But a leader learns of its turn before the others,
+so to them its block seems a height early, and it queued behind all 16 MiB of the late one. Among 12 nodes whose clients lag by up to 0.5 s,
+five seeds of six had a p99 of 1,465 to 1,565 ms. Size alone changed nothing. With a height worth less than twice the size, all six are at 618 to 672 ms.
+
+## All publish at once
+
+Fifty nodes that each publish 32 KiB twice a second, at 1 % loss, lost 7 of 24,500 deliveries. Memory held 48 blocks, which was half a second, less
+than a repair across an ocean. Letting stored blocks go before unfinished ones seemed to make it worse (76 lost, but other changes came with it). A block of under four generations
+now counts as part of one, and none is lost. Making room for each expected producer's trees meant that none stood long enough to be used, so trees that were expected
+within the last second stay. That took the bytes received from 5.3 times the blocks to 3.0. Most of the rest is adverts and feedback.
 
 ## The horizon
 

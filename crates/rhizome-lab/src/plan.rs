@@ -370,7 +370,7 @@ impl Plan {
                 note(at, Fact::Capped { node, caps });
             }
         }
-        for block in &self.blocks {
+        for block in self.blocks.iter().copied().chain(self.later_slots()) {
             if let Role::Hostile { kind, .. } = &self.node(block.producer).role
                 && kind.parse().is_ok_and(Kind::is_producer)
             {
@@ -399,6 +399,18 @@ impl Plan {
             note(partition.during.end, Fact::Healed);
         }
         records
+    }
+
+    /// The turns after the last block, which a clock goes on giving out. They have no bytes.
+    fn later_slots(&self) -> impl Iterator<Item = BlockPlan> {
+        let clock = self.position.clock(&self.blocks, Duration::ZERO).zip(self.turn);
+        let next = move |last: &BlockPlan| {
+            let (clock, turn) = clock?;
+            let at = last.at + Duration::from_millis(clock.slot_ms.get());
+            let producer = (last.height / turn % self.producers as u64) as NodeId;
+            (at <= self.end).then_some(BlockPlan { at, height: last.height + 1, size: 0, producer })
+        };
+        std::iter::successors(self.blocks.last().copied(), next).skip(1)
     }
 
     /// The highest mean loss and the longest burst of any link at one time.

@@ -91,7 +91,9 @@ fn the_first_wide_mixes_and_those_that_once_failed_break_no_promise() {
 #[test]
 #[ignore = "takes five minutes of CPU time; .ci/run includes it"]
 fn the_first_mixes_with_producers_that_sign_out_of_turn_break_no_promise() {
-    assert_all_hold(Edition::Fourth, 1..=12);
+    // In 110 and 246 a block that had come early hid a gap. In 178 most nodes restarted together,
+    // and took a runaway's word before their clients had spoken.
+    assert_all_hold(Edition::Fourth, (1..=12).chain([110, 178, 246]));
 }
 
 #[test]

@@ -110,7 +110,7 @@ impl Inventories {
         let are_enough =
             self.heard.len() >= self.quorum || now - self.first_heard_at >= TRUST_UNSYNCED_AFTER;
         let told = self.heard.values().filter(|_| are_enough).map(|(it, _)| it.position);
-        position.follow(&told.collect::<Vec<_>>(), self.synced(now).is_ok())
+        position.follow(now, &told.collect::<Vec<_>>(), self.synced(now).is_ok())
     }
 
     /// The neighbours that say that they hold a block.

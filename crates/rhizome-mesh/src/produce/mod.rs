@@ -159,7 +159,7 @@ impl<B: Backend> Producer<B> {
             return Err(PublishError::BadHeight);
         }
         self.check_room(transfers)?;
-        if !window.has_room_for(height)
+        if !window.has_room_for(height, self.identity.key())
             || self.queue.is_full(now)
             || transfers.is_behind(now)
             || self.would_evict_unspread(height, missing, neighbours, receipts)

@@ -73,10 +73,12 @@ impl Window {
             let entry = Entry { delivered: true, state, ..Entry::new(now, header.clone()) };
             (header.height(), entry)
         });
+        let entries: BTreeMap<_, _> = entries.collect();
+        let newest = entries.keys().copied().fold(recovered.floor, u64::max);
         Window {
-            position: Position::new(&config.roster),
+            position: Position::new(now, &config.roster, newest),
             gate: Gate::default(),
-            entries: entries.collect(),
+            entries,
             floor: recovered.floor,
             skips: VecDeque::new(),
             me: config.identity.key(),
@@ -195,36 +197,29 @@ impl Window {
     }
 
     fn admission(&self, header: &SignedHeader) -> Admission {
+        let (height, producer) = (header.height(), header.fields().producer);
+        let is_due = height <= self.position.limit() && self.has_room_for(height, producer);
         // A producer must learn of all that it has signed, or it might sign a height again.
-        if header.fields().producer == self.me {
+        if producer == self.me {
             Admission::Relay
-        } else if self.is_due(header) || self.entries.contains_key(&header.height()) {
+        } else if is_due || self.entries.contains_key(&height) {
             self.gate.judge(header.fields())
         } else {
             Admission::Later
         }
     }
 
-    /// Whether a header is near enough to the position to be listed, and has room. Where heights are
-    /// sparse a few producers could take all the room above the position, so each can always have one.
-    fn is_due(&self, header: &SignedHeader) -> bool {
-        let (height, limit) = (header.height(), self.position.limit());
-        let is_rival = |(&other, entry): (&u64, &Entry)| {
-            other <= limit && entry.header.fields().producer == header.fields().producer
-        };
-        height <= limit && (self.has_room_for(height) || !self.unsettled().any(is_rival))
-    }
-
-    /// Whether one more block at this height is within the bounds. Blocks above the host's position
-    /// cannot leave, and a node whose host is behind the mesh has a whole window of them.
-    pub fn has_room_for(&self, height: u64) -> bool {
-        let is_behind = self.position.reached() > self.position.settled();
-        height <= self.position.settled()
-            || self.unsettled().count() < EARLY_BLOCKS + if is_behind { self.retain } else { 0 }
-    }
-
-    fn unsettled(&self) -> impl Iterator<Item = (&u64, &Entry)> {
-        self.entries.range((Excluded(self.position.settled()), Unbounded))
+    /// Whether a producer's block at this height is within the bounds. Blocks above the host's position
+    /// cannot leave, and a node whose host is behind the mesh has a whole window of them. Where heights
+    /// are sparse a few producers could take all the room, so each can always have one that is near.
+    pub fn has_room_for(&self, height: u64, producer: PublicKey) -> bool {
+        let (settled, limit) = (self.position.settled(), self.position.limit());
+        let room = EARLY_BLOCKS + if self.position.reached() > settled { self.retain } else { 0 };
+        let unsettled = self.entries.range((Excluded(settled), Unbounded));
+        let mut near = unsettled.clone().take_while(|(other, _)| **other <= limit);
+        height <= settled
+            || unsettled.count() < room
+            || (height <= limit && near.all(|(_, it)| it.header.fields().producer != producer))
     }
 
     /// Lists a header that was announced as live, or signed here.
@@ -278,11 +273,14 @@ impl Window {
         &mut self,
         now: Time,
         inventory: &Inventory,
+        is_synced: bool,
         events: &mut impl Extend<Event>,
     ) {
         inventory.heights.iter().for_each(|&(height, _)| self.revoke_skips(height, events));
         for (&height, entry) in &mut self.entries {
-            if entry.was_missed && now - entry.listed_at < WITNESSES_WITHIN {
+            // A header that came early knew nothing of the blocks that came below it during an absence.
+            let was_early = !is_synced && height > self.position.early_before_absence();
+            if was_early || (entry.was_missed && now - entry.listed_at < WITNESSES_WITHIN) {
                 entry.previous = entry.previous.max(previous_in(inventory, height, self.retain));
             }
         }
@@ -386,7 +384,8 @@ impl Window {
         let mut left: Vec<_> =
             self.entries.extract_if(beyond, is_unwanted).map(|it| it.0).collect();
 
-        let oldest_kept = self.oldest_kept(now).unwrap_or(0);
+        let oldest_kept =
+            self.oldest_kept(now).filter(|_| !self.position.is_awaited()).unwrap_or(0);
         while let Some((&height, entry)) = self.entries.first_key_value()
             && height <= oldest_kept.min(self.position.settled()).max(self.floor)
         {

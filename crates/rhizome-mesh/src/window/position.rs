@@ -5,10 +5,17 @@
 //! A borrowed position only decides what is fetched. Heights are closed by the host's word alone,
 //! unless it has never spoken.
 
+use std::time::Duration;
+
+use rhizome_link::Time;
+
 use crate::roster::Roster;
 
 /// Stands for no position: every height counts as reached.
 const NONE: u64 = u64::MAX;
+/// When many nodes start together, none has a position until its host has had time to speak. For
+/// this long a node that sees none closes no height.
+const HOST_SPEAKS_WITHIN: Duration = Duration::from_secs(10);
 
 pub(crate) struct Position {
     /// The highest that the host has given.
@@ -16,15 +23,26 @@ pub(crate) struct Position {
     borrowed: u64,
     /// The host has not caught up with the neighbours since the node's start or its last absence.
     is_returning: bool,
+    /// The newest height on disk at the start, and until when the host may be about to speak.
+    awaited: Option<(u64, Time)>,
+    /// Up to here the node has seen the heights go by, and was not away.
+    witnessed: u64,
     horizon: u64,
     /// A single producer has nobody to run ahead of, so its nodes borrow nothing unless they are told.
     is_trusted: bool,
 }
 
 impl Position {
-    pub(super) fn new(roster: &Roster) -> Position {
-        let mut position =
-            Position { told: None, borrowed: 0, is_returning: true, horizon: 0, is_trusted: false };
+    pub(super) fn new(now: Time, roster: &Roster, newest: u64) -> Position {
+        let mut position = Position {
+            told: None,
+            borrowed: 0,
+            is_returning: true,
+            awaited: Some((newest, now + HOST_SPEAKS_WITHIN)),
+            witnessed: newest,
+            horizon: 0,
+            is_trusted: false,
+        };
         position.handle_roster(roster);
         position
     }
@@ -45,8 +63,9 @@ impl Position {
 
     /// Goes by what each neighbour's host has told it, for as long as that is needed. `is_synced`
     /// is false after an absence. Returns whether the position has moved.
-    pub fn follow(&mut self, neighbours: &[Option<u64>], is_synced: bool) -> bool {
-        let before = self.reached();
+    pub fn follow(&mut self, now: Time, neighbours: &[Option<u64>], is_synced: bool) -> bool {
+        let before = (self.reached(), self.settled());
+        self.awaited.take_if(|&mut (_, until)| now >= until);
         self.is_returning |= !is_synced;
         // Where most nodes have no position, a node that has none either takes any height.
         let untold = if self.told.is_some() { 0 } else { NONE };
@@ -58,7 +77,10 @@ impl Position {
             self.is_returning &= !(has_caught_up && is_synced);
             self.borrowed = if self.is_returning && !has_caught_up { median } else { 0 };
         }
-        self.reached() != before
+        if is_synced {
+            self.witnessed = self.reached();
+        }
+        (self.reached(), self.settled()) != before
     }
 
     /// The highest that the host has given.
@@ -82,7 +104,18 @@ impl Position {
 
     /// No height above this one may be closed.
     pub(super) fn settled(&self) -> u64 {
-        self.told.unwrap_or(self.reached())
+        let newest = self.awaited.filter(|_| self.is_awaited()).map(|(newest, _)| newest);
+        self.told.or(newest).unwrap_or(self.reached())
+    }
+
+    /// Whether the node sees no position, but its host may be about to give one.
+    pub(super) fn is_awaited(&self) -> bool {
+        self.awaited.is_some() && self.told.is_none() && self.borrowed == NONE && !self.is_trusted
+    }
+
+    /// Blocks above this height may have come early, before the node's last absence.
+    pub(super) fn early_before_absence(&self) -> u64 {
+        if self.is_trusted { NONE } else { self.witnessed.saturating_sub(self.horizon) }
     }
 
     /// Headers above this height wait.
@@ -105,9 +138,10 @@ impl Position {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fixtures::{ME, at, config};
 
     fn among_several() -> Position {
-        Position { told: None, borrowed: 0, is_returning: true, horizon: 16, is_trusted: false }
+        Position { is_trusted: false, ..Position::new(at(0), &config(ME).roster, 40) }
     }
 
     #[test]
@@ -120,23 +154,33 @@ mod tests {
     #[test]
     fn without_a_host_a_minority_can_neither_impose_a_position_nor_lift_it() {
         let mut position = among_several();
-        position.follow(&[Some(1), None, None], true);
+        position.follow(at(0), &[Some(1), None, None], true);
         assert_eq!(position.get(), None);
-        position.follow(&[None, Some(500), Some(501), Some(NONE - 1)], true);
+        position.follow(at(0), &[None, Some(500), Some(501), Some(NONE - 1)], true);
         assert_eq!((position.get(), position.settled()), (Some(501), 501));
+    }
+
+    #[test]
+    fn where_nobody_has_a_position_the_host_has_ten_seconds_before_new_heights_are_closed() {
+        let mut position = among_several();
+        let settled = [9_000, 10_000].map(|ms| {
+            position.follow(at(ms), &[None; 3], true);
+            position.settled()
+        });
+        assert_eq!((settled, position.limit()), ([40, NONE], NONE));
     }
 
     #[test]
     fn a_host_that_is_behind_borrows_until_it_has_caught_up_and_again_after_an_absence() {
         let (mut position, ahead) = (among_several(), |height| [Some(height); 3]);
         position.tell(100);
-        position.follow(&ahead(500), true);
+        position.follow(at(0), &ahead(500), true);
         assert_eq!((position.reached(), position.settled()), (500, 100));
         position.tell(501);
-        position.follow(&ahead(501), true);
-        position.follow(&ahead(900), true);
+        position.follow(at(0), &ahead(501), true);
+        position.follow(at(0), &ahead(900), true);
         assert_eq!(position.reached(), 501);
-        position.follow(&ahead(900), false);
+        position.follow(at(0), &ahead(900), false);
         assert_eq!((position.reached(), position.settled()), (900, 501));
     }
 }

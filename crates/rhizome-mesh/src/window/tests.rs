@@ -189,13 +189,13 @@ fn among_sparse_heights_one_producer_cannot_take_all_the_room_above_the_position
 fn lying_neighbours_close_no_height_above_the_hosts_position() {
     let mut node = Node::new(8);
     (1..=20).for_each(|height| node.publish(height));
-    node.window.position.follow(&[Some(5000); 3], false);
+    node.window.position.follow(node.now, &[Some(5000); 3], false);
     let taken = (4000..5000).filter(|&height| node.hear(signed(1, height), State::Fetching));
     assert_eq!(taken.count(), 8 + EARLY_BLOCKS - 1);
     node.reach(19);
     assert_eq!(node.window.floor(), 19);
 
-    node.window.position.follow(&[Some(19); 3], true);
+    node.window.position.follow(node.now, &[Some(19); 3], true);
     node.publish(21);
     assert_eq!(node.window.newest(), Some(21));
 }
@@ -283,6 +283,21 @@ fn nor_is_it_while_the_judge_puts_the_later_headers_off() {
 }
 
 #[test]
+fn a_header_that_came_early_does_not_pass_the_blocks_of_an_absence_off_as_skipped() {
+    let mut node = Node::new(4);
+    node.publish(1);
+    let early = Header { previous: 1, ..signed(1, 8).fields().clone() };
+    assert!(node.hear(early.sign::<Ristretto>(&identity(1)), State::Held));
+
+    let mut node = Node::with(&settings(2, 4, 16), &node.disk());
+    let heights = (9..=12).rev().map(|height| (height, true)).collect();
+    let inventory = Inventory { synced: true, position: Some(12), heights };
+    node.window.handle_inventory(node.now + Duration::from_secs(60), &inventory, false, &mut node.events);
+    (9..=14).for_each(|height| node.publish(height));
+    assert!((2..=7).all(|height| node.is_gap(height)), "{:?}", node.events);
+}
+
+#[test]
 fn skips_below_the_floor_become_gaps_when_a_block_is_heard_of_among_them() {
     let mut node = Node::new(4);
     for height in (2..=40).step_by(2) {
@@ -310,7 +325,7 @@ fn an_inventory_that_comes_soon_after_a_missed_header_is_a_witness_too() {
         node.now += Duration::from_secs(seconds);
         let heights = (20..=23).rev().map(|height| (height, true)).collect();
         let inventory = Inventory { synced: true, position: None, heights };
-        node.window.handle_inventory(node.now, &inventory, &mut node.events);
+        node.window.handle_inventory(node.now, &inventory, true, &mut node.events);
         node.reach(24);
         node.is_gap(19)
     };
