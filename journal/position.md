@@ -70,13 +70,14 @@ The first 300 fault mixes of the fourth edition found two faults in this.
 The plan was fair queueing between producers. The position makes that needless, and it would have been worse: with a third of the
 producers hostile and a horizon of 16, an honest block would share the uplink with five others. Each height has one producer and the position opens one height
 at a time, so every producer gets one block for each turn, of the links, the disk and the log alike. What is left is the order.
-A live block goes back in the uplink's queue by 200 ms for each height that it is from the position, and by 60 ms for each MiB. The same orders requests, and the distance orders evictions.
+A live block goes back in the uplink's queue by 200 ms for the first height that it is from the position, by 2 s for each further one, and by 60 ms for each MiB. The same orders requests, and the distance orders evictions.
 The distance is fixed when the block begins, so that an honest block does not lose its place because the consensus has moved on.
 
 `crowder` and `latecomer` were written to attack this. The second is the worst case: its block is as near to the position as the honest
 one, and begins at the same moment. The first rule was 1 s for each height and nothing for size. But a leader learns of its turn before the others,
 so to them its block seems a height early, and it queued behind all 16 MiB of the late one. Among 12 nodes whose clients lag by up to 0.5 s,
 five seeds of six had a p99 of 1,465 to 1,565 ms. Size alone changed nothing. With a height worth less than twice the size, all six are at 618 to 672 ms.
+But with only 200 ms for every height, fifteen `crowder`s in a row outranked the honest blocks that came after them, and the p99 was 3,071 ms. It is now 1,219.
 
 ## All publish at once
 

@@ -92,6 +92,8 @@ pub enum Fact {
     CutOff { node: NodeId, peer: NodeId, bad_pieces: u32 },
 
     // What hostile and observing peers really sent and received.
+    /// `witness` has announced a header for a height, and will never send its block.
+    DudAnnounced { witness: NodeId, height: u64 },
     /// `witness` has just sent `sent` more invalid pieces of a block to a node that has a manifest for them.
     /// `arrived` is how many of them got through, if that is known. `round_trip_us` is how long it
     /// takes from now until the witness sees the effect of an immediate reaction, queues included.

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU64;
 use std::thread;
 use std::time::Duration;
 
@@ -388,10 +389,30 @@ fn future_turns_at_the_target_load_keep_the_honest_p99_under_a_second() {
 }
 
 #[test]
+#[ignore = "takes two minutes of CPU time; .ci/run includes it"]
+fn a_whole_horizon_of_early_blocks_stays_behind_the_honest_ones_that_follow() {
+    let scenario = Scenario::parse(include_str!("../../../scenarios/attacks/crowders.toml"));
+    survive(&scenario.unwrap(), Hollow).assert_held(&["isolated"]);
+}
+
+#[test]
 fn far_future_blocks_do_not_push_real_ones_out_of_the_window() {
-    let small = attack("far-future", Full);
-    let played = survive(&Scenario { blocks: 24, retain_blocks: 8, ..small }, Hollow);
-    assert!(played.deliveries(1 << 62..) > 0);
+    let far_at_honest_nodes = |played: &Played| {
+        played.facts().any(|fact| {
+            matches!(*fact, Fact::Delivered { node, height, .. }
+                if height >= 1 << 62 && played.plan.node(node).role == Role::Honest)
+        })
+    };
+    let small = Scenario { blocks: 24, retain_blocks: 8, ..attack("far-future", Full) };
+    let waiting = survive(&small, Hollow);
+    assert!(waiting.deliveries(1 << 62..) > 0 && !far_at_honest_nodes(&waiting));
+    // With a horizon that reaches them, honest nodes keep more of them than their windows hold.
+    for producers in [2, 3] {
+        let wide = Scenario { producers, horizon: NonZeroU64::MAX, ..small.clone() };
+        let taken = survive(&wide, Hollow);
+        assert!(far_at_honest_nodes(&taken) && taken.deliveries(1 << 62..) > 8);
+        taken.assert_held(if producers == 3 { &["isolated"] } else { &[] });
+    }
     alone("header-flooder", Hollow);
 }
 

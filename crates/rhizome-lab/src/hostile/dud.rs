@@ -12,6 +12,7 @@ use rhizome_mesh::{Header, Identity, PeerId, SignedHeader, Time};
 use super::produce::next_turn;
 use super::scene::{Beat, Scene};
 use super::{LabBackend, Tactic};
+use crate::record::Fact;
 
 /// How often each frame is sent, so that a copy survives the loss.
 const COPIES: usize = 4;
@@ -45,6 +46,7 @@ impl Duds {
             hash: rhizome_mesh::BlockHash(scene.rng.random()),
             ..latest.clone()
         };
+        scene.witness.note(scene.now, Fact::DudAnnounced { witness: scene.me.0, height });
         Some(header.sign::<B>(identity))
     }
 

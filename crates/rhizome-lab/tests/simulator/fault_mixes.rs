@@ -6,6 +6,8 @@ use std::iter::repeat;
 use rhizome_lab::check;
 use rhizome_lab::map::Map;
 use rhizome_lab::plan::Plan;
+use rhizome_lab::position::{PositionPlan, Source};
+use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::{Arithmetic, Edition, fault_mix};
 
 use crate::{assert_none_breaks, play};
@@ -66,9 +68,14 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     42645, 43125, 44734, 114215, 135815, 1007365, 1008048,
 ];
 
+/// Before the fourth edition every producer keeps to its turn, so several must do without a position too.
 fn assert_all_hold(edition: Edition, seeds: impl IntoIterator<Item = u64, IntoIter: Send>) {
     assert_none_breaks(seeds, |&seed| {
-        check::judge(play(&fault_mix(edition, seed), Arithmetic::Full, 1).records).breaches()
+        let mix = fault_mix(edition, seed);
+        let trusting = (mix.producers > 1 && edition != Edition::Fourth)
+            .then(|| Scenario { position: Some(Source::None), ..mix.clone() });
+        let breaches = |mix| check::judge(play(&mix, Arithmetic::Full, 1).records).breaches();
+        trusting.into_iter().chain([mix]).flat_map(breaches).collect()
     });
 }
 
@@ -91,9 +98,9 @@ fn the_first_wide_mixes_and_those_that_once_failed_break_no_promise() {
 #[test]
 #[ignore = "takes five minutes of CPU time; .ci/run includes it"]
 fn the_first_mixes_with_producers_that_sign_out_of_turn_break_no_promise() {
-    // In 110 and 246 a block that had come early hid a gap. In 178 most nodes restarted together,
+    // In 25, 110 and 246 a block that had come early hid a gap. In 178 most nodes restarted together,
     // and took a runaway's word before their clients had spoken.
-    assert_all_hold(Edition::Fourth, (1..=12).chain([110, 178, 246]));
+    assert_all_hold(Edition::Fourth, (1..=12).chain([25, 110, 178, 246]));
 }
 
 #[test]
@@ -114,6 +121,9 @@ fn what_a_seed_draws_never_changes() {
         let mut hasher = blake3::Hasher::new();
         for seed in 1..=200 {
             let plan = fault_mix(edition, seed).resolve(Map::built_in()).unwrap();
+            let PositionPlan { source, skew, lost_for, horizon } = plan.position;
+            assert_eq!(source, if plan.producers > 1 { Source::Client } else { Source::None });
+            assert!(skew.is_zero() && lost_for.is_zero() && horizon.get() == 16);
             let nodes = Vec::from_iter(plan.nodes.iter().map(|node| (node.city, &node.role)));
             let links = (plan.conditions.loss, plan.conditions.reorder, plan.retain_blocks);
             let drawn = (nodes, links, &plan.blocks, &plan.steps, &plan.partitions);

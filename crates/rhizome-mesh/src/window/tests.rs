@@ -292,7 +292,12 @@ fn a_header_that_came_early_does_not_pass_the_blocks_of_an_absence_off_as_skippe
     let mut node = Node::with(&settings(2, 4, 16), &node.disk());
     let heights = (9..=12).rev().map(|height| (height, true)).collect();
     let inventory = Inventory { synced: true, position: Some(12), heights };
-    node.window.handle_inventory(node.now + Duration::from_secs(60), &inventory, false, &mut node.events);
+    node.window.handle_inventory(
+        node.now + Duration::from_secs(60),
+        &inventory,
+        false,
+        &mut node.events,
+    );
     (9..=14).for_each(|height| node.publish(height));
     assert!((2..=7).all(|height| node.is_gap(height)), "{:?}", node.events);
 }

@@ -29,7 +29,9 @@ use crate::wire::RankReport;
 
 /// A leader knows of its turn before the others do, so its block often seems one height early. That
 /// must cost it less than a rival's being twice as large.
-const SETBACK_PER_HEIGHT: Duration = Duration::from_millis(200);
+const SETBACK_OF_FIRST_HEIGHT: Duration = Duration::from_millis(200);
+/// Blocks that are farther off must also stay behind those that begin seconds after them.
+const SETBACK_PER_HEIGHT: Duration = Duration::from_secs(2);
 /// What a MiB takes on the slowest promised line, 200 Mbit/s at 30 % loss.
 const SETBACK_PER_MIB: Duration = Duration::from_millis(60);
 /// How many generations may decode to nonsense before the attempt at a block is given up.
@@ -134,7 +136,10 @@ impl<B: Backend> Assembly<B> {
     /// which is published just too late delays the next by no more than that one's own size.
     pub fn setback(&self) -> Duration {
         let by_size = SETBACK_PER_MIB * (self.header.block_len() >> 20) as u32;
-        SETBACK_PER_HEIGHT * self.distance.min(u16::MAX.into()) as u32 + by_size
+        match self.distance.min(u16::MAX.into()) as u32 {
+            0 => by_size,
+            heights => by_size + SETBACK_OF_FIRST_HEIGHT + SETBACK_PER_HEIGHT * (heights - 1),
+        }
     }
 
     pub fn id(&self) -> BlockId {
