@@ -82,7 +82,7 @@ impl<B: Backend> Transfers<B> {
     /// Whether this node's blocks are piling up at its neighbours, which are then slower than its
     /// uplink. One block alone never is: it may take long, but nothing is queued behind it.
     pub fn is_behind(&self, now: Time) -> bool {
-        let unspread = self.iter().filter(|it| it.block().is_own() && !it.has_spread());
+        let unspread = self.iter().filter(|it| it.block().is_own() && !it.has_spread(now));
         let ages: Vec<_> = unspread.filter_map(|it| it.block().age(now)).collect();
         ages.len() >= 2 && ages.iter().any(|&age| age > MAX_UNSPREAD_AGE)
     }

@@ -163,3 +163,16 @@ fn a_producer_that_loses_its_neighbours_does_not_settle_for_the_one_receipt_that
     world.run(10_100);
     assert!(world.nodes[0].mesh.poll_confirmation().is_some_and(|it| !it.is_safe()));
 }
+
+/// They finished from each other, and the feedback that said so was lost.
+#[test]
+fn neighbours_that_have_stopped_asking_for_a_producers_blocks_are_no_backlog() {
+    let mut world = World::<Hollow>::new(128);
+    world.run(3000);
+    world.loses_payloads = true;
+    (1..=2).for_each(|height| world.publish(0, height, 1000));
+    world.run(600);
+    world.nodes[0].deaf = true;
+    world.run(1000);
+    assert_eq!(world.nodes[0].mesh.publish(world.now, 3, draft::<Hollow>(0, 3, 1000).1), Ok(()));
+}

@@ -50,6 +50,8 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     56, 214, 300740, 311190, 1119850,
     // A restart forgot a block that was being fetched below the window's edge.
     143813,
+    // A producer took lost feedback for a backlog, and refused its client.
+    1309451,
     // Rounding made a loss negative, and the node panicked.
     1315293, 1317689,
     // The same bytes were signed under two headers.

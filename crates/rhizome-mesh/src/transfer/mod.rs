@@ -54,6 +54,8 @@ use crate::wire::{Feedback, Frame, PieceHead, RankReport, STRIPES};
 
 /// How often, on average, a peer gets feedback that it has no present use for.
 const SLOW_FEEDBACK: Duration = Duration::from_millis(200);
+/// Several times that, so a peer that lacks a block is hardly ever silent for so long.
+const FINISHED_IF_SILENT: Duration = Duration::from_millis(700);
 /// A block that has got nowhere for this long is reported on that slowly.
 const QUIET_AFTER: Duration = Duration::from_millis(800);
 /// After this long without progress, peers exchange what they have of incomplete generations.
@@ -95,6 +97,8 @@ pub(crate) struct Transfer<B: Backend> {
     is_marked: bool,
     /// When a peer last requested any of it.
     requested_at: Time,
+    /// When a peer last said that it did not have enough.
+    lacked_at: Time,
     /// When incomplete generations were last exchanged.
     exchanged_at: Time,
 }
@@ -116,6 +120,7 @@ impl<B: Backend> Transfer<B> {
             is_ending: false,
             is_marked: false,
             requested_at: now,
+            lacked_at: now,
             exchanged_at: now,
         }
     }
@@ -165,11 +170,12 @@ impl<B: Backend> Transfer<B> {
     }
 
     /// Whether a third of the peers that answer have enough of it. Slow or lying peers cannot deny
-    /// that unless they are more than two in three.
-    pub fn has_spread(&self) -> bool {
+    /// that unless they are more than two in three. A peer that lacks it keeps sending feedback,
+    /// while the feedback that says it has finished may be lost. So silence means enough too.
+    pub fn has_spread(&self, now: Time) -> bool {
         let answering = self.peers().iter().filter(|&slot| self.availability.has_answered(slot));
         let finished = answering.clone().filter(|&slot| self.availability.has_enough(slot));
-        finished.count() * 3 >= answering.count()
+        finished.count() * 3 >= answering.count() || now - self.lacked_at > FINISHED_IF_SILENT
     }
 
     /// The sender that each source generation is requested from.
@@ -565,6 +571,7 @@ impl<B: Backend> Transfer<B> {
         }
         // A peer keeps sending feedback until it has enough, and is answered for as long.
         if !self.availability.has_enough(slot) {
+            self.lacked_at = now;
             self.download.feedback().answer(now, slot, ms(around.tuning.feedback_ms));
         }
         Some(awaits_verification)
