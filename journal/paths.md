@@ -65,3 +65,29 @@ decide that any size has failed: all sizes are probed at once, and each ack rais
 The mesh does no I/O, so the node looks names up and tells it. A member controls its own name server and can make a
 look-up hang. A test found that each reload then lost another thread to that name; now one name holds at most one.
 Eight such members can still delay other look-ups by the system's timeout.
+
+## What it came to
+
+The same twelve processes on one 8-core machine, 15 blocks of 8 MiB, one run each. All 33 cases of MTU, NAT and addresses
+delivered every block within 1.5 s, before congestion control was added. Those below were run again with it, at 081289d. The
+machine was short of CPU, so differences of 50 ms mean little. Times are p50 / p99 in ms.
+
+| Case | The node concerned | The others |
+|---|--:|--:|
+| MTU 1,476, which needs no fragments (three runs) | 531 / 605 | 547 / 641 |
+| MTU 1,280 (three runs) | 555 / 646 | 583 / 683 |
+| MTU 1,400 at the producer | | 589 / 678 |
+| 30 % loss | | 685 / 776 |
+| 30 % loss and MTU 1,280 | 995 / 1,249 | 754 / 833 |
+| 30 % loss and MTU 1,280 at the producer | | 818 / 1,067 |
+| A NAT that changes ports | 558 / 616 | 574 / 666 |
+| An address that changes, between two blocks | 542 / 589 | 569 / 659 |
+
+So one narrow node in twelve cost the others about 40 ms. They relay through it, and they share its cores; we did not separate the two.
+With loss, the narrow node took 790 / 969 before congestion control. We have not found why it is slower now.
+
+The last fragments leave one system call each. Sending a run of them with one call changed nothing that we could see
+(585 / 678 against 583 / 683, three runs each), so it was not kept, although the rows other than the second were measured with it.
+
+Six processes were also upgraded one by one to a build that offered versions 4 and 5, and rolled back, under two blocks a
+second. Each link spoke 5 exactly while both its ends did, and every node had all 46 blocks. The two versions differed only in their number.
