@@ -80,14 +80,15 @@ impl Baselines {
         link.average.add(weight, loss, MEMORY);
         link.queue += (queue.as_secs_f64() - link.queue) / link.average.packets.min(16.0);
         // No one link may fake a change for all.
-        self.watched.add(weight.min(2.0), loss, WATCHED);
+        self.watched.add(weight.min(4.0), loss, WATCHED);
         self.update_mean();
         if self.watched.packets < WATCHED {
             return;
         }
 
         let variance = (self.mean * (1.0 - self.mean)).max(0.05) / (2.0 * WATCHED);
-        if (self.watched.loss - self.mean).powi(2) > SURPRISE * SURPRISE * variance {
+        // Only a rise is urgent. A fall that was chance would make random loss look like congestion.
+        if self.watched.loss - self.mean > SURPRISE * variance.sqrt() {
             // All links move together, and the next few packets of each will outweigh that guess.
             self.has_jumped = true;
             let shift = self.watched.loss - self.mean;
@@ -143,8 +144,11 @@ impl Baselines {
     pub fn compare(&self, slot: Slot, packets: f64, lost: f64, queue: Duration) -> Evidence {
         let (link, random) = (self.link(slot), self.loss(slot));
         // The relative variance of a binomial count, for the packets and for the baseline's own. An
-        // exponential average rests on up to twice its memory.
-        let known = PRIOR_PACKETS + 1.5 * link.average.packets;
+        // exponential average rests on up to twice its memory. The prior is worth no more than each
+        // link has put into it, since all links share its error.
+        let pooled: f64 = self.links.values().map(|link| link.average.packets).sum();
+        let prior = (pooled / self.links.len().max(1) as f64).clamp(4.0, PRIOR_PACKETS);
+        let known = prior + 1.5 * link.average.packets;
         Evidence {
             survival: (1.0 - lost / packets) / (1.0 - random),
             error: (random / (1.0 - random) * (1.0 / packets + 1.0 / known)).sqrt(),
@@ -218,7 +222,7 @@ mod tests {
     }
 
     #[test]
-    fn a_change_on_all_links_is_followed_within_the_pause_between_two_blocks() {
+    fn a_rise_on_all_links_is_followed_within_the_pause_between_two_blocks() {
         let mut baselines = settled_at(0);
         idle(&mut baselines, 12, |_| 3);
         assert!((0..12).all(|slot| baselines.loss(slot) > 0.17), "{}", baselines.loss(0));

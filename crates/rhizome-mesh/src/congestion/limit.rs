@@ -41,6 +41,9 @@ const DOUBT_LASTS: Duration = Duration::from_millis(1200);
 pub(super) const CLEARLY_LESS: f64 = 0.85;
 /// More loss than this is put down to chance only if it is there while the node is idle.
 pub(super) const MAX_SUDDEN_LOSS: f64 = 0.42;
+/// A trial ends after so many clean samples in a row. Fewer come by chance if the baseline is a little
+/// too low, and cut would then follow cut with none of them ever tried.
+const CLEAN_TO_END_TRIAL: u32 = 4;
 /// Steps from this size on follow each other without waiting for a streak of clean samples.
 const LARGE_STEP: f64 = 0.25;
 
@@ -104,6 +107,8 @@ impl Suspicion {
 struct Trial {
     rate: f64,
     throughput: f64,
+    /// The clean samples in a row since the last cut.
+    clean: u32,
 }
 
 /// A rate limit in bit/s. It may be infinite, and never exceeds its ceiling.
@@ -177,8 +182,11 @@ impl Limit {
         if sample.limit > self.rate {
             return Change::None;
         }
-        self.trial = None;
         let may_be_dropping = 1.0 - evidence.survival > (policy.drops / 2.0).max(evidence.error);
+        self.trial.take_if(|trial| {
+            trial.clean = if may_be_dropping { 0 } else { trial.clean + 1 };
+            trial.clean == CLEAN_TO_END_TRIAL
+        });
         let is_queueing = evidence.queue_exceeds(SLIGHT_QUEUE.max(policy.queue / 4.0));
         if self.suspicion.is_some() || is_queueing || may_be_dropping {
             self.streak = 0;
@@ -236,7 +244,9 @@ impl Limit {
             self.rate = trial.rate;
             return Change::Restored;
         }
-        self.trial = trial.or((!is_certain).then_some(Trial { rate: self.rate, throughput }));
+        let before = trial.map_or((self.rate, throughput), |it| (it.rate, it.throughput));
+        self.trial =
+            (!is_certain).then_some(Trial { rate: before.0, throughput: before.1, clean: 0 });
         self.rate = self.rate.min(suspicion.capacity());
         Change::Cut
     }
@@ -314,6 +324,18 @@ mod tests {
         assert_eq!(it.play(15, |_| (0.7, 0.0, 1.0)), []);
         assert_eq!(it.play(8, |_| (0.7, 0.0, 1.0)), [Change::Cut, Change::Restored]);
         assert_eq!(it.0.rate(), 300.0);
+    }
+
+    #[test]
+    fn a_baseline_that_is_a_little_too_low_does_not_ratchet_the_limit_down() {
+        let mut it = Loop::at_rate(300.0);
+        for _ in 0..200 {
+            it.play(1, |_| (1.0, 0.0, 1.0));
+            if it.play(2, |_| (0.85, 0.0, 1.0)).contains(&Change::Restored) {
+                return assert_eq!(it.0.rate(), 300.0);
+            }
+        }
+        panic!("it sank to {}", it.0.rate());
     }
 
     #[test]
