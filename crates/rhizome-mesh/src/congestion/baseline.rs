@@ -3,6 +3,7 @@
 //! Loss and delay that are there while the node is idle are not its doing, and sending less would not
 //! cure them. They are measured on the reports that every link carries ten times a second.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rhizome_link::MAX_LOSS;
@@ -26,8 +27,9 @@ const BUSY_SLACK: f64 = 0.1;
 /// A node that starts in the middle of traffic takes this much of its loss for random, until it has
 /// been idle.
 const MAX_ASSUMED_LOSS: f64 = 0.35;
-/// How many standard errors count as a change.
-const SURPRISE: f64 = 3.5;
+/// The standard errors that do not count as a change. A fall needs more proof than a rise, because
+/// one that was chance would make random loss look like congestion.
+const UNSURPRISING: Range<f64> = -5.0..3.5;
 
 /// An exponential average of loss, and the number of packets behind it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -87,11 +89,10 @@ impl Baselines {
         }
 
         let variance = (self.mean * (1.0 - self.mean)).max(0.05) / (2.0 * WATCHED);
-        // Only a rise is urgent. A fall that was chance would make random loss look like congestion.
-        if self.watched.loss - self.mean > SURPRISE * variance.sqrt() {
+        let shift = self.watched.loss - self.mean;
+        if !UNSURPRISING.contains(&(shift / variance.sqrt())) {
             // All links move together, and the next few packets of each will outweigh that guess.
             self.has_jumped = true;
-            let shift = self.watched.loss - self.mean;
             for Link { average, busy, .. } in self.links.values_mut() {
                 average.loss = (average.loss + shift).clamp(0.0, 1.0);
                 average.packets = average.packets.min(1.0);

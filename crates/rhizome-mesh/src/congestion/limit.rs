@@ -117,6 +117,8 @@ pub(super) struct Limit {
     policy: Policy,
     rate: f64,
     ceiling: f64,
+    /// The rate just after the last cut, before that was sharpened.
+    cut_to: f64,
     /// The share by which the rate rises next.
     step: f64,
     streak: u32,
@@ -127,7 +129,16 @@ pub(super) struct Limit {
 impl Limit {
     pub fn new(policy: Policy, rate: f64, ceiling: f64) -> Limit {
         let rate = rate.min(ceiling);
-        Limit { policy, rate, ceiling, step: LARGE_STEP, streak: 0, suspicion: None, trial: None }
+        Limit {
+            policy,
+            rate,
+            ceiling,
+            cut_to: 0.0,
+            step: LARGE_STEP,
+            streak: 0,
+            suspicion: None,
+            trial: None,
+        }
     }
 
     pub fn rate(&self) -> f64 {
@@ -212,7 +223,7 @@ impl Limit {
         let effective = limit.min((policy.headroom * offered).max(inert));
         let capacity = effective * passed * (1.0 - evidence.queue.clamp(0.0, MAX_DRAIN));
         let capacity = capacity.max(sample.least).max(policy.floor);
-        if limit > self.rate {
+        if limit > self.rate.max(self.cut_to) {
             // These packets left before the last cut. They call for no other, but sharpen that one.
             if is_in_use {
                 self.rate = self.rate.min(self.rate.midpoint(capacity));
@@ -248,6 +259,7 @@ impl Limit {
         self.trial =
             (!is_certain).then_some(Trial { rate: before.0, throughput: before.1, clean: 0 });
         self.rate = self.rate.min(suspicion.capacity());
+        self.cut_to = self.rate;
         Change::Cut
     }
 }
@@ -336,6 +348,23 @@ mod tests {
             }
         }
         panic!("it sank to {}", it.0.rate());
+    }
+
+    #[test]
+    fn feedback_that_lags_does_not_sharpen_a_cut_for_ever() {
+        let mut it = Loop::at_rate(300.0);
+        let mut limits = vec![300.0; 3];
+        for interval in 0..60 {
+            let limit = limits[interval];
+            let evidence =
+                Evidence { survival: 0.8, error: 0.01, loss: 0.3, queue: 0.0, jitter: 0.0 };
+            let sample = Sample { evidence, limit, offered: limit, stretch: 1.0, least: 0.0 };
+            if it.0.update(at(60 * interval as u64), &sample) == Change::Restored {
+                return assert!(limits.iter().all(|&limit| limit > 150.0), "{limits:?}");
+            }
+            limits.push(it.0.rate());
+        }
+        panic!("{limits:?}");
     }
 
     #[test]

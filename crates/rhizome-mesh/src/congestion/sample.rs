@@ -61,7 +61,7 @@ impl Evidence {
         let quartile = links.len() / 4;
         let spread =
             -lowest(quartile, |link| -link.survival) - lowest(quartile, |link| link.survival);
-        let mean_error = (spread / 1.35).clamp(mean_error, MAX_SPREAD * mean_error);
+        let mean_error = (spread / 1.35).min(MAX_SPREAD * mean_error).max(mean_error);
         Some(Evidence {
             survival: -lowest(place, |link| PICK_BIAS * link.error - link.survival),
             error: QUANTILE_NOISE * mean_error / (links.len() as f64).sqrt(),
