@@ -86,7 +86,7 @@ pub enum Fact {
     /// A request for the block with this hash, at the time it began.
     FetchedByHash { node: NodeId, height: u64, hash: Hash, took_us: u64, answer: Answer },
     /// A node's neighbours, as it lists them. Read before each partition, to know who gets its
-    /// grace.
+    /// grace. The simulator also reads a producer's when a call ends, to know who gave receipts.
     Neighbours { node: NodeId, peers: Vec<NodeId> },
     /// A node lists a peer as cut off.
     CutOff { node: NodeId, peer: NodeId, bad_pieces: u32 },

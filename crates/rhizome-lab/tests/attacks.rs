@@ -396,6 +396,14 @@ fn a_whole_horizon_of_early_blocks_stays_behind_the_honest_ones_that_follow() {
 }
 
 #[test]
+#[ignore = "takes long; .ci/run includes it"]
+fn a_producer_that_was_frozen_for_longer_than_the_window_leaves_no_silent_gap() {
+    let scenario = include_str!("../../../scenarios/attacks/stale-producer.toml");
+    let played = play(&Scenario::parse(scenario).unwrap(), Hollow);
+    assert!(played.report.held(), "{}", played.report);
+}
+
+#[test]
 fn far_future_blocks_do_not_push_real_ones_out_of_the_window() {
     let far_at_honest_nodes = |played: &Played| {
         played.facts().any(|fact| {

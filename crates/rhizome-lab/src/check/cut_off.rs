@@ -51,9 +51,9 @@ pub(super) fn judge(history: &History) -> Finding {
                 {
                     continue;
                 }
-                // A hostile producer may have given the node another manifest than the witness.
+                // A producer that signs twice may have given the node another manifest than the witness.
                 let mut calls = history.blocks.get(&height).into_iter().flat_map(|it| it.signed());
-                if calls.any(|call| history.is_hostile(call.producer)) {
+                if calls.any(|call| history.signs_twice(call.producer)) {
                     continue;
                 }
                 case.count(sent, arrived, history.worst_links(&reaction));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::finding;
-use super::history::{History, MILLISECOND, SECOND};
+use super::history::{History, SECOND};
 use crate::plan::NodeId;
 use crate::record::Fact;
 use crate::report::Finding;
@@ -11,7 +11,6 @@ use crate::report::Finding;
 const MAX_PEERS: usize = 12;
 /// How long after a publish a peer may be replaced while that block is still being passed round.
 const BLOCK_LIFE: u64 = 6 * SECOND;
-const LINK_TIMEOUT: u64 = 1_500 * MILLISECOND;
 
 pub(super) fn judge(history: &History) -> Finding {
     let mut exchanges = BTreeMap::<(NodeId, u64), BTreeSet<NodeId>>::new();
@@ -46,8 +45,7 @@ pub(super) fn judge(history: &History) -> Finding {
         let life = published..got.unwrap_or(history.end).max(published + BLOCK_LIFE);
         let cut =
             history.partitions.iter().any(|(cut, _)| cut.start <= life.end && cut.end > life.start);
-        // Its neighbours from before a restart send to it until their links time out.
-        if cut || !history.runs(node, &(published.saturating_sub(LINK_TIMEOUT)..history.end)) {
+        if cut || !history.runs(node, &since) {
             continue;
         }
         let sound = peers

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::confirmed::COPIES;
 use super::finding;
-use super::history::{Call, History, MILLISECOND, SECOND};
+use super::history::{Call, History, SECOND};
 use crate::plan::{Disk, NodeId};
 use crate::record::{Answer, Fact, Hash, Outcome};
 use crate::report::Finding;
@@ -19,9 +19,6 @@ use crate::report::Finding;
 const TIME_TO_READ: u64 = SECOND;
 /// A log may drop old records, but no node keeps fewer than the catch-up window.
 const RECORDS_KEPT: usize = 64;
-
-/// After this long a producer with fewer neighbours than it wants copies asks only for theirs.
-const SETTLES_FOR_FEWER: u64 = 1_500 * MILLISECOND;
 
 /// What clients have seen of one node's present disk.
 #[derive(Default)]
@@ -137,16 +134,15 @@ fn died_with_the_disk(history: &History, height: u64, call: &Call) -> bool {
         })
 }
 
-/// Whether hostile nodes could have given every receipt that a call needed: there were two in reach,
-/// or one and nobody else. A receipt is only its sender's word.
+/// Whether hostile nodes could have given every receipt that a call needed: two were the producer's
+/// neighbours as the call ended, or one and nobody else. A receipt is only its sender's word.
 fn may_rest_on_false_receipts(history: &History, call: &Call) -> bool {
-    let only_hostile_needed = |moment: u64| {
-        let others = history.nodes.keys().copied().filter(|&id| id != call.producer);
-        let others = others.filter(|&id| history.joined(call.producer, id, &(moment..moment)));
-        let (hostile, honest): (Vec<_>, Vec<_>) = others.partition(|&id| history.is_hostile(id));
-        hostile.len() >= COPIES || (!hostile.is_empty() && honest.is_empty())
-    };
-    [call.at, call.at + SETTLES_FOR_FEWER].into_iter().any(only_hostile_needed)
+    let mut lists = history.nodes.get(&call.producer).into_iter().flat_map(|node| &node.neighbours);
+    let first_after = lists.find(|(at, _)| *at >= call.at);
+    first_after.is_some_and(|(_, peers)| {
+        let hostile = peers.iter().filter(|&&peer| history.is_hostile(peer)).count();
+        hostile >= COPIES.min(peers.len()).max(1)
+    })
 }
 
 impl Log {

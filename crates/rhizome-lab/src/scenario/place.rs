@@ -78,7 +78,8 @@ impl<'a> Placement<'a> {
             placement.nodes[node as usize].role = placement.hostile_role(node, kind, None)?;
         }
         for (node, told) in placement.nodes.iter_mut().zip(&placement.told) {
-            node.told = told.of(node.caps)?;
+            // An attacker knows its own line, so that a flood fills it.
+            node.told = if node.role.is_hostile() { Some(node.caps) } else { told.of(node.caps)? };
         }
         for (index, shared) in scenario.bottlenecks.iter().enumerate() {
             if scenario.bottlenecks[..index].iter().any(|other| other.name == shared.name) {

@@ -32,9 +32,23 @@ impl<B: LabBackend> Player<B> {
         })
     }
 
-    pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
+    /// `sees` is told from whom a node gets a piece of which height. A datagram for a session that
+    /// has ended cannot be opened, and is no piece to it.
+    pub fn handle_datagram(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        sees: impl FnOnce(NodeId, u64),
+    ) {
         match self {
-            Self::Node(mesh) => mesh.handle_datagram(now, from, datagram),
+            Self::Node(mesh) => {
+                let Some((peer, number, payload)) = mesh.open(now, from, datagram) else { return };
+                if let Ok(Frame::Piece(head, _)) = Frame::parse(&payload) {
+                    sees(peer.0, head.height);
+                }
+                mesh.handle_payload(now, peer, number, &payload);
+            }
             Self::Peer(peer) => peer.handle_datagram(now, from, datagram),
         }
     }

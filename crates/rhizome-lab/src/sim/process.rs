@@ -20,7 +20,7 @@ use super::costs::{self, HAND_OVER, WAKE};
 use super::disk::Disk;
 use super::engine::Post;
 use super::player::Player;
-use super::port::{Buffers, Burst, Port};
+use super::port::{self, Buffers, Burst, Port};
 use super::store::{Report, Store};
 use super::world::World;
 use crate::plan::{Ending, NodeId, Plan};
@@ -62,8 +62,8 @@ pub(super) struct Machine {
     pub store: Store,
     pub client: Client,
     pub asker: Asker,
-    /// Each height, with each peer that was sent pieces of it.
-    pub supplied: BTreeSet<(u64, NodeId)>,
+    /// Each height, with each peer that pieces of it were sent to or came from.
+    pub exchanged: BTreeSet<(u64, NodeId)>,
 }
 
 impl<B: LabBackend> Process<B> {
@@ -120,7 +120,8 @@ impl<B: LabBackend> Process<B> {
         self.give_position(now, world.plan);
         let (mut datagrams, mut bytes) = (0, 0);
         machine.port.receive(now, buffers, |from, datagram, size| {
-            self.mesh.handle_datagram(clock, from, datagram);
+            let sees = |peer, height| _ = machine.exchanged.insert((height, peer));
+            self.mesh.handle_datagram(clock, from, datagram, sees);
             (datagrams, bytes) = (datagrams + 1, bytes + size);
         });
         self.dispatcher.found_waiting(clock, datagrams);
@@ -306,8 +307,8 @@ impl<B: LabBackend> Host for Turn<'_, '_, B> {
     }
 
     fn transmit(&mut self, now: Time) {
-        let Machine { port, supplied, .. } = self.machine;
-        let mut sees = |peer, height| _ = supplied.insert((height, peer));
+        let Machine { port, exchanged, .. } = self.machine;
+        let mut sees = |peer, height| _ = exchanged.insert((height, peer));
         while let Some((transmit, as_if_from)) =
             self.mesh.poll_transmit(now, &mut self.buffers.outgoing, &mut sees)
         {
@@ -358,6 +359,9 @@ impl<B: LabBackend> Host for Turn<'_, '_, B> {
     }
 
     fn confirmed(&mut self, ended: Confirmation) {
+        let peers = self.mesh.peers();
+        let peers = peers.iter().filter_map(|peer| port::node_at(peer.address)).collect();
+        self.machine.client.note_neighbours(self.began, ended.height, peers);
         self.machine.client.answered(self.began, ended.height, ended.is_safe());
     }
 

@@ -125,9 +125,13 @@ impl Run {
     }
 
     pub fn hostile(self, which: NodeId) -> Self {
+        self.hostile_as(which, Role::MIXED)
+    }
+
+    pub fn hostile_as(self, which: NodeId, kind: &str) -> Self {
         self.edit(|record| match &mut record.fact {
             Fact::Node { node, role, .. } if *node == which => {
-                *role = Role::Hostile { kind: Role::MIXED.into(), target: None };
+                *role = Role::Hostile { kind: kind.into(), target: None };
             }
             _ => {}
         })

@@ -42,9 +42,11 @@ fn without_a_count_of_arrivals_only_what_loss_cannot_explain_breaks_cut_off() {
 }
 
 #[test]
-fn bad_pieces_of_a_hostile_producers_block_may_never_have_had_their_manifest() {
-    let run = run().hostile(0).add(20.0, polluted(20, Some(20))).add(30.0, got(2, 0));
-    assert_eq!(run.report().verdict("cut-off"), Some(NotExercised));
+fn bad_pieces_may_lack_their_manifest_only_if_the_producer_signs_twice() {
+    let run =
+        |kind| run().hostile_as(0, kind).add(20.0, polluted(20, Some(20))).add(30.0, got(2, 0));
+    assert_eq!(run("framer").report().verdict("cut-off"), Some(NotExercised));
+    run("spammer").breaks("cut-off", "still sent pieces");
 }
 
 #[test]
@@ -83,9 +85,7 @@ fn a_thirteenth_peer_breaks_the_limit_unless_it_replaces_one_that_failed() {
     wide(12).holds("neighbours");
     wide(13).breaks("neighbours", "with 13 peers");
     wide(13).kill(5, 20.2).holds("neighbours");
-    let restarted = wide(13).restart(0, 18.0, 18.6, Disk::Empty);
-    assert_eq!(restarted.report().verdict("neighbours"), Some(NotExercised));
-    wide(13).restart(0, 18.0, 18.4, Disk::Empty).breaks("neighbours", "with 13 peers");
+    wide(13).restart(0, 18.0, 18.6, Disk::Empty).breaks("neighbours", "with 13 peers");
     let cut = || Fact::Partitioned { sides: vec![vec![0, 1], vec![2, 3]], one_way: false };
     wide(13).add(30.0, cut()).breaks("neighbours", "with 13 peers");
     let unfinished = wide(13).omit(|_, height| height == 1).add(30.0, cut());

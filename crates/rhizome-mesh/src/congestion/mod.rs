@@ -163,6 +163,7 @@ impl Congestion {
         finite(self.downlink.grant(slot, share)).filter(|_| self.sets_grants)
     }
 
+    #[cfg(feature = "hostile")]
     pub fn grant_everything(&mut self) {
         self.sets_grants = false;
     }
