@@ -69,7 +69,7 @@ impl Availability {
         self.generations[generation].requested_by
     }
 
-    /// The peers that this node has sent pieces of it to.
+    /// The peers that this node has sent pieces of a generation to.
     pub fn sent_to(&self, generation: usize) -> SlotSet {
         self.generations[generation].sent_to
     }
@@ -111,7 +111,8 @@ impl Availability {
         }
     }
 
-    /// Whether feedback in the packet with this number is to be read: none newer has been.
+    /// Whether to read the feedback in the packet with this number: only if no newer feedback has
+    /// been read.
     pub fn begin_feedback(&mut self, slot: Slot, number: u64) -> bool {
         let is_newest = self.newest[slot].is_none_or(|newest| number >= newest);
         if is_newest {

@@ -28,8 +28,9 @@ pub(crate) fn queue_feedback(
     }
 }
 
-/// The ranks of a node that has no transfer of a block: all of it if it `is_held`, and else nothing
-/// and no request, which ends any subscription.
+/// The reports for a block that is not in memory. If it `is_held`, every source generation is
+/// complete. If not, every rank is 0 and nothing is requested, which stops a parent from pushing
+/// it.
 pub(crate) fn ranks_at_rest(header: &SignedHeader, is_held: bool) -> Vec<RankReport> {
     let geometry = header.fields().geometry;
     let complete = |generation| RankReport::new(geometry.pieces(generation), true, false);
@@ -55,8 +56,8 @@ pub(super) fn ranks_for<B: Backend>(
         }
     }
     if to.id == block.producer() {
-        // The producer takes a claim to a generation that is not out yet for a lie. A hostile peer's
-        // unverified pieces must not lead this node into making one.
+        // The producer takes it for a lie if a node reports a generation that it has not sent yet.
+        // A hostile peer's unverified pieces must not trick this node into such a report.
         for ((report, state), &seeded) in reports.iter_mut().zip(block.generations()).zip(seeded) {
             if !seeded && report.is_complete(state.shape().pieces) {
                 *report = RankReport::new(state.verified_rank(), state.manifest().is_some(), false);

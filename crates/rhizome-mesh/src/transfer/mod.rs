@@ -9,8 +9,9 @@
 //! | [`upload`] | what each peer has been sent, and how much more it needs |
 //! | [`seeding`] | at the producer, how each generation got into the mesh |
 //!
-//! Each part changes only itself, and reads the first two through a [`View`]. [`Transfer`] passes
-//! events between them.
+//! Each part changes only itself, and reads `assembly` and `availability` through a [`View`].
+//! [`Transfer`] passes events between them. A transfer is one *attempt* at its block: if it fails,
+//! a new one starts from nothing. A [`Slot`] is a neighbour's index in the per-neighbour tables.
 
 mod assembly;
 mod availability;
@@ -52,19 +53,22 @@ use crate::time::{LIVE_FOR, ms};
 use crate::uplink::{Outgoing, Priority, Queued, Uplink};
 use crate::wire::{Feedback, Frame, PieceHead, RankReport, STRIPES};
 
-/// How often, on average, a peer gets feedback that it has no present use for.
+/// The mean period of feedback that is not urgent, such as to a peer that nothing is requested
+/// from.
 const SLOW_FEEDBACK: Duration = Duration::from_millis(200);
 /// Several times that, so a peer that lacks a block is hardly ever silent for so long.
 const FINISHED_IF_SILENT: Duration = Duration::from_millis(700);
-/// A block that has got nowhere for this long is reported on that slowly.
+/// After this long without progress, feedback on a block slows to [`SLOW_FEEDBACK`].
 const QUIET_AFTER: Duration = Duration::from_millis(800);
 /// After this long without progress, peers exchange what they have of incomplete generations.
 const STANDSTILL: Duration = Duration::from_millis(500);
-/// How long a live block has been open when its peers get their marks, if it is over and if it is not. The
-/// sooner, the longer the trees have to settle before the next block.
+/// A live block's peers are scored no sooner than this after it became known here, even if it is
+/// finished. Scoring early leaves the trees more time to settle before the next block.
 const MARK_FROM: Duration = Duration::from_millis(800);
+/// They are scored after this long even if the block is unfinished.
 const MARK_BY: Duration = Duration::from_millis(1300);
-/// From the first piece of this many last source generations, any delay is the whole block's.
+/// The block is *ending* once a piece arrives of one of this many last source generations, or of
+/// parity. From then on, any delay in verifying delays the whole block.
 const LAST_GENERATIONS: usize = 20;
 /// How long a disk that refused a block is left alone.
 const STORE_RETRY: Duration = Duration::from_secs(1);
@@ -87,13 +91,15 @@ pub(crate) struct Transfer<B: Backend> {
     seeding: Option<Seeding>,
     /// For each generation, whether a piece of it has come from the producer itself.
     seeded: Vec<bool>,
-    /// This attempt follows a live one that failed, and keeps to the same peers.
+    /// An earlier attempt at the block failed while live, and its peers still count towards the
+    /// limit.
     is_resumed: bool,
     /// It is not the block that the window lists for its height.
     is_rival: bool,
     /// Somebody has asked for it by hash, and is waiting.
     is_sought: bool,
     is_ending: bool,
+    /// The peers have been scored for this block.
     is_marked: bool,
     /// When a peer last requested any of it.
     requested_at: Time,
@@ -164,21 +170,20 @@ impl<B: Backend> Transfer<B> {
         !self.availability.requested_by(generation).is_empty()
     }
 
-    /// When it last got anywhere, or a peer last requested any of it.
+    /// When the block last made progress, or a peer last requested any of it.
     pub fn used_at(&self) -> Time {
         self.assembly.progress_at().max(self.requested_at)
     }
 
-    /// Whether a third of the peers that answer have enough of it. Slow or lying peers cannot deny
-    /// that unless they are more than two in three. A peer that lacks it keeps sending feedback,
-    /// while the feedback that says it has finished may be lost. So silence means enough too.
+    /// Whether a third of the peers that send feedback have enough generations to restore the
+    /// block. Slow or lying peers cannot keep this false unless they are more than two in three.
     pub fn has_spread(&self, now: Time) -> bool {
         let answering = self.peers().iter().filter(|&slot| self.availability.has_answered(slot));
         let finished = answering.clone().filter(|&slot| self.availability.has_enough(slot));
         finished.count() * 3 >= answering.count() || now - self.lacked_at > FINISHED_IF_SILENT
     }
 
-    /// The sender that each source generation is requested from.
+    /// The neighbour that each source generation is requested from, for those that have a request.
     pub fn requests(&self) -> impl Iterator<Item = Slot> {
         self.download.senders_of(self.assembly.sources())
     }
@@ -188,20 +193,22 @@ impl<B: Backend> Transfer<B> {
         self.is_ending
     }
 
-    /// How many generations its producer is to send, at the producer.
+    /// At the producer, how many generations are to be sent, parity included. Elsewhere 0.
     pub fn released(&self) -> usize {
         self.seeding.as_ref().map_or(0, Seeding::released)
     }
 
     // ---- Starting, and the peers that take part ----
 
-    /// Makes it a block of this node's own, of which `parity` generations are sent in any case.
+    /// Makes it a block of this node's own, of which `parity` parity generations are sent even if
+    /// no stripe fails. `is_first` says that the block has never been sent before.
     pub fn begin_own(&mut self, parity: usize, is_first: bool) {
         self.assembly.begin_own();
         self.seeding = Some(Seeding::new(self.assembly.geometry(), parity, is_first));
     }
 
-    /// Keeps to the peers of an earlier attempt, which was live and failed. Returns whether it has any.
+    /// Counts the `former` peers, those of an earlier attempt that failed while live, towards the
+    /// limit on peers. Returns whether there are any and the block is another node's.
     pub fn resume(&mut self, former: Vec<PeerId>) -> bool {
         self.is_resumed = !former.is_empty() && !self.assembly.is_own();
         self.peer_set.inherit(former);
@@ -220,8 +227,9 @@ impl<B: Backend> Transfer<B> {
         neighbours.into_iter().for_each(|(slot, neighbour)| self.admit(now, slot, neighbour.id));
     }
 
-    /// Makes it live: floods its header, and applies the subscriptions. Children are pushed to unasked
-    /// only if the block `is_new`, since they may have used up their peers on it before.
+    /// Makes the block live, as published at `born`: floods its header, and applies the
+    /// subscriptions. Children are pushed to unasked only if the block `is_new`, because for an
+    /// older one they may already have reached their limit on peers.
     pub fn go_live(&mut self, now: Time, born: Time, is_new: bool, around: &Neighbourhood) {
         self.assembly.set_born(now, born);
         self.choose_peers(now, around);
@@ -252,8 +260,9 @@ impl<B: Backend> Transfer<B> {
         asker.into_iter().for_each(|slot| self.add_peer(slot));
     }
 
-    /// The neighbours that are kept out of it. The limit on peers holds while it is live, and for an
-    /// unfinished block until its peers have failed twice to bring it.
+    /// The neighbours that may not exchange this block's pieces, because of the limit in
+    /// [`peer_set`]. The limit holds while the block is live, while one that was live is unfinished
+    /// or has only just arrived, and throughout a [resumed](Self::resume) attempt.
     pub fn excluded(&self, now: Time) -> SlotSet {
         if self.is_limited(now) { self.peer_set.excluded() } else { SlotSet::default() }
     }
@@ -287,7 +296,7 @@ impl<B: Backend> Transfer<B> {
         }
     }
 
-    /// Ends it, and gives the peers that count towards its limit.
+    /// Ends the attempt. Returns the peers that count towards the limit in the next one.
     pub fn into_peers(mut self, around: &Neighbourhood) -> Vec<PeerId> {
         for (slot, neighbour) in around.neighbours.iter() {
             self.peer_set.leave(slot, neighbour.id, false, self.has_exchanged_with(slot));
@@ -304,8 +313,9 @@ impl<B: Backend> Transfer<B> {
             block.born().is_some() && generation + LAST_GENERATIONS >= block.sources();
     }
 
-    /// Counts an unverified piece. Gives a ticket if it raises the rank. An excluded neighbour's pieces
-    /// never do, but it answers for them like anyone.
+    /// Counts an unverified piece. If it raises the rank, returns a ticket that names it until it
+    /// has been verified. An excluded neighbour's pieces are never counted, although a bad one
+    /// still gets it cut off.
     pub fn count_piece(
         &mut self,
         now: Time,
@@ -347,7 +357,8 @@ impl<B: Backend> Transfer<B> {
         change.map(|change| self.apply(now, generation, change, around)).is_some()
     }
 
-    /// Decodes a generation whose verified rank has risen, or else passes on what there is of it.
+    /// A generation's verified rank has risen. At full rank it is decoded, and below that it is
+    /// queued for the peers that request it.
     pub fn rank_rose(
         &mut self,
         now: Time,
@@ -412,13 +423,13 @@ impl<B: Backend> Transfer<B> {
         let is_first = self.assembly.generation(generation).manifest().is_none();
         let change = self.assembly.add_manifest(now, generation, opened);
         self.apply(now, generation, change, around);
-        // The producer's own go out with their chunks.
+        // The producer's own manifests are queued later, when their chunks are added.
         if is_first && !self.assembly.is_own() {
             self.offer_to_all(now, generation, around, uplink);
         }
     }
 
-    /// Takes in a generation in the clear, and passes it on to peers and the disk.
+    /// Takes in a generation's decoded bytes, and passes them on to peers and the disk.
     pub fn add_chunk(
         &mut self,
         now: Time,
@@ -459,7 +470,8 @@ impl<B: Backend> Transfer<B> {
         self.assembly.poll_finish(challenge)
     }
 
-    /// See [`Assembly::check_restored`]. Either way, peers need to hear of it.
+    /// See [`Assembly::check_restored`]. Whether the parity was good or false, this node's reports
+    /// change, so all peers are sent feedback.
     pub fn check_restored(
         &mut self,
         now: Time,
@@ -490,7 +502,8 @@ impl<B: Backend> Transfer<B> {
         self.download.withdraw(now);
     }
 
-    /// What the peers did with a block that was live. It is given once, when it is over or overdue.
+    /// What each peer's score should learn from a block that was live. It is returned only once:
+    /// from [`MARK_FROM`] if the block is finished, and at [`MARK_BY`] if not.
     pub fn poll_conduct(
         &mut self,
         now: Time,
@@ -532,8 +545,9 @@ impl<B: Backend> Transfer<B> {
 
     // ---- Feedback ----
 
-    /// Takes in a peer's feedback from the packet with this number, and queues what it requests. Gives
-    /// nothing if it was not read, and else whether the peer waits for pieces that are here unverified.
+    /// Takes in a peer's feedback from the packet with this `number`, and queues what it requests.
+    /// Returns `None` if the feedback is ignored, because it is stale or the peer is excluded.
+    /// Otherwise returns whether the peer requests pieces that are here but not yet verified.
     pub fn handle_feedback(
         &mut self,
         now: Time,
@@ -595,7 +609,8 @@ impl<B: Backend> Transfer<B> {
         }
     }
 
-    /// Queues the feedback that is due, with the header for any peer that has yet to answer that.
+    /// Queues the feedback that is due, with the header for any peer that has not acknowledged it.
+    /// `backlog` is how long this node's uplink needs for what is already queued.
     pub fn queue_feedback(
         &mut self,
         now: Time,
@@ -649,8 +664,8 @@ impl<B: Backend> Transfer<B> {
         }
     }
 
-    /// Sorts the producer's queues again, by what has come of its block so far. Returns whether more
-    /// parity was released.
+    /// At the producer, queues the block afresh with priorities that reflect which generations have
+    /// spread. Returns whether more parity was released.
     pub fn review_seeding(
         &mut self,
         now: Time,
@@ -685,8 +700,8 @@ impl<B: Backend> Transfer<B> {
         }
     }
 
-    /// Makes the next run of a generation that has come to the front of the uplink's queue, and queues
-    /// the rest.
+    /// Makes the next run (datagrams for one system call) of a generation that has come to the
+    /// front of the uplink's queue, and queues the rest of the burst again.
     pub fn serve(
         &mut self,
         now: Time,
@@ -707,7 +722,8 @@ impl<B: Backend> Transfer<B> {
         let burst = self.upload.burst(&view, generation, slot, neighbour);
         let priority = self.priority(&view, generation, slot, neighbour);
         let manifest_only = queued.priority == Priority::Manifest;
-        // Others may have been sent it, or this peer much else, since it was queued.
+        // Its priority may have dropped since it was queued, because other peers have been sent
+        // this generation, or this peer many others. Then it goes back into the queue.
         let has_fallen_back = matches!(
             (priority, queued.priority),
             (Priority::Live(is), Priority::Live(was)) if is > was

@@ -13,7 +13,7 @@ pub(super) struct PeerSet {
     /// Peers that count towards the limit but take no part now: they left for no fault of theirs, or
     /// it was an earlier attempt at the block that exchanged pieces with them.
     former: Vec<PeerId>,
-    /// Neighbours that take part now, and counted towards the limit already before they did.
+    /// Neighbours that were among the `former` peers, and take part again.
     returned: SlotSet,
     /// Neighbours that came when the set was full.
     excluded: SlotSet,
@@ -39,7 +39,8 @@ impl PeerSet {
         self.former.dedup();
     }
 
-    /// Whether a neighbour may take part beside those that do, which are `present`.
+    /// Whether a neighbour may join the `present` peers without exceeding the limit. If not, it is
+    /// excluded.
     pub fn admit(&mut self, slot: Slot, peer: PeerId, present: SlotSet) -> bool {
         if self.is_former(peer) {
             self.returned.insert(slot);
@@ -52,8 +53,8 @@ impl PeerSet {
         has_room
     }
 
-    /// Frees a slot. Unless the peer has `failed`, nobody else gets its place if the two have
-    /// `exchanged` pieces in this attempt, or may have before it.
+    /// Frees a slot. The peer still counts towards the limit if pieces were `exchanged` with it in
+    /// this attempt, or may have been in an earlier one, unless it has `failed`.
     pub fn leave(&mut self, slot: Slot, peer: PeerId, failed: bool, exchanged: bool) {
         let still_counts = !failed && (exchanged || self.returned.contains(slot));
         self.returned.remove(slot);

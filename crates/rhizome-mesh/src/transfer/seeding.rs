@@ -6,8 +6,9 @@
 //!
 //! The producer receives no pieces, so it never has proof against anyone. But its neighbours report
 //! their ranks, and a generation that several of them have without being sent it has got into the
-//! mesh. A few neighbours can neither fake nor spoil that test. Many can, by claiming everything, but then
-//! they also claim what has been sent to nobody, and are replaced at once.
+//! mesh. A few lying neighbours cannot change the outcome of that test. Many could, by reporting
+//! every generation as complete, but then they also report ones that have been sent to nobody, and
+//! are replaced at once.
 
 use rhizome_codec::Geometry;
 use rhizome_link::Time;
@@ -28,54 +29,64 @@ const RELAYING_MS: f32 = 80.0;
 /// Parity is not released until seeding is within this many generations of its end. By then a first
 /// hop that was only slow has caught up, and a release cannot be taken back.
 const RELEASE_LEAD: usize = 48;
-/// The penalty, in milliseconds, at which a neighbour has a reliability of a half.
+/// The score penalty, in milliseconds, at which a neighbour's [reliability](Seeding::reliability)
+/// is a half.
 const HALF_RELIABLE_MS: f32 = 60.0;
-/// A first hop that is less reliable than this is sent its stripe only if nobody else asks.
+/// A first hop whose reliability is below this is queued behind other neighbours that ask for its
+/// stripe.
 const UNRELIABLE: f32 = 0.3;
-/// No one generation counts for more delay than this, in milliseconds.
+/// The most that one generation adds to a first hop's spreading time, in milliseconds.
 const MAX_SPREAD_MS: f32 = 800.0;
-/// A first hop is not judged on fewer generations.
+/// A first hop is scored only if it was sent at least this many generations.
 const FEWEST_JUDGED: usize = 3;
-/// How many milliseconds longer than the best first hop's another's generations may take to spread.
+/// A first hop's generations may take this many milliseconds longer to spread than the best first
+/// hop's, before it is taken to withhold them.
 const GRACE_MS: f32 = 130.0;
 
-/// Places in the producer's queue, in milliseconds behind the first copies that go to first hops.
+/// The offset in the producer's queue, in milliseconds behind first copies to first hops, of a
+/// generation that nobody has been sent and that another neighbour requests.
 const UNSENT_MS: f32 = 100.0;
+/// The offset of a generation that some neighbour has been sent already.
 const SECOND_COPY_MS: f32 = 200.0;
+/// Added to a second copy's offset for each reliable neighbour that holds the generation.
 const EACH_HOLDER_MS: f32 = 300.0;
+/// Added to a second copy's offset if the requester's reliability is 0, and in proportion above
+/// that.
 const UNRELIABLE_MS: f32 = 900.0;
+/// Added for each second copy that the requester has had, so that they are shared out evenly.
 const EACH_COPY_TAKEN_MS: f32 = 3.0;
 
 /// The first copy of one generation.
 #[derive(Clone, Copy, Debug)]
 struct FirstCopy {
-    /// None once that neighbour has gone.
+    /// The neighbour that it was sent to, or `None` once that neighbour has left.
     to: Option<Slot>,
     at: Time,
-    /// Some neighbour has it from another.
+    /// Some neighbour has the generation without having been sent it from here.
     escaped: bool,
-    /// When enough of them had.
+    /// When one in [`WITNESS_SHARE`] of the neighbours had it in that way.
     spread_at: Option<Time>,
 }
 
 pub(super) struct Seeding {
     first_copies: Vec<Option<FirstCopy>>,
-    /// First hops are judged by these alone, because parity goes no further than it is needed.
+    /// The number of source generations. First hops are judged by these alone, because parity goes
+    /// no further than it is needed.
     sources: usize,
     /// How many generations should get into the mesh.
     enough: usize,
-    /// How many are being sent for that. The rest is parity that is held back.
+    /// How many generations are being sent so that `enough` get in. Later parity is held back.
     released: usize,
     /// The first hops whose generations mostly do not spread.
     failing: SlotSet,
-    /// How many generations each has been sent that were already out.
+    /// For each neighbour, how many generations it was sent that another had been sent before.
     second_copies: PerSlot<usize>,
     /// The block has never been out before, so all that there is of it came from here.
     is_first: bool,
 }
 
 impl Seeding {
-    /// `parity` generations are sent in any case.
+    /// `parity` is how many parity generations are sent even if no stripe fails.
     pub fn new(geometry: Geometry, parity: usize, is_first: bool) -> Seeding {
         let enough = geometry.sources() + parity.min(geometry.parity_count());
         Seeding {
@@ -113,7 +124,8 @@ impl Seeding {
         }
     }
 
-    /// Whether no honest node can have a generation: it is not out, nor is enough to restore it.
+    /// Whether no honest node can have a generation: it has not been sent, and too few others have
+    /// been to restore it.
     pub fn is_secret(&self, generation: usize) -> bool {
         self.is_first
             && self.first_copies[generation].is_none()
@@ -174,8 +186,8 @@ impl Seeding {
             + self.second_copies[slot] as f32 * EACH_COPY_TAKEN_MS
     }
 
-    /// What each neighbour did as a first hop, by how much longer than they should its generations took
-    /// to spread.
+    /// Scores each neighbour as a first hop, by how much longer its generations took to spread than
+    /// the best first hop's.
     pub fn conduct<B: Backend>(&self, view: &View<'_, B>) -> Slots<Observation> {
         let took = view.neighbours.iter().filter_map(|(slot, neighbour)| {
             Some((slot, self.mean_spread_ms(view.now, slot)? - in_ms(neighbour.one_way())))
@@ -192,8 +204,9 @@ impl Seeding {
         view.peers.peers().iter().map(|slot| (slot, conduct(slot))).collect()
     }
 
-    /// Makes up for the generations that are stuck, or will be. Parity in a sound stripe reaches
-    /// everyone unasked, where a second copy has to be pulled at every hop.
+    /// Releases parity to make up for generations that went, or will go, to failing first hops.
+    /// Parity in a working stripe reaches everyone unasked, whereas a second copy has to be pulled
+    /// at every hop. Returns whether any was released.
     fn release_parity(&mut self, forest: &Forest) -> bool {
         let near_end = &self.first_copies[self.enough.saturating_sub(RELEASE_LEAD)..];
         if near_end.iter().all(Option::is_none) {
@@ -218,7 +231,9 @@ impl Seeding {
         is_more
     }
 
-    /// The chance that what a neighbour is given gets any further: `h / (h + penalty)`, unless it is failing.
+    /// The estimated chance that a neighbour passes on what it is sent. It is 0 for a first hop
+    /// whose generations of this block mostly do not spread (see [`Self::review`]), and otherwise
+    /// `HALF_RELIABLE_MS / (HALF_RELIABLE_MS + its score's penalty)`.
     fn reliability<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> f32 {
         let neighbour = view.neighbours.get(slot).filter(|_| !self.failing.contains(slot));
         neighbour
@@ -238,14 +253,14 @@ impl Seeding {
     }
 }
 
-/// The neighbours whose word is believed.
+/// The neighbours whose reports are believed: all that are not suspects.
 fn witnesses<'a, B: Backend>(
     view: &'a View<'a, B>,
 ) -> impl Iterator<Item = (Slot, &'a Neighbour)> + Clone {
     view.neighbours.iter().filter(|(_, neighbour)| !view.scores.is_suspect(neighbour.id))
 }
 
-/// The median round trip to them.
+/// The median round trip to the [`witnesses`].
 fn usual_rtt_ms<B: Backend>(view: &View<'_, B>) -> f32 {
     median(witnesses(view).map(|(_, neighbour)| neighbour.link.min_rtt)).map_or(0.0, in_ms)
 }

@@ -17,7 +17,7 @@ use crate::wire::{Advertised, STRIPES};
 
 /// A live block should be everywhere by this age, which leaves time to store it.
 const DEADLINE: Duration = Duration::from_millis(1250);
-/// This many more tries at a generation must always fit before the deadline.
+/// The time left before the deadline is divided among this many tries at a generation.
 const TRIES: f32 = 3.0;
 /// A node that lacks no more generations than this has only the block's tail to wait for.
 pub(super) const TAIL: usize = 8;
@@ -56,8 +56,8 @@ impl<'a, B: Backend> View<'a, B> {
         self.age().is_some()
     }
 
-    /// How long one try at a generation may be waited for, if enough further tries that each take
-    /// `delay` are to fit before the deadline.
+    /// How long to wait for one try at a generation: `(DEADLINE − age − delay) / TRIES`, where
+    /// `delay` is the time that the last try needs on the link. Unlimited if the block is not live.
     pub fn time_for_a_try(&self, delay: Duration) -> Duration {
         let Some(age) = self.age() else { return Duration::MAX };
         DEADLINE.saturating_sub(age + delay).div_f32(TRIES)
@@ -83,8 +83,8 @@ impl<'a, B: Backend> View<'a, B> {
         self.forest.and_then(|forest| forest.first_hop(generation % STRIPES)) == Some(slot)
     }
 
-    /// Whether this node's requests for a generation stand. A node that has enough can restore any
-    /// source generation, but still takes parity for the sake of its children.
+    /// Whether this node still wants a generation. Once it has enough of the block it can restore
+    /// any source generation, so it wants only the parity that its own peers request.
     pub fn wants(&self, generation: usize) -> bool {
         let is_parity = generation >= self.block.sources();
         self.block.lacking() > 0 || (is_parity && !self.peers.requested_by(generation).is_empty())

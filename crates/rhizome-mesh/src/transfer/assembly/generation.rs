@@ -15,15 +15,16 @@ use crate::wire::RankReport;
 /// The most different copies of one manifest that workers verify at once.
 const MAX_UNVERIFIED_MANIFESTS: usize = 4;
 
-/// About what an opened manifest takes in memory, and the bookkeeping of an undecoded generation.
+/// About how much memory a manifest's parsed commitments take.
 const COMMITMENTS_BYTES: usize = 7 << 10;
+/// About how much memory an undecoded generation takes beside its payloads.
 const ROWS_BYTES: usize = 4 << 10;
 
 /// The last piece that raised a generation's rank.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Arrival {
     pub at: Time,
-    /// More was about to follow it.
+    /// More pieces of the same run, which are sent back to back, were about to follow it.
     pub mid_run: bool,
     /// Its sender has full rank and thinks that it has sent enough.
     pub last_run: bool,
@@ -39,6 +40,8 @@ struct Rows<B: Backend> {
     /// Counts pieces as they arrive, so that feedback need not wait for verification. It is rebuilt
     /// if one of them turns out bad.
     rank: Rank,
+    /// The pieces that are counted but not yet verified. A ticket is a serial number that names
+    /// one.
     unverified: Vec<(Ticket, Coefficients)>,
     next_ticket: Ticket,
     /// The only pieces that are ever recoded or decoded.
@@ -47,9 +50,9 @@ struct Rows<B: Backend> {
 
 pub(crate) struct Generation<B: Backend> {
     shape: Shape,
-    /// Its signature holds.
+    /// Set once a manifest's signature has been verified.
     manifest: Option<Manifest>,
-    /// Needed only while pieces may arrive.
+    /// The manifest's hashes, parsed for verifying pieces. Needed only while pieces may arrive.
     commitments: Option<Arc<B::Commitments>>,
     unverified_manifests: Vec<Bytes>,
     content: Content<B>,
@@ -124,7 +127,8 @@ impl<B: Backend> Generation<B> {
         Some(B::rows(&rows.verified)).filter(|rows| rows.len() == self.shape.pieces)
     }
 
-    /// Chooses fresh combinations, and says how many of them recode several rows below full rank.
+    /// Chooses `count` random combinations to send. Also returns, for the counters, how many of
+    /// them mix several rows of a generation that is below full rank.
     pub fn draw(&self, count: usize, rng: &mut impl Rng) -> (Vec<Combination>, usize) {
         match &self.content {
             Content::Empty => (Vec::new(), 0),
@@ -150,7 +154,8 @@ impl<B: Backend> Generation<B> {
         }
     }
 
-    /// Whether these bytes should go to a worker: they are no copy that one has, and there is room.
+    /// Whether a received manifest should go to a worker: no identical copy is being verified, and
+    /// there is room for another.
     pub fn admits_manifest(&self, bytes: &[u8]) -> bool {
         self.unverified_manifests.len() < MAX_UNVERIFIED_MANIFESTS
             && self.unverified_manifests.iter().all(|copy| copy != bytes)
@@ -168,7 +173,7 @@ impl<B: Backend> Generation<B> {
         commitments + rows + self.rank() * payload_len(self.shape.width)
     }
 
-    /// What parity is made from, once it is decoded.
+    /// Its chunk and manifest, which are the input to the Reed-Solomon code, once it has both.
     pub(super) fn share(&self) -> Option<Share> {
         Some(Share { chunk: self.chunk()?.clone(), note: self.manifest.as_ref()?.bytes().clone() })
     }

@@ -1,9 +1,10 @@
 //! What this node has of one block, and how far that is on its way to the disk.
 //!
 //! A block is cut into *source* generations, each coded on its own by random linear network coding
-//! (Chou, Wu and Jain, "Practical Network Coding", 2003). *Parity* generations follow, a Reed-Solomon
-//! code across the sources. Each generation comes by its own tree, and a node that needed them all
-//! would wait for the slowest. With parity, any that are as many as the sources will do.
+//! (Chou, Wu and Jain, "Practical Network Coding", 2003). *Parity* generations follow, a
+//! Reed-Solomon code across the sources. Each generation comes by its own tree, and a node that
+//! needed them all would wait for the slowest. With parity, a block of `k` source generations can
+//! be restored from any `k` generations.
 //!
 //! Invariants:
 //! - A rank counts pieces as they arrive, but only verified ones are recoded or decoded.
@@ -34,7 +35,7 @@ const SETBACK_OF_FIRST_HEIGHT: Duration = Duration::from_millis(200);
 const SETBACK_PER_HEIGHT: Duration = Duration::from_secs(2);
 /// What a MiB takes on the slowest promised line, 200 Mbit/s at 30 % loss.
 const SETBACK_PER_MIB: Duration = Duration::from_millis(60);
-/// How many generations may decode to nonsense before the attempt at a block is given up.
+/// How often a generation may decode to malformed bytes before the attempt at a block is given up.
 const MAX_FAULTS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,11 +65,11 @@ enum Parity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Change {
     Same,
-    /// It has its manifest and full rank now. If it `is_last`, so has enough of the block.
+    /// It has its manifest and full rank now. `is_last` says that no more generations are needed.
     Completed {
         is_last: bool,
     },
-    /// It was complete, but something that counted for that has failed verification.
+    /// It was complete, but a piece or manifest that had been counted has been dropped.
     Undone,
 }
 
@@ -91,7 +92,7 @@ pub(crate) struct Assembly<B: Backend> {
     reports: Vec<RankReport>,
     complete: usize,
     decoded: usize,
-    /// Times that a generation decoded to nonsense.
+    /// How often a generation has decoded to malformed bytes.
     faults: usize,
     opened_at: Time,
     progress_at: Time,
@@ -185,8 +186,9 @@ impl<B: Backend> Assembly<B> {
         self.completed_at
     }
 
-    /// How long it has waited in vain for its peers. A block that lacks nothing waits only for this
-    /// node's workers, and however slow they are, fetching it again would only add to their work.
+    /// How long it has waited for its peers without progress. This is zero for a block that lacks
+    /// nothing: it waits only for this node's workers, and fetching it again would add to their
+    /// work.
     pub fn stalled_for(&self, now: Time) -> Duration {
         if self.lacking() == 0 { Duration::ZERO } else { now - self.progress_at }
     }
@@ -200,8 +202,9 @@ impl<B: Backend> Assembly<B> {
         self.age(now).is_some()
     }
 
-    /// The age to give with its header. Whoever hears a live header takes the block for new, so
-    /// if late ones were live too, nodes that come and go would keep reviving it for everyone.
+    /// The age to send with its header, or `None` in the second half of its time as a live block. A
+    /// receiver treats a header that has an age as nearly new, so without this limit, nodes that
+    /// come and go would keep making the block live again for everyone.
     pub fn announced_age(&self, now: Time) -> Option<Duration> {
         self.age(now).filter(|&age| age < LIVE_FOR / 2)
     }
@@ -233,7 +236,7 @@ impl<B: Backend> Assembly<B> {
         self.complete
     }
 
-    /// How many more have to be.
+    /// How many more generations must be completed before the block can be restored.
     pub fn lacking(&self) -> usize {
         match self.parity {
             Parity::False => (0..self.sources).filter(|&source| !self.is_complete(source)).count(),
@@ -250,7 +253,7 @@ impl<B: Backend> Assembly<B> {
         self.parity == Parity::False
     }
 
-    /// Whether so many generations have decoded to nonsense that the attempt should end.
+    /// Whether so many generations have decoded to malformed bytes that the attempt should end.
     pub fn is_hopeless(&self) -> bool {
         self.faults > MAX_FAULTS
     }
@@ -280,7 +283,8 @@ impl<B: Backend> Assembly<B> {
         self.stage = Stage::Stored;
     }
 
-    /// Counts a piece that has just arrived, if it raises the rank.
+    /// Counts an unverified piece, if it raises the rank. The ticket names the piece in
+    /// [`Self::add_piece`] or [`Self::take_back`], once it has been checked.
     pub fn count_piece(
         &mut self,
         generation: usize,
@@ -292,8 +296,9 @@ impl<B: Backend> Assembly<B> {
         Some((ticket, self.recount(arrival.at, generation)))
     }
 
-    /// Keeps a verified piece, if it raises the rank. One that has no ticket seemed not to when it
-    /// came, but false pieces may have taken its place then, and be gone now.
+    /// Keeps a verified piece, if it raises the rank. A piece without a ticket did not raise it on
+    /// arrival, but is tried again: the rank may then have counted false pieces that have since
+    /// been dropped.
     pub fn add_piece(
         &mut self,
         now: Time,
@@ -319,7 +324,7 @@ impl<B: Backend> Assembly<B> {
         self.recount(now, generation)
     }
 
-    /// Undoes that for one whose signature is false.
+    /// Undoes the count of a manifest whose signature is false.
     pub fn reject_manifest(&mut self, now: Time, generation: usize, bytes: &[u8]) -> Change {
         self.generations[generation].remove_unverified_manifest(bytes);
         self.recount(now, generation)
@@ -336,8 +341,8 @@ impl<B: Backend> Assembly<B> {
         self.recount(now, generation)
     }
 
-    /// Takes in a generation in the clear. Gives nothing if it was there: it may have been restored
-    /// while a worker decoded it, or the other way round.
+    /// Takes in a generation's decoded bytes. Returns `None` if it has them already: the generation
+    /// may have been restored from parity while a worker decoded it, or the other way round.
     pub fn add_chunk(&mut self, now: Time, generation: usize, chunk: Bytes) -> Option<Change> {
         if self.generations[generation].chunk().is_some() {
             return None;
@@ -398,8 +403,9 @@ impl<B: Backend> Assembly<B> {
         Some(Task::Restore(Restore { block, header, held, opened, challenge }))
     }
 
-    /// Passes on what a worker restored, unless the parity was false. Another manifest may have come
-    /// meanwhile, and the restored bytes were not verified against that.
+    /// Returns the generations that a worker restored, or `None` if the parity proved false. It
+    /// also counts as false if a different manifest has come meanwhile for one of them, because the
+    /// restored bytes were not verified against that manifest.
     pub fn check_restored(&mut self, found: Option<Vec<Restored<B>>>) -> Option<Vec<Restored<B>>> {
         let agrees = |restored: &Restored<B>| {
             let held = self.generations[restored.generation].manifest();

@@ -17,17 +17,19 @@ const MIN_GAP: Duration = Duration::from_millis(2);
 pub(crate) enum Repeats {
     /// The periodic feedback will do if it is lost.
     None = 0,
-    /// Losing it would waste the peer's uplink, or a period of this node's time.
+    /// Losing it would waste the peer's uplink, or delay this node by one period of feedback.
     Once = 1,
     /// Nothing moves until the peer has it.
     Twice = 2,
 }
 
 struct Timer {
+    /// When feedback is next sent, or `Time::MAX` if not until there is news.
     due: Time,
     sent_at: Time,
     repeats_left: u8,
-    /// A generation whose last run from this peer is arriving, and when to report if that fell short.
+    /// The generation whose last run of pieces is arriving from this peer, and when that run will
+    /// be over. If the generation is still incomplete then, feedback asks for a repair at once.
     last_run: Option<(usize, Time)>,
 }
 
@@ -44,7 +46,7 @@ impl FeedbackTimers {
         self.0.remove(slot);
     }
 
-    /// Has feedback sent as soon as may be.
+    /// Schedules feedback for now, or as soon as [`MIN_GAP`] allows.
     pub fn hurry(&mut self, now: Time, slot: Slot, repeats: Repeats) {
         if let Some(timer) = self.0.get_mut(slot) {
             timer.hurry(now, repeats);
@@ -55,14 +57,15 @@ impl FeedbackTimers {
         self.0.values_mut().for_each(|timer| timer.hurry(now, repeats));
     }
 
-    /// Has feedback sent within `period` of the last.
+    /// Schedules feedback no later than `period` after the previous one.
     pub fn answer(&mut self, now: Time, slot: Slot, period: Duration) {
         if let Some(timer) = self.0.get_mut(slot) {
             timer.due = timer.due.min(now.max(timer.sent_at + period));
         }
     }
 
-    /// Has feedback sent when a sender's last run `ends`, unless the generation is complete by then.
+    /// Schedules feedback for when a sender's last run of pieces `ends`, unless the generation is
+    /// complete by then.
     pub fn await_last_run(&mut self, now: Time, slot: Slot, generation: usize, ends: Time) {
         let Some(timer) = self.0.get_mut(slot) else { return };
         if timer.last_run.replace((generation, ends)).is_some_and(|(other, _)| other != generation)
@@ -82,7 +85,7 @@ impl FeedbackTimers {
         self.0.values().map(due).min().unwrap_or(Time::MAX)
     }
 
-    /// The peers whose feedback is due. Each must then be [`record_sent`](Self::record_sent).
+    /// The peers whose feedback is due. The caller must call [`Self::record_sent`] for each.
     pub fn poll_due(&mut self, now: Time) -> SlotSet {
         let mut due = SlotSet::default();
         for (slot, timer) in self.0.iter_mut() {
@@ -94,7 +97,8 @@ impl FeedbackTimers {
         due
     }
 
-    /// After any repeats, the next is due in `period`, or not until there is news.
+    /// Feedback has been sent. After any repeats the next is due in `period`, or with `None`, not
+    /// until there is news.
     pub fn record_sent(&mut self, now: Time, slot: Slot, period: Option<Duration>) {
         let Some(timer) = self.0.get_mut(slot) else { return };
         timer.sent_at = now;

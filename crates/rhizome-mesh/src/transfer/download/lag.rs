@@ -1,4 +1,5 @@
-//! Holding a neighbour's offered distances against its own reports of what it has.
+//! Checking the distances that a neighbour advertises against when it reports having each
+//! generation.
 //!
 //! A distance cannot be verified before a block, but every block shows when each neighbour really had
 //! each stripe. One that understates its distance is behind its offers in most stripes. An honest one
@@ -11,14 +12,16 @@
 use crate::slot::{PerSlot, Slot, Slots, median};
 use crate::wire::STRIPES;
 
-/// A neighbour is not judged on fewer stripes, nor against fewer others.
+/// A neighbour is judged only if it was timed in at least this many stripes.
 const FEWEST_STRIPES: usize = 6;
+/// Nobody is judged unless this many neighbours were, to compare with each other.
 const FEWEST_NEIGHBOURS: usize = 4;
 /// Honest neighbours differ by up to this many milliseconds, because reports are few and some are lost.
 const GRACE_MS: i16 = 35;
 
-/// For each neighbour and stripe, the least by which it trailed its offer in one block, in
-/// milliseconds. The least, because queues only ever add.
+/// For each neighbour and stripe, how many milliseconds later it had a generation than its
+/// advertised distance implies. The least in the block is kept, because queueing only ever adds
+/// delay.
 #[derive(Default)]
 pub(super) struct Lags(PerSlot<[Option<i16>; STRIPES]>);
 
@@ -42,8 +45,9 @@ impl Lags {
         let medians: Slots<i16> = medians.collect();
         let usual =
             median(medians.values().copied()).filter(|_| medians.len() >= FEWEST_NEIGHBOURS);
-        // Offers that were raised are beaten, so the usual lag may be negative. Measured against that,
-        // a true offer would be raised too, which would raise the others further, block after block.
+        // Distances that include a correction for lag are too long, so the usual lag may be
+        // negative. Against a negative baseline a true distance would be corrected too, which would
+        // lower the baseline further, block after block.
         let Some(usual) = usual.map(|usual| usual.max(0)) else { return Slots::default() };
         let excess = |ms: i16| Some(ms.saturating_sub(usual)).filter(|&excess| excess > GRACE_MS);
         medians.iter().map(|(slot, &ms)| (slot, excess(ms).unwrap_or(0) as u16)).collect()

@@ -1,4 +1,4 @@
-//! The one rule for when to ask someone else: when they should be quicker than waiting.
+//! When to request a generation from another peer: once that should be quicker than waiting.
 //!
 //! Each request has a time at which its generation is *expected*, from the producer's pace, the tree's
 //! distance and the round trip. Like QUIC's probe timeout (RFC 9002, section 6.2), it times out a while
@@ -8,12 +8,14 @@
 //! timeout = min(expected + long patience, max(expected, since when there is no excuse) + SHORT)
 //! ```
 //!
-//! The long patience is for a sender that is waiting itself. When a relay stalls, its whole subtree is
-//! late together. Its children can tell that it has no excuse, and act first; then the nodes with large
-//! subtrees; so that the rest are served without having to move.
+//! The long patience is for a sender that has an *excuse*: it is still waiting for the generation
+//! itself, or its uplink has a queue. When a relay stalls, its whole subtree is late together. Its
+//! children can tell that it has no excuse, so they time out first. Nodes with large subtrees are
+//! next, so that the rest are served without having to ask elsewhere.
 //!
-//! Patience is there to save bytes, so it is also short while nothing at all arrives of the block.
-//! And no excuse outlasts the deadline: a block's tail gets only the time for one try with each sender.
+//! Waiting only serves to avoid duplicates, so the timeout is also short while nothing at all
+//! arrives of the block. And for a block's last few generations, no sender gets longer than [the
+//! time for one try](View::time_for_a_try), whatever its excuse.
 //!
 //! Until the timeout, a request is forecast to take only as long as a repair that is known to be
 //! needed. After it, a round trip and twice the time that it is overdue.
@@ -34,15 +36,16 @@ use crate::wire::STRIPES;
 const SHORT: Duration = Duration::from_millis(60);
 /// Patience in catch-up, where the sender has a disk to read and live blocks to put first.
 const CATCH_UP: Duration = Duration::from_millis(700);
-/// However long a route says it is, a generation is waited for as if it were no longer than this.
+/// The longest distance from the producer that is allowed for, whatever a route advertises.
 pub(super) const MAX_DISTANCE: Duration = Duration::from_millis(350);
-/// The longest queue that excuses a sender.
+/// The most extra time that a sender gets for the queue that it reports on its uplink.
 const MAX_BACKLOG: Duration = Duration::from_millis(150);
 /// A link that is silent for longer than this is more than briefly out.
 const LONGEST_OUTAGE: Duration = Duration::from_millis(250);
-/// A run is not judged short until it has been silent this long.
+/// A run of back-to-back pieces counts as over once none has arrived for this long.
 const RUN_OVER: Duration = Duration::from_millis(2);
-/// A generation that lacks only this many pieces is waiting for a repair.
+/// A generation that lacks only this many pieces is waiting for a repair. Also how many generations
+/// must be complete here before a sender is blamed for reporting none.
 const FEW: usize = 6;
 
 /// Why a request is not done.
@@ -52,7 +55,8 @@ pub(super) enum Delay {
     Repair,
     /// It has timed out for a reason that says nothing of the rest of the stripe, such as an outage.
     Passing,
-    /// It has timed out as it may with an honest sender, and so will the rest of the stripe.
+    /// It has timed out, and the rest of the stripe probably will too. The sender may well be
+    /// honest.
     Late,
     /// The sender has delivered nothing, and says that it has the generation or has nothing at all.
     Withheld,
@@ -71,10 +75,10 @@ pub(super) struct Lateness<'a, B: Backend> {
 }
 
 impl<B: Backend> Lateness<'_, B> {
-    /// How much longer the request should take, and why. Nothing while it is on its way as planned.
+    /// How much longer the request should take, and why. `None` while it is on schedule.
     pub fn forecast(&self) -> Option<(Duration, Delay)> {
         let (view, link, expected) = (self.view, &self.neighbour.link, self.expected());
-        // Being slow itself is no reason for a node to ask twice.
+        // This node's own downlink is what holds the sender back, so asking another would not help.
         let theirs = view.peers.report(self.request.sender, self.generation).rank();
         if self.neighbour.rates.is_held_back
             && theirs > view.block.generation(self.generation).rank()
@@ -91,7 +95,8 @@ impl<B: Backend> Lateness<'_, B> {
         if !is_late && !is_idle && !is_out_of_time {
             return self.repair_time().map(|remaining| (remaining, Delay::Repair));
         }
-        // Moving stripes at every outage would wreck the trees, for parents no better than these.
+        // Changing parents at every brief outage would wreck the trees, and the new ones would have
+        // outages too.
         let is_outage = self.has_outages && view.now - link.last_heard <= LONGEST_OUTAGE;
         let delay = match is_at_fault && self.sender.served == 0 {
             _ if is_outage || !is_late => Delay::Passing,
@@ -102,8 +107,9 @@ impl<B: Backend> Lateness<'_, B> {
         Some((if is_out_of_time { Duration::MAX } else { remaining }, delay))
     }
 
-    /// Whether the block's tail has stood for as long as one try may take. Outages and a trickle of
-    /// pieces can each keep a request from timing out until the block is late.
+    /// Whether the block lacks only its last few generations, and none has been completed in the
+    /// time for one try. Without this, outages or a trickle of pieces could keep a request from
+    /// timing out until the block is late.
     fn is_out_of_time(&self) -> bool {
         let &Lateness { view, request, neighbour, .. } = self;
         let waited = view.now - request.at.max(view.block.completed_at());
@@ -112,7 +118,7 @@ impl<B: Backend> Lateness<'_, B> {
             && waited > view.time_for_a_try(neighbour.link.rtt).max(SHORT * 2)
     }
 
-    /// When the generation should be complete, at the latest of all the reasons to wait.
+    /// When the generation should be complete: the latest of several estimates.
     fn expected(&self) -> Time {
         let &Lateness { view, generation, pending, request, neighbour, .. } = self;
         let (state, rtt) = (view.block.generation(generation), neighbour.link.rtt);
@@ -130,7 +136,8 @@ impl<B: Backend> Lateness<'_, B> {
             expected =
                 (last.at + rtt).clamp(expected, expected + ms(view.tuning.patience_ms) + rtt * 2);
         }
-        // What an outage swallowed is sent again when the sender hears of it, but not for ever.
+        // Pieces lost in an outage are sent again a round trip after it ends. The extension is
+        // capped, so that repeated outages cannot hold a request for ever.
         match neighbour.outage_ended.filter(|&ended| ended + SHORT / 4 >= pending.claimed_at) {
             Some(ended) => {
                 expected.max(ended.min(pending.claimed_at + (rtt + MAX_BACKLOG) * 3) + rtt)
@@ -139,7 +146,9 @@ impl<B: Backend> Lateness<'_, B> {
         }
     }
 
-    /// `patience × (1 − subtree weight / 2)`, and a quarter of the round trip.
+    /// How long past the expected time a sender with an excuse is waited for. For a live block it
+    /// is `patience_ms × (1 − subtree weight / 2) + round trip / 4`, so nodes with large subtrees
+    /// act first.
     fn long_patience(&self) -> Duration {
         let view = self.view;
         if !view.is_live() {
@@ -150,7 +159,7 @@ impl<B: Backend> Lateness<'_, B> {
             + self.neighbour.one_way() / 2
     }
 
-    /// Since when the delay is the sender's own doing, or `Time::MAX`.
+    /// Since when the delay has been the sender's own fault, or `Time::MAX` if it is not.
     fn at_fault_since(&self) -> Time {
         let &Lateness { view, pending, request, sender, neighbour, .. } = self;
         if view.peers.complete(request.sender) + sender.served == 0 && view.block.complete() >= FEW
@@ -179,7 +188,7 @@ impl<B: Backend> Lateness<'_, B> {
     }
 }
 
-/// How long a generation takes from the producer to here, if its stripe has a route.
+/// How long a generation takes from the producer to here, or zero if its stripe has no route.
 fn distance<B: Backend>(view: &View<'_, B>, generation: usize) -> Duration {
     let distance = view.forest.and_then(|forest| forest.distance(generation % STRIPES));
     Duration::from_millis(distance.unwrap_or(0).into()).min(MAX_DISTANCE)

@@ -8,7 +8,8 @@
 //! Requests travel as one bit of the feedback, so they need no acknowledgement or cancellation.
 //! [`lateness`] says when to stop waiting, [`source`] where else to go, and this file acts on both.
 //!
-//! Invariants: a complete generation has no request, and whoever gains or loses one is sent feedback.
+//! Invariants: a complete generation has no request, and a peer is sent feedback whenever a request
+//! to it is made or moved elsewhere.
 
 mod feedback_timers;
 mod lag;
@@ -35,21 +36,23 @@ use crate::slot::{PerSlot, Slot, SlotSet, Slots};
 use crate::time::{in_ms, ms};
 use crate::wire::{Advertised, STRIPES, piece_wire_bytes};
 
-/// Catch-up is charged this much more, to keep clear of the downlink's limit. An overflow would
-/// make senders slow down and add redundancy, for the next live block too.
+/// Catch-up pulls count this many times their size against the downlink's pacer, to keep clear of
+/// its limit. An overflow would make senders slow down and add redundancy, for the next live block
+/// too.
 const CATCH_UP_HEADROOM: f32 = 1.15;
 /// A request moves to save time only if it saves this many milliseconds.
 const WORTH_MOVING_MS: f32 = 10.0;
-/// The most earlier senders that a generation stays requested from.
+/// The most *hedges* of one generation: requests to earlier senders that stand beside the newest.
 const MAX_HEDGES: usize = 4;
-/// From this long after the producer should have finished, new requests add to the old ones.
+/// From this long after the producer should have finished sending, a late request is kept as a
+/// hedge when a new one is made.
 const HEDGE_AFTER: Duration = Duration::from_millis(150);
 
 /// What the reviews of all blocks share.
 pub(crate) struct Review<'a> {
     /// Outages are common here, so any request may be lost whole through no fault of the sender's.
     pub has_outages: bool,
-    /// Meters pulls, whose pieces arrive all at once.
+    /// Paces pulls to the downlink's rate, because the pieces of each arrive all at once.
     pub downlink: &'a mut Pacer,
     pub counters: &'a mut Counters,
 }
@@ -91,7 +94,8 @@ impl Download {
         self.lags.understatements()
     }
 
-    /// The sender of each of the first `count` generations that is requested from anyone.
+    /// The peer that each of the first `count` generations is requested from, for those that have a
+    /// request.
     pub fn senders_of(&self, count: usize) -> impl Iterator<Item = Slot> {
         self.generations[..count].iter().filter_map(|pending| Some(pending.request?.sender))
     }
@@ -143,7 +147,8 @@ impl Download {
         }
     }
 
-    /// A piece has raised a rank. Of several senders, the one that has answered is kept.
+    /// A piece from this peer has raised a generation's rank. Once the generation is over half
+    /// full, its hedges are dropped, and if the peer was one of them it takes over the request.
     pub fn handle_piece<B: Backend>(&mut self, view: &View<'_, B>, slot: Slot, generation: usize) {
         let hedges = self.generations[generation].hedges;
         if !hedges.is_empty() && view.block.generation(generation).is_half_full() {
@@ -176,7 +181,8 @@ impl Download {
         }
     }
 
-    /// A peer's report of a generation has changed. Before that, this node `wanted` it or not.
+    /// A peer's report of a generation has changed. `wanted` is what [`View::wants`] said before
+    /// the change.
     pub fn handle_report<B: Backend>(
         &mut self,
         view: &View<'_, B>,
@@ -206,7 +212,7 @@ impl Download {
         excluded: SlotSet,
         review: &mut Review<'_>,
     ) {
-        // Parity only saves time, and is not stored.
+        // Catch-up requests no parity: it only saves time, and peers do not store it.
         let with_parity = view.is_live() && !view.block.has_false_parity();
         let count = if with_parity { self.generations.len() } else { view.block.sources() };
         for generation in (0..count).filter(|&generation| !view.block.is_complete(generation)) {
@@ -266,8 +272,8 @@ impl Download {
         }
     }
 
-    /// Takes a generation from a sender whose request has timed out, and the rest of the stripe too
-    /// unless the delay is a passing one.
+    /// Moves a request that has timed out to `source`. The rest of the stripe may follow, unless
+    /// the delay is [`Delay::Passing`].
     fn replace<B: Backend>(
         &mut self,
         view: &View<'_, B>,
@@ -350,7 +356,8 @@ impl Download {
         self.drop_hedges(view.now, generation);
         let Some(request) = self.generations[generation].request else { return };
         self.set(generation, None);
-        // An earlier sender may have completed it, and one that sends nothing must earn nothing.
+        // An earlier sender may have completed it. So credit is limited to the useful pieces that
+        // this peer has sent, and one that sends nothing earns none.
         let sender = &mut self.senders[request.sender];
         sender.served += usize::from(sender.useful > sender.served);
         self.feedback.cancel_last_run(request.sender, generation);
@@ -389,8 +396,8 @@ impl Download {
         }
     }
 
-    /// A peer has some of a generation. That says when this node should have it, and how true the
-    /// peer's offer was.
+    /// A peer reports some of a generation. From that, estimates when this node should have it, and
+    /// records how far the peer lags behind the distance that it advertises.
     fn date_by_peer<B: Backend>(&mut self, view: &View<'_, B>, slot: Slot, generation: usize) {
         let Some(neighbour) = view.neighbours.get(slot) else { return };
         let stripe = generation % STRIPES;

@@ -39,9 +39,10 @@ pub(super) struct Pending {
     pub hedges: SlotSet,
     /// The peers that were late with it.
     pub late: SlotSet,
-    /// When it should be here, judging by when peers had it.
+    /// When it should be here, judging by when peers had it. `Time::MAX` until a peer reports any
+    /// of it.
     pub due: Time,
-    /// When the sender first said that it had most of it.
+    /// When the sender first reported having most of it, or `Time::MAX` if it has not.
     pub claimed_at: Time,
 }
 
@@ -74,9 +75,10 @@ pub(super) struct Sender {
     pub useful: usize,
     /// Generations that it completed.
     pub served: usize,
-    /// Generations taken from it for being late.
+    /// Generations that were requested elsewhere because it was late with them.
     pub stalls: usize,
-    /// Of those, the ones that it had claimed to have.
+    /// Requests that timed out while it delivered nothing, and reported either having the
+    /// generation or having none at all.
     pub withheld: usize,
 }
 
@@ -86,12 +88,14 @@ impl Sender {
         self.withheld > self.excused()
     }
 
-    /// How many failures are put down to bad luck: one, and more for all that it did deliver.
+    /// How many failures are put down to bad luck: one, plus one for each generation that it
+    /// completed, plus one for each generation's worth of useful pieces.
     fn excused(&self) -> usize {
         1 + self.served + self.useful.div_ceil(GENERATION_PIECES)
     }
 
-    /// Its mark for the block. `has_half` is whether it says that it got half of the block itself.
+    /// What its score should learn from the block. `has_half` is whether it reports having half of
+    /// the block, and `block_came` whether this node got enough of it.
     pub fn conduct(&self, has_half: bool, block_came: bool) -> Observation {
         let &Sender { stalls, served, withheld, .. } = self;
         if stalls <= served {

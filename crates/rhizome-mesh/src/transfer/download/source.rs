@@ -10,17 +10,19 @@ use crate::wire::piece_wire_bytes;
 
 /// How many generations may be pulled at once from a peer that has yet to complete one.
 const PULLS_ON_TRIAL: usize = 12;
-/// How many may from one that has.
+/// How many generations may be pulled at once from a peer that has completed one.
 const MAX_PULLS: usize = 48;
-/// A pull over a narrow path counts as waiting behind this many more generations. It brings across
-/// what is probably on its way already, and delays what others are waiting for.
+/// A pull over a path with a rate limit is costed as if this many more generations were queued
+/// ahead of it. Such a pull probably duplicates what is crossing that path already, and delays what
+/// other nodes are waiting for.
 const NARROW_TOLL: f32 = 64.0;
 
 /// A peer that could send more of a generation.
 #[derive(Clone, Copy)]
 pub(super) struct Source {
     pub slot: Slot,
-    /// About how long that would take, with what counts against the peer.
+    /// About how long the pieces would take to come, in milliseconds, plus the peer's penalty and
+    /// handicaps.
     pub wait_ms: f32,
     /// It has all of the generation.
     is_complete: bool,

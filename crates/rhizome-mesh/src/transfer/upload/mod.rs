@@ -1,14 +1,15 @@
 //! What this node sends each peer of one block.
 //!
-//! The rule is the same for a subscription, a repair and catch-up: keep the peer's rank up with one's
-//! own, counting what is still in flight. Each burst has enough [`redundancy`] for the link's loss, and
-//! feedback says if it fell short. This is hybrid ARQ with acknowledged degrees of freedom
-//! (Sundararajan, Shah and Médard, "ARQ for Network Coding", 2008).
+//! The rule is the same for a subscription, a repair and catch-up: keep the peer's rank up with
+//! one's own, counting what is still in flight. Each burst has enough [`redundancy`] for the link's
+//! loss, and feedback says if it fell short. A burst goes out in one or more [`run`]s, each of them
+//! one system call. This is hybrid ARQ with acknowledged degrees of freedom (Sundararajan, Shah and
+//! Médard, "ARQ for Network Coding", 2008).
 //!
 //! Invariants:
 //! - Only verified pieces are recoded, and only after the manifest has been verified.
-//! - A peer that takes far more than it can need is slowed down, but never refused. It may be a glutton,
-//!   but it may also have had to drop what it was sent.
+//! - A peer that takes far more than it can need is slowed down, but never refused. It may be
+//!   wasting the uplink on purpose, but it may also have had to drop what it was sent.
 
 mod priority;
 mod redundancy;
@@ -32,32 +33,40 @@ use crate::trees::{Forest, USUAL_TREE_DELAY_MS};
 use crate::uplink::Outgoing;
 use crate::wire::{Advertised, PieceHead};
 
-/// What a shortfall costs beyond the round trip: noticing it, and a place in the uplink's queue.
+/// How long a repair takes beyond the round trip: to notice the shortfall, and to wait in the
+/// uplink's queue.
 const REPAIR_MS: f32 = 5.0;
-/// Bursts aim to arrive within this share of the tree delay, which is that of the very last node.
+/// Bursts aim to reach their subtrees within this share of the tree delay, which is the time from
+/// the producer to the very farthest node.
 const TREE_DELAY_SHARE: f32 = 0.85;
 /// A relay spends one piece to save one node this many milliseconds. This sets how many bytes go on
 /// redundancy, and so how many are left for parity.
 const PIECE_MS: f32 = 6.0;
 /// The price of a repair, in pieces, while the sender lacks full rank and will send again anyway.
 const PARTIAL_PRICE: f32 = 3.0;
-/// The same for a burst that the peer has not requested, and so will not ask to have repaired.
+/// The price of a repair, in pieces, for a burst that the peer has not requested, and so will not
+/// ask to have repaired.
 const UNREQUESTED_PRICE: f32 = 15.0;
 
-/// The least time between two tries at a tail, on average. Tries that are closer meet the same outage.
+/// The least time, on average, before pieces of a block's last generations are sent again unasked.
+/// Tries that are closer together meet the same outage.
 const MIN_TRY_MS: f32 = 45.0;
 
-/// A generation that has taken this many datagrams is wasted: it is three times what one takes at
-/// 30 % loss, and nearly twice what it takes at 60 %.
+/// A generation counts as *wasted* once one peer has been sent this many datagrams of it. That is
+/// three times what a generation takes at 30 % loss, and nearly twice what it takes at 60 %.
 const WASTEFUL: u8 = 150;
-/// A peer that has wasted more generations than the first is served last, and than the second by ration.
+/// A peer that has wasted more generations of a block than this is served after all live traffic.
 const WASTE_DEMOTED: usize = 1;
+/// A peer that has wasted more than this is *rationed*: it is sent only as many generations a
+/// second as [`Uplink::allow_ration`](crate::uplink::Uplink::allow_ration) permits.
 const WASTE_RATIONED: usize = 8;
-/// A peer with its share of neighbours takes a tenth of a block from each, and a first hop a sixth.
+/// A peer that takes more than this share of a block from this node is greedy. With a full set of
+/// neighbours it would take about a tenth from each, and a first hop about a sixth.
 const GREEDY_SHARE: f32 = 0.7;
-/// What is in flight or incomplete when a block is over is far less than this share of it.
+/// A peer is also greedy if it has taken this share of a block more than it reports as complete.
+/// For an honest peer, what is still in flight or incomplete at the end is far less.
 const UNADMITTED_SHARE: f32 = 0.15;
-/// How often a manifest is sent ahead before it is left to go with its pieces.
+/// How many times a manifest is sent ahead of its pieces. After that it goes only with them.
 const MAX_MANIFESTS_AHEAD: u8 = 3;
 /// How many unrequested bursts one peer gets of a generation that nobody has in full.
 const MAX_UNREQUESTED: u8 = 3;
@@ -69,7 +78,7 @@ pub(super) struct Burst {
     pub pieces: usize,
 }
 
-/// Where a run goes.
+/// Where a [`run`] of datagrams goes.
 pub(super) struct Destination<'a> {
     pub slot: Slot,
     pub neighbour: &'a Neighbour,
@@ -85,12 +94,12 @@ struct Sent {
     manifests_in_flight: u8,
     /// This node's rank when it last began a burst.
     at_rank: u8,
-    /// The rest of a burst that did not fit one run.
+    /// How many pieces of the current burst are left for later runs.
     rest: u8,
     unrequested_bursts: u8,
-    /// All datagrams, saturating.
+    /// All datagrams sent, up to 255. From there on the peer is rationed in this generation.
     total: u8,
-    /// Datagrams that the peer may still be sent although it has had too many.
+    /// How many more datagrams the peer may be sent while it is rationed.
     ration: u8,
     /// The generation is in the uplink's queue for this peer.
     is_queued: bool,
@@ -173,7 +182,8 @@ impl Upload {
         self.generations[generation][slot].rest = 0;
     }
 
-    /// Strikes off the datagrams that feedback on these generations accounts for.
+    /// Stops counting as in flight the datagrams of these `generations` with packet numbers up to
+    /// `through`. The peer's feedback says that each of those has arrived or is lost.
     pub fn acknowledge(&mut self, slot: Slot, through: u32, generations: Range<usize>) {
         self.peers[slot].flights.retain_mut(|flight| {
             let ahead = through.wrapping_sub(flight.first_number) as i32;
@@ -189,10 +199,11 @@ impl Upload {
         });
     }
 
-    /// Takes for lost what has gone unanswered for as long as one try may take, so that it is sent
-    /// again before the round trip is over. This is for a block's tail as the deadline nears, when a
-    /// far peer has time for few round trips and one burst can be lost whole. TCP's tail loss probe
-    /// (RFC 8985) does the like.
+    /// Treats datagrams as lost once they have gone unacknowledged for [the time of one
+    /// try](View::time_for_a_try), so that they are replaced before the round trip is over. This
+    /// applies only to a peer that lacks a few last generations as the deadline nears: a far peer
+    /// then has time for few round trips, and a burst can be lost whole. It is like TCP's tail loss
+    /// probe (RFC 8985).
     pub fn expire_flights<B: Backend>(
         &mut self,
         view: &View<'_, B>,
@@ -212,8 +223,8 @@ impl Upload {
         }
     }
 
-    /// A peer requests a generation. If it has had too much already, it gets one more generation's
-    /// worth each time that `allow_ration` says so.
+    /// A peer requests a generation. If it is rationed, it gets one more generation's worth of
+    /// datagrams each time that `allow_ration` returns true.
     pub fn handle_request(
         &mut self,
         slot: Slot,
@@ -261,10 +272,12 @@ impl Upload {
         } else if state.chunk().is_some() {
             redundancy.pieces(rank, receiver)
         } else if rank == state.shape().pieces || !view.tuning.recode_early {
-            // Decoding takes a fraction of a millisecond, and keeps the coefficients small.
+            // At full rank, wait for the decoder: it takes a fraction of a millisecond, and pieces
+            // made from the chunk have smaller coefficients than recoded ones.
             0
         } else if state.is_rising() {
-            // Each of these is sure to be useful. Their losses are covered once the rank has risen.
+            // More is about to arrive, so send no redundancy yet: only pieces that are sure to be
+            // useful. A later burst covers their losses.
             rank.saturating_sub(receiver.rank + receiver.in_flight)
         } else {
             Redundancy { repair_price: PARTIAL_PRICE, ..redundancy }.pieces(rank, receiver)
@@ -299,8 +312,9 @@ impl Upload {
     }
 
     /// Plans a burst that a peer has not requested, if both have only part of a generation and the
-    /// peer has no less. Requests go only to a higher rank, but the two may hold different parts, as
-    /// when a producer dies in mid-block. Returns whether there is one.
+    /// peer's rank is no lower than this node's. Such a peer never asks, because requests go only
+    /// to a higher rank. Yet the two may hold different parts, as when a producer dies in
+    /// mid-block. Returns whether a burst was planned.
     pub fn plan_unrequested<B: Backend>(
         &mut self,
         view: &View<'_, B>,
@@ -354,7 +368,8 @@ impl Upload {
         rng: &mut impl Rng,
     ) -> Option<(Outgoing, usize)> {
         let state = view.block.generation(generation);
-        // A link is one of several into its bottleneck, so its runs may last twice as long.
+        // A grant is only this link's share of the receiver's downlink, which can take a short run
+        // faster. So runs are sized for twice the granted rate.
         let granted = to.neighbour.link.grant.map_or(u64::MAX, |grant| 2 * grant);
         let rate = granted.min(uplink_bits_per_s);
         let length = run::length(pieces, state.shape().width, rate);
@@ -432,7 +447,8 @@ impl Sent {
     }
 }
 
-/// The redundancy of a burst, by the time that is left for a repair and the nodes that would wait for it.
+/// The redundancy of a burst. It is higher the less time is left for a repair, and the more nodes
+/// would wait for one.
 fn redundancy<B: Backend>(
     view: &View<'_, B>,
     generation: usize,
@@ -447,7 +463,7 @@ fn redundancy<B: Backend>(
         - in_ms(age)
         - priority::reach_ms(view, generation, slot, neighbour);
     let piece_ms = match view.advertised(slot, generation) {
-        // All nodes wait for a repair here, but all wait for the producer's uplink too.
+        // At the producer a repair delays every node, but so does each extra piece.
         _ if view.block.is_own() => pace_ms,
         Advertised::Subscription { size, .. } => PIECE_MS / f32::from(size.max(1)),
         _ => PIECE_MS,

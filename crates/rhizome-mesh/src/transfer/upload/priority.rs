@@ -12,12 +12,13 @@ use crate::wire::Advertised;
 
 /// The subtree delay assumed of a peer that pulls a generation.
 const UNKNOWN_SUBTREE_MS: f32 = 40.0;
-/// No claim of a longer one gains anything.
+/// A child that claims a longer subtree delay than this gains no priority by it.
 const MAX_SUBTREE_MS: f32 = 300.0;
 /// How far each generation is put behind the one before.
 const GENERATION_STEP_MS: f32 = 0.1;
 
-/// How long after this node sends them a generation's pieces reach the last node that waits for them.
+/// How long a generation's pieces take from this node, through a neighbour, to the farthest node of
+/// that neighbour's subtree.
 pub(super) fn reach_ms<B: Backend>(
     view: &View<'_, B>,
     generation: usize,

@@ -7,20 +7,23 @@
 //! price of a repair × P(the next piece is the one that completes it) > P(it is complete already)
 //! ```
 //!
-//! with the price counted in pieces. The chances follow from the link's loss, by the negative binomial
-//! distribution. A repair on a short link to a leaf is cheap, and one across an ocean, for a whole
-//! continent, is dear. Most links are of the first kind, so few bytes buy most of the time.
+//! with the price counted in pieces. The chances follow from the link's loss, by the negative
+//! binomial distribution. A repair on a short link to a leaf is cheap, and one across an ocean, for
+//! a whole continent, is expensive. Most links are short, so heavy redundancy on the few long ones
+//! saves most of the delay for few bytes.
 
 /// What a repair costs in pieces even if nobody waits for it: feedback, and a batch to verify.
 const REPAIR_PIECES: f32 = 5.0;
 /// A delay does little harm if there is time for this many rounds of repair.
 const REPAIR_ROUNDS: f32 = 3.0;
-/// It still counts for this share, because the time that is left is only an estimate.
+/// Even with time to spare, this share of a repair's delay is counted, because the time that is
+/// left is only an estimate.
 const LEAST_URGENCY: f32 = 0.2;
 /// The share of pieces that arrive and raise no rank, because their small coefficients happen to be
 /// dependent. So a link without loss can need a repair too.
 const DEPENDENT: f32 = 0.004;
-/// A manifest is worth more than a piece, because nothing is verified or passed on without it.
+/// Repairing a manifest is priced this many times higher than repairing a piece, because nothing is
+/// verified or passed on without it.
 const MANIFEST_WEIGHT: f32 = 4.0;
 const MAX_MANIFEST_COPIES: usize = 6;
 /// A burst has at most this many pieces, whatever a peer claims about its loss and its subtree.
@@ -71,7 +74,7 @@ impl Redundancy {
     /// The formula at the top of this file, for datagrams that are all useful if they arrive.
     fn datagrams(self, wanted: usize) -> usize {
         let (loss, mut sent) = (f64::from(self.loss), wanted);
-        // The chances that exactly `sent` are needed, and that no more are.
+        // The chances that `wanted` arrivals take exactly `sent` datagrams, and at most `sent`.
         let mut exactly = (1.0 - loss).powi(wanted as i32);
         let mut enough = exactly;
         while wanted > 0 && sent < MAX_PIECES {
@@ -91,7 +94,8 @@ impl Redundancy {
         if missing == 0 {
             return 0;
         }
-        // However many of the pieces in flight arrive, they hold nothing of what came since.
+        // Pieces in flight were made at `sent_at_rank`, so they cannot supply the rank gained
+        // since.
         let new = rank.saturating_sub(theirs.max(sent_at_rank));
         let should_arrive = in_flight as f32 * (1.0 - self.loss);
         if new == 0 && should_arrive >= missing as f32 - 1.0 && in_flight >= missing {

@@ -6,15 +6,16 @@ use crate::backend::Backend;
 use crate::transfer::assembly::{Assembly, Generation};
 use crate::wire::{Frame, PieceHead, piece_wire_bytes};
 
-/// The most datagrams, and bytes, that Linux takes in one such call.
+/// The most datagrams that Linux takes in one such call.
 const MAX_DATAGRAMS: usize = 64;
+/// The most bytes that it takes in one call.
 const MAX_BYTES: usize = 65_000;
 /// The longest that one run may hold the uplink, in milliseconds.
 const MAX_MS: u64 = 6;
 /// How many bytes longer than usual a piece with wide coefficients may be.
 const WIDE_COEFFICIENTS: usize = 16;
 
-/// Splits a burst into even runs, and gives the length of the first.
+/// Splits a burst of `pieces` into even runs, and returns how many pieces the first has.
 pub(super) fn length(pieces: usize, width: usize, bits_per_s: u64) -> usize {
     let room = MAX_BYTES.min((bits_per_s * MAX_MS / 8000) as usize);
     let most = (room / (piece_wire_bytes(width) + WIDE_COEFFICIENTS)).clamp(1, MAX_DATAGRAMS);
@@ -30,7 +31,8 @@ pub(super) fn manifest_frame<B: Backend>(
     Some(Frame::Manifest { height, tag, generation: generation as u16, manifest }.to_vec())
 }
 
-/// Writes pieces at the width of their widest coefficient, because a run's datagrams must be of one size.
+/// Writes the frames of a run. Every coefficient gets as many bits as the largest needs, because a
+/// run's datagrams must be of one size.
 pub(super) fn piece_frames<B: Backend>(
     head: PieceHead,
     state: &Generation<B>,
