@@ -62,8 +62,9 @@ impl Neighbourhood {
         failed
     }
 
-    /// A neighbour that has no use for its slot, and can be spared. Whoever is there only to take up
-    /// room would otherwise be found out by a block, and at that block's cost.
+    /// A neighbour that can be dropped: it is neither parent nor child, and has never served a
+    /// block. Otherwise a peer that only takes up a slot would not be found out until it had
+    /// delayed a block.
     pub fn poll_idle(&mut self, now: Time, overlay: &Overlay) -> Option<PeerId> {
         self.trees.record_use(now, &self.neighbours);
         // Random links hold the graph together, whether or not they carry anything.
@@ -79,7 +80,8 @@ impl Neighbourhood {
             .filter(|_| self.neighbours.len() >= ENOUGH_NEIGHBOURS)
     }
 
-    /// Tells the overlay what each neighbour is worth to the trees, and whether they need others.
+    /// Tells the overlay what each neighbour is worth to the trees, and whether new neighbours are
+    /// needed to reach a producer.
     pub fn advise(&mut self, now: Time, overlay: &mut Overlay) {
         for (slot, neighbour) in self.neighbours.iter() {
             let utility = self.trees.utility(slot) / (1.0 + self.scores.penalty(neighbour.id));
@@ -118,7 +120,8 @@ impl Neighbourhood {
         statuses.collect()
     }
 
-    /// Takes in the links' latest estimates. Returns how many rates they have cut.
+    /// Takes in the links' latest estimates. Returns how many rates congestion control has cut as a
+    /// result.
     pub fn refresh(&mut self, now: Time, stats: impl Fn(PeerId) -> Option<LinkStats>) -> u64 {
         self.neighbours.refresh(stats);
         let links = self.neighbours.iter().map(|(slot, neighbour)| (slot, neighbour.link));
@@ -130,8 +133,10 @@ impl Neighbourhood {
         cuts
     }
 
-    /// The rate at which each neighbour may send. The downlink is divided by the generations that are
-    /// `requested` from each, so that all finish together, or between blocks by their stripes.
+    /// The rate at which each neighbour may send to this node, or `None` for no limit. The downlink
+    /// is split in proportion to the generations `requested` from each, so that all finish
+    /// together. While none are requested, it is split by the number of stripes in which each is
+    /// the parent.
     pub fn grants(&self, requested: PerSlot<usize>) -> impl Iterator<Item = (PeerId, Option<u64>)> {
         let mut demand = requested;
         if demand.iter().all(|&count| count == 0) && self.congestion.downlink_limit().is_some() {

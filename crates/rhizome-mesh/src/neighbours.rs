@@ -1,4 +1,5 @@
-//! Who is in each slot, and what has been measured of the link to it.
+//! Who is in each [`Slot`] (a neighbour's index in the per-neighbour tables), and what has been
+//! measured of the link to it.
 //!
 //! These are facts, with no opinion attached: [`score`](crate::score) has the opinions.
 //!
@@ -16,19 +17,21 @@ use crate::time::LIVE_FOR;
 /// A gap of this many packet numbers is an outage. At 30 % independent loss it has a chance of
 /// 0.3^16, or 4 in a billion.
 const OUTAGE_PACKETS: u64 = 16;
-/// That is, if nothing arrived for this long. A full queue drops long runs too, but is not silent.
+/// A gap counts as an outage only if nothing arrived for this long. A full queue also drops many
+/// packets in a row, but is not silent.
 const OUTAGE_SILENCE: Duration = Duration::from_millis(30);
 /// Allowed for scheduling, on top of the time that the rest of a run takes to arrive.
 const RUN_SLACK: Duration = Duration::from_micros(300);
-/// The most age that a live header is believed to have. An honest one crosses the world in less,
-/// and a false age would make everyone who hears it treat the block as stale. The same holds for
-/// the time that it took from the neighbour, which can feign a long round trip.
+/// The greatest age that a live header is believed to have. An honest one crosses the world in
+/// less, and a false age would make everyone who hears it treat the block as stale. The one-way
+/// delay that is added to the age has the same cap, because a neighbour can feign a long round
+/// trip.
 const MAX_AGE: Duration = Duration::from_millis(200);
 /// Until this long after a neighbour has left, its pieces may still be on their way.
 const DRAIN_TIME: Duration = Duration::from_millis(500);
 /// A neighbour that has been silent for this long has most likely failed.
 const SILENT_AFTER: Duration = Duration::from_millis(700);
-/// The most departed neighbours that are remembered for that.
+/// The most departed neighbours that are remembered for [`DRAIN_TIME`].
 const MAX_DEPARTED: usize = 3;
 
 /// One neighbour. Only [`Neighbours`] changes it.
@@ -37,15 +40,16 @@ pub(crate) struct Neighbour {
     pub joined_at: Time,
     /// The link's estimates, as of the last [`Neighbours::refresh`].
     pub link: LinkStats,
-    /// What congestion control has made of them.
+    /// What congestion control has concluded from the link's estimates.
     pub rates: LinkRates,
-    /// The secret with which pieces on this link are bound to their manifests.
+    /// A secret that only the link's two ends know. Each piece carries a *binding*, a short hash of
+    /// its manifest under this key, which says what the sender vouches for it against.
     pub binding_key: [u8; 32],
     /// How long it says that its uplink needs for what is already requested from it.
     pub backlog: Duration,
-    /// When the link last came back after losing a long run of packets.
+    /// When the link's last outage ended.
     pub outage_ended: Option<Time>,
-    /// When the run of pieces that is now arriving will have come or been lost.
+    /// When the *run* (pieces sent back to back) that is now arriving will have come or been lost.
     pub run_ends_at: Time,
     /// The packet number that ends that run.
     run_last: u64,
@@ -66,7 +70,8 @@ impl Neighbour {
         self.link.min_rtt / 2
     }
 
-    /// When a block was published, if the neighbour sends its header now with an age that makes it live.
+    /// Estimates when a block was published, from the `age` in a header that has just come from
+    /// this neighbour. `None` if the block is not live.
     pub fn date_header(&self, now: Time, age: Option<Duration>) -> Option<Time> {
         let age = age.filter(|&age| age < LIVE_FOR)?;
         Some(now - (age.min(MAX_AGE) + self.one_way().min(MAX_AGE)))

@@ -16,27 +16,30 @@ use rhizome_link::{Budget, PeerId, Time};
 use crate::names::PublicKey;
 use crate::roster::Roster;
 
-/// From this penalty on, a peer's word is not believed.
+/// From this penalty on a peer is a *suspect*: the distances and ranks that it claims are not
+/// trusted.
 const SUSPECT_MS: f32 = 100.0;
-/// At this penalty it is replaced.
+/// At this penalty a peer is replaced.
 const USELESS_MS: f32 = 600.0;
 /// The penalty for being late with everything that was requested.
 const LATE_MS: f32 = 15.0;
 /// The most that one block adds for data that was kept back.
 const WITHHELD_MS: f32 = 250.0;
-/// Beyond one for each useful frame, a peer may send a useless one this often. It may be so far ahead
-/// of that, which is 8,000 frames: a whole block with its redundancy, all in vain.
+/// A peer may send one useless frame in each such interval, and one more for each useful frame.
 const USELESS_INTERVAL: Duration = Duration::from_millis(5);
+/// How far ahead of that rate a peer may get before it is replaced. This comes to 8,000 frames: a
+/// whole block with its redundancy, all in vain.
 const USELESS_AHEAD: Duration = Duration::from_secs(40);
 
-/// Something that a neighbour was seen to do. All but the first three are about one whole block.
+/// Something that a neighbour was seen to do. `Malformed`, `Useless` and `Useful` are about one
+/// frame, and the others about one block.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Observation {
     /// It sent a frame that does not parse, or whose signature is false.
     Malformed,
-    /// It sent one of no use: a piece that raises no rank, a known manifest, a foreign header.
+    /// It sent a frame of no use: a piece that raises no rank, a known manifest, a foreign header.
     Useless,
-    /// It sent one of use.
+    /// It sent a useful frame.
     Useful,
     /// It delivered what was requested.
     Served,
@@ -46,7 +49,7 @@ pub(crate) enum Observation {
     Late(f32),
     /// It kept data back, with this much certainty, from 0 to 1.
     Withheld(f32),
-    /// It took most of the block from this node, or far more than it owns up to.
+    /// It took most of the block from this node, or far more than it reports having.
     Greedy,
     /// Its link is up, yet it has not so much as acknowledged the header.
     Deaf,
@@ -63,9 +66,10 @@ struct Score {
     is_cut_off: bool,
     /// This node is ending the link for what the peer did on it.
     is_expelled: bool,
-    /// An honest peer sends a few now and then.
+    /// How many malformed frames are forgiven, because an honest peer sends a few now and then.
     malformed: Budget,
-    /// Until when it has used up the frames of no use that it is allowed. Each useful one earns another.
+    /// A leaky bucket for useless frames, kept as the time at which it is empty. Each useless frame
+    /// adds [`USELESS_INTERVAL`], and each useful one takes that off.
     useless_until: Time,
 }
 
@@ -122,8 +126,8 @@ impl Scores {
         self.by_peer.get(&peer).is_some_and(|score| score.is_cut_off)
     }
 
-    /// Takes in an observation. Returns whether the peer should now be replaced. If it comes back, it
-    /// starts halfway to that.
+    /// Takes in an observation. Returns whether the peer should now be replaced. If it then
+    /// connects again, it starts with half the penalty at which peers are replaced.
     pub fn observe(&mut self, now: Time, peer: PeerId, observation: Observation) -> bool {
         let score = self.by_peer.entry(peer).or_default();
         let penalty = score.penalty;
@@ -143,7 +147,8 @@ impl Scores {
                 penalty * 0.7
             }
             Observation::Untried => penalty * 0.97,
-            // It never makes a suspect. A busy relay is late too, and without it the rest are busier.
+            // Lateness alone never makes a peer a suspect. An honest relay that is busy is late
+            // too, and shunning it would make the others busier.
             Observation::Late(share) => {
                 (2.0 * penalty + LATE_MS * share).min(SUSPECT_MS * 0.8).max(penalty)
             }

@@ -1,7 +1,8 @@
 //! The blocks in memory, and which of them go when there is no room or no use for them.
 //!
-//! A height stands for the block that the window lists for it. Any other is a *rival*, which is here
-//! because somebody has asked for it by hash, and is found by its header's tag.
+//! A height stands for the block that the window lists for it. Any other is a *rival*, which is
+//! here because somebody has asked for it by hash, and is found by its header's tag. An *attempt*
+//! is one [`Transfer`] of a block: if it is given up, a later one starts from nothing.
 //!
 //! Invariants: there is at most one attempt at a header, each attempt has an id of its own, and
 //! there are at most [`MAX_BLOCKS`] whole blocks and [`MAX_BYTES`] of them, besides this node's own.
@@ -25,20 +26,23 @@ use crate::transfer::{Assembly, Review, Stage, Transfer};
 use crate::wire::Tag;
 
 const MAX_BLOCKS: usize = 48;
-/// A block of fewer generations than this counts as that part of one. Otherwise, at a hundred small
-/// blocks a second, each would leave before its last repair.
+/// A block of `n` generations, fewer than this, counts as only `n / WHOLE_BLOCK` towards
+/// [`MAX_BLOCKS`]. Otherwise, at a hundred small blocks a second, each would be evicted before its
+/// last repair.
 const WHOLE_BLOCK: usize = 4;
 const MAX_BYTES: usize = 160 << 20;
 /// How long a stored block stays in memory after a peer last requested any of it.
 const LINGER: Duration = Duration::from_millis(1500);
-/// How long an unfinished block waits for its peers after it last got anywhere.
+/// How long an unfinished block waits for its peers after it last made progress.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
-/// Catch-up requests nothing while a block younger than this is arriving, except for that block's
-/// last fifth, which will be here before anything that is requested now.
+/// Catch-up requests nothing while a live block younger than this is arriving.
 const YIELD_FOR: Duration = Duration::from_millis(1500);
+/// Catch-up resumes once the live block lacks only one in this many generations, because those will
+/// be here before anything that is requested now.
 const LAST_PART: usize = 5;
-/// Outages count as common once this many links have had one, within this time.
+/// Outages count as common once this many links have had one within [`OUTAGE_MEMORY`].
 const OUTAGE_LINKS: usize = 2;
+/// How long a link's outage is remembered.
 const OUTAGE_MEMORY: Duration = Duration::from_secs(10);
 /// Pulls may run ahead of the downlink's rate by this many milliseconds.
 const PULL_BURST_MS: u64 = 15;
@@ -51,7 +55,7 @@ pub(crate) struct Transfers<B: Backend> {
     attempts: u32,
     /// The missed heights that neighbours are about to prune.
     expiring: Vec<u64>,
-    /// Meters pulls, whose pieces arrive all at once.
+    /// Paces pulls to the downlink's rate, because the pieces of each arrive all at once.
     downlink: Pacer,
     downlink_bits_per_s: u64,
 }
@@ -125,7 +129,7 @@ impl<B: Backend> Transfers<B> {
         self.at(height).map(Transfer::block).find(|it| it.header().tag() == tag).map(Assembly::id)
     }
 
-    /// Lowest first.
+    /// All attempts, lowest height first.
     pub fn iter(&self) -> impl Iterator<Item = &Transfer<B>> + Clone {
         self.by_height.values()
     }
@@ -138,8 +142,9 @@ impl<B: Backend> Transfers<B> {
         self.iter().map(Transfer::block)
     }
 
-    /// Begins an attempt. [`to_evict`](Self::to_evict) makes room for it. If the window has come to
-    /// list a rival, the attempt at that goes on. Only a rival has no `distance` from the position.
+    /// Begins an attempt. [`to_evict`](Self::to_evict) makes room for it. If this header was being
+    /// fetched as a rival and the window now lists it, that attempt continues. `distance` is how
+    /// many heights it is from the consensus position, or `None` for a rival.
     pub fn insert(
         &mut self,
         now: Time,
@@ -172,8 +177,9 @@ impl<B: Backend> Transfers<B> {
     /// The attempt that must go next, if there is no room for so many `more` blocks. What counts is
     /// what has arrived, because the length that a header claims costs its producer nothing.
     ///
-    /// The producer with the most blocks makes room, so that its headers cannot oust another's block.
-    /// Among its blocks stored ones go first, those of the peer that is using the most before others.
+    /// The producer with the most blocks makes room, so that its headers cannot oust another's
+    /// block. Among its blocks, stored ones go first, beginning with those that are kept for the
+    /// peer that keeps the most blocks in memory.
     pub fn to_evict(&self, more: usize) -> Option<BlockId> {
         let is_stored = |transfer: &Transfer<B>| transfer.block().stage() == Stage::Stored;
         let evictable = self.iter().filter(|it| !it.block().is_own() || is_stored(it));
@@ -194,8 +200,8 @@ impl<B: Backend> Transfers<B> {
             let (block, is_stored) = (transfer.block(), is_stored(transfer));
             let users = transfer.peers().iter().filter(|_| is_stored);
             let least_usage = users.map(|slot| usage[slot]).min().unwrap_or(usize::MAX);
-            // One piece makes an unfinished block look busy, so those go by their distance from the
-            // position, and then by age.
+            // A single piece makes an unfinished block look recently used, so unfinished blocks go
+            // farthest from the position first, and then oldest first.
             let since = if is_stored { transfer.used_at() } else { block.opened_at() };
             let share = shares[&block.producer()];
             (Reverse(share), !is_stored, Reverse((least_usage, block.distance())), since)
@@ -258,7 +264,8 @@ impl<B: Backend> Transfers<B> {
         let mut review = Review { has_outages, downlink: &mut self.downlink, counters };
         let unfinished = self.by_height.values_mut().rev().filter(|it| it.block().lacking() > 0);
         let mut unfinished: Vec<_> = unfinished.collect();
-        // The downlink goes to live blocks, those in turn first, then to expiring ones, then to the newest.
+        // The downlink goes first to blocks that are live or sought by hash, nearest to the
+        // position first. Then come those that neighbours are about to prune, and then the newest.
         unfinished.sort_by_key(|transfer| {
             let block = transfer.block();
             let setback = transfer.is_awaited(now).then(|| block.setback());

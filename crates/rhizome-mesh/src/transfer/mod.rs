@@ -56,7 +56,9 @@ use crate::wire::{Feedback, Frame, PieceHead, RankReport, STRIPES};
 /// The mean period of feedback that is not urgent, such as to a peer that nothing is requested
 /// from.
 const SLOW_FEEDBACK: Duration = Duration::from_millis(200);
-/// Several times that, so a peer that lacks a block is hardly ever silent for so long.
+/// After this long without feedback from a peer that lacks the block, all peers are taken to have
+/// it. It is several periods of [`SLOW_FEEDBACK`], so such a peer is hardly ever silent for so
+/// long.
 const FINISHED_IF_SILENT: Duration = Duration::from_millis(700);
 /// After this long without progress, feedback on a block slows to [`SLOW_FEEDBACK`].
 const QUIET_AFTER: Duration = Duration::from_millis(800);
@@ -176,7 +178,10 @@ impl<B: Backend> Transfer<B> {
     }
 
     /// Whether a third of the peers that send feedback have enough generations to restore the
-    /// block. Slow or lying peers cannot keep this false unless they are more than two in three.
+    /// block. Slow or lying peers cannot keep this false unless they are more than two in three. It
+    /// is also true after [`FINISHED_IF_SILENT`] without word from a peer that lacks the block:
+    /// such a peer keeps sending feedback, whereas the feedback that says it has finished may be
+    /// lost.
     pub fn has_spread(&self, now: Time) -> bool {
         let answering = self.peers().iter().filter(|&slot| self.availability.has_answered(slot));
         let finished = answering.clone().filter(|&slot| self.availability.has_enough(slot));

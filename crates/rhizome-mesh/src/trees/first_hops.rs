@@ -13,16 +13,20 @@ use crate::wire::{Advert, Advertised, STRIPES};
 
 /// What each stripe that a neighbour has counts against giving it another, in milliseconds.
 const STEP_MS: f32 = 20.0;
-/// That is for a neighbour whose uplink takes this many microseconds for a stripe, or fewer.
+/// [`STEP_MS`] grows in proportion for a neighbour whose uplink needs more microseconds than this
+/// for one stripe.
 const USUAL_STRIPE_TIME: f32 = 11_000.0;
-/// A neighbour with more stripes than this counts as [`CROWDED_MS`] farther.
+/// A neighbour with more stripes than this is crowded.
 const MOST_STRIPES: f32 = 5.0;
+/// Added to the cost of a crowded neighbour.
 const CROWDED_MS: f32 = 100.0;
-/// A first hop has this long to get its stripe offered by some other neighbour of the producer. If it
-/// does not, it counts as [`SILENT_MS`] farther.
+/// A first hop has this long to pass its stripe on, which shows when another neighbour of the
+/// producer offers that stripe. If none does, the first hop is *silent*.
 const ECHO_WITHIN: Duration = Duration::from_secs(2);
+/// Added to the cost of a silent first hop, and of a neighbour that has sent no advert.
 const SILENT_MS: f32 = 300.0;
-/// So much that a suspect gets no stripe, however near it is and however many the others have.
+/// Added to the cost of a suspect. It is so much that a suspect gets no stripe, however near it is
+/// and however many the others have.
 const LAST_RESORT_MS: f32 = 1000.0;
 
 #[derive(Default)]
@@ -44,7 +48,8 @@ impl FirstHops {
         }
     }
 
-    /// Shares the stripes among the nearer neighbours, moving as few as it can. Returns how many.
+    /// Shares the stripes among the nearer neighbours, moving as few as it can. Returns how many
+    /// stripes got a new first hop.
     pub fn review(&mut self, now: Time, links: &Slots<LinkCost>, heard: &Slots<Advert>) -> usize {
         let mut counts = PerSlot::<f32>::default();
         for (stripe, first_hop) in self.stripes.iter_mut().enumerate() {

@@ -17,14 +17,16 @@ use crate::slot::{Slot, Slots, median};
 use crate::time::in_ms;
 use crate::wire::{Advert, Advertised, STRIPES};
 
-/// How often a changed advert is sent. At 30 % loss all copies are lost once in 120 times.
+/// How many times a changed advert is sent. At 30 % loss all copies are lost once in 120 times.
 const COPIES: u8 = 4;
-/// How often an unchanged one is.
+/// The interval at which an unchanged advert is sent again.
 const REFRESH: Duration = Duration::from_secs(1);
-/// The tree delay until the producer has measured it: about right for the whole world.
+/// The tree delay (the time from the producer to the farthest nodes) that is assumed until the
+/// producer has measured it. It is about right for a worldwide mesh.
 pub(crate) const USUAL_TREE_DELAY_MS: u16 = 240;
 const MAX_TREE_DELAY_MS: u16 = 380;
-/// Smaller changes of it are ignored, because each reaches every node.
+/// The producer ignores smaller changes of the tree delay, because each is advertised to every
+/// node.
 const TREE_DELAY_STEP_MS: u16 = 15;
 /// A subtree of this many nodes counts as large.
 const LARGE_SUBTREE: u8 = 6;
@@ -58,7 +60,8 @@ pub(crate) struct Forest {
     large_subtrees: u8,
     /// How many milliseconds the farthest nodes trail the producer.
     tree_delay: u16,
-    /// Something was heard, a better route is waiting, or an advert has copies left to send.
+    /// It needs a review soon: an advert has come, a better route is waiting, or one of this node's
+    /// adverts has copies left to send.
     is_unsettled: bool,
     reviewed_at: Time,
 }
@@ -159,7 +162,7 @@ impl Forest {
         }
     }
 
-    /// Starts afresh with whoever is in this slot now, if anyone.
+    /// Forgets all about a slot, because a neighbour has joined or left it.
     pub(super) fn reset(&mut self, slot: Slot) {
         self.heard.remove(slot);
         self.sent.remove(slot);

@@ -6,21 +6,23 @@ use crate::time::in_ms;
 
 /// The bits that must arrive of one stripe of an 8 MiB block.
 const STRIPE_BITS_ARRIVING: f32 = 2.4e6;
-/// A path that brings them in this many milliseconds is as wide as a node's own line.
+/// A path that carries one stripe in this many milliseconds is no bottleneck: it is as fast as a
+/// node's own line.
 const WIDE_STRIPE_MS: f32 = 10.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct LinkCost {
     /// One way, with the time that a relay takes, in milliseconds.
     pub delay: u16,
-    /// The neighbour's penalty, in milliseconds. It steers this node's choices,
-    /// but is not passed on in its offers.
+    /// The penalty in the neighbour's score, in milliseconds. It steers this node's choices, but is
+    /// not passed on in its offers.
     pub handicap: f32,
-    /// Its word is not believed.
+    /// The neighbour's score is so bad that the distances that it offers are not believed.
     pub is_suspect: bool,
-    /// By how much the last block showed that the neighbour understates its distance.
+    /// By how many milliseconds the last block showed that the neighbour understates its distance.
     pub lag: u16,
-    /// How many milliseconds longer one stripe takes on it than on a wide path.
+    /// How many milliseconds longer than [`WIDE_STRIPE_MS`] one stripe takes at the path's rate
+    /// limit, or 0 if it has none.
     pub narrowness: f32,
 }
 

@@ -40,16 +40,19 @@ const KEEP_FOR: Duration = Duration::from_secs(5);
 const MAX_FORESTS: usize = 16;
 /// The bits that one stripe of an 8 MiB block takes at 30 % loss. Only ratios of prices matter.
 const STRIPE_BITS: u32 = 108_000_000 / STRIPES as u32;
-/// Relaying costs CPU too, so a node with wider links than this offers itself no cheaper.
+/// The highest rate that a node advertises for relaying, in Mbit/s. Relaying costs CPU too, so a
+/// faster line should not attract still more children.
 const MOST_MBIT_OFFERED: u32 = 300;
-/// A block comes over about this many links, so each needs that part of the line's rate.
+/// A block arrives over about this many links at once. So a path with a rate limit is as good as a
+/// line of this many times its rate.
 const BUSY_LINKS: u64 = 6;
-/// How long a node goes without any route before it tries strangers.
+/// How long a node goes without a route to any expected producer before it looks for other
+/// neighbours.
 const STARVED_AFTER: Duration = Duration::from_secs(2);
-/// How long a new neighbour may go without a subscription in either direction.
+/// A neighbour is idle after this long without a subscription in either direction.
 const IDLE_AFTER: Duration = Duration::from_secs(3);
 
-/// What a [review](Trees::review) came to.
+/// The outcome of a [review](Trees::review).
 #[derive(Default)]
 pub(crate) struct Review {
     /// The adverts to send.
@@ -62,7 +65,7 @@ pub(crate) struct Review {
 
 pub(crate) struct Trees {
     me: PeerId,
-    /// By producer, with until when it is kept.
+    /// Each producer's forest, and the time until which it is kept.
     forests: BTreeMap<PeerId, (Forest, Time)>,
     links: Slots<LinkCost>,
     /// The producers that the host has named, if it names any.
@@ -72,8 +75,9 @@ pub(crate) struct Trees {
     expects_producer: bool,
     /// The rate at which this node can relay.
     bits_per_s: u64,
-    /// When a subscription last ran to or from each neighbour, or none could have.
+    /// When each neighbour was last a parent or a child, or could not be expected to be either.
     used_at: PerSlot<Time>,
+    /// Since when no forest has had a route to its producer, although one is expected.
     unfed_since: Option<Time>,
 }
 
@@ -100,7 +104,7 @@ impl Trees {
         self.forests.values().map(|(forest, _)| forest)
     }
 
-    /// Starts afresh with whoever is in this slot now, if anyone.
+    /// Forgets all about a slot, because a neighbour has joined or left it.
     pub fn reset(&mut self, now: Time, slot: Slot) {
         self.links.remove(slot);
         self.used_at[slot] = now;
@@ -115,7 +119,8 @@ impl Trees {
         }
     }
 
-    /// Takes in an advert. Returns its producer, if some stripe of that still has no parent.
+    /// Takes in an advert. Returns its producer, if some stripe of that producer's forest still has
+    /// no parent.
     pub fn handle_advert(&mut self, slot: Slot, advert: Advert) -> Option<PeerId> {
         let mut forests = self.forests.iter_mut();
         let (&producer, (forest, _)) = forests.find(|(_, (forest, _))| forest.is_for(&advert))?;
@@ -135,7 +140,7 @@ impl Trees {
         self.keep(now + LIVE_FOR, config, producer)
     }
 
-    /// Takes the host's word for who produces next, in place of the roster's.
+    /// Sets the producers that the host expects next. They replace the roster's schedule.
     pub fn expect(&mut self, producers: impl Iterator<Item = PeerId>) {
         self.named = producers.take(MAX_FORESTS).collect();
     }
@@ -154,8 +159,10 @@ impl Trees {
         has_room
     }
 
-    /// Chooses parents again in each forest that is due. Without a `position`, the `newest` height stands
-    /// in until a live block has been seen. `range` gives the one-way delay straight to a producer.
+    /// Starts forests for the upcoming producers, and chooses parents again in each forest that is
+    /// due. Who is upcoming follows from the consensus `position`, or failing that from the last
+    /// live block's height, or else from the `newest` known height. `range` gives the one-way delay
+    /// straight to a producer.
     pub fn review(
         &mut self,
         now: Time,
@@ -173,8 +180,9 @@ impl Trees {
         };
         self.expects_producer = !expected.is_empty();
         for &producer in &expected {
-            // Producers that publish out of turn must not keep the next ones from having trees. One
-            // that was expected within the last second stays, or fast turns would leave none standing.
+            // Make room by dropping the forest that expires first, so that producers that publish
+            // out of turn cannot keep the next ones from having trees. A forest whose producer was
+            // expected within the last second stays, or a fast rotation would leave none standing.
             if self.forests.len() == MAX_FORESTS && !self.forests.contains_key(&producer) {
                 let ends = self.forests.iter().map(|(&id, &(_, kept_until))| (kept_until, id));
                 let stalest = ends.min().filter(|it| it.0 <= now + LIVE_FOR).map(|(_, id)| id);
@@ -199,7 +207,8 @@ impl Trees {
             }
             review.changes += changes;
             for (slot, neighbour) in neighbours.iter() {
-                // A producer shares out its stripes by this figure, so it is told of a narrow path.
+                // A producer shares out its stripes by the advertised stripe time, so in the advert
+                // to the producer that time reflects any rate limit on the path between the two.
                 let path = neighbour.rates.path_limit.filter(|_| neighbour.id == producer);
                 let rate = path.map_or(u64::MAX, |rate| rate * BUSY_LINKS).min(self.bits_per_s);
                 let advert = forest.poll_advert(now, slot, stripe_time(rate));
@@ -209,7 +218,8 @@ impl Trees {
         review
     }
 
-    /// Sets the rate at which this node can relay, and so its price.
+    /// Sets the rate at which this node can relay. The lower it is, the more its adverts deter
+    /// children.
     pub fn set_rate(&mut self, bits_per_s: u64) {
         self.bits_per_s = bits_per_s;
     }
@@ -220,8 +230,8 @@ impl Trees {
         counts.fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1))
     }
 
-    /// How much the trees would miss a neighbour. Its subscriptions here are only its own word, and
-    /// count for little.
+    /// How much the trees would miss a neighbour: 1 for each stripe in which it is the parent.
+    /// Stripes in which it is a child count for little, because anyone can subscribe.
     pub fn utility(&self, slot: Slot) -> f32 {
         let counts = self.forests().map(|forest| forest.subscriptions(slot));
         counts.map(|(parent, child)| parent as f32 + child.min(4) as f32 / 2.0).sum()
@@ -254,8 +264,8 @@ impl Trees {
     }
 }
 
-/// The microseconds that one stripe takes at a rate. They go in steps of a quarter, because every
-/// change is advertised to every neighbour.
+/// The microseconds that one stripe takes at a rate. The result goes in steps of 25 %, because
+/// every change is advertised to every neighbour.
 fn stripe_time(bits_per_s: u64) -> u32 {
     let slowness = MOST_MBIT_OFFERED as f32 * 1e6 / bits_per_s.max(1) as f32;
     let steps = slowness.log(1.25).round().max(0.0) as i32;

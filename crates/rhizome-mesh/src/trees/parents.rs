@@ -10,9 +10,12 @@
 //!         + time for a stripe on a narrow path × (stripes taken over it + TOLL)
 //! ```
 //!
-//! So a node with a large subtree takes the shortest route whatever the price, and a leaf, which has
+//! Here `handicap` is the penalty for the parent's score and its withdrawn offers, and `step` is
+//! what one more stripe adds to the price of its load. A *narrow* path is one with a rate limit. So
+//! a node with a large subtree takes the shortest route whatever the price, and a leaf, which has
 //! time to spare, takes the idlest neighbour. Once a stripe has crossed a narrow path, it is far
-//! cheaper to take it from there than to bring it across again. The constants come from `journal/tuning.md`.
+//! cheaper to take it from there than to bring it across again. The constants come from
+//! `journal/tuning.md`.
 
 use std::time::Duration;
 
@@ -24,14 +27,17 @@ use super::plausibility::Bounds;
 use crate::slot::{PerSlot, Slot, Slots, median};
 use crate::wire::{Advert, Advertised, STRIPES};
 
+/// How fast the weight of delay, against that of load, grows with the size of the subtree.
 const SIZE_POWER: f32 = 0.6;
+/// How many large subtrees a parent can serve before they queue behind each other.
 const ROOM: f32 = 14.0;
+/// The scale of the quadratic cost for reaching the subtree late: the smaller, the steeper.
 const LATE_SCALE_MS: f32 = 60.0;
 /// How much a millisecond of a neighbour's uplink counts against a millisecond of delay.
 const PRICE_GAIN: f32 = 2.0;
 /// What each stripe already taken from a neighbour counts against taking another from it.
 const SPREAD_MS: f32 = 3.0;
-/// A stripe on a narrow path also delays this many others, which are not this node's.
+/// A stripe taken over a narrow path is assumed to delay this many stripes of other nodes too.
 const TOLL: f32 = 3.0;
 /// A route must be shorter by this many milliseconds to be worth a change.
 const HYSTERESIS_MS: f32 = 1.5;
@@ -39,13 +45,14 @@ const HYSTERESIS_MS: f32 = 1.5;
 /// neighbours see an idle node at once, and if all moved to it they would have to move back.
 const DAMPING: f32 = 200.0;
 
-/// Ends any loop that stale offers let through.
+/// A route may have at most this many hops, which ends any loop that stale offers let through.
 const MAX_HOPS: u8 = 40;
 /// Long enough for a change of distance to reach the descendants that are also neighbours.
 const HOLD: Duration = Duration::from_millis(600);
 /// Route flap damping (RFC 2439): what each withdrawn offer counts against a neighbour, in
-/// milliseconds, and how soon half of that is forgiven.
+/// milliseconds.
 const FLAP_MS: f32 = 4.0;
+/// How soon half of the penalty for withdrawn offers is forgiven.
 const FLAP_HALF_LIFE: Duration = Duration::from_secs(4);
 /// How many stripes are taken from a neighbour for no better reason than that it says it is idle.
 const BARGAIN_STRIPES: f32 = 7.0;
@@ -70,7 +77,7 @@ pub(super) struct Subtree {
     pub had_child_at: Time,
 }
 
-/// What a choice of parents goes by.
+/// The inputs to [`Parents::choose`].
 pub(super) struct Inputs<'a> {
     pub links: &'a Slots<LinkCost>,
     pub heard: &'a Slots<Advert>,
@@ -80,8 +87,9 @@ pub(super) struct Inputs<'a> {
     pub tree_delay_ms: f32,
 }
 
-/// What a choice came to.
+/// The outcome of [`Parents::choose`].
 pub(super) struct Chosen {
+    /// How many stripes changed their parent.
     pub changes: usize,
     /// A better route was passed over for now.
     pub is_unsettled: bool,
@@ -90,8 +98,8 @@ pub(super) struct Chosen {
 #[derive(Clone, Copy, Debug, Default)]
 struct Stripe {
     route: Option<Route>,
-    /// The least distance offered lately. Every descendant offers more, so any offer below this
-    /// one is free of loops.
+    /// The least distance that this node has offered lately. Every descendant offers more, so any
+    /// offer below this one is free of loops.
     feasibility_distance: Option<u16>,
     /// Until then, descendants may not have heard that the distance rose.
     hold_until: Time,
@@ -219,7 +227,8 @@ impl Parents {
         weight * (delay + late) + prices.now[parent] + link.narrowness * (stripes + TOLL)
     }
 
-    /// Load cannot be verified either, so no neighbour is believed to be far cheaper than the median.
+    /// Prices each neighbour by the load that it advertises. That cannot be verified, so no
+    /// neighbour is believed to be far cheaper than the median.
     fn prices(&self, heard: &Slots<Advert>) -> Prices {
         let stripe_ms = |advert: &Advert| {
             (advert.stripe_time as f32 / 1e3).clamp(0.1, MAX_STRIPE_MS) * PRICE_GAIN

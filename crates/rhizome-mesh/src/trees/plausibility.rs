@@ -10,14 +10,15 @@ use crate::wire::{Advert, Advertised, STRIPES};
 
 /// A producer that seems farther than this, in milliseconds, has only been slow to answer.
 const MAX_DIRECT_MS: f32 = 220.0;
-/// Longer than any honest route, from any producer.
+/// The bound for routes through a suspect, in milliseconds. It is longer than any honest route,
+/// from any producer.
 const LAST_RESORT_MS: u16 = 400;
 /// Corrections come in steps of this many milliseconds, because every change runs down the trees.
 const STEP_MS: u16 = 8;
 
 /// With fewer neighbours than this, one of them may have to supply most stripes.
 const ENOUGH_NEIGHBOURS: usize = 4;
-/// Otherwise no honest node takes this many stripes from one parent.
+/// Given [`ENOUGH_NEIGHBOURS`], no honest node takes this many stripes from one parent.
 const TOO_MANY_STRIPES: usize = STRIPES * 5 / 8;
 
 /// The shortest distances that are believed here, in milliseconds. With `d` the direct delay:
@@ -30,8 +31,9 @@ const TOO_MANY_STRIPES: usize = STRIPES * 5 / 8;
 /// These are fitted to the detours of honest routes; see `journal/distances.md`.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Bounds {
+    /// The bound for every stripe.
     best: u16,
-    /// For all but the best quarter of one neighbour's stripes.
+    /// The bound for all but the best quarter of one neighbour's stripes.
     usual: u16,
 }
 

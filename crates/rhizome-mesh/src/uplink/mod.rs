@@ -27,23 +27,25 @@ use crate::wire::{Frame, piece_wire_bytes};
 
 /// The most control frames that wait to be sent.
 const MAX_CONTROL_FRAMES: usize = 1024;
-/// How many milliseconds of a late timer are made up for: too few to fill a queue on the path.
+/// The uplink pacer's burst, in milliseconds at its rate. It makes up for late timers, but is too
+/// short to fill a queue on the path.
 const BURST_MS: u64 = 3;
-/// The same for one link, in bytes.
+/// The burst of each link's own pacer, in bytes.
 const LINK_BURST: usize = 4 << 10;
 
-/// Frames of one size for one neighbour, not yet sealed.
+/// Frames of one size for one neighbour, not yet sealed (encrypted) by the link.
 #[derive(Clone, Debug)]
 pub struct Outgoing {
     /// The neighbour.
     pub peer: PeerId,
-    /// How to seal them.
+    /// The class of packet that each frame goes in: control, bulk or padding.
     pub class: Class,
     /// The frames, back to back.
     pub frames: Vec<u8>,
     /// The length of each.
     pub frame_len: usize,
-    /// How much longer each would be with [`Ristretto`](crate::Ristretto).
+    /// Bytes that a simulation's backend leaves out of each, which still count against rates. It is
+    /// 0 with the real backend, [`Ristretto`](crate::Ristretto).
     pub omitted: usize,
 }
 
@@ -66,7 +68,8 @@ pub struct Transmit {
     pub to: SocketAddr,
     /// The length of each.
     pub segment_size: usize,
-    /// How much longer each would be with [`Ristretto`](crate::Ristretto).
+    /// Bytes that a simulation's backend leaves out of each, which still count against rates. It is
+    /// 0 with the real backend, [`Ristretto`](crate::Ristretto).
     pub omitted: usize,
 }
 
@@ -74,9 +77,10 @@ struct Link {
     queue: Queue,
     /// Holds the link to the rate that the neighbour grants, if it sets one.
     limit: Option<Pacer>,
-    /// Control frames that the neighbour may make this node send.
+    /// Limits the rate of control frames that are sent in reply to the neighbour's.
     replies: Budget,
-    /// Generations that it is sent once more after it has had too much.
+    /// Limits the rate of generations that it is sent once it has taken far more of a block than it
+    /// can need.
     rations: Budget,
 }
 
@@ -112,7 +116,7 @@ impl Uplink {
         self.links.remove(slot);
     }
 
-    /// Follows the rate of the whole uplink, and each link's own limit.
+    /// Sets the pacers to the rate of the whole uplink, and to the rate that each neighbour grants.
     pub fn set_rates(&mut self, now: Time, bits_per_s: u64, neighbours: &Neighbours) {
         let burst = (bits_per_s * BURST_MS / 8000) as usize;
         self.pacer.set(now, bits_per_s, burst);
@@ -130,7 +134,8 @@ impl Uplink {
         }
     }
 
-    /// Whether a neighbour may have one more reply now. Else it could make this node do its sending.
+    /// Whether a neighbour may have one more reply now. Without a limit, its small requests could
+    /// fill this node's uplink.
     pub fn allow_reply(&mut self, now: Time, slot: Slot) -> bool {
         self.links.get_mut(slot).is_some_and(|link| link.replies.take(now))
     }
@@ -169,13 +174,15 @@ impl Uplink {
         Some((slot, self.links.get_mut(slot)?.queue.pop()?))
     }
 
-    /// When padding may go next. It takes only what nothing else wants.
+    /// When padding, which probes for a higher rate, may go next. It is `Time::MAX` while any burst
+    /// is queued.
     pub fn padding_at(&self) -> Time {
         if self.fronts().next().is_none() { self.pacer.ready_at(0) } else { Time::MAX }
     }
 
-    /// The pacer's burst is there to make up for late timers. An idle line saves up nothing, and a
-    /// burst after it would overflow a shallow queue or a policer.
+    /// Call this before sending: it drops the credit that the pacer saved up while the uplink was
+    /// idle. That credit is only meant to make up for late timers, and a burst after idling would
+    /// overflow a shallow queue or a policer.
     pub fn wake(&mut self, now: Time) {
         if std::mem::take(&mut self.is_idle) {
             self.pacer.forfeit(now);

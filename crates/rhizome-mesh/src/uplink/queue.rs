@@ -13,11 +13,11 @@ use crate::job::BlockId;
 /// A class of traffic, and a place within it. The least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Priority {
-    /// Small, and pieces are of no use without it.
+    /// A manifest goes first, because it is small and pieces are of no use without it.
     Manifest,
     /// Part of a live block, by a deadline in microseconds on a scale that all live blocks share.
     Live(i64),
-    /// Catch-up, first come first served.
+    /// Catch-up, and peers that waste what they are sent. First come, first served.
     Background(Time),
 }
 
