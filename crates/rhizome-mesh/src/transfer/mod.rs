@@ -105,7 +105,7 @@ pub(crate) struct Transfer<B: Backend> {
     is_marked: bool,
     /// When a peer last requested any of it.
     requested_at: Time,
-    /// When a peer last said that it did not have enough.
+    /// When a peer's feedback last showed that it lacks some of the block.
     lacked_at: Time,
     /// When incomplete generations were last exchanged.
     exchanged_at: Time,

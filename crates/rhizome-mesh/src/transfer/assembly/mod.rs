@@ -28,12 +28,15 @@ use crate::manifest::Manifest;
 use crate::time::LIVE_FOR;
 use crate::wire::RankReport;
 
-/// A leader knows of its turn before the others do, so its block often seems one height early. That
-/// must cost it less than a rival's being twice as large.
+/// The [setback](Assembly::setback) of a block that is one height from the position. It is small,
+/// because a leader knows of its turn before the others do, so its block often seems one height
+/// early. Such a block should still go before a competing one of twice its size.
 const SETBACK_OF_FIRST_HEIGHT: Duration = Duration::from_millis(200);
-/// Blocks that are farther off must also stay behind those that begin seconds after them.
+/// The setback for each further height. It is long, so that such blocks also stay behind nearer
+/// ones that are published seconds after them.
 const SETBACK_PER_HEIGHT: Duration = Duration::from_secs(2);
-/// What a MiB takes on the slowest promised line, 200 Mbit/s at 30 % loss.
+/// The setback for each MiB of a block: the time that a MiB takes on the slowest promised line, 200
+/// Mbit/s at 30 % loss.
 const SETBACK_PER_MIB: Duration = Duration::from_millis(60);
 /// How often a generation may decode to malformed bytes before the attempt at a block is given up.
 const MAX_FAULTS: usize = 16;
@@ -132,9 +135,10 @@ impl<B: Backend> Assembly<B> {
         self.distance
     }
 
-    /// How far it goes back in the order of live blocks, which is otherwise by age. The block that
-    /// the consensus waits for comes first. Of two that are as near, the smaller does, so that one
-    /// which is published just too late delays the next by no more than that one's own size.
+    /// Live blocks are served in order of publication time plus this delay. It grows with the
+    /// distance from the consensus position, so that the block that the consensus waits for comes
+    /// first. It also grows with size, so that a large block that was published just too late holds
+    /// up the next block only for about as long as that next block takes to send.
     pub fn setback(&self) -> Duration {
         let by_size = SETBACK_PER_MIB * (self.header.block_len() >> 20) as u32;
         match self.distance.min(u16::MAX.into()) as u32 {

@@ -1,10 +1,10 @@
 //! What this node sends each peer of one block.
 //!
 //! The rule is the same for a subscription, a repair and catch-up: keep the peer's rank up with
-//! one's own, counting what is still in flight. Each burst has enough [`redundancy`] for the link's
-//! loss, and feedback says if it fell short. A burst goes out in one or more [`run`]s, each of them
-//! one system call. This is hybrid ARQ with acknowledged degrees of freedom (Sundararajan, Shah and
-//! Médard, "ARQ for Network Coding", 2008).
+//! one's own, counting what is still in flight. Each burst has enough
+//! [`redundancy`](mod@redundancy) for the link's loss, and feedback says if it fell short. This is
+//! hybrid ARQ with acknowledged degrees of freedom (Sundararajan, Shah and Médard, "ARQ for Network
+//! Coding", 2008). A burst goes out in one or more [`run`]s, each of them one system call.
 //!
 //! Invariants:
 //! - Only verified pieces are recoded, and only after the manifest has been verified.
