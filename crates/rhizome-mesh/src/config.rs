@@ -65,7 +65,7 @@ pub struct Tuning {
     pub fast_repair: bool,
     /// How often neighbours get feedback while a block is live.
     pub feedback_ms: f32,
-    /// How late a generation may be before it is requested elsewhere.
+    /// The most that a generation may be late before it is requested elsewhere, however slow the links.
     pub patience_ms: f32,
     /// The most unverified pieces of one sender in a batch. It cannot be raised above 20.
     pub verify_batch: usize,

@@ -8,6 +8,7 @@ use super::assembly::Assembly;
 use super::availability::Availability;
 use crate::backend::Backend;
 use crate::config::Tuning;
+use crate::congestion::Congestion;
 use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbours;
 use crate::score::Scores;
@@ -33,6 +34,7 @@ pub(super) struct View<'a, B: Backend> {
     /// The trees of the block's producer.
     pub forest: Option<&'a Forest>,
     pub tuning: &'a Tuning,
+    congestion: &'a Congestion,
 }
 
 impl<'a, B: Backend> View<'a, B> {
@@ -42,9 +44,9 @@ impl<'a, B: Backend> View<'a, B> {
         peers: &'a Availability,
         around: &'a Neighbourhood,
     ) -> Self {
-        let Neighbourhood { neighbours, scores, trees, tuning, .. } = around;
+        let Neighbourhood { neighbours, scores, trees, tuning, congestion, .. } = around;
         let forest = trees.forest(block.producer());
-        View { now, block, peers, neighbours, scores, forest, tuning }
+        View { now, block, peers, neighbours, scores, forest, tuning, congestion }
     }
 
     /// How long ago the block was published, if it is live.
@@ -71,6 +73,13 @@ impl<'a, B: Backend> View<'a, B> {
     /// How long the producer expects to take to send so many generations.
     pub fn seeding_time(&self, generations: usize) -> Duration {
         self.block.header().fields().pace * generations as u32
+    }
+
+    /// How long the block takes through the producer's uplink or this node's, whichever is slower.
+    pub fn time_on_wire(&self) -> Duration {
+        let bits = self.block.header().block_len() as f32 * 8.0;
+        let own = Duration::from_secs_f32(bits / self.congestion.uplink_rate().max(1) as f32);
+        self.seeding_time(self.block.sources()).max(own)
     }
 
     /// What a neighbour last said about a generation's stripe.

@@ -34,6 +34,9 @@ use crate::wire::STRIPES;
 
 /// Time for a few rounds of feedback, so that the loss of one or two causes no timeout.
 const SHORT: Duration = Duration::from_millis(60);
+/// Honest relays' queues seldom hold a generation up for more than this share of the time that the
+/// block takes through an uplink.
+const QUEUE_SHARE: f32 = 1.0 / 3.0;
 /// Patience in catch-up, where the sender has a disk to read and live blocks to put first.
 const CATCH_UP: Duration = Duration::from_millis(700);
 /// The longest distance from the producer that is allowed for, whatever a route advertises.
@@ -133,8 +136,7 @@ impl<B: Backend> Lateness<'_, B> {
         }
         // A repair comes a round trip after the last piece, but a trickle earns no more time.
         if let Some(last) = state.last_arrival().filter(|_| state.is_half_full()) {
-            expected =
-                (last.at + rtt).clamp(expected, expected + ms(view.tuning.patience_ms) + rtt * 2);
+            expected = (last.at + rtt).clamp(expected, expected + patience(view) + rtt * 2);
         }
         // Pieces lost in an outage are sent again a round trip after it ends. The extension is
         // capped, so that repeated outages cannot hold a request for ever.
@@ -155,8 +157,7 @@ impl<B: Backend> Lateness<'_, B> {
             return CATCH_UP;
         }
         let size = view.forest.map_or(1, |forest| forest.subtree_size(self.generation % STRIPES));
-        ms(view.tuning.patience_ms * (1.0 - subtree_weight(size) / 2.0))
-            + self.neighbour.one_way() / 2
+        patience(view).mul_f32(1.0 - subtree_weight(size) / 2.0) + self.neighbour.one_way() / 2
     }
 
     /// Since when the delay has been the sender's own fault, or `Time::MAX` if it is not.
@@ -186,6 +187,13 @@ impl<B: Backend> Lateness<'_, B> {
             && (last.last_run || state.shape().pieces - state.rank() <= FEW);
         is_short.then(|| last.at + neighbour.link.rtt - view.now)
     }
+}
+
+/// How long the queues on its way may hold a generation up. They fill only while the producer sends, so
+/// on fast links and for small blocks there is little to wait for.
+fn patience<B: Backend>(view: &View<'_, B>) -> Duration {
+    let queueing = view.time_on_wire().mul_f32(QUEUE_SHARE);
+    queueing.max(SHORT).min(ms(view.tuning.patience_ms))
 }
 
 /// How long a generation takes from the producer to here, or zero if its stripe has no route.

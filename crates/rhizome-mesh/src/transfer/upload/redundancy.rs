@@ -22,9 +22,6 @@ const LEAST_URGENCY: f32 = 0.2;
 /// The share of pieces that arrive and raise no rank, because their small coefficients happen to be
 /// dependent. So a link without loss can need a repair too.
 const DEPENDENT: f32 = 0.004;
-/// Repairing a manifest is priced this many times higher than repairing a piece, because nothing is
-/// verified or passed on without it.
-const MANIFEST_WEIGHT: f32 = 4.0;
 const MAX_MANIFEST_COPIES: usize = 6;
 /// A burst has at most this many pieces, whatever a peer claims about its loss and its subtree.
 const MAX_PIECES: usize = 120;
@@ -106,8 +103,7 @@ impl Redundancy {
 
     /// How many copies of a manifest must be on their way by the time its pieces are.
     pub fn manifest_copies(self) -> usize {
-        let repair_price = self.repair_price * MANIFEST_WEIGHT;
-        Redundancy { repair_price, ..self }.datagrams(1).min(MAX_MANIFEST_COPIES)
+        self.datagrams(1).min(MAX_MANIFEST_COPIES)
     }
 }
 
