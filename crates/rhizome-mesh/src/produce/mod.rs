@@ -120,11 +120,7 @@ impl<B: Backend> Producer<B> {
             producer: self.identity.key(),
             height,
             previous: 0,
-            geometry: plan::with_parity(
-                geometry.ok_or(PublishError::TooLarge)?,
-                loss,
-                &around.tuning,
-            ),
+            geometry: plan::with_parity(geometry.ok_or(PublishError::TooLarge)?, loss, config),
             pace: plan::pace(roster.width(), uplink_bits_per_s, loss),
             generators: Header::name_generators(roster, &roster.member(around.me).generators),
             hash: [0; 32].into(),
@@ -170,7 +166,7 @@ impl<B: Backend> Producer<B> {
         self.signing.insert(height);
         let header = Header { previous: window.before(height).max(signing), ..draft };
         let parity =
-            plan::usual_parity(header.geometry, neighbours.mean_loss_out(), &missing.config.tuning);
+            plan::usual_parity(header.geometry, neighbours.mean_loss_out(), missing.config);
         // A block of one generation may be far smaller than a full one, and holds nothing up.
         let sending_time = header.pace * (header.geometry.sources() - 1 + parity) as u32;
         let task = Task::Sign { identity: self.identity.clone(), header, bytes };
@@ -290,10 +286,15 @@ impl<B: Backend> Producer<B> {
     }
 
     /// Makes a new transfer one of the node's own blocks, with these bytes.
-    pub fn begin(&mut self, transfer: &mut Transfer<B>, bytes: Bytes, around: &Neighbourhood) {
+    pub fn begin(
+        &mut self,
+        transfer: &mut Transfer<B>,
+        bytes: Bytes,
+        config: &Config,
+        neighbours: &Neighbours,
+    ) {
         let (id, geometry) = (transfer.block().id(), transfer.block().geometry());
-        let parity =
-            plan::usual_parity(geometry, around.neighbours.mean_loss_out(), &around.tuning);
+        let parity = plan::usual_parity(geometry, neighbours.mean_loss_out(), config);
         transfer.begin_own(parity, self.is_signing(id.height));
         self.sources.insert(id, Source { bytes, parity: Vec::new(), geometry, next_commit: 0 });
     }

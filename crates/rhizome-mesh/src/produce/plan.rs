@@ -4,13 +4,18 @@ use std::time::Duration;
 
 use rhizome_codec::{GENERATION_PIECES, Geometry};
 
-use crate::config::Tuning;
+use crate::config::Config;
 use crate::wire::piece_wire_bytes;
 
 /// What a node should receive at most, in multiples of the block's size.
 const BUDGET: f32 = 1.35;
 /// What it receives with neither loss nor parity: headers, coefficients, manifests and feedback.
-const OVERHEAD: f32 = 1.14;
+const OVERHEAD: f32 = 1.11;
+/// Divided by the root of the number of members, what a small mesh adds to that. Its links are long,
+/// so its bursts have more redundancy, and all the parity is on its way before it can be declined.
+const SPARSENESS: f32 = 0.35;
+/// The share of parity when the budget has no room. A block with none could get none on demand.
+const LEAST_SHARE: f32 = 0.02;
 /// The budget is for loss up to this. Beyond it parity does not shrink further, and the bytes grow.
 const BUDGETED_LOSS: f32 = 0.2;
 /// This many sources get none. A small block has time in hand, and few bytes to spread its other costs over.
@@ -18,22 +23,27 @@ const WITHOUT_PARITY: usize = 16;
 /// Manifests, repairs and feedback add this much to the time that pieces take.
 const PACE_OVERHEAD: f32 = 1.08;
 
-/// How many parity generations are sent in any case: as many as the budget has room for.
+/// Parity generations for each source generation: as many as the budget has room for.
 ///
 /// Parity goes out after the sources, so it delays nobody, and each generation of it may save a node
 /// the wait for its worst stripe. So only bytes limit it. Redundancy takes its part of those first,
-/// about one standard deviation of a burst's arrivals, which at loss `p` leaves
+/// about one standard deviation of a burst's arrivals, which at loss `p` among `n` members leaves
 ///
 /// ```text
-/// 1 + parity / sources = BUDGET / (OVERHEAD × (1 + √(p / 32)))
+/// 1 + share = BUDGET / ((OVERHEAD + SPARSENESS / √n) × (1 + √(p / 32)))
 /// ```
 ///
-/// That is 18 % on clean links, 14 % at 5 % loss and 10 % from 20 %.
-pub(super) fn usual_parity(geometry: Geometry, loss: f32, tuning: &Tuning) -> usize {
-    let share = BUDGET
-        / (OVERHEAD * (1.0 + (loss.min(BUDGETED_LOSS) / GENERATION_PIECES as f32).sqrt()))
-        - 1.0;
-    let parity = match tuning.parity_share {
+/// Among 1,000 that is 20 % on clean links and 12 % from 20 % loss. Among 12 it is 11 and 3 %.
+fn parity_share(loss: f32, members: usize) -> f32 {
+    let overhead = OVERHEAD + SPARSENESS / (members as f32).sqrt();
+    let redundancy = 1.0 + (loss.min(BUDGETED_LOSS) / GENERATION_PIECES as f32).sqrt();
+    (BUDGET / (overhead * redundancy) - 1.0).max(LEAST_SHARE)
+}
+
+/// How many parity generations are sent in any case.
+pub(super) fn usual_parity(geometry: Geometry, loss: f32, config: &Config) -> usize {
+    let share = parity_share(loss, config.roster.len());
+    let parity = match config.tuning.parity_share {
         Some(share) => geometry.sources() as f32 * share,
         None => geometry.sources().saturating_sub(WITHOUT_PARITY) as f32 * share,
     };
@@ -41,9 +51,10 @@ pub(super) fn usual_parity(geometry: Geometry, loss: f32, tuning: &Tuning) -> us
 }
 
 /// Adds the usual parity, and as much more as a header may name, to be sent on demand.
-pub(super) fn with_parity(geometry: Geometry, loss: f32, tuning: &Tuning) -> Geometry {
-    let usual = usual_parity(geometry, loss, tuning);
-    let named = if tuning.on_demand_parity && usual > 0 { geometry.max_parity() } else { usual };
+pub(super) fn with_parity(geometry: Geometry, loss: f32, config: &Config) -> Geometry {
+    let usual = usual_parity(geometry, loss, config);
+    let named =
+        if config.tuning.on_demand_parity && usual > 0 { geometry.max_parity() } else { usual };
     geometry.with_parity(named).unwrap_or(geometry)
 }
 
@@ -62,22 +73,23 @@ pub(super) fn pace(width: usize, bits_per_s: u64, loss: f32) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fixtures::{PRODUCER, config};
 
     #[test]
-    fn a_better_link_never_gets_less_parity() {
-        let geometry = Geometry::new(8 << 20, 42).unwrap();
-        let parity = [0.0, 0.01, 0.05, 0.2, 0.3, 0.6]
-            .map(|loss| usual_parity(geometry, loss, &Tuning::default()));
-        assert!(parity.is_sorted_by(|better, worse| better >= worse), "{parity:?}");
-        // One first hop has up to a tenth of the stripes as a rule, and may pass none of them on.
-        assert!(parity[0] > geometry.sources() / 10 && parity[5] > 0, "{parity:?}");
+    fn a_better_link_or_a_larger_mesh_never_gets_less_parity() {
+        let by_loss = [0.6, 0.3, 0.2, 0.05, 0.01, 0.0].map(|loss| parity_share(loss, 1000));
+        assert!(by_loss.is_sorted() && by_loss[0] < by_loss[5], "{by_loss:?}");
+        // A first hop has about a tenth of the stripes, and may pass none of them on.
+        assert!(by_loss[0] > 0.1, "{by_loss:?}");
+        let by_size = [2, 12, 100, 3000].map(|members| parity_share(0.2, members));
+        assert!(by_size.is_sorted() && by_size[0] > 0.0 && by_size[1] < 0.05, "{by_size:?}");
     }
 
     #[test]
     fn a_large_block_names_more_parity_than_it_sends_and_a_small_one_none() {
-        let (tuning, geometry) = (Tuning::default(), |len| Geometry::new(len, 42).unwrap());
-        let large = with_parity(geometry(8 << 20), 0.3, &tuning);
-        assert!((1..large.parity_count()).contains(&usual_parity(large, 0.3, &tuning)));
-        assert_eq!(with_parity(geometry(100_000), 0.3, &tuning).parity_count(), 0);
+        let (config, geometry) = (config(PRODUCER), |len| Geometry::new(len, 42).unwrap());
+        let large = with_parity(geometry(8 << 20), 0.3, &config);
+        assert!((1..large.parity_count()).contains(&usual_parity(large, 0.3, &config)));
+        assert_eq!(with_parity(geometry(100_000), 0.3, &config).parity_count(), 0);
     }
 }
