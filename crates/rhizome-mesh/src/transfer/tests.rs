@@ -7,7 +7,8 @@ use rhizome_link::Pacer;
 
 use super::*;
 use crate::backend::Ristretto;
-use crate::fixtures::{ME, PRODUCER, advert, at, config, header, link, neighbourhood};
+use crate::fixtures::{ME, PRODUCER, advert, at, config, header, identity, link, neighbourhood};
+use crate::header::{Header, SignedHeader};
 use crate::job::BlockId;
 use crate::report::Counters;
 use crate::wire::Advertised;
@@ -32,6 +33,10 @@ struct Node {
 
 impl Node {
     fn new(me: PeerId) -> Node {
+        Node::with_header(me, header(1, BLOCK_LEN))
+    }
+
+    fn with_header(me: PeerId, header: SignedHeader) -> Node {
         let (mut around, mut rng) = (neighbourhood(me, &RTTS_MS), SmallRng::seed_from_u64(1));
         for _ in 0..2 {
             around.trees.review(
@@ -45,8 +50,7 @@ impl Node {
             around.trees.handle_advert(PARENT, advert(Advertised::Offer { distance: 0, hops: 1 }));
         }
         let id = BlockId { height: 1, attempt: 1 };
-        let transfer =
-            Transfer::new(Assembly::new(at(BORN_MS), id, header(1, BLOCK_LEN), PRODUCER));
+        let transfer = Transfer::new(Assembly::new(at(BORN_MS), id, header, PRODUCER));
         let mut out = Output::new(Uplink::new(1_000_000_000));
         (0..2).for_each(|slot| out.uplink.join(slot));
         Node { transfer, around, out, now_ms: BORN_MS, packets: 0, rng }
@@ -54,6 +58,15 @@ impl Node {
 
     fn live() -> Node {
         let mut node = Node::new(ME);
+        node.transfer.go_live(node.now(), node.now(), true, &node.around);
+        node
+    }
+
+    /// With a live block whose producer takes this long for each generation.
+    fn live_at_pace(pace_ms: u64) -> Node {
+        let pace = Duration::from_millis(pace_ms);
+        let header = Header { pace, ..header(1, BLOCK_LEN).fields().clone() };
+        let mut node = Node::with_header(ME, header.sign::<Ristretto>(&identity(PRODUCER)));
         node.transfer.go_live(node.now(), node.now(), true, &node.around);
         node
     }
@@ -139,13 +152,25 @@ impl Node {
 #[test]
 fn a_parent_that_is_waiting_itself_is_given_far_longer_than_one_that_keeps_a_generation_back() {
     let asks_at = |parent_has| {
-        let mut node = Node::live();
+        let mut node = Node::live_at_pace(8);
         node.hear_has(PARENT, parent_has);
         node.hear_has(NEAR, 1);
         node.asks_near_at(true)
     };
     assert!((300..400).contains(&asks_at(0)), "{}", asks_at(0));
     assert!((100..160).contains(&asks_at(1)), "{}", asks_at(1));
+}
+
+#[test]
+fn patience_follows_the_time_that_the_block_takes_through_an_uplink() {
+    let [fast, middling, slow, slower] = [1, 6, 9, 30].map(|pace_ms| {
+        let mut node = Node::live_at_pace(pace_ms);
+        node.hear_has(PARENT, 0);
+        node.hear_has(NEAR, 1);
+        node.asks_near_at(true)
+    });
+    assert!(fast + 50 < middling && middling + 50 < slow, "{fast}, {middling}, {slow}");
+    assert_eq!(slow, slower, "a producer's word must not make a node wait without limit");
 }
 
 #[test]

@@ -37,6 +37,8 @@ const SHORT: Duration = Duration::from_millis(60);
 /// Honest relays' queues seldom hold a generation up for more than this share of the time that the
 /// block takes through an uplink.
 const QUEUE_SHARE: f32 = 1.0 / 3.0;
+/// A narrow path further up makes queues that no uplink's rate shows.
+const LEAST_PATIENCE: Duration = Duration::from_millis(120);
 /// Patience in catch-up, where the sender has a disk to read and live blocks to put first.
 const CATCH_UP: Duration = Duration::from_millis(700);
 /// The longest distance from the producer that is allowed for, whatever a route advertises.
@@ -193,7 +195,7 @@ impl<B: Backend> Lateness<'_, B> {
 /// on fast links and for small blocks there is little to wait for.
 fn patience<B: Backend>(view: &View<'_, B>) -> Duration {
     let queueing = view.time_on_wire().mul_f32(QUEUE_SHARE);
-    queueing.max(SHORT).min(ms(view.tuning.patience_ms))
+    queueing.max(LEAST_PATIENCE).min(ms(view.tuning.patience_ms))
 }
 
 /// How long a generation takes from the producer to here, or zero if its stripe has no route.
