@@ -15,7 +15,7 @@ const OVERHEAD: f32 = 1.11;
 /// so its bursts have more redundancy, and all the parity is on its way before it can be declined.
 const SPARSENESS: f32 = 0.35;
 /// The share of parity when the budget has no room. A block with none could get none on demand.
-const LEAST_SHARE: f32 = 0.02;
+const LEAST_SHARE: f32 = 0.04;
 /// The budget is for loss up to this. Beyond it parity does not shrink further, and the bytes grow.
 const BUDGETED_LOSS: f32 = 0.2;
 /// This many sources get none. A small block has time in hand, and few bytes to spread its other costs over.
@@ -33,7 +33,7 @@ const PACE_OVERHEAD: f32 = 1.08;
 /// 1 + share = BUDGET / ((OVERHEAD + SPARSENESS / √n) × (1 + √(p / 32)))
 /// ```
 ///
-/// Among 1,000 that is 20 % on clean links and 12 % from 20 % loss. Among 12 it is 11 and 3 %.
+/// Among 1,000 that is 20 % on clean links and 12 % from 20 % loss. Among 12 it is 11 and 4 %.
 fn parity_share(loss: f32, members: usize) -> f32 {
     let overhead = OVERHEAD + SPARSENESS / (members as f32).sqrt();
     let redundancy = 1.0 + (loss.min(BUDGETED_LOSS) / GENERATION_PIECES as f32).sqrt();
@@ -45,7 +45,7 @@ pub(super) fn usual_parity(geometry: Geometry, loss: f32, config: &Config) -> us
     let share = parity_share(loss, config.roster.len());
     let parity = match config.tuning.parity_share {
         Some(share) => geometry.sources() as f32 * share,
-        None => geometry.sources().saturating_sub(WITHOUT_PARITY) as f32 * share,
+        None => (geometry.sources().saturating_sub(WITHOUT_PARITY) as f32 * share).round(),
     };
     (parity as usize).min(geometry.max_parity())
 }
