@@ -2,7 +2,8 @@
 
 use crate::overlay::MAX_NEIGHBOURS;
 
-/// A neighbour's index in every per-neighbour table, for as long as it stays a neighbour.
+/// A neighbour's index in every per-neighbour table, below [`MAX_NEIGHBOURS`]. It is fixed while
+/// the link lasts and is then given to another peer, so whatever outlives a link uses a `PeerId`.
 pub(crate) type Slot = usize;
 
 /// A value for every slot, occupied or not.

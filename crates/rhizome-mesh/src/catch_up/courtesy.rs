@@ -6,11 +6,11 @@ use rhizome_link::Time;
 
 /// The longest that catch-up gives way at a stretch.
 const LONGEST: Duration = Duration::from_secs(3);
-/// Each second in which it runs earns this many in which it may give way again.
+/// Each second in which catch-up runs earns this many seconds of giving way.
 const EARNED: u32 = 3;
 
 /// Lets catch-up give way to live blocks, but in the long run for only three quarters of the time.
-/// A header is all that it takes to make a block seem live.
+/// Without that bound, a producer could stop catch-up for good just by signing headers.
 #[derive(Default)]
 pub(crate) struct Courtesy {
     is_yielding: bool,

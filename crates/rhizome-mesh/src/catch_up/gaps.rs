@@ -27,7 +27,8 @@ struct Seen {
 #[derive(Default)]
 pub(crate) struct Gaps {
     next_look: Time,
-    /// By first and last height. A range that an offer hides for a while does not start afresh.
+    /// The missing ranges, by first and last height. Each is remembered for a while after it was
+    /// last seen missing, so that a passing offer of its blocks does not restart its wait.
     ranges: BTreeMap<(u64, u64), Seen>,
 }
 

@@ -19,8 +19,9 @@ use crate::wire::{Frame, Inventory, MAX_ASKED};
 
 /// How often the inventory is sent when nothing has changed.
 const SEND_EVERY: Duration = Duration::from_secs(1);
-/// When a neighbour joins or this node has synced, it is repeated this often, at this interval.
+/// How many extra times the inventory is sent when a neighbour joins or this node has synced.
 const REPEATS: u8 = 3;
+/// The interval between those [`REPEATS`].
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
 /// How long a neighbour has to back the heights that it lists with headers.
 const BACK_UP_WITHIN: Duration = Duration::from_secs(3);
@@ -34,7 +35,7 @@ const OUT_OF_TOUCH_AFTER: Duration = SEND_EVERY.saturating_mul(5);
 const BACKLOG_TAKES: Duration = Duration::from_millis(250);
 
 pub(crate) struct Inventories {
-    /// Each neighbour's latest, and when its first came.
+    /// Each neighbour's latest inventory, and when its first one came.
     heard: Slots<(Inventory, Time)>,
     quorum: usize,
     /// This node is the only producer, so the mesh cannot move on without it.
@@ -43,9 +44,11 @@ pub(crate) struct Inventories {
     heard_at: Time,
     /// Inventories that are read before this time may be as old as a pause, and are ignored.
     fresh_from: Time,
-    /// When the first came, after this node's start or its last absence.
+    /// When the first inventory came since this node's start or last absence, or `Time::MAX` if
+    /// none has.
     first_heard_at: Time,
-    /// When a quorum first had nothing more to tell.
+    /// When a quorum of neighbours first listed no header that this node lacks, or `Time::MAX`
+    /// until then.
     quorum_at: Time,
     synced_at: Option<Time>,
     has_ever_synced: bool,
@@ -105,7 +108,8 @@ impl Inventories {
         self.synced_at
     }
 
-    /// Passes on the neighbours' positions, once enough have been heard. Returns whether this node's moved.
+    /// Gives `position` the neighbours' positions to borrow from, once enough have been heard.
+    /// Returns whether it moved.
     pub fn lend_position(&self, now: Time, position: &mut Position) -> bool {
         let are_enough =
             self.heard.len() >= self.quorum || now - self.first_heard_at >= TRUST_UNSYNCED_AFTER;
@@ -171,7 +175,8 @@ impl Inventories {
         let (mut answered, mut is_waiting) = (0, false);
         for (slot, neighbour) in neighbours.iter() {
             let Some((inventory, since)) = self.heard.get(slot) else { continue };
-            // It must hear of all that it has signed, wherever it takes the chain to be.
+            // Heights that this node may produce count even above the limit: it must learn of all
+            // that it has signed, wherever its position is.
             let is_near = |&height: &u64| {
                 height <= window.position.limit()
                     || me.is_some_and(|me| config.roster.may_produce(me, height))
@@ -185,7 +190,8 @@ impl Inventories {
                 answered += usize::from(inventory.synced || is_patient);
             }
             if !lacking.is_empty() {
-                // Coming back on a new link earns no more time, or it could go on for ever.
+                // The wait runs from the quorum at the latest, or a neighbour could prolong it for
+                // ever by reconnecting.
                 is_waiting |= now - self.quorum_at.min(*since) < BACK_UP_WITHIN;
                 // At random, so that neighbours share the work and false heights crowd none out.
                 let heights = lacking.into_iter().sample(rng, MAX_ASKED);

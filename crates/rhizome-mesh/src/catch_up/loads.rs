@@ -9,7 +9,7 @@ use crate::slot::{Slot, Slots};
 
 /// The most stored blocks that are being read at once.
 const MAX_LOADS: usize = 4;
-/// How many one neighbour may have read in a second.
+/// How many blocks may be read for one neighbour in a second.
 const LOADS_PER_SECOND: u32 = 8;
 
 #[derive(Default)]

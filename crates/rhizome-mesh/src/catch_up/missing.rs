@@ -15,10 +15,12 @@ use crate::transfer::{Assembly, Stage};
 use crate::transfers::Transfers;
 use crate::window::{Entry, State, Window};
 
-/// The most missed blocks, and bytes of them, that are fetched at once.
+/// The most missed blocks that are fetched at once.
 const MAX_FETCHES: usize = 12;
+/// No more fetches start while the blocks that are being fetched add up to this many bytes.
 const MAX_FETCH_BYTES: usize = 64 << 20;
-/// A fetch gives way to another producer's after this many times what those bytes should take.
+/// A fetch is overdue after this many times what [`MAX_FETCH_BYTES`] take at the downlink's rate.
+/// It may then be abandoned for another producer's block.
 const OVERDUE_FACTOR: u32 = 10;
 /// Even the slowest link brings more pieces of a block than this in a second.
 const TRICKLE: u64 = 10;
@@ -30,8 +32,8 @@ const BELIEVE_FOR_TRIES: u32 = 3;
 const OFFERED_WITHIN: Duration = Duration::from_secs(2);
 /// So many blocks at the old end of the window are fetched first, before neighbours prune them.
 const EXPIRING: usize = 4;
-/// That must leave the newest 64 on course to arrive within this time. They are promised within a
-/// minute, which includes finding neighbours.
+/// Expiring blocks go first only while the newest [`READY_WINDOW`] can still arrive within this
+/// time. Those are promised within a minute, which includes finding neighbours.
 const NEWEST_WITHIN: Duration = Duration::from_secs(45);
 
 /// What catch-up should do next.
@@ -78,8 +80,9 @@ impl<B: Backend> Missing<'_, B> {
             let height = entry.header.height();
             let block = self.transfers.block(height);
             let is_missed = match block.filter(|block| block.is_live(self.now)) {
-                // One that was on its way before this node came was missed, however young it is.
-                // Its age cannot tell, because no header is believed to be old.
+                // A live block counts as missed only if it was opened before this node had synced.
+                // Its age cannot tell, because the ages that neighbours give are not trusted that
+                // far.
                 Some(block) => Some(block.opened_at()) <= self.inventories.synced_at(),
                 None => self.inventories.is_on_offer(height),
             };
@@ -136,8 +139,9 @@ impl<B: Backend> Missing<'_, B> {
         apart.map(|edges| (edges[1] + 1, edges[0] - 1)).collect()
     }
 
-    /// A missing block of the producer whose blocks have failed least: the oldest that is expiring, or
-    /// else the newest. One that signs blocks and never sends them must not use up the others' turns.
+    /// The next height to fetch. The producer whose blocks have failed least goes first, so that
+    /// one that signs blocks and never sends them cannot use up the others' turns. Among its
+    /// blocks, the oldest that is expiring goes first, or else the newest.
     fn next_height(&self) -> Option<u64> {
         let mut failures = BTreeMap::new();
         for entry in
@@ -164,8 +168,9 @@ impl<B: Backend> Missing<'_, B> {
         if heights.is_empty() || self.inventories.synced(self.now).is_err() {
             return Vec::new();
         }
-        // There is time while (waiting + EXPIRING) / 64 <= time left / NEWEST_WITHIN. So a node that
-        // lacks all 64 must first show that its downlink is fast enough.
+        // There is time while (blocks still awaited + EXPIRING) / READY_WINDOW <= time left /
+        // NEWEST_WITHIN. So a node that lacks all of the newest must first show that its downlink
+        // is fast enough.
         let missed = self.window.newest_first().filter(|entry| entry.was_missed);
         let newest: Vec<_> = missed.take(READY_WINDOW).filter(is_awaited).collect();
         let since = newest.iter().map(|entry| entry.listed_at).min().unwrap_or(self.now);
@@ -176,8 +181,8 @@ impl<B: Backend> Missing<'_, B> {
         heights
     }
 
-    /// The missing blocks that could be fetched now: those that are due, newest first, and then those
-    /// that came early.
+    /// The missing blocks that could be fetched now: those up to the position, newest first, and
+    /// then those above it, lowest first.
     fn fetchable(&self) -> impl Iterator<Item = &SignedHeader> {
         let due = self.window.reached().chain(self.window.early()).filter(|entry| {
             matches!(entry.state, State::Missing(at) if at <= self.now)
@@ -197,7 +202,8 @@ impl<B: Backend> Missing<'_, B> {
             && self.now - block.opened_at() > allowed.max(LIVE_FOR * 2)
     }
 
-    /// Whether an attempt is only being kept alive.
+    /// Whether an attempt is overdue and has had fewer than [`TRICKLE`] pieces a second: enough to
+    /// keep it open, but not to finish it.
     fn trickles(&self, block: &Assembly<B>) -> bool {
         let pieces: u64 = block.reports().iter().map(|report| report.rank() as u64).sum();
         self.is_overdue(block) && pieces < TRICKLE * (self.now - block.opened_at()).as_secs()

@@ -15,8 +15,9 @@ use crate::header::SignedHeader;
 pub(crate) struct Restore<B: Backend> {
     pub block: BlockId,
     pub header: SignedHeader,
-    /// By generation: those that are decoded, and the manifests that have come of the others.
+    /// For each generation, its chunk and manifest if it is decoded.
     pub held: Vec<Option<Share>>,
+    /// For each generation that is not decoded, its manifest if that has come.
     pub opened: Vec<Option<Opened<B>>>,
     pub challenge: Challenge<B>,
 }

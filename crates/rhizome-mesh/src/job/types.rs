@@ -27,7 +27,7 @@ pub struct Work {
     pub batch_generations: usize,
     /// Pieces in the batch.
     pub batch_pieces: usize,
-    /// Non-innovative pieces cleared by encoding them again.
+    /// Pieces of generations that are already decoded, which are checked by encoding them again.
     pub explained: usize,
     /// Source pieces decoded.
     pub decoded: usize,
@@ -68,14 +68,15 @@ impl<B: Backend> LazyGenerators<B> {
     }
 }
 
-/// What it takes to verify one batch.
+/// The producer's generators and the randomness with which one batch is verified.
 pub(crate) struct Challenge<B: Backend> {
     pub generators: Arc<LazyGenerators<B>>,
     /// For the batch's weights. It is secret, and used once.
     pub seed: [u8; 32],
 }
 
-/// Names an unverified piece that counts towards its generation's rank.
+/// A number given to a piece that raises its generation's rank on arrival, before it is verified.
+/// With it the rise is later confirmed, or taken back if the piece fails or is dropped.
 pub(crate) type Ticket = u32;
 
 /// Where an unverified piece came from and belongs.
@@ -88,12 +89,12 @@ pub(crate) struct Origin {
     pub ticket: Option<Ticket>,
 }
 
-/// A piece in a batch.
+/// A piece that is to be verified in a batch, with what it is verified against.
 pub(crate) struct Suspect<B: Backend> {
     pub origin: Origin,
     pub piece: B::Piece,
     pub commitments: Arc<B::Commitments>,
-    /// The generation in the clear, if it is known by now.
+    /// The generation's chunk and shape, if it has been decoded by now.
     pub decoded: Option<(Bytes, Shape)>,
 }
 

@@ -6,8 +6,9 @@ use rand::rngs::StdRng;
 use super::types::{Challenge, Origin, Suspect};
 use crate::backend::{Backend, Claim, Verdict};
 
-/// Gives a verdict on each piece, except those that an already decoded generation explains: they are
-/// true, and of no use.
+/// Gives a verdict on each piece, except those that an already decoded generation *explains*:
+/// encoding its chunk with the piece's coefficients gives the same piece. Those are valid, and of
+/// no use.
 pub(super) fn verify<B: Backend>(
     challenge: &Challenge<B>,
     suspects: Vec<Suspect<B>>,
@@ -17,7 +18,7 @@ pub(super) fn verify<B: Backend>(
     let mut explainer = None;
     let unexplained = suspects.into_iter().filter(|suspect| {
         let Some((chunk, shape)) = &suspect.decoded else { return true };
-        // Such pieces come in runs of one generation.
+        // Consecutive pieces are mostly of one generation, so its explainer is reused.
         let of = (suspect.origin.block, suspect.origin.generation);
         explainer.take_if(|(last, _)| *last != of);
         let (_, explains) = explainer.get_or_insert_with(|| (of, B::explainer(chunk, *shape)));

@@ -38,7 +38,8 @@ use crate::window::{State, Window};
 const MAX_IN_HAND: usize = 16;
 /// The longest that a block keeps its place in the window for a neighbour that does not have it yet.
 const SPREADS_WITHIN: Duration = Duration::from_millis(1500);
-/// The same while no neighbour has it, unless it was confirmed or they have moved past it.
+/// The longest that a block keeps its place while no neighbour has it at all, unless it was
+/// confirmed or the neighbours have moved past it.
 const FIRST_COPY_WITHIN: Duration = Duration::from_secs(10);
 /// The most generations handed to workers at one review.
 const MAX_COMMITS_AT_ONCE: usize = 64;
@@ -69,7 +70,7 @@ pub(crate) struct Producer<B: Backend> {
     identity: Identity,
     /// Heights between the call to publish and the disk's word that they are saved.
     signing: BTreeSet<u64>,
-    /// The jobs that sign some of those, while they wait for the uplink.
+    /// The signing jobs that wait for their turn at the uplink.
     queue: Queue<Task<B>>,
     sources: BTreeMap<BlockId, Source>,
     /// The stored block that is being read from disk to be sent again.
@@ -93,7 +94,8 @@ impl<B: Backend> Producer<B> {
         self.signing.contains(&height)
     }
 
-    /// Gives the header for a block of `len` bytes, but for its hash, if this node may sign it.
+    /// Drafts the header for a block of `len` bytes, if this node may produce it. The hash and
+    /// `previous` are filled in later.
     pub fn draft(
         &self,
         height: u64,
@@ -145,11 +147,13 @@ impl<B: Backend> Producer<B> {
         } else if self.is_signing(height) {
             return Err(PublishError::InProgress);
         }
-        // Its disk may be old or empty. Or it has been away, and the others have closed the height.
+        // Until it has synced, this node may not know what it has signed, if its disk is old or
+        // empty, nor which heights the others have closed while it was away.
         inventories.synced(now).map_err(PublishError::NotReady)?;
 
         let signing = self.signing.last().copied().unwrap_or(0);
-        // Below the window, no neighbour could have told it that it had signed this height before.
+        // A height that the neighbours' windows have left is refused, since none of them could have
+        // told this node that it had signed it before.
         let is_open = window.lacks(height) && !window.is_left_behind(height);
         if height <= self.newest_signed(window).unwrap_or(0).max(signing) || !is_open {
             return Err(PublishError::BadHeight);
@@ -216,7 +220,8 @@ impl<B: Backend> Producer<B> {
                 0 if !entry.is_confirmed && !inventories.have_moved_past(older) => {
                     FIRST_COPY_WITHIN
                 }
-                // The first few to link may be liars, and more neighbours may be on their way.
+                // Wait for as many holders as `publish_copies` even if there are fewer neighbours:
+                // the first to link may be liars, and more may be on their way.
                 copies if copies < neighbours.len().max(config.copies()) => SPREADS_WITHIN,
                 _ => Duration::ZERO,
             };

@@ -18,9 +18,10 @@ const SPARSENESS: f32 = 0.35;
 const LEAST_SHARE: f32 = 0.04;
 /// The budget is for loss up to this. Beyond it parity does not shrink further, and the bytes grow.
 const BUDGETED_LOSS: f32 = 0.2;
-/// This many sources get none. A small block has time in hand, and few bytes to spread its other costs over.
+/// The first this many source generations earn no parity. A small block arrives early anyway, and
+/// its fixed costs already take more of its budget.
 const WITHOUT_PARITY: usize = 16;
-/// Manifests, repairs and feedback add this much to the time that pieces take.
+/// The factor by which manifests, repairs and feedback lengthen the time that pieces take.
 const PACE_OVERHEAD: f32 = 1.08;
 
 /// Parity generations for each source generation: as many as the budget has room for.

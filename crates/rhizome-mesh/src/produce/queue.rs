@@ -41,7 +41,7 @@ impl<T> Queue<T> {
         self.free_at = self.free_at.max(now) + sending_time;
     }
 
-    /// The block that was let go last will not be sent after all, so the others move up.
+    /// The block that was popped last will not be sent after all, so the waiting ones move up.
     pub fn cancel_last(&mut self, now: Time) {
         let saved = self.waiting.front().map_or(self.free_at, |&(at, _)| at) - now;
         self.waiting.iter_mut().for_each(|(at, _)| *at = *at - saved);

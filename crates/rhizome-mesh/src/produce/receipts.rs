@@ -21,9 +21,11 @@ use crate::wire::Frame;
 
 /// The most blocks that wait for receipts at once.
 const MAX_WAITING: usize = 256;
-/// The most that neighbours are asked about at one upkeep, well within what they will answer.
+/// The most blocks whose receipts are asked for at one upkeep, well within a neighbour's limit on
+/// replies.
 const MAX_ASKED_AT_ONCE: usize = 8;
-/// How long a producer with too few neighbours waits for more to come.
+/// How long a producer with fewer neighbours than the copies it wants waits for more to link. After
+/// that, a receipt from every neighbour is enough.
 const SETTLE_AFTER: Duration = Duration::from_millis(1500);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
@@ -34,7 +36,8 @@ struct Wait {
     holders: Vec<PeerId>,
 }
 
-/// In each method, `wanted` is how many copies a block should have.
+/// The blocks that wait for receipts. In each method, `wanted` is how many other nodes should store
+/// a block.
 #[derive(Default)]
 pub(crate) struct Receipts {
     waiting: BTreeMap<u64, Wait>,
@@ -111,7 +114,8 @@ impl Receipts {
     fn end_waits(&mut self, now: Time, wanted: usize, neighbours: &Neighbours) {
         self.waiting.retain(|&height, wait| {
             let (waited, copies) = (now - wait.since, wait.holders.len());
-            // Neighbours that are gone or going do not show that there are no others.
+            // Settle for fewer copies only if every neighbour has one and is still heard from. A
+            // node that is losing its links cannot conclude that there is nobody else.
             let has_all = neighbours.len() > 0
                 && neighbours
                     .iter()

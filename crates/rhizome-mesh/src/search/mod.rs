@@ -36,19 +36,21 @@ use crate::transfers::Transfers;
 use crate::window::{State, Window};
 use crate::wire::{Flood, Query, Tag};
 
-/// A host has its answer by then.
+/// How long a search for this node's host may take before it is reported as failed.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 /// The most searches that a node holds for others.
 const MAX_SEARCHES: usize = 4096;
-/// How many names a member may have flooded in a second, and at once.
+/// How many queries a member may have passed on to the whole mesh in a second.
 const FLOODS_PER_SECOND: u32 = 4;
+/// How many flooded queries a member may start at once, after a pause.
 const FLOOD_BURST: u32 = 16;
-/// The most blocks that a node pulls for others at once, and for any one neighbour.
+/// The most blocks that a node pulls for its neighbours at once.
 const MAX_RELAYED: usize = 8;
+/// The most blocks that a node pulls for any one neighbour at once.
 const MAX_RELAYED_FOR_ONE: usize = 2;
-/// How many bytes one neighbour's queries may have read from the store in a second. Looking for a
-/// block counts as reading this many, whether or not it is there.
+/// How many bytes one neighbour's queries may have read from the store in a second.
 const READ_PER_SECOND: usize = 64 << 20;
+/// What each lookup is charged against [`READ_PER_SECOND`], whether or not the block is there.
 const LOOKUP_BYTES: usize = 512 << 10;
 
 /// A frame that no honest node sends.
@@ -91,7 +93,8 @@ impl Searches {
         self.ended.extend(is_own.then(|| Fetched { name, block: block.cloned() }));
     }
 
-    /// A rival has matched its hash. It is the host's if this node signed it, or once the host asks.
+    /// A rival is complete and has matched its hash. If this node signed it, the host is given it
+    /// now. Any other goes to the host only if it asks, in [`Self::advance`].
     pub fn handle_rival<B: Backend>(&self, block: &Assembly<B>, out: &mut Output<B>) {
         if block.is_own() {
             out.events.push_back(Event::Rival(block.to_block()));
@@ -148,7 +151,7 @@ impl Searches {
         Ok(())
     }
 
-    /// Gives the name of the block, if the offer is news to a search.
+    /// Records a neighbour's offer of a block. Returns the block's name if a search took the offer.
     pub fn handle_offer<B: Backend>(
         &mut self,
         config: &Config,
@@ -169,7 +172,8 @@ impl Searches {
         Ok(Some(name))
     }
 
-    /// A neighbour sends feedback on a block. Gives its name, if it is one that this node has offered.
+    /// Takes a neighbour's feedback on a block that this node has offered it as a request for that
+    /// block, and returns the block's name. Returns `None` for any other block.
     pub fn handle_feedback(
         &mut self,
         now: Time,
@@ -245,7 +249,8 @@ impl Searches {
         search.pulls(now, pace)
     }
 
-    /// Gives a flood back if its signature holds and its asker can afford it.
+    /// Charges a flooded query to the budget of the member that signed it. Returns `None` if that
+    /// member is unknown or has used up its budget, and an error if the signature is false.
     fn charge<B: Backend>(
         &mut self,
         now: Time,

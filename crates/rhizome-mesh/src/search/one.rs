@@ -15,28 +15,34 @@ use crate::wire::{Flood, Frame, Query, Tag};
 
 /// Queries and offers are repeated at this interval, against loss.
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
-/// How often a node sends another's query, or an offer that nobody has asked for again.
+/// How many times a node forwards another's query, and how many times it sends an offer unprompted.
 const REPEATS: u8 = 3;
-/// How long a node leaves it to its store and its neighbours, before it has everyone asked.
+/// How long a node asks only its store and its neighbours, before it floods the query to the whole
+/// mesh.
 const FLOOD_AFTER: Duration = Duration::from_millis(200);
-/// Several times the diameter of any mesh. It stops a query that goes round in a circle.
+/// The most hops that a query or an offer travels. It is several times the diameter of any mesh,
+/// and stops one that goes round in a circle.
 const MAX_HOPS: u8 = 16;
-/// How long a search is kept after it was last of use. A query that comes meanwhile is not news.
+/// How long a search is kept after it was last of use. A flooded query that comes meanwhile is a
+/// duplicate, and is not passed on again.
 const KEPT_FOR: Duration = Duration::from_millis(1500);
-/// How long a node goes on pulling for one neighbour after that one's last feedback, and in all.
+/// How long a node goes on pulling a block for its neighbours after their last feedback on it.
 const RELAY_FOR: Duration = Duration::from_millis(600);
+/// Once a search is this old, feedback no longer prolongs the pulling for neighbours.
 const LONGEST_RELAY: Duration = Duration::from_secs(6);
-/// How many neighbours that lack the block a relay pulls from. Each will do the same.
+/// A node that pulls for a neighbour uses at most this many neighbours that lack the block too. It
+/// is small because each of those does the same.
 const MAX_UPSTREAM: usize = 2;
-/// A transfer has this long to get going, and should then be done in the second time. The first allows
-/// for a chain of relays: a second path would only share the holder's uplink with the first.
+/// How long a transfer may go without progress before another path is tried. It allows for a chain
+/// of relays, since a second path would only share the holder's uplink with the first.
 const STARTS_WITHIN: Duration = Duration::from_millis(800);
+/// How long a transfer that is on course takes for the whole block, after [`STARTS_WITHIN`].
 const DONE_WITHIN: Duration = Duration::from_secs(2);
 
 pub(super) struct Offer {
-    /// How many nodes would have to fetch the block first.
+    /// How many nodes would have to fetch the block first: 0 if the neighbour holds it.
     pub hops: u8,
-    /// Its signature holds.
+    /// The block's header, whose signature has been verified.
     pub header: SignedHeader,
 }
 
@@ -73,12 +79,14 @@ pub(super) struct Search {
     unanswered: SlotSet,
     offer_at: Time,
     offers_left: u8,
-    /// The neighbour that began to pull the block from this node, and its or another's last feedback.
+    /// The neighbour that began to pull the block from this node, and when any neighbour last sent
+    /// feedback on it.
     requested: Option<(Slot, Time)>,
 
     offers: Slots<Offer>,
-    /// The neighbours that lack the block and are pulled from, and when the last was added.
+    /// The neighbours that this node pulls from although they have to fetch the block first.
     upstream: SlotSet,
+    /// When pulling began, or a neighbour was last added to `upstream`.
     widened_at: Option<Time>,
 }
 
@@ -128,7 +136,8 @@ impl Search {
         }
     }
 
-    /// Returns whether the host was waiting. A transfer goes on for a while, in case it asks again.
+    /// Ends the host's wait, and returns whether it was waiting. The search and its transfer are
+    /// kept for [`KEPT_FOR`], in case the host asks again.
     pub fn end_own(&mut self, now: Time) -> bool {
         self.own_since.take().inspect(|_| self.used_at = now).is_some()
     }
@@ -147,7 +156,8 @@ impl Search {
         is_needed
     }
 
-    /// Gives the neighbour that the store was asked for.
+    /// Records that the store has answered. Returns the neighbour on whose behalf it was asked, if
+    /// any.
     pub fn end_lookup(&mut self) -> Option<Slot> {
         let Lookup::Running(asker) = self.lookup else { return None };
         self.lookup = Lookup::Done;
@@ -213,7 +223,8 @@ impl Search {
 
     // ---- Offers ----
 
-    /// A neighbour can only improve on its offer, so few of its signatures are ever verified.
+    /// Whether an offer is wanted. One must have fewer hops than the same neighbour's last, which
+    /// bounds the signatures that a neighbour can have verified.
     pub fn takes_offer(&self, slot: Slot, hops: u8) -> bool {
         (self.own_since.is_some() || self.is_flooded())
             && hops < self.offers.get(slot).map_or(MAX_HOPS, |offer| offer.hops)
@@ -269,8 +280,10 @@ impl Search {
         requested.map(|(slot, _)| slot)
     }
 
-    /// Every neighbour that holds the block, and one more of the nearest others whenever it is late.
-    /// An offer is only a neighbour's word, so no time is spent on finding out who is to blame.
+    /// The neighbours to pull from: all that hold the block, and some that offer to fetch it.
+    /// Whenever the block is late, the nearest of those that is not yet in use is added. None is
+    /// dropped, since an offer is only a neighbour's word and finding the one at fault would cost
+    /// time.
     pub fn pulls(&mut self, now: Time, pace: Pace) -> Vec<Pull> {
         let is_own = self.own_since.is_some();
         if self.is_held() || !(is_own || self.relaying_for(now).is_some()) {
@@ -279,7 +292,8 @@ impl Search {
         if self.offers.values().any(|offer| offer.hops == 0) {
             self.widened_at.get_or_insert(now);
         }
-        // Each node on a slow path sees it slow, so it is left to the asker to try another.
+        // Every node on a slow path sees it as slow, so only the node whose host asked tries
+        // another. A relay does so only if nothing comes at all.
         let is_needed = match is_own {
             true => pace != Pace::OnCourse,
             false => pace == Pace::Still && self.upstream.len() < MAX_UPSTREAM,
@@ -300,8 +314,10 @@ impl Search {
 /// How a block is coming along, from worst to best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Pace {
+    /// Not begun, or behind schedule with no progress for [`STARTS_WITHIN`].
     Still,
-    /// That it moves is not enough, because a hostile neighbour could keep it moving for ever.
+    /// Moving, but behind schedule. Progress alone is not enough, because a hostile neighbour could
+    /// keep up a trickle for ever.
     Slow,
     /// Nobody else need be asked.
     OnCourse,

@@ -18,7 +18,8 @@ const MAX_EARLY_FRAMES: usize = 256;
 const MAX_WAIT: Duration = Duration::from_secs(1);
 /// How long pieces that nobody waits for may sit unverified, to share a batch with others.
 const LAZY_FOR: Duration = Duration::from_millis(25);
-/// They go sooner once there are this many batches of them.
+/// Pieces that nobody waits for are verified before [`LAZY_FOR`] once they would fill this many
+/// batches.
 const LAZY_BATCHES: usize = 4;
 
 pub(crate) struct Unverified<B: Backend> {
@@ -30,10 +31,11 @@ pub(crate) struct Unverified<B: Backend> {
 
 pub(super) struct Inbox<B: Backend> {
     ready: VecDeque<Unverified<B>>,
-    /// How many pieces at the front of `ready` stand between someone and a piece it waits for.
+    /// How many pieces at the front of `ready` must be verified to reach the last one that is
+    /// waited for.
     urgent: usize,
     without_manifest: Vec<Unverified<B>>,
-    /// Whole frames, with their times and heights.
+    /// Frames that came before their block's header: arrival time, height and the whole frame.
     without_header: VecDeque<(Time, u64, Vec<u8>)>,
 }
 
@@ -65,7 +67,9 @@ impl<B: Backend> Inbox<B> {
         self.urgent = self.ready.len();
     }
 
-    /// When a batch should start for this neighbour's sake, if its present run ends at `run_end`.
+    /// When a batch should start for this neighbour's sake: `Time::ZERO` for at once, `Time::MAX`
+    /// for never. `batch` is the most pieces of one sender in a batch. A *run* is the pieces of one
+    /// generation that a neighbour sends back to back, and the one now arriving ends at `run_end`.
     pub fn due_at(&self, batch: usize, run_end: Time) -> Time {
         let Some(oldest) = self.ready.front() else { return Time::MAX };
         let enough = if self.urgent > 0 { batch } else { LAZY_BATCHES * batch };
@@ -78,7 +82,8 @@ impl<B: Backend> Inbox<B> {
         }
     }
 
-    /// Whether to join a batch that starts now. Half a run that is not due is better left to grow.
+    /// Whether these pieces should join a batch that starts now. They stay out if they are not due,
+    /// do not fill a batch, and more of their run is still arriving.
     pub fn joins(&self, now: Time, batch: usize, run_end: Time) -> bool {
         self.due_at(batch, run_end) <= now || self.ready.len() >= batch || now >= run_end
     }

@@ -7,8 +7,11 @@
 //! Invariants:
 //! - A sender is in one batch at a time, with at most [`MAX_PER_SENDER`] pieces, and its first bad
 //!   piece cuts it off. So no more than that many of its bad pieces are ever examined.
-//! - A piece is verified only against the manifest that its sender bound it to.
-//! - Leaving does not spare a sender the verification of what it sent.
+//! - A piece is verified only against the manifest that its sender meant, which the piece names by
+//!   a short keyed hash, its [`Binding`].
+//! - When a neighbour leaves, its waiting pieces are still verified, except those whose manifest
+//!   has not come and any beyond [`MAX_LEFT_BEHIND`], which all former neighbours share. Those are
+//!   dropped unverified, and none of its waiting pieces is used.
 
 mod inbox;
 
@@ -40,8 +43,9 @@ const MAX_PER_SENDER: usize = 20;
 const MAX_BATCHES: usize = 2;
 /// The most pieces of former neighbours that wait for a batch.
 const MAX_LEFT_BEHIND: usize = 2048;
-/// The most headers, and manifests, of one neighbour that workers verify at once.
+/// The most headers from one neighbour that workers verify at once.
 const MAX_HEADERS: usize = 32;
+/// The most manifests from one neighbour that workers verify at once.
 const MAX_MANIFESTS: usize = 512;
 /// The most producers whose generators are kept decompressed.
 const MAX_GENERATORS: usize = 8;
@@ -49,9 +53,10 @@ const MAX_GENERATORS: usize = 8;
 struct Sender<B: Backend> {
     inbox: Inbox<B>,
     binding_key: [u8; 32],
-    /// Pieces come in runs of one generation, so the last binding is nearly always the next.
+    /// The binding that was last computed, with its block and generation. A sender's pieces of one
+    /// generation come back to back, so this nearly always saves a hash.
     last_binding: Option<(BlockId, usize, Binding)>,
-    /// How many of its manifests workers have.
+    /// How many of its manifests are being verified.
     manifests: usize,
 }
 
@@ -66,7 +71,7 @@ pub(crate) struct Verifier<B: Backend> {
     /// How many pieces each sender has in running batches. By roster id, so that a new link changes
     /// nothing.
     busy: BTreeMap<PeerId, u32>,
-    /// Headers that workers have, and who sent them.
+    /// The headers that are being verified, and who sent them.
     headers: Vec<(PeerId, SignedHeader)>,
     generators: BTreeMap<PeerId, Arc<LazyGenerators<B>>>,
     /// For the weights of the linear combinations, which must stay secret.
@@ -100,8 +105,10 @@ impl<B: Backend> Verifier<B> {
         self.senders.insert(slot, sender);
     }
 
-    /// Frees a slot, and gives the pieces that will not be used. They are still verified, or a peer
-    /// could send bad ones, go before they are looked at, and come back with a clean record.
+    /// Frees a slot, and returns the origins of all its waiting pieces, so that the ranks that they
+    /// raised can be taken back. Those that have a manifest are still verified, up to
+    /// [`MAX_LEFT_BEHIND`], or a peer could send bad ones, leave before they are looked at, and
+    /// come back with a clean record.
     pub fn leave(&mut self, slot: Slot) -> Vec<Origin> {
         let Some(Sender { mut inbox, .. }) = self.senders.remove(slot) else { return Vec::new() };
         let mut unused = Vec::new();
@@ -202,9 +209,10 @@ impl<B: Backend> Verifier<B> {
         self.senders.get_mut(slot).map_or(Vec::new(), |it| it.inbox.take_early_frames(height))
     }
 
-    /// The attempt that a piece is for. It has no room for a tag, so among rivals it goes to the one
-    /// whose manifest it is bound to, or else to one that awaits a manifest from this sender. A wrong
-    /// guess costs the piece, and is never held against anyone.
+    /// The transfer that a piece is for. A piece names only its height, so among rivals it goes to
+    /// the one whose manifest matches its binding, or else to one that lacks that manifest,
+    /// preferably one on which this sender has answered. A wrong guess costs the piece, and never
+    /// gets its sender cut off.
     pub fn route(
         &mut self,
         slot: Slot,
@@ -265,7 +273,8 @@ impl<B: Backend> Verifier<B> {
         true
     }
 
-    /// Releases the pieces that waited for a manifest. Gives those that were bound to another.
+    /// Queues the pieces that waited for this generation's manifest. Returns those whose binding
+    /// names a different manifest, which are dropped.
     pub fn handle_manifest(&mut self, block: &Assembly<B>, generation: usize) -> Vec<Origin> {
         let mut misbound = Vec::new();
         for sender in self.senders.values_mut() {
@@ -317,7 +326,7 @@ impl<B: Backend> Verifier<B> {
         self.busy.retain(|sender, _| !senders.contains(sender));
     }
 
-    /// What it takes to verify a producer's pieces once.
+    /// The producer's generators and a fresh secret seed, for verifying one batch.
     pub fn challenge(&mut self, producer: PeerId, trees: &Trees) -> Challenge<B> {
         if self.generators.len() >= MAX_GENERATORS && !self.generators.contains_key(&producer) {
             self.generators.retain(|&producer, _| trees.forest(producer).is_some());

@@ -6,17 +6,17 @@ use crate::header::SignedHeader;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum State {
-    /// Not to be tried before this time.
+    /// Not being fetched. No attempt may start before the given time.
     Missing(Time),
     Fetching,
-    /// Handed to the disk.
+    /// Complete, and handed to the disk, which has not answered yet.
     Storing,
     Held,
     /// The host has no use for it, so it is neither fetched nor offered.
     Cancelled,
 }
 
-/// Only the window changes it.
+/// One height's header and the state of its block. Only the window changes it.
 pub(crate) struct Entry {
     pub header: SignedHeader,
     /// The highest height below it that may have had a block. Those in between were skipped.
@@ -27,7 +27,8 @@ pub(crate) struct Entry {
     /// It is this node's own, and enough others have said that they stored it.
     pub is_confirmed: bool,
     pub failures: u32,
-    /// Whom a live attempt that failed had exchanged pieces with.
+    /// The peers of a live attempt that failed. They count towards the next attempt's limit on
+    /// peers.
     pub former_peers: Vec<PeerId>,
     /// Its producer is known to have signed something in conflict with it.
     pub disputed: bool,

@@ -19,10 +19,11 @@ use crate::judge::{Admission, Judge};
 use crate::slot::{Slot, SlotSet};
 use crate::wire::MAX_HEIGHTS;
 
-/// As many as an inventory can list, so that a node can sync whatever its judge says of them.
+/// The most headers that wait for one neighbour. It is as many as an inventory can list, so that a
+/// node can sync even if its judge lets none of them in.
 const MAX_WAITING: usize = MAX_HEIGHTS;
-/// A header that has waited for longer is no longer live. Its neighbours have finished with the
-/// block, which is fetched like any that was missed.
+/// A header that leaves the gate later than this after its block was published is not taken as
+/// live. The neighbours have finished with the block by then, so catch-up fetches it.
 const LIVE_IF_WITHIN: Duration = Duration::from_millis(1500);
 
 /// A height, and the digest of a header for it.
@@ -30,7 +31,9 @@ type Key = (u64, [u8; 32]);
 
 struct Waiting {
     header: SignedHeader,
+    /// When the block was published, if a neighbour announced it as live.
     born: Option<Time>,
+    /// The neighbours that have sent this header.
     shown_by: SlotSet,
     /// It will never enter, and is kept so as not to be asked for and judged again.
     is_ignored: bool,
@@ -40,7 +43,8 @@ struct Waiting {
 pub(crate) struct Gate {
     judge: Option<Arc<dyn Judge>>,
     waiting: BTreeMap<Key, Waiting>,
-    /// How far [`poll_waiting`](Self::poll_waiting) has got, while it has more to look at.
+    /// Where [`poll_waiting`](Self::poll_waiting) resumes. `None` once it has been through all the
+    /// headers.
     cursor: Option<Bound<Key>>,
 }
 
@@ -67,7 +71,7 @@ impl Gate {
         self.record_shown(slot, header, born);
     }
 
-    /// Notes that a neighbour has sent a header. Returns whether that one is waiting.
+    /// Notes that a neighbour has sent a header. Returns whether that header is waiting here.
     pub fn record_shown(&mut self, slot: Slot, header: &SignedHeader, born: Option<Time>) -> bool {
         let Some(waiting) = self.waiting.get_mut(&key_of(header)) else { return false };
         waiting.born = waiting.born.or(born);
@@ -82,7 +86,7 @@ impl Gate {
         true
     }
 
-    /// Whether a neighbour has backed a height with a header that is waiting.
+    /// Whether a neighbour has sent a header for this height that is waiting here.
     pub fn has_shown(&self, slot: Slot, height: u64) -> bool {
         let mut headers = self.waiting.range((height, [0; 32])..=(height, [u8::MAX; 32]));
         headers.any(|(_, waiting)| waiting.shown_by.contains(slot))
@@ -118,7 +122,7 @@ impl Gate {
         self.waiting.entry(key_of(header)).and_modify(|waiting| waiting.is_ignored = true);
     }
 
-    /// Lets a header go, and gives when its block was published if that is still live.
+    /// Removes a header. Returns when its block was published, or `None` if the block is not live.
     pub(super) fn release(&mut self, now: Time, header: &SignedHeader) -> Option<Time> {
         self.waiting.remove(&key_of(header))?.born.filter(|&born| now - born < LIVE_IF_WITHIN)
     }

@@ -41,13 +41,15 @@ use crate::wire::Inventory;
 
 /// The longest wait before another try at a block that could not be fetched.
 const MAX_BACKOFF: Duration = Duration::from_secs(16);
-/// Neighbours are told of this many blocks up to the position, and of those that came early.
+/// An inventory lists the newest `TOLD_BLOCKS + EARLY_BLOCKS` heights, so that it covers this many
+/// blocks up to the position even when it also has blocks above the position.
 const TOLD_BLOCKS: usize = 160;
 /// Among several producers, a block pushes an older one out only after this long. Otherwise one
 /// producer's backlog would close the heights of another's blocks while those are still spreading.
 const SPREADS_WITHIN: Duration = Duration::from_secs(2);
-/// For this long after a missed header, inventories may show that blocks came before it. The first
-/// few may be from liars or from nodes that are catching up too. Much later, the window has moved on.
+/// For this long after the header of a missed block is listed, neighbours' inventories may raise
+/// its [`Entry::previous`]. The first inventories may come from liars or from nodes that are
+/// catching up too, so one look is not enough. Much later ones no longer reach back that far.
 const WITNESSES_WITHIN: Duration = Duration::from_secs(5);
 /// How many ranges below the floor are remembered as skipped, in case that turns out to be wrong.
 const SKIPS_KEPT: usize = 1024;
@@ -88,8 +90,9 @@ impl Window {
         }
     }
 
-    /// Follows a change of the roster, and returns how many listed blocks it disowns. Those are left
-    /// out of [`Self::heights`]: a neighbour would ask for their headers for ever, and never be ready.
+    /// Follows a change of the roster, and returns how many listed headers the new one would not
+    /// admit. Those are left out of [`Self::heights`], or a neighbour would ask for them for ever,
+    /// refuse them, and never be ready.
     pub fn handle_roster(&mut self, config: &Config) -> usize {
         self.has_several_producers = config.roster.producers().len() > 1;
         self.position.handle_roster(&config.roster);
@@ -167,7 +170,8 @@ impl Window {
         height > self.floor && !self.entries.contains_key(&height)
     }
 
-    /// Whether a header with a true signature may enter now. If not, it waits at the gate.
+    /// Whether a header with a valid signature may enter now. If not, and a neighbour sent it, it
+    /// waits at the gate. `born` is when its block was published, if that is live.
     pub fn admit(&mut self, from: Option<Slot>, header: &SignedHeader, born: Option<Time>) -> bool {
         let admission = self.admission(header);
         if let Some(slot) = from.filter(|_| admission != Admission::Relay) {
@@ -176,7 +180,8 @@ impl Window {
         admission == Admission::Relay
     }
 
-    /// Has the waiting headers looked at again, because the position or the host's mind has changed.
+    /// Makes [`Self::poll_admitted`] go through the waiting headers again, because the position has
+    /// moved or the judge may now answer differently.
     pub fn reconsider(&mut self) {
         self.gate.reconsider(self.floor);
     }
@@ -209,9 +214,10 @@ impl Window {
         }
     }
 
-    /// Whether a producer's block at this height is within the bounds. Blocks above the host's position
-    /// cannot leave, and a node whose host is behind the mesh has a whole window of them. Where heights
-    /// are sparse a few producers could take all the room, so each can always have one that is near.
+    /// Whether the window has room for a producer's block at this height. Blocks above the host's
+    /// position cannot be pruned, so only [`EARLY_BLOCKS`] of them are taken, or `retain` more
+    /// while the host is behind the neighbours. A few producers could use up that room, so each
+    /// producer may always have one block between the host's position and the limit.
     pub fn has_room_for(&self, height: u64, producer: PublicKey) -> bool {
         let (settled, limit) = (self.position.settled(), self.position.limit());
         let room = EARLY_BLOCKS + if self.position.reached() > settled { self.retain } else { 0 };
@@ -241,8 +247,9 @@ impl Window {
         }
     }
 
-    /// Lists a header that was not announced as live. `previous` is a second witness's word on the
-    /// highest height below it that may have had a block.
+    /// Lists a header that was not announced as live. `previous` is the highest height below it
+    /// that may have had a block, going by the neighbours' inventories. The higher of that and the
+    /// header's own `previous` is kept.
     pub fn insert_missed(
         &mut self,
         now: Time,
@@ -251,8 +258,9 @@ impl Window {
         events: &mut impl Extend<Event>,
     ) {
         let (height, named) = (header.height(), header.fields().previous);
-        // Two blocks that the next one's producer knew nothing of show that the mesh was partitioned.
-        // Then the turns that seemed to be skipped may have been taken on the other side.
+        // If the next listed block's producer knew neither of this block nor of the one that it
+        // names as previous, the mesh was partitioned. Heights that were reported as skipped may
+        // then have had blocks on the other side, so they become gaps.
         if self.lacks(named) && self.at_or_above(height).is_some_and(|it| it.previous < named) {
             events.extend(self.skips.drain(..).map(|(from, to)| Event::Gap { from, to }));
         }
@@ -278,7 +286,8 @@ impl Window {
     ) {
         inventory.heights.iter().for_each(|&(height, _)| self.revoke_skips(height, events));
         for (&height, entry) in &mut self.entries {
-            // A header that came early knew nothing of the blocks that came below it during an absence.
+            // A header that was listed ahead of the position cannot name the blocks that were
+            // published below it later, while this node was away.
             let was_early = !is_synced && height > self.position.early_before_absence();
             if was_early || (entry.was_missed && now - entry.listed_at < WITNESSES_WITHIN) {
                 entry.previous = entry.previous.max(previous_in(inventory, height, self.retain));
@@ -286,8 +295,9 @@ impl Window {
         }
     }
 
-    /// Takes somebody's word that there was a block at a height. If the floor has passed that as
-    /// skipped, some producer was at work out of reach, and it and the skips before it become gaps.
+    /// Takes somebody's word that there was a block at a height. If that height was reported as
+    /// skipped, some producer was at work out of this node's reach. So its range and all earlier
+    /// skipped ranges are reported again, as gaps.
     fn revoke_skips(&mut self, height: u64, events: &mut impl Extend<Event>) {
         let up_to = self.skips.partition_point(|&(from, _)| from <= height);
         if up_to > 0 && height <= self.skips[up_to - 1].1 {
@@ -323,12 +333,13 @@ impl Window {
         }
     }
 
-    /// Lets another peer take the place of one that has failed, in every block's next attempt.
+    /// Removes a peer that has failed from every block's [`Entry::former_peers`], so that another
+    /// can take its place in the next attempt.
     pub fn forget_peer(&mut self, peer: PeerId) {
         self.entries.values_mut().for_each(|entry| entry.former_peers.retain(|&it| it != peer));
     }
 
-    /// Puts a block back among the missing, to be tried again later each time.
+    /// Marks a block as missing after a failed attempt. The wait before the next doubles each time.
     pub fn fail(&mut self, now: Time, height: u64) {
         if let Some(entry) = self.entries.get_mut(&height) {
             let wait = Duration::from_millis(250) * (1 << entry.failures.min(8));
@@ -372,11 +383,12 @@ impl Window {
         heights.into_iter().rev().skip(self.retain).collect()
     }
 
-    /// Raises the floor to the newest `retain` blocks, and returns the heights that are no longer
-    /// listed. `events` gets a block's gaps and skips before its pruning, so that no crash leaves the
-    /// floor above a silent gap.
+    /// Raises the floor until only the newest `retain` blocks are left, and returns the heights
+    /// that are no longer listed. The gaps and skips below a block go into `events` before its
+    /// `Prune`, so that no crash leaves the floor above an unreported gap.
     pub fn trim(&mut self, now: Time, events: &mut VecDeque<Event>) -> Vec<u64> {
-        // The limit falls back when the host, or more neighbours, correct a borrowed position.
+        // Entries can be above the limit, which falls when the host or more neighbours correct a
+        // borrowed position. They are dropped unless they are this node's own or the disk has them.
         let is_unwanted = |_: &u64, it: &mut Entry| {
             !it.delivered && it.state != State::Storing && it.header.fields().producer != self.me
         };
@@ -389,7 +401,7 @@ impl Window {
         while let Some((&height, entry)) = self.entries.first_key_value()
             && height <= oldest_kept.min(self.position.settled()).max(self.floor)
         {
-            // The disk has the last word on a block that it has been given.
+            // A block that is being stored stays until the disk has answered.
             let stays = height == oldest_kept || entry.state == State::Storing;
             let is_on_disk = entry.delivered || entry.header.fields().producer == self.me;
             self.pass_missed(
@@ -442,11 +454,13 @@ impl Window {
     }
 }
 
-/// The highest height below this one that may have had a block, going by one inventory, or 0. Below
-/// the end of a full window, any height may have had one.
+/// The highest height below this one that may have had a block, going by one inventory, or 0 if
+/// there is none. A full inventory says nothing of the heights below its last, so any of those may
+/// have had one.
 pub(crate) fn previous_in(inventory: &Inventory, height: u64, retain: usize) -> u64 {
     let (Inventory { heights, position, .. }, window) = (inventory, retain.min(TOLD_BLOCKS));
-    // Blocks that came early take no place, and what lies beyond the end is about to go.
+    // Count `window` blocks down from the neighbour's position. Blocks above its position are
+    // extra, and any beyond the count are about to be pruned.
     let early = heights.partition_point(|it| position.is_some_and(|reached| it.0 > reached));
     let mut listed = heights.iter().take(early + window).map(|it| it.0);
     let below_the_end = if heights.len() >= window { height - 1 } else { 0 };

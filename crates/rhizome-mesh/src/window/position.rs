@@ -18,17 +18,21 @@ const NONE: u64 = u64::MAX;
 const HOST_SPEAKS_WITHIN: Duration = Duration::from_secs(10);
 
 pub(crate) struct Position {
-    /// The highest that the host has given.
+    /// The highest position that the host has given.
     told: Option<u64>,
+    /// The median of the neighbours' positions while the host is catching up with it, and 0
+    /// otherwise. [`NONE`] if neither the host nor most neighbours have a position.
     borrowed: u64,
     /// The host has not caught up with the neighbours since the node's start or its last absence.
     is_returning: bool,
     /// The newest height on disk at the start, and until when the host may be about to speak.
     awaited: Option<(u64, Time)>,
-    /// Up to here the node has seen the heights go by, and was not away.
+    /// The position when the node was last synced, or at first the newest height on its disk.
     witnessed: u64,
+    /// How many heights above the position a header may be and still enter.
     horizon: u64,
-    /// A single producer has nobody to run ahead of, so its nodes borrow nothing unless they are told.
+    /// The roster has a single producer, which has no others to run ahead of. Then every height
+    /// counts as reached until the host gives a position.
     is_trusted: bool,
 }
 
@@ -51,7 +55,7 @@ impl Position {
         (self.horizon, self.is_trusted) = (roster.reach(), roster.producers().len() == 1);
     }
 
-    /// Takes the host's word. Returns whether that is news.
+    /// Records a position that the host gives. Returns whether it is higher than any before.
     pub fn tell(&mut self, height: u64) -> bool {
         if self.told.is_none() && self.borrowed == NONE {
             self.borrowed = 0;
@@ -61,8 +65,9 @@ impl Position {
         is_news
     }
 
-    /// Goes by what each neighbour's host has told it, for as long as that is needed. `is_synced`
-    /// is false after an absence. Returns whether the position has moved.
+    /// Borrows the median of the positions that the neighbours' hosts gave them, until this node's
+    /// host has caught up with it. `is_synced` is false after a start or an absence. Returns
+    /// whether the position has moved.
     pub fn follow(&mut self, now: Time, neighbours: &[Option<u64>], is_synced: bool) -> bool {
         let before = (self.reached(), self.settled());
         self.awaited.take_if(|&mut (_, until)| now >= until);
@@ -71,7 +76,7 @@ impl Position {
         let untold = if self.told.is_some() { 0 } else { NONE };
         let mut heights: Vec<_> = neighbours.iter().map(|told| told.unwrap_or(untold)).collect();
         heights.sort_unstable();
-        // More than half have got this far.
+        // The lower median: more than half of the neighbours have got this far.
         if let Some(&median) = heights.get(heights.len().saturating_sub(1) / 2) {
             let has_caught_up = self.told >= Some(median);
             self.is_returning &= !(has_caught_up && is_synced);
@@ -83,7 +88,7 @@ impl Position {
         (self.reached(), self.settled()) != before
     }
 
-    /// The highest that the host has given.
+    /// The highest position that the host has given.
     pub fn told(&self) -> Option<u64> {
         self.told
     }
@@ -93,7 +98,9 @@ impl Position {
         Some(self.reached()).filter(|&height| height != NONE)
     }
 
-    /// No height above this one is due yet.
+    /// The height that the consensus is taken to have reached: the higher of the host's position
+    /// and the borrowed one. It is [`NONE`] (`u64::MAX`) if the node goes by no position, so that
+    /// every height compares as reached.
     pub fn reached(&self) -> u64 {
         match self.told {
             Some(told) => told.max(self.borrowed),
@@ -102,7 +109,8 @@ impl Position {
         }
     }
 
-    /// No height above this one may be closed.
+    /// The highest height that the floor may pass: the host's position if it has given one, the
+    /// newest height on disk while it may be about to, and otherwise [`Self::reached`].
     pub(super) fn settled(&self) -> u64 {
         let newest = self.awaited.filter(|_| self.is_awaited()).map(|(newest, _)| newest);
         self.told.or(newest).unwrap_or(self.reached())
@@ -113,7 +121,8 @@ impl Position {
         self.awaited.is_some() && self.told.is_none() && self.borrowed == NONE && !self.is_trusted
     }
 
-    /// Blocks above this height may have come early, before the node's last absence.
+    /// A block above this height may have been listed while it was still ahead of the position,
+    /// before the node's last absence. [`NONE`] if there is a single producer.
     pub(super) fn early_before_absence(&self) -> u64 {
         if self.is_trusted { NONE } else { self.witnessed.saturating_sub(self.horizon) }
     }
@@ -129,7 +138,8 @@ impl Position {
         self.get().map_or(0, |at| if height > at { height - at - 1 } else { at - height })
     }
 
-    /// Whether neighbours whose hosts lag a little take a block at this distance too.
+    /// Whether a block at this [`distance`](Self::distance) is so near that neighbours whose hosts
+    /// lag a little admit it too.
     pub fn is_near(&self, distance: u64) -> bool {
         distance <= self.horizon / 2
     }
