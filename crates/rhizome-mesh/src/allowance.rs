@@ -11,10 +11,12 @@ use rhizome_link::Time;
 use crate::backend::Backend;
 use crate::job::{Job, Task};
 
-/// Each microsecond of work is paid off by this many, its own included.
+/// A job that ran for `t` is paid off `REPAYMENT * t` after it began, so jobs get at most `1 /
+/// REPAYMENT` of the thread's time.
 const REPAYMENT: u32 = 2;
-/// The most that may be owed when a job starts. So a series of jobs keeps the thread from its
-/// socket for this long at most, and one job more. The uplink's pacer makes up for 3 ms.
+/// A job starts only if all earlier ones will be paid off within this time. So a series of jobs
+/// keeps the thread from its socket for this long at most, and one job more. The uplink's pacer can
+/// make up for a pause of 3 ms.
 const MAX_DEBT: Duration = Duration::from_micros(1500);
 /// How long a thread that has fallen behind its socket leaves all jobs to the workers.
 const RECOVERY: Duration = Duration::from_millis(100);

@@ -11,7 +11,8 @@ use crate::roster::Roster;
 
 /// The most blocks that are kept above the position, besides one of each producer.
 pub(crate) const EARLY_BLOCKS: usize = 64;
-/// The most that are kept below the newest [`Config::retain_blocks`], while those are spreading.
+/// The most blocks that are kept below the newest [`Config::retain_blocks`], while those are still
+/// spreading.
 pub(crate) const SPREADING_BLOCKS: usize = 32;
 
 /// A node's settings.

@@ -18,7 +18,7 @@ pub struct Block {
 }
 
 impl Block {
-    /// Its bytes in one piece, which copies them unless they are.
+    /// Its bytes as one buffer. They are copied if there are several chunks.
     pub fn bytes(&self) -> Bytes {
         match &self.chunks[..] {
             [whole] => whole.clone(),
@@ -104,7 +104,7 @@ pub struct Recovered {
 /// Output of [`Mesh::poll_event`](crate::Mesh::poll_event), to be acted on in order.
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// This node signed a block. Sync both parts, then call
+    /// This node signed a block. Sync the header and the bytes, then call
     /// [`handle_saved`](crate::Mesh::handle_saved). Nothing is sent before that.
     Signed {
         /// The header.
@@ -139,9 +139,9 @@ pub enum Event {
         /// False while catching up.
         live: bool,
     },
-    /// A block that the host asked for by hash, or signed as a rival, matches its signed hash. It is
-    /// not the one that this node takes for its height unasked. Deliver it unless that has been done,
-    /// or can no longer be told.
+    /// A block that the host asked for by hash, or signed as a rival, matches its signed hash. It
+    /// is not the one that this node takes for its height unasked. Deliver it, unless it has been
+    /// delivered already or the log no longer shows whether it has.
     Rival(Block),
     /// Somebody wants a block that may be in the store. Read it, check it and call
     /// [`handle_loaded`](crate::Mesh::handle_loaded).

@@ -11,7 +11,7 @@ use crate::names::{BlockHash, BlockName, PublicKey};
 use crate::roster::Roster;
 use crate::wire::{Malformed, Tag, take};
 
-/// Without the note, which takes up the rest before the signature.
+/// The bytes of a header's fixed fields. The note follows them, and then the signature.
 const BODY_BYTES: usize = 32 + 32 + 8 + 8 + 4 + 2 + 1 + 4 + 32 + 32;
 
 /// A block's header, before signing.

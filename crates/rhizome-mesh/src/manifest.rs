@@ -56,7 +56,8 @@ impl Manifest {
         &self.bytes
     }
 
-    /// What pieces of this manifest carry on one link.
+    /// The *binding* that this generation's pieces carry on one link: a short hash of the manifest,
+    /// keyed with the link's secret.
     ///
     /// A sender may be blamed only against the very manifest that it meant. A full digest has no
     /// room in a piece, and a producer could sign two manifests whose digests begin alike. It

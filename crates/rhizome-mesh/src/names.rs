@@ -72,8 +72,9 @@ impl BlockHash {
     }
 }
 
-/// Names one block. Its height would not, since a producer may have signed two. Nor would its
-/// header: a producer that has lost its disk may have signed the same bytes under two.
+/// Names one block. A height alone is ambiguous, since a producer may have signed two blocks for
+/// it. A header's digest is too narrow, since a producer that has lost its disk may have signed the
+/// same bytes under two headers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BlockName {
     /// The block's height.

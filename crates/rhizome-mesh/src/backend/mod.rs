@@ -16,7 +16,7 @@ use crate::header::SignedHeader;
 pub use crate::identity::Signatures;
 use crate::names::BlockHash;
 
-/// A generation in the clear, with its manifest as the note.
+/// A generation's decoded bytes, with its manifest as the `note` that parity covers too.
 pub type Share = rhizome_codec::Share<Bytes>;
 
 /// The dimensions of one generation.
@@ -55,7 +55,7 @@ pub struct Claim<'a, B: Backend> {
 pub enum Verdict<B: Backend> {
     /// It is the combination that its coefficients say.
     Valid(B::Verified),
-    /// It is not, which proves its sender dishonest.
+    /// It is not the combination that its coefficients say, which proves its sender dishonest.
     Invalid,
     /// Left unexamined, because its sender was already proven dishonest.
     Dropped,
@@ -74,13 +74,13 @@ pub enum Undecodable {
 pub trait Backend: Signatures + Sized + 'static {
     /// A producer's public generators.
     type Generators: Send + Sync;
-    /// Their logarithms, which only the producer knows.
+    /// The generators' discrete logarithms, which only the producer knows.
     type Trapdoor: Send + Sync;
     /// One generation's commitments, ready for use.
     type Commitments: Send + Sync;
     /// A piece that has not been verified.
     type Piece: Send;
-    /// A piece that has.
+    /// A piece that has passed verification.
     type Verified: Clone + Send;
     /// The verified pieces of one generation.
     type Recoder: Default + Send;
@@ -127,7 +127,7 @@ pub trait Backend: Signatures + Sized + 'static {
     fn draw(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<Combination>;
     /// Writes the payloads of these combinations of the rows. On the wire each follows its coefficients.
     fn recode(recoder: &Self::Recoder, combinations: &[Combination], payloads: &mut [&mut [u8]]);
-    /// The same for combinations of a chunk's source pieces.
+    /// Like [`Backend::recode`], for combinations of a chunk's source pieces.
     fn encode_chunk(
         chunk: &Bytes,
         shape: Shape,

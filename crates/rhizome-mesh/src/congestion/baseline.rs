@@ -1,4 +1,4 @@
-//! What the links are like when the node leaves them alone.
+//! Each link's *baseline*: its loss and queueing delay while the node is idle.
 //!
 //! Loss and delay that are there while the node is idle are not its doing, and sending less would not
 //! cure them. They are measured on the reports that every link carries ten times a second.
@@ -17,18 +17,21 @@ const MEMORY: f64 = 128.0;
 const PRIOR_PACKETS: f64 = 24.0;
 /// The most that one report counts for, in packets. A long gap must not wipe out what is known.
 const MAX_WEIGHT: f64 = 16.0;
-/// The packets of all links together that are watched for a change: about half a second's.
+/// The memory, in packets of all links together, of the average that shows a sudden change in loss:
+/// about half a second of reports.
 const WATCHED: f64 = 64.0;
-/// The packets that the two averages under load remember.
+/// The packets that a link's long average of loss under load remembers.
 const BUSY_MEMORY: f64 = 1024.0;
+/// The packets that a link's short average of loss under load remembers.
 const LATEST_MEMORY: f64 = 16.0;
 /// By how much the average under load may be below the random loss by chance, if losses come in runs.
 const BUSY_SLACK: f64 = 0.1;
-/// A node that starts in the middle of traffic takes this much of its loss for random, until it has
-/// been idle.
+/// A node that starts in the middle of traffic takes its loss under load for random, up to this
+/// share of packets, until it has been idle.
 const MAX_ASSUMED_LOSS: f64 = 0.35;
-/// The standard errors that do not count as a change. A fall needs more proof than a rise, because
-/// one that was chance would make random loss look like congestion.
+/// How far the latest idle loss may be from the mean, in standard errors, without counting as a
+/// change. A fall needs more proof than a rise, because a baseline that is too low makes random
+/// loss look like congestion.
 const UNSURPRISING: Range<f64> = -5.0..3.5;
 
 /// An exponential average of loss, and the number of packets behind it.
@@ -48,8 +51,9 @@ impl Average {
 #[derive(Clone, Copy, Debug, Default)]
 struct Link {
     average: Average,
-    /// The loss under load: of the last block or so, and of the very latest packets.
+    /// The loss under load, over the last block or so.
     busy: Average,
+    /// The loss under load, over the very latest packets.
     latest: Average,
     /// The mean queueing delay in seconds: jitter, and other people's traffic.
     queue: f64,
@@ -61,7 +65,8 @@ pub(super) struct Baselines {
     links: Slots<Link>,
     /// The mean of the links' losses, which is the prior for each.
     mean: f64,
-    /// The latest packets of all links. One link alone would take ten seconds to show a change.
+    /// The idle loss of the latest packets of all links. One link alone would take ten seconds to
+    /// show a change.
     watched: Average,
     has_jumped: bool,
 }
@@ -91,7 +96,8 @@ impl Baselines {
         let variance = (self.mean * (1.0 - self.mean)).max(0.05) / (2.0 * WATCHED);
         let shift = self.watched.loss - self.mean;
         if !UNSURPRISING.contains(&(shift / variance.sqrt())) {
-            // All links move together, and the next few packets of each will outweigh that guess.
+            // Shift every link's baseline by the change, and give it so little weight that the
+            // link's next few packets correct it.
             self.has_jumped = true;
             for Link { average, busy, .. } in self.links.values_mut() {
                 average.loss = (average.loss + shift).clamp(0.0, 1.0);
@@ -135,7 +141,9 @@ impl Baselines {
         let Link { average: Average { loss, packets }, busy, .. } = self.link(slot);
         let weight = PRIOR_PACKETS * (1.0 - packets / MEMORY);
         let idle = (loss * packets + self.mean * weight) / (packets + weight);
-        // Load never lessens loss. But an outage takes too few reports to be recognised while idle.
+        // Load never lessens loss, so the loss under load bounds the baseline. That corrects a
+        // baseline inflated by an outage, which while idle takes too few packets to be recognised
+        // as one.
         let most = if busy.packets >= BUSY_MEMORY / 2.0 { busy.loss + BUSY_SLACK } else { 1.0 };
         // Rounding can leave an average just below zero.
         idle.min(most).clamp(0.0, MAX_LOSS.into())
@@ -159,7 +167,8 @@ impl Baselines {
         }
     }
 
-    /// The same for the link's latest packets under load, which may be control packets only.
+    /// [`Self::compare`] for the link's latest packets under load, which may be control packets
+    /// only.
     pub fn compare_latest(&self, slot: Slot, queue: Duration) -> Evidence {
         self.compare(slot, LATEST_MEMORY, self.link(slot).latest.loss * LATEST_MEMORY, queue)
     }

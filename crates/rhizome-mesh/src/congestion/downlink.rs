@@ -32,9 +32,11 @@ const DOWNLINK: Policy = Policy {
     is_shared: false,
     floor: 4e6,
 };
-/// Once they are being smoothed anyway, it costs little more to keep the queue short.
+/// The policy once the downlink's limit has been cut. Bursts are then being smoothed anyway, and it
+/// costs little more to keep the queue short.
 const NARROW_DOWNLINK: Policy = Policy { drops: 0.03, queue: 0.015, ..DOWNLINK };
-/// One link gives few packets to go by, and its share of a bottleneck changes with every route.
+/// The policy for one path. It is more cautious than the downlink's, since one link gives few
+/// packets to go by, and its share of a bottleneck changes with every route.
 const PATH: Policy = Policy {
     significance: 3.0,
     queue: 0.040,
@@ -47,11 +49,13 @@ const PATH: Policy = Policy {
 /// A path that has been congested is known to have a bottleneck, which others probably share. There
 /// the first sign of a queue counts, so that their packets are not dropped along with ours.
 const NARROW_PATH: Policy = Policy { drops: 0.03, queue: 0.008, ..PATH };
-/// A path whose limit has risen to this many times the most that the node ever received has none any more.
+/// A path's limit is lifted once it has risen to this many times the node's highest rate of
+/// arrivals.
 const OUTGROWN: f64 = 4.0;
 
-/// The shortest interval of the downlink and of a path, and the fewest packets in one.
+/// The shortest interval over which the downlink is judged, and the fewest packets in one.
 const DOWNLINK_INTERVAL: (Duration, u64) = (Duration::from_millis(50), 200);
+/// The shortest interval over which a path is judged, and the fewest packets in one.
 const PATH_INTERVAL: (Duration, u64) = (Duration::from_millis(100), 40);
 /// An interval of the downlink lasts until two links in three have carried this many packets.
 const MIN_PACKETS: u64 = 6;
@@ -65,7 +69,7 @@ const LOSS_LAG: Duration = Duration::from_millis(50);
 const DOUBLING_TIME: f64 = 45.0;
 /// Every neighbour gets at least this share of the downlink, for what is requested of it next.
 const LEAST_SHARE: f64 = 0.02;
-/// A peak of arrivals is remembered for one to two of these.
+/// The highest rate of arrivals is remembered for between one and two times this long.
 const PEAK_WINDOW: Duration = Duration::from_millis(600);
 /// The time constant of [`RecentRate`], in seconds.
 const RECENT: f64 = 0.1;
@@ -159,7 +163,8 @@ impl Gate {
 
     /// Ends the interval, and moves the limit by what it showed.
     fn judge(&mut self, now: Time, evidence: Evidence, rtt: Duration) -> Change {
-        // Here the interval is timed behind the queue, so its length is already `T + dq`.
+        // The interval is timed by arrivals, after the queue, so its length already includes the
+        // queue's growth: it is `T + dq` in the formula of `sample.rs`.
         let growth = (evidence.queue.max(0.0) - self.queue) / self.length(now).as_secs_f64();
         let stretch = (1.0 - growth).clamp(0.25, 2.0);
         let offered = self.arrived(now) / (evidence.survival.clamp(0.02, 1.0) * stretch.min(1.0));
@@ -180,9 +185,11 @@ impl Gate {
 struct Link {
     path: Gate,
     useful: RecentRate,
-    /// The link's totals: now, when the downlink's interval began, and when the path's did.
+    /// The link's counts of packets and losses so far.
     totals: Losses,
+    /// `totals` when the downlink's interval began.
     at_downlink_start: Losses,
+    /// `totals` when the path's interval began.
     at_path_start: Losses,
 }
 

@@ -1,10 +1,10 @@
 //! The controller: one rate limit, and the rule that moves it.
 //!
 //! - **Cut.** A [`Sample`] that shows drops beyond random loss, or a growing queue, also says what
-//!   the capacity is. Such samples add up their shortfalls `1 - C/r`, as in Page's CUSUM test (1954),
-//!   so a large overload is cut after two samples and a slight one only if it lasts. The limit then
-//!   goes straight to the median of their capacities, because a block is over within a few round
-//!   trips and there is no time to halve one's way there.
+//!   the capacity is. Such samples add up their shortfalls `1 - capacity / offered rate`, as in
+//!   Page's CUSUM test (1954), so a large overload is cut after two samples and a slight one only
+//!   if it lasts. The limit then goes straight to the median of their capacities, because a block
+//!   is over within a few round trips and there is no time to halve one's way there.
 //! - **Wait.** Moderate drops with no queue may be a policer, or random loss that has just set in.
 //!   They count only once they have outlasted a pause between blocks, in which the baseline would have
 //!   caught up with random loss.
@@ -29,7 +29,7 @@ const MAX_SHORTFALL: f64 = 0.21;
 const REFUTATION: f64 = 0.1;
 /// Samples further apart than this do not add up.
 const SUSPICION_LASTS: Duration = Duration::from_millis(2500);
-/// The newest so many of them decide how deep the cut is.
+/// How many of the newest congested samples decide how deep a cut is.
 const MAX_SUSPECTS: usize = 16;
 /// A queue that grows by less than this share of the time is taken to be level.
 const LEVEL: f64 = 0.02;
@@ -58,15 +58,17 @@ pub(super) struct Policy {
     pub queue: f64,
     /// The limit is in use if this share of it was offered.
     pub in_use: f64,
-    /// A limit that was far from in use is cut as if it had been this many times the offered rate...
+    /// A limit that was far from in use is cut as if it had been this many times the offered rate.
     pub headroom: f64,
-    /// ...or this share of what it really was, if that is more.
+    /// However little was offered, a cut starts from at least this share of the real limit.
     pub inertia: f64,
-    /// The first step upwards after a cut, and the clean samples that each small step needs.
+    /// The share by which the limit first rises after a cut.
     pub first_step: f64,
+    /// How many clean samples in a row each step below [`LARGE_STEP`] needs.
     pub streak: u32,
-    /// Whether a trial needs the limit to be in use. Where others share the bottleneck, a lower
-    /// throughput at a light load may only mean that they have taken more.
+    /// Whether other traffic probably shares the bottleneck. If so, a cut is taken back only while
+    /// the limit is in use, since a lower throughput at a light load may only mean that others took
+    /// more.
     pub is_shared: bool,
     /// The lowest limit, in bit/s.
     pub floor: f64,
@@ -96,7 +98,8 @@ struct Suspicion {
 }
 
 impl Suspicion {
-    /// Of two, this is the milder. One bad interval may be an outage or a stalled host.
+    /// The median of the samples' capacities. Of two it is the higher, since one bad interval may
+    /// be an outage or a stalled host.
     fn capacity(&self) -> f64 {
         median(self.capacities.iter().copied()).unwrap_or(f64::INFINITY)
     }
@@ -117,7 +120,7 @@ pub(super) struct Limit {
     policy: Policy,
     rate: f64,
     ceiling: f64,
-    /// The rate just after the last cut, before that was sharpened.
+    /// The rate just after the last cut, before samples of packets sent earlier lowered it further.
     cut_to: f64,
     /// The share by which the rate rises next.
     step: f64,
@@ -224,7 +227,8 @@ impl Limit {
         let capacity = effective * passed * (1.0 - evidence.queue.clamp(0.0, MAX_DRAIN));
         let capacity = capacity.max(sample.least).max(policy.floor);
         if limit > self.rate.max(self.cut_to) {
-            // These packets left before the last cut. They call for no other, but sharpen that one.
+            // These packets left before the last cut, so they call for no new one. They only move
+            // the rate halfway down to the capacity that they show.
             if is_in_use {
                 self.rate = self.rate.min(self.rate.midpoint(capacity));
             }

@@ -43,11 +43,13 @@ use crate::slot::{Slot, Slots};
 
 /// The uplink's rate until something is known, in bit/s: the least at which blocks are on time.
 const FIRST_GUESS: f64 = 200e6;
-/// A ceiling up to this rate is a better guess.
+/// An operator's ceiling up to this rate is probably the line's real rate, and replaces
+/// [`FIRST_GUESS`].
 const LIKELY_CEILING: f64 = 400e6;
-/// A limit beyond this is none.
+/// A limit of this many bit/s or more counts as no limit.
 const HIGHEST_RATE: f64 = 100e9;
-/// The node is idle once it has neither sent nor received bulk for this long.
+/// The node is idle once it has sent no block data or padding, and received no useful piece, for
+/// this long.
 const IDLE_AFTER: Duration = Duration::from_millis(120);
 /// How often the links are read while feedback on the uplink is awaited.
 const READ_EVERY: Duration = Duration::from_millis(20);
@@ -97,7 +99,8 @@ impl Congestion {
         self.downlink.leave(slot);
     }
 
-    /// Counts a run of packets that has been sealed, with their numbers and their IP bytes.
+    /// Counts packets that were sealed for one neighbour together, with their numbers and their IP
+    /// bytes.
     pub fn sent(&mut self, now: Time, slot: Slot, class: Class, numbers: Range<u64>, bytes: usize) {
         if class != Class::Control {
             self.uplink.sent(now, slot, numbers, bytes, class == Class::Padding);
@@ -131,7 +134,7 @@ impl Congestion {
         self.uplink.wants_padding()
     }
 
-    /// The next run of padding: for which neighbour, and how many packets of [`PADDING_LEN`].
+    /// The next padding to send: for which neighbour, and how many packets of [`PADDING_LEN`].
     pub fn poll_padding(&mut self) -> Option<(Slot, usize)> {
         self.uplink.poll_padding()
     }

@@ -17,25 +17,29 @@ use rhizome_link::{BULK_OVERHEAD, Time};
 
 use super::sample::{SLIGHT_QUEUE, Sample};
 
-/// The payload of a packet of padding, which fits the narrowest path, and its IP bits over IPv4.
+/// The payload of a packet of padding in bytes, which fits the smallest MTU.
 pub(crate) const PADDING_LEN: usize = 1200;
+/// The bits of a whole packet of padding over IPv4.
 const PADDING_BITS: f64 = ((PADDING_LEN + BULK_OVERHEAD + 28) * 8) as f64;
-/// A round lasts this many seconds, or has this many packets. At 30 % loss they give the share that
-/// survives to within 2 %.
+/// How long a round lasts, in seconds, unless it reaches [`ROUND_PACKETS`] first.
 const ROUND: f64 = 0.05;
+/// The most packets in a round; a confirming round has twice as many. At 30 % loss they give the
+/// share that survives to within 2 %.
 const ROUND_PACKETS: f64 = 900.0;
-/// A run of packets for one neighbour holds the uplink for this many seconds, so that a full queue
-/// hits all links alike.
+/// How long a *run*, the packets sent back to back to one neighbour, holds the uplink, in seconds.
+/// It is short so that a full queue hits all links alike.
 const RUN: f64 = 0.0003;
+/// The most packets in a run.
 const MAX_RUN: usize = 24;
 
 /// A round waits until the node has been idle for this long.
 const IDLE_FOR: Duration = Duration::from_millis(200);
-/// The first waits this long after the first link came up, so that random loss is known.
+/// The first round waits this long after the first link came up, so that random loss is known.
 const BASELINE_TIME: Duration = Duration::from_millis(1200);
-/// Once blocks flow, each bit of them that is sent or received earns this much padding, and no more
-/// than a search's worth is saved up. Else small blocks and frequent restarts would be mostly padding.
+/// Once blocks flow, each bit of them that is sent or received earns this many bits of padding.
+/// Otherwise traffic would be mostly padding where blocks are small or restarts frequent.
 const EARNED: f64 = 0.025;
+/// The most bits of padding that can be saved up: about one search's worth.
 const MAX_CREDIT: f64 = 64e6;
 const MAX_ROUNDS: u8 = 12;
 /// No search goes beyond this rate, at which a block of 8 MiB leaves in about 25 ms.
@@ -44,12 +48,13 @@ const LOWEST: f64 = 2e6;
 /// A rate that falls below this share of the last one found is searched for again.
 const SUSPICIOUS: f64 = 0.8;
 
-/// By how many standard errors drops must stand out. The baseline is young, and the first block at stake.
+/// By how many standard errors drops must stand out from random loss. It is high because the
+/// baseline rests on few packets yet, and a false cut would slow the first block.
 const SIGNIFICANCE: f64 = 3.0;
 /// The doubling stops once less than this share of a round gets through in time. A milder shortfall
 /// may be an error in the baseline, and a real bottleneck shows far more clearly at twice the rate.
 const OVERLOADED: f64 = 0.8;
-/// A round counts as sent at its rate if it came within this share of it.
+/// A round counts as sent at its intended rate if it reached this share of it.
 const IN_FULL: f64 = 0.9;
 /// A confirming round agrees with the estimate if the share that gets through is in this range.
 const AGREES: std::ops::Range<f64> = 0.6..0.96;
@@ -74,7 +79,7 @@ struct Search {
     not_before: Time,
     /// The rate of the next round, or of the one that is under way.
     rate: f64,
-    /// What that round is to confirm.
+    /// The estimate that the round at `rate` is to confirm, if any.
     estimate: Option<Estimate>,
     /// An earlier estimate was not confirmed.
     has_failed: bool,
@@ -83,8 +88,9 @@ struct Search {
     /// The best survival of a round that passed. If that is below 1, the baseline is too low by as much.
     best_survival: Option<f64>,
     rounds: u8,
-    /// The packets of the round that are still to be sent.
+    /// The round's [`Purpose::LeadIn`] packets that are still to be sent.
     lead_in: usize,
+    /// The round's [`Purpose::Measure`] packets that are still to be sent.
     packets: usize,
 }
 
@@ -213,7 +219,8 @@ impl Probe {
             Some(estimate) if passed >= AGREES.end && search.has_failed => estimate.rate,
             _ if passed < OVERLOADED => {
                 search.estimate = Some(Estimate { rate: shown, by_drops });
-                // An estimate by drops is too high by a bucketful already.
+                // Confirm a little above the estimate. One made from drops needs less margin, since
+                // a policer's bucket has already made it too high.
                 search.rate =
                     (shown * if by_drops { 1.1 } else { 1.2 }).max(LOWEST).min(self.ceiling);
                 return current.min(search.rate.max(current / 2.0));

@@ -18,7 +18,8 @@ const RESOLUTION: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub(crate) struct Reordering {
-    /// How the highest number rose during the last [`MAX_WINDOW`], oldest first, and the entry before.
+    /// The highest packet number seen, and since when, for each rise during the last [`MAX_WINDOW`]
+    /// and one before that. Oldest first.
     highest: VecDeque<(Time, u64)>,
     window: Duration,
     needed_at: Time,

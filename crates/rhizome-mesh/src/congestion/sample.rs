@@ -45,10 +45,11 @@ impl Evidence {
 
     /// What the links have in common, and so comes from the node's own line.
     ///
-    /// Its own line hurts all links alike, while a narrow path, a slow neighbour or a liar hurts only
-    /// some. So this takes the link that is a third of the way from the best to the worst. To lower
-    /// it, more than two thirds of the links must be bad; to raise it, a third must lie. During a
-    /// block most neighbours' lines have a queue, so then it goes only a sixth of the way for that.
+    /// Its own line hurts all links alike, while a narrow path, a slow neighbour or a liar hurts
+    /// only some. So this takes the link that is a third of the way from the best to the worst. To
+    /// lower it, more than two thirds of the links must be bad; to raise it, a third must lie.
+    /// During a block most neighbours' own lines have a queue, so unless the packets were padding
+    /// (`is_probe`), the queueing delay is taken only a sixth of the way.
     pub fn common(links: &[Evidence], is_probe: bool) -> Option<Evidence> {
         let place = links.len().checked_sub(1)? / 3;
         let lowest = |place: usize, value: fn(&Evidence) -> f64| {
@@ -87,7 +88,8 @@ pub(super) struct Sample {
 }
 
 impl Sample {
-    /// `C / r`, leaving out either factor if it is no more than noise.
+    /// The capacity over the offered rate, `survival * stretch`. Either factor is left out if it is
+    /// no more than noise.
     pub fn passed(&self, is_dropping: bool, least_queue: f64) -> f64 {
         let survival = if is_dropping { self.evidence.survival } else { 1.0 };
         survival

@@ -31,8 +31,9 @@ const POLICY: Policy = Policy {
     floor: 2e6,
 };
 
-/// An interval of blocks ends after this long, or with this many packets.
+/// The longest interval of block traffic.
 const INTERVAL: Duration = Duration::from_millis(60);
+/// An interval of block traffic ends early once it has this many packets.
 const INTERVAL_PACKETS: u64 = 1200;
 /// An interval is judged by the links that have answered within this time.
 const ANSWER_WITHIN: Duration = Duration::from_millis(800);
@@ -58,7 +59,7 @@ struct Interval {
     /// When the pacer lets the packet after its last one go.
     end: Time,
     limit: f64,
-    /// None for blocks.
+    /// What its padding was for, or `None` if it carried blocks.
     padding: Option<Purpose>,
     packets: u64,
     bytes: usize,
@@ -289,7 +290,7 @@ impl Uplink {
         let length = (end - start).as_secs_f64();
         let queue_at_start = (queue - (start - judged_until).as_secs_f64()).max(0.0);
         let growth = evidence.queue.max(0.0) - queue_at_start;
-        // A few packets fit through any line.
+        // A short interval with few packets shows nothing, since any line's buffer absorbs it.
         (end - start >= INTERVAL / 2 || packets >= INTERVAL_PACKETS / 2).then(|| Sample {
             evidence,
             limit,

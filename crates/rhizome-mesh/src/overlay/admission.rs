@@ -16,7 +16,8 @@ use super::neighbours::{
 use super::pool::{Eligible, Pool};
 use super::signals::{Beacon, DialReason};
 
-/// Twice the most that a node draws, so that an honest draw is seldom refused.
+/// The most neighbours that may have drawn this node at random. It is twice the most that a node
+/// draws, so that an honest draw is seldom refused.
 const MAX_RANDOM_INBOUND: usize = 2 * MAX_RANDOM_OUTBOUND;
 
 /// A slot for a new link.

@@ -27,10 +27,12 @@ const RETRY_AT: Duration = Duration::from_millis(200);
 /// Longer than any round trip on Earth. A candidate that is still silent is passed over.
 const ANSWERS_DUE: Duration = Duration::from_millis(450);
 const SURVEY_TIME: Duration = Duration::from_millis(600);
-/// A survey probes `closest_of` candidates, within these bounds.
+/// The fewest candidates that a survey probes, however low `closest_of` is, if the pool has them.
 const MIN_CANDIDATES: usize = 32;
+/// The most candidates that a survey probes, however high `closest_of` is.
 const MAX_CANDIDATES: usize = 128;
-/// A survey fills this many slots, or enough to fill half of all.
+/// A survey fills this many slots, or more if the node would still have under half of
+/// [`MAX_NEIGHBOURS`].
 const SLOTS_PER_SURVEY: usize = 2;
 /// The pause after a survey that added nobody. At a healthy degree it doubles each time, five
 /// times at most.
@@ -38,7 +40,7 @@ const PAUSE: Duration = Duration::from_millis(400);
 /// If fewer than one candidate in this many answers, the node assumes a partition. No small
 /// group of peers can cause that by keeping silent.
 const PARTITION_RATIO: usize = 4;
-/// It assumes so for this long, or until a survey is answered well.
+/// A partition is assumed for this long, or until a survey is answered well.
 const PARTITION_TIME: Duration = Duration::from_secs(5);
 
 pub(super) struct Discovery {

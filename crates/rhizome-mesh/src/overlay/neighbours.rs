@@ -17,7 +17,8 @@ pub(super) const HEALTHY_DEGREE: usize = MAX_NEIGHBOURS - 2;
 /// A node draws this many neighbours at random, or one fewer, with equal probability. It is drawn
 /// as often, so on average 2 * 1.5 of its links are random, which is about a quarter.
 pub(super) const MAX_RANDOM_OUTBOUND: usize = 2;
-/// The other slots are for peers of our own choice, however many hostile ones dial us.
+/// The most neighbours that dialled us. The other slots are for peers of our own choice, however
+/// many hostile ones dial.
 const MAX_INBOUND: usize = MAX_NEIGHBOURS - LOW_DEGREE;
 
 /// A change in the set of neighbours.

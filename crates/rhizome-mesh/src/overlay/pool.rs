@@ -20,7 +20,7 @@ use crate::roster::Roster;
 
 /// How many members are eligible for one node, on average, in a roster larger than this.
 const POOL_SIZE: u64 = 256;
-/// How many of those it may draw at random, and how many may draw it.
+/// How many members of its pool a node may draw at random, and how many may draw it.
 const RANDOM_POOL_SIZE: u64 = 40;
 /// The part of its pool that a producer prefers, and keeps to while enough of it answers.
 ///
@@ -29,8 +29,9 @@ const RANDOM_POOL_SIZE: u64 = 40;
 /// 5.1 in a whole pool and 1.3 in this part of it.
 const PRODUCER_POOL_SIZE: u64 = POOL_SIZE / 4;
 
-/// After the n-th eviction for one peer's sake, the next must wait `10 s * 4^(n - 1)`, up to 640 s.
+/// After the n-th eviction for one peer's sake, the next must wait `4^(n - 1)` times this long.
 const EVICTION_BACKOFF: Duration = Duration::from_secs(10);
+/// The longest such wait. A peer that causes no eviction for this much longer starts afresh.
 const MAX_EVICTION_BACKOFF: Duration = Duration::from_secs(640);
 
 /// Whether these two members may link. Both ends get the same answer.

@@ -12,12 +12,14 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rhizome_link::{PeerId, Time};
 
-/// The time between probes is `max(members / 2,500 s, 200 ms)`.
+/// The time between one node's probes is this times the number of members, which makes 2,500 a
+/// second in all.
 const INTERVAL_PER_MEMBER: Duration = Duration::from_micros(400);
+/// The shortest time between probes, which applies in small networks.
 const MIN_INTERVAL: Duration = Duration::from_millis(200);
 /// After this many echoes the estimate is settled.
 const SETTLED_AFTER: u8 = 3;
-/// Probes are then this many times rarer.
+/// Once the estimate is settled, probes are this many times rarer.
 const SETTLED_SLOWDOWN: u32 = 50;
 /// One echo raises a settled estimate by this much at most, so it follows a new path but no queue.
 const MAX_RISE: Duration = Duration::from_millis(10);

@@ -79,7 +79,8 @@ impl Reconnect {
         if random && neighbours.missing_random() > 0 {
             Some(DialReason::Random)
         } else if random && pool.may_evict_for(now, peer) {
-            // It will displace its replacement, which a peer that comes and goes must not do often.
+            // Dialling it evicts the neighbour that replaced it. That is rate limited, or a peer
+            // that comes and goes could keep causing evictions.
             pool.record_eviction_for(now, peer);
             Some(DialReason::Random)
         } else if beacon.has_vacancy && neighbours.committed() < MAX_NEIGHBOURS {

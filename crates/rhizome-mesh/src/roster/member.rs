@@ -29,7 +29,8 @@ pub struct Member {
     pub generators: Vec<u8>,
     /// The first height that this producer may sign, if not 1.
     pub first_height: Option<u64>,
-    /// The last. Bounding a term changes the producers without disowning earlier blocks.
+    /// The last height that this producer may sign. Ending its term here, rather than removing its
+    /// entry, keeps its earlier blocks valid.
     pub last_height: Option<u64>,
 }
 

@@ -38,9 +38,10 @@ pub struct Advert {
     pub producer: [u8; 8],
     /// How many subscriptions the sender serves.
     pub load: u8,
-    /// How many of them feed large subtrees, which must not queue behind each other.
+    /// How many of those subscriptions feed large subtrees, which must not queue behind each other.
     pub large_subtrees: u8,
-    /// What each of them takes of its uplink: microseconds for one stripe of an 8 MiB block.
+    /// What one subscription takes of the sender's uplink: microseconds for one stripe of an 8 MiB
+    /// block.
     pub stripe_time: u32,
     /// How many milliseconds the farthest nodes trail the producer, as the producer measures it.
     pub tree_delay: u16,

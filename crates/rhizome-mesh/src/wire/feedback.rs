@@ -11,7 +11,8 @@ use super::{Malformed, Tag, take};
 /// The most generations that one frame covers, so that it fits the smallest MTU.
 pub const MAX_REPORTS: usize = 1024;
 
-/// Followed by a count, repeats the byte before it. No rank is this high.
+/// Run-length coding: this byte and a count stand for that many more of the report before them. No
+/// rank is this high.
 const REPEAT: u8 = RankReport::RANK;
 const BACKLOG_UNIT: Duration = Duration::from_millis(4);
 
@@ -24,13 +25,13 @@ impl RankReport {
     const MANIFEST: u8 = 0x40;
     const REQUESTED: u8 = 0x80;
 
-    /// Packs the three facts.
+    /// Packs a rank, whether the manifest has come, and whether the generation is requested.
     pub fn new(rank: usize, has_manifest: bool, requested: bool) -> RankReport {
         let manifest = if has_manifest { Self::MANIFEST } else { 0 };
         RankReport(rank.min(GENERATION_PIECES) as u8 | manifest).requesting(requested)
     }
 
-    /// The same, with or without a request.
+    /// This report, with or without a request.
     pub fn requesting(self, requested: bool) -> RankReport {
         RankReport(self.0 & !Self::REQUESTED | if requested { Self::REQUESTED } else { 0 })
     }
@@ -56,15 +57,15 @@ impl RankReport {
     }
 }
 
-/// A node's state for a run of one block's generations.
+/// A node's ranks and requests for consecutive generations of one block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Feedback {
     /// The block's height.
     pub height: u64,
     /// The header that the sender holds for it.
     pub tag: Tag,
-    /// The low bits of a packet number of the receiver's. Each packet up to it is either counted
-    /// in these ranks or lost.
+    /// The low 32 bits of the number of a packet that the receiver of this frame sent. Each of its
+    /// packets up to that one is either counted in these ranks or lost.
     pub through: u32,
     /// How long the sender's uplink needs for what is already requested from it.
     pub backlog: Duration,

@@ -6,13 +6,14 @@ use super::Malformed;
 
 /// The most heights that one frame names.
 pub const MAX_HEIGHTS: usize = 280;
-/// The most bytes of runs in a frame, which must fit the smallest MTU.
+/// The most bytes that a frame spends on its runs of consecutive heights, so that it fits the
+/// smallest MTU.
 const MAX_RUN_BYTES: usize = 1091;
 
 /// Heights that a node has signed headers for. It is a hint: only a header proves a height.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inventory {
-    /// The sender has compared notes with its neighbours since it started.
+    /// The sender has learnt from its own neighbours how far the mesh has got.
     pub synced: bool,
     /// The position that its own host has given it.
     pub position: Option<u64>,

@@ -51,7 +51,8 @@ impl From<TryGetError> for Malformed {
 /// too many for a producer to find two headers that share them.
 pub type Tag = [u8; 16];
 
-/// Ties a piece to the manifest that its sender meant. See
+/// A short keyed hash of a manifest. Each piece carries one to say which manifest its sender meant,
+/// so that the sender is never blamed against another. See
 /// [`Manifest::binding`](crate::Manifest::binding).
 pub type Binding = [u8; 6];
 
@@ -97,7 +98,7 @@ pub enum Frame<'a> {
     },
     /// The sender has this block synced on its disk.
     Receipt(BlockName),
-    /// A request for that, if it is so.
+    /// Asks for a [`Frame::Receipt`], if the receiver has this block on its disk.
     ReceiptRequest(BlockName),
 }
 
@@ -108,9 +109,9 @@ pub struct PieceHead {
     pub height: u64,
     /// The generation that it is a combination of.
     pub generation: u16,
-    /// The manifest that the sender vouches for it against.
+    /// Names the manifest against which the sender vouches for the piece.
     pub binding: Binding,
-    /// How many more pieces of this generation follow back to back.
+    /// How many more pieces of this generation follow back to back. Such a series is a *run*.
     pub left: u8,
     /// The sender has full rank, and sends nothing after this run until it hears of a shortfall.
     pub last_run: bool,
