@@ -262,7 +262,8 @@ impl Limit {
         let before = trial.map_or((self.rate, throughput), |it| (it.rate, it.throughput));
         self.trial =
             (!is_certain).then_some(Trial { rate: before.0, throughput: before.1, clean: 0 });
-        self.rate = self.rate.min(suspicion.capacity());
+        // Earlier samples may be from a lighter load, which says little about the capacity.
+        self.rate = self.rate.min(suspicion.capacity().max(sample.least));
         self.cut_to = self.rate;
         Change::Cut
     }
@@ -380,5 +381,18 @@ mod tests {
         }
         it.play(60, policer(5000.0));
         assert_eq!(it.0.rate(), 1000.0, "the ceiling");
+    }
+
+    #[test]
+    fn earlier_samples_at_a_light_load_do_not_cut_it_below_what_has_just_got_through() {
+        let mut limit = Limit::new(POLICY, f64::INFINITY, f64::INFINITY);
+        let evidence = Evidence { survival: 0.88, error: 0.0, loss: 0.3, queue: 0.0, jitter: 0.0 };
+        let changes = [(0, 10.0), (100, 10.0), (2000, 100.0)].map(|(ms, offered)| {
+            let (stretch, least) = (1.0, 0.7 * offered);
+            limit
+                .update(at(ms), &Sample { evidence, limit: f64::INFINITY, offered, stretch, least })
+        });
+        assert_eq!(changes, [Change::None, Change::None, Change::Cut]);
+        assert!(limit.rate() >= 70.0, "{}", limit.rate());
     }
 }
