@@ -9,10 +9,11 @@ use crate::wire::piece_wire_bytes;
 
 /// What a node should receive at most, in multiples of the block's size.
 const BUDGET: f32 = 1.35;
-/// What it receives with neither loss nor parity: headers, coefficients, manifests and feedback.
+/// What a node receives with neither loss nor parity, in multiples of the block's size. The excess
+/// is headers, coefficients, manifests and feedback.
 const OVERHEAD: f32 = 1.11;
-/// Divided by the root of the number of members, what a small mesh adds to that. Its links are long,
-/// so its bursts have more redundancy, and all the parity is on its way before it can be declined.
+/// A mesh of `n` members adds `SPARSENESS / √n` to [`OVERHEAD`]. A small one has long links, so its
+/// bursts have more redundancy, and all the parity is on its way before it can be declined.
 const SPARSENESS: f32 = 0.35;
 /// The share of parity when the budget has no room. A block with none could get none on demand.
 const LEAST_SHARE: f32 = 0.04;

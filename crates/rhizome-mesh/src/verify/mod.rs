@@ -9,9 +9,9 @@
 //!   piece cuts it off. So no more than that many of its bad pieces are ever examined.
 //! - A piece is verified only against the manifest that its sender meant, which the piece names by
 //!   a short keyed hash, its [`Binding`].
-//! - When a neighbour leaves, its waiting pieces are still verified, except those whose manifest
-//!   has not come and any beyond [`MAX_LEFT_BEHIND`], which all former neighbours share. Those are
-//!   dropped unverified, and none of its waiting pieces is used.
+//! - When a neighbour leaves, none of its waiting pieces is used, but they are still verified. The
+//!   exceptions are those whose manifest has not come, those whose block leaves memory first, and
+//!   any beyond [`MAX_LEFT_BEHIND`], a cap that all former neighbours share.
 
 mod inbox;
 
