@@ -6,13 +6,14 @@ crowd of producers, a frontier, a credit for each producer, a watermark for each
 mesh carry them. A few duds turned everybody's trees towards the wrong producers. A third of the producers moved the present.
 
 The guesses all stood in for one number that every validator already has. So the host now gives it, and they are deleted.
-[The guide](../docs/position.md) says what a user sees. All figures here are simulated, one seed each, at 30 % loss.
+[The guide](../docs/position.md) says what a user sees. All figures here are simulated, one seed each, at 30 % loss. Those from before are the review's.
 
 | Scenario | p99 before, ms | Now |
 |---|--:|--:|
-| `spammer.toml` | never: 80 of 342 deliveries | 667 |
-| `hopper.toml` | up to 2,047 for a block | 649 |
-| `a-third.toml` | two of eight blocks lost | 255 |
+| `spammer.toml` | never: 80 of 342 deliveries | 638 |
+| `hopper.toml` | up to 2,047 for a block | 642 |
+| `a-third.toml` | two of eight blocks lost | 212 |
+| `hostile-third.toml`: 1,000 producers, 333 of them hostile | not run | 708 |
 
 ## One floor
 
@@ -90,3 +91,8 @@ within the last second stay. That took the bytes received from 5.3 times the blo
 
 It is how far a host may lag before blocks wait for it, and how much a hostile producer can send early. Sixteen is half a minute at the
 target's pace and 4 s at a block every 250 ms. It is in heights and not in blocks, because only heights are known before a header is taken.
+
+## What is left
+
+- In the fourth edition of fault mixes, `polite` breaks in some runs: a downlink drops over 10 % while hostile blocks of 16 MiB pass. The order of
+  blocks is kept by each sender, and a receiver does not hold a far block back while a near one arrives.
