@@ -47,4 +47,66 @@ The work itself is small: signing, syncs, verifying, decoding and hashing come t
    some do, because small coefficients can be dependent.
 3. A pull came only after 260 of patience, whatever the rate.
 
-[Redundancy and parity](redundancy.md) removes the first two.
+[Redundancy and parity](redundancy.md) removes the first two, and [patience](patience.md) shortens the third.
+
+## Afterwards
+
+The same table with those changes in a near-final form, congestion control, and no rate configured. The seeds differ from those above.
+
+| Mbit/s, loss | 10,000, 0 | 1,000, 1 % | 300, 30 % |
+|---|--:|--:|--:|
+| Producer | Tokyo | Sydney | Sydney |
+| Upload, hashing, signing and syncs | 14 | 14 | 14 |
+| Waiting for commitments and the producer's uplink | 14 | 53 | 356 |
+| The links' delays | 190 | 158 | 139 |
+| On the wire, in shapers and in sockets | 7 | 15 | 22 |
+| In relays' queues | 1 | 9 | 103 |
+| Manifests, verifying and decoding | 47 | 17 | 5 |
+| Repairs, from the parent or another peer | 2 | 11 | 14 |
+| Waiting for a parent in vain, and pulling | 0 | 42 | 45 |
+| Restoring, the block's hash and the last syncs | 11 | 17 | 11 |
+| Total | 286 | 337 | 708 |
+
+**At 300 Mbit/s and 30 % loss from Sydney, every uplink in the world is the limit.** Europe's are idle for 150 and then 75 to 95 % full of pieces until the
+end, with manifests and feedback on top. Asia's also carry 15 copies of the block abroad, a quarter of what its 63 nodes can send. Only fewer bytes help there: a
+generation takes 47.4 pieces where 44.3 would do, and a node is sent some of 218 generations where it needs 205.
+
+**At 10 Gbit/s the rest is detours and CPU.** A whole block reaches a relay at once, and a generation that a continent waits for is verified in its turn behind those
+that nobody waits for. Serving the workers by the size of the subtree might save half of the 47. We did not build it.
+
+**The worst runs have a hostile first hop** with more stripes than the parity covers. In one, a first hop 90 away kept three stripes, 21 generations against 18 of parity.
+No more parity was released, copies of the lost generations left the producer only after 400, and the first block took 748 where the second took 416.
+
+## What made no difference
+
+Three two-level sweeps of 113 to 168 runs at 400 nodes, as in [tuning](tuning.md), gave each effect to within 3 to 7. None of these moved the p99 by twice that: the cost of a hop,
+the price of load, the weight of a subtree's size, the room for large subtrees, a twelfth neighbour, the order of the queue, gathering for 0.5 or 2 ms, the producer's
+own redundancy, and the least price of a repair. The trees' constants were found at one rate, but they sit on a plateau. Its edge is near: with less than half the damping, the p99 rose by 30 ± 7.
+
+Neighbours were no easier to improve. Choosing each from 15 candidates in place of 60 gives more links of middling length, and was 8 and 12 worse in a few runs.
+A producer that took its nearest members whether or not they had room gained 12 ± 20 in sixteen seeds. Its [small pool](eclipse.md) is the limit: with 256 it gained 31 ± 21,
+and would be easier to surround. We kept neither.
+
+## The result
+
+1,000 nodes, 2 % hostile, six blocks and no rate configured, with one fresh seed for each producer (1004, 1003, 1002 and 1001). Each cell is one run: the p99, and its excess
+over the physical limit. The bytes are the median node's, in the worst of the four. The code had the rules of `4f5bcba`, but not that day's last changes to congestion control.
+
+| Mbit/s | Loss | Frankfurt | Washington | Tokyo | Sydney | Received | Sent |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 300 | 0 | 480 (+119) | 473 (+131) | 491 (+128) | 493 (+137) | 1.25 | 1.27 |
+| 300 | 1 % | 484 (+122) | 478 (+133) | 502 (+137) | 506 (+147) | 1.26 | 1.31 |
+| 300 | 5 % | 505 (+133) | 502 (+148) | 521 (+146) | 527 (+159) | 1.28 | 1.38 |
+| 300 | 30 % | 604 (+148) | 603 (+165) | 633 (+173) | **665 (+212)** | 1.30 | 1.90 |
+| 1,000 | 0 | 290 (+86) | 289 (+104) | 320 (+113) | 321 (+121) | 1.31 | 1.34 |
+| 1,000 | 1 % | 292 (+88) | 289 (+103) | 332 (+125) | 325 (+124) | 1.32 | 1.37 |
+| 1,000 | 5 % | 302 (+94) | 300 (+111) | 336 (+126) | 343 (+139) | 1.33 | 1.43 |
+| 1,000 | 30 % | 341 (+109) | 342 (+128) | 392 (+157) | **458 (+229)** | 1.34 | 1.96 |
+| 10,000 | 0 | 276 (+133) | 268 (+143) | 291 (+145) | 322 (+182) | 1.28 | 1.33 |
+| 10,000 | 1 % | 277 (+134) | 269 (+144) | 316 (+170) | 310 (+170) | 1.28 | 1.34 |
+| 10,000 | 5 % | 279 (+135) | 274 (+149) | 338 (+192) | 320 (+179) | 1.30 | 1.42 |
+| 10,000 | 30 % | 287 (+141) | 285 (+157) | **356 (+207)** | **373 (+230)** | 1.32 | 1.95 |
+
+The aim was an excess of 200 at most, and four runs of the 48 miss it, all at 30 % loss. In the mean of the four producers a better network is always faster.
+Single runs go the other way by up to 12.
+

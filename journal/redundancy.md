@@ -41,6 +41,23 @@ the constants. With 30 nodes and five blocks at 1,000 Mbit/s, the mean of four p
 | 14 % | 117 | 1.27 | **125** | 1.33 | 160 | 1.38 |
 | 19 % | **111** | 1.31 | 113 | 1.37 | 141 | 1.43 |
 
+## What we got wrong: 30 nodes is not small
+
+With those constants, twelve nodes at 1,000 Mbit/s broke `lean`. What a mesh receives besides parity falls about as one over the root of its size, so the
+budget now has such a term, and the share is never under 4 %. The least and most that the median node received in six seeds, at 1,000 Mbit/s
+and 20 % loss, with one hostile node and four blocks:
+
+| Nodes | 6 | 12 | 20 | 40 |
+|---|---|---|---|---|
+| One share for all sizes (`978d89e`) | 1.46 to 1.60 | 1.38 to 1.46 | 1.38 to 1.43 | 1.36 to 1.39 |
+| By size, with a least share of 2 % | 1.37 to 1.51 | 1.31 to 1.36 | 1.32 to 1.38 | 1.33 to 1.35 |
+
+With no hostile node, four to eight nodes received 1.23 to 1.36. With one in four or six they can pass 1.4, as they could under the old tables, but more often.
+Twelve nodes pay in time too: at 30 % loss their p99 was 649 under the old tables and 692 with 3 % of parity, in eight seeds. Sixteen were as
+fast as before, and thirty were 16 ms faster. A producer that was told what its neighbours receive could do without this estimate.
+
+We also began by counting a lost manifest as four times as dear as a lost piece. Three sweeps found no time for the 1.1 % of bytes that it cost, and it went.
+
 ## A trade-off: more parity at 30 % loss
 
 `lean` is promised only at 20 % loss, so the share could rise again above that. `--tune parity_share=0.17` plays it. At 1,000 Mbit/s and
@@ -48,4 +65,4 @@ the constants. With 30 nodes and five blocks at 1,000 Mbit/s, the mean of four p
 where the uplinks are full, twice the parity was worth 10 ± 13.
 
 We did not take it. A network with 30 % loss would then be faster than one with 20 %, for no reason but where a promise is judged.
-The share stays at 10 % from 20 % loss on.
+The share stays the same from 20 % loss on.
