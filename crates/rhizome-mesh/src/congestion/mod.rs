@@ -51,7 +51,7 @@ const HIGHEST_RATE: f64 = 100e9;
 /// The node is idle once it has sent no block data or padding, and received no useful piece, for
 /// this long.
 const IDLE_AFTER: Duration = Duration::from_millis(120);
-/// How often the links are read while feedback on the uplink is awaited.
+/// How often the links' statistics are polled while an interval of our sending is still to be judged.
 const READ_EVERY: Duration = Duration::from_millis(20);
 /// For this long after a cut, a link's measured loss is taken to include drops that have now ended.
 const DROPS_LINGER: Duration = Duration::from_secs(5);

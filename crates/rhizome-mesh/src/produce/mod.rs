@@ -171,7 +171,7 @@ impl<B: Backend> Producer<B> {
         let header = Header { previous: window.before(height).max(signing), ..draft };
         let parity =
             plan::usual_parity(header.geometry, neighbours.mean_loss_out(), missing.config);
-        // A block of one generation may be far smaller than a full one, and holds nothing up.
+        // One generation is left out of the count, so that a tiny block is not charged for a full one.
         let sending_time = header.pace * (header.geometry.sources() - 1 + parity) as u32;
         let task = Task::Sign { identity: self.identity.clone(), header, bytes };
         self.queue.push(now, task, sending_time);

@@ -35,7 +35,7 @@ impl Kind {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Pending {
     pub request: Option<Request>,
-    /// Earlier senders whose requests stand until someone delivers.
+    /// Peers that were asked earlier. Their requests stay open until the generation is past half rank.
     pub hedges: SlotSet,
     /// The peers that were late with it.
     pub late: SlotSet,

@@ -119,7 +119,7 @@ struct Flight {
 struct Peer {
     flights: VecDeque<Flight>,
     pieces_sent: usize,
-    /// Generations that reached [`WASTEFUL`].
+    /// Of how many generations this peer has been sent at least [`WASTEFUL`] datagrams.
     wasted: usize,
 }
 
