@@ -46,20 +46,32 @@ struct Args {
     options: Vec<String>,
 }
 
-/// One direction of a validator's line.
+/// One direction of a validator's line: a queue, a rate, and then a delay.
 struct Line {
     mbit: f64,
-    free_at: Instant,
+    free_at: Mutex<Instant>,
+    packets: mpsc::Sender<(Instant, Vec<u8>)>,
 }
 
 impl Line {
-    /// When a packet that comes `at` some time has got through, unless the queue is full.
-    fn carry(&mut self, at: Instant, bytes: usize) -> Option<Instant> {
-        (self.free_at < at + QUEUE).then(|| {
-            self.free_at =
-                self.free_at.max(at) + Duration::from_secs_f64(bytes as f64 * 8e-6 / self.mbit);
-            self.free_at
-        })
+    fn new(mbit: f64, delay: Duration, arrive: impl Fn(Vec<u8>) + Send + 'static) -> Line {
+        let (packets, queue) = mpsc::channel::<(Instant, Vec<u8>)>();
+        thread::spawn(move || {
+            for (sent, packet) in queue {
+                thread::sleep((sent + delay).saturating_duration_since(Instant::now()));
+                arrive(packet);
+            }
+        });
+        Line { mbit, free_at: Mutex::new(Instant::now()), packets }
+    }
+
+    fn carry(&self, packet: Vec<u8>) {
+        let (mut free_at, now) = (self.free_at.lock(), Instant::now());
+        if *free_at < now + QUEUE {
+            *free_at =
+                now.max(*free_at) + Duration::from_secs_f64(packet.len() as f64 * 8e-6 / self.mbit);
+            let _ = self.packets.send((*free_at, packet));
+        }
     }
 }
 
@@ -85,34 +97,23 @@ fn ip(command: &str) -> Result<()> {
 /// Carries packets between the devices. The one at index `i` has the address 192.0.2.`i + 1`.
 fn connect(devices: Vec<Arc<SyncDevice>>, args: &Args) {
     let (mbit, loss, delay) = (args.mbit, args.loss, Duration::from_millis(args.one_way_ms));
-    let line = move || Line { mbit, free_at: Instant::now() };
-    let downlinks = devices.iter().cloned().map(|device| {
-        let (sender, packets) = mpsc::channel::<(Instant, Vec<u8>)>();
-        thread::spawn(move || {
-            for (arrives, packet) in packets {
-                thread::sleep(arrives.saturating_duration_since(Instant::now()));
-                let _ = device.send(&packet);
+    let downlink = |device: Arc<SyncDevice>| {
+        Line::new(mbit, Duration::ZERO, move |packet| drop(device.send(&packet)))
+    };
+    let downlinks: Arc<[_]> = devices.iter().cloned().map(downlink).collect();
+    for device in devices {
+        let downlinks = downlinks.clone();
+        let uplink = Line::new(mbit, delay, move |packet| {
+            let is_ipv4 = packet[0] >> 4 == 4;
+            let to = downlinks.get(usize::from(packet[19]).wrapping_sub(1));
+            if let Some(to) = to.filter(|_| is_ipv4 && !rand::random_bool(loss)) {
+                to.carry(packet);
             }
         });
-        Mutex::new((line(), sender))
-    });
-    let downlinks: Arc<[_]> = downlinks.collect();
-    for device in devices {
-        let (downlinks, mut uplink, mut buffer) = (downlinks.clone(), line(), [0; 1500]);
         thread::spawn(move || {
+            let mut buffer = [0; 1500];
             while let Ok(len) = device.recv(&mut buffer) {
-                let to = downlinks.get(usize::from(buffer[19]).wrapping_sub(1));
-                let Some(to) = to.filter(|_| buffer[0] >> 4 == 4) else { continue };
-                let Some(sent) =
-                    uplink.carry(Instant::now(), len).filter(|_| !rand::random_bool(loss))
-                else {
-                    continue;
-                };
-                // The downlink is booked in the order of sending, so its clock is the same for all.
-                let (downlink, packets) = &mut *to.lock();
-                if let Some(received) = downlink.carry(Instant::now(), len) {
-                    let _ = packets.send((sent.max(received) + delay, buffer[..len].to_vec()));
-                }
+                uplink.carry(buffer[..len].to_vec());
             }
         });
     }
