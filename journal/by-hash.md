@@ -34,7 +34,8 @@ These were weighed and not built.
 signature, each member spends its own: 4 names a second. A query moves no block. A node pulls for a neighbour only while that neighbour's feedback keeps coming,
 from at most two that lack the block, and for at most two blocks of one neighbour.
 
-**Progress is not trusted.** A hostile holder can trickle. So a search adds a source whenever the transfer is behind a line that would finish it in 2.4 s.
+**Progress is not trusted.** A hostile holder can trickle. So the asker adds a path whenever the transfer is behind a line that would finish it in 2.8 s.
+A relay adds one only if nothing moves at all.
 
 ## What it measured
 
@@ -46,6 +47,19 @@ Simulated, `split.toml`: 100 nodes, 30 % loss, 300 Mbit/s, one seed each. Every 
 | 8 MiB | 396 | 1,641 ms | 836 ms |
 
 At 8 MiB one downlink dropped 10.8 % of what was sent to it, which breaks `polite`: a block that is asked for does not give way to a live one.
+
+The hardest case is one holder, far away. For that the simulator was patched so that all but the producer ignore every header, and one of 300 nodes asks for
+each 8 MiB block at 30 % loss. Ten requests or more in each row, one seed:
+
+| A second path after | Requests | Took, s | Nodes that fetched, for each |
+|---|---|---|--:|
+| 400 ms, at every relay too | 7 s apart | 1.1 to 2.7 | 15.6 |
+| the same | 2 s apart | 1.4 to 4.9, and 6 of 14 failed | |
+| 800 ms, at the asker | 7 s apart | 1.1 to 2.5 | 5.3 |
+| the same | 2 s apart | 1.3 to 3.0 | 5.5 |
+
+Every path ends at the holder's uplink, so haste made it slower. Lifting the limit on generations in flight gave 1.2 to 3.1 s, and was dropped.
+This case has no margin left, and was measured before rates were.
 
 ## What went wrong
 

@@ -29,3 +29,12 @@ both parts, because a node that recoded damaged bytes would be cut off by its ne
 
 The engine elects each view's leader as it enters the view. Wrapping its elector therefore gives the position, the judge's knowledge and the coming leaders, with
 no change to the engine. `Plan::Forward` is ignored, since whoever lacks a block asks for it.
+
+## What it measured
+
+`integrations/simplex/tests/stalls.rs` plays the four stalls on real processes. With offers ignored all five of its tests fail. So does the squatter's without the judge,
+and the long absence without the archive. [The crate's page](../integrations/simplex/README.md) has the benchmark.
+
+- The first attacker sent its second block 50 ms early. The victim passed it on, so everyone was misled, which is another case. Both are tested now.
+- The benchmark's first wire kept one queue for each receiver, so one sender's backlog delayed all. Its figures were thrown away.
+- Once producers queued blocks for their uplink, a cancelled block kept its place there, and the next was refused as `Busy`.
