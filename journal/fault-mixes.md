@@ -22,8 +22,9 @@ through forbids serving the newest first under overload. So the limit `arrives` 
 queue is busy: under a light load that is every block, and under overload any choice of as many.
 
 **Skips.** Our first rule was that an existing block must never be called skipped. No node can keep it: to one side of a
-partition, a producer on the other side looks just like one that is down. The rule is now that a node must not call a block
-skipped if the producer of the next block that it delivered had that block. The simulator also had to change. It ended a run as
+partition, a producer on the other side looks just like one that is down. Our second rule excused every block that the
+next producer had lacked, and a review showed that to be too wide. Now the block must also have left the window before the node
+came within reach of it. The simulator also had to change. It ended a run as
 soon as every height was accounted for, so a false skip or a hasty gap ended it before the 60 s in which it could be found out.
 
 **Editions.** Kept seeds are regression tests, so a seed must draw the same for ever. Encoding the edition in the seed's high
@@ -32,8 +33,8 @@ edition draws. The second has its own list of hostile kinds for the same reason.
 
 ## What the mixes found
 
-We played about 100,000 mixes in six rounds, each on new seeds and with the last round's fixes. The share that broke a promise
-went from 4 % to about 1 in 4,000. To find a cause we printed the seed's publish calls and deliveries, and then, with a
+We played new seeds round after round, each time with the last round's fixes, while the rest of the node was being rebuilt.
+[The table at the end](#where-it-stands) has the rounds of 20,000. To find a cause we printed the seed's publish calls and deliveries, and then, with a
 temporary patch, every frame to and from the late node.
 
 | Cause | Seeds | What changed |
@@ -49,6 +50,15 @@ temporary patch, every frame to and from the late node.
 | A liar kept a fetch going, which was given up just after the block had gone live. | 134467 | Going live counts as progress. |
 | A producer's only copy was damaged. Its client waited 10 s for copies while the backlog pushed the block out. | 122656, 134960, 135757, 144996 | The call is answered at once, and the client puts the bytes again. |
 | A producer waited 10 s for the spread of a block that it had lost, or that had been confirmed long before. | 122656, 301579 | It waits for neither. |
+| A producer took a block for spread on the word of its first neighbour, a liar. | 1000643 | It waits for as many holders as it wants copies. |
+| A producer pushed a block out while its client still waited for the receipts. | 1015528, 1104160 | The block keeps its place for 1.5 s. |
+| A producer that was cut off settled for fewer receipts as its links timed out, down to one from a liar. | 1104179 | It settles only if every neighbour has answered. |
+| A node crashed as several blocks began. Every neighbour found it useless, and refused it for a minute. | 1014240 | One that has fallen silent is refused for 2 s. |
+| Outages or a trickle kept a request from timing out, or a sender's repeats kept step with an outage. | 1103536, 1106950, 1109493, 1112938, 1117808 | See below. |
+| A false `previous` was checked only against the inventories at hand, which were from nodes that were catching up too. | 1119850 | Inventories count for 5 s more. |
+| Rounding made a link's loss negative. Its square root was NaN, and the node panicked. | 1315293, 1317689 | The loss is clamped. |
+| A producer's neighbours finished, but their last feedback was lost. It saw a backlog, and refused its client. | 1309451 | Silence means that they have finished. |
+| Earlier samples at a light load cut a downlink's limit to 9 Mbit/s, just after it had carried 59. | 1117808 | No cut goes below what has just got through. |
 
 ### The tail of a block
 
@@ -74,6 +84,10 @@ Deliveries over 1.5 s at 30 % loss, in scenarios chosen to make tails common:
 The first three have blocks of at most 300 kB. At the target, with 100 nodes and 48 seeds, the p99 moved by +2.2 ± 1.4 ms and
 the bytes received not at all.
 
+Hedging was later merged into the one rule for a late request, and five of the next 20,000 seeds were late in the old way. So that
+rule now gives a tail only the time for one try with each sender, and a sender's repeats are jittered. Over 72 pairs of runs in four
+scenarios the p99 moved by +3.5 ± 2.6 ms.
+
 ### Where the checker was wrong
 
 Each of these asked for something that the promises do not, and each has a test on both sides of the new line.
@@ -91,3 +105,27 @@ In 42645 the witness was wrong: the `surplus-polluter` swore to pieces that were
 
 One excuse came and went. A producer that had been out of touch first needed a whole quorum again, and we taught the checker to
 accept that. The mixes then showed how often it left a small mesh without blocks, so the producer was changed and the excuse removed.
+
+An independent review then found four excuses wider than their reasons: those for cut-offs, false receipts, skips and a restarted
+node's peers. Each was narrowed to its reason. An excuse needs a test of the nearest case that it must *not* cover.
+
+## Where it stands
+
+The aim was 20,000 new seeds with no promise broken, and it has not been met. Each row is
+`rhizome sim --edition 2 --fault-mix FIRST..LAST` on seeds that nobody had played before.
+
+| Commit | Seeds | Broke a promise | Since the row above |
+|---|---|--:|---|
+| `b9b7de7` | 1,000,001 to 1,020,020 | 7 | |
+| `42cb46f` | 1,100,001 to 1,120,020 | 10 | One rule for late requests |
+| `79430a4` | 1,300,001 to 1,320,020 | 21 | Congestion control and the position. Nine were the one panic. |
+
+These causes are known and not mended. The seeds are those that failed at `95a5a5f`, since any change to timing moves them.
+
+| Cause | Promise | Seeds |
+|---|---|---|
+| A node loses nearly all its neighbours at once, and looks for others only when their links time out after 1.5 s. | `on-time` | 342620, 1016817 |
+| A producer with a backlog must wait for an earlier block to spread, because other producers' later blocks fill the window. It waits for every neighbour's inventory, or 1.5 s. | `on-time` | 1301991, 1302053, 1311073 |
+| An outage at a light load cuts the limit of one path to 6 Mbit/s, and it rises too slowly for the next block. | `on-time` | 1318577 |
+| Several blocks go out or come in at once, mostly just after a restart, and a queue drops 10 to 19 %. | `polite` | 134699, 300947, 1303968 |
+| The witness was paused, and so dated pieces by when it read them. The node seems not to be at fault. | `cut-off` | 1301875 |
