@@ -52,6 +52,8 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     143813,
     // A producer took lost feedback for a backlog, and refused its client.
     1309451,
+    // A restarted producer raised its rate twice before the first queue showed.
+    1303968, 1309975, 134699,
     // Rounding made a loss negative, and the node panicked.
     1315293, 1317689,
     // The same bytes were signed under two headers.

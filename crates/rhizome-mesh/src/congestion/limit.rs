@@ -44,7 +44,7 @@ pub(super) const MAX_SUDDEN_LOSS: f64 = 0.42;
 /// A trial ends after so many clean samples in a row. Fewer come by chance if the baseline is a little
 /// too low, and cut would then follow cut with none of them ever tried.
 const CLEAN_TO_END_TRIAL: u32 = 4;
-/// Steps from this size on follow each other without waiting for a streak of clean samples.
+/// Steps from this size on need only two clean samples. One is too few: a queue takes time to show.
 const LARGE_STEP: f64 = 0.25;
 
 /// What differs between the places where a [`Limit`] is used.
@@ -210,7 +210,7 @@ impl Limit {
             return Change::None;
         }
         self.streak += 1;
-        if self.streak < policy.streak && self.step < LARGE_STEP {
+        if self.streak < if self.step < LARGE_STEP { policy.streak } else { policy.streak.min(2) } {
             return Change::None;
         }
         self.raise(1.0 + self.step);
