@@ -69,9 +69,15 @@ pub(super) struct Baselines {
     /// show a change.
     watched: Average,
     has_jumped: bool,
+    /// The queueing delay in seconds that the host may have caused.
+    excused: f64,
 }
 
 impl Baselines {
+    pub fn excuse(&mut self, seconds: f64) {
+        self.excused = seconds;
+    }
+
     pub fn join(&mut self, slot: Slot) {
         self.links.insert(slot, Link::default());
     }
@@ -163,7 +169,7 @@ impl Baselines {
             error: (random / (1.0 - random) * (1.0 / packets + 1.0 / known)).sqrt(),
             loss: lost / packets,
             queue: queue.as_secs_f64() - link.queue,
-            jitter: link.queue,
+            jitter: link.queue + self.excused,
         }
     }
 

@@ -258,6 +258,11 @@ impl Downlink {
                 .is_some_and(|link| link.useful.at(now) > FULL * LEAST_SHARE * self.limit())
     }
 
+    /// Puts so many seconds of queueing delay down to the host.
+    pub fn excuse(&mut self, seconds: f64) {
+        self.baselines.excuse(seconds);
+    }
+
     pub fn join(&mut self, slot: Slot, totals: Losses) {
         self.baselines.join(slot);
         let path = Gate::new(PATH, f64::INFINITY);

@@ -25,6 +25,7 @@ mod limit;
 mod probe;
 mod reorder;
 mod sample;
+mod stall;
 #[cfg(test)]
 mod tests;
 mod uplink;
@@ -38,6 +39,7 @@ use self::downlink::Downlink;
 use self::limit::MAX_SUDDEN_LOSS;
 pub(crate) use self::probe::PADDING_LEN;
 pub(crate) use self::reorder::Reordering;
+use self::stall::Stalls;
 use self::uplink::Uplink;
 use crate::slot::{Slot, Slots};
 
@@ -70,6 +72,7 @@ pub(crate) struct LinkRates {
 pub(crate) struct Congestion {
     uplink: Uplink,
     downlink: Downlink,
+    stalls: Stalls,
     updated_at: Time,
     /// False only in a hostile lab peer.
     sets_grants: bool,
@@ -84,6 +87,7 @@ impl Congestion {
         Congestion {
             uplink: Uplink::new(guess, uplink.unwrap_or(HIGHEST_RATE)),
             downlink: Downlink::new(downlink.unwrap_or(f64::INFINITY)),
+            stalls: Stalls::default(),
             updated_at: Time::ZERO,
             sets_grants: true,
         }
@@ -116,9 +120,20 @@ impl Congestion {
         }
     }
 
+    /// Counts a timer that has gone off so `late`.
+    pub fn record_stall(&mut self, now: Time, late: Duration) {
+        // The first timer is set for the beginning of time.
+        if self.updated_at != Time::ZERO {
+            self.stalls.record(now, late);
+        }
+    }
+
     /// Takes in what the links have measured. Returns how many limits were cut.
     pub fn update(&mut self, now: Time, stats: &Slots<LinkStats>) -> u64 {
         self.updated_at = now;
+        let excused = self.stalls.excused(now);
+        self.uplink.excuse(excused);
+        self.downlink.excuse(excused);
         let busy_at = self.uplink.last_sent().max(self.downlink.last_received());
         self.uplink.update(now, stats, busy_at)
             + self.downlink.update(now, stats, is_idle(now, busy_at))

@@ -137,6 +137,11 @@ impl Uplink {
         self.baselines.loss(slot)
     }
 
+    /// Puts so many seconds of queueing delay down to the host.
+    pub fn excuse(&mut self, seconds: f64) {
+        self.baselines.excuse(seconds);
+    }
+
     pub fn join(&mut self, now: Time, slot: Slot) {
         self.links.insert(slot, Link::default());
         self.baselines.join(slot);
