@@ -26,7 +26,7 @@ Both get the same samples, probe and grants, and differ only in `Limit::update`.
 
 - **A, detect and cut** (kept). Compare loss with the idle baseline, and the queue with the last interval. Stay put without
   evidence; with it, cut straight to the estimated capacity.
-- **B, max filter**. Send at 1.05 times the best throughput of the last ten intervals that were limited or
+- **B, max filter** (commit `91a36d0`). Send at 1.05 times the best throughput of the last ten intervals that were limited or
   congested, or 0.95 times if a queue stands. It is a fifth of the code, and has no thresholds to speak of.
 
 | p99 in ms, and what the worst queue dropped | A | B |
@@ -64,6 +64,41 @@ missing, and the trains that did pass calibrate the baseline.
 Searching again after every restart and cut broke `polite` in 31 of 151 fault mixes, whose blocks are so small that padding was
 most of the traffic. Hence its budget of 2.5 % once blocks flow.
 
+## Where it stands
+
+**Unknown rates** (`scripts/internet.py sim`, 30 % loss). The p99 with nothing told, and with exact ceilings:
+
+| Mbit/s | 5 ms of queue | 25 ms | 250 ms | Policer |
+|---|--:|--:|--:|--:|
+| 150 | 1,050 / 1,068 | 1,036 / 1,065 | 1,038 / 1,065 | 1,071 / 1,096 |
+| 200 | 835 / 888 | 828 / 888 | 828 / 888 | 832 / 872 |
+| 1,000 | 369 / 385 | 378 / 385 | 378 / 385 | 397 / 386 |
+| 10,000 | 332 / 340 | 332 / 340 | 332 / 340 | 341 / 340 |
+
+A mixture gives 722 / 745. Ceilings cost a little, because a downlink's is divided into grants from the first packet on.
+The target at 300 nodes went from 650 ms, told its rates, to 645 ± 4 (16 seeds). What got slower is what takes a rate by
+surprise: `changing-loss` from 630 ms to about 780, and `rolling-restart` from 720 to about 820, since a restart forgets the rate.
+When all rates are halved the p99 is 886 ms. Reordering 30 % of packets raises the bytes from 1.31 to 1.32 times the block.
+
+**Twelve real processes** on one machine, in network namespaces with the kernel's own TCP, 15 blocks, one run each.
+That harness always gives ceilings, so they were set far too high. "Before" is `b20fbf1`.
+
+| Case | p99 before, dropped | p99 now, dropped |
+|---|--:|--:|
+| All lines 100 Mbit/s, 5 ms of queue, told 1,000 | never, 86 % | 1,269, 3 % |
+| The same, 25 ms | 4,222, 76 % | 1,201, 0 % |
+| The same, 250 ms | 1,520, 21 % | 1,158, 0 % |
+| The same, policer | never, 84 % | 1,190, 6 % |
+| One node with 50 Mbit/s, 60 blocks | misses 42 | misses none, 1,741 |
+| Ocean of 500 Mbit/s | 863, 40 % | 756, 3 %, no ping lost |
+| Ocean of 100 Mbit/s | 28,905, 90 % | 3,434, 23 % |
+
+The last row's drops and its p99 are those of the first two blocks: from the fifth on, a block took 1.1 to 1.3 s.
+On the wider ocean, Cubic kept 28 and 74 Mbit/s in two runs (315 alone, 1.3 before), and BBR 267 and 250 (234 alone).
+
+**Fault mixes.** Of the third edition, which draws real networks, 68 of 150 still break `polite`, against 118 before, and
+7 are late, against 4.
+
 ## Wrong guesses
 
 | We thought | What happened | Now |
@@ -79,4 +114,22 @@ most of the traffic. Hence its budget of 2.5 % once blocks flow.
 | Trees are what crosses the ocean | Pulls did. A block crossed 3.2 times | Sixteen times the toll on pulls: 1.5 times |
 | A parent on a narrow path should be excused for lateness | An attacker could then feign a narrow path, and withhold for free | Only a node's own downlink excuses |
 | 1 Mbit/s is a safe floor for a path | Beside BBR every link sank to it and stayed | 4 Mbit/s, which is rude but finite |
+| One clean sample ends a trial | With a baseline a little too low, one in eight is clean by luck. Cut followed cut, down to 21 Mbit/s, and the slow mesh was never idle again | Four in a row |
+| Late feedback may always sharpen a cut | Each sharpening made the next sample late too, and the trial never came | Only what left before the cut |
+| A starved host looks like a narrow line, and may be treated as one | Its delay does not fall with the rate, and small bursts cost more CPU. Forty real nodes on eight cores delivered 2 blocks of 10 | The node's own late timers excuse delay |
 | Overload needs only a 503 | Blocks that were signed and then queued looked late everywhere, and were pulled twice: 0.54 s a block, not 0.42 | They queue before they are signed |
+
+## What is still wrong
+
+- **Overload is carried at 75 to 80 % of the links' capacity,** where `stable` asks for 80. Nothing is lost and the next blocks are on
+  time, but overlapping blocks are pulled twice (1.5 to 1.6 times the bytes), and the producer runs for 5 s and is then refused for 3.
+  Leaving out parity gave 73 to 80 %. Holding each signature until the block before last has spread gave 77 % against 75, and halved
+  the p99. It was left out because a `PUT` that waits hides the backlog from the checker, which then calls `stable` not exercised.
+  So does any slower pace. Mend the checker first.
+- **The first block floods an unknown shared path.** Only the uplink is probed. Receivers could ask all neighbours for padding at once.
+- **Simulated BBR starves us,** since it keeps a shared queue full: on an ocean of 100 Mbit/s blocks never arrive. Beside the kernel's
+  BBR they took 2 to 3.4 s. Copa's competitive mode is the known answer. Cubic, for its part, keeps almost nothing of that ocean.
+- **Policers drop 6 to 11 %,** at the edge of `polite`: each probe upwards is paid for in drops.
+- **A path can be cut by a few runs of random loss,** and small blocks then raise it slowly (second edition, seed 1318577).
+- **A node that is never idle has no baseline.** It assumes up to 35 %, and relies on queues and on the trial.
+- **Grants do not follow the CPU.** The verifier's backlog would be the signal. Rates are not kept across a restart.
