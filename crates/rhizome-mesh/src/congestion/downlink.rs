@@ -2,8 +2,8 @@
 //!
 //! The receiver sets the rates, as in Homa and in WebRTC's REMB, because only it sees all that
 //! shares its downlink. What the links have in common moves one [`Limit`] for the downlink, which is
-//! divided among them by demand. What a link shows alone moves a limit for its path. A process that
-//! cannot keep up looks like a narrow downlink, since packets wait in its socket, and is treated so.
+//! divided among them by demand. What a link shows alone moves a limit for its path. A process whose
+//! socket overflows looks like a narrow downlink, and is treated as one.
 //!
 //! Both limits are infinite until there has been congestion. They count what arrives, and so leave out
 //! random loss.

@@ -10,8 +10,10 @@ use rhizome_link::Time;
 
 /// Timers are this late on any host.
 const USUAL: Duration = Duration::from_millis(3);
-/// A longer stall is a pause, and says no more about the next one.
-const LONGEST: Duration = Duration::from_millis(100);
+/// A longer stall is a pause, and says nothing about the next one.
+const LONGEST: Duration = Duration::from_millis(200);
+/// After a stall of this many seconds the host is starved, and no delay says anything about the network.
+const STARVED: f64 = 0.015;
 /// A packet may wait for a core at both ends and in between.
 const WAITS: f64 = 4.0;
 /// A stall is remembered over the pause between two blocks.
@@ -26,15 +28,16 @@ pub(super) struct Stalls {
 
 impl Stalls {
     pub fn record(&mut self, now: Time, late: Duration) {
-        if late > USUAL {
-            let late = (late.min(LONGEST) - USUAL).as_secs_f64();
+        if (USUAL..LONGEST).contains(&late) {
+            let late = (late - USUAL).as_secs_f64();
             *self = Stalls { longest: late.max(self.faded(now)), at: now };
         }
     }
 
     /// The queueing delay in seconds that is no evidence of congestion.
     pub fn excused(&self, now: Time) -> f64 {
-        WAITS * self.faded(now)
+        let stall = self.faded(now);
+        if stall < STARVED { WAITS * stall } else { f64::INFINITY }
     }
 
     fn faded(&self, now: Time) -> f64 {
@@ -51,6 +54,7 @@ mod tests {
     fn only_an_unusual_stall_excuses_delay_and_not_for_long() {
         let mut stalls = Stalls::default();
         stalls.record(at(0), USUAL);
+        stalls.record(at(0), LONGEST);
         assert_eq!(stalls.excused(at(0)), 0.0);
         stalls.record(at(0), USUAL + Duration::from_millis(10));
         assert_eq!((stalls.excused(at(0)), stalls.excused(at(2000))), (0.04, 0.02));
