@@ -94,7 +94,13 @@ That harness always gives ceilings, so they were set far too high. "Before" is `
 | Ocean of 100 Mbit/s | 28,905, 90 % | 3,434, 23 % |
 
 The last row's drops and its p99 are those of the first two blocks: from the fifth on, a block took 1.1 to 1.3 s.
+Two other runs had a p99 of 3,289 and 1,826 ms.
 On the wider ocean, Cubic kept 28 and 74 Mbit/s in two runs (315 alone, 1.3 before), and BBR 267 and 250 (234 alone).
+
+**Short of CPU** (`short-of-cpu` in the devnet, on eight cores that the shaper shares). With 28 nodes the p99 was 1,398 ms before this
+work, 1,683 with it, and 1,418 once late timers excused delay. The bytes were 1.53, 1.62 and 1.56 times the block, so `lean` never held.
+Forty nodes need more than the 2 s between blocks. Before, all ten arrived, with a p99 of 28 s. Now one run of two had a p99 of 4.9 s,
+and **the other collapsed after two blocks**, with the shaper a second late and its sockets overflowing.
 
 **Fault mixes.** Of the third edition, which draws real networks, 68 of 150 still break `polite`, against 118 before, and
 7 are late, against 4.
@@ -132,4 +138,6 @@ On the wider ocean, Cubic kept 28 and 74 Mbit/s in two runs (315 alone, 1.3 befo
 - **Policers drop 6 to 11 %,** at the edge of `polite`: each probe upwards is paid for in drops.
 - **A path can be cut by a few runs of random loss,** and small blocks then raise it slowly (second edition, seed 1318577).
 - **A node that is never idle has no baseline.** It assumes up to 35 %, and relies on queues and on the trial.
-- **Grants do not follow the CPU.** The verifier's backlog would be the signal. Rates are not kept across a restart.
+- **Grants do not follow the CPU,** and a mesh that is offered more than its cores can take may still collapse. The verifier's backlog
+  would be the signal. The simulator shows none of this, so try such changes in the devnet.
+- **Rates are not kept across a restart.**
