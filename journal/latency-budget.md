@@ -110,3 +110,18 @@ over the physical limit. The bytes are the median node's, in the worst of the fo
 The aim was an excess of 200 at most, and four runs of the 48 miss it, all at 30 % loss. In the mean of the four producers a better network is always faster.
 Single runs go the other way by up to 12.
 
+
+The target at 3,000 nodes, with ten blocks and no rate configured, at `4bc3362`. Each row is one run with a fresh seed.
+
+| Producer | p50 | p99 | Limit | Received | Sent | Recoded before decoding |
+|---|--:|--:|--:|--:|--:|--:|
+| Frankfurt | 542 | 614 | 444 | 1.31 | 1.91 | 37 % |
+| Washington | 565 | 626 | 438 | 1.31 | 1.90 | 37 % |
+| Tokyo | 599 | 654 | 459 | 1.30 | 1.90 | 37 % |
+| São Paulo | 620 | 681 | 459 | 1.30 | 1.92 | 34 % |
+| Sydney | 663 | **719** | 453 | 1.29 | 1.87 | 34 % |
+| Sydney, six blocks, the code of the table above | 653 | **730** | 453 | 1.31 | 1.89 | 32 % |
+| Frankfurt at 100 Mbit/s, six blocks | 1,463 | **1,570** | 1,083 | 1.32 | 1.93 | 36 % |
+
+The aims were 700 from everywhere, and 1,500 at 100 Mbit/s. Both are missed where uplinks are full. At 100 Mbit/s the median node's bytes alone take 1,300 to send, so
+there the byte budget is probably too large, and a piece should cost more than its fixed 6 ms. We have not measured that.
