@@ -29,6 +29,7 @@ const DOWNLINK: Policy = Policy {
     inertia: 0.0,
     first_step: 0.03,
     streak: 2,
+    last_step: 1.0,
     is_shared: false,
     floor: 4e6,
 };

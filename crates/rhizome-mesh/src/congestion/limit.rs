@@ -45,7 +45,7 @@ pub(super) const MAX_SUDDEN_LOSS: f64 = 0.42;
 /// too low, and cut would then follow cut with none of them ever tried.
 const CLEAN_TO_END_TRIAL: u32 = 4;
 /// Steps from this size on need only two clean samples. One is too few: a queue takes time to show.
-const LARGE_STEP: f64 = 0.25;
+const LARGE_STEP: f64 = 0.125;
 
 /// What differs between the places where a [`Limit`] is used.
 #[derive(Clone, Copy, Debug)]
@@ -66,6 +66,8 @@ pub(super) struct Policy {
     pub first_step: f64,
     /// How many clean samples in a row each step below [`LARGE_STEP`] needs.
     pub streak: u32,
+    /// The largest step upwards.
+    pub last_step: f64,
     /// Whether other traffic probably shares the bottleneck. If so, a cut is taken back only while
     /// the limit is in use, since a lower throughput at a light load may only mean that others took
     /// more.
@@ -214,7 +216,7 @@ impl Limit {
             return Change::None;
         }
         self.raise(1.0 + self.step);
-        (self.step, self.streak) = ((2.0 * self.step).min(1.0), 0);
+        (self.step, self.streak) = ((2.0 * self.step).min(policy.last_step), 0);
         Change::Raised
     }
 
@@ -235,6 +237,10 @@ impl Limit {
             return Change::None;
         }
 
+        if is_in_use {
+            // A raise that came before this sample did was a mistake, and needs no more proof.
+            self.rate = self.rate.min(limit);
+        }
         let mut suspicion =
             self.suspicion.take().unwrap_or(Suspicion { first: now, ..Default::default() });
         suspicion.last = now;
@@ -284,6 +290,7 @@ mod tests {
         inertia: 0.0,
         first_step: 0.02,
         streak: 4,
+        last_step: 1.0,
         is_shared: false,
         floor: 1.0,
     };

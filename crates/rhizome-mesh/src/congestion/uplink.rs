@@ -27,6 +27,7 @@ const POLICY: Policy = Policy {
     inertia: 0.75,
     first_step: 0.02,
     streak: 4,
+    last_step: 0.25,
     is_shared: false,
     floor: 2e6,
 };
