@@ -94,7 +94,7 @@ That harness always gives ceilings, so they were set far too high. "Before" is `
 | Ocean of 100 Mbit/s | 28,905, 90 % | 3,434, 23 % |
 
 The last row's drops and its p99 are those of the first two blocks: from the fifth on, a block took 1.1 to 1.3 s.
-Two other runs had a p99 of 3,289 and 1,826 ms.
+Three other runs had a p99 of 1,826, 3,289 and 3,546 ms.
 On the wider ocean, Cubic kept 28 and 74 Mbit/s in two runs (315 alone, 1.3 before), and BBR 267 and 250 (234 alone).
 
 **Short of CPU** (`short-of-cpu` in the devnet, on eight cores that the shaper shares). With 28 nodes the p99 was 1,398 ms before this
@@ -103,7 +103,8 @@ Forty nodes need more than the 2 s between blocks. Before, all ten arrived, with
 and **the other collapsed after two blocks**, with the shaper a second late and its sockets overflowing.
 
 **Fault mixes.** Of the third edition, which draws real networks, 68 of 150 still break `polite`, against 118 before, and
-7 are late, against 4.
+7 are late, against 4. Of the first two editions, 2 of the last 3,250 broke a promise. Seeds that still fail: in the second edition
+8453 (`polite`, a downlink), 8889 (`on-time`, cause not looked for) and 1318577; in the fourth, 23 (`polite`, a downlink drops 11.5 %).
 
 ## Wrong guesses
 
