@@ -119,13 +119,17 @@ The aim was 20,000 new seeds with no promise broken, and it has not been met. Ea
 | `b9b7de7` | 1,000,001 to 1,020,020 | 7 | |
 | `42cb46f` | 1,100,001 to 1,120,020 | 10 | One rule for late requests |
 | `79430a4` | 1,300,001 to 1,320,020 | 21 | Congestion control and the position. Nine were the one panic. |
+| `95a5a5f` | 1,600,001 to 1,620,020 | 8 | The narrowed excuses |
+
+The last row took 83 minutes of one 8-core machine's time, spread over seven. In it six runs broke `on-time`, by at most 1.1 s, and
+two of those `isolated` too. Two broke `polite`.
 
 These causes are known and not mended. The seeds are those that failed at `95a5a5f`, since any change to timing moves them.
 
 | Cause | Promise | Seeds |
 |---|---|---|
-| A node loses nearly all its neighbours at once, and looks for others only when their links time out after 1.5 s. | `on-time` | 342620, 1016817 |
-| A producer with a backlog must wait for an earlier block to spread, because other producers' later blocks fill the window. It waits for every neighbour's inventory, or 1.5 s. | `on-time` | 1301991, 1302053, 1311073 |
+| A node loses nearly all its neighbours at once, and looks for others only when their links time out after 1.5 s. | `on-time` | 342620, 1016817, and by their records 1605131 and 1617134 |
+| A producer with a backlog must wait for an earlier block to spread, because other producers' later blocks fill the window. It waits for every neighbour's inventory, or 1.5 s. | `on-time` | 1301991, 1302053, and by their records 1311073, 1609598, 1611627, 1616327 and 1617161 |
 | An outage at a light load cuts the limit of one path to 6 Mbit/s, and it rises too slowly for the next block. | `on-time` | 1318577 |
-| Several blocks go out or come in at once, mostly just after a restart, and a queue drops 10 to 19 %. | `polite` | 134699, 300947, 1303968 |
+| Several blocks go out or come in at once, mostly just after a restart, and a queue drops 10 to 19 %. | `polite` | 134699, 300947, 1303968; 1615915 and 1615983 have not been examined |
 | The witness was paused, and so dated pieces by when it read them. The node seems not to be at fault. | `cut-off` | 1301875 |
