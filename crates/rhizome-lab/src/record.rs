@@ -116,7 +116,8 @@ pub enum Fact {
         invalid: u32,
     },
     /// A node sent pieces of a block to these peers, or got some from them, as seen on the wire.
-    Exchanged { node: NodeId, height: u64, peers: Vec<NodeId> },
+    /// Without a hash, they may have been of any block at that height.
+    Exchanged { node: NodeId, height: u64, hash: Option<Hash>, peers: Vec<NodeId> },
 
     // Totals from the first publish to the end. Several of one kind for one node add up.
     /// IP bytes, counted outside the node.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::finding;
 use super::history::{History, SECOND};
 use crate::plan::NodeId;
-use crate::record::Fact;
+use crate::record::{Fact, Hash};
 use crate::report::Finding;
 
 const MAX_PEERS: usize = 12;
@@ -13,25 +13,35 @@ const MAX_PEERS: usize = 12;
 const BLOCK_LIFE: u64 = 6 * SECOND;
 
 pub(super) fn judge(history: &History) -> Finding {
-    let mut exchanges = BTreeMap::<(NodeId, u64), BTreeSet<NodeId>>::new();
+    let mut exchanges = BTreeMap::<(NodeId, u64), BTreeMap<Option<Hash>, BTreeSet<NodeId>>>::new();
     // A few witnesses can show an excess, but only a view of the whole wire shows that there was
     // none.
     let mut watched = BTreeSet::new();
     for record in history.records {
         match &record.fact {
-            Fact::Exchanged { node, height, peers } => {
+            Fact::Exchanged { node, height, hash, peers } => {
                 watched.insert((*node, *height));
-                exchanges.entry((*node, *height)).or_default().extend(peers);
+                exchanges
+                    .entry((*node, *height))
+                    .or_default()
+                    .entry(*hash)
+                    .or_default()
+                    .extend(peers);
             }
             &Fact::PiecesReceived { witness, from, height, .. } => {
-                exchanges.entry((from, height)).or_default().insert(witness);
+                exchanges
+                    .entry((from, height))
+                    .or_default()
+                    .entry(None)
+                    .or_default()
+                    .insert(witness);
             }
             _ => {}
         }
     }
     let mut breaches = Vec::new();
     let (mut judged, mut most) = (0, 0);
-    for (&(node, height), peers) in
+    for (&(node, height), by_block) in
         exchanges.iter().filter(|((node, _), _)| history.is_honest(*node))
     {
         let Some(published) = history.blocks.get(&height).map(|block| block.first().at) else {
@@ -48,10 +58,11 @@ pub(super) fn judge(history: &History) -> Finding {
         if cut || !history.runs(node, &since) {
             continue;
         }
-        let sound = peers
-            .iter()
-            .filter(|&&peer| !history.is_hostile(peer) && history.runs(peer, &since))
-            .count();
+        // Where a height has two blocks, pieces of an unknown one count towards both.
+        let unknown = by_block.get(&None).cloned().unwrap_or_default();
+        let is_sound = |peer: &&NodeId| !history.is_hostile(**peer) && history.runs(**peer, &since);
+        let counts = by_block.values().map(|peers| peers.union(&unknown).filter(is_sound).count());
+        let sound = counts.max().unwrap_or(0);
         judged += usize::from(watched.contains(&(node, height)));
         most = most.max(sound);
         if sound > MAX_PEERS {

@@ -3,19 +3,35 @@
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
 
-use rhizome_link::{Class, Time};
-use rhizome_mesh::wire::Frame;
+use rhizome_link::{Class, PeerId, Time};
+use rhizome_mesh::wire::{Frame, PieceHead};
 use rhizome_mesh::{Config, ConfigError, Mesh, Recovered, Transmit};
 
 use crate::hostile::{LabBackend, Part, Peer};
 use crate::plan::NodeId;
-use crate::record::Fact;
+use crate::record::{Fact, Hash};
 
 /// The methods here take the place of the mesh's own.
 #[expect(clippy::large_enum_variant, reason = "nearly all players are nodes")]
 pub(super) enum Player<B: LabBackend> {
     Node(Mesh<B>),
     Peer(Box<Peer<B>>),
+}
+
+/// Pieces of a block have passed between a node and a peer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Exchange {
+    pub height: u64,
+    /// Which block of that height, if the node could tell.
+    pub hash: Option<Hash>,
+    pub peer: NodeId,
+}
+
+impl Exchange {
+    fn of<B: LabBackend>(mesh: &mut Mesh<B>, peer: PeerId, head: PieceHead) -> Exchange {
+        let hash = mesh.block_of(peer, head).map(|name| Hash(name.hash.0));
+        Exchange { height: head.height, hash, peer: peer.0 }
+    }
 }
 
 impl<B: LabBackend> Player<B> {
@@ -32,20 +48,20 @@ impl<B: LabBackend> Player<B> {
         })
     }
 
-    /// `sees` is told from whom a node gets a piece of which height. A datagram for a session that
+    /// `sees` is told from whom a node gets a piece of which block. A datagram for a session that
     /// has ended cannot be opened, and is no piece to it.
     pub fn handle_datagram(
         &mut self,
         now: Time,
         from: SocketAddr,
         datagram: &mut [u8],
-        sees: impl FnOnce(NodeId, u64),
+        sees: impl FnOnce(Exchange),
     ) {
         match self {
             Self::Node(mesh) => {
                 let Some((peer, number, payload)) = mesh.open(now, from, datagram) else { return };
                 if let Ok(Frame::Piece(head, _)) = Frame::parse(&payload) {
-                    sees(peer.0, head.height);
+                    sees(Exchange::of(mesh, peer, head));
                 }
                 mesh.handle_payload(now, peer, number, &payload);
             }
@@ -68,12 +84,12 @@ impl<B: LabBackend> Player<B> {
     }
 
     /// The next datagrams, and whose address they bear if it is not this node's. `sees` is told to
-    /// whom a node sends pieces of which height, which the sealed datagrams no longer show.
+    /// whom a node sends pieces of which block, which the sealed datagrams no longer show.
     pub fn poll_transmit(
         &mut self,
         now: Time,
         out: &mut Vec<u8>,
-        mut sees: impl FnMut(NodeId, u64),
+        mut sees: impl FnMut(Exchange),
     ) -> Option<(Transmit, Option<NodeId>)> {
         let mesh = match self {
             Self::Node(mesh) => mesh,
@@ -85,7 +101,7 @@ impl<B: LabBackend> Player<B> {
             if run.class == Class::Bulk
                 && let Ok(Frame::Piece(head, _)) = Frame::parse(&run.frames[..run.frame_len])
             {
-                sees(run.peer.0, head.height);
+                sees(Exchange::of(mesh, run.peer, head));
             }
             transmit = mesh.seal(now, &run, out);
         }

@@ -19,7 +19,7 @@ use super::client::Client;
 use super::costs::{self, HAND_OVER, WAKE};
 use super::disk::Disk;
 use super::engine::Post;
-use super::player::Player;
+use super::player::{Exchange, Player};
 use super::port::{self, Buffers, Burst, Port};
 use super::store::{Report, Store};
 use super::world::World;
@@ -62,8 +62,7 @@ pub(super) struct Machine {
     pub store: Store,
     pub client: Client,
     pub asker: Asker,
-    /// Each height, with each peer that pieces of it were sent to or came from.
-    pub exchanged: BTreeSet<(u64, NodeId)>,
+    pub exchanged: BTreeSet<Exchange>,
 }
 
 impl<B: LabBackend> Process<B> {
@@ -120,7 +119,7 @@ impl<B: LabBackend> Process<B> {
         self.give_position(now, world.plan);
         let (mut datagrams, mut bytes) = (0, 0);
         machine.port.receive(now, buffers, |from, datagram, size| {
-            let sees = |peer, height| _ = machine.exchanged.insert((height, peer));
+            let sees = |exchange| _ = machine.exchanged.insert(exchange);
             self.mesh.handle_datagram(clock, from, datagram, sees);
             (datagrams, bytes) = (datagrams + 1, bytes + size);
         });
@@ -308,7 +307,7 @@ impl<B: LabBackend> Host for Turn<'_, '_, B> {
 
     fn transmit(&mut self, now: Time) {
         let Machine { port, exchanged, .. } = self.machine;
-        let mut sees = |peer, height| _ = exchanged.insert((height, peer));
+        let mut sees = |exchange| _ = exchanged.insert(exchange);
         while let Some((transmit, as_if_from)) =
             self.mesh.poll_transmit(now, &mut self.buffers.outgoing, &mut sees)
         {

@@ -4,7 +4,7 @@ use rhizome_lab::plan::Disk;
 use rhizome_lab::record::Fact;
 use rhizome_lab::report::Verdict::NotExercised;
 
-use crate::history::Run;
+use crate::history::{Run, hash};
 
 fn run() -> Run {
     Run::new(5, 3).hostile(4)
@@ -77,10 +77,24 @@ fn cutting_off_an_honest_peer_breaks_fair() {
 }
 
 #[test]
+fn each_block_of_a_height_has_its_own_twelve_peers() {
+    let run = |other| {
+        let with = |hash, peers| Fact::Exchanged { node: 0, height: 1, hash, peers };
+        let twelve = with(Some(hash(1)), (1..=12).collect());
+        Run::new(20, 3).add(21.0, twelve).add(21.0, with(other, vec![13]))
+    };
+    run(Some(hash(2))).holds("neighbours");
+    run(Some(hash(1))).breaks("neighbours", "with 13 peers");
+    run(None).breaks("neighbours", "with 13 peers");
+}
+
+#[test]
 fn a_thirteenth_peer_breaks_the_limit_unless_it_replaces_one_that_failed() {
     let wide = |peers| {
-        Run::new(20, 3)
-            .add(21.0, Fact::Exchanged { node: 0, height: 1, peers: (1..=peers).collect() })
+        Run::new(20, 3).add(
+            21.0,
+            Fact::Exchanged { node: 0, height: 1, hash: None, peers: (1..=peers).collect() },
+        )
     };
     wide(12).holds("neighbours");
     wide(13).breaks("neighbours", "with 13 peers");
