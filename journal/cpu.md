@@ -136,7 +136,7 @@ nearly everywhere at once, but some 250 ms later than others. We suspected a reg
 the newer ones 352. One devnet of 16 nodes took 240 ms, and a minute later 364 (with a profiler on half of them, but the others took
 341). An idle relay went from 0.9 to 1.4 % of a core in that minute, on the same 185 or so wake-ups a second. Here a bare sleep and wake costs
 40 to 75 µs of CPU and a page fault 2 to 4, and a loop of IFMA instructions takes a quarter longer on 32 threads than on 16. We cannot see
-what else the host runs. [On 100 machines](../docs/machines.md) a relay took 214 ms where the simulator charges 218, so its costs stay as they are.
+what else the host runs. [On 100 machines](machines.md) a relay took 214 ms where the simulator charges 218, so its costs stay as they are.
 
 **The late blocks were the disk's.** In a run with slow blocks, storing one took 66 ms at the median and 151 at p99, and in a profile the
 slow blocks were those whose writers were busy with the kernel's request queue. [Writing chunks in the order in which they come](storage.md#forty-nodes-on-one-disk) cured that.

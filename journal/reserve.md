@@ -49,7 +49,7 @@ busy mesh looks like a failing root, and more spares made it busier. Whether *an
 ## The same mistake, on real machines
 
 A second hostile neighbour can vouch for the first, so we still counted a credit that was nearly gone. No simulation minded. Then 1,000
-nodes on busy machines [broke `lean`](../docs/machines.md), and what they received followed what the producer sent. When the whole mesh is slow, every
+nodes on busy machines [broke `lean`](machines.md), and what they received followed what the producer sent. When the whole mesh is slow, every
 root's credit goes. A root that was slow for a moment also cost the whole release, since that cannot be taken back.
 
 Now credit does not count, and nothing is released until the deal is nearly over. With 40 real nodes squeezed onto 16 cores at 20 % loss, old and new side by

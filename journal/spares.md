@@ -75,7 +75,7 @@ plainly shaped by where the promises lie, with bytes judged at 20 % loss and tim
 small runs at 20 % then received 1.35.
 
 At 30 % loss the median node now sends 2.0 times the block, where it sent 1.87 and we wanted 1.9. We took
-the time over the bytes. [The benchmarks](../docs/benchmarks.md) show what fewer spares would give.
+the time over the bytes. [The benchmarks](benchmarks.md) show what fewer spares would give.
 
 ## Two ideas that lost
 
