@@ -1,4 +1,4 @@
-//! Cuts a block into messages and puts it together again. Both systems forward whole messages, so
+//! Cuts a block into messages and puts it together again. The systems forward whole messages, so
 //! without this each hop would wait for the whole block.
 
 use std::collections::{BTreeMap, BTreeSet};

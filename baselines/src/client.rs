@@ -1,4 +1,4 @@
-//! The application on each node, the same for both systems: it publishes the plan's blocks, hashes
+//! The application on each node, the same for every system: it publishes the plan's blocks, hashes
 //! those that arrive, and tells the driver on standard output.
 
 use std::thread;
@@ -55,7 +55,8 @@ impl Client {
                 let (height, bytes) = (block.height, block.bytes(seed));
                 let (size, hash) = (bytes.len() as u64, Hash::of(&bytes));
                 thread::sleep(until(zero_us, block.at));
-                tell(Fact::Published { node, height, size, hash, outcome: Outcome::Accepted })?;
+                let outcome = Outcome::Accepted;
+                tell(unix_us(), Fact::Published { node, height, size, hash, outcome })?;
                 due.blocking_send(cut.split(height, bytes)?)?;
             }
             Ok(())
@@ -67,8 +68,9 @@ impl Client {
             while let Some(message) = inbox.blocking_recv() {
                 if let Some((height, block)) = assembler.add(&message)? {
                     seq += 1;
-                    let (size, hash) = (block.len() as u64, Hash::of(&block));
-                    tell(Fact::Delivered { node, seq, height, size, hash })?;
+                    // This hash checks the harness, and is no part of the system's time.
+                    let (at_us, size, hash) = (unix_us(), block.len() as u64, Hash::of(&block));
+                    tell(at_us, Fact::Delivered { node, seq, height, size, hash })?;
                 }
             }
             Ok(())
@@ -87,8 +89,8 @@ pub fn until(zero_us: u64, at: Duration) -> Duration {
     (Duration::from_micros(zero_us) + at).saturating_sub(Duration::from_micros(unix_us()))
 }
 
-fn tell(fact: Fact) -> Result<()> {
-    println!("{}", serde_json::to_string(&Record { at_us: unix_us(), fact })?);
+fn tell(at_us: u64, fact: Fact) -> Result<()> {
+    println!("{}", serde_json::to_string(&Record { at_us, fact })?);
     Ok(())
 }
 

@@ -25,6 +25,7 @@ pub fn run(args: &Args, plan: &Plan) -> Result<ExitCode> {
     );
     let tuning = match &args.system {
         System::Gossipsub(settings) => settings.host(),
+        System::Shards(settings) => settings.host(),
         System::Kadcast(_) => host::Tuning { pace: true, ..host::Tuning::default() },
     };
     let first_block = plan.blocks[0].at;

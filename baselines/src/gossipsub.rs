@@ -79,22 +79,10 @@ pub struct Settings {
 
 impl Settings {
     pub fn host(&self) -> host::Tuning {
-        let sysctls = [
-            "tcp_congestion_control=bbr",
-            "tcp_slow_start_after_idle=0",
-            "tcp_rmem=4096 16777216 33554432",
-            "tcp_wmem=4096 16777216 33554432",
-            // A message can be taken back on IDONTWANT only while the kernel does not have it.
-            "tcp_notsent_lowat=65536",
-            "tcp_rto_min_us=20000",
-            "tcp_rto_max_ms=1000",
-            "tcp_thin_linear_timeouts=1",
-        ];
-        host::Tuning {
-            pace: !self.no_pace,
-            sysctls: sysctls.map(String::from).into_iter().chain(self.sysctl.clone()).collect(),
-            route: format!("initcwnd {} initrwnd 4000", self.initial_window),
-        }
+        let mut tuning = host::Tuning::tcp(self.initial_window);
+        tuning.pace = !self.no_pace;
+        tuning.sysctls.extend(self.sysctl.clone());
+        tuning
     }
 
     fn behaviour(&self, fanout: Option<usize>) -> Result<Behaviour> {

@@ -15,6 +15,9 @@ use tun_rs::{DeviceBuilder, SyncDevice};
 /// Node 0's address. These addresses exist only inside a run's namespaces.
 const FIRST: Ipv4Addr = Ipv4Addr::new(10, 200, 0, 1);
 
+/// Cubic carries next to nothing under random loss, so every system on TCP is given BBR.
+pub const BBR: &str = "tcp_congestion_control=bbr";
+
 /// What an operator could set on a node's machine.
 #[derive(Default)]
 pub struct Tuning {
@@ -25,6 +28,25 @@ pub struct Tuning {
     pub sysctls: Vec<String>,
     /// Options of the route to the other nodes, as `ip route` takes them.
     pub route: String,
+}
+
+impl Tuning {
+    /// The best that we found for TCP: large buffers and windows, and quick retransmission.
+    pub fn tcp(initial_window: u32) -> Self {
+        let sysctls = [
+            BBR,
+            "tcp_slow_start_after_idle=0",
+            "tcp_rmem=4096 16777216 33554432",
+            "tcp_wmem=4096 16777216 33554432",
+            // A message can be taken back or overtaken only while the kernel does not have it.
+            "tcp_notsent_lowat=65536",
+            "tcp_rto_min_us=20000",
+            "tcp_rto_max_ms=1000",
+            "tcp_thin_linear_timeouts=1",
+        ];
+        let route = format!("initcwnd {initial_window} initrwnd 4000");
+        Self { pace: true, sysctls: sysctls.map(String::from).into(), route }
+    }
 }
 
 pub fn address(node: NodeId) -> Ipv4Addr {

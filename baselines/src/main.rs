@@ -1,7 +1,7 @@
 //! Runs another broadcast system on the links, cities and blocks of one of Rhizome's plans.
 //!
 //! The [`driver`] gives each node a [`host`] of its own and joins the hosts with the [`shaper`].
-//! Each host runs this program again as a [`client`] of [`gossipsub`] or [`kadcast`].
+//! Each host runs this program again as a [`client`] of [`shards`], [`gossipsub`] or [`kadcast`].
 
 mod chunks;
 mod client;
@@ -10,6 +10,7 @@ mod gossipsub;
 mod host;
 mod kadcast;
 mod shaper;
+mod shards;
 mod summary;
 
 use std::process::ExitCode;
@@ -20,7 +21,11 @@ use rhizome_lab::scenario::Options;
 
 use crate::client::Client;
 
-/// Runs gossipsub or Kadcast on a plan of Rhizome's lab. Needs Linux and root.
+/// These systems copy whole messages, and the C library's allocator would map fresh pages for each.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs Commonware's shards, gossipsub or Kadcast on a plan of Rhizome's lab. Needs Linux and root.
 #[derive(Parser)]
 #[command(args_override_self = true)]
 struct Args {
@@ -44,6 +49,8 @@ struct Args {
 
 #[derive(Subcommand)]
 enum System {
+    /// Commonware's erasure-coded broadcast, over TCP
+    Shards(shards::Settings),
     /// rust-libp2p's gossipsub, over TCP and Noise
     Gossipsub(gossipsub::Settings),
     /// The kadcast crate, over UDP with RaptorQ
@@ -59,10 +66,11 @@ fn main() -> anyhow::Result<ExitCode> {
     };
     let client = Client::new(plan, node, zero_us);
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
+        || tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build();
     match &args.system {
-        System::Gossipsub(settings) => runtime.block_on(gossipsub::run(settings, client))?,
-        System::Kadcast(settings) => runtime.block_on(kadcast::run(settings, client))?,
+        System::Shards(settings) => shards::run(settings, client)?,
+        System::Gossipsub(settings) => runtime()?.block_on(gossipsub::run(settings, client))?,
+        System::Kadcast(settings) => runtime()?.block_on(kadcast::run(settings, client))?,
     }
     Ok(ExitCode::SUCCESS)
 }

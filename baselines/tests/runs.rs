@@ -35,3 +35,14 @@ fn kadcast_delivers_under_loss_only_with_enough_redundancy() -> Result<()> {
     assert_eq!(run("--loss 0.8 --wait-s 4 kadcast --redundancy 0")?["delivered"], 0);
     Ok(())
 }
+
+#[test]
+#[ignore = "needs root"]
+fn shards_deliver_under_loss_and_fewer_are_sent_if_more_are_needed() -> Result<()> {
+    let shipped = run("--loss 0.05 --nodes 7 shards")?;
+    let tuned = run("--loss 0.05 --nodes 7 shards --needed 0.85 --parts 4 --networks 2")?;
+    assert_eq!([&shipped["delivered"], &tuned["delivered"]], [12, 12]);
+    assert!(figure(&tuned, "latency_ms")? > 400.0);
+    assert!(figure(&shipped, "received_ratio")? > 1.5 * figure(&tuned, "received_ratio")?);
+    Ok(())
+}
