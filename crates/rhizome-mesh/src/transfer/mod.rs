@@ -514,7 +514,9 @@ impl<B: Backend> Transfer<B> {
         now: Time,
         around: &Neighbourhood,
     ) -> Option<Vec<(PeerId, Observation)>> {
-        let born = self.assembly.born().filter(|_| !self.is_marked)?;
+        // Over a block that its producer has spoilt, honest peers ask twice and give up.
+        let born =
+            self.assembly.born().filter(|_| !self.is_marked && !self.assembly.is_spoilt())?;
         // Peers have had only as long as this node has known of it, however old it is said to be.
         let age = now - born.max(self.assembly.opened_at());
         let is_over = match self.assembly.is_own() {

@@ -260,3 +260,12 @@ fn a_claim_to_what_the_producer_has_not_sent_is_a_lie_unless_the_block_was_out_b
         assert!(!node.transfer.is_lie(&claim(31)));
     }
 }
+
+#[test]
+fn no_peer_is_scored_for_a_block_that_its_producer_has_spoilt() {
+    let (mut sound, mut spoilt) = (Node::live(), Node::live());
+    spoilt.transfer.handle_undecodable(spoilt.now(), 0, &Undecodable::Malformed, &spoilt.around);
+    let later = at(BORN_MS) + MARK_BY;
+    assert!(sound.transfer.poll_conduct(later, &sound.around).is_some());
+    assert!(spoilt.transfer.poll_conduct(later, &spoilt.around).is_none());
+}

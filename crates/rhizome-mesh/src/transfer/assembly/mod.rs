@@ -257,6 +257,11 @@ impl<B: Backend> Assembly<B> {
         self.parity == Parity::False
     }
 
+    /// Whether verified pieces have decoded to malformed bytes, which only the producer can cause.
+    pub fn is_spoilt(&self) -> bool {
+        self.faults > 0
+    }
+
     /// Whether so many generations have decoded to malformed bytes that the attempt should end.
     pub fn is_hopeless(&self) -> bool {
         self.faults > MAX_FAULTS
