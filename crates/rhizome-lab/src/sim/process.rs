@@ -115,6 +115,8 @@ impl<B: LabBackend> Process<B> {
         buffers: &mut Buffers,
         post: &mut Post<Burst>,
     ) {
+        let _span =
+            tracing::error_span!("node", id = self.node, at = ?(now - Time::ZERO)).entered();
         let (clock, cpu_before) = (self.clock(now), self.cpu());
         self.give_position(now, world.plan);
         let (mut datagrams, mut bytes) = (0, 0);

@@ -22,6 +22,7 @@ use rhizome_lab::report::{self, Report};
 use rhizome_lab::scenario::{Options, Scenario};
 use rhizome_lab::sim::{self, Arithmetic, Edition, Settings, trace};
 use rhizome_mesh::Tuning;
+use tracing::Level;
 
 use crate::output::stdout;
 
@@ -51,6 +52,10 @@ pub struct Args {
     /// Write a CSV table with a row for each node and block
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
+    /// Print the nodes' logs from this level up, with the run's time. They are in order with
+    /// --threads 1
+    #[arg(long, value_name = "LEVEL")]
+    log: Option<Level>,
     /// Print the protocol's counters, as the mean for a node and a block
     #[arg(long)]
     counters: bool,
@@ -69,6 +74,10 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(command) = args.command {
         return batch::run(command);
+    }
+    if let Some(level) = args.log {
+        let logs = tracing_subscriber::fmt().with_max_level(level).with_writer(io::stderr);
+        logs.without_time().with_target(false).with_ansi(false).init();
     }
     let tuning: Tuning = toml::from_str(&args.tune.join("\n")).context("bad --tune")?;
     let threads = args.threads.or(thread::available_parallelism().ok()).map_or(1, usize::from);
