@@ -64,6 +64,8 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     122656, 134960, 135757, 144996, 301579,
     // A backlog pushed out a block on a liar's word, or before its receipts had come.
     1000643, 1015528,
+    // A backlog waited for room that the slack of every window would have given it.
+    8889, 1301991, 1302053, 1311073, 1609598, 1611627, 1616327, 1617161,
     // Every neighbour refused a node for a minute, because it had crashed as several blocks began.
     1014240,
     // A producer that was cut off confirmed a block on the one receipt that it had, a liar's.

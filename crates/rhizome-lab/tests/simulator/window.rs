@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rhizome_lab::record::Fact;
+use rhizome_lab::record::{Fact, Outcome};
 use rhizome_lab::sim::{Arithmetic, Edition, Run, fault_mix};
 
 use crate::{assert_held, play, scenario};
@@ -59,6 +59,21 @@ fn a_producer_with_a_backlog_does_not_push_its_own_blocks_out_before_they_have_s
          fault = [{ do = 'stop', nodes = 'producers', at_s = 5, for_s = 40 }]",
         &["on-time"],
     );
+    (0..10).for_each(|node| assert_eq!(delivered(&run, node), (1..=24).collect(), "at {node}"));
+}
+
+#[test]
+fn a_backlog_does_not_wait_for_room_that_the_windows_slack_gives_it() {
+    // Producer 1 takes half of the window while producer 0 is away with 18 blocks of its turn to go.
+    let run = survive(
+        "nodes = 10\nproducers = 2\nturn = 20\nblocks = 24\nblock_sizes = [3000]\nretain_blocks = 8\n\
+         warmup_s = 10\nfault = [{ do = 'stop', nodes = 'node:0', at_s = 3, for_s = 50 }]",
+        &["on-time"],
+    );
+    let is_refusal = |fact: &Fact| {
+        matches!(fact, Fact::Published { height: 11.., outcome: Outcome::Refused, .. })
+    };
+    assert!(!run.records.iter().any(|record| is_refusal(&record.fact)));
     (0..10).for_each(|node| assert_eq!(delivered(&run, node), (1..=24).collect(), "at {node}"));
 }
 

@@ -213,7 +213,12 @@ impl<B: Backend> Producer<B> {
     ) -> bool {
         let &Missing { now, config, window, inventories, .. } = missing;
         let linked_at = neighbours.iter().map(|(_, it)| it.joined_at).min().unwrap_or(now);
-        let is_spreading = |older: u64| {
+        let is_spreading = |(beyond, older): (usize, u64)| {
+            // Every window keeps its slack for longer than a block that is sent now needs to spread.
+            let is_new = window.get(older).is_none_or(|it| now - it.listed_at < SPREADS_WITHIN);
+            if is_new && beyond < window.slack() {
+                return false;
+            }
             let Some(entry) = window.get(older) else { return older != height };
             let patience = match inventories.holders(older).count() {
                 0 if config.copies() == 0 => Duration::ZERO,
@@ -233,7 +238,7 @@ impl<B: Backend> Producer<B> {
                 && (is_awaited || now - entry.listed_at.max(linked_at) < patience)
         };
         let added: Vec<_> = self.signing.iter().copied().chain([height]).collect();
-        window.pushed_out_by(&added).into_iter().any(is_spreading)
+        window.pushed_out_by(&added).into_iter().enumerate().any(is_spreading)
     }
 
     /// The highest height in the window that this node has signed.

@@ -376,7 +376,13 @@ impl Window {
         is_own.values().skip(self.retain / 2).any(|is_own| !is_own)
     }
 
-    /// The heights that would have to leave, if these were listed too and the position reached them.
+    /// How many blocks beyond `retain` stay for [`SPREADS_WITHIN`] after they were pushed out.
+    pub fn slack(&self) -> usize {
+        if self.has_several_producers { SPREADING_BLOCKS } else { 0 }
+    }
+
+    /// The heights that would have to leave, highest first, if these were listed too and the position
+    /// reached them.
     pub fn pushed_out_by(&self, added: &[u64]) -> Vec<u64> {
         let listed = self.reached().map(|entry| entry.header.height());
         let heights: BTreeSet<_> = listed.chain(added.iter().copied()).collect();
@@ -423,7 +429,7 @@ impl Window {
 
     /// The lowest height that stays, once the window is full.
     fn oldest_kept(&self, now: Time) -> Option<u64> {
-        let mut slack = if self.has_several_producers { SPREADING_BLOCKS } else { 0 };
+        let mut slack = self.slack();
         let mut counted = self.reached().filter(|entry| {
             let is_spreading = slack > 0 && now - entry.listed_at < SPREADS_WITHIN;
             slack -= usize::from(is_spreading);
