@@ -4,6 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use rhizome_mesh::Standing;
 use serde::{Deserialize, Serialize};
 
 use crate::hostile::Kind;
@@ -88,6 +89,10 @@ pub struct NodePlan {
     pub sync_delay: Duration,
     /// How it behaves.
     pub role: Role,
+    /// What the roster makes of it. Followers come last.
+    pub standing: Standing,
+    /// The nodes that it pins and dials. Each pins it in turn.
+    pub upstreams: Vec<NodeId>,
 }
 
 /// Cores that some nodes share.

@@ -1,13 +1,15 @@
 //! What a mesh is told when it starts.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rhizome_link::PeerId;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::Identity;
-use crate::overlay::OverlayTuning;
-use crate::roster::Roster;
+use crate::names::PublicKey;
+use crate::overlay::{MAX_NEIGHBOURS, OverlayTuning, Pin};
+use crate::roster::{MemberAddress, Roster, Standing};
 
 /// The most blocks that are kept above the position, besides one of each producer.
 pub(crate) const EARLY_BLOCKS: usize = 64;
@@ -20,8 +22,10 @@ pub(crate) const SPREADING_BLOCKS: usize = 32;
 pub struct Config {
     /// Its keys.
     pub identity: Identity,
-    /// Everyone in the network, this node included.
+    /// The members of the network. A node that is not among them is a follower.
     pub roster: Arc<Roster>,
+    /// The peers that it keeps a link with, whatever else happens. Each takes one of its 12 slots.
+    pub pins: Vec<Pin>,
     /// A ceiling on the rate at which it sends. Below that it finds the rate itself.
     pub uplink_mbit: Option<u32>,
     /// A ceiling on the rate at which it lets its neighbours send to it, together.
@@ -39,9 +43,20 @@ pub struct Config {
 /// Why a mesh cannot start.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConfigError {
-    /// The node is not a member.
-    #[error("this node's key is not in the roster")]
-    NotInRoster,
+    /// The node is not a member, and follows nobody.
+    #[error("the key {0} is not in the roster; a follower needs a `[[pin]]`")]
+    NotInRoster(PublicKey),
+    /// The node is a hidden member with no sentry.
+    #[error("the roster has no address for this node, so it needs a `[[pin]]` of another member")]
+    NoSentry,
+    /// There are more pins than slots.
+    #[error("there are {0} pins, but a node has only {MAX_NEIGHBOURS} neighbours")]
+    TooManyPins(usize),
+    /// A pin cannot be used.
+    #[error(
+        "the pin of {0} is this node itself, is there twice, or disagrees with the roster's keys"
+    )]
+    Pin(PublicKey),
     /// A setting that must be positive is not.
     #[error("{0} must be at least 1")]
     Zero(&'static str),
@@ -102,23 +117,73 @@ impl Config {
         self.retain_blocks + if has_several { SPREADING_BLOCKS + early as usize } else { 0 }
     }
 
-    /// [`publish_quorum`](Self::publish_quorum), or as many as the roster allows.
-    pub(crate) fn quorum(&self) -> usize {
-        self.publish_quorum.min(self.roster.len() - 1)
+    /// How many nodes it could ever take a block from.
+    pub fn possible_sources(&self) -> usize {
+        let pinned = self.pins.iter().map(|pin| self.roster.standing_of(&pin.key));
+        match self.roster.standing_of(&self.identity.key()) {
+            Standing::Public => {
+                self.roster.public_len() - 1 + pinned.filter(|&it| it == Standing::Hidden).count()
+            }
+            Standing::Hidden => pinned.filter(|&it| it != Standing::Follower).count(),
+            Standing::Follower => self.pins.len(),
+        }
     }
 
-    /// [`publish_copies`](Self::publish_copies), or as many as the roster allows.
+    /// The default for [`publish_quorum`](Self::publish_quorum): three, or half of fewer sources.
+    pub fn usual_quorum(&self) -> usize {
+        self.possible_sources().div_ceil(2).min(3)
+    }
+
+    /// Where to dial a peer: its pin's address, or else the roster's.
+    pub fn address(&self, peer: PeerId) -> &MemberAddress {
+        let member = self.roster.member(peer);
+        let pin = self.pins.iter().find(|pin| pin.key == member.key && !pin.address.is_none());
+        pin.map_or(&member.address, |pin| &pin.address)
+    }
+
+    /// The peers whose addresses it may need: its pins, and if it is public the other members.
+    pub fn contacts(&self) -> impl Iterator<Item = (PeerId, &MemberAddress)> {
+        let is_public = self.roster.standing_of(&self.identity.key()) == Standing::Public;
+        let pinned = self.pins.iter().filter_map(|pin| self.roster.id(&pin.key));
+        let peers: BTreeSet<_> = self.roster.ids().filter(|_| is_public).chain(pinned).collect();
+        peers.into_iter().map(|peer| (peer, self.address(peer)))
+    }
+
+    /// [`publish_quorum`](Self::publish_quorum), or as many as there can be.
+    pub(crate) fn quorum(&self) -> usize {
+        self.publish_quorum.min(self.possible_sources())
+    }
+
+    /// [`publish_copies`](Self::publish_copies), or as many as there can be.
     pub(crate) fn copies(&self) -> usize {
-        self.publish_copies.min(self.roster.len() - 1)
+        self.publish_copies.min(self.possible_sources())
     }
 
     pub(crate) fn is_sole_producer(&self) -> bool {
         matches!(*self.roster.producers(), [only] if self.roster.member(only).key == self.identity.key())
     }
 
-    /// Checks the settings, and finds this node in the roster.
-    pub(crate) fn validate(&self) -> Result<PeerId, ConfigError> {
-        let me = self.roster.find(&self.identity.key()).ok_or(ConfigError::NotInRoster)?;
+    /// Checks the settings, and has the roster give an id to each follower among this node and its
+    /// pins. Returns this node's.
+    pub fn validate(&mut self) -> Result<PeerId, ConfigError> {
+        let own = self.identity.key();
+        let mut keys = BTreeMap::from([(own, self.identity.link_key())]);
+        for &Pin { key, link_key, .. } in &self.pins {
+            let agrees = self.roster.find(&key) == self.roster.find_link_key(&link_key);
+            if !agrees || keys.insert(key, link_key).is_some() {
+                return Err(ConfigError::Pin(key));
+            }
+        }
+        match self.roster.standing_of(&own) {
+            _ if self.pins.len() > MAX_NEIGHBOURS => {
+                return Err(ConfigError::TooManyPins(self.pins.len()));
+            }
+            Standing::Hidden if self.possible_sources() == 0 => return Err(ConfigError::NoSentry),
+            Standing::Follower if self.pins.is_empty() => {
+                return Err(ConfigError::NotInRoster(own));
+            }
+            _ => {}
+        }
         for (name, value) in [
             ("uplink_mbit", self.uplink_mbit.unwrap_or(1) as usize),
             ("downlink_mbit", self.downlink_mbit.unwrap_or(1) as usize),
@@ -128,6 +193,9 @@ impl Config {
                 return Err(ConfigError::Zero(name));
             }
         }
-        Ok(me)
+        if keys.keys().any(|key| self.roster.id(key).is_none()) {
+            self.roster = Arc::new(Roster::clone(&self.roster).with_followers(keys));
+        }
+        self.roster.id(&own).ok_or(ConfigError::NotInRoster(own))
     }
 }

@@ -13,6 +13,7 @@ use crate::congestion::Congestion;
 use crate::header::{Header, SignedHeader};
 use crate::identity::Identity;
 use crate::neighbourhood::Neighbourhood;
+use crate::overlay::Role;
 use crate::roster::{Member, Roster, Schedule};
 use crate::score::Scores;
 use crate::wire::{Advert, Advertised, STRIPES};
@@ -41,6 +42,7 @@ pub fn config(me: PeerId) -> Config {
     Config {
         identity: identity(me),
         roster: Arc::new(Roster::new("test", 1500, 16 << 20, Schedule::Any, members).unwrap()),
+        pins: Vec::new(),
         uplink_mbit: Some(300),
         downlink_mbit: Some(300),
         retain_blocks: 8,
@@ -95,7 +97,12 @@ pub fn neighbourhood(me: PeerId, rtts_ms: &[u64]) -> Neighbourhood {
     let mut around =
         Neighbourhood::new(me, Tuning::default(), Scores::default(), Congestion::new(None, None));
     for (slot, &rtt_ms) in rtts_ms.iter().enumerate() {
-        around.join(Time::ZERO, peer(slot), link(Time::ZERO, rtt_ms), [slot as u8; 32]);
+        around.join(
+            Time::ZERO,
+            (peer(slot), Role::NearOutbound),
+            link(Time::ZERO, rtt_ms),
+            [slot as u8; 32],
+        );
     }
     around.refresh(Time::ZERO, |_| None);
     around

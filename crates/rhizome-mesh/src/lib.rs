@@ -77,12 +77,13 @@ pub use judge::{Admission, Judge};
 pub use manifest::Manifest;
 pub use mesh::Mesh;
 pub use names::{BlockHash, BlockName, PublicKey};
+pub use overlay::Pin;
 pub use report::{Confirmation, Counters, NotReady, PeerStatus, PublishError, Status};
 pub use rhizome_codec::prepare_parity;
 pub use rhizome_link::{PeerId, Time};
 pub use roster::{
     AddressError, Member, MemberAddress, MemberFault, Place, Roster, RosterError, Schedule,
-    SlotClock, SuccessionError,
+    SlotClock, Standing, SuccessionError,
 };
 pub use uplink::{Outgoing, Transmit};
 pub use wire::{Binding, Tag};

@@ -41,11 +41,11 @@ impl Neighbourhood {
     pub fn join(
         &mut self,
         now: Time,
-        id: PeerId,
+        peer: (PeerId, Role),
         link: LinkStats,
         binding_key: [u8; 32],
     ) -> Option<Slot> {
-        let slot = self.neighbours.join(now, id, link, binding_key)?;
+        let slot = self.neighbours.join(now, peer, link, binding_key)?;
         self.congestion.join(now, slot, &link);
         self.trees.reset(now, slot);
         Some(slot)
@@ -65,16 +65,12 @@ impl Neighbourhood {
     /// A neighbour that can be dropped: it is neither parent nor child, and has never served a
     /// block. Otherwise a peer that only takes up a slot would not be found out until it had
     /// delayed a block.
-    pub fn poll_idle(&mut self, now: Time, overlay: &Overlay) -> Option<PeerId> {
+    pub fn poll_idle(&mut self, now: Time) -> Option<PeerId> {
         self.trees.record_use(now, &self.neighbours);
         // Random links hold the graph together, whether or not they carry anything.
-        let is_random = |id| {
-            overlay.neighbours().any(|(peer, role)| {
-                peer == id && matches!(role, Role::RandomOutbound | Role::RandomInbound)
-            })
-        };
+        let is_near = |role| matches!(role, Role::NearOutbound | Role::NearInbound);
         let idle = self.neighbours.iter().find(|&(slot, it)| {
-            self.trees.is_idle(now, slot) && !self.scores.has_served(it.id) && !is_random(it.id)
+            self.trees.is_idle(now, slot) && !self.scores.has_served(it.id) && is_near(it.role)
         });
         idle.map(|(_, neighbour)| neighbour.id)
             .filter(|_| self.neighbours.len() >= ENOUGH_NEIGHBOURS)
@@ -98,6 +94,8 @@ impl Neighbourhood {
             let (random_loss_in, random_loss_out) = self.congestion.random_loss(slot);
             PeerStatus {
                 key: hex::encode(member.key),
+                standing: roster.standing(neighbour.id),
+                pinned: neighbour.role.is_pinned(),
                 address: link.path.address,
                 protocol: link.protocol.version,
                 mtu: link.path.mtu,

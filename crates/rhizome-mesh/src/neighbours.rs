@@ -11,8 +11,10 @@ use std::time::Duration;
 use rhizome_link::{Budget, LinkStats, PeerId, Time};
 
 use crate::congestion::{LinkRates, Reordering};
+use crate::overlay::Role;
 use crate::slot::{Slot, Slots};
 use crate::time::LIVE_FOR;
+use crate::wire::Frame;
 
 /// A gap of this many packet numbers is an outage. At 30 % independent loss it has a chance of
 /// 0.3^16, or 4 in a billion.
@@ -37,6 +39,7 @@ const MAX_DEPARTED: usize = 3;
 /// One neighbour. Only [`Neighbours`] changes it.
 pub(crate) struct Neighbour {
     pub id: PeerId,
+    pub role: Role,
     pub joined_at: Time,
     /// The link's estimates, as of the last [`Neighbours::refresh`].
     pub link: LinkStats,
@@ -61,6 +64,11 @@ pub(crate) struct Neighbour {
 }
 
 impl Neighbour {
+    /// Whether anything may be taken from it or rest on its word. See [`Role::Follower`].
+    pub fn is_source(&self) -> bool {
+        self.role != Role::Follower
+    }
+
     /// Whether it has been silent for longer than loss explains. The link takes longer to time out.
     pub fn is_silent(&self, now: Time) -> bool {
         now - self.link.last_heard > SILENT_AFTER
@@ -114,14 +122,28 @@ impl Neighbours {
         self.slots.len()
     }
 
+    /// The neighbours that are [sources](Neighbour::is_source).
+    pub fn sources(&self) -> impl Iterator<Item = (Slot, &Neighbour)> + Clone {
+        self.iter().filter(|(_, neighbour)| neighbour.is_source())
+    }
+
+    /// Whether a neighbour's frame is read at all. A member's follower can only ask for things.
+    pub fn heeds(&self, slot: Slot, frame: &Frame<'_>) -> bool {
+        self.get(slot).is_some_and(Neighbour::is_source)
+            || matches!(
+                frame,
+                Frame::Feedback(_) | Frame::Advert(_) | Frame::HeaderRequest(_) | Frame::Query(_)
+            )
+    }
+
     pub fn slot_of(&self, id: PeerId) -> Option<Slot> {
         self.iter().find(|(_, neighbour)| neighbour.id == id).map(|(slot, _)| slot)
     }
 
     /// The mean share of this node's packets that its neighbours do not get.
     pub fn mean_loss_out(&self) -> f32 {
-        let sum: f32 = self.slots.values().map(|neighbour| neighbour.rates.loss_to_cover).sum();
-        sum / self.len().max(1) as f32
+        let sum: f32 = self.sources().map(|(_, neighbour)| neighbour.rates.loss_to_cover).sum();
+        sum / self.sources().count().max(1) as f32
     }
 
     /// Former neighbours that may still be serving subscriptions, unaware that the link has ended.
@@ -133,13 +155,14 @@ impl Neighbours {
     pub fn join(
         &mut self,
         now: Time,
-        id: PeerId,
+        (id, role): (PeerId, Role),
         link: LinkStats,
         binding_key: [u8; 32],
     ) -> Option<Slot> {
         let slot = self.slots.first_free()?;
         let neighbour = Neighbour {
             id,
+            role,
             joined_at: now,
             link,
             rates: LinkRates::default(),

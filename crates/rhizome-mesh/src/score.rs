@@ -175,9 +175,9 @@ impl Scores {
         score.is_some_and(|score| std::mem::take(&mut score.is_expelled) || score.is_cut_off)
     }
 
-    /// The members of a roster whose keys are cut off.
+    /// The peers that a roster knows whose keys are cut off.
     pub fn cut_off_members(&self, roster: &Roster) -> Vec<PeerId> {
-        self.cut_off_keys.iter().filter_map(|key| roster.find(key)).collect()
+        self.cut_off_keys.iter().filter_map(|key| roster.id(key)).collect()
     }
 
     pub fn cut_off(&mut self, roster: &Roster, peer: PeerId) {
@@ -188,7 +188,7 @@ impl Scores {
     /// Forgives a key. Returns its id, if it ever had one.
     pub fn lift_cut_off(&mut self, roster: &Roster, key: &PublicKey) -> Option<PeerId> {
         self.cut_off_keys.remove(key);
-        let peer = roster.find_ever(key)?;
+        let peer = roster.id(key)?;
         self.by_peer.remove(&peer);
         Some(peer)
     }

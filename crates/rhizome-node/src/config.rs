@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::{fmt, fs, io, thread};
 
 use rhizome_mesh::{
-    Identity, Judge, KeyFileError, Member, MemberAddress, PublicKey, Roster, RosterError, Tuning,
+    Identity, Judge, KeyFileError, Member, MemberAddress, Pin, PublicKey, Roster, RosterError,
+    Standing, Tuning,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,8 @@ use serde::{Deserialize, Serialize};
 const DEFAULT_RETAIN_BLOCKS: usize = 128;
 /// One more than the loss of the producer's disk needs, against a liar or another lost disk.
 const DEFAULT_PUBLISH_COPIES: usize = 2;
+/// The port of a node that has no address in the roster.
+const DEFAULT_PORT: u16 = 7400;
 const MIN_TOKEN_LEN: usize = 16;
 
 /// The contents of `rhizome.toml`. Whatever is left out gets its default in [`Settings::resolve`].
@@ -30,8 +33,9 @@ pub struct Settings {
     pub data_dir: PathBuf,
     /// See [`Config::listen`]. By default the node's address in the roster. If that has names or
     /// several addresses, or some member needs the other IP version, `[::]` with the same port.
+    /// With no address in the roster, `[::]:7400`.
     pub listen: Option<SocketAddr>,
-    /// The TCP address of the HTTP API. By default the roster address's port, on loopback.
+    /// The TCP address of the HTTP API. By default the UDP port's number, on loopback.
     pub api: Option<SocketAddr>,
     /// A file with the bearer token that clients must show. Needed unless the API is on loopback.
     pub api_token_file: Option<PathBuf>,
@@ -41,12 +45,15 @@ pub struct Settings {
     pub downlink_mbit: Option<u32>,
     /// See [`Config::retain_blocks`]. By default 128.
     pub retain_blocks: Option<usize>,
-    /// See [`Config::publish_quorum`]. By default 3, or half the roster if that is less.
+    /// See [`Config::publish_quorum`]. By default 3, or half of fewer possible neighbours.
     pub publish_quorum: Option<usize>,
     /// See [`Config::publish_copies`]. By default 2.
     pub publish_copies: Option<usize>,
     /// See [`Config::workers`]. By default 2, and up to 6 on a producer with cores to spare.
     pub workers: Option<usize>,
+    /// See [`Config::pins`]. In the file each is a `[[pin]]`.
+    #[serde(default, rename = "pin", skip_serializing_if = "Vec::is_empty")]
+    pub pins: Vec<Pin>,
 }
 
 /// Everything that a node needs to start.
@@ -54,8 +61,11 @@ pub struct Settings {
 pub struct Config {
     /// The node's keys.
     pub identity: Identity,
-    /// The network, which must include this node.
+    /// The network. A node that is not in it is a follower.
     pub roster: Arc<Roster>,
+    /// The peers that it keeps a link with, whatever else happens. They are the only neighbours of a
+    /// follower, or of a member that has no address in the roster.
+    pub pins: Vec<Pin>,
     /// The file that [`Node::reload_roster`](crate::Node::reload_roster) reads.
     pub roster_file: Option<PathBuf>,
     /// Where blocks and the delivery log are kept. It is created if it is missing.
@@ -108,9 +118,9 @@ pub enum ConfigError {
     /// The roster file was refused.
     #[error("{0}: {1}")]
     Roster(PathBuf, RosterError),
-    /// The roster has no entry with this node's key.
-    #[error("the key {} is not in the roster", hex::encode(.0))]
-    NotAMember(PublicKey),
+    /// The key, the roster and the pins do not go together.
+    #[error(transparent)]
+    Mesh(#[from] rhizome_mesh::ConfigError),
     /// The roster has this node's key, but with the link key of another.
     #[error("the roster's `link_key` for this node should be {}", hex::encode(.0))]
     WrongLinkKey(PublicKey),
@@ -164,17 +174,22 @@ impl Settings {
             .map(read)
             .transpose()?
             .map(|text| text.trim().to_owned());
-        let default = Config::new(identity, Arc::new(roster), self.data_dir)?;
+        let default = Config::with_pins(identity, Arc::new(roster), self.data_dir, self.pins)?;
+        let listen = self.listen.unwrap_or(default.listen);
+        let api = match default.roster.standing_of(&default.identity.key()) {
+            Standing::Public => default.api.address,
+            Standing::Hidden | Standing::Follower => default_api_address(&listen.into()),
+        };
         let config = Config {
             roster_file: Some(self.roster),
-            listen: self.listen.unwrap_or(default.listen),
+            listen,
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             retain_blocks: self.retain_blocks.unwrap_or(default.retain_blocks),
             publish_quorum: self.publish_quorum.unwrap_or(default.publish_quorum),
             publish_copies: self.publish_copies.unwrap_or(default.publish_copies),
             workers: self.workers.unwrap_or(default.workers),
-            api: ApiConfig { address: self.api.unwrap_or(default.api.address), token },
+            api: ApiConfig { address: self.api.unwrap_or(api), token },
             ..default
         };
         config.check()?;
@@ -193,6 +208,7 @@ impl Config {
         rhizome_mesh::Config {
             identity: self.identity.clone(),
             roster: Arc::clone(&self.roster),
+            pins: self.pins.clone(),
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             retain_blocks: self.retain_blocks,
@@ -208,29 +224,44 @@ impl Config {
         roster: Arc<Roster>,
         data_dir: impl Into<PathBuf>,
     ) -> Result<Self, ConfigError> {
+        Self::with_pins(identity, roster, data_dir, Vec::new())
+    }
+
+    /// The defaults for a node with these [`pins`](Self::pins), which need not be a member.
+    pub fn with_pins(
+        identity: Identity,
+        roster: Arc<Roster>,
+        data_dir: impl Into<PathBuf>,
+        pins: Vec<Pin>,
+    ) -> Result<Self, ConfigError> {
         let member = own_entry(&identity, &roster)?;
+        let address = member.map(|member| member.address.clone()).unwrap_or_default();
         // A producer's commitments are on the critical path, and they spread well over cores.
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        let workers = if member.producer { (cores - 1).clamp(2, 6) } else { 2 };
-        Ok(Self {
+        let workers =
+            if member.is_some_and(|it| it.producer) { (cores - 1).clamp(2, 6) } else { 2 };
+        let config = Self {
             roster_file: None,
             data_dir: data_dir.into(),
-            listen: default_listen_address(&member.address, &roster),
+            listen: default_listen_address(&address, &roster),
             uplink_mbit: None,
             downlink_mbit: None,
             retain_blocks: DEFAULT_RETAIN_BLOCKS,
-            publish_quorum: (roster.len() / 2).min(3),
+            publish_quorum: 0,
             publish_copies: DEFAULT_PUBLISH_COPIES,
             workers,
             judge: None,
-            api: ApiConfig { address: default_api_address(&member.address), token: None },
+            api: ApiConfig { address: default_api_address(&address), token: None },
             identity,
             roster,
-        })
+            pins,
+        };
+        config.for_mesh().validate()?;
+        Ok(Self { publish_quorum: config.for_mesh().usual_quorum(), ..config })
     }
 
     pub(crate) fn check(&self) -> Result<(), ConfigError> {
-        let most_neighbours = (self.roster.len() - 1).min(8);
+        let most_neighbours = self.for_mesh().possible_sources().min(8);
         for (name, value, allowed) in [
             ("uplink_mbit", self.uplink_mbit.unwrap_or(1) as usize, 1..=100_000),
             ("downlink_mbit", self.downlink_mbit.unwrap_or(1) as usize, 1..=100_000),
@@ -268,13 +299,14 @@ impl fmt::Debug for ApiConfig {
     }
 }
 
-/// The roster's entry for this node, if the node can live up to it.
+/// The roster's entry for this node, if it has one. It is an error if the node cannot live up to it.
 pub(crate) fn own_entry<'a>(
     identity: &Identity,
     roster: &'a Roster,
-) -> Result<&'a Member, ConfigError> {
-    let member =
-        roster.member(roster.find(&identity.key()).ok_or(ConfigError::NotAMember(identity.key()))?);
+) -> Result<Option<&'a Member>, ConfigError> {
+    let Some(member) = roster.find(&identity.key()).map(|id| roster.member(id)) else {
+        return Ok(None);
+    };
     if member.link_key != identity.link_key() {
         return Err(ConfigError::WrongLinkKey(identity.link_key().into()));
     }
@@ -285,7 +317,7 @@ pub(crate) fn own_entry<'a>(
     {
         return Err(ConfigError::WrongGenerators);
     }
-    Ok(member)
+    Ok(Some(member))
 }
 
 pub(crate) fn read_roster(path: &Path) -> Result<Roster, ConfigError> {
@@ -295,7 +327,7 @@ pub(crate) fn read_roster(path: &Path) -> Result<Roster, ConfigError> {
 /// The node's own port number, over TCP and on loopback, so that nodes on one host do not collide.
 pub(crate) fn default_api_address(member: &MemberAddress) -> SocketAddr {
     let loopback = member.single().filter(|address| address.ip().is_loopback());
-    loopback.unwrap_or((Ipv4Addr::LOCALHOST, member.port()).into())
+    loopback.unwrap_or((Ipv4Addr::LOCALHOST, member.port().unwrap_or(DEFAULT_PORT)).into())
 }
 
 /// The node's own address where that is sure to reach everyone, so that nodes on one host can share
@@ -303,9 +335,12 @@ pub(crate) fn default_api_address(member: &MemberAddress) -> SocketAddr {
 fn default_listen_address(own: &MemberAddress, roster: &Roster) -> SocketAddr {
     let reaches_all = |listen: &SocketAddr| {
         let same_version = |it: SocketAddr| it.is_ipv4() == listen.is_ipv4();
-        roster.ids().all(|id| roster.member(id).address.literal().iter().any(same_version))
+        let mut addresses = roster.ids().map(|id| &roster.member(id).address);
+        addresses.all(|it| it.is_none() || it.literal().iter().any(same_version))
     };
-    own.single().filter(reaches_all).unwrap_or((Ipv6Addr::UNSPECIFIED, own.port()).into())
+    own.single()
+        .filter(reaches_all)
+        .unwrap_or((Ipv6Addr::UNSPECIFIED, own.port().unwrap_or(DEFAULT_PORT)).into())
 }
 
 fn read(path: &Path) -> Result<String, ConfigError> {

@@ -8,7 +8,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use rhizome_mesh::{
-    Identity, Member, MemberAddress, PublicKey, Roster, RosterError, Schedule, SlotClock,
+    Identity, Member, MemberAddress, Pin, PublicKey, Roster, RosterError, Schedule, SlotClock,
+    Standing,
 };
 
 use crate::config::{Settings, default_api_address};
@@ -28,7 +29,7 @@ pub struct Layout {
     pub horizon: NonZeroU64,
     /// See [`Roster::with_clock`].
     pub clock: Option<SlotClock>,
-    /// The members, in roster order.
+    /// The nodes. Those that are members are in roster order.
     pub nodes: Vec<NodePlan>,
 }
 
@@ -37,8 +38,11 @@ pub struct Layout {
 pub struct NodePlan {
     /// Its keys.
     pub identity: Identity,
-    /// Its address in the roster.
+    /// Where it is reached.
     pub address: MemberAddress,
+    /// Whether it is in the roster, and its address with it. If either is not, it needs
+    /// [pins](Layout::pin) and a `listen` in its settings.
+    pub standing: Standing,
     /// Whether it may sign blocks.
     pub producer: bool,
     /// What goes into its `rhizome.toml`, with paths relative to that file.
@@ -80,7 +84,8 @@ impl NodePlan {
             api: Some(default_api_address(&address)),
             ..Settings::default()
         };
-        Self { identity: Identity::from_secret(rand::random()), address, producer, settings }
+        let (identity, standing) = (Identity::from_secret(rand::random()), Standing::Public);
+        Self { identity, address, standing, producer, settings }
     }
 }
 
@@ -102,13 +107,27 @@ impl Layout {
         }
     }
 
+    /// Has a node pin another at its address, and the other pin it in turn and wait to be dialled.
+    pub fn pin(&mut self, node: usize, upstream: usize) {
+        let NodePlan { identity, address, .. } = &self.nodes[upstream];
+        let up = Pin::of(identity, address.clone());
+        let down = Pin::of(&self.nodes[node].identity, MemberAddress::default());
+        self.nodes[node].settings.pins.push(up);
+        self.nodes[upstream].settings.pins.push(down);
+    }
+
     /// The roster that this layout describes.
     pub fn roster(&self) -> Result<Roster, RosterError> {
-        let member = |node: &NodePlan| match node.producer {
-            true => Member::producer(&node.identity, node.address.clone(), self.mtu),
-            false => Ok(Member::relay(&node.identity, node.address.clone())),
+        let member = |node: &NodePlan| {
+            let is_public = node.standing == Standing::Public;
+            let address = if is_public { node.address.clone() } else { MemberAddress::default() };
+            match node.producer {
+                true => Member::producer(&node.identity, address, self.mtu),
+                false => Ok(Member::relay(&node.identity, address)),
+            }
         };
-        let members = self.nodes.iter().map(member).collect::<Result<_, _>>()?;
+        let members = self.nodes.iter().filter(|node| node.standing != Standing::Follower);
+        let members = members.map(member).collect::<Result<_, _>>()?;
         let roster =
             Roster::new(&self.network, self.mtu, self.max_block_size, self.schedule, members)?;
         Ok(self.clock.into_iter().fold(roster.with_horizon(self.horizon), Roster::with_clock))

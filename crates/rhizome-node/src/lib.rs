@@ -58,7 +58,7 @@ pub use node::{Deliveries, Node, Published};
 pub use prometheus_client;
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, Header, Identity, Judge, Member, MemberAddress,
-    PeerStatus, PublicKey, Roster, Schedule, SlotClock,
+    PeerStatus, Pin, PublicKey, Roster, Schedule, SlotClock, Standing,
 };
 pub use runtime::{SmallBuffers, UnreachableMembers};
 pub use status::{CutOffPeer, Peers, Status};

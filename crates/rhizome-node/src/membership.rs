@@ -95,8 +95,8 @@ pub(crate) fn change<S: Storage>(
     let disowned = driver.mesh.set_roster(driver.now(), next)?;
     let new = driver.mesh.roster();
     *driver.shared.engine().roster.lock() = new.clone();
-    driver.resolver.set_roster(new);
-    driver.socket.warn_of_unreachable(new);
+    driver.resolver.set_contacts(driver.mesh.config().contacts());
+    driver.socket.warn_of_unreachable(driver.mesh.config());
 
     let stayed: Vec<_> = old.ids().filter(|&id| new.find(&old.member(id).key).is_some()).collect();
     let has_moved = |id| old.member(id).address != new.member(id).address;

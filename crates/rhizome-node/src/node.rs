@@ -379,7 +379,7 @@ mod tests {
         node.stop().await;
         let (node, peer) = (start(0), start(1));
         sleep(Duration::from_secs(1)).await;
-        let Peers { neighbours, cut_off } = node.peers().await.unwrap();
+        let Peers { neighbours, cut_off, .. } = node.peers().await.unwrap();
         assert!(neighbours.is_empty());
         assert_eq!(
             (cut_off[0].key, &*cut_off[0].reason, cut_off[0].bad_pieces),

@@ -1,6 +1,6 @@
 //! What a node says about itself.
 
-use rhizome_mesh::{MemberAddress, PeerStatus, PublicKey, Time};
+use rhizome_mesh::{MemberAddress, PeerStatus, PublicKey, Standing, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -21,6 +21,8 @@ pub struct Status {
     pub roster_error: Option<String>,
     /// How many members its roster has.
     pub members: usize,
+    /// What the roster makes of it.
+    pub standing: Standing,
     /// Whether the roster lets it sign blocks.
     pub producer: bool,
     /// Why it cannot sign what its client asks for, if waiting will not help.
@@ -64,6 +66,9 @@ pub struct Status {
 pub struct Peers {
     /// Its neighbours.
     pub neighbours: Vec<PeerStatus>,
+    /// The keys of the pinned peers that it has no link with.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unlinked_pins: Vec<PublicKey>,
     /// The cut-offs that are on its disk.
     pub cut_off: Vec<CutOffPeer>,
 }
@@ -73,7 +78,7 @@ pub struct Peers {
 pub struct CutOffPeer {
     /// Its key.
     pub key: PublicKey,
-    /// Its address, unless it has left the roster.
+    /// Its address, if the roster has one.
     pub address: Option<MemberAddress>,
     /// What it did.
     pub reason: String,
@@ -98,6 +103,7 @@ impl Status {
             roster: roster.digest(),
             roster_error: driver.roster_error.clone(),
             members: roster.len(),
+            standing: roster.standing_of(&driver.key),
             producer: roster.find(&driver.key).is_some_and(|id| roster.member(id).producer),
             signing_error: signing_error(driver),
             uptime_s: driver.started.elapsed().as_secs(),
@@ -142,11 +148,17 @@ impl Peers {
         let roster = driver.mesh.roster();
         let describe = |cut_off: &rhizome_mesh::CutOff| CutOffPeer {
             key: cut_off.key,
-            address: roster.find(&cut_off.key).map(|id| roster.member(id).address.clone()),
+            address: roster
+                .find(&cut_off.key)
+                .map(|id| roster.member(id).address.clone())
+                .filter(|address| !address.is_none()),
             reason: cut_off.reason.clone(),
             bad_pieces: cut_off.bad_pieces,
         };
         let cut_off = driver.store().ledger().cut_offs().map(describe).collect();
-        Self { neighbours: driver.mesh.peers(), cut_off }
+        let neighbours = driver.mesh.peers();
+        let is_unlinked = |key: &PublicKey| neighbours.iter().all(|it| it.key != key.to_string());
+        let pins = driver.mesh.config().pins.iter().map(|pin| pin.key);
+        Self { unlinked_pins: pins.filter(is_unlinked).collect(), neighbours, cut_off }
     }
 }

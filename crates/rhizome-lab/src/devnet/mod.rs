@@ -98,10 +98,14 @@ impl<'a> Devnet<'a> {
         layout.clock = plan.position.clock(&plan.blocks, UNIX_EPOCH.elapsed().unwrap_or_default());
         for ((node, planned), addresses) in layout.nodes.iter_mut().zip(&plan.nodes).zip(&addresses)
         {
+            node.standing = planned.standing;
             node.settings.listen = Some(addresses.listen);
             node.settings.uplink_mbit = planned.told.map(|caps| caps.uplink_mbit);
             node.settings.downlink_mbit = planned.told.map(|caps| caps.downlink_mbit);
             node.settings.retain_blocks = Some(plan.retain_blocks);
+        }
+        for (node, planned) in plan.nodes.iter().enumerate() {
+            planned.upstreams.iter().for_each(|&upstream| layout.pin(node, upstream as usize));
         }
         let laid_out = layout.write(workspace.path())?.into_iter().zip(&plan.nodes);
         let mut nodes: Vec<_> =

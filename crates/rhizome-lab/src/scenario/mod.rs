@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 use std::num::NonZeroU64;
 
-use rhizome_mesh::Roster;
+use rhizome_mesh::{Roster, Standing};
 use serde::Deserialize;
 
 pub use self::lines::{Bottleneck, Told};
@@ -167,6 +167,13 @@ pub struct Group {
     pub hostile: Option<String>,
     /// Makes them observers.
     pub observer: bool,
+    /// Makes them hidden members or followers. Followers are not drawn: they are the last nodes.
+    pub standing: Standing,
+    /// How many nodes each of them pins. A hidden member gets sentries of its own, which move to its
+    /// city. The others pin the nearest nodes that have room.
+    pub pins: usize,
+    /// The selection that those are taken from; by default the honest public relays.
+    pub pins_among: Option<String>,
 }
 
 /// One entry of the timeline.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
+use rhizome_mesh::Standing;
 
 use super::lines::buffer;
 use super::timeline::seconds;
@@ -12,6 +13,9 @@ use crate::hostile::{Behaviour, Kind};
 use crate::map::{Map, same_name};
 use crate::network::Bottleneck;
 use crate::plan::{Caps, Cores, NodeId, NodePlan, Role};
+
+/// The most nodes that have one node for their upstream.
+const MOST_PINS: usize = 4;
 
 /// The nodes and bottlenecks of a scenario, and the names that they go by.
 pub(super) struct Placement<'a> {
@@ -45,6 +49,8 @@ impl<'a> Placement<'a> {
             cores: None,
             sync_delay,
             role: Role::Honest,
+            standing: Standing::Public,
+            upstreams: Vec::new(),
         };
         let mut placement = Self {
             nodes: spread(scenario.nodes, map, rng).into_iter().map(node).collect(),
@@ -62,9 +68,8 @@ impl<'a> Placement<'a> {
         if let Some(city) = &scenario.producer_city {
             placement.nodes[0].city = placement.city(city)?;
         }
-        for group in &scenario.groups {
-            placement.add_group(group, rng)?;
-        }
+        let groups = scenario.groups.iter().map(|group| placement.add_group(group, rng));
+        let groups: Vec<_> = groups.collect::<Result<_, _>>()?;
         let mut hostile: Vec<_> = placement.ungrouped.iter().copied().collect();
         hostile.shuffle(rng);
         let count = within(
@@ -76,6 +81,15 @@ impl<'a> Placement<'a> {
         let kinds = if scenario.hostile_kinds.is_empty() { &mix } else { &scenario.hostile_kinds };
         for (&node, kind) in hostile[..count].iter().zip(kinds.iter().cycle()) {
             placement.nodes[node as usize].role = placement.hostile_role(node, kind, None)?;
+        }
+        let mut groups: Vec<_> = scenario.groups.iter().zip(groups).collect();
+        // Sentries are taken from the nodes that have no pins yet.
+        groups.sort_by_key(|(group, _)| group.standing != Standing::Hidden);
+        for (group, members) in groups {
+            placement.add_pins(group, &members, rng)?;
+        }
+        if !placement.nodes.is_sorted_by_key(|node| node.standing == Standing::Follower) {
+            return Err(invalid("followers are the last nodes, so their groups must come first"));
         }
         for (node, told) in placement.nodes.iter_mut().zip(&placement.told) {
             // An attacker knows its own line, so that a flood fills it.
@@ -117,6 +131,10 @@ impl<'a> Placement<'a> {
             None if word == "all" => those(&|_, _| true),
             None if word == "producers" => those(&|id, _| id < self.producers),
             None if word == "hostile" => those(&|_, node| node.role.is_hostile()),
+            None if word == "sentries" => {
+                let hidden = self.nodes.iter().filter(|node| node.standing == Standing::Hidden);
+                hidden.flat_map(|node| &node.upstreams).copied().collect()
+            }
             None => self.groups.get(word).ok_or_else(unknown)?.iter().copied().collect(),
             Some(("node", number)) => {
                 let number = number
@@ -139,12 +157,20 @@ impl<'a> Placement<'a> {
         })
     }
 
-    fn add_group(&mut self, group: &Group, rng: &mut impl Rng) -> Result<(), ScenarioError> {
+    /// Returns its members.
+    fn add_group(
+        &mut self,
+        group: &Group,
+        rng: &mut impl Rng,
+    ) -> Result<Vec<NodeId>, ScenarioError> {
         let mut members = match &group.among {
             Some(selection) => self.select(selection)?,
             None => self.ungrouped.iter().copied().collect(),
         };
-        members.shuffle(rng);
+        match group.standing {
+            Standing::Follower => members.reverse(),
+            Standing::Public | Standing::Hidden => members.shuffle(rng),
+        }
         let share = group.fraction.map(|fraction| self.share(fraction)).transpose()?;
         let count = group.count.into_iter().chain(share).min().unwrap_or(members.len());
         members.truncate(within(
@@ -172,6 +198,9 @@ impl<'a> Placement<'a> {
             let hostile = kind.map(|kind| self.hostile_role(*member, kind, target)).transpose()?;
             let node = &mut self.nodes[*member as usize];
             node.city = city.unwrap_or(node.city);
+            if group.standing != Standing::Public {
+                node.standing = group.standing;
+            }
             node.caps = changed_caps(node.caps, group.uplink_mbit, group.downlink_mbit)?;
             node.buffer = buffer(group.queue_ms, group.policer_kb)?.unwrap_or(node.buffer);
             self.told[*member as usize] = group.told.unwrap_or(self.told[*member as usize]);
@@ -188,7 +217,46 @@ impl<'a> Placement<'a> {
             }
         }
         self.share_cores(group.cores, &members)?;
-        self.groups.entry(group.name.clone()).or_default().extend(members);
+        self.groups.entry(group.name.clone()).or_default().extend(&members);
+        Ok(members)
+    }
+
+    fn add_pins(
+        &mut self,
+        group: &Group,
+        members: &[NodeId],
+        rng: &mut impl Rng,
+    ) -> Result<(), ScenarioError> {
+        let least = usize::from(group.standing != Standing::Public);
+        if within(&format!("`pins` of group `{}`", group.name), group.pins, least..=8)? == 0 {
+            return Ok(());
+        }
+        let mut among =
+            self.select(group.pins_among.as_deref().unwrap_or("all !hostile !producers"))?;
+        among.retain(|&id| {
+            group.pins_among.is_some() || self.nodes[id as usize].standing == Standing::Public
+        });
+        among.shuffle(rng);
+        let mut pins = vec![0; self.nodes.len()];
+        self.nodes.iter().flat_map(|node| &node.upstreams).for_each(|&id| pins[id as usize] += 1);
+        let is_hidden = group.standing == Standing::Hidden;
+        let most = if is_hidden { 1 } else { MOST_PINS };
+        for member in members.iter().flat_map(|&id| std::iter::repeat_n(id as usize, group.pins)) {
+            let (nodes, city) = (&self.nodes, self.nodes[member].city);
+            let is_free = |&id: &usize| {
+                let lists = |a: usize, b| nodes[a].upstreams.contains(&(b as NodeId));
+                id != member && pins[id] < most && !lists(member, id) && !lists(id, member)
+            };
+            let free = among.iter().map(|&id| id as usize).filter(is_free);
+            let upstream = free
+                .min_by_key(|&id| (self.map.delay(city, nodes[id].city), pins[id]))
+                .ok_or_else(|| invalid(format!("too few nodes have room for `{}`", group.name)))?;
+            self.nodes[member].upstreams.push(upstream as NodeId);
+            pins[upstream] += 1;
+            if is_hidden {
+                self.nodes[upstream].city = city;
+            }
+        }
         Ok(())
     }
 

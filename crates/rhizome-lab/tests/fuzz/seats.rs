@@ -55,6 +55,7 @@ impl Star {
         let config = Config {
             identity: identity(0),
             roster,
+            pins: Vec::new(),
             uplink_mbit: Some(300),
             downlink_mbit: Some(300),
             retain_blocks: 128,

@@ -138,6 +138,7 @@ impl<B: LabBackend> World<B> {
         let config = Config {
             identity: IDENTITIES[node].clone(),
             roster: self.roster.clone(),
+            pins: Vec::new(),
             uplink_mbit: Some(300),
             downlink_mbit: Some(300),
             retain_blocks: self.retain_blocks,

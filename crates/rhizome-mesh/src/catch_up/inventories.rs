@@ -165,7 +165,7 @@ impl Inventories {
         rng: &mut impl Rng,
     ) {
         // A link that has gone silent is dropped well within `OUT_OF_TOUCH_AFTER`.
-        if neighbours.len() > 0 {
+        if neighbours.sources().next().is_some() {
             self.keep_in_touch(now);
         }
         if let Some(frame) = self.poll_inventory(now, window).map(Frame::Inventory) {

@@ -71,7 +71,7 @@ impl<B: Backend> Missing<'_, B> {
 
     /// Whether a node with so many neighbours has the newest blocks that are to be had.
     pub fn readiness(&self, neighbours: usize) -> Result<(), NotReady> {
-        if neighbours == 0 && self.config.roster.len() > 1 {
+        if neighbours == 0 && self.config.possible_sources() > 0 {
             return Err(NotReady::NoNeighbours);
         }
         self.inventories.synced(self.now)?;

@@ -10,9 +10,7 @@ use std::time::Duration;
 
 use rhizome_link::{Budget, PeerId, Time};
 
-use super::neighbours::{
-    HEALTHY_DEGREE, MAX_NEIGHBOURS, MAX_RANDOM_OUTBOUND, Neighbour, Neighbours, Role,
-};
+use super::neighbours::{HEALTHY_DEGREE, MAX_RANDOM_OUTBOUND, Neighbour, Neighbours, Role};
 use super::pool::{Eligible, Pool};
 use super::signals::{Beacon, DialReason};
 
@@ -48,7 +46,7 @@ impl Admission {
         let evict = if random && neighbours.random_slots_are_filled() {
             // A lost random neighbour is back, so the one that replaced it goes.
             neighbours.in_role(role).next_back().map(|newest| newest.peer)
-        } else if neighbours.degree() < MAX_NEIGHBOURS {
+        } else if neighbours.degree() < neighbours.slots() {
             None
         } else if random || needs_route {
             // Reasons to keep a neighbour, strongest first. Utility decides among equals.

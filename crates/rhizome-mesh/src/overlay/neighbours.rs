@@ -17,9 +17,6 @@ pub(super) const HEALTHY_DEGREE: usize = MAX_NEIGHBOURS - 2;
 /// A node draws this many neighbours at random, or one fewer, with equal probability. It is drawn
 /// as often, so on average 2 * 1.5 of its links are random, which is about a quarter.
 pub(super) const MAX_RANDOM_OUTBOUND: usize = 2;
-/// The most neighbours that dialled us. The other slots are for peers of our own choice, however
-/// many hostile ones dial.
-const MAX_INBOUND: usize = MAX_NEIGHBOURS - LOW_DEGREE;
 
 /// A change in the set of neighbours.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +38,18 @@ pub enum Role {
     RandomInbound,
     /// It chose us. This is the only role that another node's dial can evict.
     NearInbound,
+    /// The operator chose it.
+    Pinned,
+    /// The operator chose it, and we are a member and it is not. It is served last, and nothing is
+    /// taken from it or rests on its word.
+    Follower,
+}
+
+impl Role {
+    /// Whether the operator chose it.
+    pub fn is_pinned(self) -> bool {
+        matches!(self, Role::Pinned | Role::Follower)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -57,7 +66,9 @@ pub(super) struct Neighbours {
     list: Vec<Neighbour>,
     /// Our dials in progress, each with the role that it is to fill.
     dials: Vec<(PeerId, Role)>,
-    /// How many slots are reserved for [`Role::RandomOutbound`].
+    /// How many slots the pins leave. All counts here are of these, and leave pinned peers out.
+    slots: usize,
+    /// How many of them are reserved for [`Role::RandomOutbound`].
     random_slots: usize,
     /// At most a `Left` for each neighbour last reported, and a `Joined` for each present one.
     changes: VecDeque<Change>,
@@ -65,15 +76,30 @@ pub(super) struct Neighbours {
 
 impl Neighbours {
     pub fn new(random_slots: usize) -> Neighbours {
-        Neighbours { list: Vec::new(), dials: Vec::new(), random_slots, changes: VecDeque::new() }
+        let (slots, changes) = (MAX_NEIGHBOURS, VecDeque::new());
+        Neighbours { list: Vec::new(), dials: Vec::new(), slots, random_slots, changes }
+    }
+
+    /// Sets a slot aside for each pin.
+    pub fn with_pins(self, pins: usize) -> Neighbours {
+        Neighbours { slots: MAX_NEIGHBOURS - pins, ..self }
+    }
+
+    pub fn slots(&self) -> usize {
+        self.slots
     }
 
     pub fn degree(&self) -> usize {
-        self.list.len()
+        self.iter().count()
     }
 
-    /// Oldest first.
+    /// Those that are not pinned, oldest first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Neighbour> {
+        self.all().filter(|neighbour| !neighbour.role.is_pinned())
+    }
+
+    /// The pinned ones too.
+    pub fn all(&self) -> impl DoubleEndedIterator<Item = &Neighbour> {
         self.list.iter()
     }
 
@@ -84,7 +110,7 @@ impl Neighbours {
 
     #[inline]
     pub fn contains(&self, peer: PeerId) -> bool {
-        self.iter().any(|neighbour| neighbour.peer == peer)
+        self.all().any(|neighbour| neighbour.peer == peer)
     }
 
     pub fn is_dialling(&self, peer: PeerId) -> bool {
@@ -93,7 +119,7 @@ impl Neighbours {
 
     /// Slots that are filled or being dialled.
     pub fn taken(&self) -> usize {
-        self.list.len() + self.dials.len()
+        self.degree() + self.dials.len()
     }
 
     /// Slots that are filled, being dialled, or reserved for random neighbours.
@@ -112,15 +138,17 @@ impl Neighbours {
     }
 
     /// Whether an inbound neighbour fits, if it may use a slot that is reserved for a random one.
+    /// [`LOW_DEGREE`] slots are for peers of our own choice, however many hostile ones dial.
     pub fn has_room(&self) -> bool {
         let is_inbound =
             |it: &&Neighbour| matches!(it.role, Role::RandomInbound | Role::NearInbound);
-        self.taken() < MAX_NEIGHBOURS && self.iter().filter(is_inbound).count() < MAX_INBOUND
+        self.taken() < self.slots
+            && self.iter().filter(is_inbound).count() + LOW_DEGREE < self.slots
     }
 
     /// Whether an inbound neighbour fits without using a reserved slot.
     pub fn has_vacancy(&self) -> bool {
-        self.has_room() && self.committed() < MAX_NEIGHBOURS
+        self.has_room() && self.committed() < self.slots
     }
 
     pub fn start_dial(&mut self, peer: PeerId, role: Role) {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use rhizome_link::{Addresses, Budget, Contact, PeerId, Time};
 
 use crate::names::PublicKey;
-use crate::roster::Roster;
+use crate::roster::{Roster, Standing};
 
 /// How many members are eligible for one node, on average, in a roster larger than this.
 const POOL_SIZE: u64 = 256;
@@ -34,14 +34,20 @@ const EVICTION_BACKOFF: Duration = Duration::from_secs(10);
 /// The longest such wait. A peer that causes no eviction for this much longer starts afresh.
 const MAX_EVICTION_BACKOFF: Duration = Duration::from_secs(640);
 
-/// Whether these two members may link. Both ends get the same answer.
+/// Whether these two members may link without pins. Both ends get the same answer.
 pub fn eligible(roster: &Roster, a: PeerId, b: PeerId) -> bool {
-    is_within(POOL_SIZE, roster, a, b)
+    [a, b].map(|id| roster.standing(id)) == [Standing::Public; 2]
+        && is_within(POOL_SIZE, roster, a, b)
+}
+
+/// Each new session resets the layer above, which a peer must not be able to do at will.
+pub(super) fn session_budget() -> Budget {
+    Budget::new(Duration::from_secs(2), 6)
 }
 
 /// True with probability `size / members`. A pair within one size is within every larger one.
 fn is_within(size: u64, roster: &Roster, a: PeerId, b: PeerId) -> bool {
-    let members = roster.len() as u64;
+    let members = roster.public_len() as u64;
     if a == b || members <= size {
         return a != b;
     }
@@ -55,7 +61,7 @@ fn is_within(size: u64, roster: &Roster, a: PeerId, b: PeerId) -> bool {
 /// A random dial must be accepted, and random links are the only long ones. If anyone could claim
 /// to have drawn a node, attackers would take all those slots and the graph would split by region.
 fn may_draw(roster: &Roster, dialler: PeerId, responder: PeerId) -> bool {
-    let pool = (roster.len() as u64).min(POOL_SIZE);
+    let pool = (roster.public_len() as u64).clamp(1, POOL_SIZE);
     let keys = [roster.member(dialler).key, roster.member(responder).key];
     // Word 1 is independent of word 0, which made the pair eligible.
     hash_word(roster, keys, 1) % pool < RANDOM_POOL_SIZE
@@ -94,7 +100,6 @@ struct History {
     /// It was useless, so we neither dial it nor accept it.
     shunned_until: Time,
     shuns: u8,
-    /// Each new session resets the layer above, which a peer must not be able to do at will.
     sessions: Budget,
     next_eviction: Time,
     evictions: u8,
@@ -107,7 +112,7 @@ impl Default for History {
             avoided_until: Time::ZERO,
             shunned_until: Time::ZERO,
             shuns: 0,
-            sessions: Budget::new(Duration::from_secs(2), 6),
+            sessions: session_budget(),
             next_eviction: Time::ZERO,
             evictions: 0,
         }
@@ -139,6 +144,11 @@ impl Pool {
         Pool { members, roster, me, resolved: BTreeMap::new() }
     }
 
+    /// Takes these peers out of the pool, until the roster changes.
+    pub fn leave_out(&mut self, is_pinned: impl Fn(PeerId) -> bool) {
+        self.members.retain(|(member, _)| !is_pinned(member.peer));
+    }
+
     /// Changes to a roster in which keys have kept their ids. Returns the peers that are no longer
     /// eligible, or whose address or link key has changed.
     pub fn set_roster(&mut self, roster: Arc<Roster>) -> Vec<PeerId> {
@@ -167,6 +177,11 @@ impl Pool {
         &self.roster
     }
 
+    /// Whether this node has an address in the roster. If not, only its pins may hear from it.
+    pub fn is_public(&self) -> bool {
+        self.roster.standing(self.me) == Standing::Public
+    }
+
     /// Whether this node is a producer.
     pub fn produces(&self) -> bool {
         self.roster.member(self.me).producer
@@ -187,7 +202,7 @@ impl Pool {
     /// The owner of this link key, if we answer it at all. Probes between a producer and any
     /// member are answered, for [`ranging`](super::ranging).
     pub fn admit(&self, link_key: &[u8; 32], probe: bool) -> Option<Contact> {
-        let peer = self.roster.find_link_key(link_key)?;
+        let peer = self.roster.find_link_key(link_key).filter(|_| self.is_public())?;
         let with_producer = self.roster.member(peer).producer || self.produces();
         let ranging = probe && with_producer && self.get(peer).is_none();
         (ranging || self.allows(peer)).then(|| self.contact(peer))

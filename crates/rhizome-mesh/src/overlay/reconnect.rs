@@ -18,7 +18,7 @@ use super::signals::{Beacon, DialReason};
 /// How long lost neighbours have to answer before a survey starts. After our own pause or restart
 /// they all do, and the graph stays as it was.
 pub(super) const HEAD_START: Duration = Duration::from_millis(250);
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(600);
 const CAPACITY: usize = 2 * MAX_NEIGHBOURS;
 
@@ -83,7 +83,7 @@ impl Reconnect {
             // that comes and goes could keep causing evictions.
             pool.record_eviction_for(now, peer);
             Some(DialReason::Random)
-        } else if beacon.has_vacancy && neighbours.committed() < MAX_NEIGHBOURS {
+        } else if beacon.has_vacancy && neighbours.committed() < neighbours.slots() {
             Some(DialReason::Vacancy)
         } else {
             None

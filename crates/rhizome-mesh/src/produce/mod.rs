@@ -227,7 +227,9 @@ impl<B: Backend> Producer<B> {
                 }
                 // Wait for as many holders as `publish_copies` even if there are fewer neighbours:
                 // the first to link may be liars, and more may be on their way.
-                copies if copies < neighbours.len().max(config.copies()) => SPREADS_WITHIN,
+                copies if copies < neighbours.sources().count().max(config.copies()) => {
+                    SPREADS_WITHIN
+                }
                 _ => Duration::ZERO,
             };
             // A neighbour gives no receipt for a block that it has pruned.

@@ -105,7 +105,8 @@ impl Receipts {
         for (&height, wait) in waits.into_iter().take(MAX_ASKED_AT_ONCE) {
             wait.asked_at = now;
             let request = Frame::ReceiptRequest(BlockName { height, hash: wait.hash });
-            for (_, silent) in neighbours.iter().filter(|(_, it)| !wait.holders.contains(&it.id)) {
+            for (_, silent) in neighbours.sources().filter(|(_, it)| !wait.holders.contains(&it.id))
+            {
                 uplink.queue_control(silent.id, &request);
             }
         }
@@ -116,9 +117,9 @@ impl Receipts {
             let (waited, copies) = (now - wait.since, wait.holders.len());
             // Settle for fewer copies only if every neighbour has one and is still heard from. A
             // node that is losing its links cannot conclude that there is nobody else.
-            let has_all = neighbours.len() > 0
+            let has_all = neighbours.sources().next().is_some()
                 && neighbours
-                    .iter()
+                    .sources()
                     .all(|(_, it)| wait.holders.contains(&it.id) && !it.is_silent(now));
             let needed =
                 if waited >= SETTLE_AFTER && has_all { wanted.min(copies) } else { wanted };

@@ -7,10 +7,11 @@ use std::str::FromStr;
 use rhizome_link::Addresses;
 use serde::{Deserialize, Serialize};
 
-/// One to [`Addresses::MAX`] places, each an IP address or a host name with a port.
+/// Up to [`Addresses::MAX`] places, each an IP address or a host name with a port. The default has
+/// none, and cannot be written: a file leaves it out.
 ///
 /// As text they are separated by commas. In a roster they may also be a list.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Written", into = "String")]
 pub struct MemberAddress(Vec<Place>);
 
@@ -45,7 +46,12 @@ enum Written {
 }
 
 impl MemberAddress {
-    /// The places, in the order written. There is at least one.
+    /// Whether it has no place.
+    pub fn is_none(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The places, in the order written.
     pub fn places(&self) -> &[Place] {
         &self.0
     }
@@ -65,19 +71,19 @@ impl MemberAddress {
     }
 
     /// The port of the first place.
-    pub fn port(&self) -> u16 {
-        match self.0[0] {
+    pub fn port(&self) -> Option<u16> {
+        self.0.first().map(|place| match *place {
             Place::Ip(address) => address.port(),
             Place::Name(_, port) => port,
-        }
+        })
     }
 
     /// The IP address or the name of the first place.
-    pub fn host(&self) -> String {
-        match &self.0[0] {
+    pub fn host(&self) -> Option<String> {
+        self.0.first().map(|place| match place {
             Place::Ip(address) => address.ip().to_string(),
             Place::Name(host, _) => host.clone(),
-        }
+        })
     }
 }
 

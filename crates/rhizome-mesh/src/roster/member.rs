@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use ed25519_dalek::VerifyingKey;
 use rhizome_codec::{Generators, POINT_BYTES, Trapdoor};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::{MemberAddress, RosterError, width_at};
 use crate::identity::Identity;
@@ -14,7 +14,8 @@ use crate::names::PublicKey;
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
-    /// Where the others reach it.
+    /// Where the others reach it. With none it is [hidden](Standing::Hidden).
+    #[serde(default)]
     pub address: MemberAddress,
     /// Its Ed25519 key, which names it.
     pub key: PublicKey,
@@ -32,6 +33,19 @@ pub struct Member {
     /// The last height that this producer may sign. Ending its term here, rather than removing its
     /// entry, keeps its earlier blocks valid.
     pub last_height: Option<u64>,
+}
+
+/// What the roster makes of a key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Standing {
+    /// A member with an address. It finds its own neighbours, and is found.
+    #[default]
+    Public,
+    /// A member without an address. It speaks only to the peers that it pins, its sentries.
+    Hidden,
+    /// Not a member. It speaks only to the peers that it pins, and no member depends on it.
+    Follower,
 }
 
 /// What is wrong with one member's entry.
@@ -72,10 +86,14 @@ pub enum MemberFault {
 impl Member {
     /// The entry of a node that only relays.
     pub fn relay(identity: &Identity, address: impl Into<MemberAddress>) -> Self {
+        Self { address: address.into(), ..Self::of_keys(identity.key(), identity.link_key()) }
+    }
+
+    pub(super) fn of_keys(key: PublicKey, link_key: [u8; 32]) -> Self {
         Self {
-            address: address.into(),
-            key: identity.key(),
-            link_key: identity.link_key(),
+            address: MemberAddress::default(),
+            key,
+            link_key,
             producer: false,
             generators: Vec::new(),
             first_height: None,
@@ -96,9 +114,12 @@ impl Member {
 
     /// The entry as it stands in a roster file.
     pub fn to_toml(&self) -> String {
-        let mut text = format!(
-            "[[member]]\naddress = \"{}\"\nkey = \"{}\"\nlink_key = \"{}\"\n",
-            self.address,
+        let mut text = "[[member]]\n".to_owned();
+        if !self.address.is_none() {
+            text += &format!("address = \"{}\"\n", self.address);
+        }
+        text += &format!(
+            "key = \"{}\"\nlink_key = \"{}\"\n",
             hex::encode(self.key),
             hex::encode(self.link_key)
         );

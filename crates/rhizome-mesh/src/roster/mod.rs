@@ -17,7 +17,7 @@ use self::schedule::OwnSchedule;
 pub use self::{
     address::{AddressError, MemberAddress, Place},
     clock::SlotClock,
-    member::{Member, MemberFault},
+    member::{Member, MemberFault, Standing},
     schedule::Schedule,
 };
 use crate::names::PublicKey;
@@ -39,9 +39,10 @@ pub struct Roster {
     own_schedule: Option<OwnSchedule>,
     horizon: NonZeroU64,
     clock: Option<SlotClock>,
-    /// By id. After [`Self::succeeded_by`] it includes those who have left, as `by_key` does.
+    /// By id. Like `by_key`, it includes those who have left and [followers](Self::with_followers).
     members: Vec<Member>,
     present: Vec<bool>,
+    public_len: usize,
     producers: Vec<PeerId>,
     has_terms: bool,
     digest: [u8; 8],
@@ -91,8 +92,8 @@ pub enum SuccessionError {
     /// Links, signatures and the data directory are bound to these two settings.
     #[error("it has another `network` or `mtu`, which makes it the roster of another network")]
     OtherNetwork,
-    /// The node itself would no longer be a member.
-    #[error("this node's key is not in it")]
+    /// The node itself would no longer be a member, and has no pins to follow.
+    #[error("this node's key is not in the roster")]
     NotInRoster,
     /// The table of keys is full.
     #[error("this node has known {MAX_IDS} keys since it started; restart it")]
@@ -184,6 +185,7 @@ impl Roster {
             horizon: Self::DEFAULT_HORIZON,
             clock: None,
             present: vec![true; members.len()],
+            public_len: members.iter().filter(|member| !member.address.is_none()).count(),
             has_terms: members.iter().any(Member::has_term),
             digest: [0; 8],
             members,
@@ -212,6 +214,19 @@ impl Roster {
     /// Has every node read the position off its clock.
     pub fn with_clock(self, clock: SlotClock) -> Self {
         Self { clock: Some(clock), ..self }.digested()
+    }
+
+    /// Gives ids to keys, each with its link key, that are not members' and do not become so. It is
+    /// local to one node: the text and the digest stay as they are.
+    pub fn with_followers(mut self, keys: impl IntoIterator<Item = (PublicKey, [u8; 32])>) -> Self {
+        for (key, link_key) in keys {
+            if self.id(&key).is_none() {
+                self.by_key.insert(key, PeerId(self.members.len() as u32));
+                self.members.push(Member::of_keys(key, link_key));
+                self.present.push(false);
+            }
+        }
+        self
     }
 
     /// Reads and checks the text of a roster file.
@@ -328,7 +343,26 @@ impl Roster {
         self.by_link_key.len()
     }
 
-    /// The member with this id, or its last entry if it has left.
+    /// The number of members that have an address.
+    pub fn public_len(&self) -> usize {
+        self.public_len
+    }
+
+    /// Whether this id is a member's, and whether that has an address.
+    pub fn standing(&self, id: PeerId) -> Standing {
+        match (self.present[id.0 as usize], self.member(id).address.is_none()) {
+            (false, _) => Standing::Follower,
+            (true, true) => Standing::Hidden,
+            (true, false) => Standing::Public,
+        }
+    }
+
+    /// The same by key. Any that is unknown would be a follower's.
+    pub fn standing_of(&self, key: &PublicKey) -> Standing {
+        self.id(key).map_or(Standing::Follower, |id| self.standing(id))
+    }
+
+    /// The member with this id, its last entry if it has left, or a follower's keys.
     ///
     /// # Panics
     /// If the id is not from this roster. Ids never come from the wire.
@@ -343,7 +377,7 @@ impl Roster {
 
     /// The member with this Ed25519 key.
     pub fn find(&self, key: &PublicKey) -> Option<PeerId> {
-        self.find_ever(key).filter(|id| self.present[id.0 as usize])
+        self.id(key).filter(|id| self.present[id.0 as usize])
     }
 
     /// The member with this X25519 key.
@@ -462,8 +496,8 @@ impl Roster {
         Ok(roster)
     }
 
-    /// The id of a member, or of one that was in an earlier roster.
-    pub(crate) fn find_ever(&self, key: &PublicKey) -> Option<PeerId> {
+    /// The id of a member, of one that was in an earlier roster, or of a follower.
+    pub fn id(&self, key: &PublicKey) -> Option<PeerId> {
         self.by_key.get(key).copied()
     }
 }

@@ -68,7 +68,8 @@ pub(crate) struct Context<'a, B: Backend> {
 #[derive(Default)]
 pub(crate) struct Searches {
     by_name: BTreeMap<BlockName, Search>,
-    floods: BTreeMap<PeerId, Budget>,
+    /// The budget of each member, and under `None` that of this node's followers.
+    floods: BTreeMap<Option<PeerId>, Budget>,
     reads: Slots<Pacer>,
     ended: VecDeque<Fetched>,
 }
@@ -239,11 +240,7 @@ impl Searches {
         search.send_offers(now, neighbours, &mut out.uplink);
         let pace = in_memory.map(|block| Pace::of(now, block)).max().unwrap_or(Pace::Still);
         if pace != Pace::OnCourse {
-            let sign = || {
-                let digest = Query::digest(&config.roster.network_id(), name);
-                let signature = B::sign(config.identity.signing_key(), &digest);
-                Flood { hops: 0, asker: config.identity.key(), signature }
-            };
+            let sign = || own_flood::<B>(config, name);
             search.send_queries(now, name, sign, neighbours, &mut out.uplink);
         }
         search.pulls(now, pace)
@@ -258,9 +255,17 @@ impl Searches {
         name: BlockName,
         flood: Flood,
     ) -> Result<Option<Flood>, Forged> {
-        // The sender may hold another roster.
-        let Some(asker) = config.roster.find(&flood.asker) else { return Ok(None) };
-        let full = Budget::per_second(FLOODS_PER_SECOND, FLOOD_BURST);
+        // The mesh does not know a follower's key, so whoever pins one asks in its own name. All its
+        // followers together may use a quarter of its budget.
+        let is_pinned = config.pins.iter().any(|pin| pin.key == flood.asker);
+        let (asker, is_follower) = match config.roster.find(&flood.asker) {
+            Some(member) => (Some(member), false),
+            None if is_pinned => (None, true),
+            // The sender may hold another roster.
+            None => return Ok(None),
+        };
+        let share = if is_follower { 4 } else { 1 };
+        let full = Budget::per_second(FLOODS_PER_SECOND / share, FLOOD_BURST / share);
         let mut budget = self.floods.get(&asker).copied().unwrap_or(full);
         if !budget.take(now) {
             return Ok(None);
@@ -270,6 +275,12 @@ impl Searches {
             return Err(Forged);
         }
         self.floods.insert(asker, budget);
-        Ok(Some(flood))
+        Ok(Some(if is_follower { own_flood::<B>(config, name) } else { flood }))
     }
+}
+
+fn own_flood<B: Backend>(config: &Config, name: BlockName) -> Flood {
+    let digest = Query::digest(&config.roster.network_id(), name);
+    let signature = B::sign(config.identity.signing_key(), &digest);
+    Flood { hops: 0, asker: config.identity.key(), signature }
 }

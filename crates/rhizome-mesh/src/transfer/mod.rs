@@ -530,6 +530,7 @@ impl<B: Backend> Transfer<B> {
         let view = self.view(now, around);
         let as_first_hop = self.seeding.as_ref().map(|seeding| seeding.conduct(&view));
         // In a small mesh, or of a block with few generations, anyone may have to take most from one peer.
+        // So may a pinned peer, which may have no other.
         let has_choice =
             self.peers().len() * 3 >= MAX_NEIGHBOURS * 2 && view.block.sources() >= STRIPES;
         let (lags, mut observations) = (self.download.understatements(), Vec::new());
@@ -538,7 +539,10 @@ impl<B: Backend> Transfer<B> {
                 _ if !view.peers.has_answered(slot) && now - neighbour.joined_at > MARK_BY * 2 => {
                     Observation::Deaf
                 }
-                _ if has_choice && self.upload.is_greedy(&view, slot, neighbour.link.loss_out) => {
+                _ if has_choice
+                    && !neighbour.role.is_pinned()
+                    && self.upload.is_greedy(&view, slot, neighbour.link.loss_out) =>
+                {
                     Observation::Greedy
                 }
                 Some(&conduct) => conduct,
@@ -820,7 +824,7 @@ impl<B: Backend> Transfer<B> {
         slot: Slot,
         neighbour: &Neighbour,
     ) -> Priority {
-        let is_pressing = view.is_live() && !self.upload.is_wasteful(slot);
+        let is_pressing = view.is_live() && neighbour.is_source() && !self.upload.is_wasteful(slot);
         let Some(born) = view.block.born().filter(|_| is_pressing) else {
             return Priority::Background(view.now);
         };

@@ -257,7 +257,7 @@ impl Seeding {
 fn witnesses<'a, B: Backend>(
     view: &'a View<'a, B>,
 ) -> impl Iterator<Item = (Slot, &'a Neighbour)> + Clone {
-    view.neighbours.iter().filter(|(_, neighbour)| !view.scores.is_suspect(neighbour.id))
+    view.neighbours.sources().filter(|(_, neighbour)| !view.scores.is_suspect(neighbour.id))
 }
 
 /// The median round trip to the [`witnesses`].

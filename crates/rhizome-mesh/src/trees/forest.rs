@@ -253,11 +253,13 @@ impl Forest {
         for (stripe, subtree) in self.subtrees.iter_mut().enumerate() {
             (subtree.size, subtree.delay) = (1, 0);
             for (slot, advert) in self.heard.iter() {
-                let Advertised::Subscription { delay, size } = advert.stripes[stripe] else {
+                // A follower's link has no cost: it is served from what is left, and counts for nothing.
+                let (Advertised::Subscription { delay, size }, Some(link)) =
+                    (advert.stripes[stripe], links.get(slot))
+                else {
                     continue;
                 };
-                let link_delay = links.get(slot).map_or(0, |link| link.delay);
-                subtree.delay = subtree.delay.max(delay.saturating_add(link_delay));
+                subtree.delay = subtree.delay.max(delay.saturating_add(link.delay));
                 if size > 0 {
                     subtree.size = subtree.size.saturating_add(size);
                     subtree.had_child_at = now;

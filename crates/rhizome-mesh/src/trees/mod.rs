@@ -113,7 +113,8 @@ impl Trees {
 
     /// Works out again what each link costs.
     pub fn refresh_links(&mut self, neighbours: &Neighbours, scores: &Scores, hop_ms: f32) {
-        for (slot, neighbour) in neighbours.iter() {
+        // A link without a cost carries no route to this node.
+        for (slot, neighbour) in neighbours.sources() {
             let cost = LinkCost::new(self.links.get(slot), neighbour, scores, hop_ms);
             self.links.insert(slot, cost);
         }

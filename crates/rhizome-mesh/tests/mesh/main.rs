@@ -22,6 +22,7 @@ fn config(node: usize, roster: &Arc<Roster>) -> Config {
     Config {
         identity: identity(node),
         roster: Arc::clone(roster),
+        pins: Vec::new(),
         uplink_mbit: Some(300),
         downlink_mbit: Some(300),
         retain_blocks: 8,

@@ -46,13 +46,13 @@ impl<S: Storage> Driver<S> {
         let mut resolver = Resolver::new(move |peer, entry, addresses| {
             packets.send(Message::Ask(Box::new(move |driver| {
                 // The roster may have changed while this message waited.
-                if driver.mesh.roster().member(peer).address == entry {
+                if *driver.mesh.config().address(peer) == entry {
                     driver.mesh.set_addresses(peer, addresses);
                 }
             })));
         });
-        resolver.set_roster(mesh.roster());
-        socket.warn_of_unreachable(mesh.roster());
+        resolver.set_contacts(mesh.config().contacts());
+        socket.warn_of_unreachable(mesh.config());
         Self {
             shared,
             key,

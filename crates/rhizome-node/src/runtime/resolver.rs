@@ -1,4 +1,4 @@
-//! Looks up the host names in the roster, and again from time to time.
+//! Looks up the host names in the roster and the pins, and again from time to time.
 //!
 //! The system's resolver blocks, for as long as a member's name server likes. So look-ups have
 //! several threads of their own, and nothing waits for them, not even a node that is stopping.
@@ -11,7 +11,7 @@ use std::{io, thread};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rhizome_link::{Addresses, PeerId};
-use rhizome_mesh::{MemberAddress, Place, Roster};
+use rhizome_mesh::{MemberAddress, Place};
 use tracing::warn;
 
 const THREADS: usize = 8;
@@ -63,13 +63,15 @@ impl Resolver {
         }
     }
 
-    /// Has every name in this roster looked up now, and forgets all others.
-    pub fn set_roster(&mut self, roster: &Roster) {
+    /// Has every name among these addresses looked up now, and forgets all others.
+    pub fn set_contacts<'a>(
+        &mut self,
+        contacts: impl Iterator<Item = (PeerId, &'a MemberAddress)>,
+    ) {
         let mut members = self.shared.members.lock();
         let mut old = members.take().unwrap_or_default();
         let members = members.insert(BTreeMap::new());
-        for id in roster.ids() {
-            let address = &roster.member(id).address;
+        for (id, address) in contacts {
             if address.places().iter().any(|place| matches!(place, Place::Name(..))) {
                 let same = old.remove(&id).filter(|old| old.address == *address);
                 let busy = same.as_ref().is_some_and(|old| old.busy);
@@ -170,7 +172,6 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
-    use crate::Layout;
 
     fn addresses(text: &str) -> Vec<SocketAddr> {
         text.split(' ').map(|address| address.parse().unwrap()).collect()
@@ -191,7 +192,7 @@ mod tests {
         let mut resolver = Resolver::with(Box::new(look_up), Box::new(report));
         let members =
             ["slow:1", "192.0.2.1:1", "moves:1"].map(|it| it.parse::<MemberAddress>().unwrap());
-        let roster = Layout::new(members, 1).roster().unwrap();
+        let contacts = || (0..).map(PeerId).zip(&members);
         let next = |given: Option<&str>| {
             answer.send(given.map(addresses).ok_or(io::Error::other("no such name"))).unwrap();
             let (id, found) = reports.recv_timeout(Duration::from_secs(60)).unwrap();
@@ -199,10 +200,10 @@ mod tests {
             found
         };
 
-        resolver.set_roster(&roster);
+        resolver.set_contacts(contacts());
         assert_eq!(next(None), []);
         assert_eq!(next(Some("192.0.2.2:1")), addresses("192.0.2.2:1"));
-        resolver.set_roster(&roster);
+        resolver.set_contacts(contacts());
         assert_eq!(next(None), addresses("192.0.2.2:1"));
         let many = "0.0.0.0:1 192.0.2.3:1 192.0.2.4:1 192.0.2.5:1 192.0.2.6:1 [2001:db8::1]:1";
         assert_eq!(

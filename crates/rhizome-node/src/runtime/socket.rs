@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
-use rhizome_mesh::{Place, Roster};
+use rhizome_mesh::{Config, MemberAddress, Place};
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::net::{AddressFamily, SocketType, sockopt};
 use tracing::warn;
@@ -76,10 +76,10 @@ pub struct UnreachableMembers {
 
 impl UnreachableMembers {
     /// Counts them. A host name is presumed to be within reach.
-    pub fn find(listen: SocketAddr, roster: &Roster) -> Option<Self> {
+    pub fn find(listen: SocketAddr, config: &Config) -> Option<Self> {
         let is_beyond = |place: &Place| matches!(*place, Place::Ip(to) if !reaches(listen, to));
-        let unreachable = |&id: &_| roster.member(id).address.places().iter().all(is_beyond);
-        let members = roster.ids().filter(unreachable).count();
+        let unreachable = |it: &&MemberAddress| !it.is_none() && it.places().iter().all(is_beyond);
+        let members = config.contacts().map(|(_, address)| address).filter(unreachable).count();
         (members > 0).then_some(Self { members, listen })
     }
 }
@@ -131,8 +131,8 @@ impl Socket {
         })
     }
 
-    pub fn warn_of_unreachable(&self, roster: &Roster) {
-        if let Some(unreachable) = UnreachableMembers::find(self.address, roster) {
+    pub fn warn_of_unreachable(&self, config: &Config) {
+        if let Some(unreachable) = UnreachableMembers::find(self.address, config) {
             warn!("{unreachable}");
         }
     }

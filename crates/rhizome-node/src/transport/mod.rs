@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rhizome_mesh::{
-    Block, BlockHash, BlockName, Identity, Judge, PeerStatus, PublicKey, Recovered, Roster,
+    Block, BlockHash, BlockName, Identity, Judge, PeerStatus, Pin, PublicKey, Recovered, Roster,
 };
 use tokio::sync::broadcast::{self, error::RecvError};
 
@@ -50,8 +50,10 @@ struct Running(Arc<Memory>);
 pub struct TransportConfig {
     /// This member's keys.
     pub identity: Identity,
-    /// The network, which must include this member.
+    /// The network. A node that is not in it is a follower.
     pub roster: Roster,
+    /// See [`Config::pins`].
+    pub pins: Vec<Pin>,
     /// See [`Config::listen`].
     pub listen: Option<SocketAddr>,
     /// See [`Config::uplink_mbit`].
@@ -112,6 +114,7 @@ impl TransportConfig {
         Self {
             identity,
             roster,
+            pins: Vec::new(),
             listen: None,
             uplink_mbit: None,
             downlink_mbit: None,
@@ -126,7 +129,8 @@ impl TransportConfig {
 impl Transport {
     /// Binds the UDP socket and starts looking for neighbours.
     pub fn start(given: TransportConfig) -> Result<(Self, Events), StartError> {
-        let default = Config::new(given.identity, Arc::new(given.roster), PathBuf::new())?;
+        let default =
+            Config::with_pins(given.identity, Arc::new(given.roster), PathBuf::new(), given.pins)?;
         let config = Config {
             listen: given.listen.unwrap_or(default.listen),
             uplink_mbit: given.uplink_mbit,

@@ -5,13 +5,16 @@ use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::process::ExitCode;
 
-use rhizome_node::{Config, Settings, SmallBuffers, UnreachableMembers};
+use rhizome_node::{Config, Settings, SmallBuffers, Standing, UnreachableMembers};
 
+use super::status::role;
 use crate::options::Options;
 use crate::output::{stderr, stdout};
 
 /// The blocks that a returning neighbour is owed.
 const OWED_BLOCKS: usize = 64;
+/// The most pins that a public member is known to bear.
+const USUAL_PINS: usize = 4;
 /// Below this, 8 MiB blocks cannot be expected on time at heavy loss.
 const ENOUGH_MBIT: u32 = 200;
 
@@ -39,7 +42,7 @@ pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<Exit
     writeln!(
         stdout(),
         "# A {} in {}. Roster {}: {} members, of which {} produce.",
-        if is_producer { "producer" } else { "relay" },
+        role(roster.standing_of(&config.identity.key()), is_producer),
         roster.network(),
         roster.digest(),
         roster.len(),
@@ -66,13 +69,20 @@ pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<Exit
 }
 
 fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Result<Vec<String>> {
+    let mut mesh = config.for_mesh();
+    let standing = mesh.validate().map(|me| mesh.roster.standing(me))?;
     let mut warnings = Vec::from_iter(SmallBuffers::probe()?.map(|small| small.to_string()));
-    warnings
-        .extend(UnreachableMembers::find(config.listen, &config.roster).map(|it| it.to_string()));
+    warnings.extend(UnreachableMembers::find(config.listen, &mesh).map(|it| it.to_string()));
     for secret in [&files.key].into_iter().chain(&files.api_token_file) {
         if fs::metadata(secret)?.permissions().mode() & 0o007 != 0 {
             warnings.push(format!("any user can read {0}; run `chmod o= {0}`", secret.display()));
         }
+    }
+    if standing == Standing::Public && config.pins.len() > USUAL_PINS {
+        warnings.push(format!("over {USUAL_PINS} pins leave it few of its 12 slots for the mesh"));
+    } else if standing != Standing::Public && mesh.possible_sources() < 2 {
+        warnings
+            .push("it has one source of blocks, and stops whenever that does; pin another".into());
     }
     if config.retain_blocks < OWED_BLOCKS {
         warnings.push(format!(

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use rhizome_mesh::{Identity, Member, MemberAddress, Roster};
+use rhizome_mesh::{Identity, Member, MemberAddress, Pin, Roster};
 
 use crate::output::stdout;
 
@@ -25,6 +25,12 @@ pub struct Args {
     /// Where the other nodes will reach this one: `host:port`, or up to four with commas.
     #[arg(long, default_value = "127.0.0.1:7400")]
     address: MemberAddress,
+    /// Leave the address out, for a node that dials its pins and is not dialled.
+    #[arg(long, conflicts_with = "address")]
+    hidden: bool,
+    /// Print the `[[pin]]` for other nodes' settings, in place of the roster entry.
+    #[arg(long, conflicts_with = "producer")]
+    pin: bool,
     /// The largest MTU that a producer's entry will serve.
     #[arg(long, default_value_t = Roster::DEFAULT_MTU)]
     mtu: usize,
@@ -38,13 +44,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         None => Identity::from_secret(rand::random()),
     };
-    let member = match args.producer {
-        true => Member::producer(&identity, args.address, args.mtu)?,
-        false => Member::relay(&identity, args.address),
+    let address = if args.hidden { MemberAddress::default() } else { args.address };
+    let entry = if args.pin {
+        format!("[[pin]]\n{}", toml::to_string(&Pin::of(&identity, address))?)
+    } else if args.producer {
+        Member::producer(&identity, address, args.mtu)?.to_toml()
+    } else {
+        Member::relay(&identity, address).to_toml()
     };
     if let Some(path) = &args.out {
         rhizome_node::write_key_file(path, &identity)?;
     }
-    stdout().write_all(member.to_toml().as_bytes())?;
+    stdout().write_all(entry.as_bytes())?;
     Ok(ExitCode::SUCCESS)
 }

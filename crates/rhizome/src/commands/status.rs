@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use rhizome_node::{CutOffPeer, PeerStatus, Peers, Status};
+use rhizome_node::{CutOffPeer, PeerStatus, Peers, Standing, Status};
 use serde::Serialize;
 
 use crate::client::Client;
@@ -42,7 +42,8 @@ struct Health {
 
 pub fn run(Args { json, client }: Args) -> anyhow::Result<ExitCode> {
     let (status, peers) = (client.status()?, client.peers()?);
-    let problems = [own_problems(&status), blame(&peers.neighbours)].concat();
+    let unlinked = peers.unlinked_pins.iter().map(|key| format!("it has no link to its pin {key}"));
+    let problems = [own_problems(&status), unlinked.collect(), blame(&peers.neighbours)].concat();
     let limits = rate_limits(status.uplink_mbit, status.downlink_mbit, &peers.neighbours);
     let notes = [limits, narrow_paths(&peers.neighbours)].concat();
     let verdict = if status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE };
@@ -69,7 +70,7 @@ fn own_problems(status: &Status) -> Vec<String> {
         problems.push(format!("{late} of the last {all} blocks took over {DEADLINE_MS} ms"));
     }
     let (neighbours, others) = (status.neighbours, status.members.saturating_sub(1));
-    if neighbours < FEW_NEIGHBOURS.min(others) {
+    if status.standing == Standing::Public && neighbours < FEW_NEIGHBOURS.min(others) {
         problems.push(format!("it has links to only {neighbours} of the other {others} members"));
     }
     problems.extend(status.signing_error.clone());
@@ -156,6 +157,17 @@ fn narrow_paths(neighbours: &[PeerStatus]) -> Vec<String> {
     narrow.iter().map(describe).collect()
 }
 
+/// What to call a node.
+pub fn role(standing: Standing, is_producer: bool) -> &'static str {
+    match (standing, is_producer) {
+        (Standing::Public, true) => "producer",
+        (Standing::Public, false) => "relay",
+        (Standing::Hidden, true) => "hidden producer",
+        (Standing::Hidden, false) => "hidden member",
+        (Standing::Follower, _) => "follower",
+    }
+}
+
 fn print_status(out: &mut impl Write, status: &Status, problems: &[String]) -> io::Result<()> {
     match (&status.reason, problems.is_empty()) {
         (Some(reason), _) => writeln!(out, "state    NOT READY: {reason}")?,
@@ -163,7 +175,7 @@ fn print_status(out: &mut impl Write, status: &Status, problems: &[String]) -> i
         (None, true) => writeln!(out, "state    ready and healthy")?,
     }
     problems.iter().try_for_each(|problem| writeln!(out, "problem  {problem}"))?;
-    let role = if status.producer { "producer" } else { "relay" };
+    let role = role(status.standing, status.producer);
     let run = |&(from, to): &(u64, u64)| {
         if from == to { from.to_string() } else { format!("{from}-{to}") }
     };
@@ -207,9 +219,15 @@ fn print_peers(out: &mut impl Write, peers: &Peers) -> io::Result<()> {
     }
     let mib = |bytes: u64| bytes as f64 / f64::from(1 << 20);
     for peer in &peers.neighbours {
+        let note = match peer.standing {
+            Standing::Public if peer.pinned => "  pinned",
+            Standing::Public => "",
+            Standing::Hidden => "  pinned, hidden",
+            Standing::Follower => "  pinned, follower",
+        };
         writeln!(
             out,
-            "{:<24} {:.8} {:>7.1} {:>7.0}% {:>8.0}% {:>9.1} {:>9.1} {:>6.2}",
+            "{:<24} {:.8} {:>7.1} {:>7.0}% {:>8.0}% {:>9.1} {:>9.1} {:>6.2}{note}",
             peer.address,
             peer.key,
             peer.rtt_ms,
@@ -221,8 +239,9 @@ fn print_peers(out: &mut impl Write, peers: &Peers) -> io::Result<()> {
         )?;
     }
     for CutOffPeer { key, address, reason, bad_pieces } in &peers.cut_off {
-        let place =
-            address.as_ref().map_or(", which has left the roster".into(), |it| format!(" at {it}"));
+        let place = address
+            .as_ref()
+            .map_or(", which has no address in the roster".into(), |it| format!(" at {it}"));
         writeln!(out, "\ncut off  {}{place}", hex::encode(key))?;
         writeln!(out, "         after {bad_pieces} bad pieces: {reason}")?;
     }
@@ -240,6 +259,8 @@ mod tests {
             fragmented_in: 0,
             fragmented_out: 0,
             key: String::new(),
+            standing: Standing::Public,
+            pinned: false,
             address: ([10, 0, 0, host], 7400).into(),
             rtt_ms: 20.0,
             loss_in,

@@ -16,5 +16,6 @@ mod monitoring;
 mod network;
 mod openapi;
 mod paths;
+mod pins;
 mod position;
 mod python;

@@ -62,6 +62,7 @@ fn source<B: Backend>(
         _ => MAX_PULLS,
     };
     if !helps
+        || !neighbour.is_source()
         || sender.pulls >= most_pulls
         || (view.is_live() && is_out(view.now, neighbour))
         || pending.is_requested_from(slot)

@@ -121,7 +121,8 @@ fn start_recorder(
     for config in configs {
         let id = roster.find(&config.identity.key()).context("the nodes are not of one network")?;
         let (node, api) = (id.0, Api::new(config.api.address, config.api.token.clone()));
-        let (city, continent) = (roster.member(id).address.host(), args.continent.clone());
+        let (city, continent) =
+            (roster.member(id).address.host().unwrap_or_default(), args.continent.clone());
         recorder.note(Fact::Node { node, city, continent, role: Role::Honest });
         if let Some((uplink_mbit, downlink_mbit)) = config.uplink_mbit.zip(config.downlink_mbit) {
             recorder.note(Fact::Capped { node, caps: Caps { uplink_mbit, downlink_mbit } });

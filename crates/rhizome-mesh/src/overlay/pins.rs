@@ -1,0 +1,135 @@
+//! Links that the operator has asked for by key, like Tendermint's persistent and unconditional peers.
+//!
+//! They are all that a hidden member or a follower has. A pin has a slot of its own, which is kept
+//! while the link is down, and it is dialled for as long as the node runs.
+//!
+//! Invariant: a pinned peer is not in the pool, so nothing that chooses, evicts or shuns neighbours
+//! ever sees it. Only a cut-off ends its link.
+
+use rhizome_link::{Addresses, Budget, PeerId, Time};
+use serde::{Deserialize, Serialize};
+
+use super::neighbours::Role;
+use super::pool::session_budget;
+use super::reconnect::PROBE_INTERVAL;
+use crate::identity::Identity;
+use crate::names::PublicKey;
+use crate::roster::{MemberAddress, Roster, Standing};
+
+/// A peer to keep a link with. It need not be in the roster, and should pin this node in turn.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pin {
+    /// Where to reach it, in place of any address in the roster. With neither, it has to dial.
+    #[serde(default, skip_serializing_if = "MemberAddress::is_none")]
+    pub address: MemberAddress,
+    /// Its Ed25519 key.
+    pub key: PublicKey,
+    /// Its X25519 key.
+    #[serde(with = "hex")]
+    pub link_key: [u8; 32],
+}
+
+impl Pin {
+    /// The pin by which others name the node with these keys.
+    pub fn of(identity: &Identity, address: impl Into<MemberAddress>) -> Pin {
+        Pin { address: address.into(), key: identity.key(), link_key: identity.link_key() }
+    }
+}
+
+struct Pinned {
+    peer: PeerId,
+    /// `None` if the roster's address is used.
+    addresses: Option<Addresses>,
+    is_banned: bool,
+    /// `Time::MAX` while the link is up.
+    next_probe: Time,
+    sessions: Budget,
+}
+
+#[derive(Default)]
+pub(super) struct Pins(Vec<Pinned>);
+
+impl Pins {
+    /// The roster must [know](Roster::with_followers) every pin's key.
+    pub fn new(roster: &Roster, pins: &[Pin]) -> Pins {
+        let pinned = |pin: &Pin| {
+            Some(Pinned {
+                peer: roster.id(&pin.key)?,
+                addresses: (!pin.address.is_none()).then(|| pin.address.literal()),
+                is_banned: false,
+                next_probe: Time::ZERO,
+                sessions: session_budget(),
+            })
+        };
+        Pins(pins.iter().filter_map(pinned).collect())
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = PeerId> {
+        self.0.iter().map(|pinned| pinned.peer)
+    }
+
+    pub fn contains(&self, peer: PeerId) -> bool {
+        self.peers().any(|pinned| pinned == peer)
+    }
+
+    /// What a pinned peer is to `me`.
+    pub fn role(roster: &Roster, me: PeerId, peer: PeerId) -> Role {
+        let follows = |id| roster.standing(id) == Standing::Follower;
+        if follows(peer) && !follows(me) { Role::Follower } else { Role::Pinned }
+    }
+
+    /// The pinned peer with this link key, unless it is banned.
+    pub fn admit(&self, roster: &Roster, link_key: &[u8; 32]) -> Option<PeerId> {
+        self.unbanned().map(|it| it.peer).find(|&peer| roster.member(peer).link_key == *link_key)
+    }
+
+    /// Where a peer is, if its pin says so.
+    pub fn addresses(&self, peer: PeerId) -> Option<Addresses> {
+        self.0.iter().find(|pinned| pinned.peer == peer)?.addresses
+    }
+
+    /// Takes the result of a look-up. Returns whether it was of a pin's own address.
+    pub fn set_addresses(&mut self, peer: PeerId, addresses: Addresses) -> bool {
+        let own = self.get_mut(peer).and_then(|pinned| pinned.addresses.as_mut());
+        own.map(|own| *own = addresses).is_some()
+    }
+
+    pub fn set_banned(&mut self, peer: PeerId, is_banned: bool) {
+        self.get_mut(peer).into_iter().for_each(|pinned| pinned.is_banned = is_banned);
+    }
+
+    /// Whether the peer's rate limit allows it another session. If so, it is no longer probed.
+    pub fn take_session(&mut self, now: Time, peer: PeerId) -> bool {
+        let allowed = self.get_mut(peer).is_some_and(|pinned| pinned.sessions.take(now));
+        if allowed {
+            self.probe_from(peer, Time::MAX);
+        }
+        allowed
+    }
+
+    /// Says when to look for a peer next. Any that is not pinned is ignored.
+    pub fn probe_from(&mut self, peer: PeerId, time: Time) {
+        self.get_mut(peer).into_iter().for_each(|pinned| pinned.next_probe = time);
+    }
+
+    /// The peers to probe now. One that answers is dialled.
+    pub fn poll_probes(&mut self, now: Time) -> Vec<PeerId> {
+        let due: Vec<_> =
+            self.unbanned().filter(|it| now >= it.next_probe).map(|it| it.peer).collect();
+        due.iter().for_each(|&peer| self.probe_from(peer, now + PROBE_INTERVAL));
+        due
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.unbanned().map(|pinned| pinned.next_probe).min().unwrap_or(Time::MAX)
+    }
+
+    fn unbanned(&self) -> impl Iterator<Item = &Pinned> {
+        self.0.iter().filter(|pinned| !pinned.is_banned)
+    }
+
+    fn get_mut(&mut self, peer: PeerId) -> Option<&mut Pinned> {
+        self.0.iter_mut().find(|pinned| pinned.peer == peer)
+    }
+}

@@ -1,0 +1,188 @@
+//! Pinned peers, members without an address, and followers.
+
+use std::fs;
+use std::net::UdpSocket;
+use std::time::Duration;
+
+use rhizome_node::{BlockHash, Config, Layout, Standing};
+use serde_json::Value;
+
+use crate::network::{Network, Node, block, eventually, rhizome};
+
+/// Takes a node's address, or the node itself, out of the roster, and pins it to others.
+fn place(layout: &mut Layout, node: usize, standing: Standing, upstreams: &[usize]) {
+    let plan = &mut layout.nodes[node];
+    (plan.standing, plan.settings.listen) = (standing, plan.address.single());
+    upstreams.iter().for_each(|&upstream| layout.pin(node, upstream));
+}
+
+fn peer(node: &Node, other: &Node) -> Option<Value> {
+    let peers = node.get("/v1/peers").json();
+    let key = other.files.key.to_string();
+    peers["neighbours"].as_array().unwrap().iter().find(|it| it["key"] == key).cloned()
+}
+
+fn output<'a>(args: impl IntoIterator<Item = &'a str>) -> String {
+    let output = rhizome(args).output().unwrap();
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+fn status(node: &Node) -> String {
+    output(["status", "--api", &node.files.api.to_string()])
+}
+
+#[test]
+fn a_hidden_producer_and_a_hidden_member_work_through_either_of_their_sentries() {
+    let network = Network::laid_out(7, |layout| {
+        place(layout, 0, Standing::Hidden, &[1, 2]);
+        place(layout, 6, Standing::Hidden, &[3, 4]);
+    });
+    let roster = fs::read_to_string(network.dir.path().join("roster.toml")).unwrap();
+    assert!([0, 6].iter().all(|&node| !roster.contains(&network.nodes[node].address.to_string())));
+    let mut network = network.start();
+    network.spread([1]);
+    let [producer, sentry, .., other, _] = &network.nodes[..] else { unreachable!() };
+    let seen = eventually("the sentry has its link", || peer(sentry, producer));
+    assert_eq!((&seen["standing"], &seen["pinned"]), (&"hidden".into(), &true.into()));
+    assert!(peer(other, producer).is_none() && status(producer).contains("hidden producer"));
+
+    for sentries in [[1, 3], [2, 4]] {
+        sentries.into_iter().for_each(|node| network.nodes[node].kill());
+        let missing = format!("no link to its pin {}", network.nodes[sentries[0]].files.key);
+        eventually("status names it", || status(&network.nodes[0]).find(&missing));
+        network.spread([sentries[1] as u64]);
+        sentries.into_iter().for_each(|node| network.nodes[node].start());
+    }
+    network.nodes[6].assert_delivered_once([1, 3, 4]);
+}
+
+#[test]
+fn a_hidden_member_neither_probes_nor_answers_a_member_that_it_does_not_pin() {
+    let mut network = Network::laid_out(3, |layout| place(layout, 2, Standing::Hidden, &[1]));
+    let [producer, sentry, hidden] = &mut network.nodes[..] else { unreachable!() };
+    let socket = UdpSocket::bind(producer.address).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    sentry.start();
+    hidden.start();
+    eventually("the pins link", || peer(sentry, hidden));
+
+    // The sentry's probe, in the producer's name. `docs/protocol-link.md` has the layout.
+    let mut probe = [0; 1500];
+    let len = socket.recv(&mut probe).unwrap();
+    probe[8..40]
+        .copy_from_slice(&Config::load(&producer.files.config).unwrap().identity.link_key());
+    let (mut datagram, mut echoes) = ([0; 1500], 0);
+    while echoes < 5 {
+        let (_, from) = socket.recv_from(&mut datagram).unwrap();
+        assert_eq!(from, sentry.address);
+        if datagram[0] == probe[0] {
+            socket.send_to(&probe[..len], hidden.address).unwrap();
+            socket.send_to(&probe[..len], sentry.address).unwrap();
+            std::thread::sleep(Duration::from_millis(200));
+        } else {
+            echoes += 1;
+        }
+    }
+}
+
+#[test]
+fn followers_deliver_catch_up_and_serve_each_other_and_a_stranger_gets_nothing() {
+    let mut network = Network::laid_out(7, |layout| {
+        layout.nodes[2].settings.retain_blocks = Some(1);
+        place(layout, 4, Standing::Follower, &[1]);
+        place(layout, 5, Standing::Follower, &[4]);
+        place(layout, 6, Standing::Follower, &[1]);
+        // Nobody has agreed to serve the last one.
+        layout.nodes[1].settings.pins.pop();
+    });
+    let mut stranger = network.nodes.pop().unwrap();
+    stranger.start();
+    let mut network = network.start();
+    network.spread([1]);
+    network.nodes[5].kill();
+    network.spread([2, 3]);
+    network.nodes[5].start();
+    network.nodes[5].assert_delivered_once(1..=3);
+
+    let [_, member, .., near, far] = &network.nodes[..] else { unreachable!() };
+    assert_eq!(peer(member, near).unwrap()["standing"], "follower");
+    assert_eq!(far.get("/v1/status").json()["members"], 4);
+    assert!(status(far).contains("node     follower"), "{}", status(far));
+    far.put(4, &block(4)).assert_error(403, "not_producer");
+    assert!(stranger.block(1).status != 200 && peer(member, &stranger).is_none());
+}
+
+#[test]
+fn a_follower_of_a_follower_finds_by_hash_what_only_a_distant_member_holds() {
+    let network = Network::laid_out(4, |layout| {
+        layout.nodes[1..].iter_mut().for_each(|node| node.settings.retain_blocks = Some(1));
+        place(layout, 2, Standing::Follower, &[1]);
+        place(layout, 3, Standing::Follower, &[2]);
+    });
+    let network = network.start();
+    network.spread(1..=3);
+    for node in &network.nodes[1..] {
+        eventually("it has pruned the block", || (node.block(1).status == 410).then_some(()));
+    }
+    let answer = network.nodes[3].get(&format!("/v1/blocks/1?hash={}", BlockHash::of(&block(1))));
+    assert!(answer.body == block(1), "{}", answer.status);
+}
+
+#[test]
+fn a_producer_takes_no_followers_word_for_a_quorum_or_a_copy() {
+    let mut network = Network::laid_out(3, |layout| place(layout, 2, Standing::Follower, &[0]));
+    let [producer, member, follower] = &mut network.nodes[..] else { unreachable!() };
+    producer.start();
+    follower.start();
+    follower.await_ready();
+    producer.put(1, &block(1)).assert_error(503, "not_ready");
+
+    member.start();
+    assert_eq!(producer.publish(1, &block(1)).status, 201);
+    member.kill();
+    producer.put(2, &block(2)).assert_error(503, "unconfirmed");
+    follower.await_blocks([1, 2]);
+}
+
+#[test]
+fn a_follower_that_joins_the_roster_becomes_a_member_without_a_restart() {
+    let mut roster = String::new();
+    let network = Network::laid_out(3, |layout| {
+        roster = layout.roster().unwrap().to_toml();
+        place(layout, 2, Standing::Follower, &[1]);
+    });
+    let network = network.start();
+    network.spread([1]);
+    fs::write(network.dir.path().join("roster.toml"), roster).unwrap();
+    for node in &network.nodes {
+        assert_eq!(node.request("POST", "/v1/roster/reload", &[], &[]).status, 200);
+    }
+    let [producer, member, joined] = &network.nodes[..] else { unreachable!() };
+    eventually("it finds a neighbour of its own", || peer(joined, producer));
+    let seen = eventually("the pin is back", || peer(member, joined));
+    assert_eq!((&seen["standing"], &seen["pinned"]), (&"public".into(), &true.into()));
+    network.spread([2]);
+}
+
+#[test]
+fn the_entry_that_keygen_prints_makes_a_follower_and_mistakes_are_named() {
+    let mut network = Network::laid_out(3, |layout| place(layout, 2, Standing::Follower, &[]));
+    let path = |node: &Node, name| node.files.config.with_file_name(name).display().to_string();
+    let check = |node: &Node| output(["config", "check", "--config", &path(node, "rhizome.toml")]);
+    let pin = |node: &Node, other: &Node, address: &str| {
+        let entry = output(["keygen", "--pin", address, "--existing", &path(other, "node.key")]);
+        let settings = fs::read_to_string(&node.files.config).unwrap();
+        fs::write(&node.files.config, settings + &entry).unwrap();
+    };
+    let [_, member, follower] = &network.nodes[..] else { unreachable!() };
+    assert!(check(follower).contains("a follower needs a `[[pin]]`"), "{}", check(follower));
+    pin(follower, member, "--hidden");
+    pin(member, follower, "--hidden");
+    assert!(check(follower).contains("# A follower") && check(follower).contains("one source"));
+
+    network = network.start();
+    network.spread([1]);
+    let [_, member, follower] = &network.nodes[..] else { unreachable!() };
+    pin(member, follower, "--hidden");
+    assert!(check(member).contains("is there twice"), "{}", check(member));
+}
