@@ -125,7 +125,7 @@ this on purpose. What a neighbour leaves behind is now checked all the same.
 ## Scored for the producer's fault
 
 The long form of `trapdoor-forger` broke the limit of twelve peers. We suspected the count of peers over repeated attempts, and it was right:
-the thirteenth had replaced a neighbour that was expelled. In that run honest nodes expelled seven honest neighbours. A forged generation is
+the thirteenth had replaced a neighbour that was expelled. In that run honest nodes expelled eight neighbours that had done no wrong. A forged generation is
 fetched again, so the neighbour looks greedy, and one that has given the block up looks deaf. Of 158 bad marks that honest nodes gave,
 111 were for blocks that they themselves knew to be spoilt. Such a block now scores nobody, as a disputed one already did.
 The forger still makes every node receive ten times the blocks' size, since each failed block is tried again, ever more rarely.

@@ -22,6 +22,8 @@ FIRST_PORT = 7000
 CLOCK_PORT = 6999
 FORMING_S = 30
 INTERVAL_S = 2
+BLOCK_SIZE = 8 << 20
+MBIT = 300
 # Longer than the 6 s that a delivery may take, and than the 60 s that catching up may take.
 AFTER_BLOCKS_S = 7
 AFTER_FAULTS_S = 62
@@ -45,6 +47,10 @@ def lay_out(args):
     addresses.write_text("".join(f"{node['host']}:{node['port']}\n" for node in nodes))
     init = [args.rhizome, "init", "--dir", args.dir, "--addresses", addresses]
     subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+    # The network need not cap anything, so each node keeps to its line's rate by itself.
+    ceilings = "".join(f"{way}link_mbit = {MBIT // args.scale}\n" for way in ("up", "down"))
+    for config in args.dir.glob("node-*/rhizome.toml"):
+        config.write_text(ceilings + config.read_text())
 
     rng = random.Random(args.seed)
     relays = rng.sample(range(1, len(nodes)), len(nodes) - 1)
@@ -57,6 +63,7 @@ def lay_out(args):
     length = (args.blocks - 1) * INTERVAL_S + AFTER_BLOCKS_S
     length = max([length, args.at_least_s] + [at + AFTER_FAULTS_S for at, _, _ in faults])
     plan = {"nodes": nodes, "faults": faults, "blocks": args.blocks, "loss": args.loss, "length": length}
+    plan["block_size"] = BLOCK_SIZE // args.scale
     (args.dir / "plan.json").write_text(json.dumps(plan))
     print(f"from the start, {FORMING_S} s to the first block and {FORMING_S + length:g} s to the end")
 
@@ -109,6 +116,7 @@ class Machine:
         command += ["--continent", continent, "--loss", plan["loss"]]
         if 0 in self.nodes:
             command += ["--serve-clock", f"0.0.0.0:{CLOCK_PORT}", "--blocks", plan["blocks"]]
+            command += ["--block-size", plan["block_size"]]
             command += ["--after-s", max(0, self.first_block - time.time())]
         else:
             command += ["--clock-from", f"{plan['nodes'][0]['host']}:{CLOCK_PORT}"]
@@ -330,6 +338,7 @@ def main():
     option("--hosts", type=Path, required=True, help="the list; its first node produces")
     option("--loss", type=float, required=True, help="what the network loses, for the checker")
     option("--blocks", type=int, default=60)
+    option("--scale", type=int, default=1, help="divide the blocks' size and the rates by this")
     option("--hostile", type=float, default=0, help="the share of hostile nodes, rounded up")
     option("--hostile-kinds", default=KINDS, help="dealt in turn")
     option("--hostile-hosts", nargs="+", default=[], metavar="ADDRESS", help="put them here first")
