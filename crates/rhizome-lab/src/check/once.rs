@@ -43,12 +43,14 @@ struct Reading {
 pub(super) fn judge(history: &History) -> Finding {
     let mut logs = BTreeMap::<NodeId, Log>::new();
     let mut breaches = Vec::new();
-    let (mut deliveries, mut asked) = (0, BTreeSet::new());
+    let (mut deliveries, mut asked) = (0, BTreeSet::<(NodeId, u64, Hash)>::new());
     for record in history.records {
         let at = record.at_us;
         match record.fact {
             Fact::Started { node, disk } if disk.forgets() => {
-                logs.entry(node).or_default().replaced = true
+                logs.entry(node).or_default().replaced = true;
+                // An old disk may hold what was asked for before, but an empty one cannot.
+                asked.retain(|&(asker, ..)| asker != node || disk != Disk::Empty);
             }
             Fact::LogOpened { node, cursor_refused } if history.is_honest(node) => {
                 let log = logs.entry(node).or_default();

@@ -127,6 +127,8 @@ fn a_second_block_for_a_height_breaks_once_unless_it_was_asked_for() {
     let asked = || asks(Run::new(5, 3), hash(99), 1.0, Answer::Bytes(hash(99))).add(31.0, rival(4));
     asked().holds("once");
     asked().add(32.0, rival(5)).breaks("once", "block 3 twice");
+    let wiped = asked().restart(2, 40.0, 41.0, Disk::Empty).reread(2, 42.0, &[1, 2, 3]);
+    wiped.add(43.0, rival(4)).breaks("once", "nobody asked for");
 }
 
 #[test]
