@@ -14,7 +14,7 @@ use crate::roster::{MemberAddress, Roster, Standing};
 /// The most blocks that are kept above the position, besides one of each producer.
 pub(crate) const EARLY_BLOCKS: usize = 64;
 /// The most blocks that are kept below the newest [`Config::retain_blocks`], while those are still
-/// spreading.
+/// spreading, or a node that is catching up has yet to get them.
 pub(crate) const SPREADING_BLOCKS: usize = 32;
 
 /// A node's settings.
@@ -114,7 +114,7 @@ impl Config {
     pub fn most_blocks_kept(&self) -> usize {
         let early = self.roster.reach().min((EARLY_BLOCKS + self.roster.producers().len()) as u64);
         let has_several = self.roster.producers().len() > 1;
-        self.retain_blocks + if has_several { SPREADING_BLOCKS + early as usize } else { 0 }
+        self.retain_blocks + SPREADING_BLOCKS + if has_several { early as usize } else { 0 }
     }
 
     /// How many nodes it could ever take a block from.

@@ -49,12 +49,32 @@ const PULL_BURST_MS: u64 = 15;
 /// The mesh is behind if one of the node's own blocks has not reached its peers in this time.
 const MAX_UNSPREAD_AGE: Duration = Duration::from_millis(1500);
 
+/// The order in which missed blocks are fetched: the newest that a node needs to be ready, from the
+/// position down, then those above the position, and then the rest from the oldest up, since
+/// neighbours prune those first.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct FetchOrder {
+    pub newest_from: u64,
+    pub position: u64,
+}
+
+impl FetchOrder {
+    /// The lowest goes first.
+    pub fn turn(self, height: u64) -> impl Ord {
+        let is_old = height < self.newest_from;
+        (
+            is_old,
+            height > self.position,
+            if is_old { height } else { height.abs_diff(self.position) },
+        )
+    }
+}
+
 pub(crate) struct Transfers<B: Backend> {
     /// By height, and by tag if it is a rival.
     by_height: BTreeMap<(u64, Option<Tag>), Transfer<B>>,
     attempts: u32,
-    /// The missed heights that neighbours are about to prune.
-    expiring: Vec<u64>,
+    order: FetchOrder,
     /// Paces pulls to the downlink's rate, because the pieces of each arrive all at once.
     downlink: Pacer,
     downlink_bits_per_s: u64,
@@ -63,7 +83,13 @@ pub(crate) struct Transfers<B: Backend> {
 impl<B: Backend> Transfers<B> {
     pub fn new(downlink_bits_per_s: u64) -> Self {
         let (by_height, downlink) = (BTreeMap::new(), Pacer::new(downlink_bits_per_s, 0));
-        Transfers { by_height, attempts: 0, expiring: Vec::new(), downlink, downlink_bits_per_s }
+        Transfers {
+            by_height,
+            attempts: 0,
+            order: FetchOrder::default(),
+            downlink,
+            downlink_bits_per_s,
+        }
     }
 
     pub fn downlink_rate(&self) -> u64 {
@@ -241,9 +267,8 @@ impl<B: Backend> Transfers<B> {
         })
     }
 
-    /// Names the missed blocks that get the downlink before the others.
-    pub fn set_expiring(&mut self, heights: Vec<u64>) {
-        self.expiring = heights;
+    pub fn set_order(&mut self, order: FetchOrder) {
+        self.order = order;
     }
 
     /// Reviews the requests of each unfinished block, and returns whether there is any.
@@ -265,11 +290,11 @@ impl<B: Backend> Transfers<B> {
         let unfinished = self.by_height.values_mut().rev().filter(|it| it.block().lacking() > 0);
         let mut unfinished: Vec<_> = unfinished.collect();
         // The downlink goes first to blocks that are live or sought by hash, nearest to the
-        // position first. Then come those that neighbours are about to prune, and then the newest.
+        // position first.
         unfinished.sort_by_key(|transfer| {
             let block = transfer.block();
-            let setback = transfer.is_awaited(now).then(|| block.setback());
-            (setback.is_none(), setback, !self.expiring.contains(&block.id().height))
+            let is_awaited = transfer.is_awaited(now);
+            ((!is_awaited).then(|| self.order.turn(block.id().height)), block.setback())
         });
         let is_any = !unfinished.is_empty();
         for transfer in unfinished {

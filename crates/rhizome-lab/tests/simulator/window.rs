@@ -79,12 +79,13 @@ fn a_backlog_does_not_wait_for_room_that_the_windows_slack_gives_it() {
 
 #[test]
 #[ignore = "takes a minute of CPU time; .ci/run includes it"]
-fn expiring_blocks_do_not_cost_the_slowest_promised_downlink_its_newest_64() {
-    survive(
+fn the_slowest_promised_downlink_gets_its_newest_64_in_time_and_the_oldest_too() {
+    let run = survive(
         "nodes = 14\nblocks = 150\nmbit = 200\nwarmup_s = 10\n\
          fault = [{ do = 'stop', nodes = 'node:5', at_s = 5, for_s = 236 }]",
         &["catch-up"],
     );
+    assert_eq!(delivered(&run, 5), (1..=150).collect());
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::neighbours::Neighbours;
 use crate::report::NotReady;
 use crate::slot::{Slot, Slots};
 use crate::uplink::Uplink;
-use crate::window::{Position, Window, previous_in};
+use crate::window::{Entry, Position, State, Window, previous_in};
 use crate::wire::{Frame, Inventory, MAX_ASKED};
 
 /// How often the inventory is sent when nothing has changed.
@@ -33,6 +33,8 @@ const TRUST_UNSYNCED_AFTER: Duration = Duration::from_secs(2);
 const OUT_OF_TOUCH_AFTER: Duration = SEND_EVERY.saturating_mul(5);
 /// How long a node that was frozen may go on reading what reached its socket meanwhile.
 const BACKLOG_TAKES: Duration = Duration::from_millis(250);
+/// After this many tries in vain, a neighbour's offer of a block is no longer believed.
+const BELIEVE_FOR_TRIES: u32 = 3;
 
 pub(crate) struct Inventories {
     /// Each neighbour's latest inventory, and when its first one came.
@@ -131,6 +133,22 @@ impl Inventories {
 
     pub fn is_on_offer(&self, height: u64) -> bool {
         self.holders(height).next().is_some()
+    }
+
+    /// Whether a block is wanted, and offered, and has not been tried in vain too often.
+    pub fn can_supply(&self, entry: &Entry) -> bool {
+        entry.state != State::Cancelled
+            && entry.failures < BELIEVE_FOR_TRIES
+            && self.is_on_offer(entry.header.height())
+    }
+
+    /// Whether this node or a neighbour has yet to get a block from the other.
+    pub fn is_owed(&self, entry: &Entry) -> bool {
+        let lacked = (entry.header.height(), false);
+        match entry.state {
+            State::Held => self.heard.values().any(|(it, _)| it.heights.contains(&lacked)),
+            _ => self.can_supply(entry),
+        }
     }
 
     /// The highest height below this one that may have had a block, going by the inventories. A

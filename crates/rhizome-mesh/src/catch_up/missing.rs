@@ -12,7 +12,7 @@ use crate::header::SignedHeader;
 use crate::report::NotReady;
 use crate::time::LIVE_FOR;
 use crate::transfer::{Assembly, Stage};
-use crate::transfers::Transfers;
+use crate::transfers::{FetchOrder, Transfers};
 use crate::window::{Entry, State, Window};
 
 /// The most missed blocks that are fetched at once.
@@ -26,15 +26,8 @@ const OVERDUE_FACTOR: u32 = 10;
 const TRICKLE: u64 = 10;
 /// A node is ready once it has this many of the newest blocks.
 const READY_WINDOW: usize = 64;
-/// After this many tries in vain, a neighbour's offer of a block is no longer believed.
-const BELIEVE_FOR_TRIES: u32 = 3;
 /// In this time a neighbour that holds a block says so twice, and one that has pieces sends some.
 const OFFERED_WITHIN: Duration = Duration::from_secs(2);
-/// So many blocks at the old end of the window are fetched first, before neighbours prune them.
-const EXPIRING: usize = 4;
-/// Expiring blocks go first only while the newest [`READY_WINDOW`] can still arrive within this
-/// time. Those are promised within a minute, which includes finding neighbours.
-const NEWEST_WITHIN: Duration = Duration::from_secs(45);
 
 /// What catch-up should do next.
 #[derive(Debug, PartialEq, Eq)]
@@ -104,9 +97,7 @@ impl<B: Backend> Missing<'_, B> {
     pub fn is_within_reach(&self, height: u64) -> bool {
         self.window.get(height).is_some_and(|entry| {
             matches!(entry.state, State::Storing | State::Held)
-                || (entry.state != State::Cancelled
-                    && entry.failures < BELIEVE_FOR_TRIES
-                    && self.inventories.is_on_offer(height))
+                || self.inventories.can_supply(entry)
         })
     }
 
@@ -140,8 +131,7 @@ impl<B: Backend> Missing<'_, B> {
     }
 
     /// The next height to fetch. The producer whose blocks have failed least goes first, so that
-    /// one that signs blocks and never sends them cannot use up the others' turns. Among its
-    /// blocks, the oldest that is expiring goes first, or else the newest.
+    /// one that signs blocks and never sends them cannot use up the others' turns.
     fn next_height(&self) -> Option<u64> {
         let mut failures = BTreeMap::new();
         for entry in
@@ -150,41 +140,22 @@ impl<B: Backend> Missing<'_, B> {
             *failures.entry(&entry.header.fields().producer).or_insert(0) +=
                 u64::from(entry.failures);
         }
-        let expiring = self.expiring();
+        let order = self.order();
         let next = self.fetchable().min_by_key(|header| {
-            let place = expiring.iter().position(|&height| height == header.height());
-            (failures.get(&header.fields().producer), place.unwrap_or(EXPIRING))
+            (failures.get(&header.fields().producer), order.turn(header.height()))
         });
         next.map(SignedHeader::height)
     }
 
-    /// The missed heights that neighbours will prune next, oldest first, if there is time for them.
-    pub fn expiring(&self) -> Vec<u64> {
-        let is_awaited = |it: &&Entry| !it.delivered && self.is_within_reach(it.header.height());
-        let retain = self.config.retain_blocks;
-        let old_end = self.window.reached().take(retain).skip(retain.saturating_sub(EXPIRING));
-        let mut heights: Vec<_> = old_end.filter(is_awaited).map(|it| it.header.height()).collect();
-        heights.reverse();
-        if heights.is_empty() || self.inventories.synced(self.now).is_err() {
-            return Vec::new();
-        }
-        // There is time while (blocks still awaited + EXPIRING) / READY_WINDOW <= time left /
-        // NEWEST_WITHIN. So a node that lacks all of the newest must first show that its downlink
-        // is fast enough.
-        let missed = self.window.newest_first().filter(|entry| entry.was_missed);
-        let newest: Vec<_> = missed.take(READY_WINDOW).filter(is_awaited).collect();
-        let since = newest.iter().map(|entry| entry.listed_at).min().unwrap_or(self.now);
-        let needed = NEWEST_WITHIN * (newest.len() + EXPIRING) as u32 / READY_WINDOW as u32;
-        if self.now - since + needed > NEWEST_WITHIN {
-            heights.clear();
-        }
-        heights
+    pub fn order(&self) -> FetchOrder {
+        let mut missed = self.window.reached().filter(|entry| entry.was_missed);
+        let newest_from = missed.nth(READY_WINDOW - 1).map_or(0, |entry| entry.header.height());
+        FetchOrder { newest_from, position: self.window.position.reached() }
     }
 
-    /// The missing blocks that could be fetched now: those up to the position, newest first, and
-    /// then those above it, lowest first.
+    /// The missing blocks that could be fetched now.
     fn fetchable(&self) -> impl Iterator<Item = &SignedHeader> {
-        let due = self.window.reached().chain(self.window.early()).filter(|entry| {
+        let due = self.window.newest_first().filter(|entry| {
             matches!(entry.state, State::Missing(at) if at <= self.now)
                 && self.inventories.is_on_offer(entry.header.height())
         });

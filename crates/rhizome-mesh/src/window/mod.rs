@@ -360,11 +360,6 @@ impl Window {
         self.entries.range(..=self.position.reached()).rev().map(|(_, entry)| entry)
     }
 
-    /// The entries above the position, lowest first.
-    pub fn early(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.range((Excluded(self.position.reached()), Unbounded)).map(|(_, entry)| entry)
-    }
-
     /// Whether a block signed for this height now might leave the window before it has spread: other
     /// producers are half a window beyond it. Headers that the judge has put off count too, or a
     /// producer with an empty disk would not see that its neighbours have forgotten the height.
@@ -392,7 +387,14 @@ impl Window {
     /// Raises the floor until only the newest `retain` blocks are left, and returns the heights
     /// that are no longer listed. The gaps and skips below a block go into `events` before its
     /// `Prune`, so that no crash leaves the floor above an unreported gap.
-    pub fn trim(&mut self, now: Time, events: &mut VecDeque<Event>) -> Vec<u64> {
+    ///
+    /// Up to [`SPREADING_BLOCKS`] more stay while one of them `is_owed` to or by a neighbour.
+    pub fn trim(
+        &mut self,
+        now: Time,
+        is_owed: impl Fn(&Entry) -> bool,
+        events: &mut VecDeque<Event>,
+    ) -> Vec<u64> {
         // Entries can be above the limit, which falls when the host or more neighbours correct a
         // borrowed position. They are dropped unless they are this node's own or the disk has them.
         let is_unwanted = |_: &u64, it: &mut Entry| {
@@ -403,7 +405,7 @@ impl Window {
             self.entries.extract_if(beyond, is_unwanted).map(|it| it.0).collect();
 
         let oldest_kept =
-            self.oldest_kept(now).filter(|_| !self.position.is_awaited()).unwrap_or(0);
+            self.oldest_kept(now, is_owed).filter(|_| !self.position.is_awaited()).unwrap_or(0);
         while let Some((&height, entry)) = self.entries.first_key_value()
             && height <= oldest_kept.min(self.position.settled()).max(self.floor)
         {
@@ -428,14 +430,16 @@ impl Window {
     }
 
     /// The lowest height that stays, once the window is full.
-    fn oldest_kept(&self, now: Time) -> Option<u64> {
+    fn oldest_kept(&self, now: Time, is_owed: impl Fn(&Entry) -> bool) -> Option<u64> {
         let mut slack = self.slack();
         let mut counted = self.reached().filter(|entry| {
             let is_spreading = slack > 0 && now - entry.listed_at < SPREADS_WITHIN;
             slack -= usize::from(is_spreading);
             !is_spreading
         });
-        counted.nth(self.retain - 1).map(|entry| entry.header.height())
+        let oldest = counted.nth(self.retain - 1)?;
+        let owed = self.reached().skip(self.retain).take(SPREADING_BLOCKS).filter(|it| is_owed(it));
+        owed.chain([oldest]).map(|entry| entry.header.height()).min()
     }
 
     fn pass_missed(&mut self, to: u64, events: &mut VecDeque<Event>) {

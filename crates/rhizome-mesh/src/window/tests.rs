@@ -61,7 +61,7 @@ impl Node {
         if is_taken {
             self.window.insert(self.now, header);
             self.window.set_state(height, state);
-            self.window.trim(self.now, &mut self.events);
+            self.window.trim(self.now, |_| false, &mut self.events);
         }
         is_taken
     }
@@ -76,7 +76,7 @@ impl Node {
             entered.push(header.height());
             self.window.insert(self.now, header);
         }
-        self.window.trim(self.now, &mut self.events);
+        self.window.trim(self.now, |_| false, &mut self.events);
         entered
     }
 
@@ -336,4 +336,18 @@ fn an_inventory_that_comes_soon_after_a_missed_header_is_a_witness_too() {
     };
     assert!(is_gap(1));
     assert!(!is_gap(60));
+}
+
+#[test]
+fn a_block_that_is_owed_stays_beyond_the_window_but_not_for_ever() {
+    let mut node = Node::new(8);
+    (1..=8).for_each(|height| node.publish(height));
+    let mut floor_at = |newest: u64| {
+        (9..=newest).for_each(|height| node.window.insert(node.now, signed(0, height)));
+        node.window.position.tell(newest);
+        node.now += SPREADS_WITHIN;
+        node.window.trim(node.now, |entry| entry.header.height() == 5, &mut node.events);
+        node.window.floor()
+    };
+    assert_eq!([44, 45].map(&mut floor_at), [4, 37]);
 }
