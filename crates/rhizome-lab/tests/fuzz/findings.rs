@@ -334,15 +334,15 @@ fn a_lost_block_is_reported_within_40_s_whenever_it_is_lost_and_offered() {
 }
 
 #[test]
-fn a_height_that_nobody_offers_is_known_to_be_unobtainable_within_5_s() {
+fn a_height_that_nobody_has_is_known_to_be_unobtainable_within_5_s_whatever_a_liar_offers() {
     let mut world = World::<Hollow>::new(128);
     world.publish(0, 1, 1000);
-    // Of 2 there is no header, 3 and 4 have no pieces, and only 4 is offered.
+    // Of 2 there is no header, 3 and 4 have no pieces, and 2 and 4 are offered.
     for height in [3, 4] {
         world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(height, MIB).0));
     }
-    let offer =
-        Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(4, true)] });
+    let heights = vec![(4, true), (2, true)];
+    let offer = Frame::Inventory(Inventory { synced: true, position: None, heights });
     world.send(0, 1, &offer.to_vec());
     let mut unobtainable_after = |ms| {
         world.run(ms);
@@ -351,7 +351,20 @@ fn a_height_that_nobody_offers_is_known_to_be_unobtainable_within_5_s() {
     };
     assert_eq!(unobtainable_after(1000), [0; 0]);
     assert_eq!(unobtainable_after(2000), [2, 3]);
-    assert_eq!(unobtainable_after(2000), [2, 3]);
+    assert_eq!(unobtainable_after(1500), [2, 3, 4]);
+    (0..100).for_each(|_| assert_eq!(unobtainable_after(200), [2, 3, 4]));
+}
+
+#[test]
+fn a_cancelled_block_is_not_said_to_be_on_its_way() {
+    let mut world = World::<Hollow>::new(128);
+    let (header, _) = hostile_block::<Hollow>(1, MIB);
+    world.send(0, 1, &frames::live_header(&header));
+    world.run(100);
+    let mesh = &mut world.nodes[1].mesh;
+    assert!(mesh.is_fetching(1) && !mesh.is_unobtainable(world.now, 1));
+    mesh.cancel(world.now, header.name());
+    assert!(!mesh.is_fetching(1) && mesh.is_unobtainable(world.now, 1));
 }
 
 #[test]

@@ -102,23 +102,27 @@ impl<B: Backend> Missing<'_, B> {
     }
 
     /// Whether there was a block at this height, or may have been, and it cannot be had just now: no
-    /// neighbour offers it, and no piece of it is coming.
+    /// piece of it is coming, and no offer of it is to be believed. That of a few neighbours, who may
+    /// be liars, is believed only until it has been tried.
     pub fn is_unobtainable(&self, height: u64) -> bool {
         let Some(next) = self.window.at_or_above(height) else { return false };
-        let has_existed = next.header.height() == height
-            || (height <= next.previous && height <= self.window.position.reached());
+        let is_listed = next.header.height() == height;
+        let has_existed =
+            is_listed || (height <= next.previous && height <= self.window.position.reached());
         let is_coming = self.transfers.block(height).is_some_and(|block| {
-            block.stage() != Stage::Gathering || self.now - block.progress_at() < OFFERED_WITHIN
+            let has_progressed = block.progress_at() > block.opened_at();
+            block.stage() != Stage::Gathering
+                || (has_progressed && self.now - block.progress_at() < OFFERED_WITHIN)
         });
-        let is_offered = match self.window.get(height) {
-            Some(_) => self.is_within_reach(height),
-            None => self.inventories.is_on_offer(height),
-        };
-        has_existed
+        let is_doubted = next.failures > 0 && self.inventories.do_most_lack(height);
+        let is_offered = matches!(next.state, State::Storing | State::Held)
+            || (self.inventories.can_supply(next) && !is_doubted);
+        let is_given_up = has_existed
             && !is_coming
-            && !is_offered
+            && !(is_listed && is_offered)
             && self.now - next.listed_at >= OFFERED_WITHIN
-            && self.inventories.synced(self.now).is_ok()
+            && self.inventories.synced(self.now).is_ok();
+        is_given_up || (is_listed && next.state == State::Cancelled)
     }
 
     /// The first and last heights of each range that is neither delivered, nor within reach, nor reported.
