@@ -27,9 +27,10 @@ struct Seen {
 #[derive(Default)]
 pub(crate) struct Gaps {
     next_look: Time,
-    /// The missing ranges, by first and last height. Each is remembered for a while after it was
-    /// last seen missing, so that a passing offer of its blocks does not restart its wait.
-    ranges: BTreeMap<(u64, u64), Seen>,
+    /// The missing ranges, by their first height, last block and last height. Each is remembered for
+    /// a while after it was last seen missing, so that a passing offer of its blocks does not restart
+    /// its wait.
+    ranges: BTreeMap<(u64, u64, u64), Seen>,
 }
 
 impl Gaps {
@@ -43,13 +44,13 @@ impl Gaps {
         self.next_look = now + LOOK_EVERY;
         self.ranges.retain(|_, seen| now - seen.last <= REPORT_AFTER);
         for (from, to) in missing.ranges() {
+            let named = window.get(to + 1).map_or(to, |next| next.previous);
+            let last_block = named.max(window.before(to + 1)).max(from - 1);
             let new = Seen { first: now, last: now, is_reported: false };
-            let seen = self.ranges.entry((from, to)).or_insert(new);
+            let seen = self.ranges.entry((from, last_block, to)).or_insert(new);
             seen.last = now;
             if !seen.is_reported && now - seen.first >= REPORT_AFTER {
                 seen.is_reported = true;
-                let named = window.get(to + 1).map_or(to, |next| next.previous);
-                let last_block = named.max(window.before(to + 1)).max(from - 1);
                 if last_block >= from {
                     events.push(Event::Gap { from, to: last_block });
                 }

@@ -35,6 +35,8 @@ pub(crate) struct Entry {
     /// The present roster would not admit its header.
     pub(super) disowned: bool,
     pub listed_at: Time,
+    /// It was listed before the node started.
+    pub(super) is_recovered: bool,
     /// This node never heard of it as a live block.
     pub was_missed: bool,
 }
@@ -53,6 +55,7 @@ impl Entry {
             disputed: false,
             disowned: false,
             listed_at: now,
+            is_recovered: false,
             was_missed: true,
         }
     }

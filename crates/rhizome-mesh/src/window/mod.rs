@@ -72,7 +72,12 @@ impl Window {
         let held = recovered.held.iter().map(|header| (header, State::Held));
         let lost = recovered.lost.iter().map(|header| (header, State::Missing(Time::ZERO)));
         let entries = held.chain(lost).map(|(header, state)| {
-            let entry = Entry { delivered: true, state, ..Entry::new(now, header.clone()) };
+            let entry = Entry {
+                delivered: true,
+                is_recovered: true,
+                state,
+                ..Entry::new(now, header.clone())
+            };
             (header.height(), entry)
         });
         let entries: BTreeMap<_, _> = entries.collect();
@@ -258,11 +263,16 @@ impl Window {
         events: &mut impl Extend<Event>,
     ) {
         let (height, named) = (header.height(), header.fields().previous);
-        // If the next listed block's producer knew neither of this block nor of the one that it
-        // names as previous, the mesh was partitioned. Heights that were reported as skipped may
-        // then have had blocks on the other side, so they become gaps.
-        if self.lacks(named) && self.at_or_above(height).is_some_and(|it| it.previous < named) {
+        // A block that a long-listed one passed over was made out of this node's reach. Earlier ones
+        // may have been too, and have since been pruned.
+        let is_passed_over = self.at_or_above(height).is_some_and(|next| {
+            let is_old = now - next.listed_at >= WITNESSES_WITHIN || next.is_recovered;
+            is_old && next.header.fields().previous < height
+        });
+        let previous = if is_passed_over { height - 1 } else { previous };
+        if is_passed_over {
             events.extend(self.skips.drain(..).map(|(from, to)| Event::Gap { from, to }));
+            self.entries.range_mut(..height).for_each(|(lower, it)| it.previous = lower - 1);
         }
         self.revoke_skips(named, events);
         self.version += 1;
@@ -286,10 +296,10 @@ impl Window {
     ) {
         inventory.heights.iter().for_each(|&(height, _)| self.revoke_skips(height, events));
         for (&height, entry) in &mut self.entries {
-            // A header that was listed ahead of the position cannot name the blocks that were
-            // published below it later, while this node was away.
-            let was_early = !is_synced && height > self.position.early_before_absence();
-            if was_early || (entry.was_missed && now - entry.listed_at < WITNESSES_WITHIN) {
+            // Among several producers, a header cannot name the blocks that were published below it
+            // later, while this node was away.
+            let was_away = !is_synced && self.has_several_producers;
+            if was_away || (entry.was_missed && now - entry.listed_at < WITNESSES_WITHIN) {
                 entry.previous = entry.previous.max(previous_in(inventory, height, self.retain));
             }
         }

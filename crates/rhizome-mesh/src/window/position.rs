@@ -27,8 +27,6 @@ pub(crate) struct Position {
     is_returning: bool,
     /// The newest height on disk at the start, and until when the host may be about to speak.
     awaited: Option<(u64, Time)>,
-    /// The position when the node was last synced, or at first the newest height on its disk.
-    witnessed: u64,
     /// How many heights above the position a header may be and still enter.
     horizon: u64,
     /// The roster has a single producer, which has no others to run ahead of. Then every height
@@ -43,7 +41,6 @@ impl Position {
             borrowed: 0,
             is_returning: true,
             awaited: Some((newest, now + HOST_SPEAKS_WITHIN)),
-            witnessed: newest,
             horizon: 0,
             is_trusted: false,
         };
@@ -82,9 +79,6 @@ impl Position {
             self.is_returning &= !(has_caught_up && is_synced);
             self.borrowed = if self.is_returning && !has_caught_up { median } else { 0 };
         }
-        if is_synced {
-            self.witnessed = self.reached();
-        }
         (self.reached(), self.settled()) != before
     }
 
@@ -119,12 +113,6 @@ impl Position {
     /// Whether the node sees no position, but its host may be about to give one.
     pub(super) fn is_awaited(&self) -> bool {
         self.awaited.is_some() && self.told.is_none() && self.borrowed == NONE && !self.is_trusted
-    }
-
-    /// A block above this height may have been listed while it was still ahead of the position,
-    /// before the node's last absence. [`NONE`] if there is a single producer.
-    pub(super) fn early_before_absence(&self) -> u64 {
-        if self.is_trusted { NONE } else { self.witnessed.saturating_sub(self.horizon) }
     }
 
     /// Headers above this height wait.

@@ -351,3 +351,41 @@ fn a_block_that_is_owed_stays_beyond_the_window_but_not_for_ever() {
     };
     assert_eq!([44, 45].map(&mut floor_at), [4, 37]);
 }
+
+/// Producer 0 has the even heights. Of producer 1's, which were out of reach, only 37 is still kept.
+#[test]
+fn a_block_that_was_passed_over_long_ago_turns_every_earlier_skip_into_a_gap() {
+    let gaps = |seconds| {
+        let mut node = Node::new(4);
+        for height in (2..=38).step_by(2) {
+            let header = Header { previous: height - 2, ..signed(0, height).fields().clone() };
+            node.reach(height - 1);
+            node.hear(header.sign::<Ristretto>(&identity(0)), State::Held);
+        }
+        node.now += Duration::from_secs(seconds);
+        let header = Header { previous: 36, ..signed(1, 37).fields().clone() };
+        let header = header.sign::<Ristretto>(&identity(1));
+        node.window.insert_missed(node.now, header, 0, &mut node.events);
+        (39..=50).for_each(|height| node.publish(height));
+        (1..37).step_by(2).filter(|&height| node.is_gap(height)).count()
+    };
+    assert_eq!([0, 20].map(gaps), [0, 18]);
+}
+
+/// Producer 1 may have come back and signed height 2, while this node was away in its turn.
+#[test]
+fn a_skip_that_was_still_open_is_a_gap_after_an_absence_longer_than_the_window() {
+    let mut node = Node::new(40);
+    node.publish(1);
+    node.reach(2);
+    let header = Header { previous: 1, ..signed(0, 3).fields().clone() };
+    node.hear(header.sign::<Ristretto>(&identity(0)), State::Held);
+    (4..=30).for_each(|height| node.publish(height));
+    node.window.position.follow(node.now, &[Some(29); 3], true);
+
+    let heights = (61..=100).rev().map(|height| (height, true)).collect();
+    let inventory = Inventory { synced: true, position: Some(100), heights };
+    node.window.handle_inventory(node.now, &inventory, false, &mut node.events);
+    (61..=102).for_each(|height| node.publish(height));
+    assert!(node.is_gap(2), "{:?}", node.events);
+}
