@@ -56,8 +56,6 @@ struct Sender<B: Backend> {
     /// The binding that was last computed, with its block and generation. A sender's pieces of one
     /// generation come back to back, so this nearly always saves a hash.
     last_binding: Option<(BlockId, usize, Binding)>,
-    /// How many of its manifests are being verified.
-    manifests: usize,
 }
 
 pub(crate) struct Verifier<B: Backend> {
@@ -71,6 +69,8 @@ pub(crate) struct Verifier<B: Backend> {
     /// How many pieces each sender has in running batches. By roster id, so that a new link changes
     /// nothing.
     busy: BTreeMap<PeerId, u32>,
+    /// How many manifests each sender has with the workers, also by roster id.
+    manifests: BTreeMap<PeerId, usize>,
     /// The headers that are being verified, and who sent them.
     headers: Vec<(PeerId, SignedHeader)>,
     generators: BTreeMap<PeerId, Arc<LazyGenerators<B>>>,
@@ -87,6 +87,7 @@ impl<B: Backend> Verifier<B> {
             left_behind: VecDeque::new(),
             running: 0,
             busy: BTreeMap::new(),
+            manifests: BTreeMap::new(),
             headers: Vec::new(),
             generators: BTreeMap::new(),
             secret_rng,
@@ -100,8 +101,7 @@ impl<B: Backend> Verifier<B> {
     }
 
     pub fn join(&mut self, slot: Slot, binding_key: [u8; 32]) {
-        let sender =
-            Sender { inbox: Inbox::default(), binding_key, last_binding: None, manifests: 0 };
+        let sender = Sender { inbox: Inbox::default(), binding_key, last_binding: None };
         self.senders.insert(slot, sender);
     }
 
@@ -146,11 +146,11 @@ impl<B: Backend> Verifier<B> {
         self.headers.retain(|(_, other)| other != header);
     }
 
-    /// The job that verifies a manifest from the neighbour in a slot, if it is new and the neighbour
+    /// The job that verifies a manifest from a neighbour, if it is new and the neighbour
     /// may have one more verified. A second one for a generation is of interest only `as_evidence`.
     pub fn manifest_task(
         &mut self,
-        (slot, from): (Slot, PeerId),
+        from: PeerId,
         block: &Assembly<B>,
         generation: usize,
         bytes: &[u8],
@@ -159,7 +159,7 @@ impl<B: Backend> Verifier<B> {
         let state = block.generations().get(generation)?;
         let is_new =
             state.manifest().map_or(!block.is_own(), |it| it.bytes() != bytes && as_evidence);
-        (is_new && state.admits_manifest(bytes) && self.begin_manifest(slot)).then(|| {
+        (is_new && state.admits_manifest(bytes) && self.begin_manifest(from)).then(|| {
             let (header, bytes) = (block.header().clone(), Bytes::copy_from_slice(bytes));
             (
                 Task::Manifest {
@@ -187,15 +187,14 @@ impl<B: Backend> Verifier<B> {
     }
 
     /// Whether one more of a neighbour's manifests may go to a worker.
-    fn begin_manifest(&mut self, slot: Slot) -> bool {
-        let sender = self.senders.get_mut(slot).filter(|sender| sender.manifests < MAX_MANIFESTS);
-        sender.map(|sender| sender.manifests += 1).is_some()
+    fn begin_manifest(&mut self, from: PeerId) -> bool {
+        let running = self.manifests.entry(from).or_default();
+        (*running < MAX_MANIFESTS).then(|| *running += 1).is_some()
     }
 
-    pub fn end_manifest(&mut self, slot: Slot) {
-        if let Some(sender) = self.senders.get_mut(slot) {
-            sender.manifests = sender.manifests.saturating_sub(1);
-        }
+    pub fn end_manifest(&mut self, from: PeerId) {
+        self.manifests.entry(from).and_modify(|running| *running -= 1);
+        self.manifests.retain(|_, running| *running > 0);
     }
 
     /// Keeps a frame that has overtaken its block's header.
@@ -422,4 +421,26 @@ fn suspect<B: Backend>(block: &Assembly<B>, unverified: Unverified<B>) -> Option
     let state = block.generation(origin.generation);
     let decoded = state.chunk().map(|chunk| (chunk.clone(), state.shape()));
     Some(Suspect { origin, piece, commitments: Arc::clone(state.commitments()?), decoded })
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::Ristretto;
+    use crate::fixtures::{ME, config, peer};
+
+    #[test]
+    fn a_new_link_does_not_let_a_peer_have_more_manifests_verified_at_once() {
+        let mut verifier =
+            Verifier::<Ristretto>::new(config(ME).roster, 20, StdRng::seed_from_u64(1));
+        verifier.join(0, [0; 32]);
+        assert!((0..MAX_MANIFESTS).all(|_| verifier.begin_manifest(peer(0))));
+        verifier.leave(0);
+        verifier.join(0, [1; 32]);
+        assert!(!verifier.begin_manifest(peer(0)));
+        verifier.end_manifest(peer(0));
+        assert!(verifier.begin_manifest(peer(0)));
+    }
 }
