@@ -108,7 +108,7 @@ impl Live {
             let Ok(1) = self.udp.recv((&self.socket).into(), slots, &mut runs) else { return };
             let (now, [run]) = (self.now(), runs);
             for datagram in buffer[..run.len].chunks_mut(run.stride.max(1)) {
-                self.peer.handle_datagram(now, run.addr, datagram);
+                self.peer.handle_datagram(now, Duration::ZERO, run.addr, datagram);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
+use std::time::Duration;
 
 use rhizome_link::{Class, PeerId, Time};
 use rhizome_mesh::wire::{Frame, PieceHead};
@@ -53,6 +54,7 @@ impl<B: LabBackend> Player<B> {
     pub fn handle_datagram(
         &mut self,
         now: Time,
+        waited: Duration,
         from: SocketAddr,
         datagram: &mut [u8],
         sees: impl FnOnce(Exchange),
@@ -65,7 +67,7 @@ impl<B: LabBackend> Player<B> {
                 }
                 mesh.handle_payload(now, peer, number, &payload);
             }
-            Self::Peer(peer) => peer.handle_datagram(now, from, datagram),
+            Self::Peer(peer) => peer.handle_datagram(now, waited, from, datagram),
         }
     }
 

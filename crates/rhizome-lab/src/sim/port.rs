@@ -4,6 +4,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_mesh::Transmit;
@@ -233,13 +234,13 @@ impl Port {
         next.map_or(Time::MAX, Time::from_nanos)
     }
 
-    /// Hands over each datagram that has passed the downlink by `now`, with its sender and its size
-    /// on the wire.
+    /// Hands over each datagram that has passed the downlink by `now`, with its sender, its size on
+    /// the wire and how long it has waited in the socket.
     pub fn receive(
         &mut self,
         now: Time,
         buffers: &mut Buffers,
-        mut handle: impl FnMut(SocketAddr, &mut [u8], usize),
+        mut handle: impl FnMut(SocketAddr, &mut [u8], usize, Duration),
     ) {
         let (now, mut buffered) = (now.as_nanos(), 0);
         while let Some(mut first) = self.inbox.peek_mut().filter(|burst| burst.0.arrives <= now) {
@@ -260,7 +261,7 @@ impl Port {
                 let tag = datagram.last_chunk().map_or(0, |&tag| u64::from_le_bytes(tag));
                 self.digest = (self.digest.rotate_left(29) ^ tag ^ handover)
                     .wrapping_mul(0x9e37_79b9_7f4a_7c15);
-                handle(source, datagram, size);
+                handle(source, datagram, size, Duration::from_nanos(now - handover));
             }
             if !burst.advance() {
                 buffers.recycle(PeekMut::pop(first).0);

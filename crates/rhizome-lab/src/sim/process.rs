@@ -120,9 +120,9 @@ impl<B: LabBackend> Process<B> {
         let (clock, cpu_before) = (self.clock(now), self.cpu());
         self.give_position(now, world.plan);
         let (mut datagrams, mut bytes) = (0, 0);
-        machine.port.receive(now, buffers, |from, datagram, size| {
+        machine.port.receive(now, buffers, |from, datagram, size, waited| {
             let sees = |exchange| _ = machine.exchanged.insert(exchange);
-            self.mesh.handle_datagram(clock, from, datagram, sees);
+            self.mesh.handle_datagram(clock, waited, from, datagram, sees);
             (datagrams, bytes) = (datagrams + 1, bytes + size);
         });
         self.dispatcher.found_waiting(clock, datagrams);
