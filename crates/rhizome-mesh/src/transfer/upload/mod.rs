@@ -96,6 +96,8 @@ struct Sent {
     at_rank: u8,
     /// How many pieces of the current burst are left for later runs.
     rest: u8,
+    /// The same for a burst that was not requested, and how many such have been planned.
+    unrequested_rest: u8,
     unrequested_bursts: u8,
     /// All datagrams sent, up to 255. From there on the peer is rationed in this generation.
     total: u8,
@@ -167,7 +169,7 @@ impl Upload {
     pub fn record_dequeued(&mut self, slot: Slot, generation: usize, is_requested: bool) {
         let sent = &mut self.generations[generation][slot];
         sent.is_queued = false;
-        if !is_requested && sent.unrequested_bursts == 0 {
+        if !is_requested {
             sent.rest = 0;
         }
     }
@@ -179,7 +181,8 @@ impl Upload {
 
     /// Has the next burst worked out afresh, rather than continue the last.
     pub fn abandon_burst(&mut self, slot: Slot, generation: usize) {
-        self.generations[generation][slot].rest = 0;
+        let sent = &mut self.generations[generation][slot];
+        (sent.rest, sent.unrequested_rest) = (0, 0);
     }
 
     /// Stops counting as in flight the datagrams of these `generations` with packet numbers up to
@@ -249,8 +252,8 @@ impl Upload {
     ) -> Burst {
         let (state, sent) =
             (view.block.generation(generation), &self.generations[generation][slot]);
-        if sent.unrequested_bursts > 0 && sent.rest > 0 {
-            return Burst { manifests: 0, pieces: sent.rest.into() };
+        if sent.unrequested_rest > 0 && !view.peers.is_complete(slot, generation) {
+            return Burst { manifests: 0, pieces: sent.unrequested_rest.into() };
         }
         let (report, rank) = (view.peers.report(slot, generation), state.verified_rank());
         if !report.is_requested()
@@ -332,7 +335,7 @@ impl Upload {
         if may_help {
             let redundancy =
                 Redundancy { loss: neighbour.rates.loss_to_cover, repair_price: UNREQUESTED_PRICE };
-            sent.rest = redundancy.cover(rank.min(pieces - theirs)) as u8;
+            sent.unrequested_rest = redundancy.cover(rank.min(pieces - theirs)) as u8;
             sent.unrequested_bursts += 1;
         }
         may_help
@@ -386,10 +389,12 @@ impl Upload {
         self.launch(view.now, generation, to, drawn.len() as u8, false);
         self.peers[to.slot].pieces_sent += drawn.len();
         let sent = &mut self.generations[generation][to.slot];
-        if sent.rest == 0 {
+        let rest = (pieces - length).min(u8::MAX.into()) as u8;
+        if sent.unrequested_rest > 0 {
+            sent.unrequested_rest = rest;
+        } else if std::mem::replace(&mut sent.rest, rest) == 0 {
             sent.at_rank = state.verified_rank() as u8;
         }
-        sent.rest = (pieces - length).min(u8::MAX.into()) as u8;
         let outgoing = Outgoing {
             peer: to.neighbour.id,
             class: Class::Bulk,
@@ -470,4 +475,17 @@ fn redundancy<B: Backend>(
     };
     let repair_ms = in_ms(neighbour.link.rtt) + REPAIR_MS;
     Redundancy { loss, repair_price: redundancy::repair_price(repair_ms, slack_ms, piece_ms) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rest_of_a_burst_goes_with_its_request_even_after_an_unrequested_one() {
+        let mut upload = Upload::new(1);
+        upload.generations[0][0] = Sent { rest: 9, unrequested_bursts: 1, ..Sent::default() };
+        upload.record_dequeued(0, 0, false);
+        assert_eq!(upload.generations[0][0].rest, 0);
+    }
 }
