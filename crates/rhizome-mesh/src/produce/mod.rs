@@ -215,7 +215,9 @@ impl<B: Backend> Producer<B> {
         let linked_at = neighbours.iter().map(|(_, it)| it.joined_at).min().unwrap_or(now);
         let is_spreading = |(beyond, older): (usize, u64)| {
             // Every window keeps its slack for longer than a block that is sent now needs to spread.
-            let is_new = window.get(older).is_none_or(|it| now - it.listed_at < SPREADS_WITHIN);
+            let is_new = window
+                .get(older)
+                .is_none_or(|it| !it.is_recovered && now - it.listed_at < SPREADS_WITHIN);
             if is_new && beyond < window.slack() {
                 return false;
             }

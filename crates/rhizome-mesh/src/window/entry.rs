@@ -36,7 +36,7 @@ pub(crate) struct Entry {
     pub(super) disowned: bool,
     pub listed_at: Time,
     /// It was listed before the node started.
-    pub(super) is_recovered: bool,
+    pub is_recovered: bool,
     /// This node never heard of it as a live block.
     pub was_missed: bool,
 }
