@@ -172,6 +172,10 @@ impl Inventories {
         self.holders(height).count() * 2 < self.heard.len()
     }
 
+    pub fn do_most_hold(&self, height: u64) -> bool {
+        self.holders(height).count() * 2 > self.heard.len()
+    }
+
     /// Sends this node's inventory if it is time, and asks for the headers that it lacks.
     pub fn handle_upkeep(
         &mut self,

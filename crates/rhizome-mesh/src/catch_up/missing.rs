@@ -114,7 +114,7 @@ impl<B: Backend> Missing<'_, B> {
             block.stage() != Stage::Gathering
                 || (has_progressed && self.now - block.progress_at() < OFFERED_WITHIN)
         });
-        let is_doubted = next.failures > 0 && self.inventories.do_most_lack(height);
+        let is_doubted = next.failures > 0 && !self.inventories.do_most_hold(height);
         let is_offered = matches!(next.state, State::Storing | State::Held)
             || (self.inventories.can_supply(next) && !is_doubted);
         let is_given_up = has_existed

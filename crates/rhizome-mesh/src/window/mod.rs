@@ -295,10 +295,14 @@ impl Window {
         events: &mut impl Extend<Event>,
     ) {
         inventory.heights.iter().for_each(|&(height, _)| self.revoke_skips(height, events));
+        // Among several producers, a header cannot name the blocks that were published below it
+        // later, while this node was out of their reach.
+        let is_missed = |&(height, is_held): &(u64, bool)| {
+            is_held && height <= self.position.reached() && self.lacks(height)
+        };
+        let was_away =
+            self.has_several_producers && (!is_synced || inventory.heights.iter().any(is_missed));
         for (&height, entry) in &mut self.entries {
-            // Among several producers, a header cannot name the blocks that were published below it
-            // later, while this node was away.
-            let was_away = !is_synced && self.has_several_producers;
             if was_away || (entry.was_missed && now - entry.listed_at < WITNESSES_WITHIN) {
                 entry.previous = entry.previous.max(previous_in(inventory, height, self.retain));
             }

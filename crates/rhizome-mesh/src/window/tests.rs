@@ -372,7 +372,7 @@ fn a_block_that_was_passed_over_long_ago_turns_every_earlier_skip_into_a_gap() {
     assert_eq!([0, 20].map(gaps), [0, 18]);
 }
 
-/// Producer 1 may have come back and signed height 2, while this node was away in its turn.
+/// Producer 1 may have come back and signed height 2, while this node was beyond a partition.
 #[test]
 fn a_skip_that_was_still_open_is_a_gap_after_an_absence_longer_than_the_window() {
     let mut node = Node::new(40);
@@ -381,11 +381,11 @@ fn a_skip_that_was_still_open_is_a_gap_after_an_absence_longer_than_the_window()
     let header = Header { previous: 1, ..signed(0, 3).fields().clone() };
     node.hear(header.sign::<Ristretto>(&identity(0)), State::Held);
     (4..=30).for_each(|height| node.publish(height));
-    node.window.position.follow(node.now, &[Some(29); 3], true);
+    node.window.position.tell(100);
 
     let heights = (61..=100).rev().map(|height| (height, true)).collect();
     let inventory = Inventory { synced: true, position: Some(100), heights };
-    node.window.handle_inventory(node.now, &inventory, false, &mut node.events);
+    node.window.handle_inventory(node.now, &inventory, true, &mut node.events);
     (61..=102).for_each(|height| node.publish(height));
     assert!(node.is_gap(2), "{:?}", node.events);
 }
