@@ -356,6 +356,20 @@ fn a_height_that_nobody_has_is_known_to_be_unobtainable_within_5_s_whatever_a_li
 }
 
 #[test]
+fn a_liar_that_was_tried_in_vain_does_not_delay_a_try_with_a_new_holder() {
+    let mut world = World::<Hollow>::new(128);
+    let heights = vec![(1, true)];
+    let offer = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
+    world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
+    world.send(0, 1, &offer);
+    world.run(40_000);
+    let is_trying = |world: &World<Hollow>| world.nodes[1].mesh.status().in_memory == 1;
+    assert!(world.run_until(20_000, is_trying) && world.run_until(5000, |it| !is_trying(it)));
+    world.send(1, 1, &offer);
+    assert!(world.run_until(200, is_trying));
+}
+
+#[test]
 fn a_cancelled_block_is_not_said_to_be_on_its_way() {
     let mut world = World::<Hollow>::new(128);
     let (header, _) = hostile_block::<Hollow>(1, MIB);

@@ -160,8 +160,9 @@ impl<B: Backend> Missing<'_, B> {
     /// The missing blocks that could be fetched now.
     fn fetchable(&self) -> impl Iterator<Item = &SignedHeader> {
         let due = self.window.newest_first().filter(|entry| {
-            matches!(entry.state, State::Missing(at) if at <= self.now)
-                && self.inventories.is_on_offer(entry.header.height())
+            let State::Missing(retry_at) = entry.state else { return false };
+            let mut holders = self.inventories.holders(entry.header.height());
+            holders.any(|slot| retry_at <= self.now || !entry.tried.contains(slot))
         });
         due.map(|entry| &entry.header)
     }

@@ -3,10 +3,11 @@
 use rhizome_link::{PeerId, Time};
 
 use crate::header::SignedHeader;
+use crate::slot::SlotSet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum State {
-    /// Not being fetched. No attempt may start before the given time.
+    /// Not being fetched. No attempt may start before the given time, unless there is a new offer.
     Missing(Time),
     Fetching,
     /// Complete, and handed to the disk, which has not answered yet.
@@ -27,6 +28,8 @@ pub(crate) struct Entry {
     /// It is this node's own, and enough others have said that they stored it.
     pub is_confirmed: bool,
     pub failures: u32,
+    /// The neighbours that offered it when an attempt began. Only their offers are backed off from.
+    pub tried: SlotSet,
     /// The peers of a live attempt that failed. They count towards the next attempt's limit on
     /// peers.
     pub former_peers: Vec<PeerId>,
@@ -51,6 +54,7 @@ impl Entry {
             delivered: false,
             is_confirmed: false,
             failures: 0,
+            tried: SlotSet::default(),
             former_peers: Vec::new(),
             disputed: false,
             disowned: false,

@@ -353,6 +353,13 @@ impl Window {
         self.entries.values_mut().for_each(|entry| entry.former_peers.retain(|&it| it != peer));
     }
 
+    /// An attempt at a block begins on the word of these neighbours.
+    pub fn record_offers(&mut self, height: u64, holders: impl Iterator<Item = Slot>) {
+        if let Some(entry) = self.entries.get_mut(&height) {
+            holders.for_each(|slot| entry.tried.insert(slot));
+        }
+    }
+
     /// Marks a block as missing after a failed attempt. The wait before the next doubles each time.
     pub fn fail(&mut self, now: Time, height: u64) {
         if let Some(entry) = self.entries.get_mut(&height) {
