@@ -3,10 +3,11 @@
 bytes | checksum 32 | length of the rest 4 | length 4 | { start 4 | end 4 } | manifests
 """
 
-import hashlib
 import os
 import shutil
 import struct
+
+from blake3 import blake3
 
 TO_PLACES = 40
 
@@ -25,10 +26,10 @@ def describe(file, size):
         parts, manifests = places(content, size)
     except (FileNotFoundError, struct.error):
         return None
-    block = hashlib.sha256()
+    block = blake3()
     for start, end in parts:
         block.update(content[start:end])
-    return {"sha256": block.hexdigest(), "manifests": hashlib.sha256(content[manifests]).hexdigest(),
+    return {"hash": block.hexdigest(), "manifests": blake3(content[manifests]).hexdigest(),
             "in_order": parts == sorted(parts)}
 
 

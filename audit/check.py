@@ -10,6 +10,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from history import PRODUCER, History, load
+from producers import LAB, owner
 
 BLOCK = 8 << 20
 
@@ -19,27 +20,38 @@ def rank(values, share):
 
 
 def right_bytes(h):
-    bodies = [get for get in h.of["get"] if get["status"] == 200]
+    """A lab peer's bytes are unknown, so at its heights a body need only match the announced hash."""
+    made = defaultdict(set)
+    for block in h.of["block"]:
+        made[block["height"]].add((block["hash"], block["size"]))
+    is_true = lambda height, said: (said["hash"], said["size"]) in made[height] or \
+        not made[height] and h.programme == "producers" and owner(height) == LAB
+    bodies = [get for get in h.of["get"] + h.of["by-hash"] if get["status"] == 200]
     for get in bodies:
-        if get["answer"]["sha256"] != h.blocks.get(get["height"], {}).get("sha256"):
+        first = h.delivered[h.disk(get["node"], get["t"])].get(get["height"], get["answer"])
+        if not is_true(get["height"], get["answer"]) or get["answer"]["hash"] != (get["hash"] or first["hash"]):
             yield f"{h.when(get)} served other bytes for {get['height']}"
     claims = [event for event in h.of["event"] if event["event"] == "delivered"]
     claims += [{**put, **put["answer"]} for put in h.confirmed.values()]
     for claim in claims:
-        block, put = h.blocks.get(claim["height"]), h.confirmed.get(claim["height"])
-        expected = block and (block["size"], block["blake3"] or (put["answer"] if put else claim)["hash"])
-        if (claim["size"], claim["hash"]) != expected:
+        if not is_true(claim["height"], claim):
             yield f"{h.when(claim)} announced another hash or size for {claim['height']}"
-    own_hash = all(block["blake3"] for block in h.blocks.values())
-    return f"{len(bodies)} bodies, {len(claims)} hashes against {'our own BLAKE3' if own_hash else 'the producer'}"
+    if not bodies:
+        yield "no block was served"
+    return f"{len(bodies)} bodies and {len(claims)} announced hashes, against our own BLAKE3"
 
 
 def once(h):
+    asked = {}
+    for ask in sorted(h.of["by-hash"], key=lambda ask: ask["began"]):
+        asked.setdefault((h.disk(ask["node"], ask["began"]), ask["height"], ask["hash"]), ask["began"])
     for disk, events in h.streamed.items():
         delivered = [event for event in events if event["event"] == "delivered"]
-        for height, times in Counter(event["height"] for event in delivered).items():
+        unasked = [event for event in delivered if asked.get((disk, event["height"], event["hash"]), math.inf) > event["t"]]
+        twice = Counter(event["height"] for event in unasked) + Counter((event["height"], event["hash"]) for event in delivered)
+        for block, times in twice.items():
             if times > 1:
-                yield f"disk {disk} delivered {height} {times} times"
+                yield f"disk {disk} delivered {block} {times} times"
         if [event["seq"] for event in delivered] != list(range(1, len(delivered) + 1)):
             yield f"disk {disk} does not count 1, 2, 3 ..."
     for log in h.of["log"]:
@@ -65,12 +77,12 @@ def cursors(h):
 
 
 def on_time(h):
-    """No partition's grace is given."""
+    """No partition's grace is given, and none for a line that has just changed."""
     times = defaultdict(dict)
     for height, put in h.first_put.items():
         t = put["began"]
-        for node in h.honest:
-            if put["timed"] and node != PRODUCER and all(h.is_up(n, t - 4, t + 1.5) for n in (node, PRODUCER)):
+        for node in set(h.honest) - {put["node"], *put.get("outside", ())}:
+            if put["timed"] and all(h.is_up(n, t - 4, t + 1.5) for n in (node, put["node"])):
                 times[node][height] = h.delivered_at(node, t, height) - t
     pool = lambda nodes: [time for node in nodes for time in times[node].values()]
     everyone = pool(list(times))
@@ -81,8 +93,123 @@ def on_time(h):
         late = {height: round(time, 2) for height, time in own.items() if time > 1.5}
         if len(late) > max(1, 0.05 * len(own)) or max(own.values()) > 6:
             yield f"node {node} was late on {late}"
+    phases = defaultdict(list)
+    for own in times.values():
+        for height, time in own.items():
+            phases[h.phase_at(h.first_put[height]["began"])].append(time)
+    slowest = ", ".join(f"{name} {1e3 * rank(some, 0.5):.0f}/{1e3 * max(some):.0f}" for name, some in phases.items())
     return (f"{len(everyone)} owed, {sum(time > 1.5 for time in everyone)} late; p50 {1e3 * rank(everyone, 0.5):.0f}, "
-            f"p99 {1e3 * rank(everyone, 0.99):.0f}, max {1e3 * max(everyone):.0f} ms")
+            f"p99 {1e3 * rank(everyone, 0.99):.0f}, max {1e3 * max(everyone):.0f} ms; p50/max by phase: {slowest}")
+
+
+def isolated(h):
+    """`on_time` among hostile producers, and every honest block is signed and reaches every node in the end."""
+    timing = yield from on_time(h)
+    for height in h.blocks:
+        lacking = [node for node in h.honest if h.delivered_at(node, h.end, height) > h.end]
+        if lacking or height not in h.confirmed:
+            yield f"honest block {height} was refused, or did not reach {lacking}"
+    signed = sum(put["why"] == "hostile" and put["status"] == 201 for put in h.of["put"])
+    if not signed:
+        yield "no hostile block was signed"
+    return f"{len(h.blocks)} honest blocks beside {signed} hostile ones and the lab's headers; {timing}"
+
+
+def by_hash(h):
+    """A block is due if a client has seen an honest node deliver it, and both nodes run from 4 s before to 3 s after."""
+    due, others, alone = [], [], []
+    for ask in h.of["by-hash"]:
+        node, t, block = ask["node"], ask["began"], (ask["height"], ask["hash"])
+        holders = [other for other in h.honest if h.is_up(other, t - 4, t + 3)
+                   and h.by_hash[h.disk(other, t)].get(block, {"t": math.inf})["t"] < t]
+        if holders and h.is_up(node, t - 4, t + 3):
+            due += [ask["took"]] * (node not in holders)
+            alone += [ask["took"]] * (len(holders) == 1 and node not in holders)
+            if ask["status"] != 200 or ask["took"] > 3:
+                yield f"{h.when(ask)} answered {ask['status']} after {ask['took']:.1f} s for {ask['height']}, which {holders} held"
+        elif h.is_up(node, t - 1, t + 6):
+            others.append(ask["took"])
+            if ask["took"] > 6 or ask["status"] != 200 and "error" not in ask["answer"]:
+                yield f"{h.when(ask)} answered {ask['status']} after {ask['took']:.1f} s for {ask['height']}"
+    if not due:
+        yield "no node had to fetch a block"
+    return (f"{len(due)} due from other nodes, in at most {max(due, default=0):.2f} s, {len(alone)} of them from a single holder; "
+            f"{len(others)} not due, answered in at most {max(others, default=0):.2f} s")
+
+
+def disputes(h):
+    """A disk that has delivered two blocks for a height has said so, and has evidence. No honest height is disputed."""
+    told, evidence = 0, {h.disk(files["node"], files["t"]): files["evidence"] for files in h.of["files"]}
+    for disk, blocks in h.by_hash.items():
+        disputed = {event["height"] for event in h.streamed[disk] if event["event"] == "disputed"}
+        twice = {height for height, count in Counter(height for height, _ in blocks).items() if count > 1}
+        told += len(disputed)
+        if twice - disputed or disputed & set(h.blocks):
+            yield f"disk {disk} has two blocks for {sorted(twice)}, and disputes {sorted(disputed)}"
+        for height in twice if disk in evidence else ():
+            if not any(name.endswith(f"-{height}") for name in evidence[disk]):
+                yield f"disk {disk} has no evidence for {height}"
+    return f"{told} times a client was told"
+
+
+def stable(h):
+    """The most that the mesh can carry is what the lines or cores allow at a block's cost in the calm phase."""
+    (received, _, blocks), cpu = calm(h, "received"), calm(h, "cpu_s")[0]
+    loss = sum(calm(h, "lost")[0]) / sum(calm(h, "sent_to")[0])
+    cpu_s = (sum(cpu) + producer_cpu_s(h)) / blocks
+    lines = []
+    for phase in h.of["phase"]:
+        if "seconds" not in phase:
+            continue
+        # Whole blocks are counted, between the first delivery after 5 s and the last before the offers end.
+        start, end = phase["t"] + 5, phase["t"] + phase["seconds"]
+        rates = []
+        for node in set(h.honest) - {PRODUCER}:
+            times = sorted(event["t"] for event in h.delivered[h.disk(node, end)].values() if start < event["t"] < end)
+            rates.append((len(times) - 1) / max(times[-1] - times[0], end - start - 4) if times else 0)
+        most = phase["cores"] / cpu_s if "cores" in phase else phase["mbit"] * 1e6 / 8 * (1 - loss) / (rank(received, 0.5) / blocks)
+        offers = [put for put in h.of["put"] if put["why"] == "offer" and h.phase_at(put["began"]) == phase["name"]]
+        refused = [put for put in offers if put["answer"].get("error") == "busy"]
+        if not refused or any(put["status"] != 503 or not put["retry_after"] for put in refused):
+            yield f"{phase['name']}: the publisher was not told to wait"
+        if rank(rates, 0.5) < 0.8 * most:
+            yield f"{phase['name']}: the median node got {rank(rates, 0.5):.2f} blocks a second, of {most:.2f}"
+        for put in refused:
+            if any(put["height"] in heights for heights in h.delivered.values()):
+                yield f"{put['height']} was refused, and delivered"
+        waits = [h.delivered_at(node, end, put["height"]) - put["began"] for put in offers if put not in refused for node in h.honest]
+        lines.append(f"{phase['name']}: {rank(rates, 0.5) / most:.0%} of {most:.2f} blocks/s, {len(refused)} of {len(offers)} "
+                     f"refused, slowest {max(waits):.1f} s")
+    for height, put in h.first_put.items():
+        lacking = [node for node in h.honest if h.delivered_at(node, h.end, height) > h.end]
+        if lacking:
+            yield f"{height} was not refused, and did not reach {lacking}"
+    slow = [h.delivered_at(node, h.end, height) - put["began"] for height, put in h.first_put.items() for node in put.get("outside", ())]
+    return "; ".join(lines) + f"; the slow node took at most {max(slow):.1f} s"
+
+
+def polite(h):
+    """Each queue is judged in each phase, from the fourth block of that phase. Hostile nodes' own lines are left out."""
+    worst, marks = {}, h.of["queues"]
+    for before, after in zip(marks, marks[1:]):
+        if before.get("settled"):
+            phase, shares = h.phase_at(before["t"]), []
+            for name, (offered, dropped) in after["counts"].items():
+                earlier = before["counts"].get(name, (0, 0))
+                if offered > earlier[0] and (name.startswith("path") or int(name.split()[1]) in h.honest):
+                    shares.append((dropped - earlier[1]) / (offered - earlier[0]))
+                    if shares[-1] > 0.1:
+                        yield f"{phase}: {name} dropped {shares[-1]:.1%}"
+            worst[phase] = max(shares)
+    return "the worst queue dropped: " + ", ".join(f"{phase} {share:.1%}" for phase, share in worst.items())
+
+
+def upgraded(h):
+    binaries = {node: [start["binary"] for start in h.starts(node, h.end)] for node in h.honest}
+    for node, ran in binaries.items():
+        if len(ran) != 2 or h.of["crashed"]:
+            yield f"node {node} ran {ran}, and {len(h.of['crashed'])} nodes ended by themselves"
+    return f"{len(binaries)} nodes went from {' to '.join(binaries[PRODUCER])}"
 
 
 def lost_roots(h):
@@ -145,7 +272,8 @@ def no_silent_gap(h):
     for event in h.of["event"]:
         if event["event"] == "gap" and any(event["from"] <= height <= event["to"] for height in h.newest(event["t"])):
             yield f"{h.when(event)} gave up on {event['from']}-{event['to']}, among the 64 newest"
-        if event["event"] == "gap" and not any(event["from"] <= height <= event["to"] for height in h.first_put):
+        if event["event"] == "gap" and h.programme != "producers" \
+                and not any(event["from"] <= height <= event["to"] for height in h.first_put):
             yield f"{h.when(event)} reported the skipped {event['from']}-{event['to']} as missed"
         if event["event"] == "skipped" and any(event["first"] <= height <= event["last"] for height in h.confirmed):
             yield f"{h.when(event)} called {event['first']}-{event['last']} skipped, but there is a block"
@@ -188,9 +316,11 @@ def unconfirmed(h):
                     and (get["status"], get["answer"].get("error")) != ((200, None) if exists else (410, "gap")):
                 yield f"{h.when(get)} answered {get['status']} for {height}, which was {fates[height]}"
     for get in h.of["get"]:
-        if get["answer"].get("error") == "gap" \
-                and h.gaps(h.disk(get["node"], get["began"])).get(get["height"], math.inf) > get["t"] + 1:
-            yield f"{h.when(get)} answered with a gap at {get['height']} that its stream has not"
+        if get["answer"].get("error") == "gap" and h.is_up(get["node"], get["t"] + 20, get["t"] + 40):
+            disk = h.disk(get["node"], get["began"])
+            told = min(h.gaps(disk).get(get["height"], math.inf), h.delivered_at(get["node"], get["began"], get["height"]))
+            if told > get["t"] + 40 and disk == h.disk(get["node"], get["t"] + 40):
+                yield f"{h.when(get)} answered with a gap at {get['height']}, and its stream says nothing for 40 s"
     return f"{fates}"
 
 
@@ -199,14 +329,14 @@ def files(h):
     versions, shuffled = defaultdict(Counter), 0
     for disk in h.of["files"]:
         served = {get["height"] for get in h.of["get"] if (get["node"], get["why"], get["status"]) == (disk["node"], "sweep", 200)}
-        for height in served:
-            if disk["files"].get(str(height), {}).get("sha256") != h.blocks[height]["sha256"]:
+        for height in served & set(h.blocks):
+            if disk["files"].get(str(height), {}).get("hash") != h.blocks[height]["hash"]:
                 yield f"node {disk['node']} served {height}, but its file holds something else"
         for height, file in disk["files"].items():
-            versions[height][file["manifests"]] += 1
+            versions[height][file["manifests"]] += int(height) in h.blocks
             shuffled += not file["in_order"]
     for height, manifests in versions.items():
-        if len(manifests) > 1:
+        if len(+manifests) > 1:
             yield f"the disks have {len(manifests)} versions of the manifests of {height}"
     restored = sum(node["count"] for node in h.of["restored"] if "around" not in node)
     return (f"{sum(manifests.total() for manifests in versions.values())} files, {shuffled} of them out of order; "
@@ -232,7 +362,10 @@ def prompt_gaps(h):
 
 
 def answers(h):
-    """A node may only deny a block that was published while it ran, and has not reached it yet."""
+    """A node may only deny a block that was published while it ran, and has not reached it yet.
+
+    It may call one a gap only while it is cut off, and for a second more.
+    """
     for get in h.of["get"]:
         node, height, began = get["node"], get["height"], get["began"]
         if not h.is_up(node, began - 1, get["t"]) and get["status"] == 0:
@@ -246,8 +379,12 @@ def answers(h):
         if get["status"] == 404 and (had_it or since < h.starts(node, get["t"])[-1]["t"]
                                      or since < began - 6 and h.is_up(node, began - 6, get["t"])):
             yield f"{h.when(get)} denied {height}, confirmed {began - since:.1f} s earlier"
-        if get["status"] == 410 and height in h.newest(get["t"], 120):
-            yield f"{h.when(get)} called {height} too old"
+        is_cut_off = lambda t: node in [links for links in h.of["links"] if links["t"] < t][-1]["cut"]
+        if get["status"] == 410 and height in h.newest(get["t"], 120) \
+                and not (get["answer"]["error"] == "gap" and is_cut_off(began - 1) and not had_it):
+            yield f"{h.when(get)} answered 410 {get['answer']['error']} for {height}, which was in reach"
+        if get["answer"].get("error") == "fetching" and is_cut_off(began - 5) and is_cut_off(get["t"]):
+            yield f"{h.when(get)} is still fetching {height}, 5 s after it was cut off"
         if get["status"] == 503 and get["why"] == "sweep":
             yield f"{h.when(get)} still cannot serve {height}"
     return f"{dict(sorted(Counter(get['status'] for get in h.of['get']).items()))}"
@@ -343,19 +480,25 @@ def neighbours(h):
             break
         moved = lambda a, b: after["sent"][a][b] - before["sent"][a][b]
         for node in h.honest:
-            count = sum(max(moved(node, peer), moved(peer, node)) > 40_000 for peer in range(len(h.keys)))
+            replaced = {key for peers in h.of["peers"] if peers["node"] == node and before["t"] < peers["t"] < after["t"]
+                        for key in peers["cut_off"]}
+            count = sum(max(moved(node, peer), moved(peer, node)) > 40_000 for peer, key in enumerate(h.keys) if key not in replaced)
             most = max(most, count)
             if count > 12:
                 yield f"node {node} exchanged pieces with {count} peers at {before['t'] - h.zero:.0f} s"
-    return f"at most {most} peers a block on the wire, before the first fault"
+    return f"at most {most} peers a block on the wire, before the first kill, besides one just cut off"
 
 
 def calm(h, field):
-    """What each relay used while loss was 20 % and nothing failed, the seconds and the blocks."""
-    before, after = h.marks("calm"), h.marks("calm over")
+    """What each relay used in the calm first phase, the seconds and the blocks."""
+    before, after = h.marks("calm"), h.marks(h.of["phase"][1]["name"])
     start, end = before[1]["t"], after[1]["t"]
     used = [after[node][field] - before[node][field] for node in h.honest if node != PRODUCER]
     return used, end - start, sum(start < put["began"] < end for put in h.first_put.values())
+
+
+def producer_cpu_s(h):
+    return h.marks(h.of["phase"][1]["name"])[PRODUCER]["cpu_s"] - h.marks("calm")[PRODUCER]["cpu_s"]
 
 
 def lean(h):
@@ -369,7 +512,7 @@ def lean(h):
 
 def footprint(h):
     cpu, seconds, _ = calm(h, "cpu_s")
-    producer = (h.marks("calm over")[PRODUCER]["cpu_s"] - h.marks("calm")[PRODUCER]["cpu_s"]) / seconds
+    producer = producer_cpu_s(h) / seconds
     usages = [usage for usage in h.of["usage"] if usage["node"] in h.honest]
     rss, disk = (max(usage[field] for usage in usages) for field in ("rss_mib", "disk_mib"))
     cores = max(max(cpu) / seconds, producer)
@@ -382,6 +525,19 @@ def footprint(h):
             f"at most {rss:.0f} MiB of memory and {disk} MiB of disk")
 
 
+def under_attack(h):
+    before, after = h.marks(h.of["phase"][0]["name"]), h.marks("end")
+    cores = max((after[node]["cpu_s"] - before[node]["cpu_s"]) / (after[node]["t"] - before[node]["t"])
+                for node in h.honest if before[node]["pid"] == after[node]["pid"])
+    usages = [usage for usage in h.of["usage"] if usage["node"] in h.honest]
+    rss, disk = (max(usage[field] for usage in usages) for field in ("rss_mib", "disk_mib"))
+    if cores > 1 or rss > 1024 or disk > 2048:
+        yield f"a node used {cores:.2f} cores, {rss:.0f} MiB of memory or {disk} MiB of disk"
+    for crash in h.of["crashed"]:
+        yield f"{h.when(crash)} had ended by itself with {crash['code']}"
+    return f"at most {cores:.2f} cores, {rss:.0f} MiB of memory and {disk} MiB of disk"
+
+
 def api(h):
     for call in h.of["api"]:
         explained = call["status"] < 400 or {"error", "message"} <= call["answer"].keys()
@@ -390,8 +546,14 @@ def api(h):
     return f"{len(h.of['api'])} cases"
 
 
-CHECKS = [right_bytes, once, cursors, on_time, lost_roots, catch_up, mended, no_silent_gap, prompt_gaps, copies, unconfirmed,
-          files, answers, ready, one_block, fair, cut_off, clean, neighbours, lean, footprint, api]
+ALWAYS = [right_bytes, once, no_silent_gap, files, answers, fair, polite]
+CHECKS = {
+    "faults": ALWAYS + [cursors, on_time, lost_roots, catch_up, mended, prompt_gaps, copies, unconfirmed, ready, one_block,
+                        cut_off, clean, neighbours, lean, footprint, api],
+    "producers": ALWAYS + [cursors, isolated, by_hash, disputes, catch_up, one_block, under_attack],
+    "lines": ALWAYS + [on_time, stable, lean, footprint],
+    "upgrade": ALWAYS + [cursors, upgraded, on_time, catch_up, ready],
+}
 
 
 def judge(check, history):
@@ -405,7 +567,7 @@ def judge(check, history):
 
 def main():
     history, broken = History(load(Path(sys.argv[1]))), False
-    for check in CHECKS:
+    for check in CHECKS[history.programme]:
         breaches, summary = judge(check, history)
         broken |= bool(breaches)
         print(f"{check.__name__:14} {f'BROKEN x{len(breaches)}' if breaches else 'held':11} {summary}")

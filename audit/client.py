@@ -1,6 +1,5 @@
 """A client of one node's HTTP API. It writes down every question and answer, and judges nothing."""
 
-import hashlib
 import http.client
 import json
 import os
@@ -9,6 +8,8 @@ import random
 import re
 import threading
 import time
+
+from blake3 import blake3
 
 BROKEN = (OSError, http.client.HTTPException)
 
@@ -47,6 +48,7 @@ class Client:
         self.node, self.host, self.journal = node, host, journal
         self.seen = set()
         self.to_fetch = queue.Queue()
+        self.position = None  # A shared number, where the node is to be given the position.
 
     def note(self, what, **fields):
         self.journal.note(what, node=self.node, **fields)
@@ -58,29 +60,37 @@ class Client:
 
     def ask(self, method, path, body=None, timeout=10):
         """The status and the body. The status is 0 if there was no whole answer."""
+        return self.ask_with_headers(method, path, body, timeout)[:2]
+
+    def ask_with_headers(self, method, path, body, timeout):
         try:
             response = self.open(method, path, body, timeout=timeout)
-            return response.status, response.read()
+            return response.status, response.read(), response.headers
         except BROKEN:
-            return 0, b""
+            return 0, b"", {}
 
-    def put(self, height, block, on_success=dict, **labels):
+    def put(self, height, block, on_success=dict, query="", **labels):
         """`on_success` runs the moment that the block is confirmed, and returns more to write down."""
         began = time.time()
-        status, body = self.ask("PUT", f"/v1/blocks/{height}", block, timeout=15)
+        status, body, headers = self.ask_with_headers("PUT", f"/v1/blocks/{height}{query}", block, timeout=15)
         answered = time.time()
         labels |= on_success() if status in (200, 201) else {}
         self.note("put", t=answered, began=began, height=height, status=status, answer=json.loads(body or "{}"),
-                  sha256=hashlib.sha256(block).hexdigest(), size=len(block), **labels)
+                  hash=blake3(block).hexdigest(), size=len(block), retry_after=headers.get("Retry-After"), **labels)
         return status
 
-    def get(self, height, **labels):
+    def get(self, height, hash=None, **labels):
         began = time.time()
-        status, body = self.ask("GET", f"/v1/blocks/{height}")
+        status, body = self.ask("GET", f"/v1/blocks/{height}" + (f"?hash={hash}" if hash else ""))
         took = time.time() - began
-        answer = {"sha256": hashlib.sha256(body).hexdigest()} if status == 200 else json.loads(body or "{}")
-        self.note("get", began=began, took=took, height=height, status=status, answer=answer, **labels)
+        answer = {"hash": blake3(body).hexdigest(), "size": len(body)} if status == 200 else json.loads(body or "{}")
+        self.note("by-hash" if hash else "get", began=began, took=took, height=height, hash=hash, status=status, answer=answer, **labels)
         return status
+
+    def give_position(self):
+        while True:
+            self.ask("PUT", "/v1/position", json.dumps({"height": self.position.value}))
+            time.sleep(0.2)
 
     def count_restored(self, **labels):
         lines = self.ask("GET", "/metrics")[1].decode().splitlines()
@@ -141,6 +151,8 @@ class Client:
     def watch(self, newest, probing):
         for work in self.follow, self.fetch:
             spawn(work)
+        if self.position is not None:
+            spawn(self.give_position)
         if probing:
             spawn(self.probe, newest)
         ready, peers = None, None

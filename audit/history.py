@@ -26,17 +26,19 @@ class History:
         setup = self.of["setup"][0]
         self.keys, self.honest, self.hostile = setup["keys"], setup["honest"], setup["hostile"]
         self.zero, self.end = self.of["zero"][0]["at"], self.of["end"][0]["t"]
-        self.blocks = {block["height"]: block for block in self.of["block"]}
+        self.programme = setup["programme"]
+        self.blocks = {block["height"]: block for block in self.of["block"] if not block["hostile"]}
         self.first_put, self.confirmed = {}, {}
         for put in self.of["put"]:
-            if put["why"] == "publish":
+            if put["why"] == "publish" or put["why"] == "offer" and put["answer"].get("error") != "busy":
                 self.first_put.setdefault(put["height"], put)
-            if put["why"] != "rival" and put["status"] in (200, 201):
+            if put["why"] not in ("rival", "hostile") and put["status"] in (200, 201):
                 self.confirmed.setdefault(put["height"], put)
         self.outages = {node: self.find_outages(records, node) for node in self.honest}
 
         # An event belongs to the disk that its stream was opened on.
         self.streamed, self.delivered, disk = defaultdict(list), defaultdict(dict), {}
+        self.by_hash = defaultdict(dict)
         for record in records:
             if record["is"] == "stream":
                 disk[record["node"]] = self.disk(record["node"], record["t"])
@@ -44,6 +46,7 @@ class History:
                 self.streamed[disk[record["node"]]].append(record)
                 if record["event"] == "delivered":
                     self.delivered[disk[record["node"]]].setdefault(record["height"], record)
+                    self.by_hash[disk[record["node"]]].setdefault((record["height"], record["hash"]), record)
 
     def find_outages(self, records, node):
         """The spans in which a node was down, paused or on the far side of a partition."""
@@ -92,6 +95,9 @@ class History:
 
     def marks(self, name):
         return {usage["node"]: usage for usage in self.of["usage"] if usage.get("mark") == name}
+
+    def phase_at(self, t):
+        return [phase["name"] for phase in self.of["phase"] if phase["t"] <= t][-1]
 
     def when(self, record):
         return f"node {record['node']} at {record['t'] - self.zero:.2f} s"

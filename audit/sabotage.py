@@ -29,16 +29,27 @@ def in_file(**fields):
     return lambda record: [{**record, "files": {**record["files"], "130": {**record["files"]["130"], **fields}}}]
 
 
-def lies(h):
+def drop(record):
+    return []
+
+
+def dropping(queue, share):
+    """A lie in which a queue has dropped that share of all that it was offered, by the end of each phase."""
+    def how(record):
+        offered = record["counts"].get(queue, [0])[0]
+        return [{**record, "counts": {**record["counts"], queue: [offered, int(share * offered)]}}]
+    return change("queues", {}, how, False)
+
+
+def about_faults(h):
     delivery = {"node": 8, "event": "delivered", "height": 130}
     add = lambda **fields: change("event", delivery, lambda record: [record, {**record, **fields}])
     polluter = h.keys[h.hostile[0]]
     victim = next(peers["node"] for peers in reversed(h.of["peers"]) if polluter in peers["cut_off"])
     last_fed = {"witness": h.hostile[0], "from": victim, "pieces": 1, "t": h.end}
     lost = max(set(h.first_put) - set(h.confirmed))
-    drop = lambda record: []
     return [
-        (check.right_bytes, "a wrong body", change("get", {"status": 200}, to(answer={"sha256": "0"}))),
+        (check.right_bytes, "a wrong body", change("get", {"status": 200}, to(answer={"hash": "0", "size": 1}))),
         (check.right_bytes, "a wrong hash", change("event", delivery, to(hash="0"))),
         (check.once, "a height twice", change("event", delivery, to(height=129))),
         (check.once, "a hole in seq", change("event", delivery, drop)),
@@ -58,9 +69,14 @@ def lies(h):
         (check.unconfirmed, "a lost block is passed over", change("event", {"event": "gap", "node": 8}, drop, False)),
         (check.unconfirmed, "503 for ever", change("get", {"why": "sweep", "height": lost}, to(status=503, answer={}))),
         (check.unconfirmed, "one node alone has it", add(height=lost)),
-        (check.unconfirmed, "410 without a gap", change("get", {"height": 130}, to(status=410, answer={"error": "gap"}))),
+        (check.unconfirmed, "410, and never a gap", change("get", {"height": 130}, to(height=999, status=410, answer={"error": "gap"}))),
+        (check.answers, "410 for a block in reach", change("get", {"height": 130}, to(status=410, answer={"error": "gap"}))),
+        (check.answers, "fetching while cut off", change("get", {"node": 8, "height": 92}, lambda r: [
+            r, {**r, "began": h.zero + 66, "t": h.zero + 66, "status": 503, "answer": {"error": "fetching"}}])),
+        (check.neighbours, "13 peers on the wire", change("traffic", {}, lambda r: [
+            {**r, "sent": [[sent + int(r["t"] - h.zero) * 30_000 for sent in row] for row in r["sent"]]}], False)),
         (check.files, "other manifests", change("files", {}, in_file(manifests="0"))),
-        (check.files, "other bytes in a file", change("files", {}, in_file(sha256="0"))),
+        (check.files, "other bytes in a file", change("files", {}, in_file(hash="0"))),
         (check.prompt_gaps, "a gap 41 s later", change("event", {"event": "gap"}, plus("t", 41), False)),
         (check.lost_roots, "no neighbour was killed", change("roots", {}, to(nodes=[0]))),
         (check.mended, "harmless damage", change("damage", {}, lambda r: [{**r, "after": r["before"]}])),
@@ -78,19 +94,77 @@ def lies(h):
             {"is": "pieces-received", **last_fed}]),
         (check.clean, "an invalid piece", change("pieces-received", {"from": 4}, to(invalid=1))),
         (check.neighbours, "13 neighbours", change("peers", {}, to(neighbours=h.keys[:13]))),
-        (check.lean, "half as much again", change("usage", {"mark": "calm over"}, plus("received", 32 << 20), False)),
+        (check.lean, "half as much again", change("usage", {"mark": "faults"}, plus("received", 32 << 20), False)),
         (check.footprint, "600 MiB", change("usage", {"node": 4}, to(rss_mib=600))),
+        (check.polite, "a downlink drops 11 %", dropping("downlink 4", 0.11)),
         (check.api, "403 becomes 201", change("api", {"expected": 403}, to(status=201))),
     ]
+
+
+def about_producers(h):
+    delivery = {"node": 8, "event": "delivered", "height": 10}
+    fetched = next(ask for ask in h.of["by-hash"] if ask["status"] == 200 and ask["height"] not in h.blocks
+                   and ask["hash"] != h.delivered[h.disk(ask["node"], ask["t"])][ask["height"]]["hash"]
+                   and any(event["hash"] == ask["hash"] and event["t"] < ask["began"] for event in h.of["event"] if "hash" in event))
+    ask = {key: fetched[key] for key in ("node", "hash", "began")}
+    rival = h.delivered[h.disk(ask["node"], ask["began"])][fetched["height"]]
+    return [
+        (check.isolated, "an honest block after 6 s", change("event", delivery, plus("t", 6))),
+        (check.isolated, "one node 1.5 s slower", change("event", {"node": 8}, plus("t", 1.5), False)),
+        (check.isolated, "a block that was not owed is lost", change("event", {**delivery, "node": 11}, drop)),
+        (check.isolated, "an honest turn is refused", change("put", {"height": 10}, to(status=409, answer={}), False)),
+        (check.isolated, "nobody attacked", change("put", {"why": "hostile"}, drop, False)),
+        (check.by_hash, "a block after 3.1 s", change("by-hash", ask, to(took=3.1))),
+        (check.by_hash, "a block in reach is denied", change("by-hash", ask, to(status=404, answer={"error": "not_found"}))),
+        (check.by_hash, "an error after 6.1 s", change("by-hash", {"status": 404, "node": 8}, to(took=6.1), False)),
+        (check.by_hash, "no answer", change("by-hash", {"status": 404, "node": 8}, to(status=0, answer={}), False)),
+        (check.right_bytes, "the rival in its place", change("by-hash", ask, to(answer=rival))),
+        (check.once, "a second block unasked", change("by-hash", {"node": ask["node"]}, drop, False)),
+        (check.once, "a block again once asked for",
+         change("event", {"node": ask["node"], "hash": ask["hash"]}, lambda record: [record, record])),
+        (check.disputes, "nobody is told", change("event", {"event": "disputed"}, drop, False)),
+        (check.disputes, "an honest height", change("event", {"event": "disputed"}, to(height=10))),
+        (check.disputes, "no evidence", change("files", {}, to(evidence=[]), False)),
+        (check.under_attack, "1,100 MiB", change("usage", {"node": 8}, to(rss_mib=1100))),
+    ]
+
+
+def about_lines(h):
+    refused = next(put for put in h.of["put"] if put["why"] == "offer" and put["height"] not in h.first_put)
+    offered = max(height for height, put in h.first_put.items() if put["why"] == "offer")
+    slow = min(height for height, put in h.first_put.items() if put.get("outside"))
+    every_other = lambda record: [record] * (record["seq"] % 2)
+    return [
+        (check.stable, "half the throughput", change("event", {"event": "delivered"}, every_other, False),
+         "blocks a second"),
+        (check.stable, "no Retry-After", change("put", {"height": refused["height"]}, to(retry_after=None))),
+        (check.stable, "never refused", change("put", {"why": "offer", "status": 503}, drop, False)),
+        (check.stable, "refused, yet delivered", change("event", {"event": "delivered"}, to(height=refused["height"])), "was refused"),
+        (check.stable, "an accepted block is lost", change("event", {"node": 8, "height": offered}, drop)),
+        (check.stable, "the slow node misses one", change("event", {"node": 7, "height": slow}, drop)),
+        (check.polite, "an uplink drops 11 %", dropping("uplink 0", 0.11)),
+        (check.polite, "a shared path drops 11 %", dropping("path 1", 0.11)),
+    ]
+
+
+def about_upgrade(h):
+    return [
+        (check.upgraded, "a node is left out", change("start", {"node": 5}, drop)),
+        (check.cursors, "the new binary refuses a cursor", change("stream", {"node": 5}, to(status=410))),
+    ]
+
+
+LIES = {"faults": about_faults, "producers": about_producers, "lines": about_lines, "upgrade": about_upgrade}
 
 
 def main():
     records = load(Path(sys.argv[1]))
     history, missed = History(records), 0
-    for judged, name, lie in lies(history):
+    for judged, name, lie, *words in LIES[history.programme](history):
         new = set(check.judge(judged, History(lie(records)))[0]) - set(check.judge(judged, history)[0])
+        new = {breach for breach in new if all(word in breach for word in words)}
         missed += not new
-        print(f"{judged.__name__:14} {name:28} {'caught: ' + min(new)[:90] if new else 'NOT CAUGHT'}")
+        print(f"{judged.__name__:14} {name:34} {'caught: ' + min(new)[:90] if new else 'NOT CAUGHT'}")
     sys.exit(bool(missed))
 
 

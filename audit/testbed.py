@@ -15,8 +15,10 @@ import blockfile
 
 # One-way milliseconds between Europe, North America, East Asia and Oceania.
 DELAY_MS = [[10, 50, 115, 140], [50, 20, 80, 95], [115, 80, 20, 65], [140, 95, 65, 10]]
-LOSS, DELAY, FORGE, SENT, LOST, RECEIVED = range(6)
+LOSS, DELAY, FORGE, PATH, SENT, LOST, RECEIVED, LINK_FIELDS = range(8)
+MBIT, DEPTH, IS_POLICER, OFFERED, DROPPED, _, CAP_FIELDS = range(7)
 MAX_NODES = 32
+CAPS = [f"{way} {node}" for way in ("uplink", "downlink") for node in range(MAX_NODES)] + ["path 1", "path 2"]
 PR_SET_PDEATHSIG = 1
 prctl = ctypes.CDLL(None).prctl
 
@@ -28,21 +30,30 @@ def die_with_parent():
 class Testbed:
     """Its methods that start a process must be called from the main thread."""
 
-    def __init__(self, binary, work, out, journal, nodes, lab_peers):
+    def __init__(self, binary, work, out, journal, nodes, lab_peers, producers=1, twin_of=None):
+        """With `twin_of`, the last node is no member of its own but a second address with that member's key."""
         self.binary, self.work, self.out, self.journal = binary, work, out, journal
         self.nodes, self.lab_peers, self.processes = range(nodes), lab_peers, {}
         self.severed, self.unfinished, self.sizes = [], set(), {}
         self.subnet = random.randrange(1, 255)
-        (work / "addresses").write_text("".join(f"{self.host(n)}:7000\n" for n in self.nodes))
-        subprocess.run([binary, "init", "--dir", work / "net", "--addresses", work / "addresses"],
+        addresses = [f"{self.host(node)}:7000" for node in self.nodes]
+        if twin_of is not None:
+            addresses[twin_of] += "," + addresses.pop()
+        (work / "addresses").write_text("\n".join(addresses))
+        turns = [f"--producers={producers}", "--turn=1"] if producers > 1 else []
+        subprocess.run([binary, "init", "--dir", work / "net", "--addresses", work / "addresses", *turns],
                        check=True, capture_output=True)
+        if twin_of is not None:
+            shutil.copytree(self.config(twin_of).parent, self.config(nodes - 1).parent)
         roster = tomllib.loads((work / "net/roster.toml").read_text())
         self.keys = [member["key"] for member in roster["member"]]
 
         subprocess.run(["cc", "-O2", "-pthread", "-o", work / "wire", Path(__file__).with_name("wire.c")], check=True)
-        (work / "links").write_bytes(bytes(8 * 6 * MAX_NODES**2))
+        (work / "links").write_bytes(bytes(8 * (LINK_FIELDS * MAX_NODES**2 + CAP_FIELDS * len(CAPS))))
         with open(work / "links", "r+b") as file:
             self.links = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
+        self.caps = self.links[LINK_FIELDS * MAX_NODES**2:]
+        self.throttle(300)
         self.set(DELAY, lambda a, b: 1000 * DELAY_MS[a % 4][b % 4])
         self.wire = subprocess.Popen([work / "wire", str(nodes), str(self.subnet), work / "links"],
                                      preexec_fn=die_with_parent)
@@ -64,7 +75,37 @@ class Testbed:
     def set(self, field, value):
         for a in self.nodes:
             for b in self.nodes:
-                self.links[(a * MAX_NODES + b) * 6 + field] = int(value(a, b))
+                self.links[(a * MAX_NODES + b) * LINK_FIELDS + field] = int(value(a, b))
+
+    def cap(self, name, mbit, queue_ms, policer_kb):
+        at = CAPS.index(name) * CAP_FIELDS
+        self.caps[at + MBIT], self.caps[at + IS_POLICER] = mbit, bool(policer_kb)
+        self.caps[at + DEPTH] = policer_kb * 8000 // mbit if policer_kb else queue_ms * 1000
+
+    def throttle(self, mbit, nodes=None, queue_ms=25, policer_kb=0):
+        """Sets the nodes' lines, both ways. Nobody tells the nodes."""
+        for node in nodes or self.nodes:
+            for way in "uplink", "downlink":
+                self.cap(f"{way} {node}", mbit, queue_ms, policer_kb)
+
+    def share_path(self, mbit, queue_ms=50):
+        """Sends all between Europe or America and Asia or Oceania down one path each way, or with 0 no longer."""
+        for name in CAPS[-2:] if mbit else ():
+            self.cap(name, mbit, queue_ms, 0)
+        self.set(PATH, lambda a, b: (1 + a % 4 // 2) * (mbit > 0 and a % 4 // 2 != b % 4 // 2))
+
+    def confine(self, cores):
+        """Has all nodes share so many cores, or with 0 all that there are."""
+        allowed = sorted(os.sched_getaffinity(0))[-cores:]
+        for process in self.processes.values():
+            for thread in os.listdir(f"/proc/{process.pid}/task"):
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread), allowed)
+
+    def note_queues(self, **labels):
+        """Notes the bytes that each queue has been offered and has dropped, so far."""
+        counts = {name: self.caps[i * CAP_FIELDS + OFFERED:i * CAP_FIELDS + DROPPED + 1].tolist() for i, name in enumerate(CAPS)}
+        self.journal.note("queues", counts={name: count for name, count in counts.items() if count[0]}, **labels)
 
     def loss(self, share, cut=(), one_way=False):
         """Sets every link's loss. Nothing reaches the nodes in `cut` from the rest."""
@@ -94,17 +135,17 @@ class Testbed:
         role = ["run"]
         if node in self.lab_peers:
             role = ["peer", *self.lab_peers[node], "--records", self.out / f"testimony-{node}.jsonl"]
-        self.journal.note("start", node=node, disk=disk, damaged=damaged)
+        self.journal.note("start", node=node, disk=disk, damaged=damaged, binary=self.binary.name)
         with open(self.out / f"node-{node}.log", "ab") as log:
             self.processes[node] = subprocess.Popen(["nice", "-n", "3", self.binary, *role, "--config", self.config(node)],
                                                     stdout=log, stderr=log, preexec_fn=die_with_parent)
         return damaged
 
-    def kill(self, node):
+    def kill(self, node, how=signal.SIGKILL):
         self.usage(node)
         self.journal.note("kill", node=node)
         process = self.processes.pop(node)
-        process.kill()
+        process.send_signal(how)
         process.wait()
 
     def pause(self, node):
@@ -137,7 +178,8 @@ class Testbed:
     def note_files(self, node):
         """Notes what each block's file holds, read without the node's help."""
         files = {height: blockfile.describe(self.data(node) / f"blocks/{height}", size) for height, size in self.sizes.items()}
-        self.journal.note("files", node=node, files={height: file for height, file in files.items() if file})
+        self.journal.note("files", node=node, files={height: file for height, file in files.items() if file},
+                          evidence=[file.name for file in self.data(node).glob("evidence/*")])
 
     def damage(self, node):
         """Spoils the middle of one copy of the log, and some recent blocks, each in its own way."""
@@ -153,7 +195,7 @@ class Testbed:
         return damaged
 
     def sent(self, node):
-        return [self.links[(node * MAX_NODES + to) * 6 + SENT] for to in self.nodes]
+        return [self.links[(node * MAX_NODES + to) * LINK_FIELDS + SENT] for to in self.nodes]
 
     def sent_by(self, node):
         return sum(self.sent(node))
@@ -165,7 +207,7 @@ class Testbed:
         ticks = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")")[1].split()[11:13]
         peak_kib = Path(f"/proc/{process.pid}/status").read_text().split("VmHWM:")[1].split()[0]
         du = subprocess.run(["du", "-sm", self.data(node)], capture_output=True, text=True).stdout if labels else ""
-        total = lambda field: sum(self.links[(a * MAX_NODES + node) * 6 + field] for a in self.nodes)
+        total = lambda field: sum(self.links[(a * MAX_NODES + node) * LINK_FIELDS + field] for a in self.nodes)
         self.journal.note("usage", node=node, pid=process.pid, rss_mib=int(peak_kib) / 1024,
                           cpu_s=sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK"), disk_mib=int((du or "0").split()[0]),
                           sent_to=total(SENT), lost=total(LOST), received=total(RECEIVED), **labels)
