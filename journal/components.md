@@ -37,10 +37,18 @@ that can complete a generation returns a `#[must_use]` change.
 The macro that stood in for a method, "because a method would borrow the whole mesh", went once the neighbours, scores and trees were
 one field. Feedback timers went into `Download`, because nearly every reason to hurry feedback is a change of request.
 
+## The component that was missing
+
+We said that `mesh.rs` decided little. Two readers from outside found otherwise: 600 of its 1,600 lines were one state machine without a name,
+which kept the window and the transfers in step. It had stayed there because it called upwards, to score a peer, and so could end a link in
+the middle of handling that link's frames. One special case existed only for that. Now an observation is left in `Output` and scored after the
+input, and the state machine is `blocks/`, with tests of its own. The hashes of 36 runs, fault mixes and attackers, did not change.
+
 ## What is not as it should be
 
-- `mesh.rs` is long. It decides little, but the protocol has many inputs, and each names the components that it goes to. We prefer
-  that in one file to a layer of messages between components, which would hide the order of things.
+- `mesh.rs` has about 1,050 lines, a good part of them the public interface with its documentation. It still decides what a block that
+  was read from the disk is for, because that concerns four components.
+- `Blocks` lets `Mesh` and the others reach its window, transfers and verifier directly.
 - Heights are still bare `u64`. They are compared, subtracted and used as ranges in some 800 places, and a type would catch little:
   nothing else of that width is passed beside them, except packet numbers.
 

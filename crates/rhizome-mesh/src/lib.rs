@@ -60,6 +60,9 @@ mod produce;
 mod search;
 mod verify;
 
+// A block's life, from its header to the disk.
+mod blocks;
+
 // Dispatch.
 mod mesh;
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use rhizome_link::Time;
+use rhizome_link::{PeerId, Time};
 
 use crate::backend::Backend;
 use crate::event::Event;
@@ -11,6 +11,7 @@ use crate::header::SignedHeader;
 use crate::job::Task;
 use crate::neighbours::Neighbours;
 use crate::report::Counters;
+use crate::score::Observation;
 use crate::time::{Timer, Timers};
 use crate::uplink::Uplink;
 use crate::wire::Frame;
@@ -22,6 +23,8 @@ pub(crate) struct Output<B: Backend> {
     pub tasks: VecDeque<Task<B>>,
     /// Work for the disk.
     pub events: VecDeque<Event>,
+    /// What neighbours were seen to do, for their scores.
+    pub observations: VecDeque<(PeerId, Observation)>,
     pub timers: Timers,
     pub counters: Counters,
 }
@@ -32,6 +35,7 @@ impl<B: Backend> Output<B> {
             uplink,
             tasks: VecDeque::new(),
             events: VecDeque::new(),
+            observations: VecDeque::new(),
             timers: Timers::default(),
             counters: Counters::default(),
         }
@@ -58,6 +62,10 @@ impl<B: Backend> Output<B> {
                 neighbours.iter().for_each(|(_, it)| self.uplink.queue_control(it.id, &frame));
             }
         }
+    }
+
+    pub fn observe(&mut self, peer: PeerId, observation: Observation) {
+        self.observations.push_back((peer, observation));
     }
 
     /// Has requests reviewed now, because a block needs more than it did.

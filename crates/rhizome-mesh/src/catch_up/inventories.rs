@@ -61,7 +61,7 @@ pub(crate) struct Inventories {
 }
 
 impl Inventories {
-    pub(super) fn new(now: Time, config: &Config) -> Inventories {
+    pub fn new(now: Time, config: &Config) -> Inventories {
         Inventories {
             heard: Slots::default(),
             quorum: config.quorum(),

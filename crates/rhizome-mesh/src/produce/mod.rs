@@ -331,8 +331,9 @@ impl<B: Backend> Producer<B> {
         }
     }
 
-    pub fn forget(&mut self, id: BlockId) {
-        self.sources.remove(&id);
+    /// Lets go of the bytes of blocks whose transfers have ended.
+    pub fn forget_ended(&mut self, transfers: &Transfers<B>) {
+        self.sources.retain(|&id, _| transfers.find(id).is_some());
     }
 
     pub fn chunk(&self, id: BlockId, generation: usize) -> Option<Bytes> {
