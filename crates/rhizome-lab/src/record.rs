@@ -66,6 +66,8 @@ pub enum Fact {
     Healed,
 
     // What clients saw.
+    /// The client wanted to publish this block now, but an earlier call held it up.
+    Due { height: u64 },
     /// A publish call, at the time it *began*. Each retry is a record of its own.
     Published { node: NodeId, height: u64, size: u64, hash: Hash, outcome: Outcome },
     /// A client begins to read a node's deliveries from the oldest on: at first, after each restart

@@ -112,9 +112,16 @@ impl<B: Backend> Transfers<B> {
     /// Whether this node's blocks are piling up at its neighbours, which are then slower than its
     /// uplink. One block alone never is: it may take long, but nothing is queued behind it.
     pub fn is_behind(&self, now: Time) -> bool {
-        let unspread = self.iter().filter(|it| it.block().is_own() && !it.has_spread(now));
+        let unspread = self.iter().filter(|it| it.block().is_own() && it.unspread(now) > 0);
         let ages: Vec<_> = unspread.filter_map(|it| it.block().age(now)).collect();
         ages.len() >= 2 && ages.iter().any(|&age| age > MAX_UNSPREAD_AGE)
+    }
+
+    /// How long this node's uplink needs for what its neighbours still lack of its recent blocks.
+    pub fn in_flight(&self, now: Time) -> Duration {
+        let is_recent = |it: &Assembly<B>| it.age(now).is_some_and(|age| age <= MAX_UNSPREAD_AGE);
+        let recent = self.iter().filter(|it| it.block().is_own() && is_recent(it.block()));
+        recent.map(|it| it.block().header().fields().pace * it.unspread(now) as u32).sum()
     }
 
     pub fn len(&self) -> usize {

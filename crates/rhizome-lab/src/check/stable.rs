@@ -4,7 +4,7 @@
 //!
 //! The mesh is modelled as one queue that serves each block at the rate of the way to the median
 //! node. A backlog lasts for as long as each block is offered before the last could have got
-//! through. Records do not say what a CPU could have done, so only links make a backlog here.
+//! through, or was due by then at a client that the mesh kept waiting. Records do not say what a CPU could have done, so only links make a backlog here.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +12,7 @@ use super::arrives::{self, Links};
 use super::finding;
 use super::history::{History, MILLISECOND, SECOND};
 use super::owed::{DEADLINE, Owed};
-use crate::record::Outcome;
+use crate::record::{Fact, Outcome};
 use crate::report::Finding;
 
 const LEAST_SHARE: f64 = 0.8;
@@ -99,11 +99,20 @@ fn backlogs(history: &History, links: &Links, owed: &[Owed]) -> Vec<Backlog> {
     let mut blocks = Vec::from_iter(by_height);
     blocks.sort_by_key(|(height, _)| history.blocks[height].first().at);
 
+    let held_up = history.records.iter().filter_map(|record| match record.fact {
+        Fact::Due { height } => Some((height, record.at_us)),
+        _ => None,
+    });
+    let held_up = BTreeMap::from_iter(held_up);
+
     let mut backlogs = Vec::<Backlog>::new();
+    // When the links could have been through with the blocks so far, had each come when it was due.
+    let mut free_at = 0;
     for (height, deliveries) in blocks {
         let block = &history.blocks[&height];
         let offered = block.first().at;
-        let last = backlogs.pop_if(|backlog| offered < backlog.drained);
+        let due = held_up.get(&height).map_or(offered, |&due| due.min(offered));
+        let last = backlogs.pop_if(|backlog| offered < backlog.drained || due < free_at);
         let mut backlog = last.unwrap_or(Backlog { began: offered, ..Backlog::default() });
 
         let start = backlog.drained.max(block.signed().next().map_or(offered, |call| call.at));
@@ -115,6 +124,7 @@ fn backlogs(history: &History, links: &Links, owed: &[Owed]) -> Vec<Backlog> {
         }));
         let (through, delivered) = (through.unwrap_or(start).max(start), delivered.unwrap_or(0));
 
+        free_at = free_at.max(due) + (through - start);
         backlog.heights.push(height);
         (backlog.work, backlog.drained) = (backlog.work + through - start, through);
         backlog.delivered = backlog.delivered.max(delivered);

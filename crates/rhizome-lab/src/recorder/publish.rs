@@ -53,6 +53,9 @@ pub(super) fn run(
         } else if let (Some(due), Duration::ZERO) = (due, wait)
             && let Some((height, block)) = to_do.pop_first()
         {
+            if now > start + block.at && height > blocks[0].height {
+                shared.note_at(start + block.at, Fact::Due { height });
+            }
             pending.insert(height);
             signing = Some(height);
             let (shared, api, answer) = (Arc::clone(shared), api.clone(), answer.clone());

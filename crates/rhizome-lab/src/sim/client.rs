@@ -127,6 +127,9 @@ impl Client {
 
     fn end(&mut self, Call { block, began, hash, .. }: Call, outcome: Outcome, again: bool) {
         let (node, height, size) = (block.producer, block.height, block.size as u64);
+        if began > Time::ZERO + block.at {
+            self.records.push(record(Time::ZERO + block.at, Fact::Due { height }));
+        }
         self.records.push(record(began, Fact::Published { node, height, size, hash, outcome }));
         self.to_do.extend(again.then_some((height, block)));
     }

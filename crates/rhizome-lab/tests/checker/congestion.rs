@@ -37,6 +37,16 @@ fn an_overloaded_mesh_must_deliver_four_fifths_of_what_it_can_carry() {
 }
 
 #[test]
+fn a_mesh_cannot_hide_a_backlog_by_keeping_its_client_waiting() {
+    let held_up = |share: f64| {
+        let due = |run: Run, height| run.add(20.0 + height as f64 * 0.3, Fact::Due { height });
+        (2..=100).fold(overloaded(CARRIED_S / share, CARRIED_S / share, false), due)
+    };
+    held_up(0.83).holds("stable");
+    held_up(0.77).breaks("stable", "delivered 79 %");
+}
+
+#[test]
 fn an_overloaded_mesh_must_tell_its_publisher_and_lose_nothing() {
     overloaded(CARRIED_S / 2.0, CARRIED_S, false).breaks("stable", "nobody was told to wait");
     let lossy =

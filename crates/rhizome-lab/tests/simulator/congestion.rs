@@ -61,3 +61,9 @@ fn reordering_is_not_taken_for_loss() {
     };
     assert!(received(0.3) < 1.05 * received(0.0));
 }
+
+#[test]
+fn a_backlog_is_carried_at_four_fifths_of_what_the_links_can_take() {
+    let load = "nodes = 16\nblocks = 24\nmbit = 150\nblock_intervals_s = [0.3]";
+    held(&format!("{load}\nblock_sizes = [4194304]"), &["stable", "polite"]);
+}

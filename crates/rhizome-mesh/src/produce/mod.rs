@@ -168,9 +168,14 @@ impl<B: Backend> Producer<B> {
         }
 
         self.signing.insert(height);
-        let header = Header { previous: window.before(height).max(signing), ..draft };
+        let mut header = Header { previous: window.before(height).max(signing), ..draft };
+        if self.queue.has_backlog(now) {
+            // Parity buys time with bytes, and in a backlog bytes are time.
+            header.geometry = header.geometry.with_parity(0).unwrap_or(header.geometry);
+        }
         let parity =
-            plan::usual_parity(header.geometry, neighbours.mean_loss_out(), missing.config);
+            plan::usual_parity(header.geometry, neighbours.mean_loss_out(), missing.config)
+                .min(header.geometry.parity_count());
         // One generation is left out of the count, so that a tiny block is not charged for a full one.
         let sending_time = header.pace * (header.geometry.sources() - 1 + parity) as u32;
         let task = Task::Sign { identity: self.identity.clone(), header, bytes };
@@ -179,8 +184,8 @@ impl<B: Backend> Producer<B> {
     }
 
     /// The job that signs the next block, once its turn has come.
-    pub fn poll_signing(&mut self, now: Time) -> Option<Task<B>> {
-        self.queue.pop(now)
+    pub fn poll_signing(&mut self, now: Time, transfers: &Transfers<B>) -> Option<Task<B>> {
+        self.queue.pop(now, || transfers.in_flight(now))
     }
 
     pub fn poll_timeout(&self) -> Time {

@@ -177,15 +177,16 @@ impl<B: Backend> Transfer<B> {
         self.assembly.progress_at().max(self.requested_at)
     }
 
-    /// Whether a third of the peers that send feedback have enough generations to restore the
-    /// block. Slow or lying peers cannot keep this false unless they are more than two in three. It
-    /// is also true after [`FINISHED_IF_SILENT`] without word from a peer that lacks the block:
-    /// such a peer keeps sending feedback, whereas the feedback that says it has finished may be
-    /// lost.
-    pub fn has_spread(&self, now: Time) -> bool {
+    /// The most generations that any of the best third of the peers that send feedback lacks. Slow
+    /// or lying peers cannot raise this unless they are more than two in three. It is 0 after
+    /// [`FINISHED_IF_SILENT`] without word from a peer that lacks the block: such a peer keeps
+    /// sending feedback, whereas the feedback that says it has finished may be lost.
+    pub fn unspread(&self, now: Time) -> usize {
         let answering = self.peers().iter().filter(|&slot| self.availability.has_answered(slot));
-        let finished = answering.clone().filter(|&slot| self.availability.has_enough(slot));
-        finished.count() * 3 >= answering.count() || now - self.lacked_at > FINISHED_IF_SILENT
+        let mut lacking: Vec<_> = answering.map(|slot| self.availability.lacking(slot)).collect();
+        lacking.sort_unstable();
+        let third = lacking.get(lacking.len().saturating_sub(1) / 3).copied();
+        third.filter(|_| now - self.lacked_at <= FINISHED_IF_SILENT).unwrap_or(0)
     }
 
     /// The neighbour that each source generation is requested from, for those that have a request.
