@@ -370,6 +370,38 @@ fn a_liar_that_was_tried_in_vain_does_not_delay_a_try_with_a_new_holder() {
 }
 
 #[test]
+fn a_block_is_not_given_up_on_soon_if_its_holder_has_sent_some_nor_ever_if_most_hold_it() {
+    let heights = vec![(1, true)];
+    let offer = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
+    for (holders, pieces, for_s) in [(1, 5, 10), (2, 0, 60)] {
+        let mut world = World::<Hollow>::new(128);
+        let (header, bytes) = hostile_block::<Hollow>(1, MIB);
+        world.send(0, 1, &frames::live_header(&header));
+        (0..holders).for_each(|holder| world.send(holder, 1, &offer));
+        world.run(50);
+        let part = Part::new::<Hollow>(&header, &bytes, 0);
+        world.send(0, 1, &part.manifest_frame());
+        for frame in part.piece_frames::<Hollow>(&link_key(&world, 0, 1), pieces, 0) {
+            world.send(0, 1, &frame);
+        }
+        for _ in 0..for_s {
+            world.run(1000);
+            assert!(!world.nodes[1].mesh.is_unobtainable(world.now, 1), "{holders} holders");
+        }
+    }
+}
+
+#[test]
+fn a_header_beyond_the_position_does_not_make_the_height_that_is_due_unobtainable() {
+    let mut world = World::<Hollow>::new(128);
+    world.set_position(3);
+    world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(4, MIB).0));
+    world.run(5000);
+    assert_eq!(world.nodes[1].mesh.header(4).map(|it| it.fields().previous), Some(3));
+    assert!(!world.nodes[1].mesh.is_unobtainable(world.now, 3));
+}
+
+#[test]
 fn a_cancelled_block_is_not_said_to_be_on_its_way() {
     let mut world = World::<Hollow>::new(128);
     let (header, _) = hostile_block::<Hollow>(1, MIB);

@@ -613,6 +613,7 @@ impl<B: Backend> Blocks<B> {
         let (block, height) = (transfer.block(), id.height);
         if matches!(block.stage(), Stage::Gathering | Stage::Hashing | Stage::Refused(_)) {
             cx.out.events.push_back(Event::Discard { height });
+            self.window.record_senders(height, transfer.senders());
             if block.born().is_some() {
                 self.window.keep_peers(height, transfer.into_peers(cx.around));
             }

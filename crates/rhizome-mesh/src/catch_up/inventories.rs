@@ -135,11 +135,15 @@ impl Inventories {
         self.holders(height).next().is_some()
     }
 
-    /// Whether a block is wanted, and offered, and has not been tried in vain too often.
+    /// Whether a block is wanted and offered, and has not been tried in vain too often. A hostile few
+    /// cannot fake the offers of most neighbours: then the trouble is this node's own, unless they
+    /// may hold a rival.
     pub fn can_supply(&self, entry: &Entry) -> bool {
+        let height = entry.header.height();
         entry.state != State::Cancelled
-            && entry.failures < BELIEVE_FOR_TRIES
-            && self.is_on_offer(entry.header.height())
+            && self.is_on_offer(height)
+            && (entry.failures < BELIEVE_FOR_TRIES
+                || (self.do_most_hold(height) && !entry.disputed))
     }
 
     /// Whether this node or a neighbour has yet to get a block from the other.

@@ -103,18 +103,21 @@ impl<B: Backend> Missing<'_, B> {
 
     /// Whether there was a block at this height, or may have been, and it cannot be had just now: no
     /// piece of it is coming, and no offer of it is to be believed. That of a few neighbours, who may
-    /// be liars, is believed only until it has been tried.
+    /// be liars, is believed only until a try has brought nothing from them.
     pub fn is_unobtainable(&self, height: u64) -> bool {
         let Some(next) = self.window.at_or_above(height) else { return false };
         let is_listed = next.header.height() == height;
-        let has_existed =
-            is_listed || (height <= next.previous && height <= self.window.position.reached());
+        // A header beyond the position may name heights that are still to come.
+        let is_reached = next.header.height() <= self.window.position.reached();
+        let has_existed = is_listed || (height <= next.previous && is_reached);
         let is_coming = self.transfers.block(height).is_some_and(|block| {
             let has_progressed = block.progress_at() > block.opened_at();
             block.stage() != Stage::Gathering
                 || (has_progressed && self.now - block.progress_at() < OFFERED_WITHIN)
         });
-        let is_doubted = next.failures > 0 && !self.inventories.do_most_hold(height);
+        let is_doubted = next.failures > 0
+            && !self.inventories.do_most_hold(height)
+            && self.inventories.holders(height).all(|slot| !next.senders.contains(slot));
         let is_offered = matches!(next.state, State::Storing | State::Held)
             || (self.inventories.can_supply(next) && !is_doubted);
         let is_given_up = has_existed

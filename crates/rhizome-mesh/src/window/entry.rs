@@ -30,6 +30,8 @@ pub(crate) struct Entry {
     pub failures: u32,
     /// The neighbours that offered it when an attempt began. Only their offers are backed off from.
     pub tried: SlotSet,
+    /// The neighbours that sent useful pieces in an attempt that failed.
+    pub senders: SlotSet,
     /// The peers of a live attempt that failed. They count towards the next attempt's limit on
     /// peers.
     pub former_peers: Vec<PeerId>,
@@ -54,6 +56,7 @@ impl Entry {
             delivered: false,
             is_confirmed: false,
             failures: 0,
+            senders: SlotSet::default(),
             tried: SlotSet::default(),
             former_peers: Vec::new(),
             disputed: false,

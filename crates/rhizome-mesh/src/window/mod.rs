@@ -360,6 +360,13 @@ impl Window {
         }
     }
 
+    /// These neighbours sent useful pieces in an attempt that is given up.
+    pub fn record_senders(&mut self, height: u64, senders: impl Iterator<Item = Slot>) {
+        if let Some(entry) = self.entries.get_mut(&height) {
+            senders.for_each(|slot| entry.senders.insert(slot));
+        }
+    }
+
     /// Marks a block as missing after a failed attempt. The wait before the next doubles each time.
     pub fn fail(&mut self, now: Time, height: u64) {
         if let Some(entry) = self.entries.get_mut(&height) {
