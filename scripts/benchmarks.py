@@ -46,7 +46,7 @@ IDEAS = {
     "Trees built when the block starts": "--tune warm_producers=0",
     "No trees: everything is pulled": "--tune push=false",
     "One piece a sender in a check": "--tune verify_batch=1",
-    "All neighbours random": "--tune overlay.closest_of=1",
+    "All neighbours random": "--tune overlay.random=12",
 }
 SECTIONS = {
     "target": each("30 % loss", f"{FULL} --hostile 0.02", 4),

@@ -99,7 +99,7 @@ pub fn neighbourhood(me: PeerId, rtts_ms: &[u64]) -> Neighbourhood {
     for (slot, &rtt_ms) in rtts_ms.iter().enumerate() {
         around.join(
             Time::ZERO,
-            (peer(slot), Role::NearOutbound),
+            (peer(slot), Role::Matched),
             link(Time::ZERO, rtt_ms),
             [slot as u8; 32],
         );

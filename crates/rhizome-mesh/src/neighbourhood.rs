@@ -6,16 +6,13 @@ use rhizome_link::{LinkStats, PeerId, Time};
 use crate::config::Tuning;
 use crate::congestion::Congestion;
 use crate::neighbours::Neighbours;
-use crate::overlay::{Overlay, Role};
+use crate::overlay::Role;
 use crate::report::{PeerStatus, in_mbit};
 use crate::roster::Roster;
 use crate::score::Scores;
 use crate::slot::{PerSlot, Slot};
 use crate::time::in_ms;
 use crate::trees::Trees;
-
-/// With fewer neighbours than this, even an idle one is worth keeping.
-const ENOUGH_NEIGHBOURS: usize = 8;
 
 pub(crate) struct Neighbourhood {
     pub me: PeerId,
@@ -47,7 +44,7 @@ impl Neighbourhood {
     ) -> Option<Slot> {
         let slot = self.neighbours.join(now, peer, link, binding_key)?;
         self.congestion.join(now, slot, &link);
-        self.trees.reset(now, slot);
+        self.trees.reset(slot);
         Some(slot)
     }
 
@@ -58,32 +55,8 @@ impl Neighbourhood {
         let failed = self.scores.leave(neighbour.id) || neighbour.is_silent(now);
         self.neighbours.leave(now, slot, failed);
         self.congestion.leave(slot);
-        self.trees.reset(now, slot);
+        self.trees.reset(slot);
         failed
-    }
-
-    /// A neighbour that can be dropped: it is neither parent nor child, and has never served a
-    /// block. Otherwise a peer that only takes up a slot would not be found out until it had
-    /// delayed a block.
-    pub fn poll_idle(&mut self, now: Time) -> Option<PeerId> {
-        self.trees.record_use(now, &self.neighbours);
-        // Random links hold the graph together, whether or not they carry anything.
-        let is_near = |role| matches!(role, Role::NearOutbound | Role::NearInbound);
-        let idle = self.neighbours.iter().find(|&(slot, it)| {
-            self.trees.is_idle(now, slot) && !self.scores.has_served(it.id) && is_near(it.role)
-        });
-        idle.map(|(_, neighbour)| neighbour.id)
-            .filter(|_| self.neighbours.len() >= ENOUGH_NEIGHBOURS)
-    }
-
-    /// Tells the overlay what each neighbour is worth to the trees, and whether new neighbours are
-    /// needed to reach a producer.
-    pub fn advise(&mut self, now: Time, overlay: &mut Overlay) {
-        for (slot, neighbour) in self.neighbours.iter() {
-            let utility = self.trees.utility(slot) / (1.0 + self.scores.penalty(neighbour.id));
-            overlay.set_utility(neighbour.id, utility);
-        }
-        overlay.set_needs_route(now, self.trees.poll_starved(now));
     }
 
     /// Each neighbour, as an operator sees it.

@@ -62,7 +62,6 @@ pub(crate) enum Observation {
 struct Score {
     penalty: f32,
     lag: u16,
-    has_served: bool,
     is_cut_off: bool,
     /// This node is ending the link for what the peer did on it.
     is_expelled: bool,
@@ -78,7 +77,6 @@ impl Default for Score {
         Score {
             penalty: 0.0,
             lag: 0,
-            has_served: false,
             is_cut_off: false,
             is_expelled: false,
             malformed: Budget::per_second(1, 16),
@@ -118,10 +116,6 @@ impl Scores {
         self.by_peer.get(&peer).map_or(0, |score| score.lag)
     }
 
-    pub fn has_served(&self, peer: PeerId) -> bool {
-        self.by_peer.get(&peer).is_some_and(|score| score.has_served)
-    }
-
     pub fn is_cut_off(&self, peer: PeerId) -> bool {
         self.by_peer.get(&peer).is_some_and(|score| score.is_cut_off)
     }
@@ -142,10 +136,7 @@ impl Scores {
                 score.useless_until = score.useless_until - USELESS_INTERVAL;
                 penalty
             }
-            Observation::Served => {
-                score.has_served = true;
-                penalty * 0.7
-            }
+            Observation::Served => penalty * 0.7,
             Observation::Untried => penalty * 0.97,
             // Lateness alone never makes a peer a suspect. An honest relay that is busy is late
             // too, and shunning it would make the others busier.
@@ -274,13 +265,13 @@ mod tests {
     }
 
     #[test]
-    fn service_lag_and_a_cut_off_are_remembered_of_one_peer_alone() {
+    fn lag_and_a_cut_off_are_remembered_of_one_peer_alone() {
         let mut scores = Scores::default();
         scores.observe(at(0), peer(0), Observation::Served);
         scores.observe(at(0), peer(0), Observation::Lag(40));
         scores.observe(at(0), peer(1), Observation::Untried);
         scores.cut_off(&config(ME).roster, peer(0));
-        let mut known = |id| (scores.has_served(id), scores.lag(id), scores.leave(id));
-        assert_eq!([known(peer(0)), known(peer(1))], [(true, 40, true), (false, 0, false)]);
+        let mut known = |id| (scores.lag(id), scores.leave(id));
+        assert_eq!([known(peer(0)), known(peer(1))], [(40, true), (0, false)]);
     }
 }

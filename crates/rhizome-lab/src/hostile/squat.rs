@@ -82,7 +82,7 @@ impl<B: LabBackend> Tactic<B> for Squat {
             let anyone = self.reachable.choose(&mut scene.rng).copied();
             for peer in scene.target.into_iter().chain(anyone) {
                 let reason =
-                    if scene.rng.random() { DialReason::Random } else { DialReason::Urgent };
+                    if scene.rng.random() { DialReason::Plain } else { DialReason::Urgent };
                 endpoint.dial(now, &contact(&scene.config.roster, peer), reason as u8);
             }
         }

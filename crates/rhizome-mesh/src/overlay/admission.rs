@@ -1,162 +1,106 @@
-//! Whether a link that has come up gets a slot, and which neighbour is evicted for it.
+//! Whether a link gets a slot, and which neighbour it displaces.
 //!
-//! Dials have priorities as in HyParView (Leitão et al., DSN 2007), where a node with few neighbours
-//! must be accepted. Here anyone may claim a priority falsely, so, much as in Bitcoin Core:
+//! Slots do not go to whoever comes first, because a hostile member can dial everyone and always
+//! has room. Every pair has a [`Price`] that both ends work out alike and neither can lower, and a
+//! cheaper link displaces a dearer one. The graph so settles into a stable matching (Gale and
+//! Shapley, 1962), in which dialling everyone earns little more than one's share of the roster.
 //!
-//! - A peer's dial evicts only a [`Role::NearInbound`] neighbour that has enough others.
-//! - Those evictions are rate limited over all peers, and back off exponentially for each.
+//! As in Bitcoin Core's eviction of inbound peers, a few neighbours are protected first:
+//!
+//! - Those with the lowest lots, however far away. These are the graph's random links.
+//! - [`NEEDY_SLOTS`] that say that they have few others, like HyParView's high-priority requests
+//!   (Leitão et al., DSN 2007). Anyone can say so, and liars gain those slots and no more.
 
 use std::time::Duration;
 
-use rhizome_link::{Budget, PeerId, Time};
+use rhizome_link::PeerId;
 
-use super::neighbours::{HEALTHY_DEGREE, MAX_RANDOM_OUTBOUND, Neighbour, Neighbours, Role};
-use super::pool::{Eligible, Pool};
-use super::signals::{Beacon, DialReason};
+/// How many slots a claim of need can win or keep.
+const NEEDY_SLOTS: usize = 2;
+/// A link displaces only one that costs this many times as much, as it would at twice the distance.
+/// Round trips are not exact, and a change of neighbours disturbs the trees.
+const MARGIN: f32 = 8.0;
+/// What a hop takes at no distance, in milliseconds. Below this, being nearer is worth little.
+const HOP_MS: f32 = 10.0;
 
-/// The most neighbours that may have drawn this node at random. It is twice the most that a node
-/// draws, so that an honest draw is seldom refused.
-const MAX_RANDOM_INBOUND: usize = 2 * MAX_RANDOM_OUTBOUND;
-
-/// A slot for a new link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Admitted {
-    pub role: Role,
-    /// The neighbour that must be dropped first.
-    pub evict: Option<PeerId>,
+/// What a link to one peer is ranked by. Lower is better.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Price {
+    /// A hash of the two keys, spread evenly between 0 and 1.
+    pub lot: f32,
+    /// The least round trip that has been measured.
+    pub rtt: Duration,
 }
 
-pub(super) struct Admission {
-    evictions: Budget,
-}
-
-impl Admission {
-    pub fn new() -> Admission {
-        Admission { evictions: Budget::new(Duration::from_secs(1), 3) }
-    }
-
-    /// Decides on a peer that we dialled to fill `role`.
-    pub fn outbound(
-        role: Role,
-        needs_route: bool,
-        neighbours: &Neighbours,
-        beacon_of: impl Fn(PeerId) -> Beacon,
-    ) -> Option<Admitted> {
-        let random = role == Role::RandomOutbound;
-        let evict = if random && neighbours.random_slots_are_filled() {
-            // A lost random neighbour is back, so the one that replaced it goes.
-            neighbours.in_role(role).next_back().map(|newest| newest.peer)
-        } else if neighbours.degree() < neighbours.slots() {
-            None
-        } else if random || needs_route {
-            // Reasons to keep a neighbour, strongest first. Utility decides among equals.
-            let protection = |neighbour: &Neighbour| {
-                let beacon = beacon_of(neighbour.peer);
-                let may_give_us_a_route = needs_route && !beacon.needs_route;
-                (may_give_us_a_route, neighbour.role == Role::RandomInbound, !can_spare_us(beacon))
-            };
-            let others = || neighbours.iter().filter(|it| it.role != Role::RandomOutbound);
-            let least = others().map(protection).min()?;
-            Some(least_useful(others().filter(|it| protection(it) == least))?)
-        } else {
-            return None;
-        };
-        Some(Admitted { role, evict })
-    }
-
-    /// Decides on a peer that dialled us.
-    pub fn inbound(
-        &mut self,
-        now: Time,
-        dialler: Eligible,
-        reason: DialReason,
-        neighbours: &Neighbours,
-        pool: &mut Pool,
-        beacon_of: impl Fn(PeerId) -> Beacon,
-    ) -> Option<Admitted> {
-        let role = match reason {
-            DialReason::Urgent => Role::NearInbound,
-            DialReason::Random if dialler.may_draw_us => Role::RandomInbound,
-            DialReason::Random | DialReason::Vacancy => {
-                let admitted = Admitted { role: Role::NearInbound, evict: None };
-                return neighbours.has_vacancy().then_some(admitted);
-            }
-        };
-        if role == Role::RandomInbound && neighbours.in_role(role).count() >= MAX_RANDOM_INBOUND {
-            return None;
-        }
-        if neighbours.has_room() {
-            return Some(Admitted { role, evict: None });
-        }
-        let candidates = neighbours.in_role(Role::NearInbound);
-        let victim = least_useful(candidates.filter(|it| can_spare_us(beacon_of(it.peer))))?;
-        if !pool.may_evict_for(now, dialler.peer) || !self.evictions.take(now) {
-            return None;
-        }
-        pool.record_eviction_for(now, dialler.peer);
-        Some(Admitted { role, evict: Some(victim) })
+impl Price {
+    /// Distance counts most. The lot keeps the nodes of one city from linking only with each other.
+    pub fn cost(self) -> f32 {
+        self.lot * (self.rtt.as_secs_f32() * 1e3 + HOP_MS).powi(3)
     }
 }
 
-fn can_spare_us(beacon: Beacon) -> bool {
-    usize::from(beacon.degree) > HEALTHY_DEGREE
+/// A link that has a slot or wants one.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Bid {
+    pub peer: PeerId,
+    pub price: Price,
+    pub is_needy: bool,
 }
 
-/// Among equals the oldest, which has had the most time to become useful.
-fn least_useful<'a>(neighbours: impl Iterator<Item = &'a Neighbour>) -> Option<PeerId> {
-    let least =
-        neighbours.min_by(|a, b| a.utility.total_cmp(&b.utility).then(a.since.cmp(&b.since)));
-    least.map(|neighbour| neighbour.peer)
+/// The one of the `held` links that a newcomer displaces, if any. `random` slots go by lot alone.
+pub(super) fn displaced(held: &[Bid], newcomer: Bid, random: usize) -> Option<PeerId> {
+    let mut bids = [held, &[newcomer]].concat();
+    bids.sort_by(|a, b| a.price.lot.total_cmp(&b.price.lot));
+    let mut open = bids.split_off(random.min(held.len()));
+    let wins_by_lot = open.iter().all(|bid| bid.peer != newcomer.peer);
+    open.retain(|bid| bid.peer != newcomer.peer);
+    open.sort_by(|a, b| b.price.cost().total_cmp(&a.price.cost()));
+
+    let spared = open.iter().take(NEEDY_SLOTS).take_while(|bid| bid.is_needy).count();
+    let dearest = open.get(spared).or(open.first().filter(|_| wins_by_lot))?;
+    let wins_by_need = newcomer.is_needy && spared < NEEDY_SLOTS;
+    let wins_by_cost = newcomer.price.cost() * MARGIN < dearest.price.cost();
+    (wins_by_lot || wins_by_need || wins_by_cost).then_some(dearest.peer)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::fixtures::{at_ms, neighbours, pool};
-    use super::super::pool::Leniency;
+    use super::super::fixtures::ms;
     use super::*;
 
-    /// Peers 2 to 13, of which 10 to 13 are near inbound.
-    fn full() -> Neighbours {
-        use Role::*;
-        neighbours(&[(RandomOutbound, 1), (NearOutbound, 5), (RandomInbound, 2), (NearInbound, 4)])
+    fn bid(peer: u32, lot: f32, rtt_ms: u64) -> Bid {
+        Bid { peer: PeerId(peer), price: Price { lot, rtt: ms(rtt_ms) }, is_needy: false }
     }
 
-    fn degree(degree: u8) -> impl Fn(PeerId) -> Beacon {
-        move |_| Beacon { degree, ..Beacon::default() }
-    }
-
-    #[test]
-    fn a_dial_evicts_only_with_priority_within_the_limits_and_where_it_does_no_harm() {
-        let (mut admission, mut pool, mut neighbours) = (Admission::new(), pool(30), full());
-        neighbours.set_utility(PeerId(10), 1.0);
-        let mut evicted = |peer, reason, their_degree| {
-            let now = at_ms(0);
-            let dialler = pool.acceptable(now, PeerId(peer), Leniency::default()).unwrap();
-            admission
-                .inbound(now, dialler, reason, &neighbours, &mut pool, degree(their_degree))?
-                .evict
-        };
-        assert_eq!(evicted(20, DialReason::Vacancy, 12), None);
-        assert_eq!(evicted(20, DialReason::Urgent, 10), None, "it would need an eviction itself");
-        assert_eq!(evicted(20, DialReason::Urgent, 11), Some(PeerId(11)));
-        assert_eq!(evicted(20, DialReason::Urgent, 11), None, "this peer must back off");
-        assert!(evicted(21, DialReason::Random, 11).is_some());
-        assert!(evicted(22, DialReason::Urgent, 11).is_some());
-        assert_eq!(evicted(23, DialReason::Urgent, 11), None, "the limit for all peers");
+    /// Peers 0 and 1 are far and have the lowest lots. Of the rest, the highest is the dearest.
+    fn held() -> Vec<Bid> {
+        let near = (2..12).map(|peer| bid(peer, 0.5, 10 * u64::from(peer)));
+        [bid(0, 0.01, 900), bid(1, 0.02, 800)].into_iter().chain(near).collect()
     }
 
     #[test]
-    fn a_node_that_needs_a_route_gives_up_a_neighbour_that_has_none() {
-        let beacon_of = |peer| Beacon { needs_route: peer == PeerId(8), ..degree(12)(peer) };
-        let decide =
-            |needs_route| Admission::outbound(Role::NearOutbound, needs_route, &full(), beacon_of);
-        assert_eq!(decide(false), None);
-        assert_eq!(decide(true).unwrap().evict, Some(PeerId(8)));
+    fn only_a_much_cheaper_link_displaces_the_dearest_and_a_low_lot_protects() {
+        assert_eq!(displaced(&held(), bid(20, 0.5, 40), 2), Some(PeerId(11)));
+        assert_eq!(displaced(&held(), bid(20, 0.5, 70), 2), None);
+        assert_eq!(displaced(&held(), bid(20, 0.03, 70), 2), Some(PeerId(11)));
+        assert_eq!(displaced(&held(), bid(20, 0.5, 40), 0), Some(PeerId(1)));
     }
 
     #[test]
-    fn a_returning_random_neighbour_displaces_its_replacement() {
-        let admitted = Admission::outbound(Role::RandomOutbound, false, &full(), degree(12));
-        assert_eq!(admitted.unwrap().evict, Some(PeerId(2)));
+    fn a_lower_lot_wins_a_random_slot_from_any_distance() {
+        assert_eq!(displaced(&held(), bid(20, 0.015, 2000), 2), Some(PeerId(1)));
+        assert_eq!(displaced(&held(), bid(20, 0.025, 2000), 2), None);
+    }
+
+    #[test]
+    fn claims_of_need_win_and_keep_two_slots_and_no_more() {
+        let (mut held, plea) = (held(), |peer| Bid { is_needy: true, ..bid(peer, 0.9, 500) });
+        for (peer, victim) in [(20, 11), (21, 10)] {
+            assert_eq!(displaced(&held, plea(peer), 2), Some(PeerId(victim)));
+            held[victim as usize] = plea(peer);
+        }
+        assert_eq!(displaced(&held, plea(22), 2), None);
+        held.iter_mut().for_each(|bid| bid.is_needy = true);
+        assert_eq!(displaced(&held, bid(22, 0.5, 10), 2), Some(PeerId(9)));
     }
 }

@@ -1,15 +1,14 @@
-//! Finding new neighbours by surveys: probe a random sample of the pool, then dial the best.
+//! Finding neighbours by surveys: probe a sample of the pool, then dial the cheapest.
 //!
-//! Near neighbours are the nearest of a sample, which is proximity neighbour selection (Gummadi et
-//! al., "The impact of DHT routing geometry on resilience and proximity", SIGCOMM 2003). Echoes
-//! return nearest first, so a node dials as they arrive and does not wait for the survey to end.
+//! This is proximity neighbour selection (Gummadi et al., "The impact of DHT routing geometry on
+//! resilience and proximity", SIGCOMM 2003). Echoes return nearest first, so a node that is short of
+//! neighbours takes free slots as it hears of them. It displaces others only once it has heard more.
 //!
 //! Invariants:
 //!
-//! - A random neighbour is the first live candidate in the survey's shuffled order. Answering
-//!   quickly or claiming a vacancy does not improve a peer's chance.
-//! - One survey fills only a few slots. When a whole network starts at once, filling them all
-//!   gives longer links and three times the evictions (`journal/neighbours.md`).
+//! - Having enough neighbours does not end the search, since the first to come may be squatters. It
+//!   ends when [`SETTLED_AFTER`] surveys in a row have found nobody better, until a link is lost.
+//! - Claiming a vacancy wins a peer only a slot that is free, and only until a cheaper one is found.
 
 use std::time::Duration;
 
@@ -17,23 +16,20 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rhizome_link::{PeerId, Time};
 
-use super::neighbours::{HEALTHY_DEGREE, LOW_DEGREE, MAX_NEIGHBOURS, Neighbours};
+use super::neighbours::{HEALTHY_DEGREE, LOW_DEGREE, Neighbours};
 use super::pool::{Leniency, Pool};
 use super::signals::{Beacon, DialReason};
-use super::tuning::OverlayTuning;
 
 /// Candidates that have not answered are probed again this long into a survey.
 const RETRY_AT: Duration = Duration::from_millis(200);
 /// Longer than any round trip on Earth. A candidate that is still silent is passed over.
 const ANSWERS_DUE: Duration = Duration::from_millis(450);
 const SURVEY_TIME: Duration = Duration::from_millis(600);
-/// The fewest candidates that a survey probes, however low `closest_of` is, if the pool has them.
-const MIN_CANDIDATES: usize = 32;
-/// The most candidates that a survey probes, however high `closest_of` is.
-const MAX_CANDIDATES: usize = 128;
-/// A survey fills this many slots, or more if the node would still have under half of
-/// [`MAX_NEIGHBOURS`].
-const SLOTS_PER_SURVEY: usize = 2;
+/// How many members a survey probes. Half are the most promising, and half are drawn at random, in
+/// case those are all down.
+const SAMPLE: usize = 60;
+/// A node with enough neighbours stops looking after this many surveys that have added nobody.
+const SETTLED_AFTER: u32 = 3;
 /// The pause after a survey that added nobody. At a healthy degree it doubles each time, five
 /// times at most.
 const PAUSE: Duration = Duration::from_millis(400);
@@ -44,19 +40,20 @@ const PARTITION_RATIO: usize = 4;
 const PARTITION_TIME: Duration = Duration::from_secs(5);
 
 pub(super) struct Discovery {
-    tuning: OverlayTuning,
+    /// How many neighbours are enough.
+    target: usize,
     needs_route: bool,
     survey: Option<Survey>,
     next_survey: Time,
-    /// Surveys begun since a dial of ours last succeeded.
+    /// Surveys begun since a dial of ours last succeeded, or the node's needs changed.
     attempts: u32,
     partitioned_until: Time,
 }
 
 impl Discovery {
-    pub fn new(first_survey: Time, tuning: OverlayTuning) -> Discovery {
+    pub fn new(first_survey: Time, target: usize) -> Discovery {
         Discovery {
-            tuning,
+            target,
             needs_route: false,
             survey: None,
             next_survey: first_survey,
@@ -65,8 +62,8 @@ impl Discovery {
         }
     }
 
-    pub fn set_tuning(&mut self, tuning: OverlayTuning) {
-        self.tuning = tuning;
+    pub fn set_target(&mut self, target: usize) {
+        self.target = target;
     }
 
     /// Whether the node is looking for a neighbour that has a route to a producer.
@@ -79,9 +76,9 @@ impl Discovery {
         self.start_by(now);
     }
 
-    /// Cuts any pause short, because the node's needs have changed.
+    /// Starts the search afresh, because the node's needs have changed.
     pub fn start_by(&mut self, time: Time) {
-        self.next_survey = if self.attempts == 0 { time } else { self.next_survey.min(time) };
+        (self.next_survey, self.attempts) = (time, 0);
     }
 
     /// Records that one of our dials was accepted.
@@ -89,10 +86,10 @@ impl Discovery {
         self.attempts = 0;
     }
 
-    pub fn handle_echo(&mut self, peer: PeerId, rtt: Duration, beacon: Beacon) {
+    pub fn handle_echo(&mut self, peer: PeerId, beacon: Beacon) {
         let mut candidates = self.survey.iter_mut().flat_map(|survey| &mut survey.candidates);
         if let Some(candidate) = candidates.find(|candidate| candidate.peer == peer) {
-            candidate.echo = Some((candidate.echo.map_or(rtt, |echo| echo.0.min(rtt)), beacon));
+            candidate.echo = Some(beacon);
         }
     }
 
@@ -112,11 +109,13 @@ impl Discovery {
     }
 
     /// Ends a survey that is over, and starts one if it is due. Returns the peers to probe.
+    /// `is_better` says whether a peer would displace a neighbour.
     pub fn poll_survey(
         &mut self,
         now: Time,
         neighbours: &Neighbours,
         pool: &Pool,
+        is_better: impl Fn(PeerId) -> bool,
         rng: &mut StdRng,
     ) -> Vec<PeerId> {
         if let Some(survey) = self.survey.take_if(|it| now - it.started >= SURVEY_TIME) {
@@ -128,30 +127,28 @@ impl Discovery {
             return Vec::new();
         }
         let mut members: Vec<_> = (pool.dialable(now, self.leniency(now, neighbours)))
-            .filter(|it| !neighbours.contains(it.peer) && !neighbours.is_dialling(it.peer))
+            .filter(|it| {
+                !neighbours.iter().chain(neighbours.dialling()).any(|peer| peer == it.peer)
+            })
             .collect();
         let other_hosts_failed = self.is_failing() && neighbours.degree() < 2 * LOW_DEGREE;
         if !other_hosts_failed && members.iter().any(|it| !it.same_host) {
             members.retain(|it| !it.same_host);
         }
-        members.shuffle(rng);
-        members.truncate(self.tuning.closest_of.clamp(MIN_CANDIDATES, MAX_CANDIDATES));
+        let mut peers: Vec<_> = members.iter().map(|it| it.peer).collect();
+        // The bits of positive floats are in the order of their values.
+        peers.sort_by_cached_key(|&peer| (!is_better(peer), pool.price(peer).lot.to_bits()));
+        peers.get_mut(SAMPLE / 2..).unwrap_or_default().shuffle(rng);
+        peers.truncate(SAMPLE);
 
-        let candidates = members.iter().map(|it| Candidate {
-            peer: it.peer,
-            we_may_draw: it.we_may_draw,
-            echo: None,
-        });
-        let fill_to = (neighbours.committed() + SLOTS_PER_SURVEY).max(MAX_NEIGHBOURS / 2);
         self.attempts = self.attempts.saturating_add(1);
         self.survey = Some(Survey {
             started: now,
-            candidates: candidates.collect(),
+            candidates: peers.iter().map(|&peer| Candidate { peer, echo: None }).collect(),
             retried: false,
-            fill_to: fill_to.min(self.tuning.target),
             dialled_for_route: false,
         });
-        members.iter().map(|it| it.peer).collect()
+        peers
     }
 
     /// The next peer to dial. The caller must [`forget`](Self::forget) it before asking again.
@@ -159,34 +156,36 @@ impl Discovery {
         &mut self,
         now: Time,
         neighbours: &Neighbours,
+        pool: &Pool,
+        is_better: impl Fn(PeerId) -> bool,
     ) -> Option<(PeerId, DialReason)> {
-        let failing = self.is_failing();
+        let (failing, is_settled) = (self.is_failing(), self.attempts > SETTLED_AFTER);
         let survey = self.survey.as_mut()?;
-        if neighbours.missing_random() > 0
-            && let Some(peer) = survey.draw(now)
-        {
-            return Some((peer, DialReason::Random));
+        let (age, taken) = (now - survey.started, neighbours.taken());
+        if taken < self.target {
+            if let Some(peer) = survey.cheapest(pool, |_, beacon| beacon.has_vacancy) {
+                return Some((peer, DialReason::Plain));
+            }
+            let is_urgent =
+                taken < LOW_DEGREE || (taken < HEALTHY_DEGREE && (failing || age >= ANSWERS_DUE));
+            let reason = if is_urgent { DialReason::Urgent } else { DialReason::Plain };
+            let peer = survey.cheapest(pool, |peer, _| {
+                age >= RETRY_AT && (is_urgent || !(is_settled || pool.has_refused(peer)))
+            });
+            return peer.map(|peer| (peer, reason));
         }
-        let (age, among) = (now - survey.started, self.tuning.closest_of);
-        if neighbours.committed() < survey.fill_to {
-            if let Some(peer) = survey.nearest(now, among, |beacon| beacon.has_vacancy) {
-                return Some((peer, DialReason::Vacancy));
-            }
-            let urgent = match neighbours.taken() {
-                ..LOW_DEGREE => age >= RETRY_AT,
-                LOW_DEGREE..HEALTHY_DEGREE => age >= ANSWERS_DUE && failing,
-                _ => false,
-            };
-            if urgent && let Some(peer) = survey.nearest(now, among, |_| true) {
-                return Some((peer, DialReason::Urgent));
-            }
+        if age < RETRY_AT {
+            return None;
+        }
+        if let Some(peer) = survey.cheapest(pool, |peer, _| !is_settled && is_better(peer)) {
+            return Some((peer, DialReason::Plain));
         }
         // Only a peer that claims a route is worth a swap. So when the producer is down and nobody
         // has one, the graph stays as it is.
         if self.needs_route && !survey.dialled_for_route && age >= ANSWERS_DUE {
-            let peer = survey.nearest(now, 1, |beacon| !beacon.needs_route)?;
+            let fed = survey.answers().filter(|(_, beacon)| !beacon.needs_route).last()?;
             survey.dialled_for_route = true;
-            return Some((peer, DialReason::Urgent));
+            return Some((fed.0, DialReason::Urgent));
         }
         None
     }
@@ -214,9 +213,7 @@ impl Discovery {
     }
 
     fn is_satisfied(&self, neighbours: &Neighbours) -> bool {
-        neighbours.committed() >= self.tuning.target
-            && neighbours.missing_random() == 0
-            && !self.needs_route
+        neighbours.taken() >= self.target && self.attempts >= SETTLED_AFTER && !self.needs_route
     }
 
     /// Whether a whole survey has ended without adding a neighbour.
@@ -227,107 +224,96 @@ impl Discovery {
     fn pause(&self, degree: usize) -> Duration {
         match (degree, self.attempts) {
             (..LOW_DEGREE, _) => Duration::ZERO,
+            (_, ..SETTLED_AFTER) => Duration::ZERO,
             _ if self.needs_route => PAUSE,
-            (_, 0) => Duration::ZERO,
             (..HEALTHY_DEGREE, _) => PAUSE,
-            (_, attempts) => PAUSE * (1 << (attempts - 1).min(5)),
+            (_, attempts) => PAUSE * (1 << (attempts - SETTLED_AFTER).min(5)),
         }
     }
 }
 
 struct Survey {
     started: Time,
-    /// In random order.
     candidates: Vec<Candidate>,
     retried: bool,
-    /// It stops dialling near neighbours when this many slots are committed.
-    fill_to: usize,
     dialled_for_route: bool,
 }
 
 struct Candidate {
     peer: PeerId,
-    we_may_draw: bool,
-    /// The least round trip, and the latest beacon.
-    echo: Option<(Duration, Beacon)>,
+    echo: Option<Beacon>,
 }
 
 impl Survey {
     fn suggests_partition(&self) -> bool {
-        let answers = self.candidates.iter().filter(|candidate| candidate.echo.is_some());
-        answers.count() * PARTITION_RATIO < self.candidates.len()
+        self.answers().count() * PARTITION_RATIO < self.candidates.len()
     }
 
-    /// The first candidate that we may draw, once it has answered. One that stays silent holds up
-    /// those behind it until [`ANSWERS_DUE`].
-    fn draw(&self, now: Time) -> Option<PeerId> {
-        let waiting = now - self.started < ANSWERS_DUE;
-        let mut drawable = self.candidates.iter().filter(|candidate| candidate.we_may_draw);
-        let first = drawable.find(|candidate| waiting || candidate.echo.is_some())?;
-        first.echo.map(|_| first.peer)
+    fn answers(&self) -> impl Iterator<Item = (PeerId, Beacon)> {
+        self.candidates.iter().filter_map(|candidate| Some((candidate.peer, candidate.echo?)))
     }
 
-    /// The nearest suitable candidate, among the first `among` that are suitable or may still answer.
-    fn nearest(&self, now: Time, among: usize, suitable: fn(Beacon) -> bool) -> Option<PeerId> {
-        let waiting = now - self.started < ANSWERS_DUE;
-        (self.candidates.iter())
-            .filter(|candidate| candidate.echo.map_or(waiting, |(_, beacon)| suitable(beacon)))
-            .take(among)
-            .filter_map(|candidate| Some((candidate.echo?.0, candidate.peer)))
-            .min()
-            .map(|(_, peer)| peer)
+    /// The cheapest suitable candidate that has answered.
+    fn cheapest(&self, pool: &Pool, suitable: impl Fn(PeerId, Beacon) -> bool) -> Option<PeerId> {
+        let peers = self.answers().filter(|&(peer, beacon)| suitable(peer, beacon)).map(|it| it.0);
+        peers.min_by_key(|&peer| pool.price(peer).cost().to_bits())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::super::fixtures::{at_ms, ms, neighbours, pool, rng};
-    use super::super::neighbours::Role;
     use super::*;
 
     const VACANT: Beacon =
         Beacon { degree: 5, has_vacancy: true, needs_route: false, receiving: false };
 
-    /// A survey begun at time zero, and its candidates in order.
+    /// A survey begun at time zero, and its candidates by their lots.
     fn survey(neighbours: &Neighbours) -> (Discovery, Vec<PeerId>) {
-        let mut discovery = Discovery::new(Time::ZERO, OverlayTuning::default());
-        let probed = discovery.poll_survey(Time::ZERO, neighbours, &pool(30), &mut rng());
+        let mut discovery = Discovery::new(Time::ZERO, 11);
+        let probed = discovery.poll_survey(Time::ZERO, neighbours, &pool(30), |_| true, &mut rng());
         (discovery, probed)
     }
 
     #[test]
-    fn a_quick_answer_earns_no_random_slot() {
-        let neighbours = neighbours(&[(Role::NearOutbound, 10)]);
+    fn a_free_slot_goes_to_the_cheapest_with_a_vacancy_and_later_to_the_cheapest_of_all() {
+        let (neighbours, mut pool) = (neighbours(6), pool(30));
         let (mut discovery, probed) = survey(&neighbours);
-        discovery.handle_echo(probed[5], ms(1), VACANT);
-        assert_eq!(discovery.poll_dial(at_ms(1), &neighbours), None);
-        discovery.handle_echo(probed[1], ms(300), Beacon::default());
-        assert_eq!(discovery.poll_dial(at_ms(300), &neighbours), None, "the first may yet answer");
-        let dial = discovery.poll_dial(Time::ZERO + ANSWERS_DUE, &neighbours);
-        assert_eq!(dial, Some((probed[1], DialReason::Random)));
-    }
-
-    #[test]
-    fn a_near_slot_goes_to_the_nearest_candidate_with_a_vacancy() {
-        let neighbours = neighbours(&[(Role::RandomOutbound, 1), (Role::NearOutbound, 5)]);
-        let (mut discovery, probed) = survey(&neighbours);
-        discovery.handle_echo(probed[0], ms(30), VACANT);
-        discovery.handle_echo(probed[1], ms(10), Beacon::default());
-        discovery.handle_echo(probed[2], ms(20), VACANT);
-        assert_eq!(
-            discovery.poll_dial(at_ms(30), &neighbours),
-            Some((probed[2], DialReason::Vacancy))
-        );
+        for (at, rtt, beacon) in [(0, 900, VACANT), (1, 1, Beacon::default()), (2, 20, VACANT)] {
+            pool.record_rtt(probed[at], ms(rtt));
+            discovery.handle_echo(probed[at], beacon);
+        }
+        let dial = discovery.poll_dial(at_ms(30), &neighbours, &pool, |_| true);
+        assert_eq!(dial, Some((probed[2], DialReason::Plain)));
+        [0, 2].into_iter().for_each(|at| discovery.forget(probed[at]));
+        assert_eq!(discovery.poll_dial(at_ms(30), &neighbours, &pool, |_| true), None);
+        let dial = discovery.poll_dial(Time::ZERO + RETRY_AT, &neighbours, &pool, |_| true);
+        assert_eq!(dial, Some((probed[1], DialReason::Plain)));
         assert_eq!(discovery.poll_retries(Time::ZERO + RETRY_AT), probed[3..]);
         assert_eq!(discovery.poll_retries(Time::ZERO + RETRY_AT), []);
     }
 
     #[test]
+    fn a_full_node_dials_only_a_better_peer_and_in_the_end_stops_looking() {
+        let (neighbours, pool) = (neighbours(12), pool(30));
+        let (mut discovery, probed) = survey(&neighbours);
+        discovery.handle_echo(probed[0], VACANT);
+        let mut dial = |better| discovery.poll_dial(at_ms(300), &neighbours, &pool, |_| better);
+        assert_eq!([dial(false), dial(true)], [None, Some((probed[0], DialReason::Plain))]);
+        let surveys = (1..100).filter(|&second| {
+            let now = at_ms(1000 * second);
+            !discovery.poll_survey(now, &neighbours, &pool, |_| true, &mut rng()).is_empty()
+        });
+        assert_eq!(surveys.count() as u32 + 1, SETTLED_AFTER);
+    }
+
+    #[test]
     fn an_isolated_node_turns_lenient_after_one_unanswered_survey() {
-        let (neighbours, end) = (neighbours(&[]), Time::ZERO + SURVEY_TIME);
+        let (neighbours, end) = (neighbours(0), Time::ZERO + SURVEY_TIME);
         let (mut discovery, _) = survey(&neighbours);
         assert_eq!(discovery.leniency(Time::ZERO, &neighbours), Leniency::default());
-        assert!(!discovery.poll_survey(end, &neighbours, &pool(30), &mut rng()).is_empty());
+        let probed = discovery.poll_survey(end, &neighbours, &pool(30), |_| true, &mut rng());
+        assert!(!probed.is_empty());
         let lenient = Leniency { whole_pool: true, ignore_history: true };
         assert_eq!(discovery.leniency(end, &neighbours), lenient);
     }

@@ -39,12 +39,9 @@ pub fn pool(members: u8) -> Pool {
     Pool::new(Arc::new(roster.expect("a valid roster")), PeerId(1))
 }
 
-/// A table with one random slot and so many neighbours in each role, numbered from 2, oldest first.
-pub fn neighbours(roles: &[(Role, usize)]) -> Neighbours {
-    let mut neighbours = Neighbours::new(1);
-    let roles = roles.iter().flat_map(|&(role, count)| std::iter::repeat_n(role, count));
-    for (peer, role) in (2..).zip(roles) {
-        neighbours.add(at_ms(peer.into()), PeerId(peer), role);
-    }
+/// A table with so many neighbours, numbered from 2.
+pub fn neighbours(count: u32) -> Neighbours {
+    let mut neighbours = Neighbours::with_pins(0);
+    (2..2 + count).for_each(|peer| neighbours.add(PeerId(peer), Role::Matched));
     neighbours
 }

@@ -15,19 +15,17 @@ use std::time::Duration;
 
 use rhizome_link::{Addresses, Budget, Contact, PeerId, Time};
 
-use crate::names::PublicKey;
+use super::admission::Price;
 use crate::roster::{Roster, Standing};
 
 /// How many members are eligible for one node, on average, in a roster larger than this.
-const POOL_SIZE: u64 = 256;
-/// How many members of its pool a node may draw at random, and how many may draw it.
-const RANDOM_POOL_SIZE: u64 = 40;
+const POOL_SIZE: f64 = 256.0;
 /// The part of its pool that a producer prefers, and keeps to while enough of it answers.
 ///
 /// Any eligible member that moves close enough gets a slot. That costs a relay little, but a
 /// producer's neighbours are the first hop of every block. With 2 % hostile members there are
 /// 5.1 in a whole pool and 1.3 in this part of it.
-const PRODUCER_POOL_SIZE: u64 = POOL_SIZE / 4;
+const PRODUCER_POOL_SIZE: f32 = 64.0;
 
 /// After the n-th eviction for one peer's sake, the next must wait `4^(n - 1)` times this long.
 const EVICTION_BACKOFF: Duration = Duration::from_secs(10);
@@ -37,7 +35,8 @@ const MAX_EVICTION_BACKOFF: Duration = Duration::from_secs(640);
 /// Whether these two members may link without pins. Both ends get the same answer.
 pub fn eligible(roster: &Roster, a: PeerId, b: PeerId) -> bool {
     [a, b].map(|id| roster.standing(id)) == [Standing::Public; 2]
-        && is_within(POOL_SIZE, roster, a, b)
+        && a != b
+        && lot(roster, a, b) <= 1.0
 }
 
 /// Each new session resets the layer above, which a peer must not be able to do at will.
@@ -45,31 +44,13 @@ pub(super) fn session_budget() -> Budget {
     Budget::new(Duration::from_secs(2), 6)
 }
 
-/// True with probability `size / members`. A pair within one size is within every larger one.
-fn is_within(size: u64, roster: &Roster, a: PeerId, b: PeerId) -> bool {
-    let members = roster.public_len() as u64;
-    if a == b || members <= size {
-        return a != b;
-    }
-    let mut keys = [roster.member(a).key, roster.member(b).key];
+/// A hash of two members' keys, scaled so that the pairs which may link are spread from 0 to 1.
+pub fn lot(roster: &Roster, a: PeerId, b: PeerId) -> f32 {
+    let mut keys = [roster.member(a).key.0, roster.member(b).key.0];
     keys.sort_unstable();
-    hash_word(roster, keys, 0) < u64::MAX / members * size
-}
-
-/// Whether `dialler` may have `responder` as a random outbound neighbour.
-///
-/// A random dial must be accepted, and random links are the only long ones. If anyone could claim
-/// to have drawn a node, attackers would take all those slots and the graph would split by region.
-fn may_draw(roster: &Roster, dialler: PeerId, responder: PeerId) -> bool {
-    let pool = (roster.public_len() as u64).clamp(1, POOL_SIZE);
-    let keys = [roster.member(dialler).key, roster.member(responder).key];
-    // Word 1 is independent of word 0, which made the pair eligible.
-    hash_word(roster, keys, 1) % pool < RANDOM_POOL_SIZE
-}
-
-fn hash_word(roster: &Roster, keys: [PublicKey; 2], word: usize) -> u64 {
-    let hash = blake3::keyed_hash(&roster.network_id(), keys.map(|key| key.0).as_flattened());
-    u64::from_le_bytes(std::array::from_fn(|i| hash.as_bytes()[8 * word + i]))
+    let hash = blake3::keyed_hash(&roster.network_id(), keys.as_flattened());
+    let word = u64::from_le_bytes(std::array::from_fn(|i| hash.as_bytes()[i]));
+    (word as f64 / u64::MAX as f64 * (roster.public_len() as f64 / POOL_SIZE).max(1.0)) as f32
 }
 
 /// Which of its rules a node sets aside because it cannot find neighbours otherwise.
@@ -85,8 +66,7 @@ pub(super) struct Leniency {
 #[derive(Clone, Copy)]
 pub(super) struct Eligible {
     pub peer: PeerId,
-    pub we_may_draw: bool,
-    pub may_draw_us: bool,
+    lot: f32,
     /// On our own host, and so likely to fail when we do.
     pub same_host: bool,
     /// False for the members that a producer links with only if it must.
@@ -95,8 +75,12 @@ pub(super) struct Eligible {
 
 struct History {
     banned: bool,
+    /// The least round trip of a probe or a handshake. A peer cannot shorten either.
+    rtt: Option<Duration>,
     /// It refused us or did not answer, so we do not dial it.
     avoided_until: Time,
+    /// It has turned us down, and has not called since. If it comes to want us, it will.
+    has_refused: bool,
     /// It was useless, so we neither dial it nor accept it.
     shunned_until: Time,
     shuns: u8,
@@ -109,6 +93,8 @@ impl Default for History {
     fn default() -> History {
         History {
             banned: false,
+            rtt: None,
+            has_refused: false,
             avoided_until: Time::ZERO,
             shunned_until: Time::ZERO,
             shuns: 0,
@@ -132,12 +118,12 @@ impl Pool {
     pub fn new(roster: Arc<Roster>, me: PeerId) -> Pool {
         let own = roster.member(me);
         let own_host = own.address.host();
-        let describe = |peer| Eligible {
-            peer,
-            we_may_draw: may_draw(&roster, me, peer),
-            may_draw_us: may_draw(&roster, peer, me),
-            same_host: roster.member(peer).address.host() == own_host,
-            preferred: !own.producer || is_within(PRODUCER_POOL_SIZE, &roster, me, peer),
+        let size = (roster.public_len() as f32).min(POOL_SIZE as f32);
+        let describe = |peer| {
+            let lot = lot(&roster, me, peer);
+            let same_host = roster.member(peer).address.host() == own_host;
+            let preferred = !own.producer || lot * size <= PRODUCER_POOL_SIZE;
+            Eligible { peer, lot, same_host, preferred }
         };
         let peers = roster.ids().filter(|&peer| eligible(&roster, me, peer));
         let members = peers.map(|peer| (describe(peer), History::default())).collect();
@@ -161,7 +147,7 @@ impl Pool {
             let (before, after) = (old.roster.member(peer), self.roster.member(peer));
             let moved = (&before.address, before.link_key) != (&after.address, after.link_key);
             if moved {
-                history.avoided_until = Time::ZERO;
+                (history.avoided_until, history.rtt) = (Time::ZERO, None);
             }
             if moved || self.get(peer).is_none() {
                 gone.push(peer);
@@ -236,12 +222,34 @@ impl Pool {
         })
     }
 
-    /// The member, if we would accept a dial from it.
-    pub fn acceptable(&self, now: Time, peer: PeerId, leniency: Leniency) -> Option<Eligible> {
-        let (member, history) = self.get(peer)?;
-        let wait_is_over = now >= history.shunned_until;
-        let in_reach = member.preferred || leniency.whole_pool;
-        (in_reach && (wait_is_over || leniency.ignore_history)).then_some(*member)
+    /// Whether we would accept a dial from the peer.
+    pub fn is_acceptable(&self, now: Time, peer: PeerId, leniency: Leniency) -> bool {
+        self.get(peer).is_some_and(|(member, history)| {
+            (member.preferred || leniency.whole_pool)
+                && (now >= history.shunned_until || leniency.ignore_history)
+        })
+    }
+
+    /// What a link to the peer is ranked by. Until it is measured, the peer may be next door.
+    pub fn price(&self, peer: PeerId) -> Price {
+        let (lot, rtt) = self.get(peer).map_or((1.0, None), |it| (it.0.lot, it.1.rtt));
+        Price { lot, rtt: rtt.unwrap_or_default() }
+    }
+
+    pub fn record_rtt(&mut self, peer: PeerId, rtt: Duration) {
+        if let Some(history) = self.history_mut(peer) {
+            history.rtt = Some(history.rtt.map_or(rtt, |least| least.min(rtt)));
+        }
+    }
+
+    pub fn has_refused(&self, peer: PeerId) -> bool {
+        self.get(peer).is_some_and(|(_, history)| history.has_refused)
+    }
+
+    pub fn set_refused(&mut self, peer: PeerId, has_refused: bool) {
+        if let Some(history) = self.history_mut(peer) {
+            history.has_refused = has_refused;
+        }
     }
 
     pub fn set_banned(&mut self, peer: PeerId, banned: bool) {
@@ -335,7 +343,7 @@ mod tests {
         assert_eq!(dialable(now, strict), [0]);
         assert_eq!(dialable(now, lenient), [0, 2, 3]);
         assert_eq!(dialable(at_ms(10), strict), [0, 2, 3]);
-        assert!(pool.acceptable(now, avoided, strict).is_some());
-        assert!(pool.acceptable(now, shunned, strict).is_none());
+        assert!(pool.is_acceptable(now, avoided, strict));
+        assert!(!pool.is_acceptable(now, shunned, strict));
     }
 }

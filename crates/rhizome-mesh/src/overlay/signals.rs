@@ -5,21 +5,15 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum DialReason {
-    /// It would like a free slot, if there is one.
-    Vacancy = 0,
-    /// It drew the responder at random. Random links keep the graph connected, so this may evict.
-    Random = 1,
-    /// It has few neighbours, or none with a route to a producer. This may evict too.
+    /// It would like a free slot, or that of a dearer link.
+    Plain = 0,
+    /// It has few neighbours, or none with a route to a producer.
     Urgent = 2,
 }
 
 impl DialReason {
     pub(super) fn parse(greeting: u8) -> DialReason {
-        match greeting {
-            1 => DialReason::Random,
-            2 => DialReason::Urgent,
-            _ => DialReason::Vacancy,
-        }
+        if greeting == DialReason::Urgent as u8 { DialReason::Urgent } else { DialReason::Plain }
     }
 }
 
@@ -28,7 +22,7 @@ impl DialReason {
 pub struct Beacon {
     /// How many neighbours it has.
     pub degree: u8,
-    /// Whether it would accept a dial for a [`DialReason::Vacancy`].
+    /// Whether it has a free slot.
     pub has_vacancy: bool,
     /// Whether it lacks a route to a producer.
     pub needs_route: bool,

@@ -8,13 +8,12 @@ pub struct OverlayTuning {
     /// [`MAX_NEIGHBOURS`](super::MAX_NEIGHBOURS). The difference is the room that lets a returning
     /// node in without anyone being evicted.
     pub target: usize,
-    /// Each near neighbour is the nearest of this many candidates, leaving out those known to be
-    /// full. With 1, every link is random.
-    pub closest_of: usize,
+    /// How many slots go by lot alone, whatever the distance. With 12, every link is random.
+    pub random: usize,
 }
 
 impl Default for OverlayTuning {
     fn default() -> Self {
-        Self { target: 11, closest_of: 60 }
+        Self { target: 11, random: 4 }
     }
 }

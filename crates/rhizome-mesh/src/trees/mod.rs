@@ -29,7 +29,7 @@ use self::link_cost::LinkCost;
 use crate::config::Config;
 use crate::neighbours::Neighbours;
 use crate::score::Scores;
-use crate::slot::{PerSlot, Slot, Slots};
+use crate::slot::{Slot, Slots};
 use crate::time::LIVE_FOR;
 use crate::wire::{Advert, STRIPES};
 
@@ -49,8 +49,6 @@ const BUSY_LINKS: u64 = 6;
 /// How long a node goes without a route to any expected producer before it looks for other
 /// neighbours.
 const STARVED_AFTER: Duration = Duration::from_secs(2);
-/// A neighbour is idle after this long without a subscription in either direction.
-const IDLE_AFTER: Duration = Duration::from_secs(3);
 
 /// The outcome of a [review](Trees::review).
 #[derive(Default)]
@@ -75,8 +73,6 @@ pub(crate) struct Trees {
     expects_producer: bool,
     /// The rate at which this node can relay.
     bits_per_s: u64,
-    /// When each neighbour was last a parent or a child, or could not be expected to be either.
-    used_at: PerSlot<Time>,
     /// Since when no forest has had a route to its producer, although one is expected.
     unfed_since: Option<Time>,
 }
@@ -91,7 +87,6 @@ impl Trees {
             current_height: None,
             bits_per_s: u64::MAX,
             expects_producer: false,
-            used_at: PerSlot::default(),
             unfed_since: None,
         }
     }
@@ -105,9 +100,8 @@ impl Trees {
     }
 
     /// Forgets all about a slot, because a neighbour has joined or left it.
-    pub fn reset(&mut self, now: Time, slot: Slot) {
+    pub fn reset(&mut self, slot: Slot) {
         self.links.remove(slot);
-        self.used_at[slot] = now;
         self.forests.values_mut().for_each(|(forest, _)| forest.reset(slot));
     }
 
@@ -231,37 +225,11 @@ impl Trees {
         counts.fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1))
     }
 
-    /// How much the trees would miss a neighbour: 1 for each stripe in which it is the parent.
-    /// Stripes in which it is a child count for little, because anyone can subscribe.
-    pub fn utility(&self, slot: Slot) -> f32 {
-        let counts = self.forests().map(|forest| forest.subscriptions(slot));
-        counts.map(|(parent, child)| parent as f32 + child.min(4) as f32 / 2.0).sum()
-    }
-
     /// Whether no neighbour has led to any expected producer for a while.
     pub fn poll_starved(&mut self, now: Time) -> bool {
         let is_fed = !self.expects_producer || self.forests().any(Forest::reaches_producer);
         self.unfed_since = if is_fed { None } else { self.unfed_since.or(Some(now)) };
         self.unfed_since.is_some_and(|since| now - since >= STARVED_AFTER)
-    }
-
-    /// Brings [`is_idle`](Self::is_idle) up to date.
-    pub fn record_use(&mut self, now: Time, neighbours: &Neighbours) {
-        // A producer needs only some of its neighbours as first hops, and keeps the rest in reserve.
-        let can_tell = !self.forests.is_empty()
-            && !self.forests.contains_key(&self.me)
-            && !self.forests().any(Forest::is_incomplete);
-        for (slot, neighbour) in neighbours.iter() {
-            let is_used = self.subscriptions(slot) != (0, 0);
-            if is_used || !can_tell || self.forests.contains_key(&neighbour.id) {
-                self.used_at[slot] = now;
-            }
-        }
-    }
-
-    /// Whether a neighbour has been neither parent nor child for a while.
-    pub fn is_idle(&self, now: Time, slot: Slot) -> bool {
-        now - self.used_at[slot] > IDLE_AFTER
     }
 }
 

@@ -240,11 +240,6 @@ impl Window {
         entry.was_missed = false;
     }
 
-    /// Whether every listed block is held, or not wanted.
-    pub fn is_complete(&self) -> bool {
-        self.entries.values().all(|it| matches!(it.state, State::Held | State::Cancelled))
-    }
-
     /// Records that a listed block has been announced as live.
     pub fn record_live(&mut self, height: u64) {
         if let Some(entry) = self.entries.get_mut(&height) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rhizome_mesh::overlay::{DialReason, OverlayTuning, Role, eligible};
+use rhizome_mesh::overlay::{DialReason, OverlayTuning, eligible, lot};
 
 use crate::graph::mean;
 use crate::world::{World, id, ms};
@@ -53,14 +53,17 @@ fn nor_does_one_that_calls_as_a_producer_starts() {
 #[test]
 fn a_producer_keeps_to_a_quarter_of_its_pool_and_a_relay_does_not() {
     let mut world = World::new(256, 0.0, 1, |node| node as u32);
-    world.tuning = OverlayTuning { closest_of: 1, ..OverlayTuning::default() };
     (0..256).for_each(|node| world.start(node, &[]));
     let mut met = [BTreeSet::new(), BTreeSet::new()];
     for _ in 0..20 {
         world.run(ms(2000));
         for (node, met) in met.iter_mut().enumerate() {
             met.extend(world.nodes[node].joined.clone());
+            // Having turned down all that it has met, it must look further.
             world.start(node, &[]);
+            let turned_down = met.iter().take(if node == 0 { 50 } else { 200 });
+            turned_down
+                .for_each(|&peer| world.act(node, |overlay, now| overlay.ban(now, id(peer))));
         }
     }
     let [producer, relay] = met.map(|met| met.len());
@@ -91,6 +94,8 @@ fn a_node_with_only_false_neighbours_learns_from_strangers_that_blocks_flow() {
         world.start(node, &[]);
     }
     world.run(ms(15_000));
+    // An honest node that is looking for neighbours would end the eclipse by itself.
+    others().for_each(|node| world.act(node, |overlay, now| overlay.ban(now, id(victim))));
     others().for_each(|node| world.nodes[node].side = 0);
 
     // While no block flows, the liars alone move nothing.
@@ -99,6 +104,7 @@ fn a_node_with_only_false_neighbours_learns_from_strangers_that_blocks_flow() {
     world.run(ms(10_000));
     assert_eq!(world.nodes[victim].joined, before);
 
+    others().for_each(|node| world.act(node, |overlay, _| overlay.unban(id(victim))));
     for _ in 0..2 {
         others().for_each(|node| world.act(node, |overlay, now| overlay.record_live_block(now)));
         world.run(ms(2000));
@@ -116,18 +122,44 @@ fn callers_who_get_in_first_cannot_take_every_slot() {
     let victim = world.contact(0);
     for round in 0..20 {
         for hostile in 100..120 {
-            let reason = [DialReason::Urgent, DialReason::Random][(round + hostile) % 2];
+            let reason = [DialReason::Urgent, DialReason::Plain][(round + hostile) % 2];
             world.attack(hostile, |endpoint, now| {
                 endpoint.dial(now, &victim, reason as u8);
             });
         }
         world.run(ms(500));
     }
-    let own = world
-        .links()
-        .filter(|link| link.0 == 0 && matches!(link.2, Role::RandomOutbound | Role::NearOutbound));
-    assert!(own.count() >= 3);
-    assert!(world.mutual(0).any(|node| node < 100));
+    assert!(world.mutual(0).filter(|&node| node < 100).count() >= 3);
+}
+
+/// Has a share of 300 nodes dial everyone from the start. Returns how many honest neighbours the
+/// honest nodes have after 20 s: the least, and the mean.
+fn honest_degrees_among_diallers(share: f64, seed: u64) -> (usize, f64) {
+    let honest = (300.0 * (1.0 - share)) as usize;
+    let mut world = World::new(300, 0.3, seed, |node| node as u32);
+    (honest..300).for_each(|node| world.corrupt(node));
+    (0..honest).for_each(|node| world.start(node, &[]));
+    for tick in 0..1000 {
+        for hostile in honest..300 {
+            let victim = world.contact((tick + 7 * hostile) % honest);
+            let reason = [DialReason::Urgent, DialReason::Plain][(tick / honest + hostile) % 2];
+            world.attack(hostile, |endpoint, now| {
+                endpoint.dial(now, &victim, reason as u8);
+            });
+        }
+        world.run(ms(20));
+    }
+    assert!(world.depth().is_some(), "the honest nodes are not connected");
+    let degrees = (0..honest).map(|node| world.mutual(node).filter(|&it| it < honest).count());
+    let found = (degrees.clone().min().unwrap_or(0), mean(degrees.map(|it| it as f64)));
+    println!("honest neighbours among {share} of diallers, least and mean: {found:?}");
+    found
+}
+
+#[test]
+fn members_that_dial_everyone_get_little_more_than_their_share_of_the_slots() {
+    let (least, mean) = honest_degrees_among_diallers(0.2, 1);
+    assert!(least >= 2 && mean > 7.0);
 }
 
 #[test]
@@ -138,10 +170,15 @@ fn false_claims_of_need_cause_little_churn_and_spare_the_random_links() {
     (0..HONEST).for_each(|node| world.start(node, &[]));
     world.run(ms(15_000));
     let honest_links = |world: &World| -> BTreeSet<_> {
-        world.links().filter(|&(a, b, _)| a < b && b < HONEST).map(|(a, b, _)| (a, b)).collect()
+        world.links().filter(|&(a, b)| a < b && b < HONEST).collect()
     };
+    // A hostile member may win a random link by its lot, but not by what it claims.
+    let lot = |a, b| lot(&world.roster, id(a), id(b));
+    let is_safe =
+        |a, b| (0..HONEST + 3).filter(|&it| it != a && lot(a, it) < lot(a, b)).count() < 3;
     let random_links: Vec<_> =
-        world.links().filter(|link| link.2 == Role::RandomOutbound).collect();
+        world.links().filter(|&(a, b)| is_safe(a, b) && is_safe(b, a)).collect();
+    assert!(random_links.len() > HONEST);
     (HONEST..HONEST + 3).for_each(|node| world.corrupt(node));
 
     // The attackers vanish, wait for their slots to be filled, and plead again.
@@ -165,36 +202,6 @@ fn false_claims_of_need_cause_little_churn_and_spare_the_random_links() {
     assert!(random_links.iter().all(|random| world.links().any(|link| link == *random)));
     let honest_degree = |node| world.mutual(node).filter(|&other| other < HONEST).count() as f64;
     assert!(mean(world.honest().map(honest_degree)) > 8.5);
-}
-
-#[test]
-fn the_neighbour_of_least_utility_is_evicted() {
-    let mut world = World::new(41, 0.0, 4, |node| node as u32);
-    world.tuning = OverlayTuning { target: 12, ..OverlayTuning::default() };
-    (0..40).for_each(|node| world.start(node, &[]));
-    world.run(ms(15_000));
-    let near_inbound_of =
-        |node| world.links().filter(move |link| link.0 == node && link.2 == Role::NearInbound);
-    let host = (0..40)
-        .find(|&node| world.degree(node) == 12 && near_inbound_of(node).count() >= 3)
-        .unwrap();
-    let cheapest = near_inbound_of(host).last().unwrap().1;
-    for peer in world.nodes[host].joined.clone() {
-        world.act(host, |overlay, _| {
-            overlay.set_utility(id(peer), if peer == cheapest { 1.0 } else { 2.0 })
-        });
-    }
-    let mut expected = world.nodes[host].joined.clone();
-    expected.remove(&cheapest);
-    expected.insert(40);
-
-    world.corrupt(40);
-    let contact = world.contact(host);
-    world.attack(40, |endpoint, now| {
-        assert!(endpoint.dial(now, &contact, DialReason::Urgent as u8))
-    });
-    world.run(ms(1000));
-    assert_eq!(world.nodes[host].joined, expected);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A network that starts from nothing.
 
 use rhizome_link::Class;
-use rhizome_mesh::overlay::{OverlayTuning, Role};
+use rhizome_mesh::overlay::OverlayTuning;
 
 use crate::graph::mean;
 use crate::world::{CONTINENTS, World, id, ms};
@@ -12,8 +12,7 @@ fn forms_a_full_and_stable_graph(size: usize, loss: f64) {
         world.run(ms(1000));
         println!("{second} s: degrees {:?}, {} departures", world.degrees(), world.departures());
     }
-    let (near, random) =
-        (world.mean_rtt_ms(Role::NearOutbound), world.mean_rtt_ms(Role::RandomOutbound));
+    let [near, random] = world.mean_rtts_ms();
     println!("depth {:?}, {:.3} of links random", world.depth(), world.random_share());
     println!("mean round trip: near {near:.0} ms, random {random:.0} ms");
     let handshakes = world.honest().map(|node| world.overlay(node).counters().handshakes as f64);
@@ -85,12 +84,14 @@ fn nodes_that_start_one_by_one_form_no_cliques() {
 #[test]
 fn tuning_can_make_every_link_random() {
     let mut world = World::new(150, 0.3, 1, |node| node as u32);
-    world.tuning = OverlayTuning { closest_of: 1, target: 12 };
+    world.tuning = OverlayTuning { random: 12, target: 12 };
     (0..150).for_each(|node| world.start(node, &[]));
     world.run(ms(10_000));
     println!("{:?}", world.degrees());
     assert!(world.share_with(12) > 0.9);
-    assert!(world.mean_rtt_ms(Role::NearOutbound) > 0.8 * world.mean_rtt_ms(Role::RandomOutbound));
+    let any_pair =
+        mean((0..150).flat_map(|a| (0..a).map(move |b| (a, b))).map(|(a, b)| world.rtt_ms(a, b)));
+    assert!(mean(world.links().map(|(a, b)| world.rtt_ms(a, b))) > 0.8 * any_pair);
 }
 
 #[test]
@@ -100,7 +101,7 @@ fn nodes_on_one_address_link_only_when_there_is_nobody_else() {
         (0..40).for_each(|node| world.start(node, &[]));
         world.run(ms(10_000));
         assert!(world.least_degree() >= 9);
-        assert!(hosts == 1 || world.links().all(|(a, b, _)| a % hosts != b % hosts));
+        assert!(hosts == 1 || world.links().all(|(a, b)| a % hosts != b % hosts));
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rhizome_mesh::overlay::Role;
+use rhizome_mesh::overlay::lot;
 
-use crate::world::World;
+use crate::world::{World, id};
 
 impl World {
     /// The neighbours of a node that count it as theirs too.
@@ -54,22 +54,27 @@ impl World {
     }
 
     /// Each link, once from each end.
-    pub fn links(&self) -> impl Iterator<Item = (usize, usize, Role)> {
-        self.honest().flat_map(|node| {
-            self.overlay(node).neighbours().map(move |(peer, role)| (node, peer.0 as usize, role))
+    pub fn links(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.honest().flat_map(|node| self.nodes[node].joined.iter().map(move |&peer| (node, peer)))
+    }
+
+    /// Whether a link has one of the few lowest lots at both its ends.
+    pub fn is_random(&self, (a, b): (usize, usize)) -> bool {
+        let lot = |a, b| lot(&self.roster, id(a), id(b));
+        let lower = |end: usize| self.mutual(end).filter(|&it| lot(end, it) < lot(a, b)).count();
+        lower(a).max(lower(b)) < self.tuning.random
+    }
+
+    /// The mean round trips of the near links, and of the random ones.
+    pub fn mean_rtts_ms(&self) -> [f64; 2] {
+        [false, true].map(|random| {
+            let links = self.links().filter(|&link| self.is_random(link) == random);
+            mean(links.map(|(a, b)| self.rtt_ms(a, b)))
         })
     }
 
-    pub fn mean_rtt_ms(&self, role: Role) -> f64 {
-        mean(self.links().filter(|link| link.2 == role).map(|(a, b, _)| self.rtt_ms(a, b)))
-    }
-
     pub fn random_share(&self) -> f64 {
-        mean(
-            self.links().map(|link| {
-                f64::from(matches!(link.2, Role::RandomOutbound | Role::RandomInbound))
-            }),
-        )
+        mean(self.links().map(|link| f64::from(self.is_random(link))))
     }
 }
 

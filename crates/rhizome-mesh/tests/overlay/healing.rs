@@ -8,7 +8,7 @@ use rhizome_mesh::overlay::{DialReason, OverlayTuning};
 use crate::world::{World, id, ms};
 
 fn remembered(world: &World, node: usize) -> Vec<PeerId> {
-    world.overlay(node).neighbours().map(|(peer, _)| peer).collect()
+    world.overlay(node).neighbours().collect()
 }
 
 /// Stops thirty nodes in turn, and times how long each needs for three neighbours on its return.
@@ -43,13 +43,16 @@ fn a_late_node_gets_in_although_everyone_is_full() {
     (0..60).for_each(|node| world.start(node, &[]));
     world.run(ms(15_000));
     // Three squatters take whatever slots were left over.
-    for squatter in 61..64 {
-        world.corrupt(squatter);
-        world.dial_everyone(squatter, DialReason::Vacancy);
+    (61..64).for_each(|squatter| world.corrupt(squatter));
+    for _ in 0..3 {
+        (61..64).for_each(|squatter| world.dial_everyone(squatter, DialReason::Plain));
+        world.run(ms(3000));
     }
-    world.run(ms(3000));
-    assert!(world.honest().all(|node| world.nodes[node].joined.len() == 12));
+    // A remote node may have room even beside all three. The late node must do without those.
+    let open: Vec<_> = world.honest().filter(|&node| world.nodes[node].joined.len() < 12).collect();
+    assert!(open.len() <= 3);
     world.start(60, &[]);
+    open.into_iter().for_each(|node| world.act(60, |overlay, now| overlay.ban(now, id(node))));
     let few = world.run_until(ms(1200), |world| world.degree(60) >= 3);
     let plenty = world.run_until(ms(10_000), |world| world.degree(60) >= 10);
     println!("three neighbours after {few:?}, ten after {:?}", few + plenty);
@@ -75,6 +78,7 @@ fn a_quick_restart_keeps_the_neighbours_and_tells_them() {
 fn a_paused_node_is_back_at_once() {
     let mut world = World::formed(60, 0.3, 3);
     for (node, pause) in [500, 1400, 1500, 1600, 1800, 3000, 20_000].into_iter().enumerate() {
+        let departures = world.nodes[node].departures;
         world.pause(node);
         world.run(ms(pause));
         world.resume(node);
@@ -82,7 +86,7 @@ fn a_paused_node_is_back_at_once() {
         world.run(ms(1000));
         println!("paused {pause} ms: back in {back:?}, then degree {}", world.degree(node));
         assert!(world.degree(node) >= 5);
-        assert!(pause > 1000 || world.nodes[node].departures == 0);
+        assert!(pause > 1000 || world.nodes[node].departures == departures);
     }
 }
 

@@ -185,7 +185,10 @@ impl World {
     pub fn dial_everyone(&mut self, hostile: usize, reason: DialReason) {
         for victim in self.honest().map(|node| self.contact(node)).collect::<Vec<_>>() {
             self.attack(hostile, |endpoint, now| {
-                assert!(endpoint.dial(now, &victim, reason as u8))
+                assert!(
+                    endpoint.dial(now, &victim, reason as u8)
+                        || endpoint.stats(victim.peer).is_some()
+                )
             });
         }
     }
