@@ -99,8 +99,7 @@ impl Neighbourhood {
         let cuts = self.congestion.update(now, &links.collect());
         self.neighbours.record_rates(|slot, link| self.congestion.link(now, slot, link));
         self.trees.refresh_links(&self.neighbours, &self.scores, self.tuning.hop_ms);
-        let rate = self.congestion.uplink_rate().min(self.congestion.downlink_rate());
-        self.trees.set_rate(rate);
+        self.trees.set_rate(self.congestion.relay_rate());
         cuts
     }
 

@@ -164,6 +164,13 @@ impl Congestion {
         self.uplink.rate() as u64
     }
 
+    /// The rate at which the node offers to relay. While the uplink's is only a guess it offers a
+    /// quarter, so that a node which has just restarted on a slow line draws few children.
+    pub fn relay_rate(&self) -> u64 {
+        let rate = self.uplink_rate().min(self.downlink_rate());
+        if self.uplink.is_measured() { rate } else { rate / 4 }
+    }
+
     /// The limit on all arrivals together, if there is one.
     pub fn downlink_limit(&self) -> Option<u64> {
         finite(self.downlink.limit())

@@ -121,6 +121,11 @@ impl Uplink {
         self.probe.sending_at().unwrap_or(self.rate())
     }
 
+    /// Whether the rate rests on anything that was measured.
+    pub fn is_measured(&self) -> bool {
+        self.confirmed > 0.0 || self.last_cut.is_some()
+    }
+
     pub fn last_sent(&self) -> Time {
         self.last_sent
     }
