@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rhizome_link::PeerId;
+use rhizome_link::{Offer, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::Identity;
@@ -69,6 +69,8 @@ pub enum ConfigError {
 pub struct Tuning {
     /// How neighbours are chosen.
     pub overlay: OverlayTuning,
+    /// The newest version of the protocol that it offers. A higher one plays a later release.
+    pub newest_protocol: u8,
     /// Whether blocks are pushed down trees at all. If not, everything is pulled.
     pub push: bool,
     /// For how many of the next producers trees are kept ready.
@@ -95,6 +97,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Tuning {
             overlay: OverlayTuning::default(),
+            newest_protocol: Offer::CURRENT.newest,
             push: true,
             warm_producers: 5,
             hop_ms: 9.0,

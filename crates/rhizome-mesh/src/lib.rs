@@ -83,7 +83,7 @@ pub use names::{BlockHash, BlockName, PublicKey};
 pub use overlay::Pin;
 pub use report::{Confirmation, Counters, NotReady, PeerStatus, PublishError, Status};
 pub use rhizome_codec::prepare_parity;
-pub use rhizome_link::{PeerId, Time};
+pub use rhizome_link::{Offer, PeerId, Time};
 pub use roster::{
     AddressError, Member, MemberAddress, MemberFault, Place, Roster, RosterError, Schedule,
     SlotClock, Standing, SuccessionError,

@@ -13,6 +13,8 @@ use rhizome_mesh::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::store::{Directory, Label, OpenError, Opening};
+
 /// Twice the 64 blocks that a returning node is owed, because that window moves while it catches up.
 const DEFAULT_RETAIN_BLOCKS: usize = 128;
 /// One more than the loss of the producer's disk needs, against a liar or another lost disk.
@@ -90,6 +92,9 @@ pub struct Config {
     pub workers: usize,
     /// Decides which headers' blocks are carried. Without one, all that the roster allows are.
     pub judge: Option<Arc<dyn Judge>>,
+    /// What only the lab has reason to change.
+    #[doc(hidden)]
+    pub tuning: Tuning,
     /// Where the HTTP API is served, by a program that serves it.
     pub api: ApiConfig,
 }
@@ -203,6 +208,13 @@ impl Config {
         Settings::read(path)?.resolve()
     }
 
+    /// What a start would do with the data directory. It writes nothing, and is safe beside a
+    /// running node.
+    pub fn opening(&self) -> Result<Opening, OpenError> {
+        let label = Label::new(self.roster.network_id(), self.identity.key());
+        Opening::of(&Directory::unlocked(&self.data_dir), label)
+    }
+
     /// What the protocol's state machine is told of these settings.
     pub fn for_mesh(&self) -> rhizome_mesh::Config {
         rhizome_mesh::Config {
@@ -214,7 +226,7 @@ impl Config {
             retain_blocks: self.retain_blocks,
             publish_quorum: self.publish_quorum,
             publish_copies: self.publish_copies,
-            tuning: Tuning::default(),
+            tuning: self.tuning,
         }
     }
 
@@ -251,6 +263,7 @@ impl Config {
             publish_copies: DEFAULT_PUBLISH_COPIES,
             workers,
             judge: None,
+            tuning: Tuning::default(),
             api: ApiConfig { address: default_api_address(&address), token: None },
             identity,
             roster,

@@ -64,5 +64,5 @@ pub use runtime::{SmallBuffers, UnreachableMembers};
 pub use status::{CutOffPeer, Peers, Status};
 #[cfg(all(fuzzing, not(test)))]
 pub use store::tests::fuzz::check as fuzz_store;
-pub use store::{Directory, Disk, OpenError, Writable, Written};
+pub use store::{Directory, Disk, OpenError, Opening, Writable, Written};
 pub use transport::{Archive, Event, Events, Transport, TransportConfig};

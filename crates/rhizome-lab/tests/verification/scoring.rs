@@ -31,6 +31,14 @@ fn a_few_malformed_frames_are_forgiven_and_many_get_only_their_sender_replaced()
 }
 
 #[test]
+fn the_optional_frames_of_a_later_release_are_ignored() {
+    let mut scene = Scene::new();
+    scene.send(FIRST, &vec![vec![0x40, 1, 2, 3]; 200]);
+    assert_eq!(trust(&mut scene, HONEST + FIRST), Some(1.0));
+    assert_eq!(scene.mesh().counters().malformed_frames, 0);
+}
+
+#[test]
 fn useless_pieces_get_their_sender_replaced_only_if_they_are_a_flood() {
     let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 2));
     scene.announce(FIRST, &block);

@@ -7,6 +7,7 @@ mod feedback;
 mod inventory;
 mod search;
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::names::BlockName;
@@ -29,6 +30,8 @@ const QUERY: u8 = 0x17;
 const OFFER: u8 = 0x18;
 const RECEIPT: u8 = 0x1e;
 const RECEIPT_REQUEST: u8 = 0x1f;
+/// The kinds that later releases may send without asking. Any other needs a version or a feature.
+const OPTIONAL: RangeInclusive<u8> = 0x40..=0x7f;
 
 /// The most headers that one frame may ask for.
 pub const MAX_ASKED: usize = 16;
@@ -100,6 +103,13 @@ pub enum Frame<'a> {
     Receipt(BlockName),
     /// Asks for a [`Frame::Receipt`], if the receiver has this block on its disk.
     ReceiptRequest(BlockName),
+    /// A frame of a later release, which is ignored.
+    Unknown {
+        /// Its first byte.
+        kind: u8,
+        /// The rest.
+        fields: &'a [u8],
+    },
 }
 
 /// What a receiver needs in order to place a piece.
@@ -167,6 +177,9 @@ impl<'a> Frame<'a> {
                     Frame::ReceiptRequest(receipt)
                 }
             }
+            kind if OPTIONAL.contains(&kind) => {
+                Frame::Unknown { kind, fields: std::mem::take(rest) }
+            }
             _ => return Err(Malformed),
         };
         if rest.is_empty() { Ok(frame) } else { Err(Malformed) }
@@ -227,6 +240,10 @@ impl<'a> Frame<'a> {
             Frame::Offer { hops, header } => {
                 out.put_slice(&[OFFER, *hops]);
                 out.put_slice(header);
+            }
+            Frame::Unknown { kind, fields } => {
+                out.put_u8(*kind);
+                out.put_slice(fields);
             }
             Frame::HeaderRequest(heights) => {
                 out.put_u8(HEADER_REQUEST);

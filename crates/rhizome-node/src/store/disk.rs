@@ -118,6 +118,11 @@ pub struct Directory {
 }
 
 impl Directory {
+    /// A directory that is only to be read, and that a node may be running on.
+    pub(crate) fn unlocked(root: &Path) -> Self {
+        Self { root: root.into() }
+    }
+
     /// Creates the directory if it is missing, and locks it for as long as the returned file is open.
     pub(crate) fn lock(root: &Path) -> Result<(Self, File), OpenError> {
         let root = std::path::absolute(root)?;

@@ -199,6 +199,7 @@ impl Ledger {
             | Fact::Skipped { .. }
             | Fact::Disputed { .. }
             | Fact::Pruned { .. }
+            | Fact::Unknown(_)
             | Fact::Lost => {}
         }
         // Nothing at or below the floor is signed again, so such a signature need not be remembered.
@@ -222,6 +223,7 @@ impl Ledger {
                     | Fact::Disputed { .. }
                     | Fact::Pruned { .. }
                     | Fact::Lifted { .. }
+                    | Fact::Unknown(_)
                     | Fact::Lost => None,
                 }
         };

@@ -41,13 +41,25 @@ struct Files {
 }
 
 impl Log {
+    /// The format of the older of the two files, or `None` if there is no log. It is an error if
+    /// the directory is not for the node with this label, or is from a later release. It writes nothing.
+    pub fn format(disk: &dyn Disk, ours: Label) -> Result<Option<u32>, OpenError> {
+        let format = |name| match Label::decode(&read(disk, name, SLOT)?) {
+            Some(found) if found.format > ours.format => Err(OpenError::Format(found.format)),
+            Some(found) if found.network != ours.network => Err(OpenError::OtherNetwork),
+            Some(found) if found.key != ours.key => Err(OpenError::OtherNode(found.key)),
+            found => Ok(found.map(|found| found.format)),
+        };
+        Ok([format(MIRROR)?, format(LOG)?].into_iter().flatten().min())
+    }
+
     /// Reads every record that either file still has, in order, and makes sure that they are durable.
     pub fn open(
         disk: &dyn Disk,
         label: Label,
         spare_slots: usize,
     ) -> Result<(Self, Vec<Record>), OpenError> {
-        let (mirror, log) = (read(disk, MIRROR, label)?, read(disk, LOG, label)?);
+        let (mirror, log) = (read(disk, MIRROR, MAX_LOG_BYTES)?, read(disk, LOG, MAX_LOG_BYTES)?);
         let owner = label.owner();
         let mut records = BTreeMap::new();
         let mut sound = log == mirror && log.starts_with(&label.encode());
@@ -161,18 +173,10 @@ impl Log {
 }
 
 /// A file that is there but cannot be read stops the node: it may hold the only copy of a record.
-fn read(disk: &dyn Disk, name: &str, ours: Label) -> Result<Vec<u8>, OpenError> {
-    let bytes = match disk.read(name, MAX_LOG_BYTES) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-        Err(error) => {
-            return Err(io::Error::new(error.kind(), format!("cannot read {name}: {error}")).into());
-        }
-        Ok(bytes) => bytes,
-    };
-    match bytes.get(..SLOT).and_then(Label::decode) {
-        Some(found) if found.format != ours.format => Err(OpenError::Format(found.format)),
-        Some(found) if found.network != ours.network => Err(OpenError::OtherNetwork),
-        Some(found) if found.key != ours.key => Err(OpenError::OtherNode(found.key)),
-        _ => Ok(bytes),
+fn read(disk: &dyn Disk, name: &str, most: usize) -> io::Result<Vec<u8>> {
+    match disk.read(name, most) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        Err(error) => Err(io::Error::new(error.kind(), format!("cannot read {name}: {error}"))),
+        Ok(bytes) => Ok(bytes),
     }
 }

@@ -22,6 +22,7 @@ mod disk;
 mod group_commit;
 mod ledger;
 mod log;
+mod migration;
 mod newest;
 mod record;
 mod rivals;
@@ -49,6 +50,7 @@ use self::group_commit::{GroupCommit, Staged};
 use self::ledger::Conflict;
 pub use self::ledger::{Found, Ledger, RECORDS_KEPT};
 use self::log::Log;
+pub use self::migration::Opening;
 use self::newest::Newest;
 use self::record::Record;
 pub use self::record::{Fact, Header, Label};
@@ -71,8 +73,8 @@ pub enum OpenError {
     /// It was written by the node with this key.
     #[error("it belongs to the node with key {}", hex::encode(.0))]
     OtherNode(PublicKey),
-    /// It was written in a format that this version does not know.
-    #[error("it is in format {0}, which this version cannot read")]
+    /// A later release has migrated it.
+    #[error("it is in format {0}, of a later release; run that, or start with an empty directory")]
     Format(u32),
     /// The file system refused.
     #[error(transparent)]
@@ -117,8 +119,14 @@ impl Store {
         history: u64,
         salt: [u8; 32],
     ) -> Result<(Self, Found), OpenError> {
+        let opening = Opening::of(&disk, label)?;
         let (mut log, records) = Log::open(&disk, label, history.div_ceil(2) as usize)?;
-        let (ledger, changed) = Ledger::replay(records, history, salt);
+        let (mut ledger, changed) = Ledger::replay(records, history, salt);
+        if let Opening::Migrate { .. } = opening {
+            warn!("the data directory {opening}");
+            migration::migrate(&mut ledger);
+            log.rewrite(&disk, &ledger.records())?;
+        }
         // A node whose disk is full must still start and relay. The next append tries again.
         if (changed || log.needs_rewrite())
             && let Err(error) = log.rewrite(&disk, &ledger.records())

@@ -63,6 +63,9 @@ pub enum Fact {
     Lifted {
         key: PublicKey,
     },
+    /// The kind and fields of a record that a later release wrote. It is kept and otherwise ignored,
+    /// so that a rollback voids no cursor.
+    Unknown(Bytes),
 }
 
 /// A fact and the state of the log after it, so that each record can be understood alone.
@@ -142,6 +145,7 @@ impl Record {
                 slot.put_u8(5);
                 slot.put_slice(&key.0);
             }
+            Fact::Unknown(bytes) => slot.put_slice(bytes),
         }
         assert!(slot.len() <= SLOT - size_of::<u16>(), "every record's tail is bounded");
         slot.resize(SLOT - size_of::<u16>(), 0);
@@ -156,6 +160,7 @@ impl Record {
         let body = &mut body;
         let (index, seq, chain, floor) =
             (number(body)?, number(body)?, number(body)?, number(body)?);
+        let kind_and_fields = *body;
         let fact = match body.try_get_u8().ok()? {
             0 => Fact::Lost,
             1 => Fact::Delivered(header(body)?),
@@ -174,7 +179,7 @@ impl Record {
             5 => Fact::Lifted { key: array(body)?.into() },
             6 => Fact::Skipped { from: number(body)?, to: number(body)? },
             7 => Fact::Pruned { height: number(body)? },
-            _ => return None,
+            _ => Fact::Unknown(Bytes::copy_from_slice(kind_and_fields)),
         };
         Some((Self { index, seq, chain, floor, fact }, u16::from_le_bytes(*before)))
     }
@@ -206,8 +211,11 @@ impl Label {
     /// Anyone must be able to read a label, so its checksum has a fixed key.
     const CHECKSUM_KEY: &[u8; 32] = b"rhizome v1 data directory label.";
 
+    /// The format that this release writes. It [migrates](super::migration) earlier ones.
+    pub const FORMAT: u32 = 4;
+
     pub fn new(network: [u8; 32], key: PublicKey) -> Self {
-        Self { format: 4, network, key }
+        Self { format: Self::FORMAT, network, key }
     }
 
     /// The key for the checksums of this owner's records.

@@ -1,11 +1,14 @@
 //! `rhizome config check`
 
 use std::fs;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::process::ExitCode;
 
-use rhizome_node::{Config, Settings, SmallBuffers, Standing, UnreachableMembers};
+use rhizome_mesh::Offer;
+use rhizome_node::{
+    Config, OpenError, Settings, SmallBuffers, Standing, StartError, UnreachableMembers,
+};
 
 use super::status::role;
 use crate::options::Options;
@@ -29,7 +32,7 @@ pub struct Args {
 enum Action {
     /// Print the settings that `rhizome run` would use, and warn of what would hold it back.
     ///
-    /// It reads the key and the roster too, and is safe beside a running node.
+    /// It reads the key and the roster too, says what would be done with the data directory, and is safe beside a running node.
     Check(Options),
 }
 
@@ -48,6 +51,15 @@ pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<Exit
         roster.len(),
         roster.producers().len(),
     )?;
+    let (version, Offer { oldest, newest, .. }) = (env!("CARGO_PKG_VERSION"), Offer::CURRENT);
+    writeln!(stdout(), "# Release {version} links by protocol versions {oldest} to {newest}.")?;
+    match config.opening() {
+        Ok(opening) => writeln!(stdout(), "# The data directory {opening}.")?,
+        Err(OpenError::Io(error)) if error.kind() == ErrorKind::PermissionDenied => {
+            writeln!(stderr(), "warning: this user cannot check the data directory: {error}")?;
+        }
+        Err(error) => return Err(StartError::DataDir(config.data_dir, error).into()),
+    }
     let disk_mib = (config.for_mesh().most_blocks_kept() * roster.max_block_size()) >> 20;
     writeln!(stdout(), "# Blocks of the largest size would take {disk_mib} MiB of disk.")?;
     let effective = Settings {

@@ -19,3 +19,4 @@ mod paths;
 mod pins;
 mod position;
 mod python;
+mod upgrades;

@@ -4,7 +4,7 @@ use std::io;
 
 use rhizome_mesh::CutOff;
 
-use super::{FakeDisk, HISTORY, TestBlock, delivered, entries, open, story, try_open};
+use super::{HISTORY, TestBlock, delivered, entries, open, story, try_open};
 use crate::entry::CursorError;
 use crate::store::disk::Disk;
 use crate::store::log::{LOG, MIRROR};
@@ -161,15 +161,6 @@ fn a_directory_serves_one_process_of_one_node_of_one_network() {
     assert!(matches!(open(9, 2), Err(OpenError::OtherNetwork)));
     assert!(matches!(open(1, 9), Err(OpenError::OtherNode(rhizome_mesh::PublicKey([2, ..])))));
     open(1, 2).unwrap();
-}
-
-/// Its block headers no longer parse, so the mesh would start as if it held and had signed nothing.
-#[test]
-fn a_directory_of_the_first_release_is_refused() {
-    let disk = FakeDisk::default();
-    let label = Label { format: 1, ..Label::new([1; 32], [2; 32].into()) };
-    Store::open(disk.clone(), label, HISTORY, [0; 32]).unwrap();
-    assert!(matches!(try_open(&disk), Err(OpenError::Format(1))));
 }
 
 /// Its batch was synced and clients have read it, as the mirror shows.

@@ -5,6 +5,8 @@ mod damage;
 mod fake_disk;
 pub mod fuzz;
 #[cfg(test)]
+mod migration;
+#[cfg(test)]
 mod real_disk;
 #[cfg(test)]
 mod records;

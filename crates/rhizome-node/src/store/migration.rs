@@ -1,0 +1,70 @@
+//! What opening a data directory does, by the format that it is in.
+//!
+//! The format changes only when the release before could not go on from what is written. A new kind
+//! of record or file needs none, because a node keeps those that it does not know.
+//!
+//! Invariant: a migration is one rewrite of the log, which replaces each file atomically, and doing
+//! it twice changes nothing. So after a crash it is simply done again.
+
+use std::fmt;
+
+use super::OpenError;
+use super::disk::Disk;
+use super::ledger::Ledger;
+use super::log::Log;
+use super::record::{Fact, Label};
+
+/// What a node does with its data directory when it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Opening {
+    /// It has no log yet, and gets one.
+    Create,
+    /// It is in this release's format.
+    Use,
+    /// It is brought to this release's format.
+    Migrate {
+        /// The format that it is in.
+        from: u32,
+    },
+}
+
+impl Opening {
+    pub(crate) fn of(disk: &dyn Disk, label: Label) -> Result<Self, OpenError> {
+        Ok(match Log::format(disk, label)? {
+            None => Opening::Create,
+            Some(from) if from < label.format => Opening::Migrate { from },
+            Some(_) => Opening::Use,
+        })
+    }
+}
+
+/// It completes the sentence "The data directory ...".
+impl fmt::Display for Opening {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let to = Label::FORMAT;
+        match self {
+            Opening::Create => write!(f, "is new, and will be in format {to}"),
+            Opening::Use => write!(f, "is in format {to}, and will be used as it is"),
+            Opening::Migrate { from } => write!(
+                f,
+                "will be migrated from format {from} to {to}: cursors and cut-offs are kept, its \
+                 blocks are dropped, and the earlier release can no longer use it"
+            ),
+        }
+    }
+}
+
+/// The blocks of earlier formats have headers that no node takes any more. Pruning them keeps their
+/// heights from being delivered or signed again.
+pub(super) fn migrate(ledger: &mut Ledger) {
+    let signed = ledger.unfinished().map(|header| header.height).max();
+    let delivered = ledger.heights().next_back();
+    let Some(height) = delivered.max(signed) else { return };
+    let undelivered = (delivered.unwrap_or(ledger.floor()).saturating_add(1), height);
+    for (from, to) in ledger.plan_pruning(height).missed.into_iter().chain([undelivered]) {
+        for (from, to) in ledger.unreported(from, to) {
+            ledger.push(ledger.next(Fact::Gap { from, to }));
+        }
+    }
+    ledger.push(ledger.next(Fact::Pruned { height }));
+}

@@ -1,0 +1,43 @@
+//! A directory of the first release, whose block headers no longer parse.
+
+use rhizome_mesh::CutOff;
+
+use super::fake_disk::{Failure, FakeDisk, Survivors};
+use super::{HISTORY, TestBlock, entries, story, try_open};
+use crate::store::{BLOCKS, Disk, Label, OpenError, Store};
+
+#[test]
+fn a_migration_cut_short_anywhere_keeps_the_log_and_lets_no_height_be_used_again() {
+    let label = Label { format: 1, ..Label::new([1; 32], [2; 32].into()) };
+    let open_as_old = |disk: &FakeDisk| Store::open(disk.clone(), label, HISTORY, [0; 32]);
+    for (operations, seed) in (0..).flat_map(|count| (0..8).map(move |seed| (count, seed))) {
+        let (disk, signed) = (FakeDisk::default(), TestBlock::at(4));
+        let (old, _) = open_as_old(&disk).unwrap();
+        [1, 3].into_iter().for_each(|height| TestBlock::at(height).deliver(&old).unwrap());
+        old.sign(&signed.header, &signed.bytes).unwrap();
+        old.record_cut_off(&CutOff { key: [9; 32].into(), reason: "".into(), bad_pieces: 1 })
+            .unwrap();
+        let cursor = entries(&old, None).unwrap()[0].cursor();
+        drop(old);
+
+        let before = disk.operations();
+        disk.fail_after(operations, Failure::Forever);
+        let was_whole = try_open(&disk).is_ok() && disk.operations() - before < operations;
+        disk.lose_power(Survivors::Drawn(seed));
+        disk.heal();
+
+        let (store, found) = try_open(&disk).unwrap();
+        assert!(found.held.is_empty() && found.lost.is_empty() && found.unfinished.is_empty());
+        assert_eq!(story(&store), "1 3 gap(2-2) gap(4-4)");
+        assert_eq!(entries(&store, Some(cursor)).unwrap().len(), 3);
+        assert_eq!(store.ledger().floor(), 4);
+        assert_eq!(store.ledger().cut_offs().count(), 1);
+        let other = TestBlock::version(4, 1);
+        assert!(store.sign(&other.header, &other.bytes).is_err());
+        assert_eq!(disk.list(BLOCKS).unwrap(), []);
+        assert!(matches!(open_as_old(&disk), Err(OpenError::Format(Label::FORMAT))));
+        if was_whole {
+            return assert!(operations > 4);
+        }
+    }
+}
