@@ -48,11 +48,11 @@ impl Neighbourhood {
         Some(slot)
     }
 
-    /// Frees a slot. Returns whether the neighbour has failed: it fell silent, or was thrown out. A
+    /// Frees a slot. Returns whether the neighbour has failed: it fell silent, `is_lost` to the overlay, or was thrown out. A
     /// penalty is no sign of that, since it may date from a pause that is long over.
-    pub fn leave(&mut self, now: Time, slot: Slot) -> bool {
+    pub fn leave(&mut self, now: Time, slot: Slot, is_lost: bool) -> bool {
         let Some(neighbour) = self.neighbours.get(slot) else { return false };
-        let failed = self.scores.leave(neighbour.id) || neighbour.is_silent(now);
+        let failed = self.scores.leave(neighbour.id) || neighbour.is_silent(now) || is_lost;
         self.neighbours.leave(now, slot, failed);
         self.congestion.leave(slot);
         self.trees.reset(slot);

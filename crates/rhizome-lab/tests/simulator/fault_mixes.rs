@@ -66,6 +66,10 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     1000643, 1015528,
     // A backlog waited for room that the slack of every window would have given it.
     8889, 1301991, 1302053, 1311073, 1609598, 1611627, 1616327, 1617161,
+    // A node lost nearly all its neighbours at once, and waited for their links to time out.
+    1016817, 1605131,
+    // A block whose only honest holder came back was not tried again until a backoff had passed.
+    2102671,
     // Every neighbour refused a node for a minute, because it had crashed as several blocks began.
     1014240,
     // A producer that was cut off confirmed a block on the one receipt that it had, a liar's.

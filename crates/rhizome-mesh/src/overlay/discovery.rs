@@ -128,7 +128,7 @@ impl Discovery {
         }
         let mut members: Vec<_> = (pool.dialable(now, self.leniency(now, neighbours)))
             .filter(|it| {
-                !neighbours.iter().chain(neighbours.dialling()).any(|peer| peer == it.peer)
+                !neighbours.contains(it.peer) && neighbours.dialling().all(|peer| peer != it.peer)
             })
             .collect();
         let other_hosts_failed = self.is_failing() && neighbours.degree() < 2 * LOW_DEGREE;

@@ -48,6 +48,8 @@ impl Role {
 pub(super) struct Neighbours {
     /// Oldest first.
     list: Vec<(PeerId, Role)>,
+    /// Those that are presumed gone. They keep their links until another needs the slot.
+    missing: Vec<PeerId>,
     /// Our dials in progress.
     dials: Vec<(PeerId, DialReason)>,
     /// How many slots the pins leave. All counts here are of these, and leave pinned peers out.
@@ -60,7 +62,7 @@ impl Neighbours {
     /// A table with a slot set aside for each pin.
     pub fn with_pins(pins: usize) -> Neighbours {
         let (slots, changes) = (MAX_NEIGHBOURS - pins, VecDeque::new());
-        Neighbours { list: Vec::new(), dials: Vec::new(), slots, changes }
+        Neighbours { list: Vec::new(), missing: Vec::new(), dials: Vec::new(), slots, changes }
     }
 
     pub fn slots(&self) -> usize {
@@ -71,8 +73,26 @@ impl Neighbours {
         self.iter().count()
     }
 
-    /// Those that are not pinned, oldest first.
+    /// Those that are neither pinned nor presumed gone, oldest first.
     pub fn iter(&self) -> impl Iterator<Item = PeerId> {
+        self.matched().filter(|peer| !self.missing.contains(peer))
+    }
+
+    /// Presumes the silent neighbours gone if they are the majority, which loss does not explain.
+    /// Waiting for their links to time out would cost a block.
+    pub fn call_roll(&mut self, is_silent: impl Fn(PeerId) -> bool) {
+        self.missing = self.matched().filter(|&peer| is_silent(peer)).collect();
+        if self.missing.len() * 2 <= self.matched().count() {
+            self.missing.clear();
+        }
+    }
+
+    /// A neighbour that is presumed gone, if a newcomer needs its slot.
+    pub fn in_the_way(&self) -> Option<PeerId> {
+        self.missing.last().copied().filter(|_| self.matched().count() >= self.slots)
+    }
+
+    fn matched(&self) -> impl Iterator<Item = PeerId> {
         self.all().filter(|&(_, role)| !role.is_pinned()).map(|(peer, _)| peer)
     }
 
@@ -120,6 +140,7 @@ impl Neighbours {
     pub fn remove(&mut self, peer: PeerId) -> bool {
         let Some(at) = self.list.iter().position(|it| it.0 == peer) else { return false };
         self.list.remove(at);
+        self.missing.retain(|&other| other != peer);
         self.queue_left(peer);
         true
     }

@@ -37,6 +37,10 @@ impl Reconnect {
         Reconnect { lost: lost.collect(), next_probe: now }
     }
 
+    pub fn contains(&self, peer: PeerId) -> bool {
+        self.lost.iter().any(|lost| lost.peer == peer)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.lost.is_empty()
     }

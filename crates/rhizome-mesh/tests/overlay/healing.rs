@@ -91,6 +91,28 @@ fn a_paused_node_is_back_at_once() {
 }
 
 #[test]
+fn a_node_whose_neighbours_all_die_has_another_long_before_their_links_time_out() {
+    for node in 0..8 {
+        let mut world = World::formed(60, 0.3, 7);
+        let dead: Vec<_> = world.mutual(node).collect();
+        dead.iter().for_each(|&other| world.stop(other));
+        let has_another = |world: &World| world.mutual(node).any(|other| !dead.contains(&other));
+        world.run_until(ms(1000), has_another);
+    }
+}
+
+#[test]
+fn a_node_whose_own_line_fails_for_a_second_keeps_its_neighbours() {
+    let mut world = World::formed(60, 0.3, 8);
+    let before = world.nodes[0].departures;
+    world.nodes[0].side = 1;
+    world.run(ms(800));
+    world.nodes[0].side = 0;
+    world.run(ms(3000));
+    assert_eq!(world.nodes[0].departures, before);
+}
+
+#[test]
 fn a_sixth_of_all_nodes_can_restart_together() {
     let mut world = World::formed(300, 0.3, 4);
     let victims: Vec<_> =
