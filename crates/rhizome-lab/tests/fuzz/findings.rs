@@ -402,6 +402,28 @@ fn a_header_beyond_the_position_does_not_make_the_height_that_is_due_unobtainabl
 }
 
 #[test]
+fn a_runaway_gets_no_turn_refused_for_good_before_the_host_has_spoken() {
+    let mut world = World::<Hollow>::new(8);
+    world.restart(0, false);
+    world.run(3000);
+    for (which, position) in [(0, None), (1, Some(0))] {
+        let inventory = Inventory { synced: true, position, heights: Vec::new() };
+        world.send(which, 0, &Frame::Inventory(inventory).to_vec());
+    }
+    for height in 100..120 {
+        world.send(0, 0, &frames::live_header(&hostile_block::<Hollow>(height, 1000).0));
+    }
+    world.run(100);
+    let publish = |world: &mut World<Hollow>| {
+        world.nodes[0].mesh.publish(world.now, 1, draft::<Hollow>(0, 1, 1000).1)
+    };
+    assert!(matches!(publish(&mut world), Err(PublishError::NotReady(_))));
+    world.set_position(0);
+    world.run(100);
+    assert_eq!(publish(&mut world), Ok(()));
+}
+
+#[test]
 fn a_cancelled_block_is_not_said_to_be_on_its_way() {
     let mut world = World::<Hollow>::new(128);
     let (header, _) = hostile_block::<Hollow>(1, MIB);

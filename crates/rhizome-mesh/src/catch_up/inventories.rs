@@ -119,6 +119,11 @@ impl Inventories {
         position.follow(now, &told.collect::<Vec<_>>(), self.synced(now).is_ok())
     }
 
+    /// Whether any neighbour's host has given it a position, so that this node's probably will.
+    pub fn has_any_position(&self) -> bool {
+        self.heard.values().any(|(inventory, _)| inventory.position.is_some())
+    }
+
     /// The neighbours that say that they hold a block.
     pub fn holders(&self, height: u64) -> impl Iterator<Item = Slot> {
         self.heard.iter().filter(move |(_, (it, _))| it.holds(height)).map(|(slot, _)| slot)

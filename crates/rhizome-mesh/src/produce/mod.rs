@@ -29,7 +29,7 @@ use crate::job::{BlockId, Commit, Task};
 use crate::names::BlockName;
 use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbours;
-use crate::report::PublishError;
+use crate::report::{NotReady, PublishError};
 use crate::transfer::{Stage, Transfer};
 use crate::transfers::Transfers;
 use crate::window::{State, Window};
@@ -152,11 +152,15 @@ impl<B: Backend> Producer<B> {
         inventories.synced(now).map_err(PublishError::NotReady)?;
 
         let signing = self.signing.last().copied().unwrap_or(0);
-        // A height that the neighbours' windows have left is refused, since none of them could have
-        // told this node that it had signed it before.
-        let is_open = window.lacks(height) && !window.is_left_behind(height);
-        if height <= self.newest_signed(window).unwrap_or(0).max(signing) || !is_open {
+        if height <= self.newest_signed(window).unwrap_or(0).max(signing) || !window.lacks(height) {
             return Err(PublishError::BadHeight);
+        } else if window.is_left_behind(height) {
+            // No neighbour could have told this node that it had signed the height before. But
+            // until the host has spoken, the later headers may be a runaway's.
+            return Err(match window.position.is_awaited() && inventories.has_any_position() {
+                true => PublishError::NotReady(NotReady::NoPosition),
+                false => PublishError::BadHeight,
+            });
         }
         self.check_room(transfers)?;
         if !window.has_room_for(height, self.identity.key())

@@ -111,7 +111,7 @@ impl Position {
     }
 
     /// Whether the node sees no position, but its host may be about to give one.
-    pub(super) fn is_awaited(&self) -> bool {
+    pub fn is_awaited(&self) -> bool {
         self.awaited.is_some() && self.told.is_none() && self.borrowed == NONE && !self.is_trusted
     }
 
