@@ -18,8 +18,9 @@ const REPAYMENT: u32 = 2;
 /// keeps the thread from its socket for this long at most, and one job more. The uplink's pacer can
 /// make up for a pause of 3 ms.
 const MAX_DEBT: Duration = Duration::from_micros(1500);
-/// How long a thread that has fallen behind its socket leaves all jobs to the workers.
-const RECOVERY: Duration = Duration::from_millis(100);
+/// How long a thread that has fallen behind its socket leaves all jobs to the workers. It is about
+/// one turn: where cores are short, handing jobs over only makes more threads wait for them.
+const RECOVERY: Duration = MAX_DEBT.saturating_mul(2);
 
 /// Lets the thread that drives a [`Mesh`](crate::Mesh) spend up to half its time on brief jobs.
 #[derive(Clone, Copy, Debug, Default)]

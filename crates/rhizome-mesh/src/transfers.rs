@@ -69,6 +69,10 @@ impl FetchOrder {
         )
     }
 }
+/// Timers are this late on a host with cores to spare.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
+/// A longer stall is a pause of this node alone, through which the mesh has moved on.
+const LONGEST_STALL: Duration = Duration::from_millis(200);
 
 pub(crate) struct Transfers<B: Backend> {
     /// By height, and by tag if it is a rival.
@@ -122,6 +126,14 @@ impl<B: Backend> Transfers<B> {
         let is_recent = |it: &Assembly<B>| it.age(now).is_some_and(|age| age <= MAX_UNSPREAD_AGE);
         let recent = self.iter().filter(|it| it.block().is_own() && is_recent(it.block()));
         recent.map(|it| it.block().header().fields().pace * it.unspread(now) as u32).sum()
+    }
+
+    /// A timer has gone off so `late`, which shows for how long the node was kept from running.
+    pub fn record_late_timer(&mut self, late: Duration) {
+        let stall = late.saturating_sub(TIMER_SLACK).min(LONGEST_STALL);
+        if !stall.is_zero() {
+            self.iter_mut().for_each(|transfer| transfer.record_stall(stall));
+        }
     }
 
     pub fn len(&self) -> usize {

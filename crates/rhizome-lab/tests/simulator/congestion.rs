@@ -1,6 +1,6 @@
 //! Nodes that are told no rates, on lines that are slow, shared or changing.
 
-use rhizome_lab::report::Report;
+use rhizome_lab::report::{Report, Verdict};
 use rhizome_lab::sim::Arithmetic;
 
 use crate::{assert_held, play, scenario};
@@ -66,4 +66,16 @@ fn reordering_is_not_taken_for_loss() {
 fn a_backlog_is_carried_at_four_fifths_of_what_the_links_can_take() {
     let load = "nodes = 16\nblocks = 24\nmbit = 150\nblock_intervals_s = [0.3]";
     held(&format!("{load}\nblock_sizes = [4194304]"), &["stable", "polite"]);
+}
+
+#[test]
+fn nodes_that_are_short_of_cpu_get_slower_and_not_wasteful() {
+    // A block is most of the work that these cores can do before the next, and then more than that.
+    for cores in [3, 2] {
+        let scenario =
+            scenario(&format!("nodes = 24\nblocks = 8\ncores = {cores}\nlinks.loss = 0.2"));
+        let report = rhizome_lab::check::judge(play(&scenario, Arithmetic::Hollow, 2).records);
+        assert_eq!(report.verdict("lean"), Some(Verdict::Held), "{report}");
+        assert!(p99(&report) < 10_000.0, "{report}");
+    }
 }

@@ -502,6 +502,11 @@ impl<B: Backend> Transfer<B> {
         self.assembly.end_storing(stored, now + STORE_RETRY);
     }
 
+    /// See [`Assembly::starved_for`].
+    pub fn record_stall(&mut self, stall: Duration) {
+        self.assembly.record_stall(stall);
+    }
+
     /// Requests elsewhere what is late.
     pub fn review_requests(&mut self, now: Time, around: &Neighbourhood, review: &mut Review<'_>) {
         let (excluded, view) =

@@ -150,7 +150,8 @@ impl Seeding {
     pub fn review<B: Backend>(&mut self, view: &View<'_, B>) -> bool {
         let usual_rtt_ms = usual_rtt_ms(view);
         for (slot, neighbour) in view.neighbours.iter() {
-            let limit = usual_rtt_ms + RELAYING_MS + in_ms(neighbour.link.min_rtt);
+            let limit =
+                usual_rtt_ms + RELAYING_MS + in_ms(neighbour.link.min_rtt + view.slowdown());
             let due = self.first_copies_to(slot).filter(|copy| in_ms(view.now - copy.at) > limit);
             let stuck: i32 = due.map(|copy| if copy.escaped { -1 } else { 1 }).sum();
             self.failing.set(slot, stuck >= 2);

@@ -54,6 +54,12 @@ impl<'a, B: Backend> View<'a, B> {
         self.block.age(self.now)
     }
 
+    /// How much later than otherwise anything may come, because the node is short of CPU. Its
+    /// neighbours are taken to wait for a core as long as it does.
+    pub fn slowdown(&self) -> Duration {
+        self.block.starved_for() * 2
+    }
+
     pub fn is_live(&self) -> bool {
         self.age().is_some()
     }

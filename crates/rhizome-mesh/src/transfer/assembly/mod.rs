@@ -100,6 +100,7 @@ pub(crate) struct Assembly<B: Backend> {
     opened_at: Time,
     progress_at: Time,
     completed_at: Time,
+    starved_for: Duration,
 }
 
 impl<B: Backend> Assembly<B> {
@@ -124,6 +125,7 @@ impl<B: Backend> Assembly<B> {
             opened_at: now,
             progress_at: now,
             completed_at: now,
+            starved_for: Duration::ZERO,
         }
     }
 
@@ -197,9 +199,21 @@ impl<B: Backend> Assembly<B> {
         if self.lacking() == 0 { Duration::ZERO } else { now - self.progress_at }
     }
 
-    /// How long ago it was published, if it is live.
+    /// How long the node has waited for a core since this attempt began. The block's clock stands
+    /// still meanwhile, as with Lifeguard's local health (Dadgar et al., 2018): a node that took its
+    /// own slowness for its peers' would ask twice, and be slower still.
+    pub fn starved_for(&self) -> Duration {
+        self.starved_for
+    }
+
+    pub fn record_stall(&mut self, stall: Duration) {
+        self.starved_for += stall;
+    }
+
+    /// How long ago it was published, less the time that the node was
+    /// [starved for](Self::starved_for), if it is live.
     pub fn age(&self, now: Time) -> Option<Duration> {
-        self.born.map(|born| now - born).filter(|&age| age < LIVE_FOR)
+        self.born.map(|born| now - (born + self.starved_for)).filter(|&age| age < LIVE_FOR)
     }
 
     pub fn is_live(&self, now: Time) -> bool {

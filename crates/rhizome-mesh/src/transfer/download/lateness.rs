@@ -82,7 +82,8 @@ pub(super) struct Lateness<'a, B: Backend> {
 impl<B: Backend> Lateness<'_, B> {
     /// How much longer the request should take, and why. `None` while it is on schedule.
     pub fn forecast(&self) -> Option<(Duration, Delay)> {
-        let (view, link, expected) = (self.view, &self.neighbour.link, self.expected());
+        let (view, link) = (self.view, &self.neighbour.link);
+        let expected = self.expected() + view.slowdown();
         // This node's own downlink is what holds the sender back, so asking another would not help.
         let theirs = view.peers.report(self.request.sender, self.generation).rank();
         if self.neighbour.rates.is_held_back
@@ -120,7 +121,7 @@ impl<B: Backend> Lateness<'_, B> {
         let waited = view.now - request.at.max(view.block.completed_at());
         view.block.lacking() <= TAIL
             && view.is_before_deadline()
-            && waited > view.time_for_a_try(neighbour.link.rtt).max(SHORT * 2)
+            && waited > view.time_for_a_try(neighbour.link.rtt).max(SHORT * 2) + view.slowdown()
     }
 
     /// When the generation should be complete: the latest of several estimates.
