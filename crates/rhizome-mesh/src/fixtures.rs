@@ -63,6 +63,7 @@ pub fn header(height: u64, len: usize) -> SignedHeader {
         pace: Duration::from_millis(2),
         generators: Header::name_generators(&roster, &roster.member(PRODUCER).generators),
         hash: [0; 32].into(),
+        hub: None,
         note: Default::default(),
     };
     header.sign::<Ristretto>(&identity(PRODUCER))

@@ -1,5 +1,6 @@
 //! What a producer signs about a whole block.
 
+use std::num::NonZeroU16;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -11,8 +12,9 @@ use crate::names::{BlockHash, BlockName, PublicKey};
 use crate::roster::Roster;
 use crate::wire::{Malformed, Tag, take};
 
-/// The bytes of a header's fixed fields. The note follows them, and then the signature.
-const BODY_BYTES: usize = 32 + 32 + 8 + 8 + 4 + 2 + 1 + 4 + 32 + 32;
+/// The bytes of a header's fixed fields. Any hub's key and the note follow them, and then the
+/// signature.
+const BODY_BYTES: usize = 32 + 32 + 8 + 8 + 4 + 2 + 1 + 4 + 32 + 32 + 2;
 
 /// A block's header, before signing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,9 +36,20 @@ pub struct Header {
     pub generators: [u8; 32],
     /// BLAKE3 of the block's bytes.
     pub hash: BlockHash,
+    /// Whose trees the block goes down, if not its producer's.
+    pub hub: Option<Hub>,
     /// Up to [`MAX_NOTE`](Self::MAX_NOTE) bytes for the hosts' [judges](crate::Judge), such as a proof
     /// that the producer has been elected.
     pub note: Bytes,
+}
+
+/// A producer whose trees another one borrows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hub {
+    /// Its Ed25519 key.
+    pub key: PublicKey,
+    /// How many milliseconds a generation should take to climb to it.
+    pub climb_ms: NonZeroU16,
 }
 
 impl Header {
@@ -55,6 +68,11 @@ impl Header {
         roster.find(&self.producer).filter(|&producer| {
             self.generators == Header::name_generators(roster, &roster.member(producer).generators)
         })
+    }
+
+    /// The producer whose trees the block borrows, if the roster has it.
+    pub(crate) fn lender(&self, roster: &Roster) -> Option<PeerId> {
+        roster.find(&self.hub?.key).filter(|hub| roster.producers().contains(hub))
     }
 
     /// Whether a network with this roster admits the header, if its signature holds.
@@ -78,6 +96,8 @@ impl Header {
         bytes.put_u32(self.pace.as_micros() as u32);
         bytes.put_slice(&self.generators);
         bytes.put_slice(&self.hash.0);
+        bytes.put_u16(self.hub.map_or(0, |hub| hub.climb_ms.get()));
+        self.hub.iter().for_each(|hub| bytes.put_slice(&hub.key.0));
         bytes.put_slice(&self.note);
         let digest = digest(&bytes);
         bytes.put_slice(&S::sign(identity.signing_key(), &digest));
@@ -89,6 +109,11 @@ fn parse_geometry(rest: &mut &[u8]) -> Result<Geometry, Malformed> {
     let (len, width, parity) = (rest.try_get_u32()?, rest.try_get_u16()?, rest.try_get_u8()?);
     let geometry = Geometry::new(len as usize, width.into());
     geometry.and_then(|geometry| geometry.with_parity(parity.into())).map_err(|_| Malformed)
+}
+
+fn parse_hub(rest: &mut &[u8]) -> Result<Option<Hub>, Malformed> {
+    let Some(climb_ms) = NonZeroU16::new(rest.try_get_u16()?) else { return Ok(None) };
+    Ok(Some(Hub { key: take(rest)?.into(), climb_ms }))
 }
 
 fn digest(body: &[u8]) -> [u8; 32] {
@@ -107,9 +132,6 @@ impl SignedHeader {
     /// Reads a header without verifying its signature.
     pub fn parse(bytes: &[u8]) -> Result<SignedHeader, Malformed> {
         let (body, _) = bytes.split_last_chunk::<64>().ok_or(Malformed)?;
-        if body.len() > BODY_BYTES + Header::MAX_NOTE {
-            return Err(Malformed);
-        }
         let mut rest = body;
         let fields = Header {
             network: take(&mut rest)?,
@@ -120,9 +142,10 @@ impl SignedHeader {
             pace: Duration::from_micros(rest.try_get_u32()?.into()),
             generators: take(&mut rest)?,
             hash: take(&mut rest)?.into(),
+            hub: parse_hub(&mut rest)?,
             note: Bytes::copy_from_slice(rest),
         };
-        if fields.previous >= fields.height {
+        if fields.previous >= fields.height || fields.note.len() > Header::MAX_NOTE {
             return Err(Malformed);
         }
         let digest = digest(body);

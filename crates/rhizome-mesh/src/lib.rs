@@ -73,7 +73,7 @@ pub use allowance::Allowance;
 pub use backend::{Backend, Ristretto};
 pub use config::{Config, ConfigError, Tuning};
 pub use event::{Block, CutOff, Event, Fetched, Recovered};
-pub use header::{Header, SignedHeader};
+pub use header::{Header, Hub, SignedHeader};
 pub use identity::{Identity, KeyFileError};
 pub use job::{Done, Job, Work};
 pub use judge::{Admission, Judge};

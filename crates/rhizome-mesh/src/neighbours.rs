@@ -132,7 +132,7 @@ impl Neighbours {
         self.get(slot).is_some_and(Neighbour::is_source)
             || matches!(
                 frame,
-                Frame::Feedback(_) | Frame::Advert(_) | Frame::HeaderRequest(_) | Frame::Query(_)
+                Frame::Feedback(_) | Frame::Adverts(_) | Frame::HeaderRequest(_) | Frame::Query(_)
             )
     }
 

@@ -31,6 +31,7 @@ fn header() -> SignedHeader {
         pace: Duration::from_micros(1900),
         generators: [3; 32],
         hash: [4; 32].into(),
+        hub: None,
         note: Default::default(),
     };
     header.sign::<Ristretto>(&producer())
@@ -73,7 +74,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
             "feedback",
             Frame::Feedback(Feedback { height, tag, through: 258, backlog, first: 0, reports }),
         ),
-        ("advert", Frame::Advert(Box::new(advert))),
+        ("advert", Frame::Adverts(vec![advert])),
         ("inventory", Frame::Inventory(Inventory { synced: true, position: None, heights })),
         ("header-request", Frame::HeaderRequest(vec![7, 2])),
         ("query", Frame::Query(Query { name: header.name(), flood: None })),

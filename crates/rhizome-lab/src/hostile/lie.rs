@@ -148,8 +148,8 @@ impl Misroute {
 impl<B: LabBackend> Tactic<B> for Misroute {
     fn say(&mut self, _: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         edit(outgoing, |frame| {
-            if let Frame::Advert(advert) = frame {
-                self.apply(advert);
+            if let Frame::Adverts(adverts) = frame {
+                adverts.iter_mut().for_each(|advert| self.apply(advert));
             }
         })
     }
@@ -165,8 +165,8 @@ pub(super) struct Flap {
 impl<B: LabBackend> Tactic<B> for Flap {
     fn say(&mut self, _: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         edit(outgoing, |frame| {
-            if let Frame::Advert(advert) = frame {
-                Misroute::Attract.apply(advert);
+            if let Frame::Adverts(adverts) = frame {
+                adverts.iter_mut().for_each(|advert| Misroute::Attract.apply(advert));
             }
         })
     }
@@ -193,14 +193,14 @@ pub(super) fn adverts<B: LabBackend>(scene: &Scene<B>, entry: Advertised) -> Vec
     let (roster, warm) = (&scene.config.roster, scene.config.tuning.warm_producers);
     let advert = |producer| {
         let producer = std::array::from_fn(|i| roster.member(producer).key[i]);
-        Frame::Advert(Box::new(Advert {
+        Frame::Adverts(vec![Advert {
             producer,
             load: 0,
             large_subtrees: 0,
             stripe_time: 1,
             tree_delay: 240,
             stripes: [entry; STRIPES],
-        }))
+        }])
     };
     roster.upcoming(scene.newest_height(), warm).into_iter().map(advert).collect()
 }

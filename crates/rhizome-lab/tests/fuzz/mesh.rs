@@ -89,7 +89,7 @@ impl<B: LabBackend> Script<'_, B> {
             },
             6 => self.sign_header(argument, flag),
             7 => {
-                let frame = Frame::Advert(Box::new(self.advert(index)));
+                let frame = Frame::Adverts(vec![self.advert(index)]);
                 self.send(frame.to_vec(), flag);
             }
             8 => {

@@ -52,6 +52,7 @@ pub fn draft<B: LabBackend>(producer: usize, height: u64, size: usize) -> (Heade
         pace: Duration::from_millis(1),
         generators: Header::name_generators(&ROSTER, &member.generators),
         hash: B::hash(&bytes),
+        hub: None,
         note: Default::default(),
     };
     (header, bytes)

@@ -9,6 +9,7 @@ mod fidelity;
 mod hollow;
 mod long_attacks;
 mod reserve;
+mod rotation;
 mod scenario_files;
 mod tails;
 mod window;

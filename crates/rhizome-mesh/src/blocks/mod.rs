@@ -195,10 +195,13 @@ impl<B: Backend> Blocks<B> {
 
     fn go_live(&mut self, cx: &mut Context<'_, B>, height: u64, born: Time) {
         let Some(transfer) = self.transfers.get_mut(height) else { return };
-        if cx.around.trees.follow_block(cx.now, cx.config, transfer.block().producer(), height) {
+        let (producer, header) = (transfer.block().producer(), transfer.block().header().fields());
+        let root = header.lender(&cx.config.roster).unwrap_or(producer);
+        if cx.around.trees.follow_block(cx.now, cx.config, header, (producer, root)) {
             cx.out.timers.advance(Timer::Upkeep, cx.now);
         }
         let is_new = self.window.get(height).is_some_and(|it| cx.now - it.listed_at < LIVE_FOR / 2);
+        transfer.set_root(root);
         transfer.go_live(cx.now, born, is_new, cx.around);
     }
 
@@ -396,7 +399,7 @@ impl<B: Backend> Blocks<B> {
 
     /// Has a block restored or hashed, if enough of it is decoded.
     pub fn finish(&mut self, cx: &mut Context<'_, B>, id: BlockId) {
-        let challenge = |producer| self.intake.verifier.challenge(producer, &cx.around.trees);
+        let challenge = |producer| self.intake.verifier.challenge(producer);
         if let Some(task) = self.transfers.find_mut(id).and_then(|it| it.poll_finish(challenge)) {
             cx.out.tasks.push_front(task);
         }

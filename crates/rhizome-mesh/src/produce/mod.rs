@@ -126,6 +126,7 @@ impl<B: Backend> Producer<B> {
             pace: plan::pace(roster.width(), uplink_bits_per_s, loss),
             generators: Header::name_generators(roster, &roster.member(around.me).generators),
             hash: [0; 32].into(),
+            hub: around.trees.choose_hub(roster),
             note,
         })
     }
@@ -177,9 +178,13 @@ impl<B: Backend> Producer<B> {
             // Parity buys time with bytes, and in a backlog bytes are time.
             header.geometry = header.geometry.with_parity(0).unwrap_or(header.geometry);
         }
-        let parity =
-            plan::usual_parity(header.geometry, neighbours.mean_loss_out(), missing.config)
-                .min(header.geometry.parity_count());
+        let parity = plan::usual_parity(
+            header.geometry,
+            neighbours.mean_loss_out(),
+            window.block_interval(),
+            missing.config,
+        )
+        .min(header.geometry.parity_count());
         // One generation is left out of the count, so that a tiny block is not charged for a full one.
         let sending_time = header.pace * (header.geometry.sources() - 1 + parity) as u32;
         let task = Task::Sign { identity: self.identity.clone(), header, bytes };
@@ -308,16 +313,18 @@ impl<B: Backend> Producer<B> {
         Ok(Some(entry.header.clone()))
     }
 
-    /// Makes a new transfer one of the node's own blocks, with these bytes.
+    /// Makes a new transfer one of the node's own blocks, with these bytes. Blocks have lately come
+    /// at this `interval`.
     pub fn begin(
         &mut self,
         transfer: &mut Transfer<B>,
         bytes: Bytes,
+        interval: Duration,
         config: &Config,
         neighbours: &Neighbours,
     ) {
         let (id, geometry) = (transfer.block().id(), transfer.block().geometry());
-        let parity = plan::usual_parity(geometry, neighbours.mean_loss_out(), config);
+        let parity = plan::usual_parity(geometry, neighbours.mean_loss_out(), interval, config);
         transfer.begin_own(parity, self.is_signing(id.height));
         self.sources.insert(id, Source { bytes, parity: Vec::new(), geometry, next_commit: 0 });
     }

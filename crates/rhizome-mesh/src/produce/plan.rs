@@ -14,14 +14,18 @@ const BUDGET: f32 = 1.35;
 const OVERHEAD: f32 = 1.11;
 /// A mesh of `n` members adds `SPARSENESS / √n` to [`OVERHEAD`]. A small one has long links, so its
 /// bursts have more redundancy, and all the parity is on its way before it can be declined.
-const SPARSENESS: f32 = 0.35;
+const SPARSENESS: f32 = 0.45;
 /// The share of parity when the budget has no room. A block with none could get none on demand.
 const LEAST_SHARE: f32 = 0.04;
 /// The budget is for loss up to this. Beyond it parity does not shrink further, and the bytes grow.
 const BUDGETED_LOSS: f32 = 0.2;
-/// The first this many source generations earn no parity. A small block arrives early anyway, and
-/// its fixed costs already take more of its budget.
-const WITHOUT_PARITY: usize = 16;
+/// The first this many source generations earn no parity. Their share of the budget pays for what
+/// every block costs, however small: headers and feedback.
+const WITHOUT_PARITY: f32 = 3.0;
+/// So many more earn none for each second between blocks, to pay for adverts and keep-alives.
+const WITHOUT_PARITY_PER_S: f32 = 6.5;
+/// A longer time between blocks counts as this. The budget cannot be met in a mesh that is mostly idle.
+const LONGEST_INTERVAL: Duration = Duration::from_secs(2);
 /// The factor by which manifests, repairs and feedback lengthen the time that pieces take.
 const PACE_OVERHEAD: f32 = 1.08;
 
@@ -35,26 +39,32 @@ const PACE_OVERHEAD: f32 = 1.08;
 /// 1 + share = BUDGET / ((OVERHEAD + SPARSENESS / √n) × (1 + √(p / 32)))
 /// ```
 ///
-/// Among 1,000 that is 20 % on clean links and 12 % from 20 % loss. Among 12 it is 11 and 4 %.
+/// Among 1,000 that is 20 % on clean links and 11 % from 20 % loss. Among 12 it is 9 and 4 %.
 fn parity_share(loss: f32, members: usize) -> f32 {
     let overhead = OVERHEAD + SPARSENESS / (members as f32).sqrt();
     let redundancy = 1.0 + (loss.min(BUDGETED_LOSS) / GENERATION_PIECES as f32).sqrt();
     (BUDGET / (overhead * redundancy) - 1.0).max(LEAST_SHARE)
 }
 
-/// How many parity generations are sent in any case.
-pub(super) fn usual_parity(geometry: Geometry, loss: f32, config: &Config) -> usize {
-    let share = parity_share(loss, config.roster.len());
+/// How many parity generations are sent in any case, if blocks come at this `interval`.
+pub(super) fn usual_parity(
+    geometry: Geometry,
+    loss: f32,
+    interval: Duration,
+    config: &Config,
+) -> usize {
+    let (sources, idle) = (geometry.sources() as f32, interval.min(LONGEST_INTERVAL));
+    let earning = sources - WITHOUT_PARITY - WITHOUT_PARITY_PER_S * idle.as_secs_f32();
     let parity = match config.tuning.parity_share {
-        Some(share) => geometry.sources() as f32 * share,
-        None => (geometry.sources().saturating_sub(WITHOUT_PARITY) as f32 * share).round(),
+        Some(share) => sources * share,
+        None => (earning * parity_share(loss, config.roster.len())).round(),
     };
     (parity as usize).min(geometry.max_parity())
 }
 
 /// Adds the usual parity, and as much more as a header may name, to be sent on demand.
 pub(super) fn with_parity(geometry: Geometry, loss: f32, config: &Config) -> Geometry {
-    let usual = usual_parity(geometry, loss, config);
+    let usual = usual_parity(geometry, loss, Duration::ZERO, config);
     let named =
         if config.tuning.on_demand_parity && usual > 0 { geometry.max_parity() } else { usual };
     geometry.with_parity(named).unwrap_or(geometry)
@@ -88,10 +98,29 @@ mod tests {
     }
 
     #[test]
+    fn a_middling_block_in_a_small_mesh_has_parity_even_at_the_least_share() {
+        let (config, geometry) = (config(PRODUCER), Geometry::new(1_250_000, 42).unwrap());
+        assert_eq!(usual_parity(geometry, 0.3, LONGEST_INTERVAL, &config), 1);
+        assert!(with_parity(geometry, 0.3, &config).parity_count() > 1);
+    }
+
+    #[test]
+    fn small_blocks_earn_more_parity_when_they_come_often() {
+        let geometry = Geometry::new(1 << 20, 42).unwrap();
+        let parity = |ms| usual_parity(geometry, 0.0, Duration::from_millis(ms), &config(PRODUCER));
+        assert!(parity(250) > parity(2000) && parity(2000) == parity(60_000));
+    }
+
+    #[test]
     fn a_large_block_names_more_parity_than_it_sends_and_a_small_one_none() {
         let (config, geometry) = (config(PRODUCER), |len| Geometry::new(len, 42).unwrap());
         let large = with_parity(geometry(8 << 20), 0.3, &config);
-        assert!((1..large.parity_count()).contains(&usual_parity(large, 0.3, &config)));
+        assert!((1..large.parity_count()).contains(&usual_parity(
+            large,
+            0.3,
+            Duration::MAX,
+            &config
+        )));
         assert_eq!(with_parity(geometry(100_000), 0.3, &config).parity_count(), 0);
     }
 }

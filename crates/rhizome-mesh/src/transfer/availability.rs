@@ -17,6 +17,8 @@ struct Holders {
     reports: PerSlot<RankReport>,
     requested_by: SlotSet,
     sent_to: SlotSet,
+    /// The peer that it is pushed to on its climb to the root, if it climbs by way of this node.
+    climbs_to: Option<Slot>,
 }
 
 pub(crate) struct Availability {
@@ -37,6 +39,7 @@ impl Availability {
             reports: PerSlot::default(),
             requested_by: SlotSet::default(),
             sent_to: SlotSet::default(),
+            climbs_to: None,
         };
         Availability {
             peers: SlotSet::default(),
@@ -108,6 +111,7 @@ impl Availability {
             holders.reports[slot] = RankReport::default();
             holders.requested_by.remove(slot);
             holders.sent_to.remove(slot);
+            holders.climbs_to.take_if(|to| *to == slot);
         }
     }
 
@@ -119,6 +123,30 @@ impl Availability {
             self.newest[slot] = Some(number);
         }
         is_newest
+    }
+
+    /// The peer that a generation climbs to from here.
+    pub fn climbs_to(&self, generation: usize) -> Option<Slot> {
+        self.generations[generation].climbs_to
+    }
+
+    /// A generation is to climb to this peer, unless it climbs to another already.
+    pub fn record_climbs_to(&mut self, slot: Slot, generation: usize) {
+        self.generations[generation].climbs_to.get_or_insert(slot);
+        let report = self.interpret(slot, generation, self.report(slot, generation));
+        self.record_report(slot, generation, report);
+    }
+
+    /// A generation has climbed from this peer, so any request of its own is out of date.
+    pub fn record_climbed_from(&mut self, slot: Slot, generation: usize) {
+        self.record_report(slot, generation, self.report(slot, generation).requesting(false));
+    }
+
+    /// What a peer's report means. The peer that a generation climbs to cannot know of that, and so
+    /// cannot request it, until the first piece has come.
+    pub fn interpret(&self, slot: Slot, generation: usize, report: RankReport) -> RankReport {
+        let is_unaware = self.climbs_to(generation) == Some(slot) && report.rank() == 0;
+        report.requesting(report.is_requested() || is_unaware)
     }
 
     pub fn record_report(&mut self, slot: Slot, generation: usize, report: RankReport) {

@@ -229,13 +229,18 @@ impl<B: Backend> Transfer<B> {
     /// Picks its peers: first those of its last attempt, then parents, then the oldest neighbours.
     pub fn choose_peers(&mut self, now: Time, around: &Neighbourhood) {
         self.peer_set.inherit(around.neighbours.draining(now));
-        let forest = around.trees.forest(self.assembly.producer());
+        let forest = around.trees.forest(self.assembly.root());
         let mut neighbours: Vec<_> = around.neighbours.iter().collect();
         neighbours.sort_by_key(|&(slot, neighbour)| {
             let is_parent = forest.is_some_and(|forest| forest.subscriptions(slot).0 > 0);
             (!self.peer_set.is_former(neighbour.id), !is_parent, neighbour.joined_at)
         });
         neighbours.into_iter().for_each(|(slot, neighbour)| self.admit(now, slot, neighbour.id));
+    }
+
+    /// Names the member whose trees it goes down, if that is not its producer.
+    pub fn set_root(&mut self, root: PeerId) {
+        self.assembly.set_root(root);
     }
 
     /// Makes the block live, as published at `born`: floods its header, and applies the
@@ -246,8 +251,12 @@ impl<B: Backend> Transfer<B> {
         self.choose_peers(now, around);
         self.download.feedback().hurry_all(now, Repeats::Twice);
         let excluded = self.excluded(now);
-        self.download
-            .subscribe(&View::new(now, &self.assembly, &self.availability, around), excluded);
+        if !self.assembly.is_own() {
+            self.download
+                .subscribe(&View::new(now, &self.assembly, &self.availability, around), excluded);
+        } else if is_new && self.assembly.is_borrowing() {
+            (0..self.assembly.generations().len()).for_each(|it| self.climb(now, it, around));
+        }
         // A subscriber that has fallen silent may have restarted and found a full set of other
         // neighbours, so it gets nothing until it asks.
         let is_heard = |slot| around.neighbours.get(slot).is_some_and(|it| !it.is_silent(now));
@@ -256,7 +265,9 @@ impl<B: Backend> Transfer<B> {
                 let view = self.view(now, around);
                 if !view.peers.has_answered(slot)
                     && view.advertised(slot, generation).is_subscription()
-                    && (!view.block.is_own() || view.is_first_hop(slot, generation))
+                    && (!view.block.is_own()
+                        || view.block.is_borrowing()
+                        || view.is_first_hop(slot, generation))
                 {
                     let report = RankReport::default().requesting(true);
                     self.availability.record_report(slot, generation, report);
@@ -344,6 +355,13 @@ impl<B: Backend> Transfer<B> {
         let counted = self.assembly.count_piece(generation, B::coefficients(piece), arrival);
         if let Some((_, change)) = counted {
             self.add_peer(slot);
+            if self.assembly.is_borrowing()
+                && self.assembly.is_live(now)
+                && self.download.accept_unasked(now, slot, generation)
+            {
+                self.availability.record_climbed_from(slot, generation);
+                self.climb(now, generation, around);
+            }
             let view = View::new(now, &self.assembly, &self.availability, around);
             self.download.handle_piece(&view, slot, generation);
             self.download.handle_change(&view, generation, change);
@@ -593,6 +611,7 @@ impl<B: Backend> Transfer<B> {
         }
         let mut awaits_verification = false;
         for (generation, &report) in feedback.generations().zip(&feedback.reports) {
+            let report = self.availability.interpret(slot, generation, report);
             if self.availability.report(slot, generation) != report {
                 self.handle_report(now, slot, generation, report, around);
                 let state = self.assembly.generation(generation);
@@ -878,6 +897,14 @@ impl<B: Backend> Transfer<B> {
             && view.peers.is_complete(slot, generation)
         {
             seeding.handle_complete(&view, generation);
+        }
+    }
+
+    /// Has a generation go on towards the root, unasked.
+    fn climb(&mut self, now: Time, generation: usize, around: &Neighbourhood) {
+        let parent = self.view(now, around).forest.and_then(|it| it.parent(generation % STRIPES));
+        if let Some(parent) = parent.filter(|&slot| self.peers().contains(slot)) {
+            self.availability.record_climbs_to(parent, generation);
         }
     }
 

@@ -19,8 +19,6 @@ use crate::neighbours::Neighbour;
 use crate::score::Observation;
 use crate::slot::{PerSlot, Slot, SlotSet, Slots, median};
 use crate::time::in_ms;
-use crate::trees::Forest;
-use crate::wire::STRIPES;
 
 /// A generation has spread once one in this many of the producer's neighbours has it from others.
 const WITNESS_SHARE: usize = 3;
@@ -156,7 +154,7 @@ impl Seeding {
             let stuck: i32 = due.map(|copy| if copy.escaped { -1 } else { 1 }).sum();
             self.failing.set(slot, stuck >= 2);
         }
-        view.forest.is_some_and(|forest| self.release_parity(forest))
+        view.forest.is_some() && self.release_parity(view)
     }
 
     /// How far back in the producer's queue a neighbour's request goes, in milliseconds.
@@ -208,13 +206,13 @@ impl Seeding {
     /// Releases parity to make up for generations that went, or will go, to failing first hops.
     /// Parity in a working stripe reaches everyone unasked, whereas a second copy has to be pulled
     /// at every hop. Returns whether any was released.
-    fn release_parity(&mut self, forest: &Forest) -> bool {
+    fn release_parity<B: Backend>(&mut self, view: &View<'_, B>) -> bool {
         let near_end = &self.first_copies[self.enough.saturating_sub(RELEASE_LEAD)..];
         if near_end.iter().all(Option::is_none) {
             return false;
         }
         let gets_out = |&generation: &usize| {
-            let first_hop = forest.first_hop(generation % STRIPES);
+            let first_hop = view.first_hop(generation);
             match self.first_copies[generation] {
                 Some(copy) if copy.escaped || copy.spread_at.is_some() => true,
                 Some(copy) if copy.to != first_hop => false,
@@ -261,7 +259,8 @@ fn witnesses<'a, B: Backend>(
     view.neighbours.sources().filter(|(_, neighbour)| !view.scores.is_suspect(neighbour.id))
 }
 
-/// The median round trip to the [`witnesses`].
+/// The median round trip to the [`witnesses`], by way of the root.
 fn usual_rtt_ms<B: Backend>(view: &View<'_, B>) -> f32 {
     median(witnesses(view).map(|(_, neighbour)| neighbour.link.min_rtt)).map_or(0.0, in_ms)
+        + 2.0 * in_ms(view.climb())
 }

@@ -20,6 +20,8 @@ use crate::wire::{Advertised, STRIPES};
 const DEADLINE: Duration = Duration::from_millis(1250);
 /// The time left before the deadline is divided among this many tries at a generation.
 const TRIES: f32 = 3.0;
+/// The longest way to or from the root that is allowed for, whatever a header or a route says.
+pub(super) const MAX_DISTANCE: Duration = Duration::from_millis(350);
 /// A node that lacks no more generations than this has only the block's tail to wait for.
 pub(super) const TAIL: usize = 8;
 
@@ -31,7 +33,7 @@ pub(super) struct View<'a, B: Backend> {
     pub peers: &'a Availability,
     pub neighbours: &'a Neighbours,
     pub scores: &'a Scores,
-    /// The trees of the block's producer.
+    /// The trees that the block goes down.
     pub forest: Option<&'a Forest>,
     pub tuning: &'a Tuning,
     congestion: &'a Congestion,
@@ -45,7 +47,7 @@ impl<'a, B: Backend> View<'a, B> {
         around: &'a Neighbourhood,
     ) -> Self {
         let Neighbourhood { neighbours, scores, trees, tuning, congestion, .. } = around;
-        let forest = trees.forest(block.producer());
+        let forest = trees.forest(block.root());
         View { now, block, peers, neighbours, scores, forest, tuning, congestion }
     }
 
@@ -81,6 +83,17 @@ impl<'a, B: Backend> View<'a, B> {
         self.block.header().fields().pace * generations as u32
     }
 
+    /// How long a generation takes from the producer up to the root.
+    pub fn climb(&self) -> Duration {
+        let hub = self.block.header().fields().hub;
+        Duration::from_millis(hub.map_or(0, |hub| hub.climb_ms.get().into())).min(MAX_DISTANCE)
+    }
+
+    /// The block's age when a generation should set out from the root.
+    pub fn at_root(&self, generation: usize) -> Duration {
+        self.seeding_time(generation) + self.climb()
+    }
+
     /// How long the block takes through the producer's uplink or this node's, whichever is slower.
     pub fn time_on_wire(&self) -> Duration {
         let bits = self.block.header().block_len() as f32 * 8.0;
@@ -90,12 +103,33 @@ impl<'a, B: Backend> View<'a, B> {
 
     /// What a neighbour last said about a generation's stripe.
     pub fn advertised(&self, slot: Slot, generation: usize) -> Advertised {
-        self.forest.map_or(Advertised::Nothing, |it| it.advertised(slot, generation % STRIPES))
+        let (Some(forest), stripe) = (self.forest, generation % STRIPES) else {
+            return Advertised::Nothing;
+        };
+        match forest.advertised(slot, stripe) {
+            // All the tree waits for a generation that is still climbing.
+            Advertised::Offer { distance, .. }
+                if self.peers.climbs_to(generation) == Some(slot) =>
+            {
+                let delay = distance.saturating_add(forest.tree_delay_ms() as u16);
+                Advertised::Subscription { delay, size: u8::MAX }
+            }
+            advertised => advertised,
+        }
     }
 
     /// Whether this node is the producer, and a neighbour the first hop of a generation's stripe.
     pub fn is_first_hop(&self, slot: Slot, generation: usize) -> bool {
-        self.forest.and_then(|forest| forest.first_hop(generation % STRIPES)) == Some(slot)
+        self.first_hop(generation) == Some(slot)
+    }
+
+    /// The first hop of a generation's stripe, if this node is the producer.
+    pub fn first_hop(&self, generation: usize) -> Option<Slot> {
+        match self.block.is_borrowing() {
+            _ if !self.block.is_own() => None,
+            true => self.peers.climbs_to(generation),
+            false => self.forest?.first_hop(generation % STRIPES),
+        }
     }
 
     /// Whether this node still wants a generation. Once it has enough of the block it can restore

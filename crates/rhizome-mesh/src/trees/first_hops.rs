@@ -68,9 +68,9 @@ impl FirstHops {
 
         let silent = self.silent;
         let cost = |slot: Slot, link: &LinkCost, stripes: f32| {
-            let advert = heard.get(slot);
-            let slowness = advert.map_or(1.0, |it| it.stripe_time as f32 / USUAL_STRIPE_TIME);
-            let silence = if silent.contains(slot) || advert.is_none() { SILENT_MS } else { 0.0 };
+            let slowness = link.stripe_time.map_or(1.0, |it| it as f32 / USUAL_STRIPE_TIME);
+            let is_silent = silent.contains(slot) || link.stripe_time.is_none();
+            let silence = if is_silent { SILENT_MS } else { 0.0 };
             let crowding = if stripes > MOST_STRIPES { CROWDED_MS } else { 0.0 };
             let doubt = if link.is_suspect { LAST_RESORT_MS } else { 0.0 };
             f32::from(link.delay)

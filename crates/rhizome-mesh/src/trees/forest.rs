@@ -14,13 +14,15 @@ use super::parents::{Inputs, Parents, Route, Subtree};
 use super::plausibility::{Bounds, discount_subtrees};
 use crate::names::PublicKey;
 use crate::slot::{Slot, Slots, median};
-use crate::time::in_ms;
+use crate::time::{Timer, in_ms};
 use crate::wire::{Advert, Advertised, STRIPES};
 
 /// How many times a changed advert is sent. At 30 % loss all copies are lost once in 120 times.
 const COPIES: u8 = 4;
 /// The interval at which an unchanged advert is sent again.
 const REFRESH: Duration = Duration::from_secs(1);
+/// How long a new forest takes to find good routes.
+const YOUNG_FOR: Duration = Duration::from_millis(1500);
 /// The tree delay (the time from the producer to the farthest nodes) that is assumed until the
 /// producer has measured it. It is about right for a worldwide mesh.
 pub(crate) const USUAL_TREE_DELAY_MS: u16 = 240;
@@ -34,6 +36,17 @@ const LARGE_SUBTREE: u8 = 6;
 /// `⌊log₂ size⌋ / 7`: 0 for a leaf, and 1 for a subtree of 128 nodes or more.
 pub(crate) fn subtree_weight(size: u8) -> f32 {
     size.max(1).ilog2() as f32 / 7.0
+}
+
+/// How closely a forest is tended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Care {
+    /// Its producer is next, or may well produce again.
+    Pressing,
+    /// Other producers come first, so once it has formed it improves at leisure.
+    Waiting,
+    /// Its producer's turn is over.
+    Dormant,
 }
 
 #[expect(clippy::large_enum_variant, reason = "there are few forests, and most are a relay's")]
@@ -63,11 +76,12 @@ pub(crate) struct Forest {
     /// It needs a review soon: an advert has come, a better route is waiting, or one of this node's
     /// adverts has copies left to send.
     is_unsettled: bool,
+    started_at: Time,
     reviewed_at: Time,
 }
 
 impl Forest {
-    pub(super) fn new(producer_key: &PublicKey, is_own: bool) -> Forest {
+    pub(super) fn new(now: Time, producer_key: &PublicKey, is_own: bool) -> Forest {
         Forest {
             producer: std::array::from_fn(|i| producer_key[i]),
             role: match is_own {
@@ -81,6 +95,7 @@ impl Forest {
             large_subtrees: 0,
             tree_delay: USUAL_TREE_DELAY_MS,
             is_unsettled: true,
+            started_at: now,
             reviewed_at: Time::ZERO,
         }
     }
@@ -101,6 +116,12 @@ impl Forest {
     /// How long a stripe takes from the producer to here, in milliseconds.
     pub fn distance(&self, stripe: usize) -> Option<u16> {
         self.route(stripe).map(|route| route.distance)
+    }
+
+    /// The median of the stripes' distances, if every stripe has a route.
+    pub(super) fn usual_distance(&self) -> Option<u16> {
+        median((0..STRIPES).filter_map(|stripe| self.distance(stripe)))
+            .filter(|_| !self.is_incomplete())
     }
 
     /// How many nodes depend on this one for a stripe, itself included, up to 255.
@@ -139,8 +160,19 @@ impl Forest {
         self.producer == advert.producer
     }
 
-    pub(super) fn is_due(&self, now: Time) -> bool {
-        self.is_unsettled || now - self.reviewed_at >= REFRESH / 4
+    /// Whether it wants a review.
+    pub(super) fn is_due(&self, now: Time, care: Care) -> bool {
+        let is_young = now - self.started_at < YOUNG_FOR;
+        let interval = match care {
+            // Only a neighbour that has just started its own forest has to hear from this one.
+            Care::Dormant => return self.heard.iter().any(|it| self.sent.get(it.0).is_none()),
+            _ if self.is_unsettled && self.is_incomplete() => Duration::ZERO,
+            _ if self.is_unsettled && (is_young || care == Care::Pressing) => {
+                Timer::Upkeep.period() * 3 / 4
+            }
+            _ => REFRESH / 4,
+        };
+        now - self.reviewed_at >= interval
     }
 
     pub(super) fn handle_advert(&mut self, slot: Slot, mut advert: Advert) {

@@ -24,6 +24,9 @@ pub(super) struct LinkCost {
     /// How many milliseconds longer than [`WIDE_STRIPE_MS`] one stripe takes at the path's rate
     /// limit, or 0 if it has none.
     pub narrowness: f32,
+    /// The [stripe time](crate::wire::Advert::stripe_time) that the neighbour last advertised, in
+    /// any forest. With it, the first hops of a new forest are right from the start.
+    pub stripe_time: Option<u32>,
 }
 
 impl LinkCost {
@@ -43,6 +46,7 @@ impl LinkCost {
             neighbour.rates.path_limit.map(|rate| STRIPE_BITS_ARRIVING * 1e3 / rate as f32);
         LinkCost {
             delay,
+            stripe_time: old.and_then(|old| old.stripe_time),
             handicap: scores.penalty(neighbour.id),
             is_suspect: scores.is_suspect(neighbour.id),
             lag: scores.lag(neighbour.id),

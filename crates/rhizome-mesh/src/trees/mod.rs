@@ -9,8 +9,14 @@
 //! Trees are only a head start: whatever they fail to bring is pulled, by
 //! [`transfer`](crate::transfer).
 //!
-//! [`Trees`] keeps a forest for each of the next few producers. Invariant: there are never more than
-//! [`MAX_FORESTS`], whatever headers arrive.
+//! [`Trees`] *tends* a forest for each of the next few producers. Once a producer's turn is over its
+//! forest lies *dormant*: it still carries the block, but costs no more adverts. A producer that has
+//! no forest *borrows* one: each stripe of its block climbs from parent to parent to that forest's
+//! root, and spreads from every node on the way, as in a core-based tree (Ballardie et al.,
+//! SIGCOMM 1993).
+//!
+//! Invariant: whatever headers arrive, there are never more than [`MAX_FORESTS`], and the expected
+//! producers have theirs.
 
 mod first_hops;
 mod forest;
@@ -18,26 +24,33 @@ mod link_cost;
 mod parents;
 mod plausibility;
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 use std::time::Duration;
 
 use rand::Rng;
 use rhizome_link::{PeerId, Time};
 
+use self::forest::Care;
 pub(crate) use self::forest::{Forest, USUAL_TREE_DELAY_MS, subtree_weight};
 use self::link_cost::LinkCost;
 use crate::config::Config;
+use crate::header::{Header, Hub};
 use crate::neighbours::Neighbours;
+use crate::roster::Roster;
 use crate::score::Scores;
-use crate::slot::{Slot, Slots};
+use crate::slot::{PerSlot, Slot, Slots};
 use crate::time::LIVE_FOR;
-use crate::wire::{Advert, STRIPES};
+use crate::wire::{Advert, MAX_ADVERTS, STRIPES};
 
-/// How long a forest is kept once its producer is no longer expected. One whose producer was not
-/// expected is kept while its block is live.
-const KEEP_FOR: Duration = Duration::from_secs(5);
-/// The most producers that forests are kept for, counting unexpected ones.
-const MAX_FORESTS: usize = 16;
+/// The most forests, tended or dormant.
+const MAX_FORESTS: usize = 32;
+/// The most forests that are tended because of a block, and not because its producer is expected.
+const MAX_UNEXPECTED: usize = MAX_FORESTS / 4;
+/// A block of this many bytes is worth the adverts for its producer's forest for as long as it is
+/// live, in case more follow.
+const LARGE_BLOCK: usize = 3 << 20;
 /// The bits that one stripe of an 8 MiB block takes at 30 % loss. Only ratios of prices matter.
 const STRIPE_BITS: u32 = 108_000_000 / STRIPES as u32;
 /// The highest rate that a node advertises for relaying, in Mbit/s. Relaying costs CPU too, so a
@@ -53,8 +66,8 @@ const STARVED_AFTER: Duration = Duration::from_secs(2);
 /// The outcome of a [review](Trees::review).
 #[derive(Default)]
 pub(crate) struct Review {
-    /// The adverts to send.
-    pub adverts: Vec<(PeerId, Advert)>,
+    /// The adverts to send, a frame's worth at a time.
+    pub adverts: Vec<(PeerId, Vec<Advert>)>,
     /// How many stripes changed their parent.
     pub changes: usize,
     /// A forest was started, and wants another review at once.
@@ -63,14 +76,16 @@ pub(crate) struct Review {
 
 pub(crate) struct Trees {
     me: PeerId,
-    /// Each producer's forest, and the time until which it is kept.
+    /// Each producer's forest, and the time until which it is tended.
     forests: BTreeMap<PeerId, (Forest, Time)>,
     links: Slots<LinkCost>,
     /// The producers that the host has named, if it names any.
     named: Vec<PeerId>,
     /// The height of the last live block, from which the next producers follow if there is no position.
     current_height: Option<u64>,
-    expects_producer: bool,
+    /// The producers that were expected at the last review.
+    expected: Vec<PeerId>,
+    reviewed_at: Time,
     /// The rate at which this node can relay.
     bits_per_s: u64,
     /// Since when no forest has had a route to its producer, although one is expected.
@@ -85,8 +100,9 @@ impl Trees {
             links: Slots::default(),
             named: Vec::new(),
             current_height: None,
+            expected: Vec::new(),
+            reviewed_at: Time::ZERO,
             bits_per_s: u64::MAX,
-            expects_producer: false,
             unfed_since: None,
         }
     }
@@ -95,8 +111,10 @@ impl Trees {
         self.forests.get(&producer).map(|(forest, _)| forest)
     }
 
+    /// The forests that are being tended.
     fn forests(&self) -> impl Iterator<Item = &Forest> {
-        self.forests.values().map(|(forest, _)| forest)
+        let tended = self.forests.values().filter(|(_, until)| *until >= self.reviewed_at);
+        tended.map(|(forest, _)| forest)
     }
 
     /// Forgets all about a slot, because a neighbour has joined or left it.
@@ -119,39 +137,70 @@ impl Trees {
     pub fn handle_advert(&mut self, slot: Slot, advert: Advert) -> Option<PeerId> {
         let mut forests = self.forests.iter_mut();
         let (&producer, (forest, _)) = forests.find(|(_, (forest, _))| forest.is_for(&advert))?;
+        if let Some(link) = self.links.get_mut(slot)
+            && (producer == self.me || !self.expected.contains(&self.me))
+        {
+            link.stripe_time = Some(advert.stripe_time);
+        }
         forest.handle_advert(slot, advert);
         forest.is_incomplete().then_some(producer)
     }
 
-    /// Builds trees for a live block's producer, if there is room. Returns whether a forest was started.
+    /// The nearest expected producer, unless this node has a forest of its own for its next block.
+    pub fn choose_hub(&self, roster: &Roster) -> Option<Hub> {
+        let own = self.forests.get(&self.me);
+        if own.is_some_and(|(_, tended_until)| self.reviewed_at < *tended_until + LIVE_FOR) {
+            return None;
+        }
+        let climbs = |&hub: &PeerId| Some((self.forest(hub)?.usual_distance()?, hub));
+        let (climb_ms, hub) = self.expected.iter().filter_map(climbs).min()?;
+        Some(Hub { key: roster.member(hub).key, climb_ms: NonZeroU16::new(climb_ms)? })
+    }
+
+    /// Takes note of a live block that goes down the forest of `root`. While it lives, that forest
+    /// is tended if it is missing here, and its producer's if the block is large. Returns whether a
+    /// forest was started.
     pub fn follow_block(
         &mut self,
         now: Time,
         config: &Config,
-        producer: PeerId,
-        height: u64,
+        header: &Header,
+        (producer, root): (PeerId, PeerId),
     ) -> bool {
-        self.current_height = Some(height);
-        self.keep(now + LIVE_FOR, config, producer)
+        self.current_height = Some(header.height);
+        let missing = (!self.forests.contains_key(&root)).then_some(root);
+        let earned = (header.geometry.block_len() >= LARGE_BLOCK).then_some(producer);
+        let mut started = false;
+        for id in missing.into_iter().chain(earned) {
+            let others = self.forests.iter().filter(|&(&it, &(_, until))| it != id && until > now);
+            if others.count() < MAX_UNEXPECTED {
+                started |= self.tend(now, now + LIVE_FOR, config, id);
+            }
+        }
+        started
     }
 
     /// Sets the producers that the host expects next. They replace the roster's schedule.
     pub fn expect(&mut self, producers: impl Iterator<Item = PeerId>) {
-        self.named = producers.take(MAX_FORESTS).collect();
+        self.named = producers.take(MAX_FORESTS / 2).collect();
     }
 
-    /// Keeps or starts a producer's forest. Returns whether it was started.
-    fn keep(&mut self, until: Time, config: &Config, producer: PeerId) -> bool {
-        if let Some((_, kept_until)) = self.forests.get_mut(&producer) {
-            *kept_until = until.max(*kept_until);
+    /// Tends a producer's forest, or starts one in place of the stalest. Returns whether it was
+    /// started.
+    fn tend(&mut self, now: Time, until: Time, config: &Config, producer: PeerId) -> bool {
+        if let Some((_, tended_until)) = self.forests.get_mut(&producer) {
+            *tended_until = until.max(*tended_until);
             return false;
         }
-        let has_room = config.tuning.push && self.forests.len() < MAX_FORESTS;
-        if has_room {
-            let forest = Forest::new(&config.roster.member(producer).key, producer == self.me);
+        if self.forests.len() == MAX_FORESTS {
+            let stalest = self.forests.iter().map(|(&id, &(_, until))| (until, id)).min();
+            self.forests.retain(|&id, _| Some(id) != stalest.map(|it| it.1));
+        }
+        if config.tuning.push {
+            let forest = Forest::new(now, &config.roster.member(producer).key, producer == self.me);
             self.forests.insert(producer, (forest, until));
         }
-        has_room
+        config.tuning.push
     }
 
     /// Starts forests for the upcoming producers, and chooses parents again in each forest that is
@@ -173,22 +222,21 @@ impl Trees {
             true => config.roster.upcoming(height, config.tuning.warm_producers),
             false => self.named.clone(),
         };
-        self.expects_producer = !expected.is_empty();
         for &producer in &expected {
-            // Make room by dropping the forest that expires first, so that producers that publish
-            // out of turn cannot keep the next ones from having trees. A forest whose producer was
-            // expected within the last second stays, or a fast rotation would leave none standing.
-            if self.forests.len() == MAX_FORESTS && !self.forests.contains_key(&producer) {
-                let ends = self.forests.iter().map(|(&id, &(_, kept_until))| (kept_until, id));
-                let stalest = ends.min().filter(|it| it.0 <= now + LIVE_FOR).map(|(_, id)| id);
-                self.forests.retain(|&id, _| Some(id) != stalest);
-            }
-            review.started |= self.keep(now + KEEP_FOR, config, producer);
+            review.started |= self.tend(now, now, config, producer);
         }
-        self.forests.retain(|_, (_, kept_until)| now < *kept_until);
+        (self.expected, self.reviewed_at) = (expected, now);
+        // A producer uses its dormant forest for one lifetime of a block, which then needs another.
+        self.forests.retain(|_, (_, tended_until)| now < *tended_until + LIVE_FOR * 2);
 
-        for (&producer, (forest, _)) in &mut self.forests {
-            if !forest.is_due(now) {
+        let mut adverts = PerSlot::<Vec<Advert>>::default();
+        for (&producer, (forest, tended_until)) in &mut self.forests {
+            let care = match now.cmp(tended_until) {
+                Ordering::Greater => Care::Dormant,
+                Ordering::Equal if self.expected.first() != Some(&producer) => Care::Waiting,
+                _ => Care::Pressing,
+            };
+            if !forest.is_due(now, care) {
                 continue;
             }
             if producer != self.me
@@ -206,9 +254,12 @@ impl Trees {
                 // to the producer that time reflects any rate limit on the path between the two.
                 let path = neighbour.rates.path_limit.filter(|_| neighbour.id == producer);
                 let rate = path.map_or(u64::MAX, |rate| rate * BUSY_LINKS).min(self.bits_per_s);
-                let advert = forest.poll_advert(now, slot, stripe_time(rate));
-                review.adverts.extend(advert.map(|advert| (neighbour.id, advert)));
+                adverts[slot].extend(forest.poll_advert(now, slot, stripe_time(rate)));
             }
+        }
+        for (slot, neighbour) in neighbours.iter() {
+            let frames = adverts[slot].chunks(MAX_ADVERTS);
+            review.adverts.extend(frames.map(|frame| (neighbour.id, frame.to_vec())));
         }
         review
     }
@@ -227,7 +278,7 @@ impl Trees {
 
     /// Whether no neighbour has led to any expected producer for a while.
     pub fn poll_starved(&mut self, now: Time) -> bool {
-        let is_fed = !self.expects_producer || self.forests().any(Forest::reaches_producer);
+        let is_fed = self.expected.is_empty() || self.forests().any(Forest::reaches_producer);
         self.unfed_since = if is_fed { None } else { self.unfed_since.or(Some(now)) };
         self.unfed_since.is_some_and(|since| now - since >= STARVED_AFTER)
     }
@@ -247,7 +298,9 @@ mod tests {
     use rand::rngs::SmallRng;
 
     use super::*;
-    use crate::fixtures::{ME, PRODUCER, advert, at, config, identity, neighbourhood, peer};
+    use crate::fixtures::{
+        ME, PRODUCER, advert, at, config, header, identity, neighbourhood, peer,
+    };
     use crate::neighbourhood::Neighbourhood;
     use crate::wire::Advertised;
 
@@ -298,7 +351,7 @@ mod tests {
         let mut node = Node::new(ME, &[20, 20]);
         node.hear(0, offer(100));
         let adverts = node.review().adverts;
-        let told = |slot| adverts.iter().find(|(to, _)| *to == peer(slot)).unwrap().1.stripes[0];
+        let told = |slot| adverts.iter().find(|(to, _)| *to == peer(slot)).unwrap().1[0].stripes[0];
         assert_eq!(told(0), Advertised::Subscription { delay: 0, size: 1 });
         assert_eq!(told(1), Advertised::Offer { distance: 119, hops: 3 });
     }
@@ -323,26 +376,59 @@ mod tests {
         (0..8).for_each(|slot| node.hear(slot, Advertised::Nothing));
         let adverts = node.review().adverts;
         for stripe in 0..STRIPES {
-            let offers = adverts.iter().filter(|(_, it)| it.stripes[stripe] != Advertised::Nothing);
+            let offers =
+                adverts.iter().filter(|(_, it)| it[0].stripes[stripe] != Advertised::Nothing);
             assert_eq!(offers.count(), 1);
+        }
+    }
+
+    #[test]
+    fn a_forest_costs_no_adverts_once_its_turn_is_over_except_to_a_latecomer() {
+        let mut node = Node::new(ME, &[20, 20]);
+        node.hear(0, offer(100));
+        node.review();
+        node.around.trees.expect([PeerId(15)].into_iter());
+        let told = |node: &mut Node| {
+            let adverts = (0..30).flat_map(|_| node.review().adverts).flat_map(|(_, all)| all);
+            adverts.filter(|it| it.producer == advert(Advertised::Nothing).producer).count()
+        };
+        assert_eq!(told(&mut node), 0);
+        assert_eq!(node.around.trees.forest(PRODUCER).unwrap().parent(0), Some(0));
+        node.hear(1, Advertised::Nothing);
+        assert!((1..=2).contains(&told(&mut node)));
+    }
+
+    #[test]
+    fn a_producer_borrows_a_forest_that_reaches_it_until_it_has_its_own() {
+        let mut node = Node::new(ME, &[20]);
+        let hub = |node: &Node| node.around.trees.choose_hub(&node.config.roster);
+        assert_eq!(hub(&node), None);
+        node.hear(0, offer(100));
+        node.review();
+        let found = hub(&node).map(|hub| (hub.key, hub.climb_ms.get()));
+        assert_eq!(found, Some((identity(PRODUCER).key(), 119)));
+        for (len, borrows) in [(1 << 20, true), (8 << 20, false)] {
+            let (trees, block) = (&mut node.around.trees, header(1, len));
+            trees.follow_block(node.now, &node.config, block.fields(), (ME, PRODUCER));
+            assert_eq!(hub(&node).is_some(), borrows);
         }
     }
 
     #[test]
     fn blocks_out_of_turn_leave_room_for_the_producers_that_the_host_names() {
         let mut node = Node::new(ME, &[20]);
-        for id in 1..16 {
-            node.around.trees.follow_block(node.now, &node.config, PeerId(id), 1);
+        let (trees, block) = (&mut node.around.trees, header(1, 8 << 20));
+        for id in (1..15).map(PeerId) {
+            trees.follow_block(node.now, &node.config, block.fields(), (id, id));
         }
-        assert_eq!(node.around.trees.forests.len(), MAX_FORESTS);
-        node.around
-            .trees
-            .forests
-            .insert(PeerId(99), (Forest::new(&identity(ME).key(), false), at(4000)));
-        node.around.trees.forests.remove(&PeerId(15));
-        node.around.trees.expect([PeerId(15)].into_iter());
+        assert_eq!(trees.forests.len(), 1 + MAX_UNEXPECTED);
+        for id in 100..100 + MAX_FORESTS - trees.forests.len() {
+            let dormant = (Forest::new(node.now, &identity(ME).key(), false), at(id as u64));
+            trees.forests.insert(PeerId(id as u32), dormant);
+        }
+        trees.expect([PeerId(15)].into_iter());
         node.review();
-        let kept = [15, 99, 0].map(|id| node.around.trees.forest(PeerId(id)).is_some());
-        assert_eq!(kept, [true, false, true]);
+        let kept = [15, 100, 101, 0].map(|id| node.around.trees.forest(PeerId(id)).is_some());
+        assert_eq!(kept, [true, false, true, true]);
     }
 }

@@ -81,8 +81,14 @@ pub(super) fn discount_subtrees(advert: &mut Advert, neighbours: usize) {
 mod tests {
     use super::*;
 
-    const NEAR: LinkCost =
-        LinkCost { delay: 12, handicap: 0.0, is_suspect: false, lag: 0, narrowness: 0.0 };
+    const NEAR: LinkCost = LinkCost {
+        delay: 12,
+        handicap: 0.0,
+        is_suspect: false,
+        lag: 0,
+        narrowness: 0.0,
+        stripe_time: None,
+    };
 
     /// The best stripe as believed 100 ms from the producer, if so many are offered at no distance.
     fn best_with_lies_in(lies: usize) -> u16 {

@@ -34,7 +34,6 @@ use crate::roster::Roster;
 use crate::slot::{Slot, Slots};
 use crate::transfer::Assembly;
 use crate::transfers::Transfers;
-use crate::trees::Trees;
 use crate::wire::{Binding, PieceHead};
 
 /// The most pieces of one sender that may be in a batch.
@@ -48,7 +47,7 @@ const MAX_HEADERS: usize = 32;
 /// The most manifests from one neighbour that workers verify at once.
 const MAX_MANIFESTS: usize = 512;
 /// The most producers whose generators are kept decompressed.
-const MAX_GENERATORS: usize = 8;
+const MAX_GENERATORS: usize = 16;
 
 struct Sender<B: Backend> {
     inbox: Inbox<B>,
@@ -73,7 +72,8 @@ pub(crate) struct Verifier<B: Backend> {
     manifests: BTreeMap<PeerId, usize>,
     /// The headers that are being verified, and who sent them.
     headers: Vec<(PeerId, SignedHeader)>,
-    generators: BTreeMap<PeerId, Arc<LazyGenerators<B>>>,
+    /// The most recently used first.
+    generators: VecDeque<(PeerId, Arc<LazyGenerators<B>>)>,
     /// For the weights of the linear combinations, which must stay secret.
     secret_rng: StdRng,
 }
@@ -89,7 +89,7 @@ impl<B: Backend> Verifier<B> {
             busy: BTreeMap::new(),
             manifests: BTreeMap::new(),
             headers: Vec::new(),
-            generators: BTreeMap::new(),
+            generators: VecDeque::new(),
             secret_rng,
         }
     }
@@ -97,7 +97,7 @@ impl<B: Backend> Verifier<B> {
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
         let old = std::mem::replace(&mut self.roster, roster);
         self.generators
-            .retain(|&id, _| old.member(id).generators == self.roster.member(id).generators);
+            .retain(|&(id, _)| old.member(id).generators == self.roster.member(id).generators);
     }
 
     pub fn join(&mut self, slot: Slot, binding_key: [u8; 32]) {
@@ -311,7 +311,7 @@ impl<B: Backend> Verifier<B> {
         for suspect in &suspects {
             *self.busy.entry(suspect.origin.sender).or_default() += 1;
         }
-        Some(Task::Verify { challenge: self.challenge(producer, &around.trees), suspects })
+        Some(Task::Verify { challenge: self.challenge(producer), suspects })
     }
 
     /// How many of a sender's pieces are being examined.
@@ -326,12 +326,14 @@ impl<B: Backend> Verifier<B> {
     }
 
     /// The producer's generators and a fresh secret seed, for verifying one batch.
-    pub fn challenge(&mut self, producer: PeerId, trees: &Trees) -> Challenge<B> {
-        if self.generators.len() >= MAX_GENERATORS && !self.generators.contains_key(&producer) {
-            self.generators.retain(|&producer, _| trees.forest(producer).is_some());
-        }
-        let new = || Arc::new(LazyGenerators::new(Arc::clone(&self.roster), producer));
-        let generators = Arc::clone(self.generators.entry(producer).or_insert_with(new));
+    pub fn challenge(&mut self, producer: PeerId) -> Challenge<B> {
+        let kept = self.generators.iter().position(|(id, _)| *id == producer);
+        let generators = match kept.and_then(|at| self.generators.remove(at)) {
+            Some((_, generators)) => generators,
+            None => Arc::new(LazyGenerators::new(Arc::clone(&self.roster), producer)),
+        };
+        self.generators.push_front((producer, Arc::clone(&generators)));
+        self.generators.truncate(MAX_GENERATORS);
         Challenge { generators, seed: self.secret_rng.random() }
     }
 

@@ -164,6 +164,13 @@ impl Window {
         self.entries.values().rev()
     }
 
+    /// The mean time between the newest few blocks, or the longest there is if there are not two.
+    pub fn block_interval(&self) -> Duration {
+        let times = || self.entries.values().rev().take(8).map(|entry| entry.listed_at);
+        let span = times().max().zip(times().min()).map(|(last, first)| last - first);
+        span.and_then(|span| span.checked_div(times().count() as u32 - 1)).unwrap_or(Duration::MAX)
+    }
+
     /// The highest height known below this one, or 0.
     pub fn before(&self, height: u64) -> u64 {
         let listed = self.entries.range(..height).next_back().map(|(&height, _)| height);

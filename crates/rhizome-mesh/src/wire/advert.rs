@@ -1,4 +1,4 @@
-//! The advert frame: routes and subscriptions for one producer's stripes.
+//! The advert frame: routes and subscriptions for the stripes of some producers.
 
 use bytes::{Buf, BufMut};
 
@@ -6,6 +6,9 @@ use super::{Malformed, take};
 
 /// How many trees share the load of a block. Generation `g` belongs to stripe `g % STRIPES`.
 pub const STRIPES: usize = 32;
+
+/// The most adverts in one frame, so that it fits the smallest MTU.
+pub const MAX_ADVERTS: usize = 10;
 
 const SUBSCRIPTION: u16 = 0x8000;
 const NOTHING: u16 = 0x7fff;
@@ -50,7 +53,15 @@ pub struct Advert {
 }
 
 impl Advert {
-    pub(super) fn parse(rest: &mut &[u8]) -> Result<Advert, Malformed> {
+    pub(super) fn parse_all(rest: &mut &[u8]) -> Result<Vec<Advert>, Malformed> {
+        let mut adverts = vec![Advert::parse(rest)?];
+        while !rest.is_empty() && adverts.len() < MAX_ADVERTS {
+            adverts.push(Advert::parse(rest)?);
+        }
+        Ok(adverts)
+    }
+
+    fn parse(rest: &mut &[u8]) -> Result<Advert, Malformed> {
         let mut advert = Advert {
             producer: take(rest)?,
             load: rest.try_get_u8()?,

@@ -14,7 +14,7 @@ use crate::names::BlockName;
 use bytes::{Buf, BufMut, TryGetError};
 use rhizome_codec::payload_len;
 
-pub use advert::{Advert, Advertised, STRIPES};
+pub use advert::{Advert, Advertised, MAX_ADVERTS, STRIPES};
 pub use feedback::{Feedback, MAX_REPORTS, RankReport};
 pub use inventory::{Inventory, MAX_HEIGHTS};
 pub use search::{Flood, Query};
@@ -84,8 +84,8 @@ pub enum Frame<'a> {
     Piece(PieceHead, &'a [u8]),
     /// What the sender has of one block, and wants from the receiver.
     Feedback(Feedback),
-    /// The sender's offers and subscriptions for one producer's stripes.
-    Advert(Box<Advert>),
+    /// The sender's offers and subscriptions for the stripes of up to [`MAX_ADVERTS`] producers.
+    Adverts(Vec<Advert>),
     /// The heights that the sender knows of.
     Inventory(Inventory),
     /// A request for the headers at these heights.
@@ -162,7 +162,7 @@ impl<'a> Frame<'a> {
                 Frame::Piece(head, std::mem::take(rest))
             }
             FEEDBACK => Frame::Feedback(Feedback::parse(rest)?),
-            ADVERT => Frame::Advert(Box::new(Advert::parse(rest)?)),
+            ADVERT => Frame::Adverts(Advert::parse_all(rest)?),
             INVENTORY => Frame::Inventory(Inventory::parse(rest)?),
             HEADER_REQUEST if rest.len() <= MAX_ASKED * 8 => {
                 Frame::HeaderRequest(std::iter::from_fn(|| rest.try_get_u64().ok()).collect())
@@ -216,9 +216,9 @@ impl<'a> Frame<'a> {
                 out.put_u8(FEEDBACK);
                 feedback.write(out);
             }
-            Frame::Advert(advert) => {
+            Frame::Adverts(adverts) => {
                 out.put_u8(ADVERT);
-                advert.write(out);
+                adverts.iter().for_each(|advert| advert.write(out));
             }
             Frame::Inventory(inventory) => {
                 out.put_u8(INVENTORY);

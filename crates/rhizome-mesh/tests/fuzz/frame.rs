@@ -56,6 +56,7 @@ fn any_header() -> SignedHeader {
         pace: Duration::ZERO,
         generators: [0; 32],
         hash: [0; 32].into(),
+        hub: None,
         note: Default::default(),
     };
     header.sign::<Ristretto>(&identity)

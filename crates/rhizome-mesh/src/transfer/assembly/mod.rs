@@ -80,6 +80,8 @@ pub(crate) struct Assembly<B: Backend> {
     id: BlockId,
     header: SignedHeader,
     producer: PeerId,
+    /// The member whose trees it goes down.
+    root: PeerId,
     /// When it was published, by this node's clock. None for a block that is being caught up on.
     born: Option<Time>,
     /// How many heights it was from the position when this attempt began.
@@ -111,6 +113,7 @@ impl<B: Backend> Assembly<B> {
             id,
             header,
             producer,
+            root: producer,
             born: None,
             distance: 0,
             is_own: false,
@@ -131,6 +134,19 @@ impl<B: Backend> Assembly<B> {
 
     pub fn at_distance(self, distance: u64) -> Self {
         Assembly { distance, ..self }
+    }
+
+    pub fn root(&self) -> PeerId {
+        self.root
+    }
+
+    pub fn set_root(&mut self, root: PeerId) {
+        self.root = root;
+    }
+
+    /// Whether it goes down the trees of a hub, not its producer's own.
+    pub fn is_borrowing(&self) -> bool {
+        self.root != self.producer
     }
 
     pub fn distance(&self) -> u64 {

@@ -28,7 +28,7 @@ use super::request::{Kind, Pending, Request, Sender};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::time::ms;
-use crate::transfer::view::{TAIL, View};
+use crate::transfer::view::{MAX_DISTANCE, TAIL, View};
 use crate::trees::subtree_weight;
 use crate::wire::STRIPES;
 
@@ -41,8 +41,6 @@ const QUEUE_SHARE: f32 = 1.0 / 3.0;
 const LEAST_PATIENCE: Duration = Duration::from_millis(120);
 /// Patience in catch-up, where the sender has a disk to read and live blocks to put first.
 const CATCH_UP: Duration = Duration::from_millis(700);
-/// The longest distance from the producer that is allowed for, whatever a route advertises.
-pub(super) const MAX_DISTANCE: Duration = Duration::from_millis(350);
 /// The most extra time that a sender gets for the queue that it reports on its uplink.
 const MAX_BACKLOG: Duration = Duration::from_millis(150);
 /// A link that is silent for longer than this is more than briefly out.
@@ -134,8 +132,7 @@ impl<B: Backend> Lateness<'_, B> {
         }
         // A neighbour that claims to have it ahead of the producer's pace cannot make others look late.
         if let Some(born) = view.block.born().filter(|_| view.is_live() && view.forest.is_some()) {
-            expected =
-                expected.max(born + view.seeding_time(generation) + distance(view, generation));
+            expected = expected.max(born + view.at_root(generation) + distance(view, generation));
         }
         // A repair comes a round trip after the last piece, but a trickle earns no more time.
         if let Some(last) = state.last_arrival().filter(|_| state.is_half_full()) {

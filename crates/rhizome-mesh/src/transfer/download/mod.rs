@@ -24,11 +24,11 @@ use rhizome_link::{Pacer, Time};
 use self::feedback_timers::FeedbackTimers;
 pub(super) use self::feedback_timers::Repeats;
 use self::lag::Lags;
-use self::lateness::{Delay, Lateness, MAX_DISTANCE};
+use self::lateness::{Delay, Lateness};
 use self::request::{Kind, Pending, Request, Sender};
 use self::source::{Source, best_source};
 use super::assembly::Change;
-use super::view::View;
+use super::view::{MAX_DISTANCE, View};
 use crate::backend::Backend;
 use crate::report::Counters;
 use crate::score::Observation;
@@ -117,6 +117,7 @@ impl Download {
         for pending in &mut self.generations {
             pending.request.take_if(|request| request.sender == slot);
             pending.late.remove(slot);
+            pending.asked.remove(slot);
             pending.hedges.remove(slot);
         }
         self.senders[slot] = Sender::default();
@@ -145,6 +146,19 @@ impl Download {
                 self.feedback.hurry(now, slot, Repeats::Twice);
             }
         }
+    }
+
+    /// Takes on a peer as a hedge, if it sends a generation that was never requested from it.
+    /// Returns whether that is so.
+    pub fn accept_unasked(&mut self, now: Time, slot: Slot, generation: usize) -> bool {
+        let pending = &mut self.generations[generation];
+        let is_unasked = !pending.asked.contains(slot);
+        if is_unasked {
+            pending.asked.insert(slot);
+            pending.hedges.insert(slot);
+            self.feedback.hurry(now, slot, Repeats::None);
+        }
+        is_unasked
     }
 
     /// A piece from this peer has raised a generation's rank. Once the generation is over half
@@ -294,7 +308,7 @@ impl Download {
         // Once time is short the old request stands beside the new one, although both may then deliver.
         let pending = &mut self.generations[generation];
         pending.late.insert(old.sender);
-        let seeded = view.seeding_time(view.block.sources());
+        let seeded = view.at_root(view.block.sources());
         let is_pressed =
             pending.late.len() >= 2 || view.age().is_some_and(|it| it > seeded + HEDGE_AFTER);
         if is_pressed && pending.hedges.len() < MAX_HEDGES {
@@ -385,6 +399,7 @@ impl Download {
             self.senders[old.sender].pulls -= usize::from(old.kind.is_pull());
         }
         if let Some(new) = request {
+            self.generations[generation].asked.insert(new.sender);
             self.senders[new.sender].requested += 1;
             self.senders[new.sender].pulls += usize::from(new.kind.is_pull());
         }
@@ -416,7 +431,7 @@ impl Download {
         let pending = &mut self.generations[generation];
         pending.due = pending.due.min(due);
         if let (Some(age), Some(since_sent)) = (view.age(), since_sent) {
-            let expected = view.seeding_time(generation) + since_sent;
+            let expected = view.at_root(generation) + since_sent;
             self.lags.record(slot, stripe, in_ms(age) - in_ms(expected));
         }
     }

@@ -37,6 +37,8 @@ pub(super) struct Pending {
     pub request: Option<Request>,
     /// Peers that were asked earlier. Their requests stay open until the generation is past half rank.
     pub hedges: SlotSet,
+    /// Every peer that it has been requested from.
+    pub asked: SlotSet,
     /// The peers that were late with it.
     pub late: SlotSet,
     /// When it should be here, judging by when peers had it. `Time::MAX` until a peer reports any
@@ -51,6 +53,7 @@ impl Default for Pending {
         Pending {
             request: None,
             hedges: SlotSet::default(),
+            asked: SlotSet::default(),
             late: SlotSet::default(),
             due: Time::MAX,
             claimed_at: Time::MAX,

@@ -464,7 +464,7 @@ fn redundancy<B: Backend>(
     let Some(age) = view.age() else { return Redundancy::unhurried(loss) };
     let tree_delay_ms = view.forest.map_or(USUAL_TREE_DELAY_MS.into(), Forest::tree_delay_ms);
     let pace_ms = in_ms(view.seeding_time(1));
-    let slack_ms = pace_ms * view.block.sources() as f32 + tree_delay_ms * TREE_DELAY_SHARE
+    let slack_ms = in_ms(view.at_root(view.block.sources())) + tree_delay_ms * TREE_DELAY_SHARE
         - in_ms(age)
         - priority::reach_ms(view, generation, slot, neighbour);
     let piece_ms = match view.advertised(slot, generation) {
