@@ -6,8 +6,8 @@ use std::net::SocketAddr;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, RngExt};
 use rhizome_link::Class;
-use rhizome_mesh::wire::{Feedback, Frame, MAX_ASKED, MAX_REPORTS, RankReport};
-use rhizome_mesh::{Outgoing, PeerId, Transmit};
+use rhizome_mesh::wire::{Feedback, Frame, MAX_ASKED, MAX_REPORTS, Query, RankReport};
+use rhizome_mesh::{BlockName, Outgoing, PeerId, Transmit, wire};
 
 use super::scene::{Beat, Raw, Scene, first_frame};
 use super::{LabBackend, TICK, Tactic};
@@ -20,6 +20,8 @@ const MAX_RECORDED: usize = 256;
 /// A glutton orders this many of the newest blocks, over and over.
 const GLUTTON_WINDOW: u64 = 64;
 const GLUTTON_MS: u64 = 20;
+/// A pesterer asks this often, which is far beyond every budget for queries.
+const PESTER_MS: u64 = 10;
 
 /// Sends its latest frames of each kind again, freshly sealed, with most of its uplink. They are all
 /// valid, so each costs the receiver its full handling.
@@ -157,6 +159,43 @@ impl<B: LabBackend> Tactic<B> for Gorge {
                     reports: vec![RankReport::new(0, false, true); count],
                 };
                 scene.send(peer, &Frame::Feedback(status));
+            }
+        }
+    }
+}
+
+/// Has every neighbour look for blocks that do not exist and for stored ones, and flood the query to
+/// the whole mesh. It also offers every block that it hears of as its own, to draw the askers.
+#[derive(Default)]
+pub(super) struct Pester {
+    beat: Beat,
+}
+
+impl<B: LabBackend> Tactic<B> for Pester {
+    fn hear(&mut self, scene: &mut Scene<B>, _: PeerId, frame: &mut Frame<'_>) {
+        if let Frame::Offer { hops: 1.., header } = *frame {
+            for peer in scene.neighbours() {
+                if scene.rng.random_ratio(1, 4) {
+                    scene.send(peer, &Frame::Offer { hops: 0, header });
+                }
+            }
+        }
+    }
+
+    fn tick(&mut self, scene: &mut Scene<B>) {
+        let newest = scene.newest_height();
+        if newest == 0 || !self.beat.is_due(scene.now, PESTER_MS) {
+            return;
+        }
+        let height = scene.rng.random_range(1..=newest);
+        let stored = scene.mesh.header(height).map(|header| header.name());
+        let made_up = BlockName { height, hash: scene.rng.random::<[u8; 32]>().into() };
+        for name in stored.into_iter().chain([made_up]) {
+            let (identity, network) = (&scene.config.identity, scene.config.roster.network_id());
+            let signature = B::sign(identity.signing_key(), &Query::digest(&network, name));
+            let flood = Some(wire::Flood { hops: 0, asker: identity.key(), signature });
+            for peer in scene.neighbours() {
+                scene.send(peer, &Frame::Query(Query { name, flood }));
             }
         }
     }
