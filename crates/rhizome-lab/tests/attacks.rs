@@ -261,6 +261,27 @@ fn after_an_equivocation_every_node_is_told_and_gets_the_other_block_by_its_hash
     );
 }
 
+/// Without giving way, the p99 was 830 to 930 ms. With no request at all it is about 640.
+#[test]
+fn blocks_that_are_fetched_by_hash_give_way_to_live_ones() {
+    let scenario = Scenario::parse(include_str!("../../../scenarios/hostile-producer.toml"));
+    let played = survive(&Scenario { nodes: 24, blocks: 8, ..scenario.unwrap() }, Hollow);
+    played.assert_held(&["by-hash"]);
+    let p99 = played.report.latency_ms.overall.as_ref().unwrap().p99;
+    assert!(p99 < 760.0, "{}", played.report);
+}
+
+#[test]
+fn floods_of_queries_and_false_offers_keep_nobody_from_a_block() {
+    let scenario = Scenario::parse(include_str!("../../../scenarios/attacks/pesterers.toml"));
+    let scenario =
+        Scenario { nodes: 40, blocks: 3, block_sizes: vec![SMALL_BLOCK], ..scenario.unwrap() };
+    let pestered = survive(&scenario, Hollow);
+    pestered.assert_held(&["by-hash"]);
+    let calm = play(&Scenario { hostile: 0.0, ..scenario }, Hollow);
+    assert!(pestered.count("control_bytes") > 2 * calm.count("control_bytes"));
+}
+
 #[test]
 fn a_producer_cannot_get_a_relay_blamed_or_other_bytes_delivered() {
     for kind in ["framer", "trapdoor-forger"] {

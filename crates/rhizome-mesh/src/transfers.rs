@@ -37,6 +37,9 @@ const LINGER: Duration = Duration::from_millis(1500);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 /// Catch-up requests nothing while a live block younger than this is arriving.
 const YIELD_FOR: Duration = Duration::from_millis(1500);
+/// A block that is sought by hash gives way to live ones only for this long after it began. It is due
+/// within 3 s, and may need two of them.
+const SOUGHT_YIELDS_FOR: Duration = Duration::from_secs(1);
 /// Catch-up resumes once the live block lacks only one in this many generations, because those will
 /// be here before anything that is requested now.
 const LAST_PART: usize = 5;
@@ -277,8 +280,15 @@ impl<B: Backend> Transfers<B> {
         due.map(Assembly::id).collect()
     }
 
+    /// Whether a block that somebody waits for needs the downlink: a live one, or one sought by hash.
+    pub fn is_awaited_arriving(&self, now: Time) -> bool {
+        let is_sought = |it: &Transfer<B>| it.is_awaited(now) && !it.block().is_live(now);
+        let mut sought = self.iter().filter(|it| is_sought(it)).map(Transfer::block);
+        self.is_live_arriving(now) || sought.any(|it| !it.is_own() && it.lacking() > 0)
+    }
+
     /// Whether a live block needs the downlink.
-    pub fn is_live_arriving(&self, now: Time) -> bool {
+    fn is_live_arriving(&self, now: Time) -> bool {
         self.blocks().any(|block| {
             !block.is_own()
                 && block.lacking() * LAST_PART > block.sources()
@@ -291,7 +301,7 @@ impl<B: Backend> Transfers<B> {
     }
 
     /// Reviews the requests of each unfinished block, and returns whether there is any.
-    /// If catch-up `yields`, blocks that are not live withdraw theirs.
+    /// Live blocks go first, then those that are sought by hash, and then catch-up, if it `yields`.
     pub fn review_requests(
         &mut self,
         now: Time,
@@ -305,6 +315,7 @@ impl<B: Backend> Transfers<B> {
             .filter(|(_, it)| it.rates.path_limit.is_none())
             .filter_map(|(_, neighbour)| neighbour.outage_ended);
         let has_outages = outages.filter(|&at| now - at < OUTAGE_MEMORY).count() >= OUTAGE_LINKS;
+        let is_live_arriving = self.is_live_arriving(now);
         let mut review = Review { has_outages, downlink: &mut self.downlink, counters };
         let unfinished = self.by_height.values_mut().rev().filter(|it| it.block().lacking() > 0);
         let mut unfinished: Vec<_> = unfinished.collect();
@@ -321,7 +332,12 @@ impl<B: Backend> Transfers<B> {
             if block.is_own() || block.stage() != Stage::Gathering {
                 continue;
             }
-            if yields && !transfer.is_awaited(now) {
+            let gives_way = match transfer.is_awaited(now) {
+                _ if block.is_live(now) => false,
+                true => is_live_arriving && now - block.opened_at() < SOUGHT_YIELDS_FOR,
+                false => yields,
+            };
+            if gives_way {
                 transfer.withdraw_requests(now);
             } else {
                 transfer.review_requests(now, around, &mut review);

@@ -146,7 +146,7 @@ impl<B: Backend> Transfer<B> {
         self.is_rival = is_rival;
     }
 
-    /// Whether somebody is waiting for it now, so that it gives way to no other block.
+    /// Whether somebody is waiting for it now, so that it goes before catch-up.
     pub fn is_awaited(&self, now: Time) -> bool {
         self.is_sought || self.assembly.is_live(now)
     }
