@@ -1,8 +1,12 @@
-//! How much brief work the packet thread may do itself.
+//! How much brief work the packet thread may do itself, and how often it wakes.
 //!
 //! Handing a job to a worker wakes two threads and moves its pieces to another core's cache, which
 //! costs half as much again as a brief job does. But packets must not wait for long, so the packet
 //! thread has an allowance, and whatever exceeds it goes to the workers.
+//!
+//! A turn of the thread has a fixed cost too, in the kernel and in cold caches. So the longer the
+//! thread has to wait for a core, the longer it lets datagrams pile up, as a network card does with
+//! adaptive interrupt coalescing. With cores to spare that adds nothing.
 
 use std::time::Duration;
 
@@ -21,11 +25,23 @@ const MAX_DEBT: Duration = Duration::from_micros(1500);
 /// How long a thread that has fallen behind its socket leaves all jobs to the workers. It is about
 /// one turn: where cores are short, handing jobs over only makes more threads wait for them.
 const RECOVERY: Duration = MAX_DEBT.saturating_mul(2);
+/// A sleeping thread takes this long to run again even on an idle host.
+const WAKE_UP: Duration = Duration::from_micros(200);
+/// The thread gathers datagrams for this many times its usual wait for a core.
+const WAITS_GATHERED: u32 = 8;
+/// The longest that it gathers them.
+const MAX_GATHERING: Duration = Duration::from_millis(5);
 
 /// Lets the thread that drives a [`Mesh`](crate::Mesh) spend up to half its time on brief jobs.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Allowance {
     paid_off_at: Time,
+    /// When the thread means to run again at the latest, while it sleeps.
+    due: Option<Time>,
+    /// The moving average of how much later than that it did.
+    usual_wait: Duration,
+    /// When the turn began, if it found a stream of datagrams and kept up with it.
+    streaming_at: Option<Time>,
 }
 
 impl Allowance {
@@ -35,9 +51,24 @@ impl Allowance {
     /// Notes how many datagrams the thread found waiting. A starved thread must spend what CPU it
     /// gets on its socket, or that overflows.
     pub fn found_waiting(&mut self, now: Time, datagrams: usize) {
+        if let Some(due) = self.due.take().filter(|&due| due <= now) {
+            self.usual_wait = (self.usual_wait * 7 + (now - due).min(MAX_GATHERING)) / 8;
+        }
+        self.streaming_at = (2..Self::BACKLOG).contains(&datagrams).then_some(now);
         if datagrams >= Self::BACKLOG {
             self.paid_off_at = self.paid_off_at.max(now + RECOVERY);
         }
+    }
+
+    /// The thread is about to sleep. Returns until when it should leave its socket and its `timeout`
+    /// alone, which is no sooner than the mesh's own `gathering_until`.
+    pub fn rest(&mut self, now: Time, gathering_until: Time, timeout: Time) -> Time {
+        let gathering =
+            (self.usual_wait.saturating_sub(WAKE_UP) * WAITS_GATHERED).min(MAX_GATHERING);
+        let until =
+            self.streaming_at.map_or(gathering_until, |at| gathering_until.max(at + gathering));
+        self.due = Some(now.max(until).max(timeout));
+        until
     }
 
     /// Whether to run this job on the spot.
@@ -78,6 +109,22 @@ mod tests {
         allowance.found_waiting(Time::ZERO, Allowance::BACKLOG);
         assert!(!allowance.admits(Time::ZERO + RECOVERY / 2, &job));
         assert!(allowance.admits(Time::ZERO + RECOVERY, &job));
+    }
+
+    #[test]
+    fn only_a_thread_that_waits_for_a_core_gathers_for_longer_than_the_mesh_says() {
+        let gathers_for = |wait: Duration, datagrams| {
+            let (mut allowance, mut now) = (Allowance::default(), Time::ZERO);
+            for _ in 0..50 {
+                now = allowance.rest(now, now, now) + wait;
+                allowance.found_waiting(now, datagrams);
+            }
+            allowance.rest(now, now, now) - now
+        };
+        assert_eq!(gathers_for(WAKE_UP, 30), Duration::ZERO);
+        assert_eq!(gathers_for(Duration::from_secs(1), 30), MAX_GATHERING);
+        assert_eq!(gathers_for(Duration::from_secs(1), 1), Duration::ZERO);
+        assert_eq!(gathers_for(Duration::from_secs(1), Allowance::BACKLOG), Duration::ZERO);
     }
 
     #[test]

@@ -154,8 +154,10 @@ impl<B: LabBackend> Process<B> {
             self.busy_until = reached.max(now + (self.cpu() - cpu_before).div_f64(cores.each()));
         }
         let run_time = |clock: Time| self.started.0 + (clock - self.started.1);
-        self.gathering_until = run_time(self.mesh.gathering_until());
-        let timer = run_time(self.mesh.poll_timeout()).max(self.gathering_until);
+        let (ended, timeout) = (clock + (reached - now), self.mesh.poll_timeout());
+        self.gathering_until =
+            run_time(self.dispatcher.rest(ended, self.mesh.gathering_until(), timeout));
+        let timer = run_time(timeout).max(self.gathering_until);
         let results = self.workers.iter().filter_map(|worker| worker.results.front());
         let first = results.map(|(done, _)| *done).fold(timer.min(self.disk.due()), Time::min);
         self.alarm = first.max(reached);

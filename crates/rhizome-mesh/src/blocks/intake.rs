@@ -55,13 +55,16 @@ impl<B: Backend> Intake<B> {
             return false;
         };
         transfer.record_arrival(generation);
-        self.gathering_until = if transfer.is_ending() { cx.now } else { cx.now + GATHER_FOR };
         // Estimate when the pieces that follow this one back to back will have come. Other
         // neighbours share the downlink, so each is taken to need 1.5 times its own time on it.
         let bits = piece_wire_bytes(shape.width) as u64 * 8 * 3 / 2;
         let spacing =
             Duration::from_nanos(bits * 1_000_000_000 / cx.around.congestion.downlink_rate());
         cx.around.neighbours.record_run(cx.now, from.slot, head.left, spacing);
+        // At the end of a block every delay counts, but the rest of a run is waited for anyway.
+        let half_run = spacing * head.left.into() / 2;
+        self.gathering_until =
+            cx.now + if transfer.is_ending() { half_run.min(GATHER_FOR) } else { GATHER_FOR };
         if !self.verifier.admits(from.slot, transfer.block(), generation, head.binding) {
             cx.out.counters.dropped_pieces += 1;
             return false;

@@ -134,12 +134,13 @@ impl<S: Storage> Driver<S> {
     }
 
     /// Sleeps until there is something to do. Returns whether the socket is worth reading.
-    fn wait(&self, mailbox: &Mailbox<Message<S>>) -> bool {
-        let (now, gathering_until) = (self.now(), self.mesh.gathering_until());
+    fn wait(&mut self, mailbox: &Mailbox<Message<S>>) -> bool {
+        let (now, timeout) = (self.now(), self.mesh.poll_timeout());
+        let gathering_until = self.dispatcher.rest(now, self.mesh.gathering_until(), timeout);
         if now < gathering_until {
             mailbox.wait(None, gathering_until - now)
         } else {
-            mailbox.wait(Some(self.socket.as_fd()), self.mesh.poll_timeout() - now)
+            mailbox.wait(Some(self.socket.as_fd()), timeout - now)
         }
     }
 

@@ -47,6 +47,11 @@ impl<R> Dispatcher<R> {
         self.allowance.found_waiting(now, datagrams);
     }
 
+    /// Call this before sleeping. See [`Allowance::rest`].
+    pub fn rest(&mut self, now: Time, gathering_until: Time, timeout: Time) -> Time {
+        self.allowance.rest(now, gathering_until, timeout)
+    }
+
     pub fn publish(&mut self, now: Time, host: &mut impl Host<Reply = R>, call: Publish, reply: R) {
         self.publishing.publish(now, host, &mut self.vitals, call, reply);
     }
