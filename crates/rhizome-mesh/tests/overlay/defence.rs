@@ -59,15 +59,18 @@ fn a_producer_keeps_to_a_quarter_of_its_pool_and_a_relay_does_not() {
         world.run(ms(2000));
         for (node, met) in met.iter_mut().enumerate() {
             met.extend(world.nodes[node].joined.clone());
-            // Having turned down all that it has met, it must look further.
+            // Having turned down those that it has met, it must look further.
             world.start(node, &[]);
-            let turned_down = met.iter().take(if node == 0 { 50 } else { 200 });
+            let turned_down = met.iter().take(50);
             turned_down
                 .for_each(|&peer| world.act(node, |overlay, now| overlay.ban(now, id(peer))));
         }
     }
-    let [producer, relay] = met.map(|met| met.len());
-    assert!(producer < 85 && relay > 100, "{producer} and {relay}");
+    let [producer, relay] = [0, 1].map(|node| {
+        assert!(met[node].len() > 50);
+        met[node].iter().filter(|&&peer| lot(&world.roster, id(node), id(peer)) > 0.25).count()
+    });
+    assert!(producer == 0 && relay > 10, "{producer} and {relay} from beyond the quarter");
 }
 
 #[test]
@@ -95,7 +98,7 @@ fn a_node_with_only_false_neighbours_learns_from_strangers_that_blocks_flow() {
     }
     world.run(ms(15_000));
     // An honest node that is looking for neighbours would end the eclipse by itself.
-    others().for_each(|node| world.act(node, |overlay, now| overlay.ban(now, id(victim))));
+    world.nodes[victim].is_unlisted = true;
     others().for_each(|node| world.nodes[node].side = 0);
 
     // While no block flows, the liars alone move nothing.
@@ -104,7 +107,6 @@ fn a_node_with_only_false_neighbours_learns_from_strangers_that_blocks_flow() {
     world.run(ms(10_000));
     assert_eq!(world.nodes[victim].joined, before);
 
-    others().for_each(|node| world.act(node, |overlay, _| overlay.unban(id(victim))));
     for _ in 0..2 {
         others().for_each(|node| world.act(node, |overlay, now| overlay.record_live_block(now)));
         world.run(ms(2000));

@@ -25,6 +25,8 @@ const RTT_MS: [[f64; CONTINENTS]; CONTINENTS] = [
 /// The round trip across one continent, which is a line.
 const BREADTH_MS: f64 = 50.0;
 const BASE_PORT: u16 = 10_000;
+/// The first byte of a probe.
+const PROBE: u8 = 1;
 
 pub fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -44,6 +46,8 @@ pub struct Node {
     position: f64,
     /// Datagrams pass only between nodes on the same side.
     pub side: u8,
+    /// Probes do not reach it, so no honest node ever dials it.
+    pub is_unlisted: bool,
     /// While paused, what waits in its socket.
     backlog: Option<Vec<(usize, Vec<u8>)>>,
     wake: Time,
@@ -94,6 +98,7 @@ impl World {
                 continent: shares[rng.random_range(0..shares.len())],
                 position: rng.random(),
                 side: 0,
+                is_unlisted: false,
                 backlog: None,
                 wake: Time::MAX,
                 joined: BTreeSet::new(),
@@ -255,6 +260,9 @@ impl World {
             };
             let Some(to) = to.map(|to| usize::from(to.port() - BASE_PORT)) else { break };
             self.datagrams += 1;
+            if self.nodes[to].is_unlisted && datagram[0] == PROBE {
+                continue;
+            }
             if self.nodes[from].side == self.nodes[to].side && !self.rng.random_bool(self.loss) {
                 let delay = Duration::from_secs_f64(self.rtt_ms(from, to) / 2000.0);
                 self.queue.push(Reverse((self.now + delay, to, datagram, from)));
