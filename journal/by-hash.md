@@ -71,4 +71,22 @@ This case has no margin left, and was measured before rates were.
 
 - A flooded query carries no time, so a hostile node can replay a member's old ones to spend its budget. Its neighbours still answer it.
 - Inventories list heights and not hashes. Two sides of a partition that each had a block for a height see no dispute until somebody asks by hash.
-- No attacker in the lab sends queries or false offers. The bounds have unit tests.
+
+## Giving way
+
+A block that was sought by hash shared the downlink with live ones, and with catch-up. Now catch-up gives way to it, and it gives way to live blocks
+for its first second. Simulated at 8 MiB, four seeds each and two with pesterers, in ms:
+
+| Gives way for | `hostile-producer`: honest p99 | `split`: honest p99 | Slowest request in those | Slowest among 10 % `pesterer`s |
+|---|---|---|--:|--:|
+| never | 827 to 930 | 790 to 863 | 2,088 | 2,881 |
+| **1 s** | 629 to 731 | 631 to 687 | 2,142 | 2,785 |
+| as long as any is arriving | 645 to 719 | 631 to 683 | 2,852 | 4,283 |
+
+At three nodes that were catching up on 30 blocks, the slowest request of each of three runs went from 2.0, 2.1 and 2.4 s to 1.8, 1.6 and 2.3.
+The slow ones that we traced had a single far holder, or waited in a holder's queue, where a sought block is no better than catch-up.
+A node that returns to 17 disputes and asks for all 34 blocks at once cannot have them in 3 s, and the checker calls that broken.
+
+**No fair queue between producers.** The uplink serves the block nearest to the position first. With 15 of 45 producers publishing 16 MiB each as an
+honest block begins, its p99 was 1,116 ms (`crowders.toml`), against 639 without them. With every other turn published just too late it was 869. A fair
+queue would give the honest block a sixteenth of the uplink in the first case, so none was built.

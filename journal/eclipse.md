@@ -109,7 +109,9 @@ draws one random neighbour afresh.
 With 16 diallers among 100 nodes every node now got every block in three runs of three. The slowest took 7.8 to
 8.8 s for the first block, and from the fourth on all were within 1.5 s. `on-time` still breaks there.
 
-## A fifth of the members dial everyone: not solved
+## A fifth of the members dial everyone: two failures
+
+The untried idea below was what [solved it](matching.md).
 
 An honest node holds 12 links and a dialler holds hundreds. So diallers fill the slots for callers first, honest nodes then
 refuse each other, and whoever is refused tries again until a dialler accepts. We guessed that a few links which no caller can

@@ -1,5 +1,7 @@
 # Choosing neighbours
 
+Slots now go by [a stable matching](matching.md), which replaced the roles, quotas and evictions described here.
+
 A node has at most twelve neighbours. Spreading wants nearly everyone to have eleven or twelve, most of
 them near because a repair costs a round trip, and a graph that then stays as it is. Against that stand
 nodes that return and must have neighbours within a second or so, partitions that heal, and sixty hostile
