@@ -424,6 +424,21 @@ fn a_runaway_gets_no_turn_refused_for_good_before_the_host_has_spoken() {
 }
 
 #[test]
+fn a_neighbour_that_lists_skipped_heights_turns_no_skip_into_a_gap() {
+    let mut world = World::<Hollow>::new(8);
+    let heights = (1..=20).rev().map(|height| (height, true)).collect();
+    let lie = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
+    for height in [1].into_iter().chain(4..=20) {
+        world.publish(0, height, 1000);
+        world.run(3000);
+        world.send(0, 1, &lie);
+    }
+    world.run(30_000);
+    assert!(world.nodes[1].mesh.is_closed(3));
+    assert_eq!(world.nodes[1].gaps, []);
+}
+
+#[test]
 fn a_cancelled_block_is_not_said_to_be_on_its_way() {
     let mut world = World::<Hollow>::new(128);
     let (header, _) = hostile_block::<Hollow>(1, MIB);

@@ -75,7 +75,7 @@ impl<B: Backend> Blocks<B> {
                 return born.into_iter().for_each(|it| self.header_repeated(cx, from, &header, it));
             }
             Some(entry) if entry.disputed && !self.window.prefers(&header) => return,
-            None if !self.window.lacks(height) => return,
+            None if !self.window.wants(height) => return,
             _ => {}
         }
         if self.window.gate.record_shown(from.slot, &header, born) {
@@ -123,12 +123,12 @@ impl<B: Backend> Blocks<B> {
                 self.close(cx, height);
                 self.window.replace_header(cx.now, header);
             }
-        } else if self.window.lacks(height) {
+        } else if self.window.wants(height) {
+            let born = born.filter(|_| self.window.lacks(height));
             if born.is_some() {
                 self.window.insert(cx.now, header);
             } else {
-                let previous = cx.inventories.previous(height, cx.config.retain_blocks);
-                self.window.insert_missed(cx.now, header, previous, &mut cx.out.events);
+                self.window.insert_missed(cx.now, header, &mut cx.out.events);
             }
             self.trim_window(cx);
             if born.is_some() {

@@ -27,6 +27,7 @@ struct Seen {
 #[derive(Default)]
 pub(crate) struct Gaps {
     next_look: Time,
+    skipped_through: u64,
     /// The missing ranges, by their first height, last block and last height. Each is remembered for
     /// a while after it was last seen missing, so that a passing offer of its blocks does not restart
     /// its wait.
@@ -34,6 +35,11 @@ pub(crate) struct Gaps {
 }
 
 impl Gaps {
+    /// The highest height that has been reported as skipped.
+    pub fn skipped_through(&self) -> u64 {
+        self.skipped_through
+    }
+
     /// The gaps and skips that are due.
     pub fn report<B: Backend>(&mut self, missing: &Missing<'_, B>) -> Vec<Event> {
         let mut events = Vec::new();
@@ -55,6 +61,7 @@ impl Gaps {
                     events.push(Event::Gap { from, to: last_block });
                 }
                 if last_block < to {
+                    self.skipped_through = self.skipped_through.max(to);
                     events.push(Event::Skipped { from: last_block + 1, to });
                 }
             }

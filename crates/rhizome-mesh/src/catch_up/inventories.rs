@@ -14,7 +14,7 @@ use crate::neighbours::Neighbours;
 use crate::report::NotReady;
 use crate::slot::{Slot, Slots};
 use crate::uplink::Uplink;
-use crate::window::{Entry, Position, State, Window, previous_in};
+use crate::window::{Entry, Position, State, Window};
 use crate::wire::{Frame, Inventory, MAX_ASKED};
 
 /// How often the inventory is sent when nothing has changed.
@@ -160,13 +160,6 @@ impl Inventories {
         }
     }
 
-    /// The highest height below this one that may have had a block, going by the inventories. A
-    /// header's `previous` is one producer's word, which must not pass missed blocks off as skipped.
-    pub fn previous(&self, height: u64, retain: usize) -> u64 {
-        let each = self.heard.values().map(|(inventory, _)| previous_in(inventory, height, retain));
-        each.max().unwrap_or(0)
-    }
-
     pub fn handle_inventory(&mut self, now: Time, slot: Slot, inventory: Inventory) {
         if now < self.fresh_from {
             return;
@@ -214,7 +207,7 @@ impl Inventories {
             };
             let listed = inventory.heights.iter().map(|it| it.0).filter(is_near);
             let lacking: Vec<_> = (listed.take(config.retain_blocks + EARLY_BLOCKS))
-                .filter(|&height| window.lacks(height) && !window.gate.has_shown(slot, height))
+                .filter(|&height| window.wants(height) && !window.gate.has_shown(slot, height))
                 .collect();
             if lacking.is_empty() {
                 let is_patient = now - self.first_heard_at >= TRUST_UNSYNCED_AFTER;

@@ -10,6 +10,10 @@
 //! No rule that looks only at headers can tell where a chain is, so the host gives the
 //! [position](position). Without one there is no limit, and producers must trust each other.
 //!
+//! A height without a block is *skipped* if the next header's `previous` says so, and otherwise a *gap*.
+//! That word is [doubted](Window::doubt_skips) when signed headers show that blocks were made out of this
+//! node's reach. An inventory is nobody's signed word, and shows nothing.
+//!
 //! Invariants:
 //! - The first block for a height stands, and so does its header unless the block cannot be had under it.
 //! - No height at or below the floor is listed again, so none is delivered twice.
@@ -37,7 +41,6 @@ use crate::header::SignedHeader;
 use crate::judge::Admission;
 use crate::names::PublicKey;
 use crate::slot::Slot;
-use crate::wire::Inventory;
 
 /// The longest wait before another try at a block that could not be fetched.
 const MAX_BACKOFF: Duration = Duration::from_secs(16);
@@ -47,10 +50,8 @@ const TOLD_BLOCKS: usize = 160;
 /// Among several producers, a block pushes an older one out only after this long. Otherwise one
 /// producer's backlog would close the heights of another's blocks while those are still spreading.
 const SPREADS_WITHIN: Duration = Duration::from_secs(2);
-/// For this long after the header of a missed block is listed, neighbours' inventories may raise
-/// its [`Entry::previous`]. The first inventories may come from liars or from nodes that are
-/// catching up too, so one look is not enough. Much later ones no longer reach back that far.
-const WITNESSES_WITHIN: Duration = Duration::from_secs(5);
+/// A node that returns learns its neighbours' headers within this long.
+const LEARNS_WITHIN: Duration = Duration::from_secs(5);
 /// How many ranges below the floor are remembered as skipped, in case that turns out to be wrong.
 const SKIPS_KEPT: usize = 1024;
 
@@ -61,6 +62,8 @@ pub(crate) struct Window {
     floor: u64,
     /// The first and last heights of the ranges that the floor has passed as skipped, lowest first.
     skips: VecDeque<(u64, u64)>,
+    /// The highest height above the floor that has been reported as skipped.
+    skipped_through: u64,
     me: PublicKey,
     retain: usize,
     has_several_producers: bool,
@@ -88,6 +91,7 @@ impl Window {
             entries,
             floor: recovered.floor,
             skips: VecDeque::new(),
+            skipped_through: 0,
             me: config.identity.key(),
             retain: config.retain_blocks,
             has_several_producers: config.roster.producers().len() > 1,
@@ -254,70 +258,64 @@ impl Window {
         }
     }
 
-    /// Lists a header that was not announced as live. `previous` is the highest height below it
-    /// that may have had a block, going by the neighbours' inventories. The higher of that and the
-    /// header's own `previous` is kept.
+    /// Takes in a header that it [`wants`](Self::wants) and that was not announced as live. It is
+    /// listed unless its height is closed.
     pub fn insert_missed(
         &mut self,
         now: Time,
         header: SignedHeader,
-        previous: u64,
         events: &mut impl Extend<Event>,
     ) {
         let (height, named) = (header.height(), header.fields().previous);
-        // A block that a long-listed one passed over was made out of this node's reach. Earlier ones
-        // may have been too, and have since been pruned.
-        let is_passed_over = self.at_or_above(height).is_some_and(|next| {
-            let is_old = now - next.listed_at >= WITNESSES_WITHIN || next.is_recovered;
-            is_old && next.header.fields().previous < height
-        });
-        let previous = if is_passed_over { height - 1 } else { previous };
-        if is_passed_over {
-            events.extend(self.skips.drain(..).map(|(from, to)| Event::Gap { from, to }));
-            self.entries.range_mut(..height).for_each(|(lower, it)| it.previous = lower - 1);
+        let disproved = [height, named].into_iter().find(|&it| self.was_called_skipped(it));
+        if self.lacks(height) {
+            self.version += 1;
+            self.entries.insert(height, Entry::new(now, header));
         }
-        self.revoke_skips(named, events);
-        self.version += 1;
-        self.entries
-            .insert(height, Entry { previous: previous.max(named), ..Entry::new(now, header) });
+        disproved.into_iter().for_each(|height| self.doubt_skips(height, events));
+    }
+
+    /// Whether a header for this height would be news, or show a skip to be false.
+    pub fn wants(&self, height: u64) -> bool {
+        self.lacks(height) || self.was_called_skipped(height)
+    }
+
+    /// The heights up to this one that are not gaps have been reported as skipped.
+    pub fn record_skipped(&mut self, through: u64) {
+        self.skipped_through = self.skipped_through.max(through);
+    }
+
+    fn was_called_skipped(&self, height: u64) -> bool {
+        if height <= self.floor {
+            let up_to = self.skips.partition_point(|&(from, _)| from <= height);
+            return up_to > 0 && height <= self.skips[up_to - 1].1;
+        }
+        let is_passed_over =
+            |next: &Entry| (next.previous + 1..next.header.height()).contains(&height);
+        height <= self.skipped_through && self.at_or_above(height).is_some_and(is_passed_over)
+    }
+
+    /// Some producer was at work out of this node's reach, up to this height. Its blocks may since have
+    /// been pruned everywhere, so every skip up to there becomes a gap.
+    fn doubt_skips(&mut self, height: u64, events: &mut impl Extend<Event>) {
+        let up_to = self.skips.partition_point(|&(from, _)| from <= height);
+        events.extend(self.skips.drain(..up_to).map(|(from, to)| Event::Gap { from, to }));
+        self.entries.range_mut(..=height).for_each(|(height, it)| it.previous = height - 1);
+    }
+
+    /// If this node has just learnt of a whole window of blocks that it missed, the lowest of them.
+    /// Among several producers, that one's `previous` may be a lie, and others may have signed late.
+    fn missed_a_window_from(&self, now: Time) -> Option<u64> {
+        let is_new = |it: &&Entry| !it.is_recovered && now - it.listed_at < LEARNS_WITHIN;
+        let new = self.entries.values().filter(is_new);
+        let mut missed = new.clone().filter(|it| it.was_missed).map(|it| it.header.height());
+        let is_window = new.count() >= self.retain && missed.clone().count() * 2 >= self.retain;
+        missed.next().filter(|_| is_window && self.has_several_producers)
     }
 
     pub fn record_confirmed(&mut self, height: u64) {
         if let Some(entry) = self.entries.get_mut(&height) {
             entry.is_confirmed = true;
-        }
-    }
-
-    /// Takes a neighbour's word that there were blocks at the heights that it lists.
-    pub fn handle_inventory(
-        &mut self,
-        now: Time,
-        inventory: &Inventory,
-        is_synced: bool,
-        events: &mut impl Extend<Event>,
-    ) {
-        inventory.heights.iter().for_each(|&(height, _)| self.revoke_skips(height, events));
-        // Among several producers, a header cannot name the blocks that were published below it
-        // later, while this node was out of their reach.
-        let is_missed = |&(height, is_held): &(u64, bool)| {
-            is_held && height <= self.position.reached() && self.lacks(height)
-        };
-        let was_away =
-            self.has_several_producers && (!is_synced || inventory.heights.iter().any(is_missed));
-        for (&height, entry) in &mut self.entries {
-            if was_away || (entry.was_missed && now - entry.listed_at < WITNESSES_WITHIN) {
-                entry.previous = entry.previous.max(previous_in(inventory, height, self.retain));
-            }
-        }
-    }
-
-    /// Takes somebody's word that there was a block at a height. If that height was reported as
-    /// skipped, some producer was at work out of this node's reach. So its range and all earlier
-    /// skipped ranges are reported again, as gaps.
-    fn revoke_skips(&mut self, height: u64, events: &mut impl Extend<Event>) {
-        let up_to = self.skips.partition_point(|&(from, _)| from <= height);
-        if up_to > 0 && height <= self.skips[up_to - 1].1 {
-            events.extend(self.skips.drain(..up_to).map(|(from, to)| Event::Gap { from, to }));
         }
     }
 
@@ -434,6 +432,7 @@ impl Window {
         let mut left: Vec<_> =
             self.entries.extract_if(beyond, is_unwanted).map(|it| it.0).collect();
 
+        self.missed_a_window_from(now).into_iter().for_each(|it| self.doubt_skips(it, events));
         let oldest_kept =
             self.oldest_kept(now, is_owed).filter(|_| !self.position.is_awaited()).unwrap_or(0);
         while let Some((&height, entry)) = self.entries.first_key_value()
@@ -492,17 +491,4 @@ impl Window {
             self.skips.push_back((from, to));
         }
     }
-}
-
-/// The highest height below this one that may have had a block, going by one inventory, or 0 if
-/// there is none. A full inventory says nothing of the heights below its last, so any of those may
-/// have had one.
-pub(crate) fn previous_in(inventory: &Inventory, height: u64, retain: usize) -> u64 {
-    let (Inventory { heights, position, .. }, window) = (inventory, retain.min(TOLD_BLOCKS));
-    // Count `window` blocks down from the neighbour's position. Blocks above its position are
-    // extra, and any beyond the count are about to be pruned.
-    let early = heights.partition_point(|it| position.is_some_and(|reached| it.0 > reached));
-    let mut listed = heights.iter().take(early + window).map(|it| it.0);
-    let below_the_end = if heights.len() >= window { height - 1 } else { 0 };
-    listed.find(|&lower| lower < height).unwrap_or(below_the_end)
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::*;
 use crate::fixtures::{ME, config, header};
-use crate::wire::{Frame, MAX_HEIGHTS};
+use crate::wire::{Frame, Inventory, MAX_HEIGHTS};
 use crate::{Admission, Header, Identity, Member, Ristretto, Roster, Schedule};
 
 fn identity(number: u64) -> Identity {
@@ -23,6 +23,10 @@ fn signed(producer: u64, height: u64) -> SignedHeader {
     let signer = identity(producer);
     Header { producer: signer.key(), height, previous: height - 1, ..DRAFT.clone() }
         .sign::<Ristretto>(&signer)
+}
+
+fn after(previous: u64, height: u64) -> SignedHeader {
+    Header { previous, ..signed(0, height).fields().clone() }.sign::<Ristretto>(&identity(0))
 }
 
 fn settings(producers: u64, retain_blocks: usize, horizon: u64) -> Config {
@@ -83,6 +87,27 @@ impl Node {
     fn publish(&mut self, height: u64) {
         self.reach(height - 1);
         assert!(self.hear(signed(0, height), State::Held), "height {height} is refused");
+    }
+
+    /// Learns of a block that it missed.
+    fn learn(&mut self, height: u64, previous: u64) {
+        self.window.insert_missed(self.now, after(previous, height), &mut self.events);
+        self.window.trim(self.now, |_| false, &mut self.events);
+    }
+
+    /// With the even heights up to 40 delivered, and the odd ones skipped.
+    fn with_even_heights(retain: usize) -> Node {
+        let mut node = Node::new(retain);
+        for height in (2..=40).step_by(2) {
+            node.reach(height - 1);
+            node.hear(after(height - 2, height), State::Held);
+        }
+        node.window.record_skipped(37);
+        node
+    }
+
+    fn gaps(&self, heights: std::ops::Range<u64>) -> Vec<u64> {
+        heights.filter(|&height| self.is_gap(height)).collect()
     }
 
     fn is_gap(&self, height: u64) -> bool {
@@ -290,52 +315,34 @@ fn a_header_that_came_early_does_not_pass_the_blocks_of_an_absence_off_as_skippe
     assert!(node.hear(early.sign::<Ristretto>(&identity(1)), State::Held));
 
     let mut node = Node::with(&settings(2, 4, 16), &node.disk());
-    let heights = (9..=12).rev().map(|height| (height, true)).collect();
-    let inventory = Inventory { synced: true, position: Some(12), heights };
-    node.window.handle_inventory(
-        node.now + Duration::from_secs(60),
-        &inventory,
-        false,
-        &mut node.events,
-    );
-    (9..=14).for_each(|height| node.publish(height));
+    node.now += Duration::from_secs(60);
+    node.reach(12);
+    (9..=12).for_each(|height| node.learn(height, height - 1));
+    (13..=14).for_each(|height| node.publish(height));
     assert!((2..=7).all(|height| node.is_gap(height)), "{:?}", node.events);
 }
 
 #[test]
 fn skips_below_the_floor_become_gaps_when_a_block_is_heard_of_among_them() {
-    let mut node = Node::new(4);
-    for height in (2..=40).step_by(2) {
-        let header = Header { previous: height - 2, ..signed(0, height).fields().clone() };
-        node.reach(height - 1);
-        node.hear(header.sign::<Ristretto>(&identity(0)), State::Held);
-    }
-    node.window.revoke_skips(10, &mut node.events);
-    assert!((1..40).all(|height| !node.is_gap(height)));
-    node.window.revoke_skips(11, &mut node.events);
-    assert!((1..40).filter(|&height| node.is_gap(height)).eq([1, 3, 5, 7, 9, 11]));
+    let mut node = Node::with_even_heights(4);
+    assert!(!node.window.wants(10) && node.window.wants(11));
+    node.learn(10, 8);
+    assert_eq!(node.gaps(1..40), [0; 0]);
+    node.learn(11, 10);
+    assert_eq!(node.gaps(1..40), [1, 3, 5, 7, 9, 11]);
+    assert!(!node.window.wants(11) && node.window.get(11).is_none());
 }
 
-/// The first to offer the header is itself catching up, and the header says that nothing came before.
+/// The first to offer headers is itself catching up, and each says that nothing came before.
 #[test]
-fn an_inventory_that_comes_soon_after_a_missed_header_is_a_witness_too() {
-    let is_gap = |seconds: u64| {
-        let mut node = Node::new(4);
-        node.reach(23);
-        for height in 20..=23 {
-            let header = Header { previous: 0, ..signed(0, height).fields().clone() };
-            let header = header.sign::<Ristretto>(&identity(0));
-            node.window.insert_missed(node.now, header, 0, &mut node.events);
-        }
-        node.now += Duration::from_secs(seconds);
-        let heights = (20..=23).rev().map(|height| (height, true)).collect();
-        let inventory = Inventory { synced: true, position: None, heights };
-        node.window.handle_inventory(node.now, &inventory, true, &mut node.events);
-        node.reach(24);
-        node.is_gap(19)
-    };
-    assert!(is_gap(1));
-    assert!(!is_gap(60));
+fn a_node_that_has_missed_a_whole_window_does_not_believe_that_nothing_came_before_it() {
+    let mut node = Node::new(4);
+    node.reach(23);
+    (22..=23).for_each(|height| node.learn(height, 0));
+    node.now += Duration::from_secs(1);
+    (20..=21).for_each(|height| node.learn(height, 0));
+    node.reach(24);
+    assert!(node.is_gap(19));
 }
 
 #[test]
@@ -352,40 +359,28 @@ fn a_block_that_is_owed_stays_beyond_the_window_but_not_for_ever() {
     assert_eq!([44, 45].map(&mut floor_at), [4, 37]);
 }
 
-/// Producer 0 has the even heights. Of producer 1's, which were out of reach, only 37 is still kept.
+/// Of the blocks that were made out of reach, only the last is still kept anywhere.
 #[test]
-fn a_block_that_was_passed_over_long_ago_turns_every_earlier_skip_into_a_gap() {
-    let gaps = |seconds| {
-        let mut node = Node::new(4);
-        for height in (2..=38).step_by(2) {
-            let header = Header { previous: height - 2, ..signed(0, height).fields().clone() };
-            node.reach(height - 1);
-            node.hear(header.sign::<Ristretto>(&identity(0)), State::Held);
-        }
-        node.now += Duration::from_secs(seconds);
-        let header = Header { previous: 36, ..signed(1, 37).fields().clone() };
-        let header = header.sign::<Ristretto>(&identity(1));
-        node.window.insert_missed(node.now, header, 0, &mut node.events);
-        (39..=50).for_each(|height| node.publish(height));
-        (1..37).step_by(2).filter(|&height| node.is_gap(height)).count()
+fn a_missed_block_turns_every_earlier_skip_into_a_gap_if_its_own_height_was_called_skipped() {
+    let gaps = |height| {
+        let mut node = Node::with_even_heights(4);
+        node.learn(height, height - 1);
+        (41..=50).for_each(|height| node.publish(height));
+        node.gaps(1..37).len()
     };
-    assert_eq!([0, 20].map(gaps), [0, 18]);
+    assert_eq!([37, 39].map(gaps), [18, 0]);
 }
 
-/// Producer 1 may have come back and signed height 2, while this node was beyond a partition.
+/// In a longer absence another producer may have signed its old turns, and have had them pruned.
 #[test]
-fn a_skip_that_was_still_open_is_a_gap_after_an_absence_longer_than_the_window() {
-    let mut node = Node::new(40);
-    node.publish(1);
-    node.reach(2);
-    let header = Header { previous: 1, ..signed(0, 3).fields().clone() };
-    node.hear(header.sign::<Ristretto>(&identity(0)), State::Held);
-    (4..=30).for_each(|height| node.publish(height));
-    node.window.position.tell(100);
-
-    let heights = (61..=100).rev().map(|height| (height, true)).collect();
-    let inventory = Inventory { synced: true, position: Some(100), heights };
-    node.window.handle_inventory(node.now, &inventory, true, &mut node.events);
-    (61..=102).for_each(|height| node.publish(height));
-    assert!(node.is_gap(2), "{:?}", node.events);
+fn skips_stand_after_an_absence_only_if_it_is_shorter_than_the_window() {
+    let gaps = |missed: u64| {
+        let mut node = Node::with_even_heights(8);
+        node.now += Duration::from_secs(60);
+        node.reach(40 + missed);
+        (41..=40 + missed).for_each(|height| node.learn(height, height - 1));
+        (41 + missed..=60).for_each(|height| node.publish(height));
+        node.gaps(1..41).len()
+    };
+    assert_eq!([5, 8].map(gaps), [0, 20]);
 }
