@@ -351,6 +351,7 @@ impl<B: Backend> Transfer<B> {
         if self.excluded(now).contains(slot) {
             return None;
         }
+        self.peer_set.record_piece(slot);
         let arrival = Arrival { at: now, mid_run: head.left > 2, last_run: head.last_run };
         let counted = self.assembly.count_piece(generation, B::coefficients(piece), arrival);
         if let Some((_, change)) = counted {
@@ -930,10 +931,8 @@ impl<B: Backend> Transfer<B> {
         }
     }
 
-    /// Whether pieces may have passed to or from a neighbour.
+    /// Whether pieces have been sent to a neighbour, or may be on their way from it.
     fn has_exchanged_with(&self, slot: Slot) -> bool {
-        self.upload.has_sent_to(slot)
-            || self.download.has_received_from(slot)
-            || self.download.has_requests_with(slot)
+        self.upload.has_sent_to(slot) || self.download.has_requests_with(slot)
     }
 }

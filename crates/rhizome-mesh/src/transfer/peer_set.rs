@@ -13,8 +13,9 @@ pub(super) struct PeerSet {
     /// Peers that count towards the limit but take no part now: they left for no fault of theirs, or
     /// it was an earlier attempt at the block that exchanged pieces with them.
     former: Vec<PeerId>,
-    /// Neighbours that were among the `former` peers, and take part again.
-    returned: SlotSet,
+    /// Neighbours that count even after they leave: they were among the `former` peers, or have sent
+    /// a piece, useful or not.
+    counted: SlotSet,
     /// Neighbours that came when the set was full.
     excluded: SlotSet,
 }
@@ -43,7 +44,7 @@ impl PeerSet {
     /// excluded.
     pub fn admit(&mut self, slot: Slot, peer: PeerId, present: SlotSet) -> bool {
         if self.is_former(peer) {
-            self.returned.insert(slot);
+            self.counted.insert(slot);
         }
         self.former.retain(|&former| former != peer);
         let has_room = present.contains(slot) || present.len() + self.former.len() < MAX_NEIGHBOURS;
@@ -53,11 +54,15 @@ impl PeerSet {
         has_room
     }
 
+    pub fn record_piece(&mut self, slot: Slot) {
+        self.counted.insert(slot);
+    }
+
     /// Frees a slot. The peer still counts towards the limit if pieces were `exchanged` with it in
     /// this attempt, or may have been in an earlier one, unless it has `failed`.
     pub fn leave(&mut self, slot: Slot, peer: PeerId, failed: bool, exchanged: bool) {
-        let still_counts = !failed && (exchanged || self.returned.contains(slot));
-        self.returned.remove(slot);
+        let still_counts = !failed && (exchanged || self.counted.contains(slot));
+        self.counted.remove(slot);
         self.excluded.remove(slot);
         if still_counts && self.former.len() < MAX_NEIGHBOURS && !self.is_former(peer) {
             self.former.push(peer);

@@ -98,16 +98,25 @@ impl Node {
             self.transfer.count_manifest(now, generation, Bytes::new(), &self.around);
         }
         while self.transfer.block().generation(generation).rank() < rank {
-            let shape = self.transfer.block().generation(generation).shape();
-            let coefficients = Combination::of_source(32, &mut self.rng).coefficients;
-            let mut bytes = Vec::new();
-            coefficients.write(32, coefficients.bits(), &mut bytes);
-            bytes.resize(bytes.len() + payload_len(shape.width), 0);
-            let piece = Ristretto::parse(&bytes, shape).unwrap();
-            let (generation, binding) = (generation as u16, [0; 6]);
-            let head = PieceHead { height: 1, generation, binding, left: 0, last_run };
+            let (piece, head) = self.piece(generation, last_run);
             self.transfer.count_piece(now, slot, head, &piece, &self.around);
         }
+    }
+
+    fn piece(
+        &mut self,
+        generation: usize,
+        last_run: bool,
+    ) -> (<Ristretto as Backend>::Piece, PieceHead) {
+        let shape = self.transfer.block().generation(generation).shape();
+        let coefficients = Combination::of_source(32, &mut self.rng).coefficients;
+        let mut bytes = Vec::new();
+        coefficients.write(32, coefficients.bits(), &mut bytes);
+        bytes.resize(bytes.len() + payload_len(shape.width), 0);
+        let piece = Ristretto::parse(&bytes, shape).unwrap();
+        let (generation, binding) = (generation as u16, [0; 6]);
+        let head = PieceHead { height: 1, generation, binding, left: 0, last_run };
+        (piece, head)
     }
 
     fn review(&mut self) {
@@ -268,4 +277,13 @@ fn no_peer_is_scored_for_a_block_that_its_producer_has_spoilt() {
     let later = at(BORN_MS) + MARK_BY;
     assert!(sound.transfer.poll_conduct(later, &sound.around).is_some());
     assert!(spoilt.transfer.poll_conduct(later, &spoilt.around).is_none());
+}
+
+#[test]
+fn a_peer_whose_pieces_were_of_no_use_still_counts_towards_the_limit() {
+    let mut node = Node::live();
+    node.receive(PARENT, 0, 32, false);
+    let (piece, head) = node.piece(0, false);
+    assert!(node.transfer.count_piece(node.now(), NEAR, head, &piece, &node.around).is_none());
+    assert_eq!(node.transfer.into_peers(&node.around).len(), 2);
 }
