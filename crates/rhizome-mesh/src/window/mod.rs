@@ -11,7 +11,7 @@
 //! [position](position). Without one there is no limit, and producers must trust each other.
 //!
 //! A height without a block is *skipped* if the next header's `previous` says so, and otherwise a *gap*.
-//! That word is [doubted](Window::doubt_skips) when signed headers show that blocks were made out of this
+//! That word is doubted when signed headers show that blocks were made out of this
 //! node's reach. An inventory is nobody's signed word, and shows nothing.
 //!
 //! Invariants:
@@ -303,14 +303,16 @@ impl Window {
         self.entries.range_mut(..=height).for_each(|(height, it)| it.previous = height - 1);
     }
 
-    /// If this node has just learnt of a whole window of blocks that it missed, the lowest of them.
-    /// Among several producers, that one's `previous` may be a lie, and others may have signed late.
-    fn missed_a_window_from(&self, now: Time) -> Option<u64> {
-        let is_new = |it: &&Entry| !it.is_recovered && now - it.listed_at < LEARNS_WITHIN;
-        let new = self.entries.values().filter(is_new);
-        let mut missed = new.clone().filter(|it| it.was_missed).map(|it| it.header.height());
-        let is_window = new.count() >= self.retain && missed.clone().count() * 2 >= self.retain;
-        missed.next().filter(|_| is_window && self.has_several_producers)
+    /// Among several producers, one may sign up to half a window late. So a node that has just missed
+    /// that many blocks cannot know what was made and pruned meanwhile at the window's edge.
+    fn doubt_the_edge(&mut self, now: Time) {
+        let is_just_missed =
+            |it: &&Entry| it.was_missed && !it.is_recovered && now - it.listed_at < LEARNS_WITHIN;
+        let missed = self.entries.values().filter(is_just_missed).count();
+        if self.has_several_producers && missed * 2 >= self.retain {
+            let reached = self.entries.range_mut(..=self.position.reached()).rev();
+            reached.skip(self.retain - 1).for_each(|(height, it)| it.previous = height - 1);
+        }
     }
 
     pub fn record_confirmed(&mut self, height: u64) {
@@ -432,7 +434,7 @@ impl Window {
         let mut left: Vec<_> =
             self.entries.extract_if(beyond, is_unwanted).map(|it| it.0).collect();
 
-        self.missed_a_window_from(now).into_iter().for_each(|it| self.doubt_skips(it, events));
+        self.doubt_the_edge(now);
         let oldest_kept =
             self.oldest_kept(now, is_owed).filter(|_| !self.position.is_awaited()).unwrap_or(0);
         while let Some((&height, entry)) = self.entries.first_key_value()

@@ -373,14 +373,16 @@ fn a_missed_block_turns_every_earlier_skip_into_a_gap_if_its_own_height_was_call
 
 /// In a longer absence another producer may have signed its old turns, and have had them pruned.
 #[test]
-fn skips_stand_after_an_absence_only_if_it_is_shorter_than_the_window() {
+fn skips_stand_after_an_absence_only_if_it_is_shorter_than_half_the_window() {
     let gaps = |missed: u64| {
         let mut node = Node::with_even_heights(8);
         node.now += Duration::from_secs(60);
         node.reach(40 + missed);
         (41..=40 + missed).for_each(|height| node.learn(height, height - 1));
         (41 + missed..=60).for_each(|height| node.publish(height));
-        node.gaps(1..41).len()
+        node.gaps(1..41)
     };
-    assert_eq!([5, 8].map(gaps), [0, 20]);
+    assert_eq!(gaps(3), [0; 0]);
+    let doubted = gaps(8);
+    assert!(doubted.ends_with(&[33, 35, 37, 39]) && doubted[0] > 20, "{doubted:?}");
 }
