@@ -70,6 +70,10 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     1016817, 1605131,
     // A block whose only honest holder came back was not tried again until a backoff had passed.
     2102671,
+    // A liar that linked late kept a restarted producer from signing for 5 s.
+    2112192,
+    // A peer whose pieces had been of no use was replaced, and a node dealt with 13.
+    2141557,
     // Every neighbour refused a node for a minute, because it had crashed as several blocks began.
     1014240,
     // A producer that was cut off confirmed a block on the one receipt that it had, a liar's.

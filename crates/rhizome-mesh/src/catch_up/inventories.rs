@@ -23,7 +23,7 @@ const SEND_EVERY: Duration = Duration::from_secs(1);
 const REPEATS: u8 = 3;
 /// The interval between those [`REPEATS`].
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
-/// How long a neighbour has to back the heights that it lists with headers.
+/// How long from the first inventory neighbours have to back the heights that they list with headers.
 const BACK_UP_WITHIN: Duration = Duration::from_secs(3);
 /// After this long, neighbours that have only just started themselves count towards the quorum.
 /// Otherwise no network could ever begin.
@@ -214,9 +214,10 @@ impl Inventories {
                 answered += usize::from(inventory.synced || is_patient);
             }
             if !lacking.is_empty() {
-                // The wait runs from the quorum at the latest, or a neighbour could prolong it for
-                // ever by reconnecting.
-                is_waiting |= now - self.quorum_at.min(*since) < BACK_UP_WITHIN;
+                // A neighbour that links late gets a shorter wait, from the quorum at the latest, or
+                // it could keep a producer from signing by reconnecting.
+                is_waiting |= now - self.first_heard_at < BACK_UP_WITHIN
+                    || now - self.quorum_at.min(*since) < SEND_EVERY;
                 // At random, so that neighbours share the work and false heights crowd none out.
                 let heights = lacking.into_iter().sample(rng, MAX_ASKED);
                 uplink.queue_control(neighbour.id, &Frame::HeaderRequest(heights));
@@ -297,6 +298,24 @@ mod tests {
             _ => Vec::new(),
         });
         asked.collect()
+    }
+
+    #[test]
+    fn a_liar_that_links_late_does_not_start_the_wait_afresh() {
+        let config = Config { publish_quorum: 1, ..config(ME) };
+        let window = Window::new(at(0), &Recovered::default(), &config);
+        let (neighbours, mut uplink) = (neighbourhood(ME, &[20, 20]).neighbours, Uplink::new(1));
+        let (mut inventories, mut rng) =
+            (Inventories::new(at(0), &config), SmallRng::seed_from_u64(1));
+        // The honest neighbour has only just started too, so it counts from 2 s.
+        inventories.handle_inventory(at(0), 0, Inventory::default());
+        let lie = Inventory { heights: vec![(1, true)], ..Inventory::default() };
+        inventories.handle_inventory(at(1900), 1, lie);
+        let is_synced = [2000, 2900, 3000].map(|ms| {
+            inventories.handle_upkeep(at(ms), &config, &window, &neighbours, &mut uplink, &mut rng);
+            inventories.synced(at(ms)).is_ok()
+        });
+        assert_eq!(is_synced, [false, false, true]);
     }
 
     #[test]
