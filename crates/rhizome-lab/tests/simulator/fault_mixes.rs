@@ -75,7 +75,7 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     // A peer whose pieces had been of no use was replaced, and a node dealt with 13.
     2141557,
     // Every neighbour refused a node for a minute, because it had crashed as several blocks began.
-    1014240,
+    1014240, 2150457,
     // A producer that was cut off confirmed a block on the one receipt that it had, a liar's.
     1104179,
     // The checker or a hostile peer's testimony was wrong.

@@ -267,7 +267,8 @@ impl Pool {
 
     /// Stops us from dialling or accepting the peer for a while, which doubles each time up to 32 times `time`.
     pub fn shun(&mut self, now: Time, peer: PeerId, time: Duration) {
-        if let Some(history) = self.history_mut(peer) {
+        // Several blocks can find the same fault at once, and that is one offence.
+        if let Some(history) = self.history_mut(peer).filter(|it| now >= it.shunned_until) {
             history.shunned_until = now + time * (1 << history.shuns);
             history.shuns = (history.shuns + 1).min(5);
         }
@@ -326,6 +327,13 @@ mod tests {
             assert!(!pool.may_evict_for(at_ms(now - 1), peer));
             assert!(pool.may_evict_for(at_ms(now), peer));
         }
+    }
+
+    #[test]
+    fn a_peer_that_is_shunned_already_is_not_shunned_for_longer() {
+        let (mut pool, peer) = (pool(5), PeerId(2));
+        [2, 60].into_iter().for_each(|s| pool.shun(at_ms(0), peer, Duration::from_secs(s)));
+        assert!(pool.is_acceptable(at_ms(2000), peer, Leniency::default()));
     }
 
     #[test]
