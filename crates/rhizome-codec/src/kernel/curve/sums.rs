@@ -68,17 +68,17 @@ impl Comb {
 }
 
 /// `<row, G> − Σ multiplier · point`, with one chain of doublings for both. The short side is Straus's
-/// method, over only as many digits as the largest multiplier has.
+/// method, for each vector of points over only as many digits as its largest multiplier has.
 #[inline(always)]
 fn difference<V: Lanes>(combs: &[Comb], row: &[Element], terms: &[Term<'_>]) -> Point<V> {
     let mut scalars = Vec::with_capacity(row.len());
     for (comb, &scalar) in combs.iter().zip(row) {
         scalars.push((comb, column_signs(scalar)));
     }
-    let multiples: Vec<_> = terms.chunks(V::COUNT).map(Multiples::new).collect();
-    let largest = terms.iter().map(|(_, by)| by.unsigned_abs()).max().unwrap_or(0);
-    // Two bits more leave room for the sign, and for the carry out of the digits below.
-    let digits = ((u128::BITS - largest.leading_zeros()) as usize + 2).div_ceil(DIGIT_BITS);
+    let groups: Vec<_> = (terms.chunks(V::COUNT))
+        .map(|group| (group, Multiples::new(group), digit_count(group)))
+        .collect();
+    let digits = groups.iter().map(|&(.., digits)| digits).max().unwrap_or(1);
 
     let mut sum = Point::identity();
     for bit in (0..COLUMNS.max((digits - 1) * DIGIT_BITS + 1)).rev() {
@@ -88,13 +88,22 @@ fn difference<V: Lanes>(combs: &[Comb], row: &[Element], terms: &[Term<'_>]) -> 
                 sum = add_column(&sum, group, bit);
             }
         }
-        if bit.is_multiple_of(DIGIT_BITS) && bit / DIGIT_BITS < digits {
-            for (multiples, group) in multiples.iter().zip(terms.chunks(V::COUNT)) {
-                sum = multiples.subtract_digit(&sum, group, bit);
+        if bit.is_multiple_of(DIGIT_BITS) {
+            for (group, multiples, digits) in &groups {
+                if bit / DIGIT_BITS < *digits {
+                    sum = multiples.subtract_digit(&sum, group, bit);
+                }
             }
         }
     }
     sum
+}
+
+/// How many digits the largest of these multipliers has, and at least one.
+fn digit_count(terms: &[Term<'_>]) -> usize {
+    let largest = terms.iter().map(|(_, by)| by.unsigned_abs()).max().unwrap_or(0);
+    // Two bits more leave room for the sign, and for the carry out of the digits below.
+    ((u128::BITS - largest.leading_zeros()) as usize + 2).div_ceil(DIGIT_BITS)
 }
 
 #[inline(always)]
