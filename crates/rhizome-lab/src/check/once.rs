@@ -44,12 +44,15 @@ pub(super) fn judge(history: &History) -> Finding {
     let mut logs = BTreeMap::<NodeId, Log>::new();
     let mut breaches = Vec::new();
     let (mut deliveries, mut asked) = (0, BTreeSet::<(NodeId, u64, Hash)>::new());
+    let mut ever_asked = asked.clone();
     for record in history.records {
         let at = record.at_us;
         match record.fact {
             Fact::Started { node, disk } if disk.forgets() => {
                 logs.entry(node).or_default().replaced = true;
-                // An old disk may hold what was asked for before, but an empty one cannot.
+                // An old disk may hold what was asked for before, even from before a wipe, but an empty
+                // one cannot.
+                asked.extend(ever_asked.iter().filter(|it| it.0 == node));
                 asked.retain(|&(asker, ..)| asker != node || disk != Disk::Empty);
             }
             Fact::LogOpened { node, cursor_refused } if history.is_honest(node) => {
@@ -67,7 +70,8 @@ pub(super) fn judge(history: &History) -> Finding {
                 log.reading = Some(Reading { opened: at, known, reached: None });
             }
             Fact::FetchedByHash { node, height, hash, .. } => {
-                _ = asked.insert((node, height, hash))
+                asked.insert((node, height, hash));
+                ever_asked.insert((node, height, hash));
             }
             Fact::Delivered { node, seq, height, hash, .. } if history.is_honest(node) => {
                 let log = logs.entry(node).or_default();

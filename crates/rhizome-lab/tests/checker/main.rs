@@ -129,6 +129,8 @@ fn a_second_block_for_a_height_breaks_once_unless_it_was_asked_for() {
     asked().add(32.0, rival(5)).breaks("once", "block 3 twice");
     let wiped = asked().restart(2, 40.0, 41.0, Disk::Empty).reread(2, 42.0, &[1, 2, 3]);
     wiped.add(43.0, rival(4)).breaks("once", "nobody asked for");
+    let restored = asked().restart(2, 40.0, 41.0, Disk::Empty).restart(2, 42.0, 43.0, Disk::Old);
+    restored.reread(2, 44.0, &[1, 2, 3]).add(45.0, rival(4)).holds("once");
 }
 
 #[test]

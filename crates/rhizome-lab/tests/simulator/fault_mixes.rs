@@ -79,7 +79,7 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     // A producer that was cut off confirmed a block on the one receipt that it had, a liar's.
     1104179,
     // The checker or a hostile peer's testimony was wrong.
-    42645, 43125, 44734, 114215, 135815, 1007365, 1008048, 1301875, 2100629,
+    42645, 43125, 44734, 114215, 135815, 1007365, 1008048, 1301875, 2100629, 2181486,
 ];
 
 /// Before the fourth edition every producer keeps to its turn, so several must do without a position too.
