@@ -439,6 +439,22 @@ fn a_neighbour_that_lists_skipped_heights_turns_no_skip_into_a_gap() {
 }
 
 #[test]
+fn a_node_that_has_just_lost_its_links_does_not_conclude_that_nobody_has_a_block() {
+    let mut world = World::<Hollow>::new(128);
+    let heights = vec![(1, true)];
+    let offer = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
+    world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
+    (0..2).for_each(|holder| world.send(holder, 1, &offer));
+    world.run(1000);
+    // It wakes from a pause, and finds that every link has timed out.
+    world.now += Duration::from_secs(3);
+    let mesh = &mut world.nodes[1].mesh;
+    mesh.handle_timeout(world.now);
+    assert_eq!(mesh.status().neighbours, 0);
+    assert!(!mesh.is_unobtainable(world.now, 1));
+}
+
+#[test]
 fn a_cancelled_block_is_not_said_to_be_on_its_way() {
     let mut world = World::<Hollow>::new(128);
     let (header, _) = hostile_block::<Hollow>(1, MIB);

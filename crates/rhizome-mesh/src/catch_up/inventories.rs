@@ -44,6 +44,8 @@ pub(crate) struct Inventories {
     is_sole_producer: bool,
     /// When this node was last running and had a neighbour, or `Time::MAX` before the first.
     heard_at: Time,
+    /// When the last of the neighbours that had sent an inventory left.
+    emptied_at: Time,
     /// Inventories that are read before this time may be as old as a pause, and are ignored.
     fresh_from: Time,
     /// When the first inventory came since this node's start or last absence, or `Time::MAX` if
@@ -67,6 +69,7 @@ impl Inventories {
             quorum: config.quorum(),
             is_sole_producer: config.is_sole_producer(),
             heard_at: Time::MAX,
+            emptied_at: Time::ZERO,
             fresh_from: now,
             first_heard_at: Time::MAX,
             quorum_at: Time::MAX,
@@ -87,8 +90,15 @@ impl Inventories {
         self.send_soon();
     }
 
-    pub(super) fn leave(&mut self, slot: Slot) {
-        self.heard.remove(slot);
+    pub(super) fn leave(&mut self, now: Time, slot: Slot) {
+        if self.heard.remove(slot).is_some() && self.heard.len() == 0 {
+            self.emptied_at = now;
+        }
+    }
+
+    /// When this node last had to start collecting offers afresh, as after a pause.
+    pub fn emptied_at(&self) -> Time {
+        self.emptied_at
     }
 
     /// Whether this node knows how far the mesh has got.

@@ -123,7 +123,7 @@ impl<B: Backend> Missing<'_, B> {
         let is_given_up = has_existed
             && !is_coming
             && !(is_listed && is_offered)
-            && self.now - next.listed_at >= OFFERED_WITHIN
+            && self.now - next.listed_at.max(self.inventories.emptied_at()) >= OFFERED_WITHIN
             && self.inventories.synced(self.now).is_ok();
         is_given_up || (is_listed && next.state == State::Cancelled)
     }

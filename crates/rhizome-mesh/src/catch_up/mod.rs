@@ -59,7 +59,7 @@ impl CatchUp {
         }
     }
 
-    pub fn leave(&mut self, slot: Slot) {
-        self.inventories.leave(slot);
+    pub fn leave(&mut self, now: Time, slot: Slot) {
+        self.inventories.leave(now, slot);
     }
 }
