@@ -38,11 +38,18 @@ groups:
           summary: "{{ $labels.instance }} has missed blocks that can no longer be had"
 
       - alert: RhizomeFewNeighbours
-        expr: rhizome_neighbours < clamp_max(rhizome_roster_members - 1, 4)
+        expr: rhizome_neighbours < clamp_max(rhizome_roster_members - 1, 4) and rhizome_public == 1
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has only {{ $value }} neighbours"
+
+      - alert: RhizomePinDown
+        expr: rhizome_unlinked_pins > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has no link to {{ $value }} of its pins"
 
       - alert: RhizomeHeavyLoss
         expr: quantile without (address) (0.5, rhizome_neighbour_loss_in_ratio) > 0.4

@@ -138,6 +138,9 @@ impl Snapshot {
             u32::from(status.ready))?;
         page.gauge("uptime_seconds", "Time since the node started.", status.uptime_s)?;
         page.gauge("roster_members", "Members of the roster in force.", status.members)?;
+        page.gauge("public", "1 if the roster has an address for the node, so that it finds its own neighbours.",
+            u32::from(status.standing == crate::Standing::Public))?;
+        page.gauge("unlinked_pins", "Pinned peers that it has no link with.", peers.unlinked_pins.len())?;
         page.gauge("roster_refused", "1 if the last roster that the node was given was refused.",
             u32::from(status.roster_error.is_some()))?;
         page.gauge("neighbours", "Links that are up.", status.neighbours)?;

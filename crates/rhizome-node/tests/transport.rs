@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rhizome_node::{
     Admission, Archive, Block, BlockHash, BlockName, Event, Events, FetchError, Header, Identity,
-    Member, PublishError, Roster, Schedule, Transport, TransportConfig,
+    Member, MemberAddress, Pin, PublishError, Roster, Schedule, Transport, TransportConfig,
 };
 use tokio::time::{sleep, timeout};
 
@@ -156,6 +156,35 @@ async fn a_cancelled_block_leaves_the_uplink_to_the_next() {
         assert_eq!(next_delivery(&mut events).await.name(), next);
         sleep(Duration::from_secs(2)).await;
         assert!(sent().await - before < 100_000);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_hidden_producer_reaches_a_follower_through_a_sentry_that_is_pinned_by_name() {
+    patiently(async {
+        let port = rand::random_range(20_000..30_000);
+        let identities = [0, 1, 2].map(|index| Identity::from_secret([index; 32]));
+        let listen = |index: usize| SocketAddr::from(([127, 0, 0, 1], port + index as u16));
+        let members = vec![
+            Member::producer(&identities[0], MemberAddress::default(), 1500).unwrap(),
+            // Only the pins have an address at which it answers.
+            Member::relay(&identities[1], SocketAddr::from(([127, 122, 0, 1], port))),
+        ];
+        let roster = Roster::new("pins", 1500, 1 << 20, Schedule::Any, members).unwrap();
+        let sentry: MemberAddress = format!("localhost:{}", port + 1).parse().unwrap();
+        let start = |index: usize, pins: &[usize]| {
+            let address = if index == 1 { MemberAddress::default() } else { sentry.clone() };
+            let pins = pins.iter().map(|&it| Pin::of(&identities[it], address.clone())).collect();
+            let config = TransportConfig::new(identities[index].clone(), roster.clone());
+            Transport::start(TransportConfig { pins, listen: Some(listen(index)), ..config })
+                .unwrap()
+        };
+        let [(producer, _), _sentry, (_follower, mut events)] =
+            [start(0, &[1]), start(1, &[0, 2]), start(2, &[1])];
+        producer.ready().await.unwrap();
+        producer.publish(1, "", block(1, 500_000)).await.unwrap();
+        assert_eq!(next_delivery(&mut events).await.bytes(), block(1, 500_000));
     })
     .await;
 }

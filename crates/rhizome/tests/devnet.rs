@@ -94,6 +94,29 @@ fn a_polluter_beside_the_producer_is_cut_off_and_nothing_of_it_spreads() {
     assert!(live["latency_ms"]["max"].is_number(), "{live:#}");
 }
 
+#[test]
+fn hidden_members_and_followers_deliver_behind_lossy_links_and_after_a_crash() {
+    let (_dir, mut command) = devnet(
+        r#"
+        nodes = 8
+        warmup_s = 5
+        blocks = 4
+        block_sizes = [300000]
+        group = [
+            { name = "near", count = 1, standing = "follower", pins = 2 },
+            { name = "far", count = 1, standing = "follower", pins = 1, pins_among = "near" },
+            { among = "producers", standing = "hidden", pins = 2 },
+        ]
+        fault = [{ at_s = 1, for_s = 3, do = "kill", nodes = "far", disk = "empty" }]
+        "#,
+    );
+    let live = report(&mut command);
+    for promise in ["right-bytes", "once", "fair", "catch-up"] {
+        assert_eq!(live["promises"][promise], "held", "{live:#}");
+    }
+    assert!(live["latency_ms"]["max"].is_number(), "{live:#}");
+}
+
 /// The times here are lower limits, which a busy machine cannot break.
 #[test]
 fn real_nodes_wait_for_a_shared_bottleneck_and_for_a_slow_disk() {
