@@ -44,6 +44,9 @@ impl Neighbourhood {
     ) -> Option<Slot> {
         let slot = self.neighbours.join(now, peer, link, binding_key)?;
         self.congestion.join(now, slot, &link);
+        if !self.neighbours.get(slot)?.is_source() {
+            self.congestion.disregard(slot);
+        }
         self.trees.reset(slot);
         Some(slot)
     }

@@ -98,6 +98,11 @@ impl Congestion {
         self.downlink.join(slot, stats.inward.losses);
     }
 
+    /// Keeps a neighbour's reports from ever moving the uplink's limit.
+    pub fn disregard(&mut self, slot: Slot) {
+        self.uplink.disregard(slot);
+    }
+
     pub fn leave(&mut self, slot: Slot) {
         self.uplink.leave(slot);
         self.downlink.leave(slot);

@@ -78,6 +78,8 @@ struct Link {
     feedback: Outward,
     /// The packets from this number on were sent while the node was idle.
     idle_from: u64,
+    /// Its feedback moves nothing but its own baseline.
+    is_disregarded: bool,
 }
 
 pub(super) struct Uplink {
@@ -154,6 +156,15 @@ impl Uplink {
         self.probe.link_came_up(now);
     }
 
+    pub fn disregard(&mut self, slot: Slot) {
+        self.links.get_mut(slot).into_iter().for_each(|link| link.is_disregarded = true);
+    }
+
+    /// The links whose feedback speaks for the uplink.
+    fn witnesses(&self) -> impl Iterator<Item = (Slot, &Link)> + Clone {
+        self.links.iter().filter(|(_, link)| !link.is_disregarded)
+    }
+
     pub fn leave(&mut self, slot: Slot) {
         self.links.remove(slot);
         self.baselines.leave(slot);
@@ -205,12 +216,12 @@ impl Uplink {
     }
 
     pub fn wants_padding(&self) -> bool {
-        self.probe.sending_at().is_some() && self.links.len() > 0
+        self.probe.sending_at().is_some() && self.witnesses().count() > 0
     }
 
     /// The next run of padding: for which neighbour, and how many packets.
     pub fn poll_padding(&mut self) -> Option<(Slot, usize)> {
-        let slots = self.links.iter().map(|(slot, _)| slot);
+        let slots = self.witnesses().map(|(slot, _)| slot);
         let slot = slots.min_by_key(|&slot| (slot <= self.padded.0, slot))?;
         let (packets, purpose) = self.probe.poll_run()?;
         self.padded = (slot, purpose);
@@ -238,7 +249,7 @@ impl Uplink {
                 None => cuts += u64::from(self.judge(now, sample, stats) == Change::Cut),
             }
         }
-        if !self.awaits_feedback() && self.links.len() > 0 {
+        if !self.awaits_feedback() && self.witnesses().count() > 0 {
             self.probe.handle_idle(now, self.rate(), busy_at);
         }
         cuts
@@ -278,7 +289,7 @@ impl Uplink {
             None => it.is_over(now),
         };
         let interval = self.intervals.front().filter(is_over)?;
-        let shares = self.links.iter().map(|(slot, link)| (slot, link, &interval.shares[slot]));
+        let shares = self.witnesses().map(|(slot, link)| (slot, link, &interval.shares[slot]));
         let used = shares.filter(|(.., it)| it.numbers.end >= it.numbers.start + MIN_PACKETS);
         let answered = used.clone().filter(|(_, link, it)| link.feedback.settled >= it.numbers.end);
         if answered.clone().count() * 5 < used.count() * 4 && now - interval.end < ANSWER_WITHIN {
@@ -295,7 +306,7 @@ impl Uplink {
     /// What an interval says about the uplink, if it was long enough and used enough links.
     fn sample(&mut self, interval: &Interval, links: &[Evidence]) -> Option<Sample> {
         let &Interval { start, end, limit, padding, packets, bytes, .. } = interval;
-        let has_quorum = links.len() >= QUORUM.min((self.links.len() * 4).div_ceil(5));
+        let has_quorum = links.len() >= QUORUM.min((self.witnesses().count() * 4).div_ceil(5));
         let evidence = Evidence::common(links, padding.is_some()).filter(|_| has_quorum)?;
         let (judged_until, queue) = std::mem::replace(&mut self.queue, (end, evidence.queue));
         let length = (end - start).as_secs_f64();
@@ -315,11 +326,11 @@ impl Uplink {
     fn judge(&mut self, now: Time, sample: Sample, stats: &Slots<LinkStats>) -> Change {
         // The links that an interval happened to use may have a narrow path in common. They can halve
         // the rate, but to go lower takes two thirds of all links, or a search.
-        let suffering = self.links.iter().filter(|&(slot, link)| {
+        let suffering = self.witnesses().filter(|&(slot, link)| {
             let latest = self.baselines.compare_latest(slot, link.feedback.queue);
             latest.survival < CLEARLY_LESS || latest.queue_exceeds(2.0 * SLIGHT_QUEUE)
         });
-        let is_broad = suffering.count() * 3 >= self.links.len() * 2;
+        let is_broad = suffering.count() * 3 >= self.witnesses().count() * 2;
         let least = if is_broad { 0.0 } else { self.confirmed / 2.0 };
         let change = self.limit.update(now, &Sample { least, ..sample });
         if is_broad {
