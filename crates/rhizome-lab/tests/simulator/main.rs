@@ -8,6 +8,7 @@ mod faults;
 mod fidelity;
 mod hollow;
 mod long_attacks;
+mod pins;
 mod reserve;
 mod rotation;
 mod scenario_files;

@@ -259,8 +259,14 @@ fn witnesses<'a, B: Backend>(
     view.neighbours.sources().filter(|(_, neighbour)| !view.scores.is_suspect(neighbour.id))
 }
 
-/// The median round trip to the [`witnesses`], by way of the root.
+/// About how long a generation takes from its first hop to a witness, and the news back: the median
+/// round trip to the [`witnesses`], by way of the root. Sentries stand beside the producer, but reach
+/// each other through the mesh, so theirs is the tree delay.
 fn usual_rtt_ms<B: Backend>(view: &View<'_, B>) -> f32 {
-    median(witnesses(view).map(|(_, neighbour)| neighbour.link.min_rtt)).map_or(0.0, in_ms)
+    let rtt_ms = |neighbour: &Neighbour| match view.forest {
+        Some(forest) if neighbour.role.is_pinned() => forest.tree_delay_ms(),
+        _ => in_ms(neighbour.link.min_rtt),
+    };
+    median(witnesses(view).map(|(_, neighbour)| rtt_ms(neighbour))).unwrap_or(0.0)
         + 2.0 * in_ms(view.climb())
 }

@@ -1,0 +1,94 @@
+//! Pins under load and attack.
+
+use std::time::Duration;
+
+use rhizome_lab::record::Fact;
+use rhizome_lab::sim::{Arithmetic, Run};
+
+use crate::{assert_held, play, scenario};
+
+const MEMBERS: u32 = 20;
+
+/// The longest that a member waits for a block, if the producer has four followers of this sort.
+fn slowest_member(followers: &str) -> Duration {
+    let text = format!(
+        r#"nodes = {MEMBERS}
+        blocks = 4
+        [[group]]
+        standing = "follower"
+        pins = 1
+        pins_among = "producers"
+        {followers}"#
+    );
+    let mut scenario = scenario(&text);
+    scenario.nodes += scenario.groups[0].count.expect("a count");
+    let run = play(&scenario, Arithmetic::Hollow, 2);
+    let members = run.trace.iter().filter(|row| row.node < MEMBERS);
+    members.map(|row| row.latency.unwrap_or(Duration::MAX)).max().expect("deliveries")
+}
+
+#[test]
+fn a_producers_followers_cost_the_members_little_whatever_they_are_like() {
+    let alone = slowest_member("count = 0");
+    for sort in ["", "downlink_mbit = 20", "hostile = 'loss-liar'", "hostile = 'glutton'"] {
+        let slowest = slowest_member(&format!("count = 4\n{sort}"));
+        assert!(slowest < alone.mul_f32(1.2), "{sort}: {slowest:?}, and {alone:?} without them");
+    }
+}
+
+fn cut_offs(run: &Run) -> Vec<(u32, u32)> {
+    let pair = |fact: &Fact| match *fact {
+        Fact::CutOff { node, peer, .. } => Some((node, peer)),
+        _ => None,
+    };
+    run.records.iter().filter_map(|record| pair(&record.fact)).collect()
+}
+
+#[test]
+fn a_follower_that_pollutes_is_cut_off_by_its_own_follower_and_never_examined_by_a_member() {
+    let scenario = scenario(
+        r#"nodes = 10
+        blocks = 4
+        block_sizes = [1400000]
+        group = [
+            { name = "good", count = 1, standing = "follower", pins = 2 },
+            { name = "bad", count = 1, standing = "follower", pins = 2, hostile = "polluter" },
+            { count = 1, standing = "follower", pins = 2, pins_among = "good bad" },
+        ]
+        fault = [
+            { do = "links", from = "good", to = "node:7", set = { reorder = 0.5, reorder_ms = 80 } },
+            { at_s = 3, for_s = 1, do = "kill", nodes = "node:7" },
+        ]"#,
+    );
+    let run = play(&scenario, Arithmetic::Full, 2);
+    assert_held(&scenario, &run, &["right-bytes", "cut-off", "fair", "catch-up"]);
+    let cut_offs = cut_offs(&run);
+    assert!(!cut_offs.is_empty() && cut_offs.iter().all(|&pair| pair == (7, 8)), "{cut_offs:?}");
+}
+
+#[test]
+fn diallers_take_no_slot_that_is_a_pins_even_while_its_link_is_down() {
+    let scenario = scenario(
+        r#"nodes = 40
+        blocks = 8
+        block_sizes = [1400000]
+        group = [
+            { name = "validators", count = 4, standing = "hidden", pins = 2 },
+            { count = 8, hostile = "dialler" },
+        ]
+        fault = [{ at_s = 1, for_s = 5, do = "kill", nodes = "validators" }]"#,
+    );
+    let run = play(&scenario, Arithmetic::Hollow, 2);
+    assert_held(&scenario, &run, &["on-time", "catch-up", "neighbours"]);
+}
+
+#[test]
+fn a_producer_behind_two_sentries_is_lean() {
+    let scenario = scenario(
+        r#"nodes = 100
+        blocks = 6
+        links.loss = 0.2
+        group = [{ among = "producers", standing = "hidden", pins = 2 }]"#,
+    );
+    assert_held(&scenario, &play(&scenario, Arithmetic::Hollow, 2), &["on-time", "lean"]);
+}
