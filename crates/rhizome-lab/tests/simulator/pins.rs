@@ -36,6 +36,27 @@ fn a_producers_followers_cost_the_members_little_whatever_they_are_like() {
     }
 }
 
+#[test]
+fn slow_followers_do_not_make_a_hidden_producer_hold_its_blocks_back() {
+    let scenario = scenario(
+        r#"nodes = 10
+        blocks = 6
+        block_intervals_s = [0.8]
+        group = [
+            { count = 4, standing = "follower", pins = 1, pins_among = "producers", downlink_mbit = 10 },
+            { among = "producers", standing = "hidden", pins = 1 },
+        ]"#,
+    );
+    let run = play(&scenario, Arithmetic::Hollow, 2);
+    let slowest = run
+        .trace
+        .iter()
+        .filter(|row| row.node < 6)
+        .map(|row| row.latency.unwrap_or(Duration::MAX))
+        .max();
+    assert!(slowest < Some(Duration::from_millis(1500)), "{slowest:?}");
+}
+
 fn cut_offs(run: &Run) -> Vec<(u32, u32)> {
     let pair = |fact: &Fact| match *fact {
         Fact::CutOff { node, peer, .. } => Some((node, peer)),

@@ -105,7 +105,9 @@ pub(crate) struct Transfer<B: Backend> {
     is_marked: bool,
     /// When a peer last requested any of it.
     requested_at: Time,
-    /// When a peer's feedback last showed that it lacks some of the block.
+    /// The peers that have sent feedback, but for a member's followers.
+    answering: SlotSet,
+    /// When the feedback of one of those last showed that it lacks some of the block.
     lacked_at: Time,
     /// When incomplete generations were last exchanged.
     exchanged_at: Time,
@@ -128,6 +130,7 @@ impl<B: Backend> Transfer<B> {
             is_ending: false,
             is_marked: false,
             requested_at: now,
+            answering: SlotSet::default(),
             lacked_at: now,
             exchanged_at: now,
         }
@@ -187,7 +190,7 @@ impl<B: Backend> Transfer<B> {
     /// [`FINISHED_IF_SILENT`] without word from a peer that lacks the block: such a peer keeps
     /// sending feedback, whereas the feedback that says it has finished may be lost.
     pub fn unspread(&self, now: Time) -> usize {
-        let answering = self.peers().iter().filter(|&slot| self.availability.has_answered(slot));
+        let answering = self.answering.iter();
         let mut lacking: Vec<_> = answering.map(|slot| self.availability.lacking(slot)).collect();
         lacking.sort_unstable();
         let third = lacking.get(lacking.len().saturating_sub(1) / 3).copied();
@@ -299,6 +302,7 @@ impl<B: Backend> Transfer<B> {
     pub fn neighbour_left(&mut self, slot: Slot, id: PeerId, failed: bool) {
         self.peer_set.leave(slot, id, failed, self.has_exchanged_with(slot));
         self.availability.leave(slot);
+        self.answering.remove(slot);
         self.download.leave(slot);
         self.upload.leave(slot);
         self.seeding.iter_mut().for_each(|seeding| seeding.leave(slot));
@@ -625,9 +629,13 @@ impl<B: Backend> Transfer<B> {
                 self.offer(now, generation, slot, around, uplink);
             }
         }
+        let is_source = around.neighbours.get(slot).is_some_and(Neighbour::is_source);
+        self.answering.set(slot, is_source);
         // A peer keeps sending feedback until it has enough, and is answered for as long.
         if !self.availability.has_enough(slot) {
-            self.lacked_at = now;
+            if is_source {
+                self.lacked_at = now;
+            }
             self.download.feedback().answer(now, slot, ms(around.tuning.feedback_ms));
         }
         Some(awaits_verification)
