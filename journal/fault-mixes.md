@@ -34,7 +34,7 @@ edition draws. The second has its own list of hostile kinds for the same reason.
 ## What the mixes found
 
 We played new seeds round after round, each time with the last round's fixes, while the rest of the node was being rebuilt.
-[The table at the end](#where-it-stands) has the rounds of 20,000. To find a cause we printed the seed's publish calls and deliveries, and then, with a
+[The table at the end](#where-it-stands) has the rounds of 20,000. To find a cause we printed the seed's publish calls and deliveries, the nodes' logs (`--log debug`), and then, with a
 temporary patch, every frame to and from the late node.
 
 | Cause | Seeds | What changed |
@@ -59,6 +59,29 @@ temporary patch, every frame to and from the late node.
 | Rounding made a link's loss negative. Its square root was NaN, and the node panicked. | 1315293, 1317689 | The loss is clamped. |
 | A producer's neighbours finished, but their last feedback was lost. It saw a backlog, and refused its client. | 1309451 | Silence means that they have finished. |
 | Earlier samples at a light load cut a downlink's limit to 9 Mbit/s, just after it had carried 59. | 1117808 | No cut goes below what has just got through. |
+| A producer's backlog waited for room, though among several producers every window keeps 32 more blocks for 2 s. | 8889, 1301991 and six more | It counts that slack. |
+| A node lost nearly all its neighbours at once, and looked for others only after 1.5 s. | 1016817, 1605131 | See below. |
+| A block had been tried in vain with a liar. When its holder came back, everyone was still backing off. | 2102671 | The backoff is from the neighbours that were tried. |
+| Most nodes restarted, and listed a runaway's headers until their hosts spoke. A producer refused its turn for good. | 2101166 (edition 4) | It answers 503 until then. |
+| A liar that linked late kept a restarted producer from signing for 5 s. | 2112192 | The 3 s for headers run from the first inventory. |
+| A peer whose pieces had been of no use did not count among the twelve. | 2141557 | It does. |
+| Three blocks found a crashed node deaf at once. After the first it had no link, so it did not count as silent, and was shunned for minutes. | 2150457 | A shunned peer is not shunned again. |
+
+### When most neighbours fall silent
+
+Shorter timeouts would drop every link whenever a node's own line blinks. So if more than half of the neighbours have been silent for 300 ms,
+they stop counting towards the degree and the usual search begins. Each keeps its link until a newcomer needs the slot. With all its neighbours
+killed, among 60 nodes at 30 % loss, a node had another after 0.35 to 0.9 s in 20 tries. In a run of the target with 100 nodes the rule never fired.
+
+### Leads from a reader
+
+| Lead | Verdict |
+|---|---|
+| After one unrequested burst, the rest of every later burst was sent even if no longer wanted. | True, and mended. |
+| A new link reset the count of a peer's manifests at the workers. | True, and mended. |
+| A cancelled block was "being fetched". | True for 2 s, and mended. |
+| `Download::finish` compares pieces with generations. | On purpose: one piece can complete a generation, so that is the least that earns credit. |
+| Former neighbours share the cap on pieces left behind, so accomplices can keep a bad one from being examined. | True, but none of those pieces is used, so it gains nothing. |
 
 ### The tail of a block
 
@@ -101,7 +124,8 @@ Each of these asked for something that the promises do not, and each has a test 
 | A cut-off for bad pieces of a block whose producer had signed two manifests. | A piece counts from its manifest's arrival. | 43125 |
 | A confirmed block to survive when only hostile nodes could have given the receipts. | A receipt is a neighbour's word. | |
 
-In 42645 the witness was wrong: the `surplus-polluter` swore to pieces that were bound to a session which had ended.
+In 42645 the witness was wrong: the `surplus-polluter` swore to pieces that were bound to a session which had ended. In 1301875 and 2100629 it
+had been paused, and dated pieces by when it read them. In 2181486 the checker forgot that an old disk may be from before a wipe.
 
 One excuse came and went. A producer that had been out of touch first needed a whole quorum again, and we taught the checker to
 accept that. The mixes then showed how often it left a small mesh without blocks, so the producer was changed and the excuse removed.

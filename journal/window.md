@@ -212,3 +212,33 @@ One `PUT` at 2^64 - 1 ended a producer for good, since heights must rise. But so
 rounds into the low bits, and leap by 2^40 at an epoch. No limit separates the two, so the request has to say. A limit learnt from earlier steps would make the same
 request succeed on one day and fail on the next. We took a fixed 2^20 above the nearest known height below, which passes 16 bits of rounds or authors, and stops a
 time or a hash. A smaller slip still ends a producer, so `status` says when its last block was refused as too old, or when it has no heights left.
+
+## Whose word counts
+
+This replaces parts of [Coming back late](#coming-back-late). Figures are simulated.
+
+**The oldest blocks.** Fetching four expiring blocks first needed a forecast of whether there was time, and at 200 Mbit/s there never was.
+The race itself was the mistake. Both ends now keep up to 32 blocks beyond the window while one owes them to the other, which is 64 s.
+The newest 64 come first, then the rest from the oldest up, and the forecast and its two constants are gone. A neighbour can pin those 32, and no more.
+
+| 14 nodes, 200 Mbit/s, 30 % loss, 180 blocks of 8 MiB, seed 1 | Gaps before | Now | The newest 64 before, s | Now |
+|---|--:|--:|--:|--:|
+| Away for 118 blocks | 14 | 0 | 46.0 | 44.9 |
+| Away for 125 | 21 | 0 | 46.2 | 46.0 |
+
+**Skips.** The checker excuses a skip that a node could not have known to be false. We took the excuse away, and played those of seeds
+2,110,001 to 2,115,000 that have several producers and a window that fills, about 1,250.
+
+| Rule | Runs with a false skip | What is wrong with it |
+|---|--:|---|
+| Any neighbour's inventory is a witness, as before | 15 | One liar turns true skips into gaps. An audit on real processes saw that at 10 of 13 nodes. |
+| The same for every header after any absence (`685462c`) | 0 of those 15, and 1 in the next 5,000 seeds | That, and on a chain with sparse heights every restart raises false alarms. |
+| Only signed headers count, and a node that has missed a whole window doubts every skip (`a0c72c7`) | 13 | A producer can sign half a window late, so shorter absences hide blocks too. |
+| Only signed headers count, and after missing half a window a node doubts the skips that left it meanwhile | 2 | Kept. |
+
+What is left cannot be mended without gossip about pruned heights: a block's only holders may have pruned it before they meet the node. Gossiping
+one number, the highest height that was wrongly skipped, would let a single liar turn every skip in the network into a gap. So the excuse stays.
+
+**The 410.** "Nobody has it" was believed after three failed tries, which is too late for a liar's offer (13 s) and too soon for a node that is
+short of CPU. An offer is now worth what backs it. Most neighbours' offers hold for ever, those of a neighbour that has sent a true piece for three tries,
+and any other for one. A lone honest holder that sends nothing for 4 s still looks like a liar.
