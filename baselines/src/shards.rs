@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use bytes::{BufMut, Bytes};
 use commonware_codec::{Buf, DecodeExt, Encode, EncodeSize, Read, Write};
 use commonware_coding::ReedSolomon;
@@ -27,13 +27,16 @@ use commonware_cryptography::{
     ChaCha20Poly1305, Committable, Digested, Digestible, Hasher, Signer,
 };
 use commonware_p2p::authenticated::lookup;
-use commonware_p2p::{Address, AddressableManager, Receiver, Recipients, Sender};
+use commonware_p2p::{
+    Address, AddressableManager, CheckedSender, Ingress, LimitedSender, Receiver, Recipients,
+    Sender,
+};
 use commonware_parallel::{Rayon, Strategy};
 use commonware_runtime::tokio::{Config, Context, Runner};
 use commonware_runtime::{Quota, Runner as _, Supervisor};
 use commonware_stream::{cups, sake};
 use commonware_utils::ordered::{Map, Set};
-use commonware_utils::{NZU32, NZUsize};
+use commonware_utils::{NZU32, NZUsize, hostname};
 use rhizome_lab::plan::NodeId;
 use tokio::sync::mpsc;
 
@@ -114,6 +117,13 @@ async fn broadcast(context: Context, settings: &Settings, client: Client) -> Res
         networks.push(join(context, &client, 9000 + number, chunk + HEADER, strategy, arrived)?);
     }
 
+    // A connection that is missing would pass for a slow system.
+    tokio::time::sleep(client.until(client.plan.blocks[0].at - Duration::from_millis(100))).await;
+    for (_, names) in &mut networks {
+        let peers = names.check(Recipients::All).map_or(0, |all| all.recipients().len());
+        ensure!(peers + 1 == client.plan.nodes.len(), "only {peers} peers: raise --warmup-s");
+    }
+
     let coding = settings.coding(client.plan.nodes.len().try_into()?)?;
     let me = key(client.node).public_key();
     let mut number = 0;
@@ -156,9 +166,15 @@ fn join(
         (max_size + (1 << 20)).try_into()?,
         PLENTY,
     );
-    config.dial_frequency = Duration::from_millis(20);
+    (config.dial_frequency, config.allow_dns) = (Duration::from_millis(20), false);
     let (mut network, mut oracle) = lookup::Network::new(context.child("network"), config);
-    let peers = plan.ids().map(|node| (key(node).public_key(), Address::from(address(node))));
+    // Two nodes that dial each other at once both fail, so one knows the other only by a name that
+    // it may not look up.
+    let unknown = Ingress::Dns { host: hostname!("unknown"), port };
+    let peers = plan.ids().map(|node| {
+        let ingress = if node < client.node { address(node).into() } else { unknown.clone() };
+        (key(node).public_key(), Address::Asymmetric { ingress, egress: address(node) })
+    });
     oracle.track(0, Map::from_iter_dedup(peers));
     let [shards, (names, announced)] =
         [0, 1].map(|channel| network.register(channel, Quota::per_second(NZU32!(1000))));

@@ -16,10 +16,12 @@ use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
 use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinSig};
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_cryptography::{ChaCha20Poly1305, Signer};
-use commonware_p2p::{Manager, Receiver, Recipients, Sender, authenticated::discovery};
+use commonware_p2p::{
+    CheckedSender, Manager, Receiver, Recipients, Sender, authenticated::discovery,
+};
 use commonware_runtime::{Quota, Runner, Supervisor, buffer::paged::CacheRef};
 use commonware_stream::{cups, sake};
-use commonware_utils::{N3f1, NZDuration, NZU16, NZU32, NZUsize, ordered::Set};
+use commonware_utils::{Faults, N3f1, NZDuration, NZU16, NZU32, NZUsize, ordered::Set};
 use rand::SeedableRng;
 use rhizome_node::{Event, Events, Identity, Member, Roster, Schedule, Transport, TransportConfig};
 use rhizome_simplex::BlockRelay;
@@ -32,6 +34,8 @@ use crate::store::Store;
 pub type Scheme = vrf::Scheme<PublicKey, MinSig>;
 
 const NAMESPACE: &str = "rhizome-simplex-example";
+/// The engine's network dials one peer at a time. At its own pace sixteen take 8 s to meet.
+const DIAL_EVERY: Duration = Duration::from_millis(100);
 /// The victim of `--attack twin`.
 const VICTIM: usize = 1;
 
@@ -116,7 +120,7 @@ async fn validate(context: commonware_runtime::tokio::Context, args: Args) -> Re
         version: sake::Version::V1,
     };
     let others = (0..count).filter(|&other| other != me);
-    let p2p = discovery::Config::local(
+    let mut p2p = discovery::Config::local(
         cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
         NAMESPACE.as_bytes(),
         args.addresses[me],
@@ -126,9 +130,10 @@ async fn validate(context: commonware_runtime::tokio::Context, args: Args) -> Re
         (1 << 20) + if args.without_rhizome { args.block_size as u32 } else { 0 },
         NZUsize!(1024),
     );
+    p2p.dial_frequency = DIAL_EVERY;
     let (mut network, mut oracle) = discovery::Network::new(context.child("network"), p2p);
     oracle.track(0, validators);
-    let [votes, certificates, resolver, (mut send_block, mut next_block)] =
+    let [mut votes, certificates, resolver, (mut send_block, mut next_block)] =
         [0, 1, 2, 3].map(|channel| network.register(channel, Quota::per_second(NZU32!(2000))));
     network.start();
 
@@ -188,7 +193,7 @@ async fn validate(context: commonware_runtime::tokio::Context, args: Args) -> Re
             }
         });
         // Nothing repeats such a block, so the first must not be sent before the links are up.
-        tokio::time::sleep(timeout.max(Duration::from_secs(4))).await;
+        await_peers(&mut votes.0, count - 1).await;
         return start_engine!(app, turns);
     }
 
@@ -206,12 +211,20 @@ async fn validate(context: commonware_runtime::tokio::Context, args: Args) -> Re
         Some(Attack::Squat) => Some(Attacker::Squatter(relay.transport().clone())),
         None => None,
     };
-    // A proposal before then would be lost, and its view with it.
+    // A proposal before both networks are up would be lost, and its view with it.
     relay.transport().ready().await?;
+    await_peers(&mut votes.0, N3f1::quorum(count) as usize - 1).await;
     let app = App::new(args.me, args.block_size, Carrier::Rhizome(relay.clone()), attacker, store);
     match args.random_leaders {
         true => start_engine!(app, relay.follow(random)),
         false => start_engine!(app, relay.follow(turns)),
+    }
+}
+
+/// Waits until the engine's network reaches so many others.
+async fn await_peers(sender: &mut impl Sender, peers: usize) {
+    while sender.check(Recipients::All).map_or(0, |all| all.recipients().len()) < peers {
+        tokio::time::sleep(DIAL_EVERY).await;
     }
 }
 
