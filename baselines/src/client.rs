@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
-use rhizome_lab::plan::{NodeId, Plan};
+use rhizome_lab::plan::{BlockPlan, NodeId, Plan};
 use rhizome_lab::record::{Fact, Hash, Outcome, Record};
 use tokio::sync::mpsc;
 
@@ -13,6 +13,10 @@ use crate::chunks::{Assembler, Cut};
 
 /// More messages than a run has, so that the application never holds up the system under test.
 const INBOX: usize = 1 << 16;
+/// The height of a block that goes out before the plan's and is not timed. It fills the system's
+/// tables and heap, and lets TCP find its rate.
+const REHEARSAL: u64 = 0;
+const REHEARSAL_TAKES: Duration = Duration::from_secs(2);
 
 /// One node's view of the run.
 pub struct Client {
@@ -44,10 +48,17 @@ impl Client {
         until(self.zero_us, at)
     }
 
+    /// When the first message is sent.
+    pub fn rehearsal_at(&self) -> Duration {
+        self.plan.blocks[0].at.saturating_sub(REHEARSAL_TAKES)
+    }
+
     /// Starts publishing and collecting, each on a thread of its own.
     pub fn start(&self, cut: Cut) -> Channels {
         let (node, seed, zero_us) = (self.node, self.plan.seed, self.zero_us);
         let mut blocks = self.plan.blocks.clone();
+        let (height, at) = (REHEARSAL, self.rehearsal_at());
+        blocks.insert(0, BlockPlan { height, at, ..blocks[0].clone() });
         blocks.retain(|block| block.producer == node);
         let (due, to_publish) = mpsc::channel(1);
         spawn_or_die(move || {
@@ -56,7 +67,9 @@ impl Client {
                 let (size, hash) = (bytes.len() as u64, Hash::of(&bytes));
                 thread::sleep(until(zero_us, block.at));
                 let outcome = Outcome::Accepted;
-                tell(unix_us(), Fact::Published { node, height, size, hash, outcome })?;
+                if height != REHEARSAL {
+                    tell(unix_us(), Fact::Published { node, height, size, hash, outcome })?;
+                }
                 due.blocking_send(cut.split(height, bytes)?)?;
             }
             Ok(())
@@ -66,7 +79,9 @@ impl Client {
         spawn_or_die(move || {
             let (mut assembler, mut seq) = (Assembler::new(cut), 0);
             while let Some(message) = inbox.blocking_recv() {
-                if let Some((height, block)) = assembler.add(&message)? {
+                if let Some((height, block)) = assembler.add(&message)?
+                    && height != REHEARSAL
+                {
                     seq += 1;
                     // This hash checks the harness, and is no part of the system's time.
                     let (at_us, size, hash) = (unix_us(), block.len() as u64, Hash::of(&block));

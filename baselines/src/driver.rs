@@ -92,6 +92,8 @@ fn run_host(
         .arg(std::env::current_exe()?)
         .args([format!("--node={node}"), format!("--zero-us={zero_us}")])
         .args(std::env::args_os().skip(1))
+        // Keep freed memory, so that no block waits for the kernel to map it again.
+        .env("MIMALLOC_PURGE_DELAY", "-1")
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .spawn()?;

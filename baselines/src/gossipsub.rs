@@ -149,7 +149,7 @@ pub async fn run(settings: &Settings, client: Client) -> Result<()> {
     swarm.listen_on(address(node)?)?;
 
     // The warm-up in eighths: one for all to listen, two to connect, two to join, three to settle.
-    let eighth = client.until(plan.blocks[0].at) / 8;
+    let eighth = client.until(client.rehearsal_at()) / 8;
     let started = Instant::now();
     sleep(eighth).await;
     let network = Network::new(plan);

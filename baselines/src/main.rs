@@ -35,7 +35,7 @@ struct Args {
     #[arg(long, default_value_t = 7)]
     warmup_s: u64,
     /// Seconds after the last block at which a missing delivery is given up
-    #[arg(long, default_value_t = 16)]
+    #[arg(long, default_value_t = 10)]
     wait_s: u64,
     #[command(subcommand)]
     system: System,

@@ -76,14 +76,19 @@ pub struct Settings {
     /// Tune TCP as for gossipsub, with this initial window in packets. Otherwise only BBR is set
     #[arg(long)]
     initial_window: Option<u32>,
+    /// Another setting under net.ipv4 on every host, such as tcp_congestion_control=reno
+    #[arg(long, value_name = "NAME=VALUE")]
+    sysctl: Vec<String>,
 }
 
 impl Settings {
     pub fn host(&self) -> host::Tuning {
-        match self.initial_window {
+        let mut tuning = match self.initial_window {
             Some(window) => host::Tuning::tcp(window),
             None => host::Tuning { pace: true, sysctls: vec![host::BBR.into()], route: "".into() },
-        }
+        };
+        tuning.sysctls.extend(self.sysctl.clone());
+        tuning
     }
 
     fn coding(&self, nodes: u16) -> Result<commonware_coding::Config> {
@@ -118,7 +123,7 @@ async fn broadcast(context: Context, settings: &Settings, client: Client) -> Res
     }
 
     // A connection that is missing would pass for a slow system.
-    tokio::time::sleep(client.until(client.plan.blocks[0].at - Duration::from_millis(100))).await;
+    tokio::time::sleep(client.until(client.rehearsal_at())).await;
     for (_, names) in &mut networks {
         let peers = names.check(Recipients::All).map_or(0, |all| all.recipients().len());
         ensure!(peers + 1 == client.plan.nodes.len(), "only {peers} peers: raise --warmup-s");
