@@ -25,6 +25,12 @@ lint:
 ci:
     .ci/run
 
+# Play the benchmarks, and write their figures into docs/benchmarks.md and the README (needs root and Python 3.11)
+benchmarks *args:
+    cargo build --release --locked
+    cd baselines && cargo build --release --locked
+    scripts/benchmarks.py {{ args }}
+
 # Build the Debian package into target/debian (needs cargo-deb)
 deb:
     cargo deb -p rhizome-cli --locked

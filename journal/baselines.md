@@ -1,8 +1,8 @@
 # Baselines: making the others as fast as we could
 
 A comparison with a badly set-up rival says nothing. So we gave gossipsub and Kadcast the
-same links as Rhizome and then worked for their side. The numbers of every trial are in
-[baselines/README.md](../baselines/README.md).
+same links as Rhizome and then worked for their side. Commonware's shards came later, and
+are [at the end](#commonwares-shards). [docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
 
 ## Getting TCP through the same links
 
@@ -60,3 +60,210 @@ flattered gossipsub there: 5.0 s over seven blocks became 8 to 14 s over ten.
 We had expected to receive the fewest bytes too, and do not. The one-peer Kadcast receives 1.10 to 1.30
 times the block, and Rhizome 1.18 to 1.41. A single tree that knows the loss spends almost nothing on
 finding out what is missing, and carries nothing with which to check a piece.
+
+## Gossipsub and Kadcast at 30 nodes
+
+Measured on **one machine** (32 AMD EPYC cores without IFMA, a fresh virtual machine for each system):
+30 nodes, 300 Mbit/s, ten blocks of 8 MiB, one every 2 s. Rhizome is commit `7e02d84`. Each cell has
+three runs: seeds 1, 2 and 3, with the producer in Frankfurt, Tokyo and São Paulo. No run was repeated
+or left out. In all 36, all 290 deliveries came, with the right hash.
+
+**p99 from publish to delivery, in seconds**
+
+| Loss | Rhizome | Gossipsub | Kadcast |
+|---|---|---|---|
+| 0 % | **0.69, 0.66, 0.65** | 1.01, 1.05, 1.01 | 1.52, 1.57, 1.90 |
+| 5 % | **0.72, 0.79, 0.76** | 1.43, 1.64, 1.59 | 1.64, 1.75, 2.33 |
+| 20 % | **0.72, 0.72, 0.75** | 2.88, 2.93, 2.91 | 2.05, 2.12, 3.62 ↑ |
+| 30 % | **0.71, 0.74, 0.74** | 14.22 ↑, 8.54 ↑, 8.16 ↑ | 2.94 ↑, 3.13 ↑, 7.11 ↑ |
+
+↑ It fell behind: each block was later than the one before, so a longer run would be worse.
+
+**Median, in seconds**
+
+| Loss | Rhizome | Gossipsub | Kadcast |
+|---|---|---|---|
+| 0 % | 0.42, 0.52, 0.50 | 0.68, 0.80, 0.75 | 1.37, 1.41, 1.61 |
+| 5 % | 0.49, 0.63, 0.63 | 1.07, 1.32, 1.25 | 1.48, 1.58, 1.95 |
+| 20 % | 0.56, 0.62, 0.62 | 1.74, 2.12, 2.16 | 1.84, 1.92, 2.85 |
+| 30 % | 0.60, 0.67, 0.67 | 3.97, 4.19, 4.03 | 2.45, 2.60, 4.77 |
+
+**IP bytes that the median node received, in block sizes**
+
+| Loss | Rhizome | Gossipsub | Kadcast |
+|---|---|---|---|
+| 0 % | 1.20, 1.21, 1.21 | 2.26, 2.25, 2.22 | **1.10, 1.10, 1.10** |
+| 5 % | 1.23, 1.22, 1.22 | 3.14, 3.01, 2.99 | **1.19, 1.19, 1.19** |
+| 20 % | 1.28, 1.29, 1.28 | 2.90, 2.94, 2.94 | **1.26, 1.26, 1.26** |
+| 30 % | 1.31, 1.33, 1.32 | 2.87, 2.90, 2.81 | **1.30, 1.30, 1.29** |
+
+Rhizome has the lowest p99 in every run, and receives about half of what gossipsub does. **It misses
+our goal of receiving the least**: Kadcast, built as a plain tree and told the loss, received less in
+all twelve runs. That tree has no second path and never asks again. With the crate's default buckets
+Kadcast received 4.6 times the block, without loss.
+
+**Where the machine did not keep up.** Kadcast's packets were under 1 ms late on average. Gossipsub's
+were 1.0 to 2.2 ms late, but 3.4 ms on seed 2 at 5 %; at 0 %, the closest contest, single
+packets were up to 30 ms late. In one of Rhizome's twelve runs the shaper was over 5 ms late at p99.
+An earlier set, at `f6274a3`, had p99s of 0.70 to 1.05 s, and broke `lean` once on a full machine.
+
+## Their trials
+
+Each trial is one run of 30 nodes on seed 11, which the results do not use, with 3 to 7 blocks, on one
+of two kinds of 32-core machine. Differences under about 15 % are noise. Times are in seconds, and *received*
+is in block sizes. **Bold** was chosen. A † marks a run with packets over 3 ms late on average or a machine over
+85 % busy, which is therefore too slow. Trials that other work on the machine swamped are left out.
+
+### Gossipsub
+
+Always: TCP with BBR, Noise, Mplex, no flood publishing, 16 MiB socket buffers, queues that never time
+out, a 20 ms floor and 1 s ceiling on TCP's retransmission timer, and `tcp_notsent_lowat` of 64 KiB so that
+IDONTWANT can still take a message back. Messages are 64 KiB unless noted. *Topics* deals a block over
+several meshes. *Fanout* keeps the producer out of the meshes and has it send each message that many
+times. *Parity* adds Reed-Solomon messages. *Peers* are those that each node dials, random + nearest,
+times the TCP connections to each. *Window* is TCP's initial one.
+
+| Loss | Topics | Mesh | Fanout | Parity | Peers | Window | Other | p50 | p99 | Received |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0 % | 1 | 5 | | | 8 | 200 | | 1.12 | 1.59 | 3.25 |
+| | 1 | 4 | | | 8 | 200 | IHAVE to 1 peer | 1.01 | 1.58 | 2.80 |
+| | 16 | 4 | 1 | | 8 | 200 | | 1.06 | 1.33 † | 2.72 |
+| | 8 | 3 | 2 | | 2 + 3 | 400 | | 0.93 | 1.14 | 1.90 |
+| | **16** | **3** | **1** | **0.15** | **3 + 3** | **400** | | **0.74** | **0.98** | **2.17** |
+| | 16 | 3 | 1 | 0.15 | 3 + 3 | 400 | the same again | 0.76 | 1.03 | 2.12 |
+| | 16 | 3 | 1 | | 3 + 4 | 1000 | IHAVE to 1 peer | 0.85 | 1.05 | 2.11 |
+| | 16 | 3 | 1 | 0.15 | 3 + 4 | 1000 | 16 KiB | 0.85 | 1.06 † | 2.40 |
+| | 16 | 3 | 1 | 0.15 | 3 + 4 | 1000 | no queue in the host | 0.98 | 1.11 | 2.40 |
+| | 16 | 3 | 1 | 0.15 | 3 + 4 | 1000 | Yamux | 1.06 | 1.43 † | 2.23 |
+| | 16 | 3 | 1 | 0.15 | (3 + 4) × 3 | 1000 | | 1.13 | 1.69 † | 2.33 |
+| 5 % | 1 | 5 | | | 8 | 200 | | 2.03 | 2.89 | 3.43 |
+| | 16 | 3 | 2 | | 2 + 3 | 400 | | 2.01 | 2.47 | 2.00 |
+| | 16 | 4 | 2 | 0.25 | 8 | 400 | | 1.61 | 2.43 † | 3.42 |
+| | 32 | 3 | 2 | 0.25 | all | 1000 | | 1.44 | 1.84 | 2.29 |
+| | 16 | 3 | 1 | 0.25 | (3 + 4) × 4 | 1000 | | 1.59 | 1.79 † | 2.49 |
+| | 16 | 4 | 2 | 0.1 | (3 + 4) × 4 | 1000 | | 1.58 | 1.78 † | 3.19 |
+| | 32 | 4 | 1 | 0.25 | all × 2 | 1000 | | 1.40 | 1.74 † | 3.41 |
+| | 32 | 4 | 1 | 0.25 | all × 2 | 1000 | Reno | 2.53 | over 8 | 2.71 |
+| | **32** | **3** | **1** | **0.5** | **(4 + 4) × 4** | **1000** | **32 KiB** | **1.21** | **1.52** | **2.83** |
+| 20 % | 1 | 5 | | | 8 | 200 | IHAVE to 1 peer | 3.81 | 7.51 | 3.36 |
+| | 16 | 4 | 3 | | 4 + 6 | 1000 | lowat 1 MB | 3.97 | 6.38 | 2.95 |
+| | 16 | 3 | 2 | 0.5 | 4 + 3 | 1000 | | 3.11 | 5.65 | 2.66 |
+| | 16 | 4 | 1 | 0.5 | (3 + 4) × 8 | 1000 | 16 KiB | 3.66 | 5.21 † | 4.20 |
+| | 16 | 4 | 2 | 0.25 | 8 | 200 | | 3.32 | 5.05 † | 3.21 |
+| | 32 | 3 | 2 | 0.5 | all | 3000 | lowat 1 MB | 2.80 | 3.93 | 2.83 |
+| | 32 | 4 | 2 | 0.25 | all | 1000 | | 2.75 | 3.60 † | 3.26 |
+| | 16 | 3 | 2 | 0.25 | (3 + 4) × 6 | 1000 | | 2.61 | 3.13 | 2.57 |
+| | 32 | 4 | 2 | 0.25 | all × 3 | 1000 | | 2.25 | 2.76 | 3.56 |
+| | **16** | **3** | **2** | **0.5** | **(2 + 6) × 10** | **1000** | | **1.87** | **2.73** | **2.97** |
+| 30 % | 32 | 3 | 2 | 0.5 | all | 1000 | | 5.13 | 10.30 | 2.46 |
+| | 32 | 4 | 2 | 0.25 | all × 3 | 1000 | | 6.33 | over 8 † | 3.14 |
+| | 16 | 4 | 2 | 0.25 | (3 + 4) × 6 | 1000 | | 4.95 | over 8 † | 3.37 |
+| | 32 | 4 | 2 | 0.25 | all | 1000 | | 4.20 | 7.84 | 3.08 |
+| | 32 | 3 | 2 | 0.5 | all × 4 | 1000 | | 4.23 | 6.94 | 2.85 |
+| | 16 | 3 | 2 | 0.25 | (2 + 4) × 20 | 1000 | | 4.00 | 5.45 | 2.42 |
+| | 32 | 4 | 1 | 0.4 | (4 + 4) × 12 | 1000 | 32 KiB | 4.03 | 5.09 | 3.80 |
+| | **16** | **3** | **2** | **0.5** | **(2 + 6) × 10** | **1000** | | **3.31** | **5.05** | **3.01** |
+
+Cubic has no row: Linux lets a namespace choose only among the algorithms that the whole machine
+allows, which here were BBR and Reno.
+
+### Kadcast
+
+The crate sends each message to three peers in every bucket, and that number cannot be set. But the
+size of a bucket can, when it is compiled (`KADCAST_K`, see `.cargo/config.toml`). With one peer a
+bucket Kadcast becomes a plain tree: fast and lean, but one dead relay cuts off everything below it.
+*Redundancy* is RaptorQ's on each hop; *parity* is added by the producer.
+
+| Loss | Bucket | Message, KiB | Redundancy | Parity | p50 | p99 | Received |
+|---|---|---|---|---|---|---|---|
+| 0 % | 20 (default) | 256 | 0 | | 3.85 | 5.38 | 4.60 |
+| | 2 | 256 | 0 | | 2.51 | 2.84 | 3.18 |
+| | 1 | 512 | 0 | | 1.51 | 1.81 | 1.08 |
+| | 1 | 256 | 0 | | 1.34 | 1.81 † | 1.09 |
+| | **1** | **128** | **0** | | **1.28** | **1.70** † | **1.10** |
+| | 1 | 128 | 0 | | 1.36 | 1.90 | 1.10 |
+| | 1 | 64 | 0 | | 1.26 | 1.72 † | 1.14 |
+| 5 % | 1 | 128 | 0.10 | 0.06 | never | never | 1.13 |
+| | 1 | 256 | 0.13 | | 1.61 | 1.79 | 1.16 |
+| | **1** | **256** | **0.13** | **0.03** | **1.27** | **1.66** | **1.19** |
+| 20 % | 1 | 256 | 0.35 | 0.06 | 1.67 | never | 1.23 |
+| | 1 | 256 | 0.35 | 0.10 | 1.76 | never | 1.29 |
+| | 1 | 256 | 0.45 | | 2.47 | 3.54 † | 1.25 |
+| | **1** | **256** | **0.42** | **0.04** (0.03 in the results) | **1.94** | **2.13** | **1.30** |
+| 30 % | 1 | 128 | 0.56 | 0.13 | never | never | 1.23 |
+| | 1 | 1024 | 0.56 | 0.04 | 2.15 | 4.30 | 1.32 |
+| | 1 | 256 | 0.72 | | 2.45 | 2.77 | 1.29 |
+| | **1** | **256** | **0.62** | **0.06** | **2.04** | **2.53** | **1.30** |
+| | 1 | 256 | 0.62 | 0.06 | 2.38 | 2.97 | 1.30 |
+
+*Never* means that deliveries were missing: Kadcast does not ask again for what it lost.
+
+## Commonware's shards
+
+Gossipsub and Kadcast are not what new chains choose, and Rhizome's lead over them said little. Two hops of erasure code are the rival that matters.
+Commonware publishes its engine, so `baselines/src/shards.rs` runs that very code on its own network.
+
+Two faults of ours made it look worse than it is:
+
+- The first runs missed whole blocks without any loss. Two of its nodes that dial each other at once both fail, and the warm-up ended before all had met.
+  Now one of each pair dials, and a run fails if a connection is missing.
+- At 1,000 Mbit/s every rival's first block took 100 to 150 ms longer than the rest, and in a short run that is the p99. As shipped it took 2.1 s instead of 0.6.
+  A chain that has run for a while does not pay that, so all the rivals now send one block that is not timed. The results above had no such block.
+
+Eight nodes on eight cores, seed 11, four blocks, one run each. A † is from before the untimed block. **Bold** was chosen.
+
+| Mbit/s | Loss | Needed of 8 | Parts | Parity | Networks | TCP | p50, ms | p99 | Received |
+|--:|--:|--:|--:|--:|--:|---|--:|--:|--:|
+| 300 | 0 | 3, as shipped | 1 | | 1 | BBR, untuned | 1,173 | 2,119 † | 2.45 |
+| | | 6 | 1 | | 1 | BBR | 869 | 1,199 † | 1.23 |
+| | | 6 | 8 | | 1 | BBR | 663 | 1,046 † | 1.23 |
+| | | 7 | 16 | | 1 | BBR | 639 | 966 † | 1.06 |
+| | | 7 | 16 | | 1 | Reno | 637 | 732 † | 1.06 |
+| | | 6 | 64 | | 1 | Reno | 579 | 650 | 1.25 |
+| | | **7** | **64** | | **1** | **Reno** | **570** | **631** | **1.08** |
+| | | 5 | 32 | | 1 | Reno | 496 | 621 | 1.48 |
+| | 5 % | 6 | 8 | | 1 | BBR | 1,508 | 2,004 † | 1.25 |
+| | | 4 | 8 | | 1 | BBR | 1,040 | 1,555 † | 1.87 |
+| | | **5** | **32** | **0.25** | **8** | **BBR** | **1,089** | **1,471** † | **1.89** |
+| | | 6 | 64 | 0.5 | 16 | BBR | 1,178 | 1,396 | 1.92 |
+| | | 4 | 64 | 0.5 | 8 | BBR | 1,162 | 1,429 | 2.83 |
+| | 30 % | 2 | 16 | | 16 | BBR | 3,594 | 4,914 † | 3.48 |
+| | | 4 | 32 | 0.5 | 16 | BBR | 2,240 | 3,132 † | 2.75 |
+| | | **5** | **64** | **1** | **16** | **BBR** | **2,370** | **2,863** | **2.99** |
+| 1,000 | 0 | 3, as shipped | 1 | | 1 | BBR, untuned | 494 | 622 | 2.61 |
+| | | 6 | 1 | | 1 | BBR | 534 | 717 † | 1.23 |
+| | | 6 | 8 | | 1 | BBR | 398 | 554 † | 1.23 |
+| | | 5 | 8 | | 1 | BBR | 322 | 458 † | 1.48 |
+| | | **5** | **16** | | **1** | **Reno** | **240** | **366** | **1.48** |
+| | | 3 | 32 | | 1 | Reno | 320 | 354 | 2.45 |
+| | 5 % | 4 | 8 | | 1 | BBR | 631 | 1,103 † | 1.86 |
+| | | 6 | 64 | 0.5 | 16 | BBR | 887 | 1,033 | 1.91 |
+| | | **4** | **64** | **0.5** | **8** | **BBR** | **560** | **965** | **2.82** |
+| | 30 % | 3 | 32 | | 32 | BBR | 2,498 | 4,330 † | 2.49 |
+| | | **4** | **32** | **0.5** | **16** | **BBR** | **1,468** | **2,753** † | **2.80** |
+| | | 3 | 64 | 1 | 16 | BBR | 1,818 | 2,483 | 4.69 |
+
+Some twenty more trials lay between these. Cutting the block into parts was worth 130 to 200 ms. With BBR one block in each run took 300 ms longer,
+about 10 s after connecting, which is when it drains its queue to measure the round trip. Reno does not, and wins where nothing is lost. Under loss nothing
+helped much: a shard is a run of TCP, and waits for every retransmission in it. Gossipsub and Kadcast kept their settings, but for smaller messages and larger windows.
+
+### 30 nodes
+
+Eight nodes is what eight cores carry, and a small mesh suits a design in which all talk to all. So we also ran 30 nodes on **one machine** of 32 EPYC cores without IFMA,
+with Rhizome at `d557613` and five blocks. The producer was in Frankfurt, Tokyo and Washington. p50 / p99 in ms:
+
+| Mbit/s | Loss | Rhizome | Shards, tuned | Kadcast |
+|--:|--:|---|---|---|
+| 300 | 0 | **440 / 542, 506 / 536, 458 / 510** | 556 / 634, 532 / 638, 489 / 593 | |
+| | 5 % | **468 / 565, 539 / 568, 477 / 532** | 1,018 / 1,496, 1,235 / 1,724, 963 / 1,519 | |
+| | 30 % | **610 / 674, 671 / 725, 624 / 665** | no result, 3,106 / 4,271, 2,627 / 3,984 | |
+| 1,000 | 0 | 409 / 525, 424 / 485, 404 / 486 | **287 / 348, 350 / 465, 288 / 401** | 651 / 839, 676 / 1,111, 662 / 863 |
+| | 5 % | **430 / 580, 454 / 493, 410 / 523** | 667 / 1,039, 926 / 1,497, 655 / 1,191 | 830 / 1,046, 839 / 1,183, 932 / 1,140 |
+| | 30 % | **424 / 571, 491 / 533, 481 / 591** | 2,140 / 2,951, 2,697 / 4,165, 2,017 / 3,430 | 1,126 / 1,325, 1,063 / 1,378, 1,042 / 1,260 |
+
+**On fast, clean links the tuned shards win.** Rhizome was no faster there than at 30 % loss and only a little faster than at 300 Mbit/s, and the devnet warned in all nine of its runs
+at 1,000 Mbit/s that the machine had fallen behind. The shards' machine was 12 to 41 % busy. So CPU is a likely cause, but that is Rhizome's own cost. It also broke `lean` once,
+at 1,000 Mbit/s and 5 % loss, with 1.43 times the block.
+
+The shards were hardly tuned at this size: 8 parts, with 24 of 30 needed at 300 Mbit/s without loss, 12 and four networks at 30 %, and otherwise 18. Without loss both
+24 and 18 were run, and the better is shown. One run ended with an error that was not kept.

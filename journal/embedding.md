@@ -37,4 +37,6 @@ and the long absence without the archive. [The crate's page](../integrations/sim
 
 - The first attacker sent its second block 50 ms early. The victim passed it on, so everyone was misled, which is another case. Both are tested now.
 - The benchmark's first wire kept one queue for each receiver, so one sender's backlog delayed all. Its figures were thrown away.
+- The first block took 11 to 15 s, and we suspected Rhizome. The engine's log showed it ready after 3 s. But the engine's own network dials two peers a second,
+  so the first proposal reached 4 of 15 validators and its view timed out. The example now dials faster, and starts once it can reach a quorum.
 - Once producers queued blocks for their uplink, a cancelled block kept its place there, and the next was refused as `Busy`.
