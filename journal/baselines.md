@@ -207,7 +207,7 @@ Two faults of ours made it look worse than it is:
 
 - The first runs missed whole blocks without any loss. Two of its nodes that dial each other at once both fail, and the warm-up ended before all had met.
   Now one of each pair dials, and a run fails if a connection is missing.
-- At 1,000 Mbit/s every rival's first block took 100 to 150 ms longer than the rest, and in a short run that is the p99. As shipped it took 2.1 s instead of 0.6.
+- At 1,000 Mbit/s every rival's first block took about 100 ms longer than the rest, and in a short run that is the p99. As shipped it took 2.1 s instead of 0.6.
   A chain that has run for a while does not pay that, so all the rivals now send one block that is not timed. The results above had no such block.
 
 Eight nodes on eight cores, seed 11, four blocks, one run each. A † is from before the untimed block. **Bold** was chosen.
@@ -243,8 +243,9 @@ Eight nodes on eight cores, seed 11, four blocks, one run each. A † is from be
 | | | **4** | **32** | **0.5** | **16** | **BBR** | **1,468** | **2,753** † | **2.80** |
 | | | 3 | 64 | 1 | 16 | BBR | 1,818 | 2,483 | 4.69 |
 
-Some twenty more trials lay between these. Cutting the block into parts was worth 130 to 200 ms. With BBR one block in each run took 300 ms longer,
-about 10 s after connecting, which is when it drains its queue to measure the round trip. Reno does not, and wins where nothing is lost. Under loss nothing
+Some twenty more trials lay between these. Cutting the block into parts was worth 130 to 200 ms. With BBR at 300 Mbit/s one block in each run took 300 ms longer,
+about 10 s after connecting, which is when it drains its queue to measure the round trip. Reno does not, and wins where nothing is lost.
+But with 5 shards needed it was erratic on the measured seeds (a p99 of 872, 700 and 1,222 ms), probably because downlinks overflow, so we tried again and took 7. Under loss nothing
 helped much: a shard is a run of TCP, and waits for every retransmission in it. Gossipsub and Kadcast kept their settings, but for smaller messages and larger windows.
 
 ### 30 nodes

@@ -58,7 +58,7 @@ impl Client {
         let (node, seed, zero_us) = (self.node, self.plan.seed, self.zero_us);
         let mut blocks = self.plan.blocks.clone();
         let (height, at) = (REHEARSAL, self.rehearsal_at());
-        blocks.insert(0, BlockPlan { height, at, ..blocks[0].clone() });
+        blocks.insert(0, BlockPlan { height, at, ..blocks[0] });
         blocks.retain(|block| block.producer == node);
         let (due, to_publish) = mpsc::channel(1);
         spawn_or_die(move || {

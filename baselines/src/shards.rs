@@ -111,7 +111,7 @@ pub fn run(settings: &Settings, client: Client) -> Result<()> {
 }
 
 async fn broadcast(context: Context, settings: &Settings, client: Client) -> Result<()> {
-    let largest = client.plan.blocks.iter().map(|block| block.size as usize).max().unwrap_or(1);
+    let largest = client.plan.blocks.iter().map(|block| block.size).max().unwrap_or(1);
     let chunk = largest.div_ceil(settings.parts).next_multiple_of(2);
     let mut channels = client.start(Cut { chunk, parity: settings.parity });
     let strategy = Rayon::new(settings.threads)?;
