@@ -168,7 +168,7 @@ def span(results, key, form):
 
 def broken(results):
     names = sorted({name for result in results if result for name in result["broken"]})
-    return ", ".join(f"**`{name}`**" for name in names) or "none"
+    return ", ".join(f"**`{name}`**" for name in names) or ("none" if any(results) else "")
 
 
 def network(mbit, loss):
@@ -251,13 +251,14 @@ def rival_notes(results):
         notes.append(f"**A rival had the lower {key}** at {where}." if where else f"No rival had a lower {key}.")
     runs = [it for it in results.all if it["section"] == "rivals" and "error" not in it]
     ours = [it for it in runs if it["run"][-1] == "Rhizome"]
-    notes.append(f"A Rhizome node took {span(ours, 'cpu_ms', '.0f')} ms of CPU a block. Promises broken: {broken(ours)}.")
+    notes.append(f"A Rhizome node took {span(ours, 'cpu_ms', '.0f')} ms of CPU a block.")
+    notes += [f"Rhizome broke {broken([it])} at {network(*it['run'][:2])}, from {it['run'][2]}." for it in ours if it["broken"]]
     notes.append(f"The machine had {', or '.join(sorted({it['machine'] for it in runs}))}.")
     notes.append(f"It fell behind at times in {sum(bool(it['warnings']) for it in ours)} of Rhizome's {len(ours)} runs.")
     for system in RIVALS:
         theirs = [it for it in runs if it["run"][-1] == system]
         busy, late = span(theirs, "machine_busy", ".0%"), span(theirs, "mean_late_ms", ".1f")
-        notes.append(f"{system}: it was {busy} busy, and the mean packet {late} ms late.")
+        notes.append(f"{system}: the machine was {busy} busy, and the mean packet {late} ms late.")
     return "\n".join(f"- {note}" for note in notes)
 
 
@@ -268,19 +269,23 @@ def headline(results):
 
 
 def strongest_rival(results):
-    def middle(mbit, loss, system):
-        """The median p99 and p50 of a system's runs."""
+    def middle(mbit, loss, system, key):
         runs = list(filter(None, rival_runs(results, mbit, loss, system)))
-        return [median(time_of(run, key) for run in runs) if runs else NEVER for key in ("p99", "p50")]
+        return median(time_of(run, key) for run in runs) if runs else NEVER
 
-    def cell(ours, theirs):
-        texts = ["never" if time == NEVER else f"{time:,.0f}" for time in ours]
-        return " / ".join(f"**{text}**" if a < b else text for text, a, b in reversed(list(zip(texts, ours, theirs))))
+    def cell(time, other):
+        text = "no result" if time == NEVER else f"{time:,.0f}"
+        return f"**{text}**" if time < other else text
 
     def row(mbit, loss):
-        rival = min(RIVALS, key=lambda system: middle(mbit, loss, system))
-        ours, theirs = middle(mbit, loss, "Rhizome"), middle(mbit, loss, rival)
-        return [network(mbit, loss), cell(ours, theirs), cell(theirs, ours), rival]
+        ours, theirs, names = [], [], {}
+        for key in ("p50", "p99"):
+            best, rival = min((middle(mbit, loss, system, key), system) for system in RIVALS)
+            own = middle(mbit, loss, "Rhizome", key)
+            ours.append(cell(own, best))
+            theirs.append(cell(best, own))
+            names[rival] = None
+        return [network(mbit, loss), *map(" / ".join, (ours, theirs, names))]
 
     return table(["p50 / p99, ms", "Rhizome", "The strongest rival", "which is"], [row(*it) for it in RIVAL_NETWORKS])
 
