@@ -47,9 +47,10 @@ fn a_node_draws_a_new_secret_seed_at_every_start() {
     let mut network = Network::laid_out(2, |_| {});
     let [node, absent] = &mut network.nodes[..] else { unreachable!() };
     let key = Config::load(&absent.files.config).unwrap().identity.link_key();
+    // One socket for both starts: a process that another test is spawning can hold a closed one open.
+    let socket = UdpSocket::bind(absent.address).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
     let [first, second] = [(); 2].map(|()| {
-        let socket = UdpSocket::bind(absent.address).unwrap();
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
         node.start();
         let mut datagram = [0; 1500];
         let ephemeral = eventually("the node dials", || {
@@ -61,6 +62,9 @@ fn a_node_draws_a_new_secret_seed_at_every_start() {
             (datagram[0] == INITIATION).then(|| datagram[40..72].to_vec())
         });
         node.kill();
+        socket.set_nonblocking(true).unwrap();
+        while socket.recv(&mut datagram).is_ok() {}
+        socket.set_nonblocking(false).unwrap();
         ephemeral
     });
     assert_ne!(first, second);
