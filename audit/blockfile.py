@@ -1,4 +1,4 @@
-"""A block's file in a data directory of format 4: how to read one, and ways to spoil one.
+"""A block's file in a data directory of format 5: how to read one, and ways to spoil one.
 
 bytes | checksum 32 | length of the rest 4 | length 4 | { start 4 | end 4 } | manifests
 """

@@ -100,6 +100,15 @@ fn frames_are_as_the_document_says() {
     }
 }
 
+/// Nodes that read frames differently and think that they agree give wrong answers. When this fails, raise
+/// `Offer::CURRENT`, and the store's format too if headers or manifests have changed.
+#[test]
+fn frames_change_only_with_the_version() {
+    let frames: Vec<u8> = vectors().into_iter().flat_map(|(_, bytes)| bytes).collect();
+    let hash = blake3::hash(&frames).to_hex();
+    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (5, "f58f69c86453304c"));
+}
+
 /// Another version of the erasure code's crate must not change them unnoticed.
 #[test]
 fn spares_are_as_the_document_says() {
