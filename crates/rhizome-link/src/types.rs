@@ -74,10 +74,10 @@ pub struct LinkStats {
     pub loss_in: f32,
     /// When the last authentic packet arrived.
     pub last_heard: Time,
-    /// The most that the peer wants us to send, in IP bit/s. See [`Endpoint::set_grant`].
+    /// The most that the peer wants us to send. See [`Endpoint::set_grant`].
     ///
     /// [`Endpoint::set_grant`]: crate::Endpoint::set_grant
-    pub grant: Option<u64>,
+    pub grant: Option<Grant>,
     /// What has become of our packets, by the peer's word.
     pub outward: Outward,
     /// What has become of the peer's packets.
@@ -90,6 +90,15 @@ pub struct LinkStats {
     pub protocol: Protocol,
     /// The way to the peer.
     pub path: PathStats,
+}
+
+/// The most that one end of a link wants the other to send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Grant {
+    /// In IP bit/s.
+    pub bits_per_s: u64,
+    /// A bottleneck is known to be on the way, so bursts should be short too.
+    pub is_narrow: bool,
 }
 
 /// Where a link's packets go, and what the path's MTU costs.

@@ -158,6 +158,8 @@ pub(crate) struct Report {
     pub bulk_clock: u32,
     /// The most that the peer should send, in [`Report::GRANT_UNIT`], or 0 for no limit.
     pub grant: u16,
+    /// The grant is for a bottleneck that the sender knows of.
+    pub narrow: bool,
 }
 
 impl Report {
@@ -170,6 +172,7 @@ impl Report {
     #[inline]
     pub fn parse(plain: &[u8]) -> Result<(Report, &[u8]), Dropped> {
         let mut reader = Reader(plain);
+        let flags;
         let report = Report {
             seen: u32::from_le_bytes(reader.take()?),
             clock: u32::from_le_bytes(reader.take()?),
@@ -177,7 +180,11 @@ impl Report {
             held: u16::from_le_bytes(reader.take()?),
             loss: reader.byte()?,
             samples: reader.byte()?,
-            doubt: reader.byte()? & 1 != 0,
+            doubt: {
+                flags = reader.byte()?;
+                flags & 1 != 0
+            },
+            narrow: flags & 2 != 0,
             beacon: reader.byte()?,
             unsettled: u16::from_le_bytes(reader.take()?),
             lost: u16::from_le_bytes(reader.take()?),
@@ -195,7 +202,8 @@ impl Report {
         bytes[4..8].copy_from_slice(&self.clock.to_le_bytes());
         bytes[8..12].copy_from_slice(&self.echo.to_le_bytes());
         bytes[12..14].copy_from_slice(&self.held.to_le_bytes());
-        bytes[14..18].copy_from_slice(&[self.loss, self.samples, self.doubt.into(), self.beacon]);
+        let flags = u8::from(self.doubt) | u8::from(self.narrow) << 1;
+        bytes[14..18].copy_from_slice(&[self.loss, self.samples, flags, self.beacon]);
         bytes[18..20].copy_from_slice(&self.unsettled.to_le_bytes());
         bytes[20..22].copy_from_slice(&self.lost.to_le_bytes());
         bytes[22..24].copy_from_slice(&self.bulk_behind.to_le_bytes());

@@ -99,6 +99,17 @@ pub struct Recovered {
     pub cut_offs: Vec<CutOff>,
     /// The keys of the last neighbours.
     pub neighbours: Vec<PublicKey>,
+    /// The last [`Event::Rates`].
+    pub rates: Rates,
+}
+
+/// What a node has found out about its own line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Rates {
+    /// The uplink's rate in Mbit/s, if it has been measured.
+    pub uplink_mbit: Option<u32>,
+    /// The downlink's rate in Mbit/s, if it has been full.
+    pub downlink_mbit: Option<u32>,
 }
 
 /// Output of [`Mesh::poll_event`](crate::Mesh::poll_event), to be acted on in order.
@@ -193,4 +204,6 @@ pub enum Event {
     },
     /// The keys of the present neighbours, to try first at the next start.
     Neighbours(Vec<PublicKey>),
+    /// The rates to start from at the next start.
+    Rates(Rates),
 }

@@ -95,8 +95,12 @@ pub fn link(now: Time, rtt_ms: u64) -> LinkStats {
 
 /// A node with one neighbour for each of these round trips.
 pub fn neighbourhood(me: PeerId, rtts_ms: &[u64]) -> Neighbourhood {
-    let mut around =
-        Neighbourhood::new(me, Tuning::default(), Scores::default(), Congestion::new(None, None));
+    let mut around = Neighbourhood::new(
+        me,
+        Tuning::default(),
+        Scores::default(),
+        Congestion::new(None, None, Default::default()),
+    );
     for (slot, &rtt_ms) in rtts_ms.iter().enumerate() {
         around.join(
             Time::ZERO,

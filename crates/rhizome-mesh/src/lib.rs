@@ -72,7 +72,7 @@ mod fixtures;
 pub use allowance::Allowance;
 pub use backend::{Backend, Ristretto};
 pub use config::{Config, ConfigError, Tuning};
-pub use event::{Block, CutOff, Event, Fetched, Recovered};
+pub use event::{Block, CutOff, Event, Fetched, Rates, Recovered};
 pub use header::{Header, Hub, SignedHeader};
 pub use identity::{Identity, KeyFileError};
 pub use job::{Done, Job, Work};

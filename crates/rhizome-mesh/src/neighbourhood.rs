@@ -1,7 +1,7 @@
 //! All that a node knows of its neighbours regardless of any block. Every decision about a block
 //! reads it, and none changes it.
 
-use rhizome_link::{LinkStats, PeerId, Time};
+use rhizome_link::{Grant, LinkStats, PeerId, Time};
 
 use crate::config::Tuning;
 use crate::congestion::Congestion;
@@ -83,7 +83,7 @@ impl Neighbourhood {
                 random_loss_in,
                 random_loss_out,
                 path_mbit: neighbour.rates.path_limit.map(in_mbit),
-                granted_mbit: link.grant.map(in_mbit),
+                granted_mbit: link.grant.filter(|it| it.is_narrow).map(|it| in_mbit(it.bits_per_s)),
                 bytes_in: link.bytes_in,
                 bytes_out: link.bytes_out,
                 trust: self.scores.trust(neighbour.id),
@@ -106,13 +106,16 @@ impl Neighbourhood {
         cuts
     }
 
-    /// The rate at which each neighbour may send to this node, or `None` for no limit. The downlink
+    /// The rate at which each neighbour may send to this node. The downlink
     /// is split in proportion to the generations `requested` from each, so that all finish
     /// together. While none are requested, it is split by the number of stripes in which each is
     /// the parent.
-    pub fn grants(&self, requested: PerSlot<usize>) -> impl Iterator<Item = (PeerId, Option<u64>)> {
+    pub fn grants(
+        &self,
+        requested: PerSlot<usize>,
+    ) -> impl Iterator<Item = (PeerId, Option<Grant>)> {
         let mut demand = requested;
-        if demand.iter().all(|&count| count == 0) && self.congestion.downlink_limit().is_some() {
+        if demand.iter().all(|&count| count == 0) {
             demand = std::array::from_fn(|slot| self.trees.subscriptions(slot).0);
         }
         let total = demand.iter().sum::<usize>().max(1) as f64;

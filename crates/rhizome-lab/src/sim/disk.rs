@@ -89,7 +89,9 @@ impl Disk {
                 self.unlogged.insert(synced, request);
             }
             Write::Note(_) => self.unlogged.insert(now, request),
-            Write::Neighbours(_) => self.finishing.insert(self.threads[thread].max(now), request),
+            Write::Neighbours(_) | Write::Rates(_) => {
+                self.finishing.insert(self.threads[thread].max(now), request)
+            }
         }
     }
 

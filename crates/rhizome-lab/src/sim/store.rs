@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use rhizome_mesh::{Block, BlockName, CutOff, PublicKey, Recovered, SignedHeader};
+use rhizome_mesh::{Block, BlockName, CutOff, PublicKey, Rates, Recovered, SignedHeader};
 use rhizome_node::Entry;
 use rhizome_node::sans_io::{
     self as node, Found, Header, Ledger, Note, RECORDS_KEPT, Request, Write,
@@ -29,6 +29,7 @@ pub(super) struct Store {
     /// Every cut-off that was recorded, oldest first.
     cut_offs: Vec<CutOff>,
     pub neighbours: Vec<PublicKey>,
+    rates: Rates,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,6 +61,7 @@ impl Store {
             position: 0,
             cut_offs: Vec::new(),
             neighbours: Vec::new(),
+            rates: Rates::default(),
         }
     }
 
@@ -83,7 +85,8 @@ impl Store {
         });
         let with_bytes = |it: &Header| Some((it.clone(), self.signed.get(&it.height)?.clone()));
         let unfinished = self.ledger.unfinished().filter_map(with_bytes).collect();
-        self.ledger.recover(Found { held, lost, unfinished, neighbours: self.neighbours.clone() })
+        let (neighbours, rates) = (self.neighbours.clone(), self.rates);
+        self.ledger.recover(Found { held, lost, unfinished, neighbours, rates })
     }
 
     /// Spoils about half of the blocks, some visibly and some not.
@@ -157,6 +160,7 @@ impl Store {
             }
             Write::Note(Note::CutOff(cut_off)) => self.record_cut_off(cut_off),
             Write::Neighbours(keys) => self.neighbours = keys,
+            Write::Rates(rates) => self.rates = rates,
             Write::Ahead(_) | Write::Discard { .. } | Write::Note(Note::Evidence(_)) => {}
         }
         None

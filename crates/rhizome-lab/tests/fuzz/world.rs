@@ -173,7 +173,7 @@ impl<B: LabBackend> World<B> {
             floor,
             unfinished,
             cut_offs: cut_offs.clone(),
-            neighbours: vec![],
+            ..Recovered::default()
         };
         self.nodes[node].mesh = self.start(node, recovered);
         self.nodes[node].jobs.clear();

@@ -79,3 +79,19 @@ fn nodes_that_are_short_of_cpu_get_slower_and_not_wasteful() {
         assert!(p99(&report) < 10_000.0, "{report}");
     }
 }
+
+#[test]
+fn a_narrow_ocean_path_is_known_before_the_first_block() {
+    let ocean = "[[bottleneck]]\nname = 'ocean'\nroute = ['continent:europe', 'all']\nmbit = 100";
+    let report = held(&format!("{TWELVE}mbit = 1000\nblocks = 2\n{ocean}"), &[]);
+    assert!(p99(&report) < 2000.0, "{report}");
+}
+
+#[test]
+fn lines_that_become_three_times_as_fast_are_in_full_use_two_blocks_later() {
+    let widen =
+        "[[fault]]\ndo = 'caps'\nnodes = 'all'\nuplink_mbit = 300\ndownlink_mbit = 300\nat_s = 3.7";
+    let report = held(&format!("{TWELVE}mbit = 100\nblocks = 6\n{widen}"), &[]);
+    let p50 = |height| report.latency_ms.by_block[&height].p50;
+    assert!(p50(5) < 0.7 * p50(2), "{report}");
+}

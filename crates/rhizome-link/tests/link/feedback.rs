@@ -75,7 +75,10 @@ fn a_grant_reaches_the_peer_and_can_be_lifted() {
     for (grant, seen) in
         [(Some(42 * MBIT), Some(42 * MBIT)), (Some(1), Some(100_000)), (None, None)]
     {
-        net.act(1, |endpoint, _| endpoint.set_grant(id(0), grant));
-        net.run_until(ms(1000), |net| net.stats(0, 1).grant == seen);
+        for is_narrow in [false, true] {
+            let of = |bits_per_s| rhizome_link::Grant { bits_per_s, is_narrow };
+            net.act(1, |endpoint, _| endpoint.set_grant(id(0), grant.map(of)));
+            net.run_until(ms(1000), |net| net.stats(0, 1).grant == seen.map(of));
+        }
     }
 }

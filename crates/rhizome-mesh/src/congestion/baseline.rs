@@ -160,13 +160,14 @@ impl Baselines {
         let (link, random) = (self.link(slot), self.loss(slot));
         // The relative variance of a binomial count, for the packets and for the baseline's own. An
         // exponential average rests on up to twice its memory. The prior is worth no more than each
-        // link has put into it, since all links share its error.
+        // link has put into it, since all links share its error. A baseline that has seen no loss in a
+        // few packets is not sure of that, so its error is that of one loss more.
         let pooled: f64 = self.links.values().map(|link| link.average.packets).sum();
         let prior = (pooled / self.links.len().max(1) as f64).clamp(4.0, PRIOR_PACKETS);
         let known = prior + 1.5 * link.average.packets;
         Evidence {
             survival: (1.0 - lost / packets) / (1.0 - random),
-            error: (random / (1.0 - random) * (1.0 / packets + 1.0 / known)).sqrt(),
+            error: ((random / packets + (random + 1.0 / known) / known) / (1.0 - random)).sqrt(),
             loss: lost / packets,
             queue: queue.as_secs_f64() - link.queue,
             jitter: link.queue + self.excused,

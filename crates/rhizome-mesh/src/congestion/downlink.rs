@@ -5,59 +5,58 @@
 //! divided among them by demand. What a link shows alone moves a limit for its path. A process whose
 //! socket overflows looks like a narrow downlink, and is treated as one.
 //!
-//! Both limits are infinite until there has been congestion. They count what arrives, and so leave out
-//! random loss.
+//! Until there has been congestion, both limits rest at a ceiling somewhat above the best guess at the
+//! downlink's rate. One block never needs that much, since its producer paces it. The ceiling is for
+//! the times when many senders have much to send at once, which would overflow any queue before the
+//! first sign of it got back to them. Limits count what arrives, and so leave out random loss.
 
 use std::f64::consts::LN_2;
 use std::time::Duration;
 
-use rhizome_link::{LinkStats, Losses, Time};
+use rhizome_link::{Grant, LinkStats, Losses, Time};
 
 use super::baseline::Baselines;
-use super::limit::{CLEARLY_LESS, Change, Limit, Policy};
-use super::sample::{Evidence, Sample};
+use super::limit::{CLEARLY_LESS, Change, DROPS, Limit, Policy};
+use super::sample::{Evidence, SLIGHT_QUEUE, Sample};
 use crate::slot::{Slot, Slots, median};
 
 /// Bursts from a dozen senders collide at a downlink in the normal course of a block. Smoothing them
 /// delays every hop, so it is done only for drops or a long queue.
 const DOWNLINK: Policy = Policy {
-    drops: 0.06,
+    proof: 0.15,
     significance: 2.5,
     queue: 0.030,
+    narrow_queue: 0.015,
     in_use: 0.8,
     headroom: 1.3,
-    inertia: 0.0,
+    inertia: 0.25,
     first_step: 0.03,
     streak: 2,
     last_step: 1.0,
     is_shared: false,
     floor: 4e6,
 };
-/// The policy once the downlink's limit has been cut. Bursts are then being smoothed anyway, and it
-/// costs little more to keep the queue short.
-const NARROW_DOWNLINK: Policy = Policy { drops: 0.03, queue: 0.015, ..DOWNLINK };
-/// The policy for one path. It is more cautious than the downlink's, since one link gives few
-/// packets to go by, and its share of a bottleneck changes with every route.
+/// One link gives few packets to go by, and its share of a bottleneck changes with every route. Others
+/// probably share a bottleneck that is known, so there the first sign of a queue counts.
 const PATH: Policy = Policy {
     significance: 3.0,
     queue: 0.040,
+    narrow_queue: 0.008,
     in_use: 0.7,
+    inertia: 0.0,
     first_step: 0.06,
     streak: 1,
     is_shared: true,
     ..DOWNLINK
 };
-/// A path that has been congested is known to have a bottleneck, which others probably share. There
-/// the first sign of a queue counts, so that their packets are not dropped along with ours.
-const NARROW_PATH: Policy = Policy { drops: 0.03, queue: 0.008, ..PATH };
-/// A path's limit is lifted once it has risen to this many times the node's highest rate of
-/// arrivals.
-const OUTGROWN: f64 = 4.0;
+/// The limits' ceiling, in multiples of the guess at the downlink's rate.
+const HEADROOM: f64 = 1.5;
 
-/// The shortest interval over which the downlink is judged, and the fewest packets in one.
-const DOWNLINK_INTERVAL: (Duration, u64) = (Duration::from_millis(50), 200);
-/// The shortest interval over which a path is judged, and the fewest packets in one.
-const PATH_INTERVAL: (Duration, u64) = (Duration::from_millis(100), 40);
+/// The shortest interval that is judged.
+const INTERVAL: Duration = Duration::from_millis(50);
+/// The fewest packets in an interval of the downlink, and in one of a path.
+const DOWNLINK_PACKETS: u64 = 200;
+const PATH_PACKETS: u64 = 24;
 /// An interval of the downlink lasts until two links in three have carried this many packets.
 const MIN_PACKETS: u64 = 6;
 /// With fewer links than this, nothing is put down to the downlink.
@@ -66,7 +65,7 @@ const QUORUM: usize = 4;
 const SHARED_QUEUE: f64 = 0.010;
 /// A new grant takes a round trip to show, and the losses under the old one this much longer.
 const LOSS_LAG: Duration = Duration::from_millis(50);
-/// A path's limit doubles in this many seconds by itself. Else one that routes avoid would never be retried.
+/// A limit doubles in this many seconds by itself. Else a path that routes avoid would never be retried.
 const DOUBLING_TIME: f64 = 45.0;
 /// Every neighbour gets at least this share of the downlink, for what is requested of it next.
 const LEAST_SHARE: f64 = 0.02;
@@ -150,6 +149,10 @@ impl Gate {
         }
     }
 
+    fn found(&self) -> Option<f64> {
+        self.limit.is_below_ceiling().then_some(self.limit.rate())
+    }
+
     fn discard(&mut self) {
         (self.start, self.bytes, self.queue) = (None, 0, 0.0);
     }
@@ -196,6 +199,9 @@ struct Link {
 
 pub(super) struct Downlink {
     gate: Gate,
+    /// The operator's ceiling, and the one in force.
+    most: f64,
+    ceiling: f64,
     /// The arrivals that raised a rank.
     useful: RecentRate,
     links: Slots<Link>,
@@ -209,9 +215,15 @@ pub(super) struct Downlink {
 }
 
 impl Downlink {
-    pub fn new(ceiling: f64) -> Downlink {
+    /// `most` is the operator's ceiling, and `known` the limit from before a restart.
+    pub fn new(most: f64, guess: f64, known: Option<f64>) -> Downlink {
+        let (mut gate, ceiling) = (Gate::new(DOWNLINK, most), most.min(HEADROOM * guess));
+        gate.limit.set_ceiling(ceiling);
+        known.into_iter().for_each(|rate| gate.limit.restart(rate, false));
         Downlink {
-            gate: Gate::new(DOWNLINK, ceiling),
+            gate,
+            most,
+            ceiling,
             useful: RecentRate::default(),
             links: Slots::default(),
             baselines: Baselines::default(),
@@ -222,8 +234,19 @@ impl Downlink {
         }
     }
 
-    pub fn limit(&self) -> f64 {
-        self.gate.limit.rate()
+    /// The limit, if the operator has set it or congestion has.
+    pub fn limit(&self) -> Option<f64> {
+        self.found().or((self.most <= self.ceiling).then_some(self.most))
+    }
+
+    /// The limit, if congestion has set it.
+    pub fn found(&self) -> Option<f64> {
+        self.gate.found()
+    }
+
+    /// Sets the ceiling by a guess at the downlink's rate.
+    pub fn set_guess(&mut self, guess: f64) {
+        self.ceiling = self.most.min(HEADROOM * guess.max(self.peak));
     }
 
     pub fn peak(&self) -> f64 {
@@ -234,9 +257,9 @@ impl Downlink {
         self.last_received
     }
 
-    /// The most that may arrive over a link, by its path alone.
-    pub fn path_limit(&self, slot: Slot) -> f64 {
-        self.links.get(slot).map_or(f64::INFINITY, |link| link.path.limit.rate())
+    /// The most that may arrive over a link, if its path has been congested.
+    pub fn path_limit(&self, slot: Slot) -> Option<f64> {
+        self.links.get(slot)?.path.found()
     }
 
     /// The share of a link's packets that are lost while the node is idle.
@@ -245,18 +268,28 @@ impl Downlink {
     }
 
     /// The rate at which a neighbour may send, if it is to have this share of the downlink.
-    pub fn grant(&self, slot: Slot, share: f64) -> f64 {
-        let arriving = self.path_limit(slot).min(self.limit() * share.max(LEAST_SHARE));
-        if arriving.is_finite() { arriving / (1.0 - self.random_loss(slot)) } else { arriving }
+    pub fn grant(&self, slot: Slot, share: f64) -> Grant {
+        let share = self.gate.limit.rate() * share.max(LEAST_SHARE);
+        let path = self.path_limit(slot);
+        let sent = path.map_or(share, |path| path.min(share)) / (1.0 - self.random_loss(slot));
+        Grant { bits_per_s: sent as u64, is_narrow: path.or(self.limit()).is_some() }
     }
 
     /// Whether a neighbour is sending, and it is this node's downlink that keeps it from sending more.
     /// A narrow path is no such excuse: another may be wider, and the neighbour could feign it.
     pub fn is_holding_back(&self, now: Time, slot: Slot) -> bool {
-        self.limit().is_finite()
-            && self.useful.at(now) > FULL * self.limit()
+        let Some(limit) = self.limit() else { return false };
+        self.useful.at(now) > FULL * limit
             && (self.links.get(slot))
-                .is_some_and(|link| link.useful.at(now) > FULL * LEAST_SHARE * self.limit())
+                .is_some_and(|link| link.useful.at(now) > FULL * LEAST_SHARE * limit)
+    }
+
+    /// The path to a neighbour carries only this rate, so the path from it probably does too. If not,
+    /// the limit rises as soon as it is used.
+    pub fn presume_narrow(&mut self, slot: Slot, rate: f64) {
+        if let Some(Link { path: Gate { limit, .. }, .. }) = self.links.get_mut(slot) {
+            limit.restart(rate.min(limit.rate()), false);
+        }
     }
 
     /// Puts so many seconds of queueing delay down to the host.
@@ -266,7 +299,7 @@ impl Downlink {
 
     pub fn join(&mut self, slot: Slot, totals: Losses) {
         self.baselines.join(slot);
-        let path = Gate::new(PATH, f64::INFINITY);
+        let path = Gate::new(PATH, self.ceiling);
         let link = Link {
             path,
             useful: RecentRate::default(),
@@ -299,15 +332,14 @@ impl Downlink {
     pub fn update(&mut self, now: Time, stats: &Slots<LinkStats>, is_idle: bool) -> u64 {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let relief = 1.0 + elapsed.as_secs_f64().min(1.0) * LN_2 / DOUBLING_TIME;
+        let ceiling = self.ceiling;
+        for limit in self.limits() {
+            limit.set_ceiling(ceiling);
+            limit.raise(relief);
+        }
         for (slot, link) in self.links.iter_mut() {
             let Some(inward) = stats.get(slot).map(|stats| stats.inward) else { continue };
             let new = inward.losses.since(std::mem::replace(&mut link.totals, inward.losses));
-            link.path.limit.raise(relief);
-            if (OUTGROWN * self.peak..f64::INFINITY).contains(&link.path.limit.rate())
-                && self.peak > 0.0
-            {
-                link.path.limit = Limit::new(PATH, f64::INFINITY, f64::INFINITY);
-            }
             if is_idle {
                 self.baselines.record_idle(slot, new.packets, new.lost, inward.queue);
                 link.path.discard();
@@ -322,8 +354,7 @@ impl Downlink {
             }
         }
         if self.baselines.take_jump() {
-            self.gate.limit.drop_suspicion();
-            self.links.values_mut().for_each(|link| link.path.limit.drop_suspicion());
+            self.limits().for_each(Limit::acquit);
         }
         if is_idle {
             self.gate.discard();
@@ -334,16 +365,20 @@ impl Downlink {
             + self.judge_paths(now, stats)
     }
 
+    fn limits(&mut self) -> impl Iterator<Item = &mut Limit> {
+        self.links.values_mut().map(|link| &mut link.path.limit).chain([&mut self.gate.limit])
+    }
+
     fn judge_downlink(&mut self, now: Time, stats: &Slots<LinkStats>) -> Option<Change> {
-        let (shortest, fewest) = DOWNLINK_INTERVAL;
-        if self.gate.length(now) < shortest {
+        if self.gate.length(now) < INTERVAL {
             return None;
         }
         let counted = self.links.iter().filter_map(|(slot, link)| {
             Some((slot, stats.get(slot)?, link.totals.since(link.at_downlink_start)))
         });
         let counted = counted.filter(|(.., losses)| losses.packets >= MIN_PACKETS);
-        if counted.clone().map(|(.., losses)| losses.packets).sum::<u64>() < fewest
+        let packets = counted.clone().map(|(.., losses)| losses.packets);
+        if packets.clone().sum::<u64>() < DOWNLINK_PACKETS
             || counted.clone().count() * 3 < self.links.len() * 2
         {
             return None;
@@ -353,32 +388,36 @@ impl Downlink {
             self.baselines.compare(slot, packets as f64, lost as f64, stats.inward.queue)
         });
         let evidence: Vec<_> = evidence.collect();
+        let survivors = evidence.iter().zip(packets.clone()).map(|(it, n)| it.survival * n as f64);
+        let pooled = survivors.sum::<f64>() / packets.sum::<u64>() as f64;
         self.peak = self.peak.max(self.gate.arrived(now));
         self.links.values_mut().for_each(|link| link.at_downlink_start = link.totals);
-        let Some(common) = Evidence::common(&evidence, false).filter(|_| evidence.len() >= QUORUM)
-        else {
+        // A trickle fills no line, so whatever it loses says only that the baseline is off.
+        let is_telling = evidence.len() >= QUORUM && self.gate.arrived(now) >= DOWNLINK.floor / 2.0;
+        let Some(mut common) = Evidence::common(&evidence, false).filter(|_| is_telling) else {
             self.gate.discard();
             return None;
         };
+        if common.queue_exceeds(SLIGHT_QUEUE) {
+            // All links wait in one queue, which drops most from those that send most.
+            common.survival = common.survival.min(pooled);
+        }
 
-        self.is_congested = 1.0 - common.survival > DOWNLINK.drops.max(2.0 * common.error)
+        self.is_congested = 1.0 - common.survival
+            > (2.0 * DROPS).max(DOWNLINK.significance * common.error)
             || common.queue_exceeds(SHARED_QUEUE);
         let change = self.gate.judge(now, common, rtt);
-        if change == Change::Cut {
-            self.gate.limit.set_policy(NARROW_DOWNLINK);
-        } else if change == Change::Restored {
-            self.gate.limit.set_policy(DOWNLINK);
+        if change == Change::Restored {
             stats.iter().for_each(|(slot, stats)| self.baselines.restart(slot, stats.loss_in));
         }
         Some(change)
     }
 
     fn judge_paths(&mut self, now: Time, stats: &Slots<LinkStats>) -> u64 {
-        let (shortest, fewest) = PATH_INTERVAL;
         let mut cuts = 0;
         for (slot, link) in self.links.iter_mut() {
             let Losses { packets, lost, runs_squared } = link.totals.since(link.at_path_start);
-            let is_over = link.path.length(now) >= shortest && packets >= fewest;
+            let is_over = link.path.length(now) >= INTERVAL && packets >= PATH_PACKETS;
             let Some(stats) = stats.get(slot).filter(|_| is_over) else { continue };
             link.at_path_start = link.totals;
             if self.is_congested || now < self.gate.settled_at {
@@ -392,14 +431,8 @@ impl Downlink {
             let variance = (runs_squared as f64 - lost * lost / (packets - lost)).max(0.0);
             evidence.error = evidence.error.max(variance.sqrt() / packets * evidence.survival);
             match link.path.judge(now, evidence, stats.rtt) {
-                Change::Cut => {
-                    link.path.limit.set_policy(NARROW_PATH);
-                    cuts += 1;
-                }
-                Change::Restored => {
-                    link.path.limit.set_policy(PATH);
-                    self.baselines.restart(slot, stats.loss_in);
-                }
+                Change::Cut => cuts += 1,
+                Change::Restored => self.baselines.restart(slot, stats.loss_in),
                 Change::None | Change::Raised => {}
             }
         }

@@ -2,8 +2,8 @@
 //!
 //! - **Cut.** A [`Sample`] that shows drops beyond random loss, or a growing queue, also says what
 //!   the capacity is. Such samples add up their shortfalls `1 - capacity / offered rate`, as in
-//!   Page's CUSUM test (1954), so a large overload is cut after two samples and a slight one only
-//!   if it lasts. The limit then goes straight to the median of their capacities, because a block
+//!   Page's CUSUM test (1954), so a large overload is cut at once and a slight one only if it
+//!   lasts. The limit then goes straight to the mean of their capacities, because a block
 //!   is over within a few round trips and there is no time to halve one's way there.
 //! - **Wait.** Moderate drops with no queue may be a policer, or random loss that has just set in.
 //!   They count only once they have outlasted a pause between blocks, in which the baseline would have
@@ -12,25 +12,22 @@
 //!   through after a cut, with the same losses and no queue, then the loss is random: the cut is
 //!   taken back. This is the experiment on which PCC is built (Dong et al., 2015).
 //! - **Raise.** After some clean samples at the limit it rises by a step, and each step is twice
-//!   the last. An unused limit is never raised by this rule, and never forgotten.
+//!   the last. An unused limit is never raised by this rule.
 
 use std::time::Duration;
 
 use rhizome_link::Time;
 
 use super::sample::{SLIGHT_QUEUE, Sample};
-use crate::slot::median;
 
-/// The sum of shortfalls at which the limit is cut.
-const SHORTFALL_TO_CUT: f64 = 0.3;
-/// The most that one sample adds to that sum, so that one alone never cuts.
+/// The share of packets that a bottleneck may drop before that counts as congestion.
+pub(super) const DROPS: f64 = 0.03;
+/// The most that one sample adds to the sum of shortfalls.
 const MAX_SHORTFALL: f64 = 0.21;
 /// What a sample takes off the sum if it got through faster than the suspected capacity.
 const REFUTATION: f64 = 0.1;
 /// Samples further apart than this do not add up.
 const SUSPICION_LASTS: Duration = Duration::from_millis(2500);
-/// How many of the newest congested samples decide how deep a cut is.
-const MAX_SUSPECTS: usize = 16;
 /// A queue that grows by less than this share of the time is taken to be level.
 const LEVEL: f64 = 0.02;
 /// A cut leaves room to drain the queue within a second, but no more than this share of the capacity.
@@ -44,18 +41,20 @@ pub(super) const MAX_SUDDEN_LOSS: f64 = 0.42;
 /// A trial ends after so many clean samples in a row. Fewer come by chance if the baseline is a little
 /// too low, and cut would then follow cut with none of them ever tried.
 const CLEAN_TO_END_TRIAL: u32 = 4;
-/// Steps from this size on need only two clean samples. One is too few: a queue takes time to show.
+/// The first step up from a rate that is no more than a guess.
 const LARGE_STEP: f64 = 0.125;
 
 /// What differs between the places where a [`Limit`] is used.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Policy {
-    /// The share of packets that the bottleneck may drop before that counts as congestion.
-    pub drops: f64,
-    /// By how many standard errors the drops must also stand out from random loss.
+    /// The sum of shortfalls at which the limit is cut.
+    pub proof: f64,
+    /// By how many standard errors drops must stand out from random loss.
     pub significance: f64,
     /// The queue that may build up before its growth counts as congestion, in seconds.
     pub queue: f64,
+    /// The same once the limit is below its ceiling, and so a bottleneck is known to be there.
+    pub narrow_queue: f64,
     /// The limit is in use if this share of it was offered.
     pub in_use: f64,
     /// A limit that was far from in use is cut as if it had been this many times the offered rate.
@@ -64,7 +63,7 @@ pub(super) struct Policy {
     pub inertia: f64,
     /// The share by which the limit first rises after a cut.
     pub first_step: f64,
-    /// How many clean samples in a row each step below [`LARGE_STEP`] needs.
+    /// How many clean samples in a row the first step needs.
     pub streak: u32,
     /// The largest step upwards.
     pub last_step: f64,
@@ -88,23 +87,16 @@ pub(super) enum Change {
 }
 
 /// Samples that showed congestion, and have not led to a cut yet.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Suspicion {
     first: Time,
     last: Time,
-    capacities: Vec<f64>,
+    /// The mean of the capacities that they showed, weighted by their shortfalls.
+    capacity: f64,
     shortfall: f64,
     throughput: f64,
     /// There was a queue, or more loss than is ever taken for random.
     is_certain: bool,
-}
-
-impl Suspicion {
-    /// The median of the samples' capacities. Of two it is the higher, since one bad interval may
-    /// be an outage or a stalled host.
-    fn capacity(&self) -> f64 {
-        median(self.capacities.iter().copied()).unwrap_or(f64::INFINITY)
-    }
 }
 
 /// The limit and the throughput before a series of cuts that may yet be taken back.
@@ -116,7 +108,7 @@ struct Trial {
     clean: u32,
 }
 
-/// A rate limit in bit/s. It may be infinite, and never exceeds its ceiling.
+/// A rate limit in bit/s, which never exceeds its ceiling.
 #[derive(Clone, Debug)]
 pub(super) struct Limit {
     policy: Policy,
@@ -150,14 +142,22 @@ impl Limit {
         self.rate
     }
 
-    /// Changes the policy, and keeps all that has been learnt.
-    pub fn set_policy(&mut self, policy: Policy) {
-        self.policy = policy;
+    pub fn is_below_ceiling(&self) -> bool {
+        self.rate < self.ceiling
     }
 
-    /// Forgets the samples that have not led to a cut yet.
-    pub fn drop_suspicion(&mut self) {
+    /// Moves the ceiling, and with it a rate that is at the ceiling.
+    pub fn set_ceiling(&mut self, ceiling: f64) {
+        self.rate = if self.is_below_ceiling() { self.rate.min(ceiling) } else { ceiling };
+        self.ceiling = ceiling;
+    }
+
+    /// Random loss has changed, so takes back all that rests on loss alone.
+    pub fn acquit(&mut self) {
         self.suspicion = None;
+        if let Some(trial) = self.trial {
+            self.restart(trial.rate, false);
+        }
     }
 
     /// Multiplies the rate, without evidence.
@@ -175,10 +175,10 @@ impl Limit {
 
     pub fn update(&mut self, now: Time, sample: &Sample) -> Change {
         let Sample { evidence, stretch, .. } = *sample;
-        let Policy { drops, significance, queue, .. } = self.policy;
         self.suspicion.take_if(|suspicion| now - suspicion.last > SUSPICION_LASTS);
-        let is_dropping = 1.0 - evidence.survival > drops.max(significance * evidence.error);
-        if is_dropping || (evidence.queue_exceeds(queue) && stretch < 1.0 - LEVEL) {
+        let is_dropping =
+            1.0 - evidence.survival > DROPS.max(self.policy.significance * evidence.error);
+        if is_dropping || (evidence.queue_exceeds(self.allowed_queue()) && stretch < 1.0 - LEVEL) {
             (self.step, self.streak) = (self.policy.first_step, 0);
             self.handle_congested(now, sample, is_dropping)
         } else {
@@ -186,11 +186,15 @@ impl Limit {
         }
     }
 
+    fn allowed_queue(&self) -> f64 {
+        if self.is_below_ceiling() { self.policy.narrow_queue } else { self.policy.queue }
+    }
+
     fn handle_uncongested(&mut self, sample: &Sample) -> Change {
         let (evidence, policy) = (sample.evidence, self.policy);
         // A lighter load than the suspected capacity refutes nothing.
         self.suspicion.take_if(|suspicion| {
-            if sample.throughput() > suspicion.capacity() {
+            if sample.throughput() > suspicion.capacity {
                 suspicion.shortfall -= REFUTATION;
             }
             suspicion.shortfall <= 0.0
@@ -198,12 +202,12 @@ impl Limit {
         if sample.limit > self.rate {
             return Change::None;
         }
-        let may_be_dropping = 1.0 - evidence.survival > (policy.drops / 2.0).max(evidence.error);
+        let may_be_dropping = 1.0 - evidence.survival > (DROPS / 2.0).max(evidence.error);
         self.trial.take_if(|trial| {
             trial.clean = if may_be_dropping { 0 } else { trial.clean + 1 };
             trial.clean == CLEAN_TO_END_TRIAL
         });
-        let is_queueing = evidence.queue_exceeds(SLIGHT_QUEUE.max(policy.queue / 4.0));
+        let is_queueing = evidence.queue_exceeds(SLIGHT_QUEUE.max(self.allowed_queue() / 4.0));
         if self.suspicion.is_some() || is_queueing || may_be_dropping {
             self.streak = 0;
             return Change::None;
@@ -212,7 +216,10 @@ impl Limit {
             return Change::None;
         }
         self.streak += 1;
-        if self.streak < if self.step < LARGE_STEP { policy.streak } else { policy.streak.min(2) } {
+        // One clean sample is too few where a queue takes time to show.
+        if self.streak
+            < if self.step > policy.first_step { policy.streak.min(2) } else { policy.streak }
+        {
             return Change::None;
         }
         self.raise(1.0 + self.step);
@@ -224,8 +231,7 @@ impl Limit {
         let (&Sample { evidence, limit, offered, .. }, policy) = (sample, self.policy);
         let is_in_use = offered >= policy.in_use * limit;
         let passed = sample.passed(is_dropping, SLIGHT_QUEUE);
-        let inert = if limit.is_finite() { policy.inertia * limit } else { 0.0 };
-        let effective = limit.min((policy.headroom * offered).max(inert));
+        let effective = limit.min((policy.headroom * offered).max(policy.inertia * limit));
         let capacity = effective * passed * (1.0 - evidence.queue.clamp(0.0, MAX_DRAIN));
         let capacity = capacity.max(sample.least).max(policy.floor);
         if limit > self.rate.max(self.cut_to) {
@@ -244,15 +250,18 @@ impl Limit {
         let mut suspicion =
             self.suspicion.take().unwrap_or(Suspicion { first: now, ..Default::default() });
         suspicion.last = now;
-        suspicion.capacities.drain(..suspicion.capacities.len().saturating_sub(MAX_SUSPECTS - 1));
-        suspicion.capacities.push(capacity);
-        suspicion.shortfall += (1.0 - passed).min(MAX_SHORTFALL);
+        // Among the many samples of many paths, some stand out by chance.
+        let chance = 2.0 * evidence.error;
+        let excused = if is_dropping && policy.is_shared { chance } else { 0.0 };
+        let shortfall = (1.0 - passed - excused).clamp(LEVEL, MAX_SHORTFALL);
+        suspicion.shortfall += shortfall;
+        suspicion.capacity += (capacity - suspicion.capacity) * shortfall / suspicion.shortfall;
         suspicion.throughput = suspicion.throughput.max(sample.throughput());
         suspicion.is_certain |=
-            evidence.queue_exceeds(2.0 * SLIGHT_QUEUE) || evidence.loss > MAX_SUDDEN_LOSS;
+            evidence.queue_exceeds(2.0 * SLIGHT_QUEUE) || evidence.loss > MAX_SUDDEN_LOSS + chance;
         let is_doubtful =
             !suspicion.is_certain && self.trial.is_none() && now - suspicion.first < DOUBT_LASTS;
-        if suspicion.shortfall < SHORTFALL_TO_CUT || is_doubtful {
+        if suspicion.shortfall < policy.proof || is_doubtful {
             self.suspicion = Some(suspicion);
             return Change::None;
         }
@@ -262,14 +271,14 @@ impl Limit {
         if let Some(trial) = trial.filter(|_| is_in_use || !policy.is_shared)
             && throughput < CLEARLY_LESS * trial.throughput
         {
-            self.rate = trial.rate;
+            self.restart(trial.rate, true);
             return Change::Restored;
         }
         let before = trial.map_or((self.rate, throughput), |it| (it.rate, it.throughput));
         self.trial =
             (!is_certain).then_some(Trial { rate: before.0, throughput: before.1, clean: 0 });
         // Earlier samples may be from a lighter load, which says little about the capacity.
-        self.rate = self.rate.min(suspicion.capacity().max(sample.least));
+        self.rate = self.rate.min(suspicion.capacity.max(sample.least));
         self.cut_to = self.rate;
         Change::Cut
     }
@@ -282,9 +291,10 @@ mod tests {
     use crate::fixtures::at;
 
     const POLICY: Policy = Policy {
-        drops: 0.03,
+        proof: 0.3,
         significance: 2.0,
         queue: 0.004,
+        narrow_queue: 0.004,
         in_use: 0.9,
         headroom: 1.1,
         inertia: 0.0,

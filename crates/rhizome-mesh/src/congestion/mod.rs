@@ -33,7 +33,7 @@ mod uplink;
 use std::ops::Range;
 use std::time::Duration;
 
-use rhizome_link::{Class, LinkStats, Time};
+use rhizome_link::{Class, Grant, LinkStats, Time};
 
 use self::downlink::Downlink;
 use self::limit::MAX_SUDDEN_LOSS;
@@ -41,6 +41,7 @@ pub(crate) use self::probe::PADDING_LEN;
 pub(crate) use self::reorder::Reordering;
 use self::stall::Stalls;
 use self::uplink::Uplink;
+use crate::event::Rates;
 use crate::slot::{Slot, Slots};
 
 /// The uplink's rate until something is known, in bit/s: the least at which blocks are on time.
@@ -48,7 +49,7 @@ const FIRST_GUESS: f64 = 200e6;
 /// An operator's ceiling up to this rate is probably the line's real rate, and replaces
 /// [`FIRST_GUESS`].
 const LIKELY_CEILING: f64 = 400e6;
-/// A limit of this many bit/s or more counts as no limit.
+/// The ceiling in bit/s where the operator has set none.
 const HIGHEST_RATE: f64 = 100e9;
 /// The node is idle once it has sent no block data or padding, and received no useful piece, for
 /// this long.
@@ -57,6 +58,8 @@ const IDLE_AFTER: Duration = Duration::from_millis(120);
 const READ_EVERY: Duration = Duration::from_millis(20);
 /// For this long after a cut, a link's measured loss is taken to include drops that have now ended.
 const DROPS_LINGER: Duration = Duration::from_secs(5);
+/// A rate is written to the disk again once it has changed by one part in this many.
+const REMEMBER_PART: u32 = 16;
 
 /// What congestion control has found out about one link.
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,19 +77,25 @@ pub(crate) struct Congestion {
     downlink: Downlink,
     stalls: Stalls,
     updated_at: Time,
+    /// The rates that the disk was last given.
+    remembered: Rates,
     /// False only in a hostile lab peer.
     sets_grants: bool,
 }
 
 impl Congestion {
-    /// The arguments are the operator's ceilings.
-    pub fn new(uplink_mbit: Option<u32>, downlink_mbit: Option<u32>) -> Congestion {
+    /// The arguments are the operator's ceilings, and what was known before a restart.
+    pub fn new(uplink_mbit: Option<u32>, downlink_mbit: Option<u32>, known: Rates) -> Congestion {
         let in_bits = |mbit: u32| f64::from(mbit) * 1e6;
         let (uplink, downlink) = (uplink_mbit.map(in_bits), downlink_mbit.map(in_bits));
         let guess = uplink.filter(|&ceiling| ceiling <= LIKELY_CEILING).unwrap_or(FIRST_GUESS);
+        let uplink =
+            Uplink::new(guess, known.uplink_mbit.map(in_bits), uplink.unwrap_or(HIGHEST_RATE));
+        let (most, found) = (downlink.unwrap_or(HIGHEST_RATE), known.downlink_mbit.map(in_bits));
         Congestion {
-            uplink: Uplink::new(guess, uplink.unwrap_or(HIGHEST_RATE)),
-            downlink: Downlink::new(downlink.unwrap_or(f64::INFINITY)),
+            downlink: Downlink::new(most, uplink.rate().max(FIRST_GUESS), found),
+            uplink,
+            remembered: known,
             stalls: Stalls::default(),
             updated_at: Time::ZERO,
             sets_grants: true,
@@ -139,9 +148,32 @@ impl Congestion {
         let excused = self.stalls.excused(now);
         self.uplink.excuse(excused);
         self.downlink.excuse(excused);
+        // Most lines are as fast down as up, and few are slower.
+        self.downlink.set_guess(self.uplink.rate().max(FIRST_GUESS));
         let busy_at = self.uplink.last_sent().max(self.downlink.last_received());
-        self.uplink.update(now, stats, busy_at)
-            + self.downlink.update(now, stats, is_idle(now, busy_at))
+        let cuts = self.uplink.update(now, stats, busy_at);
+        for (slot, &rate) in self.uplink.take_narrow_paths().iter() {
+            self.downlink.presume_narrow(slot, rate);
+        }
+        cuts + self.downlink.update(now, stats, is_idle(now, busy_at))
+    }
+
+    /// The rates to start from after a restart, if they have changed much since the last call.
+    pub fn poll_remember(&mut self) -> Option<Rates> {
+        let in_mbit = |rate: f64| (rate / 1e6) as u32;
+        let (uplink, downlink) = (self.uplink.found(), self.downlink.found());
+        let rates =
+            Rates { uplink_mbit: uplink.map(in_mbit), downlink_mbit: downlink.map(in_mbit) };
+        let is_near = |a: Option<u32>, b: Option<u32>| {
+            a.zip(b).map_or(a == b, |(a, b)| a.abs_diff(b) <= b / REMEMBER_PART)
+        };
+        let is_same = is_near(rates.uplink_mbit, self.remembered.uplink_mbit)
+            && is_near(rates.downlink_mbit, self.remembered.downlink_mbit);
+        if is_same {
+            return None;
+        }
+        self.remembered = rates;
+        Some(rates)
     }
 
     /// When [`update`](Self::update) is next needed, beyond the node's regular upkeep.
@@ -178,7 +210,7 @@ impl Congestion {
 
     /// The limit on all arrivals together, if there is one.
     pub fn downlink_limit(&self) -> Option<u64> {
-        finite(self.downlink.limit())
+        self.downlink.limit().map(|rate| rate as u64)
     }
 
     /// The best guess at the rate at which the node can receive. A downlink that has never been
@@ -189,8 +221,8 @@ impl Congestion {
     }
 
     /// The rate at which a neighbour may send, if it is to have this share of the downlink.
-    pub fn grant(&self, slot: Slot, share: f64) -> Option<u64> {
-        finite(self.downlink.grant(slot, share)).filter(|_| self.sets_grants)
+    pub fn grant(&self, slot: Slot, share: f64) -> Option<Grant> {
+        self.sets_grants.then(|| self.downlink.grant(slot, share))
     }
 
     #[cfg(feature = "hostile")]
@@ -206,13 +238,13 @@ impl Congestion {
     pub fn link(&self, now: Time, slot: Slot, stats: &LinkStats) -> LinkRates {
         // The link's own estimate is precise and follows a change at once, so it is the better one
         // unless congestion has gone into it. Then the idle loss bounds it, give or take its error.
-        let was_congested = stats.grant.is_some()
+        let was_congested = stats.grant.is_some_and(|grant| grant.is_narrow)
             || self.uplink.last_cut().is_some_and(|at| now - at < DROPS_LINGER);
         let random = self.uplink.random_loss(slot);
         let most = random + 0.01 + 2.0 * (random * (1.0 - random) / 200.0).sqrt();
         let most = if was_congested { most } else { most.max(MAX_SUDDEN_LOSS) };
         LinkRates {
-            path_limit: finite(self.downlink.path_limit(slot)),
+            path_limit: self.downlink.path_limit(slot).map(|rate| rate as u64),
             is_held_back: self.downlink.is_holding_back(now, slot),
             loss_to_cover: stats.loss_out.min(most as f32),
         }
@@ -221,8 +253,4 @@ impl Congestion {
 
 fn is_idle(now: Time, busy_at: Time) -> bool {
     now - busy_at >= IDLE_AFTER
-}
-
-fn finite(rate: f64) -> Option<u64> {
-    (rate < HIGHEST_RATE).then_some(rate as u64)
 }

@@ -2,10 +2,10 @@
 //!
 //! A *search* is a series of *rounds*. Each round is a packet train that is spread over all
 //! neighbours, so that none of their lines is the limit. The rate doubles until a round is clearly too
-//! fast, and so gives an estimate. One more round, just above the estimate, confirms and sharpens it.
-//! At 300 Mbit/s that takes four rounds and 5 MB.
+//! fast, and so gives an estimate. One more round, just far enough above the estimate for the
+//! shortfall to stand out, confirms and sharpens it. At 300 Mbit/s that takes four rounds and 5 to 7 MB.
 //!
-//! There is a search at the start, and one after blocks have driven the rate well down, because
+//! There is a search at the first start, and one after blocks have driven the rate well down, because
 //! their traffic is too uneven to be sure that the uplink was to blame. WebRTC probes on the same two
 //! occasions. Rounds run only while the node is idle, and a block ends one at once.
 //!
@@ -110,9 +110,9 @@ pub(super) struct Probe {
 }
 
 impl Probe {
-    pub fn new(guess: f64, ceiling: f64) -> Probe {
-        let search = Some(Search::new(Time::MAX, guess / 2.0));
-        Probe { search, ceiling, found: None, credit: None }
+    pub fn new(guess: f64, found: Option<f64>, ceiling: f64) -> Probe {
+        let search = found.is_none().then(|| Search::new(Time::MAX, guess / 2.0));
+        Probe { search, ceiling, found, credit: None }
     }
 
     /// Whether any search has come to an end.
@@ -219,17 +219,17 @@ impl Probe {
             Some(estimate) if passed >= AGREES.end && search.has_failed => estimate.rate,
             _ if passed < OVERLOADED => {
                 search.estimate = Some(Estimate { rate: shown, by_drops });
-                // Confirm a little above the estimate. One made from drops needs less margin, since
-                // a policer's bucket has already made it too high.
-                search.rate =
-                    (shown * if by_drops { 1.1 } else { 1.2 }).max(LOWEST).min(self.ceiling);
-                return current.min(search.rate.max(current / 2.0));
+                search.rate = (shown / OVERLOADED).max(LOWEST).min(self.ceiling);
+                return current.min(shown.max(current / 2.0));
             }
             _ if search.rate >= goal => shown,
             estimate => {
-                let survival = sample.evidence.survival;
-                search.best_survival = Some(search.best_survival.unwrap_or(0.0).max(survival));
                 search.has_failed |= estimate.is_some();
+                // A round above an estimate may have lost a little to the bottleneck.
+                if !search.has_failed {
+                    let survival = sample.evidence.survival;
+                    search.best_survival = Some(search.best_survival.unwrap_or(0.0).max(survival));
+                }
                 search.rate = (2.0 * search.rate).min(self.ceiling);
                 return current.max(shown);
             }

@@ -23,8 +23,12 @@ struct Node {
 
 impl Node {
     fn new(uplink_mbit: f64, ceiling: Option<u32>) -> Node {
+        Node::restarted(uplink_mbit, ceiling, Rates::default())
+    }
+
+    fn restarted(uplink_mbit: f64, ceiling: Option<u32>, known: Rates) -> Node {
         let stats: Slots<_> = (0..12).map(|slot| (slot, link(Time::ZERO, 20))).collect();
-        let mut congestion = Congestion::new(ceiling, None);
+        let mut congestion = Congestion::new(ceiling, None, known);
         stats.iter().for_each(|(slot, stats)| congestion.join(Time::ZERO, slot, stats));
         let (uplink, carried) = (uplink_mbit * MBIT, Default::default());
         Node { congestion, stats, ms: 0, uplink, liars: 0, carried, padding_bytes: 0 }
@@ -92,6 +96,22 @@ impl Node {
         });
     }
 
+    fn grant(&self, slot: Slot, share: f64) -> f64 {
+        self.congestion.grant(slot, share).unwrap().bits_per_s as f64
+    }
+
+    /// The first neighbour sends all that it is granted over a path with a policer. Gives the rate that
+    /// gets through it, and the share that it drops.
+    fn receive_over_path(&mut self, ms: u64, mbit: f64) -> (f64, f64) {
+        let (mut offered, mut through) = (0.0, 0.0);
+        self.run(ms, |node| {
+            let rate = node.grant(0, 1.0);
+            node.receive(0, Class::Bulk, packets_in_a_step(rate), mbit * MBIT / rate);
+            (offered, through) = (offered + rate, through + rate.min(mbit * MBIT));
+        });
+        (through / (ms / STEP_MS) as f64 / MBIT, 1.0 - through / offered)
+    }
+
     fn uplink_mbit(&self) -> f64 {
         self.congestion.uplink_rate() as f64 / MBIT
     }
@@ -103,7 +123,7 @@ fn packets_in_a_step(rate: f64) -> u64 {
 
 #[track_caller]
 fn assert_near(value: f64, expected: f64) {
-    assert!((value / expected - 1.0).abs() < 0.15, "{value} is not near {expected}");
+    assert!((value / expected - 1.0).abs() < 0.12, "{value} is not near {expected}");
 }
 
 #[test]
@@ -114,7 +134,7 @@ fn padding_finds_the_uplink_through_random_loss_and_then_stops() {
         assert_near(node.uplink_mbit(), mbit);
         let sent = node.padding_bytes;
         node.run(20_000, |_| {});
-        assert!(node.padding_bytes == sent && sent < 15_000_000, "{sent}");
+        assert!(node.padding_bytes == sent && sent < 12_000_000, "{sent}");
     }
 }
 
@@ -161,14 +181,14 @@ fn a_narrow_downlink_is_divided_among_the_senders() {
     let mut node = Node::new(300.0, None);
     node.run(5000, |_| {});
     node.run(1000, |node| {
-        let rate = node.congestion.grant(0, 1.0 / 12.0).map_or(40.0 * MBIT, |grant| grant as f64);
+        let rate = node.grant(0, 1.0 / 12.0);
         let passed = 100.0 * MBIT / (12.0 * 0.7 * rate);
         (0..12).for_each(|slot| node.receive(slot, Class::Bulk, packets_in_a_step(rate), passed));
     });
     let limit = node.congestion.downlink_limit().unwrap() as f64;
     assert!((85.0..135.0).contains(&(limit / MBIT)), "{limit}");
     // The grant counts what is lost on the way too.
-    assert_near(node.congestion.grant(3, 0.25).unwrap() as f64, limit / 4.0 / 0.7);
+    assert_near(node.grant(3, 0.25), limit / 4.0 / 0.7);
 }
 
 #[test]
@@ -180,6 +200,75 @@ fn one_congested_or_lying_sender_slows_only_its_own_link() {
             node.receive(slot, Class::Bulk, 20, if slot == 0 { 0.2 } else { 1.0 })
         });
     });
-    assert!(node.congestion.grant(0, 0.1).is_some_and(|grant| grant < 15_000_000));
-    assert!((1..12).all(|slot| node.congestion.grant(slot, 0.1).is_none()));
+    assert!(node.grant(0, 0.1) < 15.0 * MBIT);
+    let is_narrow = |slot| node.congestion.grant(slot, 0.1).unwrap().is_narrow;
+    assert!(!(1..12).any(is_narrow) && node.grant(1, 0.1) > 30.0 * MBIT);
+}
+
+#[test]
+fn a_narrow_path_is_well_used_and_its_limit_is_lifted_once_it_is_wide() {
+    let mut node = Node::new(300.0, None);
+    node.run(5000, |_| {});
+    node.receive_over_path(2000, 50.0);
+    let (mbit, dropped) = node.receive_over_path(10_000, 50.0);
+    assert!(mbit > 42.0 && dropped < 0.25, "{mbit} Mbit/s, {dropped} dropped");
+    node.receive_over_path(1600, 1000.0);
+    assert!(node.grant(0, 1.0) > 300.0 * MBIT, "{}", node.grant(0, 1.0));
+}
+
+#[test]
+fn senders_are_not_granted_far_more_than_the_line_has_shown_even_before_any_congestion() {
+    let mut node = Node::new(300.0, None);
+    node.run(5000, |_| {});
+    let arriving = (0..12).map(|slot| node.grant(slot, 1.0 / 12.0) * 0.7 / MBIT).sum();
+    assert!((350.0..600.0).contains(&arriving), "{arriving}");
+    assert_eq!(node.congestion.downlink_limit(), None);
+}
+
+#[test]
+fn what_a_trickle_loses_does_not_cut_the_downlink() {
+    let mut node = Node::new(300.0, None);
+    node.run(5000, |_| {});
+    node.run(6000, |node| {
+        (0..12).for_each(|slot| node.receive(slot, Class::Control, 1, 0.7));
+        node.receive(0, Class::Bulk, node.ms.is_multiple_of(50).into(), 1.0);
+        node.congestion.received(at(node.ms), 0, 100, true);
+    });
+    assert_eq!(node.congestion.downlink_limit(), None);
+}
+
+#[test]
+fn a_restart_goes_on_from_the_rates_that_were_found_and_sends_no_padding() {
+    let mut node = Node::new(1000.0, None);
+    assert_eq!(node.congestion.poll_remember(), None);
+    node.run(5000, |_| {});
+    let known = node.congestion.poll_remember().unwrap();
+    assert_eq!(node.congestion.poll_remember(), None);
+
+    let mut node = Node::restarted(1000.0, None, Rates { downlink_mbit: Some(50), ..known });
+    assert_near(node.uplink_mbit(), 1000.0);
+    assert_eq!(node.congestion.downlink_limit(), Some(50_000_000));
+    node.run(5000, |_| {});
+    assert_eq!(node.padding_bytes, 0);
+    assert_eq!(Node::restarted(1000.0, Some(120), known).uplink_mbit(), 120.0);
+}
+
+#[test]
+fn jitter_and_bursts_from_twelve_senders_cut_nothing() {
+    use rand::{RngExt, SeedableRng};
+    for jitter_ms in [0, 10, 30] {
+        let (mut node, mut rng) = (Node::new(300.0, None), rand::rngs::SmallRng::seed_from_u64(1));
+        node.run(15_000, |node| {
+            let is_block = node.ms > 5000 && node.ms % 2000 < 400;
+            for slot in 0..12 {
+                let queue = Duration::from_micros(rng.random_range(0..=jitter_ms * 1000));
+                node.stats.get_mut(slot).unwrap().inward.queue = queue;
+                if is_block && rng.random_ratio(1, 4) {
+                    node.receive(slot, Class::Bulk, 46, 1.0);
+                }
+            }
+            let is_narrow = |slot| node.congestion.grant(slot, 0.1).unwrap().is_narrow;
+            assert!(!(0..12).any(is_narrow), "{jitter_ms} ms of jitter, at {} ms", node.ms);
+        });
+    }
 }

@@ -19,15 +19,16 @@ use crate::slot::{PerSlot, Slot, Slots};
 /// The node paces its own uplink, so any queue there is a mistake. Neighbours' downlinks often fill
 /// all at once, though, so a sample at a light load counts for little.
 const POLICY: Policy = Policy {
-    drops: 0.03,
+    proof: 0.3,
     significance: 2.0,
     queue: SLIGHT_QUEUE,
+    narrow_queue: SLIGHT_QUEUE,
     in_use: 0.93,
     headroom: 1.1,
     inertia: 0.75,
     first_step: 0.02,
     streak: 4,
-    last_step: 0.25,
+    last_step: 0.5,
     is_shared: false,
     floor: 2e6,
 };
@@ -44,6 +45,8 @@ const MAX_INTERVALS: usize = 64;
 const MIN_PACKETS: u64 = 4;
 /// An interval says nothing about the uplink if it used fewer links, unless there are no more.
 const QUORUM: usize = 4;
+/// A path is narrow if it passes less than this share of the padding that the others do.
+const NARROW: f64 = 0.5;
 
 /// What one link carried in one interval.
 #[derive(Clone, Debug, Default)]
@@ -93,6 +96,7 @@ pub(super) struct Uplink {
     queue: (Time, f64),
     /// The rate as of the last probe, or the last congestion that most links had a part in.
     confirmed: f64,
+    narrow_paths: Slots<f64>,
     last_sent: Time,
     last_cut: Option<Time>,
     /// The neighbour that was last sent padding, and for what.
@@ -100,15 +104,20 @@ pub(super) struct Uplink {
 }
 
 impl Uplink {
-    pub fn new(rate: f64, ceiling: f64) -> Uplink {
+    /// Starts from the rate that was `known` before a restart, or else from a `guess`.
+    pub fn new(guess: f64, known: Option<f64>, ceiling: f64) -> Uplink {
+        let mut limit = Limit::new(POLICY, guess, ceiling);
+        known.into_iter().for_each(|rate| limit.restart(rate, false));
+        let known = known.map(|_| limit.rate());
         Uplink {
-            limit: Limit::new(POLICY, rate, ceiling),
-            probe: Probe::new(rate, ceiling),
+            limit,
+            probe: Probe::new(guess, known, ceiling),
             links: Slots::default(),
             baselines: Baselines::default(),
             intervals: VecDeque::new(),
             queue: (Time::ZERO, 0.0),
-            confirmed: 0.0,
+            confirmed: known.unwrap_or(0.0),
+            narrow_paths: Slots::default(),
             last_sent: Time::ZERO,
             last_cut: None,
             padded: (0, Purpose::Measure),
@@ -117,6 +126,11 @@ impl Uplink {
 
     pub fn rate(&self) -> f64 {
         self.limit.rate()
+    }
+
+    /// The rate, unless it is still a guess.
+    pub fn found(&self) -> Option<f64> {
+        self.probe.has_found().then_some(self.rate())
     }
 
     pub fn pacing_rate(&self) -> f64 {
@@ -235,7 +249,7 @@ impl Uplink {
             self.read(slot, stats.outward, super::is_idle(now, busy_at));
         }
         if self.baselines.take_jump() {
-            self.limit.drop_suspicion();
+            self.limit.acquit();
         }
         let mut cuts = 0;
         while let Some((interval, evidence)) = self.poll_answered(now) {
@@ -243,6 +257,7 @@ impl Uplink {
             match interval.padding {
                 Some(Purpose::LeadIn) => {}
                 Some(Purpose::Measure) => {
+                    self.note_narrow_paths(&interval, &evidence, &sample);
                     self.confirmed = self.probe.handle_sample(&sample, self.rate());
                     self.limit.restart(self.confirmed, !self.probe.has_found());
                 }
@@ -283,7 +298,7 @@ impl Uplink {
     }
 
     /// Takes the oldest interval and what each link says of it, once four links in five have answered.
-    fn poll_answered(&mut self, now: Time) -> Option<(Interval, Vec<Evidence>)> {
+    fn poll_answered(&mut self, now: Time) -> Option<(Interval, Slots<Evidence>)> {
         let is_over = |it: &&Interval| match it.padding {
             Some(_) => self.probe.sending_at().is_none(),
             None => it.is_over(now),
@@ -297,14 +312,15 @@ impl Uplink {
         }
         let evidence = answered.filter_map(|(slot, _, share)| {
             let packets = (share.numbers.end - share.numbers.start) as f64;
-            Some(self.baselines.compare(slot, packets, share.lost, share.queue?))
+            Some((slot, self.baselines.compare(slot, packets, share.lost, share.queue?)))
         });
         let evidence = evidence.collect();
         Some((self.intervals.pop_front()?, evidence))
     }
 
     /// What an interval says about the uplink, if it was long enough and used enough links.
-    fn sample(&mut self, interval: &Interval, links: &[Evidence]) -> Option<Sample> {
+    fn sample(&mut self, interval: &Interval, links: &Slots<Evidence>) -> Option<Sample> {
+        let links: &Vec<_> = &links.values().copied().collect();
         let &Interval { start, end, limit, padding, packets, bytes, .. } = interval;
         let has_quorum = links.len() >= QUORUM.min((self.witnesses().count() * 4).div_ceil(5));
         let evidence = Evidence::common(links, padding.is_some()).filter(|_| has_quorum)?;
@@ -320,6 +336,24 @@ impl Uplink {
             stretch: length / (length + growth).max(length / 2.0),
             least: 0.0,
         })
+    }
+
+    /// Finds the links on which a round of padding met a bottleneck that the others did not. It takes
+    /// a queue as well as drops, since an outage may swallow most of a round too.
+    fn note_narrow_paths(&mut self, round: &Interval, links: &Slots<Evidence>, all: &Sample) {
+        for (slot, link) in links.iter() {
+            let passed = link.survival / all.evidence.survival;
+            if passed < NARROW && link.queue_exceeds(all.evidence.queue + SLIGHT_QUEUE) {
+                let Range { start, end } = round.shares[slot].numbers;
+                let share = (end - start) as f64 / round.packets as f64;
+                self.narrow_paths.insert(slot, all.throughput() * share * passed);
+            }
+        }
+    }
+
+    /// The paths that padding has found narrow since the last call, with the rate that got through.
+    pub fn take_narrow_paths(&mut self) -> Slots<f64> {
+        std::mem::take(&mut self.narrow_paths)
     }
 
     /// Moves the limit by a sample of blocks.

@@ -15,7 +15,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rhizome_link::{
-    BULK_OVERHEAD, Budget, CONTROL_OVERHEAD, Class, Pacer, PeerId, Time, ip_overhead,
+    BULK_OVERHEAD, Budget, CONTROL_OVERHEAD, Class, Grant, Pacer, PeerId, Time, ip_overhead,
 };
 
 use self::queue::Queue;
@@ -30,8 +30,11 @@ const MAX_CONTROL_FRAMES: usize = 1024;
 /// The uplink pacer's burst, in milliseconds at its rate. It makes up for late timers, but is too
 /// short to fill a queue on the path.
 const BURST_MS: u64 = 3;
-/// The burst of each link's own pacer, in bytes.
-const LINK_BURST: usize = 4 << 10;
+/// The burst of a link's own pacer, in bytes, if there is a bottleneck on its way.
+const NARROW_BURST: usize = 4 << 10;
+/// If there is none, its burst in milliseconds at the granted rate, so that a few generations at a time
+/// pass without delay.
+const WIDE_BURST_MS: u64 = 20;
 
 /// Frames of one size for one neighbour, not yet sealed (encrypted) by the link.
 #[derive(Clone, Debug)]
@@ -121,10 +124,14 @@ impl Uplink {
         let burst = (bits_per_s * BURST_MS / 8000) as usize;
         self.pacer.set(now, bits_per_s, burst);
         for (slot, link) in self.links.iter_mut() {
-            match (&mut link.limit, neighbours.get(slot).and_then(|it| it.link.grant)) {
-                (Some(pacer), Some(rate)) => pacer.set(now, rate, LINK_BURST),
-                (limit, rate) => *limit = rate.map(|rate| Pacer::new(rate, LINK_BURST)),
-            }
+            let grant = neighbours.get(slot).and_then(|it| it.link.grant);
+            link.limit = grant.map(|Grant { bits_per_s, is_narrow }| {
+                let wide = (bits_per_s * WIDE_BURST_MS / 8000) as usize;
+                let burst = if is_narrow { NARROW_BURST } else { wide };
+                let mut pacer = link.limit.unwrap_or(Pacer::new(bits_per_s, burst));
+                pacer.set(now, bits_per_s, burst);
+                pacer
+            });
         }
     }
 

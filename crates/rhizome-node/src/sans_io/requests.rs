@@ -1,7 +1,7 @@
 //! What the disk must do for each event of the mesh.
 
 use bytes::Bytes;
-use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, Event, PublicKey, SignedHeader};
+use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, Event, PublicKey, Rates, SignedHeader};
 use tracing::{debug, warn};
 
 use super::batches::{Batch, Batches};
@@ -44,6 +44,8 @@ pub enum Write {
     Note(Note),
     /// Whom to dial first after a restart.
     Neighbours(Vec<PublicKey>),
+    /// The rates to start from after a restart.
+    Rates(Rates),
 }
 
 /// Something to record, in the order in which the mesh reported it.
@@ -115,6 +117,7 @@ impl Requests {
                 debug!(count = keys.len(), "the neighbours have changed");
                 (CatchUp, Write::Neighbours(keys))
             }
+            Event::Rates(rates) => (CatchUp, Write::Rates(rates)),
         };
         Some(Request::Write(priority, write))
     }

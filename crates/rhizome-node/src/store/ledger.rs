@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rhizome_mesh::{BlockName, CutOff, PublicKey, Recovered, SignedHeader};
+use rhizome_mesh::{BlockName, CutOff, PublicKey, Rates, Recovered, SignedHeader};
 use tracing::error;
 
 use super::record::{Fact, Header, Record};
@@ -40,6 +40,7 @@ pub struct Found {
     /// Signed here and not yet delivered, with their bytes if those are intact.
     pub unfinished: Vec<(Header, Bytes)>,
     pub neighbours: Vec<PublicKey>,
+    pub rates: Rates,
 }
 
 /// The newest records, and what all records so far add up to.
@@ -108,6 +109,7 @@ impl Ledger {
             unfinished: unfinished.filter_map(|(it, bytes)| Some((parse(&it)?, bytes))).collect(),
             cut_offs: self.cut_offs().cloned().collect(),
             neighbours: found.neighbours,
+            rates: found.rates,
         }
     }
 

@@ -6,6 +6,7 @@
 //! blocks/HEIGHT-HASH                  the same for a block that was asked for by hash
 //! evidence/PRODUCER-HEIGHT            two conflicting things that one producer signed
 //! neighbours                          whom to dial first
+//! rates                               how fast the node's line was
 //! ```
 //!
 //! A block's bytes are synced before its record is written, and the record is synced before it
@@ -151,7 +152,8 @@ impl Store {
     }
 
     fn take_stock(&self) -> io::Result<Found> {
-        let mut found = Found { neighbours: self.remembered_neighbours(), ..Found::default() };
+        let (neighbours, rates) = (self.remembered_neighbours(), self.remembered_rates());
+        let mut found = Found { neighbours, rates, ..Found::default() };
         let files = self.disk.list(BLOCKS)?;
         self.rival_files
             .lock()

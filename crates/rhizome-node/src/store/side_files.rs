@@ -3,11 +3,12 @@
 use std::io;
 
 use bytes::Bytes;
-use rhizome_mesh::PublicKey;
+use rhizome_mesh::{PublicKey, Rates};
 
 use super::{EVIDENCE, Store};
 
 const NEIGHBOURS: &str = "neighbours";
+const RATES: &str = "rates";
 const MAX_REMEMBERED_NEIGHBOURS: usize = 64;
 /// One case proves a producer's guilt, so a few are plenty. The room is each producer's own, and the
 /// first cases stay, so that none can crowd out the evidence against another or against itself.
@@ -49,5 +50,24 @@ impl Store {
     pub(super) fn remembered_neighbours(&self) -> Vec<PublicKey> {
         let bytes = self.disk.read(NEIGHBOURS, MAX_REMEMBERED_NEIGHBOURS * 32).unwrap_or_default();
         bytes.as_chunks().0.iter().copied().filter(|key| *key != [0; 32]).map(PublicKey).collect()
+    }
+
+    /// Notes the rates to start from after a restart. They are a hint too, with 0 for none, and are
+    /// written twice so that damage shows.
+    pub fn remember_rates(&self, rates: Rates) -> io::Result<()> {
+        let [up, down] = [rates.uplink_mbit, rates.downlink_mbit].map(|it| it.unwrap_or(0));
+        self.disk
+            .open(RATES)?
+            .write_at(0, [up, down, up, down].map(u32::to_le_bytes).as_flattened())
+    }
+
+    pub(super) fn remembered_rates(&self) -> Rates {
+        let rate = |bytes| Some(u32::from_le_bytes(bytes)).filter(|&mbit| mbit > 0);
+        match *self.disk.read(RATES, 16).unwrap_or_default().as_chunks().0 {
+            [up, down, ref again @ ..] if *again == [up, down] => {
+                Rates { uplink_mbit: rate(up), downlink_mbit: rate(down) }
+            }
+            _ => Rates::default(),
+        }
     }
 }

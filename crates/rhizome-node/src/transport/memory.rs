@@ -99,7 +99,8 @@ impl Storage for Memory {
             Write::Note(Note::Gap { .. } | Note::Skipped { .. })
             | Write::Ahead(_)
             | Write::Discard { .. }
-            | Write::Neighbours(_) => {}
+            | Write::Neighbours(_)
+            | Write::Rates(_) => {}
         }
     }
 

@@ -373,7 +373,8 @@ impl Upload {
         let state = view.block.generation(generation);
         // A grant is only this link's share of the receiver's downlink, which can take a short run
         // faster. So runs are sized for twice the granted rate.
-        let granted = to.neighbour.link.grant.map_or(u64::MAX, |grant| 2 * grant);
+        let narrow = to.neighbour.link.grant.filter(|grant| grant.is_narrow);
+        let granted = narrow.map_or(u64::MAX, |grant| 2 * grant.bits_per_s);
         let rate = granted.min(uplink_bits_per_s);
         let length = run::length(pieces, state.shape().width, rate);
         let (drawn, recoded_early) = state.draw(length, rng);

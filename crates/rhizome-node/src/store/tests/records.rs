@@ -212,3 +212,11 @@ fn only_the_newest_blocks_that_were_really_delivered_come_from_memory() {
     assert!(TestBlock::version(4, 1).deliver(&store).is_err());
     assert_eq!(in_memory(4), Some(TestBlock::at(4).bytes.to_vec()));
 }
+
+#[test]
+fn rates_are_remembered() {
+    let (disk, store) = delivered([]);
+    let rates = rhizome_mesh::Rates { uplink_mbit: Some(300), downlink_mbit: None };
+    store.remember_rates(rates).unwrap();
+    assert_eq!(try_open(&disk).unwrap().1.rates, rates);
+}
