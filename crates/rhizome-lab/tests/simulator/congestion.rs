@@ -88,10 +88,14 @@ fn a_narrow_ocean_path_is_known_before_the_first_block() {
 }
 
 #[test]
-fn lines_that_become_three_times_as_fast_are_in_full_use_two_blocks_later() {
-    let widen =
-        "[[fault]]\ndo = 'caps'\nnodes = 'all'\nuplink_mbit = 300\ndownlink_mbit = 300\nat_s = 3.7";
-    let report = held(&format!("{TWELVE}mbit = 100\nblocks = 6\n{widen}"), &[]);
-    let p50 = |height| report.latency_ms.by_block[&height].p50;
-    assert!(p50(5) < 0.7 * p50(2), "{report}");
+fn lines_that_become_faster_and_lossier_at_once_are_on_time_two_blocks_later() {
+    let change = "fault = [
+        { at_s = 7.7, do = 'caps', nodes = 'all', uplink_mbit = 300, downlink_mbit = 300 },
+        { at_s = 7.7, do = 'links', set = { loss = 0.3 } },
+    ]";
+    let start =
+        "nodes = 16\nblocks = 8\nmbit = 100\nlinks.loss = 0.05\nproducer_city = 'Frankfurt'";
+    let run = play(&scenario(&format!("{start}\n{change}")), Arithmetic::Hollow, 2);
+    let report = rhizome_lab::check::judge(run.records);
+    assert!([7, 8].iter().all(|it| report.latency_ms.by_block[it].p99 < 1500.0), "{report}");
 }

@@ -57,9 +57,11 @@ impl<'a, B: Backend> View<'a, B> {
     }
 
     /// How much later than otherwise anything may come, because the node is short of CPU. Its
-    /// neighbours are taken to wait for a core as long as it does.
+    /// neighbours are taken to wait for a core as long as it does. That does not explain a block of
+    /// which nothing at all arrives, whose timeouts would else recede until it is given up.
     pub fn slowdown(&self) -> Duration {
-        self.block.starved_for() * 2
+        let is_moving = self.block.stalled_for(self.now) < DEADLINE;
+        if is_moving { self.block.starved_for() * 2 } else { Duration::ZERO }
     }
 
     pub fn is_live(&self) -> bool {
