@@ -16,17 +16,16 @@ use std::time::Duration;
 use rhizome_link::{Grant, LinkStats, Losses, Time};
 
 use super::baseline::Baselines;
-use super::limit::{CLEARLY_LESS, Change, DROPS, Limit, Policy};
+use super::limit::{Bar, CLEARLY_LESS, Change, DROPS, Limit, Policy};
 use super::sample::{Evidence, SLIGHT_QUEUE, Sample};
 use crate::slot::{Slot, Slots, median};
 
 /// Bursts from a dozen senders collide at a downlink in the normal course of a block. Smoothing them
 /// delays every hop, so it is done only for drops or a long queue.
 const DOWNLINK: Policy = Policy {
-    proof: 0.15,
+    first_cut: Bar { shortfall: 0.15, queue: 0.030 },
+    later_cuts: Bar { shortfall: 0.15, queue: 0.015 },
     significance: 2.5,
-    queue: 0.030,
-    narrow_queue: 0.015,
     in_use: 0.8,
     headroom: 1.3,
     inertia: 0.25,
@@ -40,8 +39,8 @@ const DOWNLINK: Policy = Policy {
 /// probably share a bottleneck that is known, so there the first sign of a queue counts.
 const PATH: Policy = Policy {
     significance: 3.0,
-    queue: 0.040,
-    narrow_queue: 0.008,
+    first_cut: Bar { shortfall: 0.3, queue: 0.040 },
+    later_cuts: Bar { shortfall: 0.15, queue: 0.008 },
     in_use: 0.7,
     inertia: 0.0,
     first_step: 0.06,
@@ -52,11 +51,10 @@ const PATH: Policy = Policy {
 /// The limits' ceiling, in multiples of the guess at the downlink's rate.
 const HEADROOM: f64 = 1.5;
 
-/// The shortest interval that is judged.
-const INTERVAL: Duration = Duration::from_millis(50);
-/// The fewest packets in an interval of the downlink, and in one of a path.
-const DOWNLINK_PACKETS: u64 = 200;
-const PATH_PACKETS: u64 = 24;
+/// The shortest interval over which the downlink is judged, and the fewest packets in one.
+const DOWNLINK_INTERVAL: (Duration, u64) = (Duration::from_millis(50), 200);
+/// The shortest interval over which a path is judged, and the fewest packets in one.
+const PATH_INTERVAL: (Duration, u64) = (Duration::from_millis(100), 40);
 /// An interval of the downlink lasts until two links in three have carried this many packets.
 const MIN_PACKETS: u64 = 6;
 /// With fewer links than this, nothing is put down to the downlink.
@@ -370,7 +368,8 @@ impl Downlink {
     }
 
     fn judge_downlink(&mut self, now: Time, stats: &Slots<LinkStats>) -> Option<Change> {
-        if self.gate.length(now) < INTERVAL {
+        let (shortest, fewest) = DOWNLINK_INTERVAL;
+        if self.gate.length(now) < shortest {
             return None;
         }
         let counted = self.links.iter().filter_map(|(slot, link)| {
@@ -378,7 +377,7 @@ impl Downlink {
         });
         let counted = counted.filter(|(.., losses)| losses.packets >= MIN_PACKETS);
         let packets = counted.clone().map(|(.., losses)| losses.packets);
-        if packets.clone().sum::<u64>() < DOWNLINK_PACKETS
+        if packets.clone().sum::<u64>() < fewest
             || counted.clone().count() * 3 < self.links.len() * 2
         {
             return None;
@@ -414,10 +413,11 @@ impl Downlink {
     }
 
     fn judge_paths(&mut self, now: Time, stats: &Slots<LinkStats>) -> u64 {
+        let (shortest, fewest) = PATH_INTERVAL;
         let mut cuts = 0;
         for (slot, link) in self.links.iter_mut() {
             let Losses { packets, lost, runs_squared } = link.totals.since(link.at_path_start);
-            let is_over = link.path.length(now) >= INTERVAL && packets >= PATH_PACKETS;
+            let is_over = link.path.length(now) >= shortest && packets >= fewest;
             let Some(stats) = stats.get(slot).filter(|_| is_over) else { continue };
             link.at_path_start = link.totals;
             if self.is_congested || now < self.gate.settled_at {

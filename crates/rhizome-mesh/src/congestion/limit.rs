@@ -44,17 +44,24 @@ const CLEAN_TO_END_TRIAL: u32 = 4;
 /// The first step up from a rate that is no more than a guess.
 const LARGE_STEP: f64 = 0.125;
 
+/// How much congestion it takes to cut a limit.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Bar {
+    /// The sum of shortfalls.
+    pub shortfall: f64,
+    /// The queue that may build up before its growth counts, in seconds.
+    pub queue: f64,
+}
+
 /// What differs between the places where a [`Limit`] is used.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Policy {
-    /// The sum of shortfalls at which the limit is cut.
-    pub proof: f64,
+    /// What it takes to cut a limit that is at its ceiling.
+    pub first_cut: Bar,
+    /// What it takes below the ceiling, where a bottleneck is known to be.
+    pub later_cuts: Bar,
     /// By how many standard errors drops must stand out from random loss.
     pub significance: f64,
-    /// The queue that may build up before its growth counts as congestion, in seconds.
-    pub queue: f64,
-    /// The same once the limit is below its ceiling, and so a bottleneck is known to be there.
-    pub narrow_queue: f64,
     /// The limit is in use if this share of it was offered.
     pub in_use: f64,
     /// A limit that was far from in use is cut as if it had been this many times the offered rate.
@@ -178,7 +185,7 @@ impl Limit {
         self.suspicion.take_if(|suspicion| now - suspicion.last > SUSPICION_LASTS);
         let is_dropping =
             1.0 - evidence.survival > DROPS.max(self.policy.significance * evidence.error);
-        if is_dropping || (evidence.queue_exceeds(self.allowed_queue()) && stretch < 1.0 - LEVEL) {
+        if is_dropping || (evidence.queue_exceeds(self.bar().queue) && stretch < 1.0 - LEVEL) {
             (self.step, self.streak) = (self.policy.first_step, 0);
             self.handle_congested(now, sample, is_dropping)
         } else {
@@ -186,8 +193,8 @@ impl Limit {
         }
     }
 
-    fn allowed_queue(&self) -> f64 {
-        if self.is_below_ceiling() { self.policy.narrow_queue } else { self.policy.queue }
+    fn bar(&self) -> Bar {
+        if self.is_below_ceiling() { self.policy.later_cuts } else { self.policy.first_cut }
     }
 
     fn handle_uncongested(&mut self, sample: &Sample) -> Change {
@@ -207,7 +214,7 @@ impl Limit {
             trial.clean = if may_be_dropping { 0 } else { trial.clean + 1 };
             trial.clean == CLEAN_TO_END_TRIAL
         });
-        let is_queueing = evidence.queue_exceeds(SLIGHT_QUEUE.max(self.allowed_queue() / 4.0));
+        let is_queueing = evidence.queue_exceeds(SLIGHT_QUEUE.max(self.bar().queue / 4.0));
         if self.suspicion.is_some() || is_queueing || may_be_dropping {
             self.streak = 0;
             return Change::None;
@@ -250,18 +257,15 @@ impl Limit {
         let mut suspicion =
             self.suspicion.take().unwrap_or(Suspicion { first: now, ..Default::default() });
         suspicion.last = now;
-        // Among the many samples of many paths, some stand out by chance.
-        let chance = 2.0 * evidence.error;
-        let excused = if is_dropping && policy.is_shared { chance } else { 0.0 };
-        let shortfall = (1.0 - passed - excused).clamp(LEVEL, MAX_SHORTFALL);
+        let shortfall = (1.0 - passed).clamp(LEVEL, MAX_SHORTFALL);
         suspicion.shortfall += shortfall;
         suspicion.capacity += (capacity - suspicion.capacity) * shortfall / suspicion.shortfall;
         suspicion.throughput = suspicion.throughput.max(sample.throughput());
         suspicion.is_certain |=
-            evidence.queue_exceeds(2.0 * SLIGHT_QUEUE) || evidence.loss > MAX_SUDDEN_LOSS + chance;
+            evidence.queue_exceeds(2.0 * SLIGHT_QUEUE) || evidence.loss > MAX_SUDDEN_LOSS;
         let is_doubtful =
             !suspicion.is_certain && self.trial.is_none() && now - suspicion.first < DOUBT_LASTS;
-        if suspicion.shortfall < policy.proof || is_doubtful {
+        if suspicion.shortfall < self.bar().shortfall || is_doubtful {
             self.suspicion = Some(suspicion);
             return Change::None;
         }
@@ -291,10 +295,9 @@ mod tests {
     use crate::fixtures::at;
 
     const POLICY: Policy = Policy {
-        proof: 0.3,
+        first_cut: Bar { shortfall: 0.3, queue: 0.004 },
+        later_cuts: Bar { shortfall: 0.3, queue: 0.004 },
         significance: 2.0,
-        queue: 0.004,
-        narrow_queue: 0.004,
         in_use: 0.9,
         headroom: 1.1,
         inertia: 0.0,

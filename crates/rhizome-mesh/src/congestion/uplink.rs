@@ -11,7 +11,7 @@ use std::time::Duration;
 use rhizome_link::{LinkStats, Outward, Time};
 
 use super::baseline::Baselines;
-use super::limit::{CLEARLY_LESS, Change, Limit, Policy};
+use super::limit::{Bar, CLEARLY_LESS, Change, Limit, Policy};
 use super::probe::{Probe, Purpose};
 use super::sample::{Evidence, SLIGHT_QUEUE, Sample};
 use crate::slot::{PerSlot, Slot, Slots};
@@ -19,10 +19,9 @@ use crate::slot::{PerSlot, Slot, Slots};
 /// The node paces its own uplink, so any queue there is a mistake. Neighbours' downlinks often fill
 /// all at once, though, so a sample at a light load counts for little.
 const POLICY: Policy = Policy {
-    proof: 0.3,
+    first_cut: Bar { shortfall: 0.3, queue: SLIGHT_QUEUE },
+    later_cuts: Bar { shortfall: 0.3, queue: SLIGHT_QUEUE },
     significance: 2.0,
-    queue: SLIGHT_QUEUE,
-    narrow_queue: SLIGHT_QUEUE,
     in_use: 0.93,
     headroom: 1.1,
     inertia: 0.75,
