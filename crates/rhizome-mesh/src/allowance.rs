@@ -22,9 +22,9 @@ const REPAYMENT: u32 = 2;
 /// keeps the thread from its socket for this long at most, and one job more. The uplink's pacer can
 /// make up for a pause of 3 ms.
 const MAX_DEBT: Duration = Duration::from_micros(1500);
-/// How long a thread that has fallen behind its socket leaves all jobs to the workers. It is about
-/// one turn: where cores are short, handing jobs over only makes more threads wait for them.
-const RECOVERY: Duration = MAX_DEBT.saturating_mul(2);
+/// How long a thread that has fallen behind its socket leaves all jobs to the workers, if there
+/// are cores for them.
+const RECOVERY: Duration = Duration::from_millis(100);
 /// A sleeping thread takes this long to run again even on an idle host.
 const WAKE_UP: Duration = Duration::from_micros(200);
 /// The thread gathers datagrams for this many times its usual wait for a core.
@@ -48,14 +48,14 @@ impl Allowance {
     /// With this many datagrams waiting, 10 ms at 300 Mbit/s, the thread is short of CPU.
     pub const BACKLOG: usize = 256;
 
-    /// Notes how many datagrams the thread found waiting. A starved thread must spend what CPU it
-    /// gets on its socket, or that overflows.
+    /// Notes how many datagrams the thread found waiting. With a backlog it needs all its time for
+    /// its socket. But where cores are short, handing jobs over only makes more threads wait for them.
     pub fn found_waiting(&mut self, now: Time, datagrams: usize) {
         if let Some(due) = self.due.take().filter(|&due| due <= now) {
             self.usual_wait = (self.usual_wait * 7 + (now - due).min(MAX_GATHERING)) / 8;
         }
         self.streaming_at = (2..Self::BACKLOG).contains(&datagrams).then_some(now);
-        if datagrams >= Self::BACKLOG {
+        if datagrams >= Self::BACKLOG && self.usual_wait <= 2 * WAKE_UP {
             self.paid_off_at = self.paid_off_at.max(now + RECOVERY);
         }
     }
@@ -109,6 +109,14 @@ mod tests {
         allowance.found_waiting(Time::ZERO, Allowance::BACKLOG);
         assert!(!allowance.admits(Time::ZERO + RECOVERY / 2, &job));
         assert!(allowance.admits(Time::ZERO + RECOVERY, &job));
+    }
+
+    #[test]
+    fn a_thread_that_waits_for_a_core_keeps_its_jobs_despite_a_backlog() {
+        let (mut allowance, now) = (Allowance::default(), Time::ZERO + MAX_GATHERING);
+        allowance.rest(Time::ZERO, Time::ZERO, Time::ZERO);
+        allowance.found_waiting(now, Allowance::BACKLOG);
+        assert!(allowance.admits(now, &brief_job()));
     }
 
     #[test]
