@@ -25,6 +25,10 @@ const USELESS_MS: f32 = 600.0;
 const LATE_MS: f32 = 15.0;
 /// The most that one block adds for data that was kept back.
 const WITHHELD_MS: f32 = 250.0;
+/// However often blocks come, withholding is charged and a penalty decays only once in this time,
+/// which a verdict needs to take effect. Otherwise the blocks that were already on their way would
+/// have a withholder replaced, and it would move on to a node that has yet to learn about it.
+const ROUND: Duration = Duration::from_millis(1400);
 /// A peer may send one useless frame in each such interval, and one more for each useful frame.
 const USELESS_INTERVAL: Duration = Duration::from_millis(5);
 /// How far ahead of that rate a peer may get before it is replaced. This comes to 8,000 frames: a
@@ -62,6 +66,9 @@ pub(crate) enum Observation {
 struct Score {
     penalty: f32,
     lag: u16,
+    /// When the penalty may next rise for data that was kept back, and when it may next decay.
+    next_charge: Time,
+    next_decay: Time,
     is_cut_off: bool,
     /// This node is ending the link for what the peer did on it.
     is_expelled: bool,
@@ -77,6 +84,8 @@ impl Default for Score {
         Score {
             penalty: 0.0,
             lag: 0,
+            next_charge: Time::ZERO,
+            next_decay: Time::ZERO,
             is_cut_off: false,
             is_expelled: false,
             malformed: Budget::per_second(1, 16),
@@ -137,13 +146,21 @@ impl Scores {
                 penalty
             }
             Observation::Served => penalty * 0.7,
-            Observation::Untried => penalty * 0.97,
+            Observation::Untried if now < score.next_decay => penalty,
+            Observation::Untried => {
+                score.next_decay = now + ROUND;
+                penalty * 0.97
+            }
             // Lateness alone never makes a peer a suspect. An honest relay that is busy is late
             // too, and shunning it would make the others busier.
             Observation::Late(share) => {
                 (2.0 * penalty + LATE_MS * share).min(SUSPECT_MS * 0.8).max(penalty)
             }
-            Observation::Withheld(certainty) => penalty + WITHHELD_MS * certainty.min(1.0),
+            Observation::Withheld(_) if now < score.next_charge => penalty,
+            Observation::Withheld(certainty) => {
+                score.next_charge = now + ROUND;
+                penalty + WITHHELD_MS * certainty.min(1.0)
+            }
             Observation::Greedy => penalty + USELESS_MS / 3.0,
             Observation::Deaf => penalty + USELESS_MS / 2.0,
             Observation::Lied => USELESS_MS,
@@ -210,6 +227,16 @@ mod tests {
         assert_eq!(fate(Observation::Greedy), (Some(1), Some(3)));
         assert_eq!(fate(Observation::Deaf), (Some(1), Some(2)));
         assert_eq!(fate(Observation::Lied), (Some(1), Some(1)));
+    }
+
+    #[test]
+    fn quick_blocks_neither_replace_a_withholder_sooner_nor_forgive_it_sooner() {
+        let mut scores = Scores::default();
+        for block in 0..100 {
+            let seen = if block < 4 { Observation::Withheld(1.0) } else { Observation::Untried };
+            assert!(!scores.observe(at(250 * block), peer(0), seen));
+            assert!(scores.is_suspect(peer(0)));
+        }
     }
 
     #[test]

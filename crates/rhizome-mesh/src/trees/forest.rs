@@ -162,12 +162,11 @@ impl Forest {
 
     /// Whether it wants a review.
     pub(super) fn is_due(&self, now: Time, care: Care) -> bool {
-        let is_young = now - self.started_at < YOUNG_FOR;
         let interval = match care {
             // Only a neighbour that has just started its own forest has to hear from this one.
             Care::Dormant => return self.heard.iter().any(|it| self.sent.get(it.0).is_none()),
             _ if self.is_unsettled && self.is_incomplete() => Duration::ZERO,
-            _ if self.is_unsettled && (is_young || care == Care::Pressing) => {
+            _ if self.is_unsettled && (self.is_young(now) || care == Care::Pressing) => {
                 Timer::Upkeep.period() * 3 / 4
             }
             _ => REFRESH / 4,
@@ -217,11 +216,12 @@ impl Forest {
         self.is_unsettled = false;
         self.measure_subtrees(now, links);
         self.measure_tree_delay(links);
+        let is_young = self.is_young(now);
         let (heard, subtrees, tree_delay_ms) = (&self.heard, &self.subtrees, self.tree_delay_ms());
         match &mut self.role {
             Role::Producer(first_hops) => first_hops.review(now, links, heard),
             Role::Relay(parents) => {
-                let inputs = Inputs { links, heard, subtrees, producer, tree_delay_ms };
+                let inputs = Inputs { links, heard, subtrees, producer, tree_delay_ms, is_young };
                 let chosen = parents.choose(now, elapsed, &inputs, rng);
                 self.is_unsettled = chosen.is_unsettled;
                 chosen.changes
@@ -255,6 +255,10 @@ impl Forest {
         self.is_unsettled |= copies_left > 0;
         self.sent.insert(slot, Sent { advert: advert.clone(), copies_left, at: now });
         Some(advert)
+    }
+
+    fn is_young(&self, now: Time) -> bool {
+        now - self.started_at < YOUNG_FOR
     }
 
     fn is_own(&self) -> bool {

@@ -302,6 +302,7 @@ mod tests {
         ME, PRODUCER, advert, at, config, header, identity, neighbourhood, peer,
     };
     use crate::neighbourhood::Neighbourhood;
+    use crate::score::Observation;
     use crate::wire::Advertised;
 
     struct Node {
@@ -380,6 +381,19 @@ mod tests {
                 adverts.iter().filter(|(_, it)| it[0].stripes[stripe] != Advertised::Nothing);
             assert_eq!(offers.count(), 1);
         }
+    }
+
+    #[test]
+    fn a_new_forest_waits_a_while_for_a_better_offer_than_a_suspects() {
+        let mut node = Node::new(ME, &[20]);
+        let Neighbourhood { trees, neighbours, scores, .. } = &mut node.around;
+        scores.observe(node.now, peer(0), Observation::Withheld(1.0));
+        trees.refresh_links(neighbours, scores, 9.0);
+        node.hear(0, offer(0));
+        node.review();
+        assert_eq!(node.children_of(0), 0);
+        (0..40).for_each(|_| drop(node.review()));
+        assert_eq!(node.children_of(0), STRIPES);
     }
 
     #[test]

@@ -85,6 +85,8 @@ pub(super) struct Inputs<'a> {
     /// The producer's slot, if it is a neighbour.
     pub producer: Option<Slot>,
     pub tree_delay_ms: f32,
+    /// The forest is new. A liar's offers are the first to come, since it waits for no route.
+    pub is_young: bool,
 }
 
 /// The outcome of [`Parents::choose`].
@@ -255,7 +257,8 @@ impl Parents {
     fn route_via(&self, parent: Slot, stripe: usize, inputs: &Inputs<'_>) -> Option<Route> {
         match inputs.heard.get(parent)?.stripes[stripe] {
             Advertised::Offer { distance, hops } if hops < MAX_HOPS => {
-                let link = inputs.links.get(parent)?;
+                let is_refused = inputs.is_young && Some(parent) != inputs.producer;
+                let link = inputs.links.get(parent).filter(|it| !(it.is_suspect && is_refused))?;
                 let distance = link.extend(distance).saturating_add(self.corrections[parent]);
                 let distance = self.bounds.believe(distance, link.is_suspect);
                 Some(Route { parent, distance, hops: hops + 1 })
