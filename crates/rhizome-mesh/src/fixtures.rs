@@ -97,6 +97,7 @@ pub fn link(now: Time, rtt_ms: u64) -> LinkStats {
 pub fn neighbourhood(me: PeerId, rtts_ms: &[u64]) -> Neighbourhood {
     let mut around = Neighbourhood::new(
         me,
+        1000,
         Tuning::default(),
         Scores::default(),
         Congestion::new(None, None, Default::default()),

@@ -16,6 +16,8 @@ use crate::trees::Trees;
 
 pub(crate) struct Neighbourhood {
     pub me: PeerId,
+    /// How many members the roster has.
+    pub members: usize,
     pub tuning: Tuning,
     pub neighbours: Neighbours,
     pub congestion: Congestion,
@@ -26,12 +28,13 @@ pub(crate) struct Neighbourhood {
 impl Neighbourhood {
     pub fn new(
         me: PeerId,
+        members: usize,
         tuning: Tuning,
         scores: Scores,
         congestion: Congestion,
     ) -> Neighbourhood {
         let (neighbours, trees) = (Neighbours::default(), Trees::new(me));
-        Neighbourhood { me, tuning, neighbours, congestion, scores, trees }
+        Neighbourhood { me, members, tuning, neighbours, congestion, scores, trees }
     }
 
     /// Gives a new neighbour a slot, if one is free.

@@ -27,6 +27,9 @@ const RELAYING_MS: f32 = 80.0;
 /// Parity is not released until seeding is within this many generations of its end. By then a first
 /// hop that was only slow has caught up, and a release cannot be taken back.
 const RELEASE_LEAD: usize = 48;
+/// With fewer members than this, pulls reach everyone in a hop or two, and parity for a generation
+/// that has had a second copy would only be received as well.
+const DEEP_FROM: usize = 100;
 /// The score penalty, in milliseconds, at which a neighbour's [reliability](Seeding::reliability)
 /// is a half.
 const HALF_RELIABLE_MS: f32 = 60.0;
@@ -62,8 +65,18 @@ struct FirstCopy {
     at: Time,
     /// Some neighbour has the generation without having been sent it from here.
     escaped: bool,
+    /// A second copy has been sent.
+    is_repeated: bool,
     /// When one in [`WITNESS_SHARE`] of the neighbours had it in that way.
     spread_at: Option<Time>,
+}
+
+impl FirstCopy {
+    /// Whether it is lost to the trees: it had got nowhere when a second copy was asked for. Others
+    /// then have the generation too, but by pulls, which take a round trip at every hop.
+    fn is_written_off<B: Backend>(&self, view: &View<'_, B>) -> bool {
+        self.is_repeated && !self.escaped && view.members >= DEEP_FROM
+    }
 }
 
 pub(super) struct Seeding {
@@ -114,10 +127,18 @@ impl Seeding {
     /// A neighbour is being sent its first pieces of a generation.
     pub fn record_sent(&mut self, now: Time, slot: Slot, generation: usize) {
         match &mut self.first_copies[generation] {
-            Some(_) => self.second_copies[slot] += 1,
+            Some(copy) => {
+                copy.is_repeated = true;
+                self.second_copies[slot] += 1;
+            }
             first => {
-                *first =
-                    Some(FirstCopy { to: Some(slot), at: now, escaped: false, spread_at: None });
+                *first = Some(FirstCopy {
+                    to: Some(slot),
+                    at: now,
+                    escaped: false,
+                    is_repeated: false,
+                    spread_at: None,
+                });
             }
         }
     }
@@ -137,7 +158,7 @@ impl Seeding {
         let others = witnesses(view).map(|(slot, _)| slot).filter(|&slot| !sent_to.contains(slot));
         let answered = others.clone().filter(|&slot| view.peers.has_answered(slot)).count();
         let witnesses = others.filter(|&slot| view.peers.is_complete(slot, generation)).count();
-        copy.escaped |= witnesses > 0;
+        copy.escaped |= witnesses > 0 && !copy.is_written_off(view);
         if witnesses * WITNESS_SHARE >= answered {
             copy.spread_at.get_or_insert(view.now);
         }
@@ -150,8 +171,11 @@ impl Seeding {
         for (slot, neighbour) in view.neighbours.iter() {
             let limit =
                 usual_rtt_ms + RELAYING_MS + in_ms(neighbour.link.min_rtt + view.slowdown());
-            let due = self.first_copies_to(slot).filter(|copy| in_ms(view.now - copy.at) > limit);
-            let stuck: i32 = due.map(|copy| if copy.escaped { -1 } else { 1 }).sum();
+            let verdict = |copy: &FirstCopy| match copy.escaped {
+                true => -1,
+                false => i32::from(copy.is_written_off(view) || in_ms(view.now - copy.at) > limit),
+            };
+            let stuck: i32 = self.first_copies_to(slot).map(verdict).sum();
             self.failing.set(slot, stuck >= 2);
         }
         view.forest.is_some() && self.release_parity(view)
@@ -211,12 +235,14 @@ impl Seeding {
         if near_end.iter().all(Option::is_none) {
             return false;
         }
+        let is_failing = |slot| self.failing.contains(slot);
         let gets_out = |&generation: &usize| {
             let first_hop = view.first_hop(generation);
             match self.first_copies[generation] {
+                Some(copy) if copy.is_written_off(view) => !copy.to.is_none_or(is_failing),
                 Some(copy) if copy.escaped || copy.spread_at.is_some() => true,
                 Some(copy) if copy.to != first_hop => false,
-                _ => first_hop.is_some_and(|slot| !self.failing.contains(slot)),
+                _ => !first_hop.is_none_or(is_failing),
             }
         };
         let count = self.first_copies.len();
@@ -269,4 +295,41 @@ fn usual_rtt_ms<B: Backend>(view: &View<'_, B>) -> f32 {
     };
     median(witnesses(view).map(|(_, neighbour)| rtt_ms(neighbour))).unwrap_or(0.0)
         + 2.0 * in_ms(view.climb())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::backend::Ristretto;
+    use crate::fixtures::{PRODUCER, at, header, neighbourhood};
+    use crate::job::BlockId;
+    use crate::transfer::assembly::Assembly;
+    use crate::transfer::availability::Availability;
+    use crate::wire::RankReport;
+
+    /// Whether the first hop of three generations is failing, once a third neighbour has them.
+    fn is_failing(has_second_copies: bool, members: usize) -> bool {
+        let mut around = neighbourhood(PRODUCER, &[10, 10, 10]);
+        around.members = members;
+        let id = BlockId { height: 1, attempt: 1 };
+        let block = Assembly::<Ristretto>::new(at(0), id, header(1, 1 << 20), PRODUCER);
+        let mut peers = Availability::new(block.geometry());
+        let mut seeding = Seeding::new(block.geometry(), 0, true);
+        for generation in 0..3 {
+            for slot in 0..=usize::from(has_second_copies) {
+                seeding.record_sent(at(0), slot, generation);
+                peers.record_sent(slot, generation);
+            }
+            peers.record_report(2, generation, RankReport::new(32, true, false));
+            seeding.handle_complete(&View::new(at(20), &block, &peers, &around), generation);
+        }
+        seeding.review(&View::new(at(20), &block, &peers, &around));
+        seeding.failing.contains(0)
+    }
+
+    #[test]
+    fn in_a_large_mesh_what_spreads_from_second_copies_does_not_excuse_a_first_hop() {
+        assert!(is_failing(true, 1000));
+        assert!(!is_failing(false, 1000) && !is_failing(true, 12));
+    }
 }

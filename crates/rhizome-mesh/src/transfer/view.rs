@@ -35,6 +35,8 @@ pub(super) struct View<'a, B: Backend> {
     pub scores: &'a Scores,
     /// The trees that the block goes down.
     pub forest: Option<&'a Forest>,
+    /// How many members the roster has.
+    pub members: usize,
     pub tuning: &'a Tuning,
     congestion: &'a Congestion,
 }
@@ -48,7 +50,8 @@ impl<'a, B: Backend> View<'a, B> {
     ) -> Self {
         let Neighbourhood { neighbours, scores, trees, tuning, congestion, .. } = around;
         let forest = trees.forest(block.root());
-        View { now, block, peers, neighbours, scores, forest, tuning, congestion }
+        let members = around.members;
+        View { now, block, peers, neighbours, scores, forest, members, tuning, congestion }
     }
 
     /// How long ago the block was published, if it is live.
