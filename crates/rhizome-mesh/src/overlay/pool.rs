@@ -24,9 +24,8 @@ const POOL_SIZE: f64 = 256.0;
 ///
 /// Any eligible member that moves close enough gets a slot. That costs a relay little, but a
 /// producer's neighbours are the first hop of every block. With 2 % hostile members there are
-/// 5.1 in a whole pool and 2.6 in this part of it. A smaller part often leaves a producer in a
-/// small region with no near neighbour at all.
-const PRODUCER_POOL_SIZE: f32 = 128.0;
+/// 5.1 in a whole pool and 1.3 in this part of it.
+const PRODUCER_POOL_SIZE: f32 = 64.0;
 
 /// After the n-th eviction for one peer's sake, the next must wait `4^(n - 1)` times this long.
 const EVICTION_BACKOFF: Duration = Duration::from_secs(10);

@@ -42,9 +42,6 @@ const TREE_DELAY_SHARE: f32 = 0.85;
 /// A relay spends one piece to save one node this many milliseconds. This sets how many bytes go on
 /// redundancy, and so how many are left for parity.
 const PIECE_MS: f32 = 6.0;
-/// Among this many members a piece costs twice as much, and among fewer still more. Most links of a
-/// small mesh are long, and the bytes do not stretch to a wide margin on every one.
-const SPARSE_BELOW: f32 = 40.0;
 /// The price of a repair, in pieces, while the sender lacks full rank and will send again anyway.
 const PARTIAL_PRICE: f32 = 3.0;
 /// The price of a repair, in pieces, for a burst that the peer has not requested, and so will not
@@ -471,12 +468,11 @@ fn redundancy<B: Backend>(
     let slack_ms = in_ms(view.at_root(view.block.sources())) + tree_delay_ms * TREE_DELAY_SHARE
         - in_ms(age)
         - priority::reach_ms(view, generation, slot, neighbour);
-    let relayed_ms = PIECE_MS * (1.0 + SPARSE_BELOW / view.members as f32);
     let piece_ms = match view.advertised(slot, generation) {
         // At the producer a repair delays every node, but so does each extra piece.
         _ if view.block.is_own() => pace_ms,
-        Advertised::Subscription { size, .. } => relayed_ms / f32::from(size.max(1)),
-        _ => relayed_ms,
+        Advertised::Subscription { size, .. } => PIECE_MS / f32::from(size.max(1)),
+        _ => PIECE_MS,
     };
     let repair_ms = in_ms(neighbour.link.rtt) + REPAIR_MS;
     Redundancy { loss, repair_price: redundancy::repair_price(repair_ms, slack_ms, piece_ms) }
