@@ -14,7 +14,7 @@ const BUDGET: f32 = 1.35;
 const OVERHEAD: f32 = 1.11;
 /// A mesh of `n` members adds `SPARSENESS / √n` to [`OVERHEAD`]. A small one has long links, so its
 /// bursts have more redundancy, and all the parity is on its way before it can be declined.
-const SPARSENESS: f32 = 0.45;
+const SPARSENESS: f32 = 0.6;
 /// The share of parity when the budget has no room. A block with none could get none on demand.
 const LEAST_SHARE: f32 = 0.04;
 /// The budget is for loss up to this. Beyond it parity does not shrink further, and the bytes grow.
@@ -39,7 +39,7 @@ const PACE_OVERHEAD: f32 = 1.08;
 /// 1 + share = BUDGET / ((OVERHEAD + SPARSENESS / √n) × (1 + √(p / 32)))
 /// ```
 ///
-/// Among 1,000 that is 20 % on clean links and 11 % from 20 % loss. Among 12 it is 9 and 4 %.
+/// Among 1,000 that is 20 % on clean links and 11 % from 20 % loss. Among 12 it is 5 and 4 %.
 fn parity_share(loss: f32, members: usize) -> f32 {
     let overhead = OVERHEAD + SPARSENESS / (members as f32).sqrt();
     let redundancy = 1.0 + (loss.min(BUDGETED_LOSS) / GENERATION_PIECES as f32).sqrt();
