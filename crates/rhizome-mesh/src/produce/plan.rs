@@ -106,7 +106,7 @@ mod tests {
 
     #[test]
     fn small_blocks_earn_more_parity_when_they_come_often() {
-        let geometry = Geometry::new(1 << 20, 42).unwrap();
+        let geometry = Geometry::new(2 << 20, 42).unwrap();
         let parity = |ms| usual_parity(geometry, 0.0, Duration::from_millis(ms), &config(PRODUCER));
         assert!(parity(250) > parity(2000) && parity(2000) == parity(60_000));
     }

@@ -73,9 +73,10 @@ struct FirstCopy {
 
 impl FirstCopy {
     /// Whether it is lost to the trees: it had got nowhere when a second copy was asked for. Others
-    /// then have the generation too, but by pulls, which take a round trip at every hop.
+    /// then have the generation too, but by pulls, which take a round trip at every hop. In borrowed
+    /// trees a second copy shows nothing, because the producer has subscribers of its own.
     fn is_written_off<B: Backend>(&self, view: &View<'_, B>) -> bool {
-        self.is_repeated && !self.escaped && view.members >= DEEP_FROM
+        self.is_repeated && !self.escaped && view.members >= DEEP_FROM && !view.block.is_borrowing()
     }
 }
 
@@ -299,20 +300,23 @@ fn usual_rtt_ms<B: Backend>(view: &View<'_, B>) -> f32 {
 
 #[cfg(test)]
 mod tests {
+    use rhizome_link::PeerId;
+
     use super::*;
     use crate::backend::Ristretto;
-    use crate::fixtures::{PRODUCER, at, header, neighbourhood};
+    use crate::fixtures::{ME, PRODUCER, at, header, neighbourhood};
     use crate::job::BlockId;
     use crate::transfer::assembly::Assembly;
     use crate::transfer::availability::Availability;
     use crate::wire::RankReport;
 
     /// Whether the first hop of three generations is failing, once a third neighbour has them.
-    fn is_failing(has_second_copies: bool, members: usize) -> bool {
+    fn is_failing(has_second_copies: bool, members: usize, root: PeerId) -> bool {
         let mut around = neighbourhood(PRODUCER, &[10, 10, 10]);
         around.members = members;
         let id = BlockId { height: 1, attempt: 1 };
-        let block = Assembly::<Ristretto>::new(at(0), id, header(1, 1 << 20), PRODUCER);
+        let mut block = Assembly::<Ristretto>::new(at(0), id, header(1, 1 << 20), PRODUCER);
+        block.set_root(root);
         let mut peers = Availability::new(block.geometry());
         let mut seeding = Seeding::new(block.geometry(), 0, true);
         for generation in 0..3 {
@@ -329,7 +333,8 @@ mod tests {
 
     #[test]
     fn in_a_large_mesh_what_spreads_from_second_copies_does_not_excuse_a_first_hop() {
-        assert!(is_failing(true, 1000));
-        assert!(!is_failing(false, 1000) && !is_failing(true, 12));
+        assert!(is_failing(true, 1000, PRODUCER));
+        assert!(!is_failing(false, 1000, PRODUCER) && !is_failing(true, 12, PRODUCER));
+        assert!(!is_failing(true, 1000, ME), "the trees are borrowed");
     }
 }
