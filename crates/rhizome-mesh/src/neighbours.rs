@@ -74,6 +74,11 @@ impl Neighbour {
         now - self.link.last_heard > SILENT_AFTER
     }
 
+    /// Whether at this time the link was so old that any which it displaced had drained.
+    pub fn is_settled(&self, at: Time) -> bool {
+        at - self.joined_at >= DRAIN_TIME
+    }
+
     pub fn one_way(&self) -> Duration {
         self.link.min_rtt / 2
     }

@@ -261,9 +261,11 @@ impl<B: Backend> Transfer<B> {
             (0..self.assembly.generations().len()).for_each(|it| self.climb(now, it, around));
         }
         // A subscriber that has fallen silent may have restarted and found a full set of other
-        // neighbours, so it gets nothing until it asks.
-        let is_heard = |slot| around.neighbours.get(slot).is_some_and(|it| !it.is_silent(now));
-        for slot in self.peers().iter().filter(|&slot| is_new && is_heard(slot)) {
+        // neighbours, and a new one may still count the neighbour that it dropped for this node. So
+        // neither gets anything until it asks.
+        let has_room = |it: &Neighbour| !it.is_silent(now) && it.is_settled(born);
+        let has_room = |slot| around.neighbours.get(slot).is_some_and(has_room);
+        for slot in self.peers().iter().filter(|&slot| is_new && has_room(slot)) {
             for generation in 0..self.assembly.generations().len() {
                 let view = self.view(now, around);
                 if !view.peers.has_answered(slot)

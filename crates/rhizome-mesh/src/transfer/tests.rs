@@ -287,3 +287,16 @@ fn a_peer_whose_pieces_were_of_no_use_still_counts_towards_the_limit() {
     assert!(node.transfer.count_piece(node.now(), NEAR, head, &piece, &node.around).is_none());
     assert_eq!(node.transfer.into_peers(&node.around).len(), 2);
 }
+
+#[test]
+fn a_subscriber_whose_link_is_brand_new_is_sent_nothing_unasked() {
+    let is_pushed = |born_ms| {
+        let mut node = Node::new(ME);
+        node.around
+            .trees
+            .handle_advert(NEAR, advert(Advertised::Subscription { delay: 0, size: 1 }));
+        node.transfer.go_live(at(born_ms + 100), at(born_ms), true, &node.around);
+        node.transfer.is_requested(0)
+    };
+    assert_eq!([400, 500].map(is_pushed), [false, true]);
+}
