@@ -149,7 +149,9 @@ impl Upload {
     pub fn is_greedy<B: Backend>(&self, view: &View<'_, B>, slot: Slot, loss: f32) -> bool {
         let taken = self.peers[slot].pieces_sent as f32 * (1.0 - loss) / GENERATION_PIECES as f32;
         let (sources, admitted) = (view.block.sources() as f32, view.peers.complete(slot) as f32);
-        taken > sources * GREEDY_SHARE || taken > admitted + sources * UNADMITTED_SHARE
+        // A wasteful peer is served last, and so may not get as far as that share.
+        let allowed = if self.is_wasteful(slot) { 0.0 } else { sources * UNADMITTED_SHARE };
+        taken > sources * GREEDY_SHARE || taken > admitted + allowed
     }
 
     pub fn is_queued(&self, slot: Slot, generation: usize) -> bool {
