@@ -79,3 +79,12 @@ aiming their whole uplinks at one node, which needs no link at all. So `polite` 
 
 A `glutton` whose penalty grew with what it had taken was served just as much: the median honest node sent 3.65 blocks' worth against 3.58.
 What it draws is set by its own downlink, for as long as it finds nodes that have not met it. It is served last, so the p99 was 720 ms either way.
+
+The real reason that gluttons stayed showed only in a run of 60 blocks. Serving one last kept it under the share that counted as greed, so it was
+marked in about one block of seven. Now a peer that is wasteful and admits to less than it took is greedy. And a first shunning lasts 3 minutes, not one, since
+an attacker needs two to go through its pool. Among 20 nodes a glutton's last ten blocks fell from 7.4 times the block to 1.1.
+
+## A thirteenth peer
+
+Among gluttons one node exchanged a block with 13 peers. It had displaced a neighbour just as the block began, and still counted that one. Probably the newcomer, which could not
+know, pushed to its new subscriber. Now nothing is pushed unasked over a link that was under half a second old at the publish, and that run holds.
