@@ -220,8 +220,8 @@ Eight nodes on eight cores, seed 11, four blocks, one run each. A † is from be
 | | | 7 | 16 | | 1 | BBR | 639 | 966 † | 1.06 |
 | | | 7 | 16 | | 1 | Reno | 637 | 732 † | 1.06 |
 | | | 6 | 64 | | 1 | Reno | 579 | 650 | 1.25 |
-| | | **7** | **64** | | **1** | **Reno** | **570** | **631** | **1.08** |
-| | | 5 | 32 | | 1 | Reno | 496 | 621 | 1.48 |
+| | | 7 | 64 | | 1 | Reno | 570 | 631 | 1.08 |
+| | | **5** | **32** | | **1** | **Reno** | **496** | **621** | **1.48** |
 | | 5 % | 6 | 8 | | 1 | BBR | 1,508 | 2,004 † | 1.25 |
 | | | 4 | 8 | | 1 | BBR | 1,040 | 1,555 † | 1.87 |
 | | | **5** | **32** | **0.25** | **8** | **BBR** | **1,089** | **1,471** † | **1.89** |
@@ -245,7 +245,8 @@ Eight nodes on eight cores, seed 11, four blocks, one run each. A † is from be
 
 Some twenty more trials lay between these. Cutting the block into parts was worth 130 to 200 ms. With BBR at 300 Mbit/s one block in each run took 300 ms longer,
 about 10 s after connecting, which is when it drains its queue to measure the round trip. Reno does not, and wins where nothing is lost.
-But with 5 shards needed it was erratic on the measured seeds (a p99 of 872, 700 and 1,222 ms), probably because downlinks overflow, so we tried again and took 7. Under loss nothing
+But at 300 Mbit/s it is erratic, because queues overflow: the measured seeds gave a p99 of 872, 700 and 1,222 ms. So we tried Reno and BBR, with 5, 6 and 7 shards needed,
+on two more seeds. None was clearly better on both, and the best single run took 614 ms. Under loss nothing
 helped much: a shard is a run of TCP, and waits for every retransmission in it. Gossipsub and Kadcast kept their settings, but for smaller messages and larger windows.
 
 ### 30 nodes
