@@ -39,4 +39,6 @@ and the long absence without the archive. [The crate's page](../integrations/sim
 - The benchmark's first wire kept one queue for each receiver, so one sender's backlog delayed all. Its figures were thrown away.
 - The first block took 11 to 15 s, and we suspected Rhizome. The engine's log showed it ready after 3 s. But the engine's own network dials two peers a second,
   so the first proposal reached 4 of 15 validators and its view timed out. The example now dials faster, and starts once it can reach a quorum.
+  The first block then took 4 to 5 s in four of six runs on eight cores, and 14 and 15 s in the others. In the one of those that was logged, the engine's proposal reached only 9 validators:
+  peers that dial each other at once both fail, and the last of its 120 connections came up after 10 s or more in every logged run.
 - Once producers queued blocks for their uplink, a cancelled block kept its place there, and the next was refused as `Busy`.
