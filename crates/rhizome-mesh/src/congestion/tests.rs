@@ -272,3 +272,17 @@ fn jitter_and_bursts_from_twelve_senders_cut_nothing() {
         });
     }
 }
+
+#[test]
+fn a_queue_that_others_keep_standing_is_not_put_down_to_the_padding() {
+    let mut node = Node::new(300.0, None);
+    node.run(1170, |_| {});
+    let queue = Duration::from_millis(200);
+    node.run(4000, |node| {
+        assert!(node.uplink_mbit() > 150.0, "{}", node.uplink_mbit());
+        for LinkStats { outward, .. } in node.stats.values_mut() {
+            outward.queue = queue;
+            outward.bulk_queue = outward.bulk_queue.map(|(number, _)| (number, queue));
+        }
+    });
+}

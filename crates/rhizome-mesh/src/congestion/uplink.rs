@@ -91,7 +91,8 @@ pub(super) struct Uplink {
     baselines: Baselines,
     /// Oldest first. Only the last may still grow.
     intervals: VecDeque<Interval>,
-    /// The end of the last interval that was judged, and the queue then, in seconds.
+    /// The end of the last interval that was judged, and the queue then, in seconds. While the node is
+    /// idle it is the queue now, which is not expected to drain.
     queue: (Time, f64),
     /// The rate as of the last probe, or the last congestion that most links had a part in.
     confirmed: f64,
@@ -264,6 +265,13 @@ impl Uplink {
             }
         }
         if !self.awaits_feedback() && self.witnesses().count() > 0 {
+            if super::is_idle(now, busy_at) {
+                // A queue that others keep standing must not be taken for the next interval's doing.
+                let latest: Vec<_> = self.latest().collect();
+                let standing =
+                    Evidence::common(&latest, true).filter(|it| it.queue_exceeds(SLIGHT_QUEUE));
+                self.queue = (Time::MAX, standing.map_or(0.0, |it| it.queue));
+            }
             self.probe.handle_idle(now, self.rate(), busy_at);
         }
         cuts
@@ -355,12 +363,16 @@ impl Uplink {
         std::mem::take(&mut self.narrow_paths)
     }
 
+    /// What each link's latest packets show, whatever they carried.
+    fn latest(&self) -> impl Iterator<Item = Evidence> {
+        self.witnesses().map(|(slot, it)| self.baselines.compare_latest(slot, it.feedback.queue))
+    }
+
     /// Moves the limit by a sample of blocks.
     fn judge(&mut self, now: Time, sample: Sample, stats: &Slots<LinkStats>) -> Change {
         // The links that an interval happened to use may have a narrow path in common. They can halve
         // the rate, but to go lower takes two thirds of all links, or a search.
-        let suffering = self.witnesses().filter(|&(slot, link)| {
-            let latest = self.baselines.compare_latest(slot, link.feedback.queue);
+        let suffering = self.latest().filter(|latest| {
             latest.survival < CLEARLY_LESS || latest.queue_exceeds(2.0 * SLIGHT_QUEUE)
         });
         let is_broad = suffering.count() * 3 >= self.witnesses().count() * 2;
