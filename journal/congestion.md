@@ -126,19 +126,65 @@ and **the other collapsed after two blocks**, with the shaper a second late and 
 | A starved host looks like a narrow line, and may be treated as one | Its delay does not fall with the rate, and small bursts cost more CPU. Forty real nodes on eight cores delivered 2 blocks of 10 | The node's own late timers excuse delay |
 | Overload needs only a 503 | Blocks that were signed and then queued looked late everywhere, and were pulled twice: 0.54 s a block, not 0.42 | They queue before they are signed |
 
+## Overload: a window for the producer
+
+Overload was carried at 67 to 72 % of the links' capacity, with 1.64 times the bytes. The producer's uplink set the pace, but the busiest
+relays carry more than it does. Their queues grew, everything looked late, and 78 generations a block were fetched twice.
+With 24 nodes, where the links could carry a block in 415 ms:
+
+| | ms a block | Received |
+|---|--:|--:|
+| Before | 600 to 650 | 1.69 |
+| No hedges while the downlink is busy | 570 | 1.61 |
+| No timeouts either, for 2 s | 610, uneven | 1.31 |
+| A fixed pace, 1.25 times slower | 505 | 1.33 |
+| A window on what the neighbours lack | 510 | 1.32 |
+| A window, a slower stated pace, and no parity | 475 | 1.27 |
+
+The fixed pace is on the edge of collapse, and right for one mesh only. The window and no parity were kept (`5c79c82`): `overload-1.2` and `overload-2`
+deliver 90 and 91 % by the checker, which allows the last block 1.5 s, and the next blocks take 0.6 s. A producer with 1,000 Mbit/s among
+relays with 300 still gets only 73 %, since each single block outruns them. The checker used to lose sight of a backlog once a `PUT`
+waited, so clients now record when a block was due.
+
+## Manners: what helped, and what did not
+
+The failures of `polite` in the third edition are about half shared bottlenecks, a quarter downlinks and a quarter uplinks.
+Most are a surprise that is over before any feedback can act: a restart, or a rate that falls twentyfold under a block of 2 MB.
+
+| Cause | Change | Effect |
+|---|---|---|
+| Nothing bounded what twelve senders sent before the first cut | Every link always has a grant | Fourth edition: 4 of 100 seeds broke `polite`, and now 1 or 2. It costs the target about 8 ms of 607 (60 nodes, 8 seeds) |
+| A restart forgot the rate, and probed amid small blocks | Rates are remembered | 6 nodes at 40 Mbit/s: a restarted uplink drops 1 to 3 %, where 12 of 40 seeds were over 10 |
+| The probe saw a narrow ocean, and ignored it | It sets the path's limit, assuming symmetry | Ocean of 100 Mbit/s: p99 from 2,320-2,540 ms to 1,580-1,660 |
+| Control packets alone could cut a downlink to 4 Mbit/s | A trickle is no sample | Seeds 1617134 and 2100697 of the second edition are on time |
+| The confirming round was too close to the estimate to show anything | It is a quarter above | Four rounds instead of six |
+| The probe took a neighbour's Cubic queue for its own, and found 1 Mbit/s | It starts from the standing queue | Third edition, seed 119: 10 s instead of never |
+
+Grants with short bursts cost the target 25 ms, and with long ones they overflowed narrow paths. So a grant says which kind it is.
+Granting only while several blocks are wanted did nothing, since one late block floods a node just as well.
+
+**The third edition did not improve:** 68 of 150 seeds break `polite`, against 70. Every rule that helped there cost time inside the envelope:
+
+| Of the first 100 seeds | `polite` broken | `on-time` broken | Why not |
+|---|--:|--:|---|
+| Before | 44 | 1 | |
+| Any limit cut by one sample of 50 ms | 34 | 1 | False cuts at 30 % loss. When all rates are halved, receivers blame their paths for the senders' uplinks, and 2 seeds of 8 are late |
+| Much the same, with no waiting for doubtful loss and no regard for the downlink | 28 | 10 | Late |
+| Much the same, with deeper cuts and a lower floor | 33 | 7 | Late |
+
+Letting a path's first cut fade within seconds cured most of the halved case, but a site's line then dropped 14 to 24 % instead of 8. Raising limits
+fourfold a step found a trebled line one block sooner, and a policer then dropped 18 % instead of 9.
+
+Three mechanisms were switched off in the hope of deleting them, and all three pay. Without the sharpening of a cut by late feedback, a policer
+drops 12 %. If a few links may cut the uplink below half, a producer in Sydney needs 3.0 s instead of 1.4. Without the downlink's priority over paths,
+both are cut for one queue. So the controller is no smaller than it was.
+
 ## What is still wrong
 
-- **Overload is carried at 75 to 80 % of the links' capacity,** where `stable` asks for 80. Nothing is lost and the next blocks are on
-  time, but overlapping blocks are pulled twice (1.5 to 1.6 times the bytes), and the producer runs for 5 s and is then refused for 3.
-  Leaving out parity gave 73 to 80 %. Holding each signature until the block before last has spread gave 77 % against 75, and halved
-  the p99. It was left out because a `PUT` that waits hides the backlog from the checker, which then calls `stable` not exercised.
-  So does any slower pace. Mend the checker first.
-- **The first block floods an unknown shared path.** Only the uplink is probed. Receivers could ask all neighbours for padding at once.
-- **Simulated BBR starves us,** since it keeps a shared queue full: on an ocean of 100 Mbit/s blocks never arrive. Beside the kernel's
-  BBR they took 2 to 3.4 s. Copa's competitive mode is the known answer. Cubic, for its part, keeps almost nothing of that ocean.
-- **Policers drop 6 to 11 %,** at the edge of `polite`: each probe upwards is paid for in drops.
-- **A path can be cut by a few runs of random loss,** and small blocks then raise it slowly (second edition, seed 1318577).
-- **A node that is never idle has no baseline.** It assumes up to 35 %, and relies on queues and on the trial.
-- **Grants do not follow the CPU,** and a mesh that is offered more than its cores can take may still collapse. The verifier's backlog
-  would be the signal. The simulator shows none of this, so try such changes in the devnet.
-- **Rates are not kept across a restart.**
+- **`polite` under surprises,** as above. Also seeds 8453 of the second edition, and 46, 327, 2100128 and 2100203 of the fourth, where a downlink drops 11 to 29 %.
+- **Simulated BBR starves us,** since it keeps a shared queue full: on an ocean of 100 Mbit/s blocks never arrived, nor do some in seeds 68 and 104 of the
+  third edition. Beside the kernel's BBR they took 2 to 3.4 s. Copa's competitive mode is the known answer. Cubic, for its part, keeps almost nothing of that ocean.
+- **Policers drop 6 to 11 %,** at the edge of `polite`: each probe upwards is paid for in drops. So does the ocean of 100 Mbit/s.
+- **Limits rise by one step a round trip.** When lines go from 100 to 300 Mbit/s and loss from 5 to 30 %, the next blocks take 1.7 to 2.4 s, 1.4 to 1.6 s, and then
+  under 1.3 s. Before, the third still took 1.7 to 2.1 s. With no change in loss it is a block slower than before.
+- **A node that is never idle has no baseline.** It assumes up to 35 %, and relies on queues and on the trial. One that is idle behind a bottleneck that others flood takes that for random loss.
