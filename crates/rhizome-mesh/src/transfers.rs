@@ -108,12 +108,22 @@ impl<B: Backend> Transfers<B> {
         self.downlink_bits_per_s = bits_per_s;
     }
 
-    /// How many source generations of unfinished blocks are requested from each neighbour.
-    pub fn demand(&self) -> PerSlot<usize> {
-        let mut demand = PerSlot::default();
+    /// Each neighbour's weight in the downlink, by the source generations that are requested from it.
+    /// The live blocks nearest to the position weigh three times as much as all blocks together, so
+    /// that a crowd of early ones cannot take the downlink from them.
+    pub fn demand(&self, now: Time) -> PerSlot<usize> {
         let unfinished = self.iter().filter(|transfer| transfer.block().lacking() > 0);
-        unfinished.flat_map(Transfer::requests).for_each(|slot| demand[slot] += 1);
-        demand
+        let distance = |it: &Transfer<B>| it.is_awaited(now).then(|| it.block().distance());
+        let least = unfinished.clone().filter_map(distance).min();
+        let (mut all, mut nearest) = (PerSlot::<usize>::default(), PerSlot::<usize>::default());
+        for transfer in unfinished {
+            let is_nearest = usize::from(distance(transfer) == least);
+            for slot in transfer.requests() {
+                (all[slot], nearest[slot]) = (all[slot] + 1, nearest[slot] + is_nearest);
+            }
+        }
+        let [of_all, of_nearest] = [all, nearest].map(|it| it.iter().sum::<usize>().max(1));
+        std::array::from_fn(|slot| all[slot] * of_nearest + 3 * nearest[slot] * of_all)
     }
 
     /// Whether this node's blocks are piling up at its neighbours, which are then slower than its
