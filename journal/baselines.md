@@ -269,3 +269,9 @@ at 1,000 Mbit/s and 5 % loss, with 1.43 times the block.
 
 The shards were hardly tuned at this size: 8 parts, with 24 of 30 needed at 300 Mbit/s without loss, 12 and four networks at 30 %, and otherwise 18. Without loss both
 24 and 18 were run, and the better is shown. One run ended with an error that was not kept.
+
+### Runs that are slow throughout
+
+Rehearsing the benchmark on later code, Rhizome was twice slow at the median too, with no promise broken. At `2fd9afd`, 300 Mbit/s and no loss, one seed
+gave 731 / 776 ms and then 476 / 524. At `c8091a7`, 1,000 Mbit/s and 5 % loss gave 607 / 717, where `d557613` gave 414 / 549. A rival would have won both.
+We suspect a rate that was measured too low, but did not look.
