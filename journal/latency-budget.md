@@ -125,3 +125,40 @@ The target at 3,000 nodes, with ten blocks and no rate configured, at `4bc3362`.
 
 The aims were 700 from everywhere, and 1,500 at 100 Mbit/s. Both are missed where uplinks are full. At 100 Mbit/s the median node's bytes alone take 1,300 to send, so
 there the byte budget is probably too large, and a piece should cost more than its fixed 6 ms. We have not measured that.
+
+## A second look at the misses
+
+Single runs with 2 % hostile nodes and six blocks, after neighbours came to be chosen by a stable matching. Each cell is the p99 and its excess. Seeds 2001 and 2003 ran the
+changes up to `1fd1f47` on `3496956`. Seed 2002 ran those up to `c8091a7` on `04f9ed5`, with the rewritten congestion control. We did not repeat all 48 runs.
+
+| Nodes | Mbit/s | Loss | Seed | Frankfurt | Washington | Tokyo | Sydney |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1,000 | 300 | 1 % | 2001 | 516 (+163) | | | **622 (+242)** |
+| | 1,000 | 1 % | 2001 | 326 (+130) | | | **536 (+314)** |
+| | 10,000 | 1 % | 2001 | 315 (+181) | | | **579 (+419)** |
+| | 300 | 30 % | 2001 | 640 (+193) | | 649 (+188) | **846 (+372)** |
+| | | | 2002 | | 633 (+197) | **723 (+261)** | **705 (+231)** |
+| | 1,000 | 30 % | 2001 | 373 (+150) | | 396 (+158) | **709 (+459)** |
+| | | | 2002 | | | | 429 (+179) |
+| | 10,000 | 30 % | 2001 | | | **370 (+218)** | **610 (+447)** |
+| | | | 2002 | | | **398 (+246)** | **398 (+235)** |
+| | 100 | 30 % | 2002 | **1,596 (+510)** | | | |
+| 3,000 | 300 | 30 % | 2003 | 641 (+194) | | | **715 (+241)** |
+
+The misses remain, and these runs are worse than the 48 above. The seeds differ, but not only they: in eight paired runs from Tokyo and Sydney (300 nodes, two blocks, 1,000 Mbit/s,
+30 % loss), the mean p99 was 484 at `8bf9931` and 562 at `20574cc`. We suspect the producer's neighbours, and did not bisect it.
+
+**A remote producer often has no near neighbour.** It keeps to 64 members, of which 2.6 are in Oceania, and in the slow Sydney run that we traced no first hop was. With 128
+(`69ec690`), those eight runs took 510. Five from Sydney at the target, among 500 nodes, fell from 774 to 720, and to 711 with 256. Seven sinkholes next door then cost
+the first block 790 to 1,230. But one producer in eight could have five hostile first hops, where now it is one in a hundred, so we took it back. It is the largest gain that we know of.
+A few slots for the nearest of the whole pool might have it without the risk.
+
+**Parity on demand was never released on fast links.** Other neighbours had second copies before a hostile first hop timed out, and what spread from those excused it. Now, among 100
+members or more, it does not. In twelve runs at 10 Gbit/s with an attacker beside the producer, a near-final form of this gained 33 on average and never lost. It cannot meet the
+aim, since the producer learns of the failure 150 after it sent. In a mesh of twelve it took the bytes from 1.41 to 1.54, because the second copies arrive as well.
+
+**Small meshes.** They have less parity now (`8860abc`): twelve nodes on clean links receive 1.25 where they had 1.29, for 3 ms, and thirty with one hostile node 1.33 to 1.34 up to 5 % loss,
+for 15 to 25. At 20 % loss and 1,000 Mbit/s, with one hostile node, they still receive 1.38 to 1.41, and some seeds break `lean`. Narrower margins (`d94cbea`) brought that to 1.36, but cost 25 to 70 ms, and went.
+
+**No gain** at 300 Mbit/s, in four to eight paired runs each: a lower least price of a repair, at relays or at the producer; a price of a piece that follows the pace, which saved 15 of 1,610 at
+100 Mbit/s; sending the longest stripes first; at most four stripes for a first hop; and taking a much shorter route without damping.
