@@ -234,3 +234,79 @@ What is left is spread over lines of 1 to 5 ms, and the hottest of those that ar
 - **Fewer wake-ups.** There are 910 for a block, at some 25 µs each in a virtual machine. An idle relay's 185 a second would be two fifths of them.
 
 The simulator now charges 2.6 µs for a commitment in place of 13.6, and for writing and serving a block 0.54 and 0.45 of what it did, as in these profiles.
+
+## Short of cores
+
+Forty real nodes on eight cores, at 20 % loss, received 1.56 times the block, and sometimes collapsed. A node took its own
+slowness for its parents', asked elsewhere as well, and made everyone slower. Three changes cured that.
+
+- **A block's clock stops while the node waits for a core**, as its late timers show. Timeouts stretch by twice that, and the block stays live for longer.
+- **Jobs stay on the packet thread where cores are short.** After a backlog it used to hand them all over for 100 ms, which tripled the
+  threads that wanted a core. Dropping that rule altogether (`dba3da9`) cost 12 nodes at 1,000 Mbit/s about 15 ms, so it still holds where cores are free.
+- **A thread that waits for a core gathers datagrams for longer**, up to 5 ms.
+
+| `short-of-cpu`, real processes, 10 blocks | Received | p99, ms |
+|---|---|---|
+| Before, two runs | 1.56, 1.59 | 1,586, 1,217 |
+| Timeouts stretched once, not twice | 1.46 | 1,325 |
+| The first change | 1.33 | 1,051 |
+| All three at `e8049ec`, three seeds | 1.28, 1.29, 1.30 | 957, 884, 905 |
+| At `1f223ca`, two seeds | 1.29, 1.31 | 1,030, 1,033 |
+
+With the nodes and their shaper on four cores, nothing arrived before. One run each gave 1.53 with two of the changes, and 1.32 with all, at a p99
+of 2.7 s. Twelve nodes on one core, offered a block every 0.75 s, keep that core full at 144 to 162 ms a block, and the producer makes its client wait. They
+receive 1.30 to 1.43 times the block, partly because the producer takes its slow first hops for failed ones and releases parity.
+
+Tried and left out:
+
+- **Reporting only verified ranks** to all but a generation's senders: no gain in the simulator or the devnet.
+- **No hedges and the least redundancy** once starved, with slower feedback: 1.28 against 1.30, for three more rules.
+- **One block in flight** while the producer is starved: a p50 of 4.7 s against 5.9 on one real core, and 4.7 against 4.2 simulated.
+- **Four workers and four batches at once**: about 10 ms off the p50 at 1,000 Mbit/s, but 40 nodes on three cores fell to a p99 of 15 s.
+
+Grants still do not follow the CPU. What holds the load back is the producer's window.
+
+## A fourth look
+
+**The relay still misses the aim of 0.7, and has not got cheaper.** Twelve real nodes, old (`b20fbf1`) and new in turns, three runs each.
+
+| | Old | New | Ratio of medians |
+|---|---|---|--:|
+| *AVX2, 32 idle cores, `53bcd83`* | | | |
+| Relay, ms of CPU a block | 334, 308, 342 | 318, 342, 304 | 0.95 |
+| Producer | 310, 274, 314 | 208, 228, 198 | 0.67 |
+| p99 at the target load, ms | 625, 627, 630 | 639, 680, 647 | 1.03 |
+| p50 at 1,000 Mbit/s with no loss | 274, 279, 283 | 249, 258, 253 | 0.91 |
+| p99 | 457, 469, 494 | 314, 341, 323 | 0.69 |
+| *IFMA, 8 cores, `1f223ca`, three seeds* | | | |
+| Relay | 185, 201, 176 | 194, 200, 195 | 1.05 |
+| Producer | 241, 252, 234 | 150, 159, 151 | 0.63 |
+| p99 at the target load | 621, 726, 647 | 800, 732, 801 | 1.24 |
+
+The two runs of 800 ms came after congestion control changed (`d8628b2`). A later run of the first seed gave 649.
+
+With IFMA no function but the scheduler's and the check is above 8 ms. With AVX2 the curve takes about 60 ms and decoding 25.
+Giving each vector of commitments only its own number of digits does less arithmetic, but the gain was within the noise.
+
+**Much of the cost does not shrink with the block.** A block of 1 MiB at 38 Mbit/s takes a relay 60 to 80 ms, in 750 to 1,350 wake-ups, and
+about 100 ms if the downlink has a ceiling, which cuts runs short. Forty such nodes on three cores had a p99 of 841 ms. An idle node takes
+0.9 % of a core and wakes 180 times a second, mostly for reports, and one that carries such blocks peaks at 36 MiB.
+
+Gathering through the whole block would take 27 % of the wake-ups, and add 5 to 13 ms to the target's p99 and 45 to 60 to that small block's (100 simulated nodes,
+8 seeds). Waiting only for half of the run that is arriving takes 16 % and costs nothing that we can measure, so that is what a block's end now does. The devnet shows no gain
+from it, since its shaper hands runs over whole.
+
+**Throughput.** Six nodes in one city on 10 Gbit/s links sustained 42 to 49 MB/s with AVX2, over 16 blocks. The limit is CPU, at about 280 ms a block. Twice the workers
+gave 44 to 48, so we take the packet thread to be the bottleneck.
+
+**The simulator** was left as it is. Against the devnet on the machine with IFMA, p50 / p99 in ms, in two rounds with the code as it then was:
+
+| Nodes, Mbit/s, loss | Real | Simulated | Real, earlier | Simulated, earlier |
+|---|---|---|---|---|
+| 12, 100, 30 % | 1,377 / 1,484 | 1,359 / 1,398 | 1,407 / 1,595 | 1,372 / 1,427 |
+| 12, 300, 30 % | 565 / 670 | 549 / 654 | 559 / 622 | 551 / 623 |
+| 6, 1,000, none | 301 / 333 | 303 / 339 | 296 / 325 | 303 / 329 |
+| 6, 10,000, none | 252 / 287 | 266 / 298 | 218 / 529 | 270 / 298 |
+| 12, 1,000, none | 455 / 641 | 199 / 264 | 261 / 389 | 201 / 264 |
+
+So it is mostly within 10 %, but it is too hopeful in the last row, where twelve nodes share eight cores. On 32 cores with AVX2 that case took 253 / 323.
