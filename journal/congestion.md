@@ -142,7 +142,8 @@ With 24 nodes, where the links could carry a block in 415 ms:
 | A window, a slower stated pace, and no parity | 475 | 1.27 |
 
 The fixed pace is on the edge of collapse, and right for one mesh only. The window and no parity were kept (`5c79c82`): `overload-1.2` and `overload-2`
-deliver 90 and 91 % by the checker, which allows the last block 1.5 s, and the next blocks take 0.6 s. A producer with 1,000 Mbit/s among
+deliver 90 and 91 % by the checker, which allows the last block 1.5 s, and the next blocks take 0.6 s. At `64a69f2` they deliver 96 and 97 %,
+and twelve real processes on one machine, offered twice what 100 Mbit/s can carry, 92 %. A producer with 1,000 Mbit/s among
 relays with 300 still gets only 73 %, since each single block outruns them. The checker used to lose sight of a backlog once a `PUT`
 waited, so clients now record when a block was due.
 
@@ -153,14 +154,15 @@ Most are a surprise that is over before any feedback can act: a restart, or a ra
 
 | Cause | Change | Effect |
 |---|---|---|
-| Nothing bounded what twelve senders sent before the first cut | Every link always has a grant | Fourth edition: 4 of 100 seeds broke `polite`, and now 1 or 2. It costs the target about 8 ms of 607 (60 nodes, 8 seeds) |
+| Nothing bounded what twelve senders sent before the first cut | Every link always has a grant | Fourth edition: 4 of 100 seeds broke `polite`, and now 1. It costs the target about 8 ms of 607 (60 nodes, 8 seeds) |
 | A restart forgot the rate, and probed amid small blocks | Rates are remembered | 6 nodes at 40 Mbit/s: a restarted uplink drops 1 to 3 %, where 12 of 40 seeds were over 10 |
-| The probe saw a narrow ocean, and ignored it | It sets the path's limit, assuming symmetry | Ocean of 100 Mbit/s: p99 from 2,320-2,540 ms to 1,580-1,660 |
+| The probe saw a narrow ocean, and ignored it | It sets the path's limit, assuming symmetry | Ocean of 100 Mbit/s: p99 from 2,320-2,540 ms to 1,580-1,660. Twelve real processes in the devnet: 1,726 and 1,754 ms, with 5 and 6 % dropped |
 | Control packets alone could cut a downlink to 4 Mbit/s | A trickle is no sample | Seeds 1617134 and 2100697 of the second edition are on time |
 | The confirming round was too close to the estimate to show anything | It is a quarter above | Four rounds instead of six |
 | The probe took a neighbour's Cubic queue for its own, and found 1 Mbit/s | It starts from the standing queue | Third edition, seed 119: 10 s instead of never |
 
 Grants with short bursts cost the target 25 ms, and with long ones they overflowed narrow paths. So a grant says which kind it is.
+Dividing the downlink by all requests alike let a crowd of early blocks starve the honest one (`crowders`: 1,513 ms), so the nearest block weighs more (1,080).
 Granting only while several blocks are wanted did nothing, since one late block floods a node just as well.
 
 **The third edition did not improve:** 68 of 150 seeds break `polite`, against 70. Every rule that helped there cost time inside the envelope:
@@ -181,7 +183,7 @@ both are cut for one queue. So the controller is no smaller than it was.
 
 ## What is still wrong
 
-- **`polite` under surprises,** as above. Also seeds 8453 of the second edition, and 46, 327, 2100128 and 2100203 of the fourth, where a downlink drops 11 to 29 %.
+- **`polite` under surprises,** as above. Also, at `04f9ed5`, seeds 8453 of the second edition, and 46, 327, 2100128 and 2100203 of the fourth, where a downlink drops 11 to 29 %.
 - **Simulated BBR starves us,** since it keeps a shared queue full: on an ocean of 100 Mbit/s blocks never arrived, nor do some in seeds 68 and 104 of the
   third edition. Beside the kernel's BBR they took 2 to 3.4 s. Copa's competitive mode is the known answer. Cubic, for its part, keeps almost nothing of that ocean.
 - **Policers drop 6 to 11 %,** at the edge of `polite`: each probe upwards is paid for in drops. So does the ocean of 100 Mbit/s.
