@@ -89,5 +89,8 @@ With loss, the narrow node took 790 / 969 before congestion control. We have not
 The last fragments leave one system call each. Sending a run of them with one call changed nothing that we could see
 (585 / 678 against 583 / 683, three runs each), so it was not kept, although the rows other than the second were measured with it.
 
+At `04f9ed5`, 31 cases of MTU, NAT and addresses were run again on an 8-core machine, once each. Every block arrived within 1.5 s. The
+p99 of a case was from 562 to 873 ms; the worst was a roster MTU of 1,280. Those with 30 % loss and an MTU of 1,280 were not among them.
+
 Six processes were also upgraded one by one to a build that offered versions 4 and 5, and rolled back, under two blocks a
 second. Each link spoke 5 exactly while both its ends did, and every node had all 46 blocks. The two versions differed only in their number.

@@ -40,7 +40,7 @@ limit fell. Now their reports do not count ("then"). Ten other kinds of attacker
 We have not found where the remaining 200 ms of the lossy rows go.
 
 Followers get what is left, and that is not much: with two blocks' worth to send for each member, their own p99 was 1,799 ms.
-Half a block for each member is on time, as below, and so is one for each follower.
+With about half a block for each member and one for each follower they are on time, as below.
 
 ## A hidden producer
 
