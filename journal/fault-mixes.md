@@ -145,15 +145,22 @@ The aim was 20,000 new seeds with no promise broken, and it has not been met. Ea
 | `79430a4` | 1,300,001 to 1,320,020 | 21 | Congestion control and the position. Nine were the one panic. |
 | `95a5a5f` | 1,600,001 to 1,620,020 | 8 | The narrowed excuses |
 
-The last row took 83 minutes of one 8-core machine's time, spread over seven. In it six runs broke `on-time`, by at most 1.1 s, and
-two of those `isolated` too. Two broke `polite`.
+The last row took 83 minutes of one 8-core machine's time, spread over seven. Later rounds were shorter, since the code kept changing under them:
 
-These causes are known and not mended. The seeds are those that failed at `95a5a5f`, since any change to timing moves them.
+| Commit | Seeds | Played | Broke a promise |
+|---|---|--:|--:|
+| `7b13d93`, with a draft of the new rate control | 2,200,001 to 2,203,000 and 2,210,001 to 2,211,000 | 4,000 | 0 |
+| `04f9ed5` | 2,300,001 to 2,302,500 and 2,310,001 to 2,313,500 | 6,000 | 0 |
+| `53bcd83` | 2,400,001 to 2,402,000 and 2,410,001 to 2,412,500 | 4,500 | 1 |
 
-| Cause | Promise | Seeds |
+Of the fourth edition, without payloads and at the first of those, 8 of 500 broke `polite` and none broke anything else. The worst is 2200247, where a
+downlink drops 41 %.
+
+These are known and not mended. Any change to timing moves a seed, so each is given with a commit.
+
+| Cause | Promise | Seed |
 |---|---|---|
-| A node loses nearly all its neighbours at once, and looks for others only when their links time out after 1.5 s. | `on-time` | 342620, 1016817, and by their records 1605131 and 1617134 |
-| A producer with a backlog must wait for an earlier block to spread, because other producers' later blocks fill the window. It waits for every neighbour's inventory, or 1.5 s. | `on-time` | 1301991, 1302053, and by their records 1311073, 1609598, 1611627, 1616327 and 1617161 |
-| An outage at a light load cuts the limit of one path to 6 Mbit/s, and it rises too slowly for the next block. | `on-time` | 1318577 |
-| Several blocks go out or come in at once, mostly just after a restart, and a queue drops 10 to 19 %. | `polite` | 134699, 300947, 1303968; 1615915 and 1615983 have not been examined |
-| The witness was paused, and so dated pieces by when it read them. The node seems not to be at fault. | `cut-off` | 1301875 |
+| A producer that restarted with a damaged disk answered `busy` for 8 s. Which of its waits that was has not been found. | `on-time` | 2410826 at `53bcd83` |
+| A producer stopped in mid-block, and sent it again 16 s later. A node's neighbours had changed meanwhile, and it dealt with 13. Probably a liar's offer used up the one further attempt for which the peers are remembered. | `neighbours` | 2180731, just before `c54cd66` |
+| Twenty of 22 nodes stop or freeze as a block begins, and it takes 1.7 s. | `on-time` | 342620, just before `999be0c` |
+| A downlink's limit falls to 4 Mbit/s at a light load. It has not been seen since `04f9ed5`. | `on-time` | 1617134 at `8bf9931` |
