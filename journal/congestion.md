@@ -181,6 +181,25 @@ Three mechanisms were switched off in the hope of deleting them, and all three p
 drops 12 %. If a few links may cut the uplink below half, a producer in Sydney needs 3.0 s instead of 1.4. Without the downlink's priority over paths,
 both are cut for one queue. So the controller is no smaller than it was.
 
+## Short of cores: worse than before, and we do not know why
+
+The audit's `lines` confines twelve real nodes to one core, after phases with policers and a shared path, and offers a block every 0.75 s.
+This is the share of what the core can do that the median node got, with two runs side by side on each machine:
+
+| Controller | Runs, % |
+|---|---|
+| Before these changes (`32c134b`) | 53, 34, 82, 28, 48 |
+| With them (`64a69f2`) | 21, 22, 28, 27, 24 |
+| Never cut by one sample | 26 |
+| No grants until there has been congestion | 28, 0 |
+| Both | 24 |
+| No limits from the probe | 57 |
+| All three, and no pooling of the links' losses | 0 |
+
+Both controllers break `stable`, and the new one by more. No single part explains that, and single runs vary too much to rank them. The simulator
+shows none of it. The new one was kept for what it gains inside the envelope. Two of five real runs of the target's links with twelve nodes were also about
+100 ms slower with it, for no reason that we found.
+
 ## What is still wrong
 
 - **`polite` under surprises,** as above. Also, at `04f9ed5`, seeds 8453 of the second edition, and 46, 327, 2100128 and 2100203 of the fourth, where a downlink drops 11 to 29 %.
