@@ -59,3 +59,36 @@ sizes stay: a mechanism can be a small cost in a shallow tree and a large gain i
 - The suite takes 65 to 85 core-minutes on the machines that we used, so under three minutes on 32 cores.
 - What shows only at thousands of nodes, or only in real CPU time, is not covered.
 - Recording a new baseline after every change would let small losses add up unseen. Record one only for a reason.
+
+## The baseline of 0.2.0
+
+The first baseline (`1fb8a59`) was of nodes that were told their rates. We let it go stale while congestion control, the matching of
+neighbours and the new redundancy came in, and so it guarded none of them. This is what they cost together, at `7b346cf`, as means over each case's seeds.
+No run breaks a promise.
+
+| Case | p99, ms | Received |
+|---|--:|--:|
+| `target-300` | 679 → 693 | 1.27 → 1.30 |
+| `target-100` | 675 → 669 | 1.28 → 1.29 |
+| `partitions-and-pauses` | 750 → 769 | 1.33 → 1.32 |
+| `rolling-restart` | 746 → 794 | 1.40 → 1.40 |
+| `hub-power-loss` | 679 → 713 | 1.30 → 1.30 |
+| `producer-crash` | 662 → 658 | 1.38 → 1.37 |
+| `hostile-around-producer` | 887 → 839 | 1.34 → 1.34 |
+| `turning-together` | 716 → 749 | 1.29 → 1.29 |
+| `hostile-around-victim` | 831 → 872 | 1.35 → 1.37 |
+| `hostile-producer` | 639 → 736 | 1.69 → 2.35 |
+| `poisoned-catch-up` | 640 → 659 | 1.29 → 1.28 |
+| `new-producer-every-block` | 657 → 697 | 1.28 → 1.26 |
+| `bursty-loss` | 936 → 1013 | 1.41 → 1.58 |
+| `changing-loss` | 682 → 762 | 1.24 → 1.32 |
+| `uneven-bandwidth` | 1345 → 1104 | 1.30 → 1.30 |
+| `one-sided-loss` | 606 → 557 | 1.21 → 1.29 |
+| `lean` | 636 → 578 | 1.23 → 1.27 |
+| `uneven-blocks` | 628 → 633 | 1.28 → 1.28 |
+| `fast-links` | 509 → 352 | 1.19 → 1.29 |
+
+Fast, clean and uneven links gained. The target is level, and most faults cost 20 to 50 ms more. Three losses are not worth what they bought, and
+have not been explained: the bytes under `bursty-loss`, and the time under `changing-loss` and `hostile-producer`. The last now also fetches
+rivals by hash, which accounts for its bytes. One slow regression was seen and not bisected: from Tokyo and Sydney, eight paired runs at 1,000 nodes
+went from 484 ms at `8bf9931` to 562 at `20574cc`. Record the baseline with each change that moves it, and not at the end.
