@@ -195,9 +195,10 @@ This is the share of what the core can do that the median node got, with two run
 | Both | 24 |
 | No limits from the probe | 57 |
 | All three, and no pooling of the links' losses | 0 |
+| No cuts while the host is starved, and limits that fade within seconds | 10, 10, 12, 12 |
 
-Both controllers break `stable`, and the new one by more. No single part explains that, and single runs vary too much to rank them. The simulator
-shows none of it. The new one was kept for what it gains inside the envelope. Two of five real runs of the target's links with twelve nodes were also about
+Both controllers break `stable`, and the new one by more. No single part explains that, and single runs vary too much to rank them. Cutting less made it worse, so the next thing to try is
+grants that follow the CPU. The simulator shows none of it. The new one was kept for what it gains inside the envelope. Two of five real runs of the target's links with twelve nodes were also about
 100 ms slower with it, for no reason that we found.
 
 ## What is still wrong
