@@ -541,9 +541,15 @@ def under_attack(h):
 def api(h):
     for call in h.of["api"]:
         explained = call["status"] < 400 or {"error", "message"} <= call["answer"].keys()
-        if call["status"] != call["expected"] or not explained or call["name"] == "too old" and not call["answer"]["oldest"]:
+        if call["status"] != call["expected"] or not explained:
             yield f"{call['name']}: {call['status']} {call['answer']}"
-    return f"{len(h.of['api'])} cases"
+    # Old blocks stay while a neighbour catches up, so only the end of the run shows exactly which are too old.
+    oldest = sorted(h.first_put)[-128]
+    pruned = [get for get in h.of["get"] if get["why"] == "sweep" and get["height"] < oldest]
+    for get in pruned:
+        if (get["status"], get["answer"].get("error"), get["answer"].get("oldest")) != (410, "too_old", oldest):
+            yield f"{h.when(get)} answered {get['status']} {get['answer']} for {get['height']}, below {oldest}"
+    return f"{len(h.of['api'])} cases, and {len(pruned)} requests for pruned blocks"
 
 
 ALWAYS = [right_bytes, once, no_silent_gap, files, answers, fair, polite]

@@ -122,7 +122,6 @@ class Faults(Programme):
             ("height 0", 400, put(producer, 0, block)),
             ("too large", 413, put(producer, 999, bytes(16 * MIB + 1))),
             ("unknown height", 404, self.clients[8].ask("GET", "/v1/blocks/999")),
-            ("too old", 410, relay.ask("GET", "/v1/blocks/1")),
             ("bad cursor", 400, relay.ask("GET", "/v1/deliveries?after=x")),
             ("foreign cursor", 410, relay.ask("GET", "/v1/deliveries?after=3-0123456789abcdef")),
             ("livez", 200, relay.ask("GET", "/livez")),

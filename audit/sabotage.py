@@ -97,6 +97,7 @@ def about_faults(h):
         (check.lean, "half as much again", change("usage", {"mark": "faults"}, plus("received", 32 << 20), False)),
         (check.footprint, "600 MiB", change("usage", {"node": 4}, to(rss_mib=600))),
         (check.polite, "a downlink drops 11 %", dropping("downlink 4", 0.11)),
+        (check.api, "never pruned", change("get", {"why": "sweep", "height": 1}, to(status=200, answer={}))),
         (check.api, "403 becomes 201", change("api", {"expected": 403}, to(status=201))),
     ]
 
