@@ -373,6 +373,10 @@ def answers(h):
         if get["status"] not in (200, 404, 410, 503) or get["took"] > 5 and h.is_up(node, began, get["t"]):
             yield f"{h.when(get)} answered {get['status']} for {height} after {get['took']:.1f} s"
         if height not in h.confirmed:
+            signed = h.first_put.get(height, {"answer": {}})
+            if get["status"] == 410 and signed["answer"].get("error") == "unconfirmed" \
+                    and all(h.is_up(it, signed["began"], get["t"]) for it in (node, signed["node"])):
+                yield f"{h.when(get)} answered 410 for {height}, which its producer had signed and held"
             continue
         since = h.confirmed[height]["t"]
         had_it = h.delivered_at(node, began, height) < began and h.is_up(node, began, get["t"])

@@ -135,7 +135,10 @@ def about_lines(h):
     offered = max(height for height, put in h.first_put.items() if put["why"] == "offer")
     slow = min(height for height, put in h.first_put.items() if put.get("outside"))
     every_other = lambda record: [record] * (record["seq"] % 2)
+    unconfirmed = change("put", {"height": offered}, to(status=503, answer={"error": "unconfirmed"}))
+    given_up = change("get", {"height": offered}, to(status=410, answer={"error": "gap"}))
     return [
+        (check.answers, "410 for an unconfirmed block", lambda records: given_up(unconfirmed(records)), "signed and held"),
         (check.stable, "half the throughput", change("event", {"event": "delivered"}, every_other, False),
          "blocks a second"),
         (check.stable, "no Retry-After", change("put", {"height": refused["height"]}, to(retry_after=None))),
