@@ -45,7 +45,7 @@ network handed packets over from the wrong address, which links now check.
 | 12 peers, until the first kill | A polluter's replacement comes after a fault too. | A peer that is cut off during that block is not counted. |
 | The oldest block is `too_old` under load | Old blocks now stay while a neighbour catches up. | At the end every pruned height must be, at every node, with the exact `oldest`. |
 
-Each has a planted lie. Their author asked for a second reading, and had none when this was written. One rule became stricter after the last run: a 410 for
+Each has a planted lie. A second reader has accepted all four. One rule became stricter after the last run: a 410 for
 a block that was signed and not confirmed had gone unjudged.
 
 ### Tests that were changed
