@@ -144,8 +144,9 @@ The aim was 20,000 new seeds with no promise broken, and it has not been met. Ea
 | `42cb46f` | 1,100,001 to 1,120,020 | 10 | One rule for late requests |
 | `79430a4` | 1,300,001 to 1,320,020 | 21 | Congestion control and the position. Nine were the one panic. |
 | `95a5a5f` | 1,600,001 to 1,620,020 | 8 | The narrowed excuses |
+| `7b346cf` | 3,000,001 to 3,020,096 | 2 | The backlog, searching when most neighbours fall silent, standing grants |
 
-The last row took 83 minutes of one 8-core machine's time, spread over seven. Later rounds were shorter, since the code kept changing under them:
+A round takes about 90 minutes of one 8-core machine's time. Those between the last two rows were shorter, since the code kept changing under them:
 
 | Commit | Seeds | Played | Broke a promise |
 |---|---|--:|--:|
@@ -160,6 +161,7 @@ These are known and not mended. Any change to timing moves a seed, so each is gi
 
 | Cause | Promise | Seed |
 |---|---|---|
+| Not examined: the p99 is 3,229 ms in one, and 1,566 on one continent in the other. | `on-time` | 3003583 and 3015211 at `7b346cf` |
 | A producer that restarted with a damaged disk answered `busy` for 8 s. Which of its waits that was has not been found. | `on-time` | 2410826 at `53bcd83` |
 | A producer stopped in mid-block, and sent it again 16 s later. A node's neighbours had changed meanwhile, and it dealt with 13. Probably a liar's offer used up the one further attempt for which the peers are remembered. | `neighbours` | 2180731, just before `c54cd66` |
 | Twenty of 22 nodes stop or freeze as a block begins, and it takes 1.7 s. | `on-time` | 342620, just before `999be0c` |

@@ -162,3 +162,9 @@ for 15 to 25. At 20 % loss and 1,000 Mbit/s, with one hostile node, they still r
 
 **No gain** at 300 Mbit/s, in four to eight paired runs each: a lower least price of a repair, at relays or at the producer; a price of a piece that follows the pace, which saved 15 of 1,610 at
 100 Mbit/s; sending the longest stripes first; at most four stripes for a first hop; and taking a much shorter route without damping.
+
+## Sydney at `7b346cf`
+
+The benchmark's seed, 904, gives a p99 of 940 ms among 3,000 nodes, where it gave 842 at `d557613`. All its blocks are slow, with a median of
+764 to 895, so a hostile first hop in the first block does not explain it. Eight more seeds (905 to 910, 912 and 913) gave 736 to 801, with medians of 672 to 710.
+The seed stays in the benchmark. Look first at which neighbours the matching gives that producer.

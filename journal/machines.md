@@ -2,10 +2,11 @@
 
 Every run that was made, newest first. [docs/machines.md](../docs/machines.md) says how to make one.
 
-**1,000 nodes on 253 machines held the target, with a p99 of 1,031 ms**, and 1,012 through kills, pauses and a partition.
+At `7b346cf`, **a scale model of 3,013 nodes had a p99 of 1,297 ms**, and 1,005 nodes at full size broke `on-time` at two of them.
+Before that, **1,000 nodes on 253 machines held the target, with a p99 of 1,031 ms**, and 1,012 through kills, pauses and a partition.
 At 20 % loss they first broke `lean`, at 1.42 times the block. After a fix (`ad0147d`) the same run held, at 1.29.
 Those machines held four relays each. With six, 300 nodes broke `on-time`, and once `cut-off`; four is an easier test,
-and those failures stand. **3,000 nodes have not been run**: at four
+and those failures stand. **3,000 nodes have not been run at full size**: at four
 to a machine they need about 750 machines of four cores, which is more than we could have.
 
 All figures here are from **many machines**: virtual machines with AMD EPYC cores (with IFMA), joined by
@@ -32,6 +33,35 @@ meet two of each. Each row is one run, and none is left out. There is only one p
 
 Times are from publish to delivery, for the blocks that a node is owed. "Received" and "sent" are the median node's
 IP bytes over the blocks' size, and "CPU" is its process's time for a block.
+
+## 3,013 nodes as a scale model, at `7b346cf`
+
+123 machines of eight cores held the relays, five the hostile nodes, and one of two cores the producer. [The benchmarks](../docs/benchmarks.md#many-machines) have the times.
+
+| Nodes | On a machine | Run | Sent | CPU, ms | Busy, % | Stolen, % | Cut-offs | Also |
+|---|--:|---|--:|--:|---|---|--:|---|
+| 3,013 | 24 | target, `--scale 8` | 2.83 | 143 | 44, 66 | 2.9, 29 | 2,706 | All 177,180 deliveries had the right bytes. |
+| 3,013 | 24 | faults, `--scale 8` | 2.98 | 154 | 45, 71 | 2.6, 35 | 2,759 | 1,331 recoveries, the slowest in 22 s. |
+| 1,005 | 8 | target | 2.42 | 331 | 35, 62 | 2.2, 26 | 1,008 | Two nodes were late with 4 and 2 of 30 blocks. |
+
+"Busy" and "stolen" are for the median and the worst machine. In every run all machines' records are there.
+
+**We expected an eighth of the block to cost an eighth of the CPU, and it costs over two fifths.** Wake-ups, feedback and the fixed part of each check do not shrink,
+and neither do their bytes. So the model is less faithful than the one at half size was, and it needed a core for every three nodes. Rehearsals of about 120 nodes, on four cores a machine:
+
+| Commit | Scale | On a machine | p50 | p99 | CPU, ms | Stolen, % |
+|---|--:|--:|--:|--:|--:|--:|
+| `6c41031` | 4 | 15 | 997 | 1,291 | 162 | 4.5 |
+| `6c41031` | 8 | 15 | 839 | 1,016 | 122 | 2.2 |
+| `04f9ed5` | 8 | 17, and 4 hostile | 992 | 1,244 | 135 | 6.7 |
+| `04f9ed5` | 4 | 17, and 4 hostile | 1,145 | 1,645 | 152 | 18 |
+
+**The run at full size is worse than the earlier one of 1,000 nodes**, by 220 ms and 0.3 times the block. The machines differ: eight relays share a tunnel's one thread, where four did.
+But 157 nodes in this same shape had 904 / 1,094 ms and received 1.46 at `e26f2db`. No control was run with older code, so we cannot say how much is the code's.
+
+**A polluter tours the mesh.** Each node that cuts it off frees a slot, and it takes the next. That came to 2,706 cut-offs in two minutes, and none did lasting harm.
+
+A machine whose records are missing makes its hostile nodes count as honest, and the checker then finds `clean` and `fair` broken. That happened until two late files had been gathered. Read `sum-up` first.
 
 ## 1,000 and 300 nodes, at `7e02d84`
 

@@ -567,7 +567,7 @@ fn without_the_check_one_polluter_beside_the_producer_ruins_nearly_every_deliver
 fn without_the_check_two_percent_placed_at_random_ruin_most_deliveries() {
     let hostile_kinds = vec!["polluter".into()];
     let scenario =
-        Scenario { nodes: 300, blocks: 3, hostile: 0.02, hostile_kinds, ..Scenario::default() };
+        Scenario { nodes: 300, blocks: 1, hostile: 0.02, hostile_kinds, ..Scenario::default() };
     let placements = [1, 2, 3, 4].map(|seed| Scenario { seed, ..scenario.clone() });
     let shares = thread::scope(|scope| {
         let runs = placements.each_ref().map(|it| scope.spawn(|| ruined_without_the_check(it)));

@@ -36,9 +36,13 @@ pub fn identity(id: PeerId) -> Identity {
 }
 
 pub fn config(me: PeerId) -> Config {
+    config_among(me, 16)
+}
+
+pub fn config_among(me: PeerId, count: u8) -> Config {
     let address = |id: u32| SocketAddr::from(([127, 0, 0, 1], 7000 + id as u16));
     let mut members = vec![Member::producer(&identity(PRODUCER), address(0), 1500).unwrap()];
-    members.extend((1..16).map(|id| Member::relay(&identity(PeerId(id)), address(id))));
+    members.extend((1..count.into()).map(|id| Member::relay(&identity(PeerId(id)), address(id))));
     Config {
         identity: identity(me),
         roster: Arc::new(Roster::new("test", 1500, 16 << 20, Schedule::Any, members).unwrap()),

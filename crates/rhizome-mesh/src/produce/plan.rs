@@ -85,7 +85,7 @@ pub(super) fn pace(width: usize, bits_per_s: u64, loss: f32) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{PRODUCER, config};
+    use crate::fixtures::{PRODUCER, config, config_among};
 
     #[test]
     fn a_better_link_or_a_larger_mesh_never_gets_less_parity() {
@@ -106,8 +106,8 @@ mod tests {
 
     #[test]
     fn small_blocks_earn_more_parity_when_they_come_often() {
-        let geometry = Geometry::new(2 << 20, 42).unwrap();
-        let parity = |ms| usual_parity(geometry, 0.0, Duration::from_millis(ms), &config(PRODUCER));
+        let (geometry, config) = (Geometry::new(1 << 20, 42).unwrap(), config_among(PRODUCER, 250));
+        let parity = |ms| usual_parity(geometry, 0.0, Duration::from_millis(ms), &config);
         assert!(parity(250) > parity(2000) && parity(2000) == parity(60_000));
     }
 
