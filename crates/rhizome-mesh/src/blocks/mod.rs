@@ -173,7 +173,7 @@ impl<B: Backend> Blocks<B> {
         let Some(transfer) =
             self.begin_transfer(cx, header, false).and_then(|id| self.transfers.find_mut(id))
         else {
-            return self.window.fail(cx.now, height);
+            return self.window.fail(cx.now, height, cx.around.congestion.is_starved(cx.now));
         };
         let is_resumed = transfer.resume(self.window.take_peers(height));
         self.window.set_state(height, State::Fetching);
@@ -462,7 +462,9 @@ impl<B: Backend> Blocks<B> {
         match (stored, in_memory) {
             (true, _) => self.window.set_state(height, State::Held),
             (false, true) => self.window.set_state(height, State::Fetching),
-            (false, false) => self.window.fail(cx.now, height),
+            (false, false) => {
+                self.window.fail(cx.now, height, cx.around.congestion.is_starved(cx.now))
+            }
         }
         self.trim_window(cx);
     }
@@ -600,7 +602,7 @@ impl<B: Backend> Blocks<B> {
         match self.transfers.block(height) {
             Some(block) => self.end(cx, block.id()),
             None if self.window.state(height) == Some(State::Fetching) => {
-                self.window.fail(cx.now, height)
+                self.window.fail(cx.now, height, cx.around.congestion.is_starved(cx.now))
             }
             None => {}
         }

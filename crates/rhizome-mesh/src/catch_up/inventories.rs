@@ -157,8 +157,7 @@ impl Inventories {
         let height = entry.header.height();
         entry.state != State::Cancelled
             && self.is_on_offer(height)
-            && (entry.failures < BELIEVE_FOR_TRIES
-                || (self.do_most_hold(height) && !entry.disputed))
+            && (entry.doubts < BELIEVE_FOR_TRIES || (self.do_most_hold(height) && !entry.disputed))
     }
 
     /// Whether this node or a neighbour has yet to get a block from the other.

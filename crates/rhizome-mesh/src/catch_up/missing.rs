@@ -115,7 +115,7 @@ impl<B: Backend> Missing<'_, B> {
             block.stage() != Stage::Gathering
                 || (has_progressed && self.now - block.progress_at() < OFFERED_WITHIN)
         });
-        let is_doubted = next.failures > 0
+        let is_doubted = next.doubts > 0
             && !self.inventories.do_most_hold(height)
             && self.inventories.holders(height).all(|slot| !next.senders.contains(slot));
         let is_offered = matches!(next.state, State::Storing | State::Held)

@@ -28,6 +28,8 @@ pub(crate) struct Entry {
     /// It is this node's own, and enough others have said that they stored it.
     pub is_confirmed: bool,
     pub failures: u32,
+    /// Those of the failures that count against the block's holders, since this node was not short of CPU.
+    pub doubts: u32,
     /// The neighbours that offered it when an attempt began. Only their offers are backed off from.
     pub tried: SlotSet,
     /// The neighbours that sent useful pieces in an attempt that failed.
@@ -56,6 +58,7 @@ impl Entry {
             delivered: false,
             is_confirmed: false,
             failures: 0,
+            doubts: 0,
             senders: SlotSet::default(),
             tried: SlotSet::default(),
             former_peers: Vec::new(),

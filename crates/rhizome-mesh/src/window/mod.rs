@@ -370,10 +370,12 @@ impl Window {
     }
 
     /// Marks a block as missing after a failed attempt. The wait before the next doubles each time.
-    pub fn fail(&mut self, now: Time, height: u64) {
+    /// If it `is_own_fault`, it says nothing about the neighbours that offer the block.
+    pub fn fail(&mut self, now: Time, height: u64, is_own_fault: bool) {
         if let Some(entry) = self.entries.get_mut(&height) {
             let wait = Duration::from_millis(250) * (1 << entry.failures.min(8));
             entry.failures += 1;
+            entry.doubts += u32::from(!is_own_fault);
             entry.state = State::Missing(now + wait.min(MAX_BACKOFF));
         }
     }
