@@ -54,7 +54,7 @@ Read: the changes below, and every hunk since `4bc3362` that takes a line out of
 
 | Change | What is wrong with it | Since |
 |---|---|---|
-| `e6775d2`: the experiment without the check plays three blocks, not one | The workload was changed after it failed at 48.5 %. It tests no promise. | Stands. [The threats](../docs/threats.md) give both figures. |
+| `e6775d2`: the experiment without the check plays three blocks, not one | The workload was changed after it failed at 48.5 %. It tests no promise. | Undone in `5755aef`: the first workload passes again. |
 | `f5af093`: the rate probe's bounds went from 12 to 15 % and MB | Widened to pass: it measured 13.2 % and 13.0 MB. | Back at 12, in `d8628b2`. |
 | `f5af093`: the tests of `Backoff` were deleted | Three behaviours lost their tests. | Tested again, in `d8628b2`. |
 | `961c94c`: `once` allows a block that was asked for by hash | One request excused the block on every later disk. | Closed for empty disks, in `7527f28`. |
@@ -62,8 +62,8 @@ Read: the changes below, and every hunk since `4bc3362` that takes a line out of
 | `de0ed07`: 12 peers for each block, not each height | Looser, but the promise's own words. | Stands. |
 | `b438af6`: two tests of the overlay | Their new setups passed without the defences that they name. | Mended, in `4f230b0`. |
 | `3a9cea2`, `d9f7d62`: skips after an absence | A case was replaced, and an exact count became a range. | Stands. |
-| `31b2895`: lines that become three times as fast | It failed, and gave way to another workload that excuses two blocks and asserts no promise. | Stands: it is finding 6. |
-| `c8091a7`: parity for frequent small blocks, 2 MiB for 1 | The workload was changed after it failed. It tests a heuristic. | Stands. |
+| `31b2895`: lines that become three times as fast | It failed, and gave way to another workload that excuses two blocks and asserts no promise. | `5755aef` brings the first test back unchanged, marked as one that fails: it is finding 6. |
+| `c8091a7`: parity for frequent small blocks, 2 MiB for 1 | The workload was changed after it failed. It tests a heuristic. | `5755aef` has 1 MiB again, among 250 members. |
 
 ## The first four audits, up to `ad0147d`
 
@@ -284,3 +284,20 @@ kernels, the link, the overlay and the checker were only searched, not read. Fro
 **Left.**
 
 - The Prometheus page, the work queue and the reader of city tables are written by hand. Each is short, and a crate would save little.
+
+## The false 410s
+
+A node stops believing a lone neighbour's offer after failed tries, so that a liar cannot keep a client waiting. It counted tries that had failed because the node
+itself was short of CPU. Since `97041f8` those still lengthen the wait before the next, but count against nobody. The price is that a starved node
+may say "being fetched" for longer than 5 s of a block that only a liar offers.
+
+Its author played the audit's `lines` as far as the shortage of cores, old and new side by side on four cores each, on ten machines:
+
+| Code | Runs with a 410 | Share of what the core could do |
+|---|--:|---|
+| `7b346cf` | 7 of 20, up to 244 answers | 8 to 95 %, mean 52 |
+| `97041f8` | 0 of 10 | 7 to 78 %, mean 45 |
+| The same without link-time optimisation, which costs a quarter more CPU here | 0 of 10 | 0 to 54 %, mean 30 |
+
+The second column's difference is the fix. The third's is within the noise: a run either keeps up or falls behind for good, and `stable` broke in all but two, both of the old code.
+That spread also means that the comparisons above, of one or a few runs each, show less than they seemed to.
