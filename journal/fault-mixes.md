@@ -161,7 +161,8 @@ These are known and not mended. Any change to timing moves a seed, so each is gi
 
 | Cause | Promise | Seed |
 |---|---|---|
-| Not examined: the p99 is 3,229 ms in one, and 1,566 on one continent in the other. | `on-time` | 3003583 and 3015211 at `7b346cf` |
+| A producer lost power with many others and came back with an empty disk. It still refused a block 6 to 9 s later. Which wait that was has not been found. | `on-time` | 3003583 at `7b346cf` |
+| A producer was cut off 3 ms after a block was put, and that block took up to 1,566 ms. Why has not been found. | `on-time` | 3015211 at `7b346cf` |
 | A producer that restarted with a damaged disk answered `busy` for 8 s. Which of its waits that was has not been found. | `on-time` | 2410826 at `53bcd83` |
 | A producer stopped in mid-block, and sent it again 16 s later. A node's neighbours had changed meanwhile, and it dealt with 13. Probably a liar's offer used up the one further attempt for which the peers are remembered. | `neighbours` | 2180731, just before `c54cd66` |
 | Twenty of 22 nodes stop or freeze as a block begins, and it takes 1.7 s. | `on-time` | 342620, just before `999be0c` |
