@@ -93,6 +93,17 @@ pub struct NodePlan {
     pub standing: Standing,
     /// The nodes that it pins and dials. Each pins it in turn.
     pub upstreams: Vec<NodeId>,
+    /// What its client does about a disputed height.
+    pub disputes: Disputes,
+}
+
+/// What a node's client does when it is told that a producer signed two blocks for a height.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disputes {
+    /// Asks for both by hash.
+    Fetch,
+    /// Asks for neither.
+    Ignore,
 }
 
 /// Cores that some nodes share.

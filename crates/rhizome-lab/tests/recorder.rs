@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rhizome_lab::plan::BlockPlan;
+use rhizome_lab::plan::{BlockPlan, Disputes};
 use rhizome_lab::record::{Fact, Outcome};
 use rhizome_lab::recorder::{Api, Clock, Recorder};
 use serde_json::json;
@@ -50,7 +50,7 @@ fn a_publish_call_that_is_under_way_at_the_end_is_recorded() {
 fn a_skip_and_a_gap_are_different_records() {
     let (api, requests) = scripted_node();
     let mut recorder = Recorder::new(Clock::start(), []);
-    recorder.follow(3, api);
+    recorder.follow(3, api, Disputes::Fetch);
     let mut requests = std::iter::from_fn(|| requests.recv_timeout(PATIENCE).ok());
     let (_, mut stream) = requests.find(|(line, _)| line.contains("/v1/deliveries")).unwrap();
     let answer = concat!(

@@ -109,7 +109,7 @@ impl<'a> Devnet<'a> {
         }
         let laid_out = layout.write(workspace.path())?.into_iter().zip(&plan.nodes);
         let mut nodes: Vec<_> =
-            laid_out.map(|(files, node)| Process::new(program, files, node)).collect();
+            laid_out.map(|(files, node)| Process::new(program, files, node, plan.seed)).collect();
 
         let (clock, start) = (Clock::start(), Instant::now());
         let shaper = Shaper::start(plan, &addresses, start)?;
@@ -215,7 +215,7 @@ impl<'a> Devnet<'a> {
                 recorder
                     .give_position(api.clone(), move || plan.told(&blocks, node, start.elapsed()));
             }
-            recorder.follow(node, api);
+            recorder.follow(node, api, self.plan.node(node).disputes);
         }
         recorder
     }

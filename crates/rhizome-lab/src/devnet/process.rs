@@ -76,6 +76,7 @@ pub(super) struct Process {
     pub(super) files: LaidOutNode,
     program: PathBuf,
     plan: NodePlan,
+    seed: u64,
     /// Kept until it is reaped, so that its id cannot pass to another process.
     child: Option<Child>,
     state: State,
@@ -83,9 +84,17 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub(super) fn new(program: &Path, files: LaidOutNode, plan: &NodePlan) -> Self {
+    pub(super) fn new(program: &Path, files: LaidOutNode, plan: &NodePlan, seed: u64) -> Self {
         let (program, plan) = (program.into(), plan.clone());
-        Self { files, program, plan, child: None, state: State::Stopped, earlier: Usage::default() }
+        Self {
+            files,
+            program,
+            plan,
+            seed,
+            child: None,
+            state: State::Stopped,
+            earlier: Usage::default(),
+        }
     }
 
     pub(super) fn log(&self) -> PathBuf {
@@ -116,6 +125,7 @@ impl Process {
             Role::Hostile { kind, target } => command
                 .args(["peer", "--kind", kind, "--records"])
                 .arg(self.testimony())
+                .arg(format!("--seed={}", self.seed))
                 .args(target.map(|target| format!("--target={target}"))),
         };
         // These would override every node's settings with the same values.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rhizome_codec::Geometry;
@@ -188,4 +189,25 @@ impl<B: LabBackend> Tactic<B> for Evict {
             }
         }
     }
+}
+
+/// An unsigned header under this peer's key, for a block that does not exist.
+pub(super) fn made_up_header<B: LabBackend>(
+    scene: &mut Scene<B>,
+    height: u64,
+    len: usize,
+) -> Option<Header> {
+    let roster = &scene.config.roster;
+    Some(Header {
+        network: roster.network_id(),
+        producer: scene.config.identity.key(),
+        height,
+        previous: height - 1,
+        geometry: Geometry::new(len, roster.width()).ok()?,
+        pace: Duration::from_millis(2),
+        generators: Header::name_generators(roster, &roster.member(scene.me).generators),
+        hash: scene.rng.random::<[u8; 32]>().into(),
+        hub: None,
+        note: Bytes::new(),
+    })
 }

@@ -9,7 +9,7 @@ use super::Shared;
 use super::api::{Api, Event};
 use super::inspect::{self, Seen};
 use crate::lock;
-use crate::plan::{NodeId, time_to_decide};
+use crate::plan::{Disputes, NodeId, time_to_decide};
 use crate::record::{Fact, Hash};
 
 const RECONNECT: Duration = Duration::from_millis(50);
@@ -27,6 +27,7 @@ pub(super) struct Follower {
     pub(super) shared: Arc<Shared>,
     pub(super) node: NodeId,
     pub(super) api: Api,
+    disputes: Disputes,
     /// The heights to fetch, and when.
     pub(super) fetches: Mutex<BTreeMap<u64, Instant>>,
     /// The blocks of disputed heights, with when to ask for each by hash unless that has been done.
@@ -37,11 +38,12 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    pub(super) fn new(shared: Arc<Shared>, node: NodeId, api: Api) -> Self {
+    pub(super) fn new(shared: Arc<Shared>, node: NodeId, api: Api, disputes: Disputes) -> Self {
         Self {
             shared,
             node,
             api,
+            disputes,
             fetches: Mutex::default(),
             disputed: Mutex::default(),
             seen: Mutex::default(),
@@ -108,7 +110,7 @@ impl Follower {
                 Ok(Event::Disputed { cursor, height, hashes }) => {
                     self.shared.note(Fact::Disputed { node, height, hashes });
                     let due = Instant::now() + time_to_decide(node, height);
-                    for hash in hashes {
+                    for hash in hashes.into_iter().filter(|_| self.disputes == Disputes::Fetch) {
                         lock(&self.disputed).entry((height, hash)).or_insert(Some(due));
                     }
                     *last_cursor = Some(cursor);

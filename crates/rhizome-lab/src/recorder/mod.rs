@@ -21,7 +21,7 @@ pub use self::api::Api;
 pub use self::clock::Clock;
 use self::follow::Follower;
 use crate::lock;
-use crate::plan::{BlockPlan, NodeId};
+use crate::plan::{BlockPlan, Disputes, NodeId};
 use crate::record::{Fact, Record};
 use rhizome_mesh::PublicKey;
 
@@ -66,8 +66,8 @@ impl Recorder {
     }
 
     /// Follows a node from now on, through all its restarts. It need not be running yet.
-    pub fn follow(&mut self, node: NodeId, api: Api) {
-        let follower = Arc::new(Follower::new(Arc::clone(&self.shared), node, api));
+    pub fn follow(&mut self, node: NodeId, api: Api, disputes: Disputes) {
+        let follower = Arc::new(Follower::new(Arc::clone(&self.shared), node, api, disputes));
         let (reader, inspector) = (Arc::clone(&follower), Arc::clone(&follower));
         thread::spawn(move || reader.follow());
         thread::spawn(move || inspect::run(&inspector));

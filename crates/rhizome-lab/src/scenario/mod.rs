@@ -81,6 +81,8 @@ pub struct Scenario {
     pub hostile: f64,
     /// Their behaviours, dealt in turn. By default the lab mixes all that it has.
     pub hostile_kinds: Vec<String>,
+    /// The selection of nodes whose clients ask by hash for the blocks of a disputed height.
+    pub askers: String,
     /// What all links are like. Loss is 30 % unless it says otherwise.
     pub links: Change,
     /// Nodes that differ from the others.
@@ -122,6 +124,7 @@ impl Default for Scenario {
             block_producers: Vec::new(),
             hostile: 0.0,
             hostile_kinds: Vec::new(),
+            askers: "all".into(),
             links: Change::default(),
             groups: Vec::new(),
             bottlenecks: Vec::new(),

@@ -12,7 +12,7 @@ use super::{Group, Scenario, ScenarioError, Told, invalid, within};
 use crate::hostile::{Behaviour, Kind};
 use crate::map::{Map, same_name};
 use crate::network::Bottleneck;
-use crate::plan::{Caps, Cores, NodeId, NodePlan, Role};
+use crate::plan::{Caps, Cores, Disputes, NodeId, NodePlan, Role};
 
 /// The most nodes that have one node for their upstream.
 const MOST_PINS: usize = 4;
@@ -51,6 +51,7 @@ impl<'a> Placement<'a> {
             role: Role::Honest,
             standing: Standing::Public,
             upstreams: Vec::new(),
+            disputes: Disputes::Ignore,
         };
         let mut placement = Self {
             nodes: spread(scenario.nodes, map, rng).into_iter().map(node).collect(),
@@ -81,6 +82,9 @@ impl<'a> Placement<'a> {
         let kinds = if scenario.hostile_kinds.is_empty() { &mix } else { &scenario.hostile_kinds };
         for (&node, kind) in hostile[..count].iter().zip(kinds.iter().cycle()) {
             placement.nodes[node as usize].role = placement.hostile_role(node, kind, None)?;
+        }
+        for node in placement.select(&scenario.askers)? {
+            placement.nodes[node as usize].disputes = Disputes::Fetch;
         }
         let mut groups: Vec<_> = scenario.groups.iter().zip(groups).collect();
         // Sentries are taken from the nodes that have no pins yet.

@@ -20,6 +20,9 @@ pub struct Args {
     /// The position in the roster of the node that it tries to sit next to
     #[arg(long, value_name = "NODE")]
     target: Option<u32>,
+    /// The scenario's seed, from which a `prophet` works out the blocks
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
     /// Where it appends what it testifies to, for `rhizome check`
     #[arg(long, value_name = "FILE")]
     records: PathBuf,
@@ -29,5 +32,5 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = Config::load(&args.config)?;
     let records = File::options().create(true).append(true).open(&args.records);
     let records = records.with_context(|| format!("cannot open {}", args.records.display()))?;
-    match run_live(&config, &Part::alone(args.kind, args.target), records)? {}
+    match run_live(&config, &Part::alone(args.kind, args.target, args.seed), records)? {}
 }

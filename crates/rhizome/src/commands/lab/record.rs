@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::Context;
 use rhizome_lab::{
-    plan::{BlockPlan, Caps, Role},
+    plan::{BlockPlan, Caps, Disputes, Role},
     record::{Fact, Record, Setting},
     recorder::{Api, Clock, Recorder},
 };
@@ -131,7 +131,7 @@ fn start_recorder(
         let own = schedule.extract_if(.., |(_, height)| roster.may_produce(id, *height));
         let own = own.map(|(at, height)| BlockPlan { at, height, size, producer: node }).collect();
         recorder.publish(api.clone(), own, rand::random(), start);
-        recorder.follow(node, api);
+        recorder.follow(node, api, Disputes::Fetch);
     }
     Ok(recorder)
 }
