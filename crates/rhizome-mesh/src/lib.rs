@@ -63,6 +63,9 @@ mod verify;
 // A block's life, from its header to the disk.
 mod blocks;
 
+// What the trace samples of all these.
+mod sampler;
+
 // Dispatch.
 mod mesh;
 

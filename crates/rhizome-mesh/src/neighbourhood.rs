@@ -2,6 +2,7 @@
 //! reads it, and none changes it.
 
 use rhizome_link::{Grant, LinkStats, PeerId, Time};
+use rhizome_trace::Recorder;
 
 use crate::config::Tuning;
 use crate::congestion::Congestion;
@@ -14,6 +15,9 @@ use crate::slot::{PerSlot, Slot};
 use crate::time::in_ms;
 use crate::trees::Trees;
 
+/// How many bytes of events the flight recorder keeps: about twenty minutes of large blocks.
+const TRACE_BYTES: usize = 4 << 20;
+
 pub(crate) struct Neighbourhood {
     pub me: PeerId,
     /// How many members the roster has.
@@ -23,6 +27,8 @@ pub(crate) struct Neighbourhood {
     pub congestion: Congestion,
     pub scores: Scores,
     pub trees: Trees,
+    /// The flight recorder, which is only ever written.
+    pub trace: Recorder,
 }
 
 impl Neighbourhood {
@@ -34,7 +40,9 @@ impl Neighbourhood {
         congestion: Congestion,
     ) -> Neighbourhood {
         let (neighbours, trees) = (Neighbours::default(), Trees::new(me));
-        Neighbourhood { me, members, tuning, neighbours, congestion, scores, trees }
+        let trace = Recorder::new(TRACE_BYTES);
+        let scores = scores.with_trace(trace.clone());
+        Neighbourhood { me, members, tuning, neighbours, congestion, scores, trees, trace }
     }
 
     /// Gives a new neighbour a slot, if one is free.
@@ -103,6 +111,10 @@ impl Neighbourhood {
         self.neighbours.refresh(stats);
         let links = self.neighbours.iter().map(|(slot, neighbour)| (slot, neighbour.link));
         let cuts = self.congestion.update(now, &links.collect());
+        for (quantity, slot, decision) in self.congestion.take_decisions() {
+            let peer = slot.and_then(|slot| Some(self.neighbours.get(slot)?.id));
+            self.trace.decide(now, quantity, peer, decision);
+        }
         self.neighbours.record_rates(|slot, link| self.congestion.link(now, slot, link));
         self.trees.refresh_links(&self.neighbours, &self.scores, self.tuning.hop_ms);
         self.trees.set_rate(self.congestion.relay_rate());

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::{Budget, PeerId, Time};
+use rhizome_trace::{Decision, Quantity, Recorder};
 
 use crate::names::PublicKey;
 use crate::roster::Roster;
@@ -63,6 +64,24 @@ pub(crate) enum Observation {
     Lag(u16),
 }
 
+impl Observation {
+    /// What the trace says of a change in the penalty.
+    fn reason(self) -> &'static str {
+        match self {
+            Observation::Malformed => "it sent malformed frames",
+            Observation::Useless => "it sent too many useless frames",
+            Observation::Late(_) => "it was late",
+            Observation::Withheld(_) => "it kept data back",
+            Observation::Greedy => "it took too much",
+            Observation::Deaf => "it never acknowledged a header",
+            Observation::Lied => "it claimed what it could not have",
+            Observation::Served => "it delivered",
+            Observation::Untried => "too little was asked of it to tell",
+            Observation::Useful | Observation::Lag(_) => "no reason",
+        }
+    }
+}
+
 struct Score {
     penalty: f32,
     lag: u16,
@@ -99,11 +118,16 @@ pub(crate) struct Scores {
     by_peer: BTreeMap<PeerId, Score>,
     /// The keys that are cut off, including those that are not in the roster just now.
     cut_off_keys: BTreeSet<PublicKey>,
+    trace: Recorder,
 }
 
 impl Scores {
     pub fn new(cut_off_keys: impl IntoIterator<Item = PublicKey>) -> Scores {
         Scores { cut_off_keys: cut_off_keys.into_iter().collect(), ..Scores::default() }
+    }
+
+    pub fn with_trace(self, trace: Recorder) -> Scores {
+        Scores { trace, ..self }
     }
 
     /// What a peer's past counts against it, in milliseconds.
@@ -169,9 +193,13 @@ impl Scores {
                 penalty
             }
         };
+        if score.penalty.round() != penalty.round() {
+            let decision =
+                Decision::new(penalty.into(), score.penalty.into(), observation.reason(), &[]);
+            self.trace.decide(now, Quantity::Penalty, Some(peer), decision);
+        }
         let is_useless = score.penalty >= USELESS_MS;
         if is_useless {
-            tracing::debug!(peer = peer.0, ?observation, "replacing a neighbour for its conduct");
             (score.penalty, score.is_expelled) = (USELESS_MS / 2.0, true);
         }
         is_useless

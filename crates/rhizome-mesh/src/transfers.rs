@@ -73,7 +73,7 @@ impl FetchOrder {
     }
 }
 /// Timers are this late on a host with cores to spare.
-const TIMER_SLACK: Duration = Duration::from_millis(2);
+pub(crate) const TIMER_SLACK: Duration = Duration::from_millis(2);
 /// A longer stall is a pause of this node alone, through which the mesh has moved on.
 const LONGEST_STALL: Duration = Duration::from_millis(200);
 
@@ -139,6 +139,11 @@ impl<B: Backend> Transfers<B> {
         let is_recent = |it: &Assembly<B>| it.age(now).is_some_and(|age| age <= MAX_UNSPREAD_AGE);
         let recent = self.iter().filter(|it| it.block().is_own() && is_recent(it.block()));
         recent.map(|it| it.block().header().fields().pace * it.unspread(now) as u32).sum()
+    }
+
+    /// How many of this node's own blocks most of its peers still lack.
+    pub fn count_unspread(&self, now: Time) -> usize {
+        self.iter().filter(|it| it.block().is_own() && it.unspread(now) > 0).count()
     }
 
     /// A timer has gone off so `late`, which shows for how long the node was kept from running.

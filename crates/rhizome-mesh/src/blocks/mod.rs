@@ -26,6 +26,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_link::{PeerId, Time};
+use rhizome_trace::Stage as Traced;
 
 pub(crate) use self::context::{Context, Sender};
 use self::intake::{Intake, take_back};
@@ -178,6 +179,9 @@ impl<B: Backend> Blocks<B> {
         let is_resumed = transfer.resume(self.window.take_peers(height));
         self.window.set_state(height, State::Fetching);
         cx.out.review_at_once(cx.now);
+        if born.is_none() {
+            cx.around.trace.stage(cx.now, height, Traced::Fetching);
+        }
         match born {
             Some(born) => self.go_live(cx, height, born),
             None if is_resumed => transfer.choose_peers(cx.now, cx.around),
@@ -442,6 +446,7 @@ impl<B: Backend> Blocks<B> {
         let Some(transfer) = self.transfers.find_mut(id) else { return };
         let (block, live) = (transfer.begin_storing(), transfer.block().born().is_some());
         self.window.set_state(id.height, State::Storing);
+        cx.around.trace.stage(cx.now, id.height, Traced::Storing);
         cx.out.events.push_back(Event::Complete { block, live });
     }
 
@@ -450,6 +455,8 @@ impl<B: Backend> Blocks<B> {
         let Some(entry) = self.window.get(height).filter(|it| it.state == State::Storing) else {
             return;
         };
+        let stage = if stored { Traced::Stored } else { Traced::NotStored };
+        cx.around.trace.stage(cx.now, height, stage);
         let producer = cx.config.roster.find(&entry.header.fields().producer);
         if let Some(producer) =
             producer.filter(|&id| stored && cx.around.neighbours.slot_of(id).is_some())
@@ -618,6 +625,7 @@ impl<B: Backend> Blocks<B> {
         let (block, height) = (transfer.block(), id.height);
         if matches!(block.stage(), Stage::Gathering | Stage::Hashing | Stage::Refused(_)) {
             cx.out.events.push_back(Event::Discard { height });
+            cx.around.trace.stage(cx.now, height, Traced::Discarded);
             self.window.record_senders(height, transfer.senders());
             if block.born().is_some() {
                 self.window.keep_peers(height, transfer.into_peers(cx.around));

@@ -14,6 +14,7 @@ use std::f64::consts::LN_2;
 use std::time::Duration;
 
 use rhizome_link::{Grant, LinkStats, Losses, Time};
+use rhizome_trace::{Decision, Quantity};
 
 use super::baseline::Baselines;
 use super::limit::{Bar, CLEARLY_LESS, Change, DROPS, Limit, Policy};
@@ -286,7 +287,9 @@ impl Downlink {
     /// the limit rises as soon as it is used.
     pub fn presume_narrow(&mut self, slot: Slot, rate: f64) {
         if let Some(Link { path: Gate { limit, .. }, .. }) = self.links.get_mut(slot) {
+            let (from, reason) = (limit.rate() / 1e6, "a probe found the other direction narrow");
             limit.restart(rate.min(limit.rate()), false);
+            limit.decision = Some(Decision::new(from, limit.rate() / 1e6, reason, &[]));
         }
     }
 
@@ -361,6 +364,13 @@ impl Downlink {
         }
         u64::from(self.judge_downlink(now, stats) == Some(Change::Cut))
             + self.judge_paths(now, stats)
+    }
+
+    pub fn take_decisions(&mut self) -> impl Iterator<Item = (Quantity, Option<Slot>, Decision)> {
+        let paths = self.links.iter_mut().filter_map(|(slot, link)| {
+            Some((Quantity::PathLimit, Some(slot), link.path.limit.decision.take()?))
+        });
+        paths.chain(self.gate.limit.decision.take().map(|it| (Quantity::DownlinkLimit, None, it)))
     }
 
     fn limits(&mut self) -> impl Iterator<Item = &mut Limit> {

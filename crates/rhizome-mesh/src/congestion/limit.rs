@@ -17,6 +17,7 @@
 use std::time::Duration;
 
 use rhizome_link::Time;
+use rhizome_trace::Decision;
 
 use super::sample::{SLIGHT_QUEUE, Sample};
 
@@ -128,6 +129,8 @@ pub(super) struct Limit {
     streak: u32,
     suspicion: Option<Suspicion>,
     trial: Option<Trial>,
+    /// The last change, until the trace takes it.
+    pub decision: Option<Decision>,
 }
 
 impl Limit {
@@ -142,6 +145,7 @@ impl Limit {
             streak: 0,
             suspicion: None,
             trial: None,
+            decision: None,
         }
     }
 
@@ -163,7 +167,9 @@ impl Limit {
     pub fn acquit(&mut self) {
         self.suspicion = None;
         if let Some(trial) = self.trial {
+            let (from, reason) = (self.rate / 1e6, "the idle loss has changed");
             self.restart(trial.rate, false);
+            self.decision = Some(Decision::new(from, self.rate / 1e6, reason, &[]));
         }
     }
 
@@ -185,12 +191,24 @@ impl Limit {
         self.suspicion.take_if(|suspicion| now - suspicion.last > SUSPICION_LASTS);
         let is_dropping =
             1.0 - evidence.survival > DROPS.max(self.policy.significance * evidence.error);
-        if is_dropping || (evidence.queue_exceeds(self.bar().queue) && stretch < 1.0 - LEVEL) {
+        let is_queueing = evidence.queue_exceeds(self.bar().queue) && stretch < 1.0 - LEVEL;
+        let before = self.rate;
+        let change = if is_dropping || is_queueing {
             (self.step, self.streak) = (self.policy.first_step, 0);
             self.handle_congested(now, sample, is_dropping)
         } else {
             self.handle_uncongested(sample)
+        };
+        if self.rate != before {
+            let reason = match change {
+                Change::Raised => "it was in use with no sign of congestion",
+                Change::Restored => "sending less did not cure the loss",
+                _ if is_dropping => "packets were dropped under load",
+                _ => "a queue grew under load",
+            };
+            self.decision = Some(sample.decision(before, self.rate, reason));
         }
+        change
     }
 
     fn bar(&self) -> Bar {

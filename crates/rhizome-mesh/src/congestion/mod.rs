@@ -34,6 +34,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rhizome_link::{Class, Grant, LinkStats, Time};
+use rhizome_trace::{Decision, Quantity};
 
 use self::downlink::Downlink;
 use self::limit::MAX_SUDDEN_LOSS;
@@ -156,6 +157,12 @@ impl Congestion {
             self.downlink.presume_narrow(slot, rate);
         }
         cuts + self.downlink.update(now, stats, is_idle(now, busy_at))
+    }
+
+    /// For the trace: how limits have changed since the last call, and why.
+    pub fn take_decisions(&mut self) -> impl Iterator<Item = (Quantity, Option<Slot>, Decision)> {
+        let uplink = self.uplink.take_decision().map(|it| (Quantity::UplinkLimit, None, it));
+        self.downlink.take_decisions().chain(uplink)
     }
 
     /// The rates to start from after a restart, if they have changed much since the last call.

@@ -195,9 +195,9 @@ impl Probe {
         }
     }
 
-    /// Takes in what a round has shown. Gives the rate to use in place of the `current` one.
-    pub fn handle_sample(&mut self, sample: &Sample, current: f64) -> f64 {
-        let Some(search) = &mut self.search else { return current };
+    /// Takes in what a round has shown. Gives the rate to use in place of the `current` one, and why.
+    pub fn handle_sample(&mut self, sample: &Sample, current: f64) -> (f64, &'static str) {
+        let Some(search) = &mut self.search else { return (current, "a probe had ended") };
         let Sample { mut evidence, offered, .. } = *sample;
         evidence.survival /= search.best_survival.map_or(1.0, |best| best.clamp(OVERLOADED, 1.0));
         let by_drops = 1.0 - evidence.survival > SIGNIFICANCE * evidence.error;
@@ -211,16 +211,17 @@ impl Probe {
             estimate if !is_sent_in_full && passed >= AGREES.end => {
                 search.estimate = estimate;
                 if !std::mem::replace(&mut search.was_stalled, true) {
-                    return current.max(shown);
+                    return (current.max(shown), "a probe left more slowly than planned");
                 }
-                current.max(shown)
+                self.finish(current.max(shown));
+                return (current.max(shown), "a probe gave up, having twice left too slowly");
             }
             Some(_) if AGREES.contains(&passed) => shown,
             Some(estimate) if passed >= AGREES.end && search.has_failed => estimate.rate,
             _ if passed < OVERLOADED => {
                 search.estimate = Some(Estimate { rate: shown, by_drops });
                 search.rate = (shown / OVERLOADED).max(LOWEST).min(self.ceiling);
-                return current.min(shown.max(current / 2.0));
+                return (current.min(shown.max(current / 2.0)), "a probe overloaded the line");
             }
             _ if search.rate >= goal => shown,
             estimate => {
@@ -231,11 +232,11 @@ impl Probe {
                     search.best_survival = Some(search.best_survival.unwrap_or(0.0).max(survival));
                 }
                 search.rate = (2.0 * search.rate).min(self.ceiling);
-                return current.max(shown);
+                return (current.max(shown), "a probe got through");
             }
         };
         self.finish(found);
-        found
+        (found, "a probe found this rate")
     }
 
     fn finish(&mut self, rate: f64) {

@@ -12,6 +12,8 @@
 //! the loss model of WebRTC's second loss-based estimator, joined with the dispersion of a packet
 //! train (Dovrolis et al., 2001). `p` is measured while the node is idle: see [`baseline`](super::baseline).
 
+use rhizome_trace::Decision;
+
 /// A shorter queue than this, in seconds, may be a single run of packets or a late timer.
 pub(super) const SLIGHT_QUEUE: f64 = 0.004;
 /// The link that [`Evidence::common`] picks is better than the mean by about this many standard errors.
@@ -94,6 +96,19 @@ impl Sample {
         let survival = if is_dropping { self.evidence.survival } else { 1.0 };
         survival
             * if self.evidence.queue_exceeds(least_queue) { self.stretch.min(1.0) } else { 1.0 }
+    }
+
+    /// For the trace: this sample moved a limit `from` one rate `to` another.
+    pub fn decision(&self, from: f64, to: f64, reason: &'static str) -> Decision {
+        let Evidence { survival, loss, queue, .. } = self.evidence;
+        let inputs = [
+            ("limit_mbit", self.limit / 1e6),
+            ("offered_mbit", self.offered / 1e6),
+            ("loss_pct", loss * 100.0),
+            ("loss_beyond_idle_pct", (1.0 - survival).max(0.0) * 100.0),
+            ("queue_ms", queue.max(0.0) * 1e3),
+        ];
+        Decision::new(from / 1e6, to / 1e6, reason, &inputs)
     }
 
     /// The rate at which packets came out of the bottleneck, before any random loss.

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rhizome_link::{LinkStats, Outward, Time};
+use rhizome_trace::Decision;
 
 use super::baseline::Baselines;
 use super::limit::{Bar, CLEARLY_LESS, Change, Limit, Policy};
@@ -126,6 +127,10 @@ impl Uplink {
 
     pub fn rate(&self) -> f64 {
         self.limit.rate()
+    }
+
+    pub fn take_decision(&mut self) -> Option<Decision> {
+        self.limit.decision.take()
     }
 
     /// The rate, unless it is still a guess.
@@ -258,8 +263,11 @@ impl Uplink {
                 Some(Purpose::LeadIn) => {}
                 Some(Purpose::Measure) => {
                     self.note_narrow_paths(&interval, &evidence, &sample);
-                    self.confirmed = self.probe.handle_sample(&sample, self.rate());
-                    self.limit.restart(self.confirmed, !self.probe.has_found());
+                    let before = self.rate();
+                    let (rate, reason) = self.probe.handle_sample(&sample, before);
+                    self.confirmed = rate;
+                    self.limit.restart(rate, !self.probe.has_found());
+                    self.limit.decision = Some(sample.decision(before, self.rate(), reason));
                 }
                 None => cuts += u64::from(self.judge(now, sample, stats) == Change::Cut),
             }

@@ -22,10 +22,11 @@ use crate::identity::Identity;
 use crate::manifest::Manifest;
 
 /// Something to [`run`](Job::run) on a worker thread, or on the spot if an [`Allowance`](crate::Allowance) admits it.
-pub struct Job<B: Backend>(pub(crate) Task<B>);
+/// Its result carries the time at which it was handed out.
+pub struct Job<B: Backend>(pub(crate) Task<B>, pub(crate) Time);
 
 /// The result of a [`Job`], for [`Mesh::handle_done`](crate::Mesh::handle_done).
-pub struct Done<B: Backend>(pub(crate) Outcome<B>);
+pub struct Done<B: Backend>(pub(crate) Outcome<B>, pub(crate) Time);
 
 pub(crate) enum Task<B: Backend> {
     Sign { identity: Identity, header: Header, bytes: Bytes },
@@ -63,7 +64,7 @@ pub(crate) enum Outcome<B: Backend> {
 impl<B: Backend> Job<B> {
     /// Does the work.
     pub fn run(self) -> Done<B> {
-        Done(match self.0 {
+        let outcome = match self.0 {
             Task::Sign { identity, header, bytes } => {
                 let header = Header { hash: B::hash(&bytes), ..header }.sign::<B>(&identity);
                 Outcome::Signed { header, bytes }
@@ -98,7 +99,8 @@ impl<B: Backend> Job<B> {
             Task::Hash { block, header, chunks } => {
                 Outcome::Hashed { block, matches: B::matches(&chunks, &header.hash()) }
             }
-        })
+        };
+        Done(outcome, self.1)
     }
 
     /// What [`run`](Job::run) will have to do, if all that it verifies is honest.

@@ -29,6 +29,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{Rng, RngExt};
 use rhizome_link::{PeerId, Time};
+use rhizome_trace as trace;
 
 use self::assembly::{Arrival, Change};
 pub(crate) use self::assembly::{Assembly, Stage};
@@ -251,6 +252,15 @@ impl<B: Backend> Transfer<B> {
     /// older one they may already have reached their limit on peers.
     pub fn go_live(&mut self, now: Time, born: Time, is_new: bool, around: &Neighbourhood) {
         self.assembly.set_born(now, born);
+        let (block, view) = (&self.assembly, self.view(now, around));
+        let live = trace::Stage::Live {
+            producer: block.producer().0,
+            bytes: block.header().block_len() as u64,
+            generations: block.sources() as u32,
+            seeding_ms: view.seeding_time(block.sources()).as_millis() as u32,
+            age_ms: (now - born).as_millis() as u32,
+        };
+        around.trace.stage(now, block.id().height, live);
         self.choose_peers(now, around);
         self.download.feedback().hurry_all(now, Repeats::Twice);
         let excluded = self.excluded(now);
@@ -797,6 +807,9 @@ impl<B: Backend> Transfer<B> {
                     && !view.peers.sent_to(generation).contains(slot)
                 {
                     seeding.record_sent(now, slot, generation);
+                    let (height, generation, to) =
+                        (view.block.id().height, generation as u16, neighbour.id.0);
+                    around.trace.record(now, trace::Event::Sent { height, generation, to });
                 }
                 self.availability.record_sent(slot, generation);
                 let count = (run.frames.len() / run.frame_len) as u64;

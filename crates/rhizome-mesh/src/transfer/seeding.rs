@@ -12,6 +12,7 @@
 
 use rhizome_codec::Geometry;
 use rhizome_link::Time;
+use rhizome_trace::Stage;
 
 use super::view::View;
 use crate::backend::Backend;
@@ -251,7 +252,7 @@ impl Seeding {
             (0..count).filter(gets_out).nth(self.enough - 1).map_or(count, |last| last + 1);
         let is_more = needed > self.released;
         if is_more {
-            tracing::debug!(generations = needed - self.released, "released more parity");
+            view.trace.stage(view.now, view.block.id().height, Stage::Released(needed as u32));
             self.released = needed;
         }
         is_more

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rhizome_link::Time;
+use rhizome_trace::Recorder;
 
 use super::assembly::Assembly;
 use super::availability::Availability;
@@ -38,6 +39,7 @@ pub(super) struct View<'a, B: Backend> {
     /// How many members the roster has.
     pub members: usize,
     pub tuning: &'a Tuning,
+    pub trace: &'a Recorder,
     congestion: &'a Congestion,
 }
 
@@ -48,10 +50,10 @@ impl<'a, B: Backend> View<'a, B> {
         peers: &'a Availability,
         around: &'a Neighbourhood,
     ) -> Self {
-        let Neighbourhood { neighbours, scores, trees, tuning, congestion, .. } = around;
+        let Neighbourhood { neighbours, scores, trees, tuning, congestion, trace, .. } = around;
         let forest = trees.forest(block.root());
         let members = around.members;
-        View { now, block, peers, neighbours, scores, forest, members, tuning, congestion }
+        View { now, block, peers, neighbours, scores, forest, members, tuning, trace, congestion }
     }
 
     /// How long ago the block was published, if it is live.

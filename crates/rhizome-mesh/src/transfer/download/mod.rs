@@ -20,6 +20,7 @@ mod source;
 use std::time::Duration;
 
 use rhizome_link::{Pacer, Time};
+use rhizome_trace::{Event, Way};
 
 use self::feedback_timers::FeedbackTimers;
 pub(super) use self::feedback_timers::Repeats;
@@ -172,6 +173,7 @@ impl Download {
             self.drop_hedges(view.now, generation);
         }
         self.senders[slot].useful += 1;
+        self.generations[generation].arrivals.get_or_insert((view.now, slot)).1 = slot;
     }
 
     pub fn handle_change<B: Backend>(
@@ -261,13 +263,23 @@ impl Download {
         // A sender that is only unlucky is not left for a peer that is still waiting itself.
         let must_be_complete = matches!(delay, Delay::Repair | Delay::Passing);
         let source = best_source(view, generation, pending, &self.senders, must_be_complete);
-        match source.filter(|source| source.wait_ms + WORTH_MOVING_MS < in_ms(remaining)) {
-            Some(source) if delay == Delay::Repair => {
-                self.pull(view, generation, source, false, review);
-                review.counters.nearby_top_ups += 1;
-            }
-            Some(source) => self.replace(view, generation, request, source, delay, review),
-            None => {}
+        let source = source.filter(|source| source.wait_ms + WORTH_MOVING_MS < in_ms(remaining));
+        let Some(source) = source else { return };
+        if let Some(to) = view.neighbours.get(source.slot) {
+            let way = match delay {
+                Delay::Repair => Way::TopUp,
+                Delay::Passing | Delay::Late => Way::Late,
+                Delay::Withheld => Way::Withheld,
+            };
+            let (height, generation) = (view.block.id().height, generation as u16);
+            let (from, to) = (neighbour.id.0, to.id.0);
+            view.trace.record(view.now, Event::Moved { height, generation, from, to, way });
+        }
+        if delay == Delay::Repair {
+            self.pull(view, generation, source, false, review);
+            review.counters.nearby_top_ups += 1;
+        } else {
+            self.replace(view, generation, request, source, delay, review);
         }
     }
 
@@ -297,14 +309,6 @@ impl Download {
         delay: Delay,
         review: &mut Review<'_>,
     ) {
-        tracing::debug!(
-            height = view.block.id().height,
-            generation,
-            from = view.neighbours.get(old.sender).map(|it| it.id.0),
-            to = view.neighbours.get(source.slot).map(|it| it.id.0),
-            ?delay,
-            "a generation is late, and is requested elsewhere"
-        );
         // Once time is short the old request stands beside the new one, although both may then deliver.
         let pending = &mut self.generations[generation];
         pending.late.insert(old.sender);
@@ -367,6 +371,20 @@ impl Download {
     }
 
     fn finish<B: Backend>(&mut self, view: &View<'_, B>, generation: usize) {
+        let Pending { request, arrivals, .. } = self.generations[generation];
+        if let Some((first_at, slot)) = arrivals
+            && let Some(from) = view.neighbours.get(slot).map(|sender| sender.id.0)
+        {
+            let way = match request.map(|request| request.kind) {
+                None | Some(Kind::Parent) => Way::Tree,
+                Some(Kind::BackupParent) => Way::Backup,
+                Some(Kind::Pull { .. }) => Way::Pull,
+            };
+            let (height, generation) = (view.block.id().height, generation as u16);
+            let took_ms = (view.now - first_at).as_millis() as u32;
+            view.trace
+                .record(view.now, Event::Completed { height, generation, from, way, took_ms });
+        }
         self.drop_hedges(view.now, generation);
         let Some(request) = self.generations[generation].request else { return };
         self.set(generation, None);

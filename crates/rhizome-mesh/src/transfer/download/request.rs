@@ -46,6 +46,8 @@ pub(super) struct Pending {
     pub due: Time,
     /// When the sender first reported having most of it, or `Time::MAX` if it has not.
     pub claimed_at: Time,
+    /// For the trace: when its first useful piece came, and who sent the latest.
+    pub arrivals: Option<(Time, Slot)>,
 }
 
 impl Default for Pending {
@@ -57,6 +59,7 @@ impl Default for Pending {
             late: SlotSet::default(),
             due: Time::MAX,
             claimed_at: Time::MAX,
+            arrivals: None,
         }
     }
 }

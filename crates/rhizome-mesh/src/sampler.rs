@@ -1,0 +1,81 @@
+//! Samples the node's long-lived state for the trace. No decision depends on anything here.
+
+use std::time::Duration;
+
+use rhizome_link::Time;
+use rhizome_trace::Quantity::*;
+
+use crate::backend::Backend;
+use crate::neighbourhood::Neighbourhood;
+use crate::report::in_mbit;
+use crate::time::in_ms;
+use crate::transfers::{TIMER_SLACK, Transfers};
+
+/// The time between samples while a block is in memory. An idle node takes a quarter as many.
+const PERIOD: Duration = Duration::from_millis(240);
+
+#[derive(Default)]
+pub(crate) struct Sampler {
+    sampled_at: Time,
+    stalled: Duration,
+    longest_job: Duration,
+}
+
+impl Sampler {
+    pub fn record_late_timer(&mut self, late: Duration) {
+        // The first timer is set for the beginning of time.
+        if self.sampled_at != Time::ZERO {
+            self.stalled += late.saturating_sub(TIMER_SLACK);
+        }
+    }
+
+    pub fn record_job(&mut self, took: Duration) {
+        self.longest_job = self.longest_job.max(took);
+    }
+
+    pub fn handle_upkeep<B: Backend>(
+        &mut self,
+        now: Time,
+        around: &Neighbourhood,
+        transfers: &Transfers<B>,
+        backlog: Duration,
+    ) {
+        if now - self.sampled_at < PERIOD * if transfers.len() > 0 { 1 } else { 4 } {
+            return;
+        }
+        let past = std::mem::replace(self, Sampler { sampled_at: now, ..Sampler::default() });
+        let Neighbourhood { congestion, scores, trees, trace, .. } = around;
+        let gathering = transfers.blocks().filter(|block| !block.is_own() && block.lacking() > 0);
+        let node = [
+            (UplinkLimit, Some(in_mbit(congestion.uplink_rate()))),
+            (DownlinkLimit, congestion.downlink_limit().map(in_mbit)),
+            (Backlog, Some(in_ms(backlog))),
+            (Gathering, Some(gathering.count() as f32)),
+            (InFlight, Some(transfers.count_unspread(now) as f32)),
+            (Stalled, Some(in_ms(past.stalled))),
+            (JobTime, Some(in_ms(past.longest_job))),
+        ];
+        trace.state(now, None, &node);
+        for (slot, neighbour) in around.neighbours.iter() {
+            let (link, stripes) = (&neighbour.link, trees.subscriptions(slot));
+            let (grant, idle_loss) =
+                (link.grant.filter(|grant| grant.is_narrow), congestion.random_loss(slot));
+            let values = [
+                (Distance, Some(in_ms(link.min_rtt))),
+                (Queueing, Some(in_ms(link.rtt.saturating_sub(link.min_rtt)))),
+                (LossIn, Some(link.loss_in * 100.0)),
+                (LossOut, Some(link.loss_out * 100.0)),
+                (IdleLossIn, Some(idle_loss.0 * 100.0)),
+                (IdleLossOut, Some(idle_loss.1 * 100.0)),
+                (Silence, Some(in_ms(now - link.last_heard))),
+                (PathLimit, neighbour.rates.path_limit.map(in_mbit)),
+                (Grant, grant.map(|grant| in_mbit(grant.bits_per_s))),
+                (PeerBacklog, Some(in_ms(neighbour.backlog))),
+                (Penalty, Some(scores.penalty(neighbour.id))),
+                (StripesIn, Some(stripes.0 as f32)),
+                (StripesOut, Some(stripes.1 as f32)),
+            ];
+            trace.state(now, Some(neighbour.id), &values);
+        }
+    }
+}

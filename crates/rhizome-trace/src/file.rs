@@ -1,0 +1,124 @@
+//! A trace, and its file: [`MAGIC`], the trace in the postcard format, and BLAKE3 of both.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::event::Event;
+
+/// The last byte is the format's version.
+const MAGIC: &[u8] = b"rhizome trace\n\x01";
+
+/// What one node's recorder held at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trace {
+    /// The time of day at which the node's clock showed zero, in microseconds since 1970. In a
+    /// simulation it counts from the start of the run.
+    pub zero_us: i64,
+    /// The node itself, and then each neighbour that it has had.
+    pub members: Vec<Member>,
+    /// Decisions that still stand, from before the first chunk.
+    pub(crate) older: Vec<Record>,
+    pub(crate) chunks: Vec<Chunk>,
+}
+
+/// A member of the network, by its public names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its position in the roster, by which events name it.
+    pub id: u32,
+    /// Its public key.
+    pub key: [u8; 32],
+    /// Its address in the roster.
+    pub address: String,
+}
+
+/// An event and its time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// Microseconds on the node's own clock.
+    pub at_us: u64,
+    /// What happened.
+    pub event: Event,
+}
+
+/// Encoded events, each after the microseconds since the one before.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub from_us: u64,
+    pub bytes: Bytes,
+}
+
+/// Why bytes are not a trace that this version can read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TraceError {
+    /// They do not begin as a trace does.
+    #[error("it is not a Rhizome trace")]
+    NotATrace,
+    /// They are whole, but hold what this version does not know.
+    #[error("it was written by another version of Rhizome")]
+    OtherVersion,
+    /// Their checksum fails.
+    #[error("it is damaged or cut short")]
+    Damaged,
+}
+
+impl Trace {
+    /// The extension of a trace file's name.
+    pub const EXTENSION: &str = "trace";
+
+    /// The contents of its file.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_extend(self, MAGIC.to_vec()).expect("a trace is plain data");
+        bytes.extend(blake3::hash(&bytes).as_bytes());
+        bytes
+    }
+
+    /// Reads the contents of a file.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, TraceError> {
+        if !bytes.starts_with(&MAGIC[..MAGIC.len() - 1]) {
+            return Err(TraceError::NotATrace);
+        }
+        let whole = bytes.split_last_chunk().filter(|(body, sum)| blake3::hash(body) == **sum);
+        let body = whole.ok_or(TraceError::Damaged)?.0.strip_prefix(MAGIC);
+        body.and_then(|body| postcard::from_bytes(body).ok()).ok_or(TraceError::OtherVersion)
+    }
+
+    /// Decodes the events, oldest first.
+    pub fn records(&self) -> Result<Vec<Record>, TraceError> {
+        let mut records = self.older.clone();
+        for chunk in &self.chunks {
+            let (mut at_us, mut rest) = (chunk.from_us, &chunk.bytes[..]);
+            while !rest.is_empty() {
+                let ((after_us, event), tail) = postcard::take_from_bytes::<(u64, Event)>(rest)
+                    .map_err(|_| TraceError::OtherVersion)?;
+                (at_us, rest) = (at_us.saturating_add(after_us), tail);
+                records.push(Record { at_us, event });
+            }
+        }
+        Ok(records)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rhizome_link::Time;
+
+    use super::*;
+    use crate::{Recorder, Stage};
+
+    #[test]
+    fn every_changed_byte_and_every_shortening_is_an_error() {
+        let recorder = Recorder::default();
+        recorder.stage(Time::ZERO, 1, Stage::Stored);
+        let file = recorder.snapshot(5).to_bytes();
+        assert_eq!(Trace::from_bytes(&file).unwrap().zero_us, 5);
+        for place in 0..file.len() {
+            let mut changed = file.clone();
+            changed[place] ^= 1;
+            let expected =
+                if place < MAGIC.len() - 1 { TraceError::NotATrace } else { TraceError::Damaged };
+            assert_eq!(Trace::from_bytes(&changed).err(), Some(expected));
+            assert_eq!(Trace::from_bytes(&file[..place]).err(), Some(expected));
+        }
+    }
+}
