@@ -33,6 +33,8 @@ pub struct Plan {
     pub seed: u64,
     /// The largest IP packet.
     pub mtu: usize,
+    /// Whether nodes get their datagrams one by one, and never a run of them in one piece.
+    pub single_datagrams: bool,
     /// How many blocks each node keeps.
     pub retain_blocks: usize,
     /// The cities.

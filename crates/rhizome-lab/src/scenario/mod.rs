@@ -37,6 +37,9 @@ pub struct Scenario {
     pub seed: u64,
     /// The largest IP packet.
     pub mtu: usize,
+    /// Whether nodes get their datagrams one by one, as from a tunnel or a card without receive
+    /// offload. That costs more CPU than runs do.
+    pub single_datagrams: bool,
     /// Each node's rate cap, up and down.
     pub mbit: u32,
     /// The length of the queue at each rate cap.
@@ -102,6 +105,7 @@ impl Default for Scenario {
             nodes: 40,
             seed: 1,
             mtu: 1500,
+            single_datagrams: false,
             mbit: 300,
             queue_ms: 25.0,
             policer_kb: None,

@@ -37,6 +37,7 @@ impl Scenario {
         let plan = Plan {
             seed: self.seed,
             mtu: within("mtu", self.mtu, 1280..=9000)?,
+            single_datagrams: self.single_datagrams,
             retain_blocks: within("retain_blocks", self.retain_blocks, 1..=100_000)?,
             nodes: placement.nodes,
             producers: self.producers,

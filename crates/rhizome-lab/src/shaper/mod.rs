@@ -67,6 +67,7 @@ pub struct Shaper {
 struct Shared {
     start: Instant,
     network: Network,
+    single_datagrams: bool,
     ports: Vec<Port>,
     bottlenecks: Vec<Mutex<Queue>>,
     by_listen_address: HashMap<SocketAddr, NodeId>,
@@ -100,6 +101,7 @@ impl Shaper {
         let shared = Arc::new(Shared {
             start,
             network: Network::new(plan),
+            single_datagrams: plan.single_datagrams,
             by_listen_address: ports.iter().map(|port| port.listen).zip(0..).collect(),
             ports,
             bottlenecks: (0..plan.bottlenecks.len())

@@ -3,7 +3,8 @@
 //! While there is traffic the thread works in ticks, and sleeps through whatever arrives between
 //! them. That costs no accuracy, because the kernel stamps each datagram as it is sent. Each tick
 //! hands over what is due by half a tick from now, so that errors fall on both sides, in as few
-//! calls as there are senders.
+//! calls as there are senders. With single datagrams, ticks are shorter and each datagram takes a
+//! call, so that nodes wake as often as behind a real network.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -21,6 +22,7 @@ use crate::network::{IP_OVERHEAD, Leg, nanos};
 use crate::plan::NodeId;
 
 const TICK_NS: u64 = 1_000_000;
+const SINGLE_DATAGRAMS_TICK_NS: u64 = 200_000;
 /// How long an idle thread may take to notice that it should stop.
 const IDLE_NS: u64 = 100_000_000;
 /// The most that one receive or send carries, when the kernel keeps a run of datagrams together.
@@ -59,6 +61,7 @@ struct Inbound {
 
 pub(super) struct Shard<'a> {
     shared: &'a Shared,
+    tick_ns: u64,
     inbound: Vec<Inbound>,
     sockets: Vec<PollFd<'a>>,
     /// The buffers of packets that are gone, since fresh memory costs a page fault.
@@ -75,6 +78,7 @@ impl<'a> Shard<'a> {
             |node| Inbound { node, packets: 0, flying: BinaryHeap::new(), queued: VecDeque::new() };
         Self {
             shared,
+            tick_ns: if shared.single_datagrams { SINGLE_DATAGRAMS_TICK_NS } else { TICK_NS },
             sockets: nodes.clone().map(socket).collect(),
             inbound: nodes.map(inbound).collect(),
             spare: Vec::new(),
@@ -95,7 +99,7 @@ impl<'a> Shard<'a> {
                     .chain(inbound.queued.front())
             });
             let next_due = waiting.map(|packet| packet.due).min().unwrap_or(u64::MAX);
-            let patience = next_due.saturating_sub(self.now() + TICK_NS / 2).min(IDLE_NS);
+            let patience = next_due.saturating_sub(self.now() + self.tick_ns / 2).min(IDLE_NS);
             // If a signal interrupts this, the tick is merely early.
             poll(&mut self.sockets, Some(&Timespec { tv_sec: 0, tv_nsec: patience as _ })).ok();
 
@@ -106,7 +110,7 @@ impl<'a> Shard<'a> {
                 }
                 self.hand_over(index);
             }
-            thread::sleep(Duration::from_nanos((tick + TICK_NS).saturating_sub(self.now())));
+            thread::sleep(Duration::from_nanos((tick + self.tick_ns).saturating_sub(self.now())));
         }
     }
 
@@ -165,7 +169,7 @@ impl<'a> Shard<'a> {
     /// Puts what has arrived through a bottleneck or one node's downlink, and sends on what has
     /// come out of the downlink.
     fn hand_over(&mut self, index: usize) {
-        let horizon = self.now() + TICK_NS / 2;
+        let horizon = self.now() + self.tick_ns / 2;
         let Inbound { node, flying, queued, .. } = &mut self.inbound[index];
         let port = &self.shared.ports[*node as usize];
         let mut downlink = lock(&port.downlink);
@@ -206,8 +210,9 @@ impl<'a> Shard<'a> {
         let mut rest = self.due.as_slice();
         while let Some(first) = rest.first() {
             let source = &self.shared.ports[first.from as usize];
+            let most = if self.shared.single_datagrams { 1 } else { source.udp.max_gso_segments() };
             let run;
-            (run, rest) = rest.split_at(run_length(rest, source.udp.max_gso_segments()));
+            (run, rest) = rest.split_at(run_length(rest, most));
             self.outgoing.clear();
             run.iter().for_each(|packet| self.outgoing.extend_from_slice(&packet.bytes));
             let transmit = Transmit {

@@ -16,6 +16,8 @@ const IN_PRACTICE_PERCENT: u32 = 170;
 const STEP: usize = 6_000;
 /// Taking a datagram from the socket, opening it and handling it.
 const RECEIVE: usize = 1_300;
+/// What a datagram adds to that if the kernel hands it over alone.
+const RECEIVE_SINGLY: usize = 1_000;
 const RECEIVE_PER_KB: usize = 600;
 /// One call to send, whatever the number of datagrams.
 const SEND_CALL: usize = 5_000;
@@ -60,8 +62,9 @@ fn nanos(fixed: usize, per_kb: usize, bytes: usize) -> Duration {
 }
 
 /// One turn of the packet thread, in which it received so many datagrams and bytes.
-pub(super) fn step(datagrams: usize, bytes: usize) -> Duration {
-    nanos(STEP + datagrams * RECEIVE, RECEIVE_PER_KB, bytes) * IN_PRACTICE_PERCENT / 100
+pub(super) fn step(datagrams: usize, bytes: usize, single_datagrams: bool) -> Duration {
+    let each = if single_datagrams { RECEIVE + RECEIVE_SINGLY } else { RECEIVE };
+    nanos(STEP + datagrams * each, RECEIVE_PER_KB, bytes) * IN_PRACTICE_PERCENT / 100
 }
 
 /// One burst, of which `mixed` datagrams are pieces.

@@ -143,7 +143,7 @@ impl<B: LabBackend> Process<B> {
             post,
         };
         turn.read_mailbox(dispatcher);
-        turn.reached += costs::step(datagrams, bytes);
+        turn.reached += costs::step(datagrams, bytes, world.plan.single_datagrams);
         dispatcher.turn(&mut turn);
         let reached = turn.reached;
 
