@@ -87,6 +87,8 @@ pub struct NodePlan {
     pub downlink_traffic: Vec<Flow>,
     /// The cores that it must make do with, if they are limited.
     pub cores: Option<Cores>,
+    /// The cores that take their place for some time. Later entries win.
+    pub starved: Vec<(Range<Duration>, Cores)>,
     /// How much longer than on a good disk each of its syncs takes.
     pub sync_delay: Duration,
     /// How it behaves.
@@ -132,6 +134,17 @@ impl Cores {
 }
 
 impl NodePlan {
+    /// The cores that it must make do with at a time, if they are limited.
+    pub fn cores_at(&self, at: Duration) -> Option<Cores> {
+        let starved = self.starved.iter().rfind(|(during, _)| during.contains(&at));
+        starved.map(|&(_, cores)| cores).or(self.cores)
+    }
+
+    /// Every set of cores that it is ever limited to.
+    pub(crate) fn all_cores(&self) -> impl Iterator<Item = Cores> {
+        self.starved.iter().map(|&(_, cores)| cores).chain(self.cores)
+    }
+
     /// Its line outwards.
     pub fn uplink(&self) -> Line {
         self.line(|caps| caps.uplink_mbit, &self.uplink_traffic)
@@ -386,6 +399,10 @@ impl Plan {
                 let caps =
                     Caps { uplink_mbit: up.fair_mbit_at(at), downlink_mbit: down.fair_mbit_at(at) };
                 note(at, Fact::Capped { node, caps });
+            }
+            for at in plan.starved.iter().flat_map(|(during, _)| [during.start, during.end]) {
+                let starved = plan.starved.iter().any(|(during, _)| during.contains(&at));
+                note(at, Fact::Starved { node, starved });
             }
         }
         for block in self.blocks.iter().copied().chain(self.later_slots()) {

@@ -37,7 +37,8 @@ pub enum Fact {
     Capped { node: NodeId, caps: Caps },
     /// The same for a line that carries all which the nodes `from` send to the nodes `to`.
     Bottleneck { name: String, from: Vec<NodeId>, to: Vec<NodeId>, mbit: u32 },
-    /// The highest mean loss and the longest burst of any link from now on.
+    /// The highest mean loss and the longest burst of any link from now on. A record may also
+    /// describe one burst, with the next record at its end.
     Links { loss: f64, burst_ms: f64 },
     /// Adding `offset_us` to the times in this file gives the reference clock's, to within
     /// `error_us`.
@@ -59,6 +60,8 @@ pub enum Fact {
     Paused { node: NodeId },
     /// A frozen node goes on.
     Resumed { node: NodeId },
+    /// From now on a node is short of the cores that it usually has, or has them back.
+    Starved { node: NodeId, starved: bool },
     /// Nodes on different sides cannot reach each other, or with `one_way` cannot reach the sides
     /// after their own. It replaces any earlier partition.
     Partitioned { sides: Vec<Vec<NodeId>>, one_way: bool },

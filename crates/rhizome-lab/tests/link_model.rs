@@ -90,6 +90,38 @@ fn loss_has_its_mean_and_bursts_their_length() {
 }
 
 #[test]
+fn a_partial_burst_loses_its_share_and_leaves_the_mean() {
+    let links = "links = { loss = 0.2, burst_ms = 100, burst_loss = 0.6, calm_loss = 0.1 }";
+    let all = flights(&plan(links), (0, 1), 0, 1_000_000);
+    assert!((loss(&all) - 0.2).abs() < 0.005);
+    let (bursts, calm): (Vec<_>, Vec<_>) = all.chunks(100).map(loss).partition(|&it| it > 0.35);
+    let mean = |losses: &[f64]| losses.iter().sum::<f64>() / losses.len() as f64;
+    assert!((mean(&bursts) - 0.6).abs() < 0.03 && (mean(&calm) - 0.1).abs() < 0.01);
+}
+
+#[test]
+fn a_burst_can_strike_all_of_a_nodes_links_at_once_and_both_ways() {
+    let fault = |end, scope| {
+        format!("[[fault]]\ndo = 'links'\n{end} = 'node:0'\nset.burst_on = '{scope}'\n")
+    };
+    let faults = fault("from", "sender") + &fault("to", "receiver");
+    let plan = plan(&format!("links.burst_ms = 150\n{faults}"));
+    let lost = |link| Vec::from_iter(flights(&plan, link, 0, 50_000).iter().map(Option::is_none));
+    assert!(lost((0, 1)) == lost((0, 2)) && lost((0, 1)) == lost((3, 0)));
+    assert!(lost((1, 2)) != lost((1, 3)));
+}
+
+#[test]
+fn bit_errors_spare_small_packets() {
+    let plan = plan("links.loss_by_size = true");
+    assert!((loss(&flights(&plan, (0, 1), 0, 200_000)) - 0.3).abs() < 0.005);
+    let (path, mut uplink) = (Network::new(&plan).path(0, 0, 1), Uplink::new(&plan, 0));
+    // With its headers this is a tenth of the MTU, and 0.7 to that power is 0.965.
+    let small = Vec::from_iter((0..200_000).map(|index| uplink.send(index * MS, &path, 122)));
+    assert!((loss(&small) - 0.035).abs() < 0.002);
+}
+
+#[test]
 fn a_spread_gives_each_direction_its_own_loss() {
     let plan = plan("links = { loss = 0.2, loss_spread = 0.1 }");
     let losses = [(0, 1), (1, 0), (0, 2), (2, 0), (2, 3), (3, 2)]

@@ -23,6 +23,7 @@ mod on_time;
 mod once;
 mod owed;
 mod polite;
+mod recovers;
 mod right_bytes;
 mod stable;
 
@@ -36,10 +37,12 @@ use crate::report::{Distribution, Finding, Report, Spread};
 pub fn judge(mut records: Vec<Record>) -> Report {
     records.sort_by_key(|record| record.at_us);
     let history = History::new(&records);
-    let owed = owed::deliveries(&history);
+    let mut owed = owed::deliveries(&history);
     let traffic = lean::Traffic::new(&history);
     let usage = footprint::Usage::new(&history);
     let (links, queues) = (arrives::Links::new(&history), polite::queues(&history));
+    let changes = recovers::changes(&history, &links, &owed);
+    recovers::excuse_aftermath(&history, &changes, &mut owed);
     let (catch_up, slowest_catch_up_ms) = catch_up::judge(&history);
 
     let (mut relayed, mut mixed, mut warnings) = (0, 0, Vec::new());
@@ -92,6 +95,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
             ("isolated", isolated::judge(&history, &links, &owed)),
             ("by-hash", by_hash::judge(&history)),
             ("stable", stable::judge(&history, &links, &owed)),
+            ("recovers", recovers::judge(&history, &changes, &owed)),
             ("polite", polite::judge(&queues)),
         ],
         limits: vec![

@@ -13,11 +13,11 @@ const GRACE: u64 = 10 * SECOND;
 /// No delivery inside the envelope may take longer, without and with a partition's grace.
 const LONGEST_MS: f64 = 6_000.0;
 const LONGEST_GRACED_MS: f64 = 15_000.0;
-const MAX_LOSS: f64 = 0.3;
 /// By default a producer signs once this many peers have answered, or half the roster if less.
 const QUORUM: usize = 3;
 
 /// One block owed to one node.
+#[derive(Clone, Copy)]
 pub(super) struct Owed {
     pub(super) node: NodeId,
     pub(super) height: u64,
@@ -25,7 +25,7 @@ pub(super) struct Owed {
     pub(super) call: Call,
     /// From the start of the publish call until a client saw it; infinite if none did.
     pub(super) ms: f64,
-    /// Inside the envelope, at 30 % loss or less.
+    /// Inside the envelope, at 30 % loss or less, and recovered from any time outside.
     pub(super) promised: bool,
     /// A partition had just taken most neighbours of the node or of the producer.
     pub(super) graced: bool,
@@ -34,6 +34,11 @@ pub(super) struct Owed {
 impl Owed {
     pub(super) fn happened(&self) -> bool {
         self.ms.is_finite()
+    }
+
+    /// When a client saw it, or else the largest time.
+    pub(super) fn delivered_at(&self) -> u64 {
+        self.call.at.saturating_add((self.ms * MILLISECOND as f64) as u64)
     }
 
     /// The longest that it may take inside the envelope.
@@ -69,7 +74,7 @@ pub(super) fn deliveries(history: &History) -> Vec<Owed> {
                 ms: delivered.map_or(f64::INFINITY, |at| at.saturating_sub(call.at) as f64 / 1e3),
                 promised: steady
                     && history.way_in_envelope(call, id, &flight)
-                    && history.worst_links(&flight).0 <= MAX_LOSS + 1e-9,
+                    && history.loss_in_envelope(&flight),
                 graced: [id, call.producer]
                     .into_iter()
                     .any(|node| lost_most_neighbours(history, node, call.at)),

@@ -10,12 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::arrives::{self, Links};
 use super::finding;
-use super::history::{History, MILLISECOND, SECOND};
+use super::history::{History, SECOND};
 use super::owed::{DEADLINE, Owed};
-use crate::record::{Fact, Outcome};
+use crate::record::Outcome;
 use crate::report::Finding;
 
-const LEAST_SHARE: f64 = 0.8;
+pub(super) const LEAST_SHARE: f64 = 0.8;
 /// Less work than this is a burst, which the mesh may simply take.
 const LEAST_BACKLOG: u64 = 6 * SECOND;
 /// A mesh that keeps a block waiting for this long should have told its publisher.
@@ -23,7 +23,7 @@ const LONGEST_UNTOLD: u64 = 6 * SECOND;
 
 /// The bytes that must arrive for each byte of a block: headers and manifests, and parity that
 /// grows with the loss. A mesh that is not overloaded receives about this much.
-fn overhead(loss: f64) -> f64 {
+pub(super) fn overhead(loss: f64) -> f64 {
     1.15 + loss / 2.0
 }
 
@@ -99,29 +99,20 @@ fn backlogs(history: &History, links: &Links, owed: &[Owed]) -> Vec<Backlog> {
     let mut blocks = Vec::from_iter(by_height);
     blocks.sort_by_key(|(height, _)| history.blocks[height].first().at);
 
-    let held_up = history.records.iter().filter_map(|record| match record.fact {
-        Fact::Due { height } => Some((height, record.at_us)),
-        _ => None,
-    });
-    let held_up = BTreeMap::from_iter(held_up);
-
     let mut backlogs = Vec::<Backlog>::new();
     // When the links could have been through with the blocks so far, had each come when it was due.
     let mut free_at = 0;
     for (height, deliveries) in blocks {
         let block = &history.blocks[&height];
         let offered = block.first().at;
-        let due = held_up.get(&height).map_or(offered, |&due| due.min(offered));
+        let due = history.due(height);
         let last = backlogs.pop_if(|backlog| offered < backlog.drained || due < free_at);
         let mut backlog = last.unwrap_or(Backlog { began: offered, ..Backlog::default() });
 
         let start = backlog.drained.max(block.signed().next().map_or(offered, |call| call.at));
         let overhead = overhead(history.worst_links(&(start..start + 1)).0);
         let through = median(deliveries.iter().map(|it| links.carried_by(it, start, overhead)));
-        let delivered = median(deliveries.iter().map(|it| {
-            // An infinite time becomes the largest.
-            it.call.at.saturating_add((it.ms * MILLISECOND as f64) as u64)
-        }));
+        let delivered = median(deliveries.iter().map(|it| it.delivered_at()));
         let (through, delivered) = (through.unwrap_or(start).max(start), delivered.unwrap_or(0));
 
         free_at = free_at.max(due) + (through - start);
@@ -136,7 +127,7 @@ fn backlogs(history: &History, links: &Links, owed: &[Owed]) -> Vec<Backlog> {
     backlogs
 }
 
-fn median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
+pub(super) fn median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
     let mut values = Vec::from_iter(values);
     values.sort_unstable();
     let middle = values.len() / 2;

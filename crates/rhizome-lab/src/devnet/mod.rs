@@ -29,7 +29,7 @@ use self::progress::Progress;
 pub use self::slow_disk::SlowSyncs;
 use self::workspace::Workspace;
 use crate::check::{self, LoadError};
-use crate::plan::{Action, Ending, NodeId, Plan, Role, Step};
+use crate::plan::{Action, Ending, NodeId, NodePlan, Plan, Role, Step};
 use crate::position::Source;
 use crate::record::{Fact, Record, Setting};
 use crate::recorder::{Api, Clock, Recorder};
@@ -141,7 +141,7 @@ impl<'a> Devnet<'a> {
         let plan = self.plan;
         let recorder = self.recorder();
         let mut records = plan.records(Setting::OneMachine, true, self.clock.micros(self.start));
-        if plan.nodes.iter().filter_map(|node| node.cores).any(|cores| cores.count.fract() != 0.0) {
+        if plan.nodes.iter().flat_map(NodePlan::all_cores).any(|cores| cores.count.fract() != 0.0) {
             let text = "on one machine nodes get whole cores, so theirs were rounded up".into();
             recorder.note(Fact::Warning { text });
         }
@@ -163,6 +163,7 @@ impl<'a> Devnet<'a> {
                     return Err(DevnetError::Interrupted);
                 }
                 self.look_for_crashes(&recorder, measuring.is_some())?;
+                self.nodes.iter_mut().try_for_each(|node| node.confine(now))?;
                 if let Some((machine, _)) = &mut measuring {
                     machine.sample();
                 } else if now + 2 * HEARTBEAT >= plan.blocks[0].at {

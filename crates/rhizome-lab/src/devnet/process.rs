@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use rhizome_node::LaidOutNode;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::plan::{NodePlan, Role};
+use crate::plan::{Cores, NodePlan, Role};
 
 /// Nodes yield to the shaper, whose lateness would be charged to every packet. Without root the
 /// shaper cannot be raised, but they can be lowered.
@@ -34,7 +34,7 @@ pub fn tether(parent: u32, cores: &[usize], program: &Path, arguments: &[OsStrin
         return error.into();
     }
     #[cfg(target_os = "linux")]
-    if let Err(error) = keep_to(cores) {
+    if let Err(error) = keep_to(None, cores) {
         return error.into();
     }
     if std::os::unix::process::parent_id() != parent {
@@ -45,17 +45,18 @@ pub fn tether(parent: u32, cores: &[usize], program: &Path, arguments: &[OsStrin
     Command::new(program).args(arguments).exec()
 }
 
-/// A machine with too few cores gives some of them out twice.
+/// Keeps a thread to some of this process's cores, or to all if none is named. A machine with too
+/// few cores gives some of them out twice.
 #[cfg(target_os = "linux")]
-fn keep_to(cores: &[usize]) -> rustix::io::Result<()> {
+fn keep_to(thread: Option<Pid>, cores: &[usize]) -> rustix::io::Result<()> {
     use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-    if cores.is_empty() {
-        return Ok(());
-    }
     let (allowed, mut chosen) = (sched_getaffinity(None)?, CpuSet::new());
+    if cores.is_empty() {
+        return sched_setaffinity(thread, &allowed);
+    }
     let allowed: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
     cores.iter().for_each(|core| chosen.set(allowed[core % allowed.len()]));
-    sched_setaffinity(None, &chosen)
+    sched_setaffinity(thread, &chosen)
 }
 
 /// What a node has used, over all its lives.
@@ -80,21 +81,42 @@ pub(super) struct Process {
     /// Kept until it is reaped, so that its id cannot pass to another process.
     child: Option<Child>,
     state: State,
+    cores: Option<Cores>,
     earlier: Usage,
 }
 
 impl Process {
     pub(super) fn new(program: &Path, files: LaidOutNode, plan: &NodePlan, seed: u64) -> Self {
-        let (program, plan) = (program.into(), plan.clone());
         Self {
             files,
-            program,
-            plan,
+            program: program.into(),
+            plan: plan.clone(),
             seed,
             child: None,
             state: State::Stopped,
+            cores: plan.cores,
             earlier: Usage::default(),
         }
+    }
+
+    /// Moves the node's threads to the cores that its plan gives it at a time.
+    pub(super) fn confine(&mut self, at: Duration) -> io::Result<()> {
+        let cores = self.plan.cores_at(at);
+        if std::mem::replace(&mut self.cores, cores) == cores {
+            return Ok(());
+        }
+        #[cfg(target_os = "linux")]
+        if let Some(child) = &self.child {
+            let numbers = Vec::from_iter(cores.into_iter().flat_map(Cores::numbers));
+            for task in fs::read_dir(format!("/proc/{}/task", child.id()))? {
+                let id = task?.file_name().to_string_lossy().parse().ok();
+                if let Some(thread) = id.and_then(Pid::from_raw) {
+                    // This fails only for a thread that has just ended.
+                    keep_to(Some(thread), &numbers).ok();
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn log(&self) -> PathBuf {
@@ -111,7 +133,7 @@ impl Process {
 
     pub(super) fn start(&mut self) -> io::Result<()> {
         let mut command = Command::new(&self.program);
-        let cores = self.plan.cores.into_iter().flat_map(|cores| cores.numbers());
+        let cores = self.cores.into_iter().flat_map(Cores::numbers);
         command.arg("tether").args(cores.map(|core| format!("--cores={core}")));
         command.arg(std::process::id().to_string()).arg(&self.program);
         match &self.plan.role {

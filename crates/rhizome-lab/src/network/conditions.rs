@@ -15,8 +15,17 @@ pub struct Conditions {
     /// Each link and direction has its own loss, drawn evenly from up to this much either side of
     /// `loss`.
     pub loss_spread: f64,
-    /// If not zero, loss comes as outages of this length instead of packet by packet.
+    /// If not zero, loss comes in bursts of this length, as often as gives the long-run share.
     pub burst_ms: f64,
+    /// The share of packets lost during a burst; by default all.
+    pub burst_loss: Option<f64>,
+    /// The share of packets lost between bursts.
+    pub calm_loss: f64,
+    /// Which links have their bursts at the same moments.
+    pub burst_on: BurstScope,
+    /// Bit errors cause the loss: the shares above apply to a packet as large as the MTU, and a
+    /// smaller packet is lost less often.
+    pub loss_by_size: bool,
     /// The delay wanders by up to this much, without changing the order of packets.
     pub jitter_ms: f64,
     /// The share of packets that are held back, so that others pass them.
@@ -25,6 +34,19 @@ pub struct Conditions {
     pub reorder_ms: f64,
     /// The share of packets that arrive twice.
     pub duplicate: f64,
+}
+
+/// Which links a burst of loss strikes together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum BurstScope {
+    /// Each link and direction has its own bursts.
+    #[default]
+    Link,
+    /// The sender's whole line.
+    Sender,
+    /// The receiver's whole line, at the moments at which `Sender` strikes that node.
+    Receiver,
 }
 
 impl Conditions {
@@ -57,6 +79,10 @@ pub struct Change {
     pub loss: Option<f64>,
     pub loss_spread: Option<f64>,
     pub burst_ms: Option<f64>,
+    pub burst_loss: Option<f64>,
+    pub calm_loss: Option<f64>,
+    pub burst_on: Option<BurstScope>,
+    pub loss_by_size: Option<bool>,
     pub jitter_ms: Option<f64>,
     pub reorder: Option<f64>,
     pub reorder_ms: Option<f64>,
@@ -70,6 +96,10 @@ impl Change {
             loss: self.loss.unwrap_or(before.loss),
             loss_spread: self.loss_spread.unwrap_or(before.loss_spread),
             burst_ms: self.burst_ms.unwrap_or(before.burst_ms),
+            burst_loss: self.burst_loss.or(before.burst_loss),
+            calm_loss: self.calm_loss.unwrap_or(before.calm_loss),
+            burst_on: self.burst_on.unwrap_or(before.burst_on),
+            loss_by_size: self.loss_by_size.unwrap_or(before.loss_by_size),
             jitter_ms: self.jitter_ms.unwrap_or(before.jitter_ms),
             reorder: self.reorder.unwrap_or(before.reorder),
             reorder_ms: self.reorder_ms.unwrap_or(before.reorder_ms),

@@ -16,6 +16,7 @@
 mod conditions;
 mod cross_traffic;
 mod line;
+mod loss;
 mod queue;
 
 use std::ops::Range;
@@ -24,9 +25,10 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 
-pub use self::conditions::{Change, Conditions, LinkRule, NodeSet};
+pub use self::conditions::{BurstScope, Change, Conditions, LinkRule, NodeSet};
 pub use self::cross_traffic::{Flow, FlowKind};
 pub use self::line::{Bottleneck, Buffer, Line, Position};
+use self::loss::Loss;
 pub use self::queue::Queue;
 use crate::plan::{NodeId, Plan};
 use crate::record::{Fact, QueueId};
@@ -112,18 +114,15 @@ impl Network {
             .any(|(during, sides)| during.contains(&now) && sides.separate(from, to));
         let (least, most) = (conditions.least_loss(), conditions.most_loss());
         let loss = if cut { 1.0 } else { least + (most - least) * fraction(key) };
-        let burst_ns =
-            if loss > 0.0 && loss < 1.0 { (conditions.burst_ms * 1e6) as u64 } else { 0 };
+        let burst_key = match conditions.burst_on {
+            BurstScope::Link => key,
+            BurstScope::Sender => hash(self.seed, !u64::from(from)),
+            BurstScope::Receiver => hash(self.seed, !u64::from(to)),
+        };
         Path {
             key,
             first_leg: self.leg(from, to, 0),
-            loss: Chance::new(loss),
-            burst_ns,
-            burst_period_ns: if burst_ns == 0 {
-                0
-            } else {
-                (burst_ns as f64 / loss.max(1e-6)) as u64
-            },
+            loss: Loss::new(&conditions, loss, burst_key),
             jitter_ns: (conditions.jitter_ms * 1e6) as u64,
             reorder: Chance::new(conditions.reorder),
             reorder_ns: (conditions.reorder_ms * 1e6) as u64,
@@ -180,9 +179,7 @@ pub struct Leg {
 pub struct Path {
     key: u64,
     first_leg: Leg,
-    loss: Chance,
-    burst_ns: u64,
-    burst_period_ns: u64,
+    loss: Loss,
     jitter_ns: u64,
     reorder: Chance,
     reorder_ns: u64,
@@ -193,15 +190,6 @@ impl Path {
     /// Where a [`Flight`] on this path ends.
     pub fn first_leg(&self) -> Leg {
         self.first_leg
-    }
-
-    /// Each period has one outage, at a random place. It keeps clear of the period's end, so that
-    /// two outages never join into one longer than the scenario says.
-    fn in_outage(&self, at: u64) -> bool {
-        let at = at + self.key % self.burst_period_ns;
-        let room = (self.burst_period_ns - self.burst_ns) / 2;
-        let start = hash(self.key, at / self.burst_period_ns) % (room + 1);
-        (start..start + self.burst_ns).contains(&(at % self.burst_period_ns))
     }
 
     /// Drifts more slowly than time passes, so packets keep their order.
@@ -278,9 +266,7 @@ impl Uplink {
         let ip_bytes = payload + IP_OVERHEAD;
         let passed = if ip_bytes <= self.mtu { self.queue.pass(now, ip_bytes) } else { None };
         let left = self.tally.count(passed, ip_bytes)?;
-        let lost =
-            if path.burst_ns == 0 { path.loss.hits(&mut self.rng) } else { path.in_outage(left) };
-        if lost {
+        if path.loss.hits(left, ip_bytes as f64 / self.mtu as f64, &mut self.rng) {
             return None;
         }
         let jitter = if path.jitter_ns == 0 { 0 } else { path.jitter(left) };

@@ -237,6 +237,13 @@ pub enum FaultKind {
         /// The new downlink cap.
         downlink_mbit: Option<u32>,
     },
+    /// Some nodes must share a few cores.
+    Starve {
+        /// A selection.
+        nodes: String,
+        /// How many cores they share.
+        cores: f64,
+    },
     /// A bottleneck's rate changes, both ways.
     Bottleneck {
         /// Its name.

@@ -47,6 +47,7 @@ impl<'a> Placement<'a> {
             uplink_traffic: Vec::new(),
             downlink_traffic: Vec::new(),
             cores: None,
+            starved: Vec::new(),
             sync_delay,
             role: Role::Honest,
             standing: Standing::Public,
@@ -264,12 +265,17 @@ impl<'a> Placement<'a> {
         Ok(())
     }
 
+    /// Cores that no node has been given yet, for so many nodes to share.
+    pub(super) fn unused_cores(&self, count: f64, nodes: usize) -> Result<Cores, ScenarioError> {
+        let taken = self.nodes.iter().flat_map(NodePlan::all_cores);
+        let first = taken.map(|cores| cores.numbers().end).max().unwrap_or(0);
+        Ok(Cores { first, count: within("cores", count, 0.01..=1e5)?, nodes })
+    }
+
     /// Gives some nodes cores that no others have been given.
     fn share_cores(&mut self, count: Option<f64>, nodes: &[NodeId]) -> Result<(), ScenarioError> {
         let Some(count) = count else { return Ok(()) };
-        let taken = self.nodes.iter().filter_map(|node| Some(node.cores?.numbers().end));
-        let first = taken.max().unwrap_or(0);
-        let cores = Cores { first, count: within("cores", count, 0.01..=1e5)?, nodes: nodes.len() };
+        let cores = self.unused_cores(count, nodes.len())?;
         nodes.iter().for_each(|&node| self.nodes[node as usize].cores = Some(cores));
         Ok(())
     }

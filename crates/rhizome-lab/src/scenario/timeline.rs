@@ -118,6 +118,13 @@ impl Timeline {
                     ));
                 }
             }
+            &FaultKind::Starve { ref nodes, cores } => {
+                let nodes = placement.select(nodes)?;
+                let cores = placement.unused_cores(cores, nodes.len())?;
+                for node in nodes {
+                    placement.nodes[node as usize].starved.push((during.clone(), cores));
+                }
+            }
             FaultKind::Bottleneck { name, mbit } => {
                 for inward in [false, true] {
                     let changes = self.rate_changes.entry(find(placement, name, inward)?);
@@ -234,6 +241,8 @@ pub(super) fn checked(change: Change) -> Result<Change, ScenarioError> {
         ("loss", change.loss, 1.0),
         ("loss_spread", change.loss_spread, 1.0),
         ("burst_ms", change.burst_ms, 10_000.0),
+        ("burst_loss", change.burst_loss, 1.0),
+        ("calm_loss", change.calm_loss, 1.0),
         ("jitter_ms", change.jitter_ms, 10_000.0),
         ("reorder", change.reorder, 1.0),
         ("reorder_ms", change.reorder_ms, 10_000.0),

@@ -301,13 +301,13 @@ impl Draw {
     fn links(&mut self) -> Change {
         let loss: f64 = self.pick(&[0.0, 0.05, 0.2, 0.3, 0.3]);
         Change {
-            reorder_ms: None,
             loss: Some(loss),
             loss_spread: Some(self.pick(&[0.0, loss.min(0.3 - loss)])),
             burst_ms: Some(self.pick(&[0.0, 0.0, 0.0, 20.0, 150.0])),
             jitter_ms: Some(self.pick(&[0.0, 0.0, 5.0])),
             reorder: Some(self.pick(self.reorder)),
             duplicate: Some(self.pick(&[0.0, 0.0, 0.02])),
+            ..Change::default()
         }
     }
 

@@ -19,6 +19,7 @@ mod asker;
 mod client;
 mod costs;
 mod disk;
+mod disturbances;
 mod engine;
 mod fault_mix;
 mod hollow;
@@ -37,6 +38,7 @@ use std::time::Duration;
 use rhizome_link::Time;
 use rhizome_mesh::{Ristretto, RosterError, Tuning};
 
+pub use self::disturbances::{Disturbance, Draw};
 use self::engine::Engine;
 pub use self::fault_mix::{Edition, fault_mix};
 pub use self::hollow::{Hollow, HollowPiece};

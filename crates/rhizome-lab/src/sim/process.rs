@@ -150,7 +150,7 @@ impl<B: LabBackend> Process<B> {
         self.cpu += reached - now;
         self.busy_until = reached;
         // A node that is short of cores pays for the work of all its threads before it goes on.
-        if let Some(cores) = world.plan.node(self.node).cores {
+        if let Some(cores) = world.plan.node(self.node).cores_at(now - Time::ZERO) {
             self.busy_until = reached.max(now + (self.cpu() - cpu_before).div_f64(cores.each()));
         }
         let run_time = |clock: Time| self.started.0 + (clock - self.started.1);

@@ -1,6 +1,7 @@
 //! Each check can fail: a history that keeps every promise is spoilt in one way at a time.
 
 mod congestion;
+mod disturbances;
 mod envelope;
 mod history;
 mod hostility;
@@ -32,6 +33,7 @@ fn a_faultless_run_holds_what_it_exercises_and_no_more() {
         ("isolated", NotExercised),
         ("by-hash", NotExercised),
         ("stable", NotExercised),
+        ("recovers", NotExercised),
         ("polite", NotExercised),
     ];
     assert_eq!(verdicts, expected);

@@ -3,6 +3,7 @@
 mod bottlenecks;
 mod congestion;
 mod delivery;
+mod disturbances;
 mod fault_mixes;
 mod faults;
 mod fidelity;

@@ -1,6 +1,7 @@
 //! `rhizome sim`
 
 mod batch;
+mod disturb;
 
 use std::fs::File;
 use std::io::Write;
@@ -9,16 +10,13 @@ use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rhizome_lab::batch::parse_seeds;
-use rhizome_lab::check;
 use rhizome_lab::map::Map;
-use rhizome_lab::report::{self, Report};
+use rhizome_lab::report;
 use rhizome_lab::scenario::{Options, Scenario};
 use rhizome_lab::sim::{self, Arithmetic, Edition, Settings, trace};
 use rhizome_mesh::Tuning;
@@ -31,7 +29,7 @@ use crate::output::stdout;
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
     #[command(subcommand)]
-    command: Option<batch::Command>,
+    command: Option<Command>,
     #[command(flatten)]
     options: Options,
     /// How many threads to use; by default one for each core. The run is the same on any number
@@ -71,9 +69,19 @@ pub struct Args {
     edition: Edition,
 }
 
+#[derive(clap::Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Batch(batch::Command),
+    /// Draw disturbances from seeds, play each draw without payloads, and tally what broke.
+    Disturb(disturb::Args),
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    if let Some(command) = args.command {
-        return batch::run(command);
+    match args.command {
+        Some(Command::Batch(command)) => return batch::run(command),
+        Some(Command::Disturb(args)) => return disturb::run(args),
+        None => {}
     }
     if let Some(level) = args.log {
         let logs = tracing_subscriber::fmt().with_max_level(level).with_writer(io::stderr);
@@ -105,7 +113,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Some(seeds) => {
             let arithmetic = chosen.unwrap_or(Arithmetic::Full);
-            return sweep(args.edition, seeds, arithmetic, &tuning, threads);
+            return sweep(args.edition, seeds, arithmetic, tuning, threads);
         }
     };
     let create = |path| File::create(path).with_context(|| format!("cannot create {path:?}"));
@@ -141,30 +149,20 @@ fn sweep(
     edition: Edition,
     seeds: RangeInclusive<u64>,
     arithmetic: Arithmetic,
-    tuning: &Tuning,
+    tuning: Tuning,
     threads: usize,
 ) -> anyhow::Result<ExitCode> {
-    let judge = |seed| -> anyhow::Result<Report> {
-        let plan = sim::fault_mix(edition, seed).resolve(Map::built_in())?;
-        let settings = Settings { tuning: *tuning, ..Settings::default() };
-        Ok(check::judge(sim::simulate(&plan, arithmetic, &settings)?.records))
-    };
-    let (left, failed) = (Mutex::new(seeds.clone()), AtomicUsize::new(0));
-    let work = || {
-        while let Some(seed) = left.lock().ok().and_then(|mut left| left.next()) {
-            let problems = match std::panic::catch_unwind(|| judge(seed)) {
-                Ok(Ok(report)) if report.held() => continue,
-                Ok(Ok(report)) => report.breaches().join("; "),
-                Ok(Err(error)) => error.to_string(),
-                Err(_) => "panicked".into(),
-            };
-            failed.fetch_add(1, Ordering::Relaxed);
-            // If the output fails, the summary reports that.
-            let _ = writeln!(stdout(), "seed {seed}: {problems}");
-        }
-    };
-    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
-    let failed = failed.into_inner();
+    let mut failed = 0;
+    let scenario = |&seed: &u64| sim::fault_mix(edition, seed);
+    disturb::sweep(seeds.clone(), scenario, arithmetic, tuning, threads, |seed, outcome| {
+        let problems = match outcome {
+            Ok(report) if report.held() => return Ok(()),
+            Ok(report) => report.breaches().join("; "),
+            Err(error) => error.to_string(),
+        };
+        failed += 1;
+        writeln!(stdout(), "seed {seed}: {problems}")
+    })?;
     writeln!(stdout(), "{failed} of {} fault mixes broke a promise", seeds.count())?;
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
