@@ -4,9 +4,10 @@
 #   scripts/mutants.sh PART quick [options of cargo-mutants, such as -j 8]
 #   scripts/mutants.sh PART slow  [...]
 #
-# PART is codec, store, verify or trust. `quick` tries every mutant against tests that take a few
-# seconds, and `slow` tries those that survived it against slower ones. What is left is listed in
+# PART is codec, link, search, store, verify or trust. `quick` tries every mutant against tests that take a
+# few seconds, and `slow` tries those that survived it against slower ones. What is left is listed in
 # target/mutants.PART/mutants.out/missed.txt, and journal/mutations.md explains the known survivors.
+# `--in-diff FILE` keeps to the lines that a diff adds, and `--shard 0/4` to a quarter of the mutants.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -14,6 +15,8 @@ part=${1:?which part?} pass=${2:?quick or slow?}
 shift 2
 case $part in
   codec) package=rhizome-codec files='crates/rhizome-codec/src/{verify,commit}.rs' ;;
+  link) package=rhizome-link files='crates/rhizome-link/src/**/*.rs' ;;
+  search) package=rhizome-lab files='crates/rhizome-mesh/src/search/*.rs' ;;
   store) package=rhizome-node files='crates/rhizome-node/src/store/*.rs' ;;
   verify) package=rhizome-lab files='crates/rhizome-mesh/src/{verify,job}/*.rs' ;;
   trust) package=rhizome-lab files='crates/rhizome-mesh/src/score.rs' ;;
@@ -23,6 +26,10 @@ esac
 case $part-$pass in
   codec-quick) targets=(--lib --test=codec) tests=(verify:: forgeries:: bad_input::) ;;
   codec-slow) targets=(--lib --test=codec) tests=() ;;
+  link-quick) targets=(--lib --test=link) tests=() ;;
+  link-slow) package=rhizome-mesh targets=(--test=overlay) tests=() ;;
+  search-quick) package=rhizome-mesh targets=(--lib) tests=(search::) ;;
+  search-slow) targets=(--test=fuzz) tests=(by_hash::) ;;
   store-quick) targets=(--lib) tests=(store:: --skip=at_any_point) ;;
   store-slow) targets=(--lib) tests=() ;;
   verify-quick) package=rhizome-mesh targets=(--lib) tests=(verify::) ;;

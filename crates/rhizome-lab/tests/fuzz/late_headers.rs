@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use rhizome_lab::hostile::LabBackend;
+use rhizome_lab::plan::BlockPlan;
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::wire::{Frame, Inventory};
-use rhizome_mesh::{BlockName, Header, PeerId, PublishError};
+use rhizome_mesh::{Backend, BlockName, Header, PeerId, PublishError};
 
 use crate::findings::push;
 use crate::frames;
@@ -41,6 +43,30 @@ fn a_header_for_other_bytes_never_takes_the_first_ones_place() {
     world.run(10_000);
     world.send(0, 1, &frames::live_header(&second));
     world.run(100);
+    assert_eq!(world.nodes[1].mesh.header(1), Some(&first));
+}
+
+/// The second header differs only in its hash, and its block is there to be had.
+#[test]
+fn other_bytes_of_the_same_length_are_not_delivered_unasked_when_the_first_block_does_not_come() {
+    let mut world = World::<Hollow>::new(128);
+    let (first, _) = draft::<Hollow>(2, 1, 1000);
+    let bytes = Hollow::<true>::block(
+        &BlockPlan { at: Duration::ZERO, height: 1, size: 1000, producer: 0 },
+        7,
+    );
+    let second = Header { hash: Hollow::<true>::hash(&bytes), ..first.clone() };
+    assert_ne!(first.hash, second.hash);
+    let [first, second] = [first, second].map(|header| header.sign::<Hollow>(&IDENTITIES[2]));
+    world.send(0, 1, &frames::live_header(&first));
+    world.run(10_000);
+    for _ in 0..2 {
+        world.send(0, 1, &frames::live_header(&second));
+        world.run(10);
+    }
+    push(&mut world, 1, &(second, bytes));
+    world.run(1000);
+    assert!(world.nodes[1].delivered.is_empty());
     assert_eq!(world.nodes[1].mesh.header(1), Some(&first));
 }
 

@@ -1,5 +1,6 @@
 //! Blocks that were asked for by hash.
 
+use super::fake_disk::{Failure, Survivors};
 use super::*;
 use crate::store::Disk;
 
@@ -26,6 +27,30 @@ fn a_rival_is_delivered_once_in_whichever_way_it_comes_again() {
     assert_eq!(story(&store), "1 1 2");
     assert!([&own, &rival, &early].iter().all(|block| block.is_served(&store)));
     assert_eq!(store.ledger().first(1), Some(&own.header));
+}
+
+#[test]
+fn a_rival_that_was_delivered_is_served_after_a_power_loss_at_any_moment() {
+    let TestBlock { header, bytes, manifests } = &TestBlock::version(1, 1);
+    for operations in 0.. {
+        let mut is_done = false;
+        for survivors in (0..8).map(Survivors::Drawn).chain([Survivors::None]) {
+            let (disk, store) = delivered([1]);
+            disk.fail_after(operations, Failure::Forever);
+            is_done = store.deliver_rival(header, std::slice::from_ref(bytes), manifests).is_ok();
+            disk.lose_power(survivors);
+            disk.heal();
+
+            let store = open(&disk);
+            let is_delivered = story(&store) == "1 1";
+            let is_served = TestBlock::version(1, 1).is_served(&store);
+            assert!(is_delivered || !is_done, "{operations} operations, {survivors:?}");
+            assert_eq!(is_served, is_delivered, "{operations} operations, {survivors:?}");
+        }
+        if is_done {
+            break;
+        }
+    }
 }
 
 #[test]
