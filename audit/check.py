@@ -102,6 +102,28 @@ def on_time(h):
             f"p99 {1e3 * rank(everyone, 0.99):.0f}, max {1e3 * max(everyone):.0f} ms; p50/max by phase: {slowest}")
 
 
+def recovers(h):
+    """Each block is on time at every node if 6 s have passed since the last fault, change of lines or overload.
+
+    A node that is still away or slow is left out. The publisher's backlog gains no time.
+    """
+    changes = [record["t"] for kind in ("kill", "start", "pause", "resume", "links") for record in h.of[kind]]
+    changes += [phase["t"] for phase in h.of["phase"][1:]] + [put["began"] for put in h.of["put"] if put["why"] == "offer"]
+    changes, slowest = [t for t in changes if t > h.zero], []
+    for height, put in h.first_put.items():
+        t = put["began"]
+        before = [change for change in changes if change < t + 1.5]
+        if put["timed"] and before and max(before) <= t - 6 and h.is_up(put["node"], t - 6, t + 1.5):
+            owed = [node for node in set(h.honest) - {put["node"], *put.get("outside", ())} if h.is_up(node, t - 6, t + 1.5)]
+            times = {node: h.delivered_at(node, t, height) - t for node in owed}
+            slowest.append(max(times.values()))
+            if late := {node: round(time, 2) for node, time in times.items() if time > 1.5}:
+                yield f"{height}, published {t - max(before):.1f} s after the change at {max(before) - h.zero:.1f} s, took {late}"
+    if not slowest:
+        yield "no block came 6 s after a disturbance"
+    return f"{len(slowest)} blocks, the slowest in {1e3 * max(slowest, default=0):.0f} ms"
+
+
 def isolated(h):
     """`on_time` among hostile producers, and every honest block is signed and reaches every node in the end."""
     timing = yield from on_time(h)
@@ -556,7 +578,7 @@ def api(h):
     return f"{len(h.of['api'])} cases, and {len(pruned)} requests for pruned blocks"
 
 
-ALWAYS = [right_bytes, once, no_silent_gap, files, answers, fair, polite]
+ALWAYS = [right_bytes, once, no_silent_gap, files, answers, fair, recovers, polite]
 CHECKS = {
     "faults": ALWAYS + [cursors, on_time, lost_roots, catch_up, mended, prompt_gaps, copies, unconfirmed, ready, one_block,
                         cut_off, clean, neighbours, lean, footprint, api],

@@ -146,6 +146,7 @@ def about_lines(h):
         (check.stable, "refused, yet delivered", change("event", {"event": "delivered"}, to(height=refused["height"])), "was refused"),
         (check.stable, "an accepted block is lost", change("event", {"node": 8, "height": offered}, drop)),
         (check.stable, "the slow node misses one", change("event", {"node": 7, "height": slow}, drop)),
+        (check.recovers, "the last block is late at one node", change("event", {"node": 8, "height": max(h.first_put)}, plus("t", 1.5))),
         (check.polite, "an uplink drops 11 %", dropping("uplink 0", 0.11)),
         (check.polite, "a shared path drops 11 %", dropping("path 1", 0.11)),
     ]
@@ -153,6 +154,7 @@ def about_lines(h):
 
 def about_upgrade(h):
     return [
+        (check.recovers, "the last block misses one node", change("event", {"node": 8, "height": max(h.first_put)}, drop)),
         (check.upgraded, "a node is left out", change("start", {"node": 5}, drop)),
         (check.cursors, "the new binary refuses a cursor", change("stream", {"node": 5}, to(status=410))),
     ]
