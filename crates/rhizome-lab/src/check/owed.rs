@@ -90,7 +90,7 @@ fn was_cut_short(history: &History, call: &Call) -> bool {
 }
 
 /// Whether a call was refused by a producer that must not sign just then.
-fn had_to_refuse(history: &History, height: u64, call: &Call) -> bool {
+pub(super) fn had_to_refuse(history: &History, height: u64, call: &Call) -> bool {
     call.outcome == Outcome::Refused
         && (lacks_a_quorum(history, call)
             || is_stale_turn(history, height, call)

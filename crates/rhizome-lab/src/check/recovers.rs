@@ -11,7 +11,7 @@ use std::ops::Range;
 use super::arrives::Links;
 use super::history::{History, MAX_BLOCK_SIZE, MILLISECOND, MIN_MEAN_INTERVAL, SECOND};
 use super::on_time::{self, P99_MS};
-use super::owed::{DEADLINE, Owed};
+use super::owed::{DEADLINE, Owed, had_to_refuse};
 use super::stable::{LEAST_SHARE, median, overhead};
 use super::{finding, spread};
 use crate::record::Fact;
@@ -33,7 +33,8 @@ pub(super) struct Change {
 pub(super) fn changes(history: &History, links: &Links, owed: &[Owed]) -> Vec<Change> {
     let backlog = Backlog::new(history, links, owed);
     let mut moments = BTreeMap::<u64, bool>::new();
-    for (at, is_ending) in changes_of_conditions(history).chain(overloads(history)) {
+    let instants = overloads(history).chain(due_refusals(history)).map(|at| (at, true));
+    for (at, is_ending) in changes_of_conditions(history).chain(instants) {
         *moments.entry(at).or_default() |= is_ending;
     }
     let change = |(at, ends_a_disturbance)| Change {
@@ -160,7 +161,7 @@ fn changes_of_conditions(history: &History) -> impl Iterator<Item = (u64, bool)>
 
 /// When a block was due that was larger, or came sooner, than the envelope allows. Each such block
 /// is a disturbance that ends at once.
-fn overloads(history: &History) -> impl Iterator<Item = (u64, bool)> {
+fn overloads(history: &History) -> impl Iterator<Item = u64> {
     let mut offers = Vec::from_iter(
         honest_heights(history)
             .map(|height| (history.due(height), history.blocks[&height].first().size)),
@@ -169,8 +170,16 @@ fn overloads(history: &History) -> impl Iterator<Item = (u64, bool)> {
     let mut previous = None;
     offers.into_iter().filter_map(move |(due, size)| {
         let is_early = |previous| due + CLIENT_JITTER < previous + MIN_MEAN_INTERVAL;
-        (previous.replace(due).is_some_and(is_early) || size > MAX_BLOCK_SIZE)
-            .then_some((due, true))
+        (previous.replace(due).is_some_and(is_early) || size > MAX_BLOCK_SIZE).then_some(due)
+    })
+}
+
+/// When a producer refused a call as the promises demand, for want of a quorum for example. Whatever
+/// caused that had not ended yet.
+fn due_refusals(history: &History) -> impl Iterator<Item = u64> {
+    honest_heights(history).flat_map(move |height| {
+        let calls = history.blocks[&height].calls.iter();
+        calls.filter(move |call| had_to_refuse(history, height, call)).map(|call| call.at)
     })
 }
 

@@ -135,6 +135,18 @@ fn a_backlog_that_drains_too_slowly_gains_no_time() {
 }
 
 #[test]
+fn a_producer_that_must_refuse_for_want_of_a_quorum_is_still_disturbed() {
+    let run = |with_producer: Vec<NodeId>| {
+        let others = (0..8).filter(|node| !with_producer.contains(node)).collect();
+        let cut = Fact::Partitioned { sides: vec![with_producer, others], one_way: false };
+        let run = Run::new(8, 1).add(22.0, cut).restart(0, 22.0, 23.0, Disk::Empty);
+        (24..60).fold(run, |run, at| run.add(at.into(), call(2, Outcome::Refused))).end(60.0)
+    };
+    assert_eq!(run(vec![0, 1]).report().verdict("recovers"), Some(NotExercised));
+    run(vec![0, 1, 2, 3]).breaks("recovers", "still waited with block 2");
+}
+
+#[test]
 fn overload_is_a_disturbance() {
     // Blocks 1 to 6 come within a second, the last at 30 s.
     let hurried = || {
