@@ -133,6 +133,55 @@ accept that. The mixes then showed how often it left a small mesh without blocks
 An independent review then found four excuses wider than their reasons: those for cut-offs, false receipts, skips and a restarted
 node's peers. Each was narrowed to its reason. An excuse needs a test of the nearest case that it must *not* cover.
 
+## A scripted test for each fix
+
+A kept seed goes stale: any change to timing moves it off its cause. A review found that 13 of 19 passed with their own fix off.
+So each fix has a scripted test too, and the seeds stay only as extra fault mixes.
+
+In a copy of the code we put each fix behind a switch that an environment variable set, and ran the quick scripted tests once for each of 34 switches.
+Eleven of those broke no test, though five of the eleven had a test that was named for the fix. The tests marked *new* or *mended* are the answer.
+Each test below passes as the code is, and fails with the change beside it.
+
+| Seeds | The fix is switched off by | Fails |
+|---|---|---|
+| 444, 711, 837 | a peer that leaves in good order stops counting (`PeerSet::leave`) | `a_live_block_that_twelve_peers_have_finished_with…` |
+| 615 | an attempt that fails forgets its peers (`keep_peers`) | *new:* `the_twelve_peers_of_a_block_still_count…` |
+| 235 | a header from a peer that was left out gets no answer (`header_repeated`) | *new:* `a_thirteenth_peer_that_announces_the_block…` |
+| 2141557 | a useless piece does not count its sender (`record_piece`) | `pieces_that_a_thirteenth_peer_sends_unasked…` |
+| 820923 and two more | silent subscribers are pushed to (`go_live`) | `a_neighbour_that_has_fallen_silent_gets_no_pieces…` |
+| 823190 | slow feedback has a fixed period | *new:* `requests_for_a_missed_block_do_not_fall_into_step…` |
+| 900686, 102418 | no second header is preferred | `a_block_comes_under_a_second_header…` |
+| 20, 31090 and others | no hedges | `when_the_block_is_overdue_the_old_request_stands…` |
+| the same | a sender never repeats a tail (`expire_flights`) | `a_far_node_with_one_sender_needs_no_round_trip…` |
+| 1103536 and four more | a tail has no time limit (`is_out_of_time`) | *new:* `a_trickle_of_the_last_generation…` |
+| the same | repeats come every 60 ms | *new:* `an_unanswered_tail_is_sent_again_at_uneven_intervals` |
+| 124611 | the best source is chosen first, and dropped if it is incomplete | *new:* `the_last_generation_is_requested_from_a_peer_that_has_all…` |
+| 1117808 | a cut ignores what has just got through | `earlier_samples_at_a_light_load…` |
+| 1303968 and two more | a large step needs one clean sample | *new:* `a_guess_is_not_raised_again…` |
+| 1315293, 1317689 | the loss is not clamped at zero | *mended:* `rounding_never_makes_a_loss_negative` |
+| 1309451 | silence does not mean that a peer has finished | `neighbours_that_have_stopped_asking…` |
+| 134467 | going live is no progress (`set_born`) | `an_attempt_that_was_about_to_be_given_up…` |
+| 122656 and three more | a damaged copy does not end the wait (`abandon`) | `the_wait_for_copies_ends…` |
+| 122656 | a producer waits for a block that it has lost | *mended:* `a_producer_does_not_wait_for_the_spread_of_a_block_that_it_has_lost_itself` |
+| 301579 | it waits for one that was confirmed | `a_producer_does_not_wait_for_the_spread_of_a_block_that_was_confirmed` |
+| 5014, 5421 | it never waits (`would_evict_unspread`) | `a_producer_keeps_its_only_copy…`, and three more |
+| 1000643 | one holder is enough | `the_word_of_a_returning_producers_first_neighbour…` |
+| 1015528 | awaited receipts keep no block in place | `a_block_keeps_its_place_for_a_while…` |
+| 8889 and seven more | the window's slack is not counted | `a_backlog_does_not_wait_for_room…` |
+| 1104179 | a producer settles for as many receipts as it has neighbours | `a_producer_that_loses_its_neighbours_does_not_settle…` |
+| 1016817, 1605131 | no roll call | `a_node_whose_neighbours_all_die…` |
+| 1014240 | a silent peer is shunned for as long as any other | *new:* `a_node_that_was_shunned_because_it_had_crashed…` |
+| 2150457 | a shunned peer is shunned again | the same |
+| 2102671 | the backoff applies to new holders too | `a_liar_that_was_tried_in_vain…` |
+| 2112192 | the 3 s for headers run from each neighbour's own first inventory | `neighbours_that_keep_reconnecting…` |
+| | no block stays beyond the window for a node that is fetching it (`is_owed`) | `a_node_that_was_away_for_less_than_the_window…` |
+
+None of these tests reaches into the window, catch-up or the search. They drive whole nodes, or one transfer, limit or overlay.
+
+Two fixes have no switch, because the faulty state no longer exists: a receipt has no room for a header's digest (810738), and the
+disk's mark is the floor itself (143813). We left out the seeds about skips and about gaps that a timer reports, and those in which the checker was wrong.
+One switch that belongs to no seed still breaks no test: a neighbour that left just before a block began counts among its twelve (`draining`).
+
 ## Where it stands
 
 The aim was 20,000 new seeds with no promise broken, and it has not been met. Each row is

@@ -99,6 +99,8 @@ fn a_producer_does_not_wait_for_the_spread_of_a_block_that_it_has_lost_itself() 
     world.run(3000);
     (1..=4).for_each(|height| world.publish(0, height, 1000));
     world.restart(0, true);
+    // Without a position no block counts towards retention, and so none would be pushed out.
+    world.set_position(4);
     world.run(3000);
     assert_eq!(world.nodes[0].mesh.publish(world.now, 5, draft::<Hollow>(0, 5, 1000).1), Ok(()));
 }

@@ -9,7 +9,7 @@ use rhizome_lab::hostile::LabBackend;
 use rhizome_lab::{plan::BlockPlan, sim::Hollow};
 use rhizome_link::Class;
 use rhizome_mesh::overlay::Overlay;
-use rhizome_mesh::wire::{Frame, RankReport};
+use rhizome_mesh::wire::{Feedback, Frame, RankReport};
 use rhizome_mesh::{
     Block, Config, Event, Identity, Member, Mesh, PeerId, Recovered, SignedHeader, Time,
 };
@@ -27,6 +27,8 @@ struct Star {
     stored: BTreeMap<u64, Block>,
     /// The heights that the hub has read from its disk.
     loads: Vec<u64>,
+    /// The hub's feedback, and the overlay that each frame went to.
+    feedback: Vec<(u8, Feedback)>,
 }
 
 fn address(node: u8) -> SocketAddr {
@@ -65,7 +67,8 @@ impl Star {
         };
         let hub =
             Mesh::new(now, config, Recovered::default(), [0; 32]).expect("a sound configuration");
-        let mut star = Star { now, hub, others, stored: BTreeMap::new(), loads: Vec::new() };
+        let (stored, loads, feedback) = Default::default();
+        let mut star = Star { now, hub, others, stored, loads, feedback };
         star.run(10_000);
         assert_eq!(star.hub.status().neighbours, 11);
         star
@@ -97,9 +100,14 @@ impl Star {
                 }
             }
             while let Some(transmit) = self.hub.poll_transmit(now, &mut out) {
-                let other = &mut self.others[usize::from(transmit.to.port() - 2)];
+                let node = transmit.to.port() as u8 - 1;
+                let other = &mut self.others[usize::from(node - 1)];
                 for datagram in out.chunks_mut(transmit.segment_size) {
-                    other.handle_datagram(now, address(0), datagram);
+                    if let Some(incoming) = other.handle_datagram(now, address(0), datagram)
+                        && let Ok(Frame::Feedback(feedback)) = Frame::parse(&incoming.payload)
+                    {
+                        self.feedback.push((node, feedback));
+                    }
                 }
             }
             for (other, node) in self.others.iter_mut().zip(1..) {
@@ -130,6 +138,30 @@ impl Star {
             self.run(3);
         }
         sent(&self.hub) > before
+    }
+
+    /// Whether the hub has the whole block once an overlay has sent the manifest and so many pieces.
+    fn completes(&mut self, node: u8, part: &Part, pieces: u8) -> bool {
+        let key = self.others[usize::from(node - 1)].binding_key(HUB).expect("a link");
+        self.send(node, &part.manifest_frame());
+        for frame in part.piece_frames::<Hollow>(&key, pieces, self.now.as_nanos()) {
+            self.send(node, &frame);
+        }
+        self.run(50);
+        !self.stored.is_empty()
+    }
+
+    /// Announces a block of one generation, of which twelve overlays then send a piece each.
+    fn begin_block_with_twelve(&mut self) -> (SignedHeader, Part) {
+        let (header, bytes) = draft::<Hollow>(1, 1, 30_000);
+        let header = header.sign::<Hollow>(&IDENTITIES[1]);
+        let part = Part::new::<Hollow>(&header, &bytes, 0);
+        self.send(1, &frames::live_header(&header));
+        self.run(5);
+        assert!((1..=11).all(|node| !self.completes(node, &part, 1)));
+        self.swap(1, 12);
+        assert!(!self.completes(12, &part, 1));
+        (header, part)
     }
 
     /// One overlay leaves in good order, and another takes its slot.
@@ -191,6 +223,35 @@ fn pieces_that_a_thirteenth_peer_sends_unasked_are_not_used() {
     star.swap(3, 13);
     assert!(!completes(&mut star, 13, 40));
     assert!(completes(&mut star, 2, 40));
+}
+
+/// The thirteenth would otherwise go on pushing what the hub has subscribed to.
+#[test]
+fn a_thirteenth_peer_that_announces_the_block_is_told_to_send_nothing() {
+    let mut star = Star::new();
+    let (header, _) = star.begin_block_with_twelve();
+    star.swap(3, 13);
+    star.feedback.clear();
+    star.send(13, &frames::live_header(&header));
+    star.run(5);
+    let told = star.feedback.iter().filter(|(node, _)| *node == 13);
+    let reports = Vec::from_iter(told.flat_map(|(_, feedback)| &feedback.reports));
+    assert!(!reports.is_empty() && reports.iter().all(|report| !report.is_requested()));
+}
+
+/// The producer stops in mid-block, and sends the block again after the hub has given it up.
+#[test]
+fn the_twelve_peers_of_a_block_still_count_when_it_is_sent_again() {
+    let mut star = Star::new();
+    let (header, part) = star.begin_block_with_twelve();
+    star.run(6000);
+    assert_eq!(star.hub.status().in_memory, 0);
+    star.swap(3, 13);
+    star.run(1000);
+    star.send(2, &frames::live_header(&header));
+    star.run(5);
+    assert!(!star.completes(13, &part, 40));
+    assert!(star.completes(2, &part, 40));
 }
 
 #[test]

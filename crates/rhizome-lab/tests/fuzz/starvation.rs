@@ -71,3 +71,23 @@ fn requests_do_not_fall_into_step_with_a_periodic_outage() {
         assert!(world.nodes[1].delivered.contains_key(&2), "at a phase of {phase} ms");
     }
 }
+
+/// Requests for a live block are frequent in any case. Those for a missed one are not.
+#[test]
+fn requests_for_a_missed_block_do_not_fall_into_step_with_a_periodic_outage() {
+    for phase in (0..200).step_by(20) {
+        let mut world = World::<Hollow>::new(128);
+        world.nodes[1].deaf = true;
+        world.publish(0, 1, 30_000);
+        world.run(8000);
+        (world.nodes[1].deaf, world.loses_payloads) = (false, true);
+        assert!(world.run_until(10_000, |world| world.nodes[1].mesh.status().in_memory == 1));
+        world.run(1000);
+        world.loses_payloads = false;
+        for ms in 0..2000 {
+            world.nodes[1].deaf = (ms + phase) % 200 < 60;
+            world.run(1);
+        }
+        assert!(world.nodes[1].delivered.contains_key(&1), "at a phase of {phase} ms");
+    }
+}

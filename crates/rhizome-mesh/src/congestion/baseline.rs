@@ -227,6 +227,7 @@ mod tests {
             baselines.links.get_mut(0).unwrap().average.loss = f64::from(lost) / 10.0;
             baselines.record_idle(0, packets, 0, Duration::ZERO);
             assert!(baselines.compare(0, 10.0, 0.0, Duration::ZERO).error >= 0.0);
+            assert!(baselines.loss(0) >= 0.0);
         }
     }
 

@@ -421,6 +421,16 @@ mod tests {
         assert_eq!(it.0.rate(), 1000.0, "the ceiling");
     }
 
+    /// A queue shows only in the second sample after the rate has passed the capacity.
+    #[test]
+    fn a_guess_is_not_raised_again_before_the_last_raise_can_have_shown_a_queue() {
+        let mut it = Loop::at_rate(200.0);
+        it.0.restart(200.0, true);
+        while it.play(1, policer(1000.0)).is_empty() {}
+        assert_eq!(it.play(1, policer(1000.0)), []);
+        assert_eq!(it.play(1, policer(1000.0)), [Change::Raised]);
+    }
+
     #[test]
     fn earlier_samples_at_a_light_load_do_not_cut_it_below_what_has_just_got_through() {
         let mut limit = Limit::new(POLICY, f64::INFINITY, f64::INFINITY);

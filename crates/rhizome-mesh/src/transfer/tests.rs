@@ -7,9 +7,12 @@ use rhizome_link::Pacer;
 
 use super::*;
 use crate::backend::Ristretto;
-use crate::fixtures::{ME, PRODUCER, advert, at, config, header, identity, link, neighbourhood};
+use crate::fixtures::{
+    ME, PRODUCER, advert, at, config, header, identity, link, neighbourhood, peer,
+};
 use crate::header::{Header, SignedHeader};
 use crate::job::BlockId;
+use crate::overlay::Role;
 use crate::report::Counters;
 use crate::wire::Advertised;
 
@@ -19,6 +22,9 @@ const BLOCK_LEN: usize = GENERATIONS * 32 * 1323;
 const PARENT: Slot = 0;
 const NEAR: Slot = 1;
 const RTTS_MS: [u64; 2] = [100, 10];
+/// A third neighbour, which only some tests have.
+const MIDDLE: Slot = 2;
+const MIDDLE_RTT_MS: u64 = 80;
 /// When the block is published. Its first generation is expected 59 ms later.
 const BORN_MS: u64 = 1000;
 
@@ -121,7 +127,9 @@ impl Node {
 
     fn review(&mut self) {
         let now = self.now();
-        self.around.refresh(now, |id| Some(link(now, RTTS_MS[id.0 as usize - 2])));
+        self.around.refresh(now, |id| {
+            Some(link(now, RTTS_MS.get(id.0 as usize - 2).copied().unwrap_or(MIDDLE_RTT_MS)))
+        });
         let (downlink, counters) = (&mut Pacer::new(1 << 40, 1 << 30), &mut Counters::default());
         let mut review = Review { has_outages: false, downlink, counters };
         self.transfer.review_requests(now, &self.around, &mut review);
@@ -136,6 +144,19 @@ impl Node {
                 let rank = self.transfer.block().generation(GENERATIONS - 1).rank();
                 self.receive(PARENT, GENERATIONS - 1, rank + 1, false);
             }
+            self.review();
+        }
+        self.now_ms - BORN_MS
+    }
+
+    /// Completes all but generation 0, of which the parent keeps up a trickle. Returns the block's age
+    /// when that generation is first requested from `slot`.
+    fn asks_for_the_tail_at(&mut self, slot: Slot) -> u64 {
+        (1..GENERATIONS).for_each(|generation| self.receive(PARENT, generation, 32, false));
+        while !self.requests(slot, 0) && self.now_ms < BORN_MS + 1500 {
+            let rank = 17 + (self.now_ms - BORN_MS) as usize / 55;
+            self.receive(PARENT, 0, rank.min(25), false);
+            self.now_ms += 5;
             self.review();
         }
         self.now_ms - BORN_MS
@@ -229,6 +250,47 @@ fn when_the_block_is_overdue_the_old_request_stands_until_one_of_the_two_is_answ
     assert!(node.requests(PARENT, 0));
     node.receive(NEAR, 0, 20, false);
     assert!(node.requests(NEAR, 0) && !node.requests(PARENT, 0));
+}
+
+#[test]
+fn a_trickle_of_the_last_generation_gets_only_a_third_of_the_time_that_is_left() {
+    let mut node = Node::live_at_pace(8);
+    node.hear_has(NEAR, 1);
+    let age = node.asks_for_the_tail_at(NEAR);
+    assert!(age < 1250 / 3, "{age}");
+}
+
+#[test]
+fn the_last_generation_is_requested_from_a_peer_that_has_all_of_it_rather_than_from_a_nearer_one() {
+    let mut node = Node::live_at_pace(8);
+    let link = link(Time::ZERO, MIDDLE_RTT_MS);
+    node.around.join(Time::ZERO, (peer(MIDDLE), Role::Matched), link, [2; 32]);
+    node.hear(NEAR, &node.feedback(vec![RankReport::new(31, true, false)]));
+    node.hear_has(MIDDLE, 1);
+    let age = node.asks_for_the_tail_at(MIDDLE);
+    assert!(age < 1250 / 3, "{age}");
+}
+
+/// At a fixed interval, every try could meet the same periodic outage.
+#[test]
+fn an_unanswered_tail_is_sent_again_at_uneven_intervals() {
+    let waits = (1150..1180).step_by(4).map(|age| {
+        let mut node = Node::live();
+        let manifests = vec![Bytes::from(vec![0; 96]); GENERATIONS];
+        node.transfer.load(node.now(), manifests, &vec![0; BLOCK_LEN].into(), None);
+        let mut reports = vec![RankReport::new(32, true, false); GENERATIONS];
+        reports[0] = RankReport::new(30, true, true);
+        let lacking = Feedback { through: 99, ..node.feedback(reports) };
+        let mut is_sent = |ms: &u64| {
+            node.now_ms = BORN_MS + age + ms;
+            node.hear(PARENT, &lacking);
+            node.send() > 0
+        };
+        assert!(is_sent(&0));
+        (1..100).find(is_sent).expect("another try within the round trip")
+    });
+    let waits: Vec<_> = waits.collect();
+    assert!(waits.iter().max().unwrap() - waits.iter().min().unwrap() > 20, "{waits:?}");
 }
 
 #[test]

@@ -101,6 +101,24 @@ fn a_node_whose_neighbours_all_die_has_another_long_before_their_links_time_out(
     }
 }
 
+/// Each of several blocks finds the crashed node useless, the first while its link is still up.
+#[test]
+fn a_node_that_was_shunned_because_it_had_crashed_gets_its_neighbours_back() {
+    let mut world = World::formed(10, 0.3, 9);
+    // A neighbour is shunned only if some other member could take its place.
+    world.stop(7);
+    world.run(ms(3000));
+    let (neighbours, disk) = (world.nodes[3].joined.clone(), remembered(&world, 3));
+    world.stop(3);
+    world.run(ms(500));
+    for &node in &neighbours {
+        (0..3).for_each(|_| world.act(node, |overlay, now| overlay.shun(now, id(3))));
+    }
+    world.run(ms(3000));
+    world.start(3, &disk);
+    world.run_until(ms(1500), |world| world.degree(3) == neighbours.len());
+}
+
 #[test]
 fn a_node_whose_own_line_fails_for_a_second_keeps_its_neighbours() {
     let mut world = World::formed(60, 0.3, 8);
