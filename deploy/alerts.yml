@@ -35,7 +35,7 @@ groups:
         expr: increase(rhizome_gaps_total[15m]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has missed blocks that can no longer be had"
+          summary: "{{ $labels.instance }} has given up heights that it never delivered"
 
       - alert: RhizomeFewNeighbours
         expr: rhizome_neighbours < clamp_max(rhizome_roster_members - 1, 4) and rhizome_public == 1

@@ -10,7 +10,7 @@ Figures are those of the code at the time. [The benchmarks](../docs/benchmarks.m
 | How fast may a node send? | [congestion](congestion.md) |
 | How is a piece made and checked? | [the check](homomorphic-check.md), [mixing](mixing.md), [generation and batch size](generation-and-batch-size.md), [curve arithmetic](curve-lanes.md) |
 | What if peers or producers are hostile? | [trust](trust.md), [distances](distances.md), [eclipse](eclipse.md), [squatted slots](matching.md), [starvation](starvation.md), [the window](window.md), [the position](position.md) |
-| When is a block safe? | [storage](storage.md), [receipts](receipts.md) |
+| When is a block safe? | [storage](storage.md), [the watermark](watermark.md), [receipts](receipts.md) |
 | How does a node run? | [transport](transport.md), [paths](paths.md), [sentries and followers](pins.md), [upgrades](upgrades.md), [threads](threads.md), [CPU](cpu.md), [changing the roster](membership.md) |
 | How does a consensus use it? | [blocks by hash](by-hash.md), [embedding](embedding.md) |
 | How is the code arranged? | [components](components.md), [fewer mechanisms](fewer-mechanisms.md) |

@@ -1,5 +1,7 @@
 # The window
 
+**Partly superseded.** [The watermark](watermark.md) has replaced skips, doubts and the timed gap.
+
 The floors for each producer, the places, the crowd and the credit below have since been replaced by [the position](position.md).
 
 A node keeps a bounded number of blocks, and must never deliver a height twice, so it has to refuse heights that

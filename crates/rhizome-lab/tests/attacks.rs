@@ -461,16 +461,17 @@ fn a_producer_that_runs_away_with_the_heights_holds_no_other_up() {
     let runaway = played.attacker();
     let honest = played.plan.blocks.iter().filter(|block| block.producer != runaway);
     let honest: Vec<_> = honest.map(|block| block.height).collect();
-    let mut own_gaps = 0;
     for fact in played.facts() {
         if let &Fact::Gap { node, from, to } | &Fact::Skipped { node, from, to } = fact
             && node != runaway
         {
             assert!(!honest.iter().any(|height| (from..=to).contains(height)), "{fact:?}");
-            own_gaps += 1;
         }
     }
-    assert!(own_gaps > 0, "no header of the runaway's was missed");
+    let rows = played.run.trace.iter().filter(|row| row.node != runaway);
+    let missed: Vec<_> = rows.filter(|row| row.latency.is_none()).map(|row| row.height).collect();
+    assert!(!missed.iter().any(|height| honest.contains(height)), "{missed:?}");
+    assert!(!missed.is_empty(), "no block of the runaway's was missed");
 }
 
 /// Six of thirty, three of them in a row. A node comes back with an empty disk among them.

@@ -93,6 +93,8 @@ pub struct Recovered {
     pub lost: Vec<SignedHeader>,
     /// The highest height that has been pruned, or 0.
     pub floor: u64,
+    /// Its host has given it a position, so it prunes nothing until the host does so again.
+    pub was_given_position: bool,
     /// Blocks that this node signed but has not delivered to itself.
     pub unfinished: Vec<(SignedHeader, Bytes)>,
     /// Peers that stay cut off.
@@ -167,28 +169,18 @@ pub enum Event {
         /// The block that this node takes unasked, and the other.
         hashes: [BlockHash; 2],
     },
-    /// No height up to this one is ever delivered again. Record that durably, after the gaps that came
-    /// before it, and then remove the blocks.
+    /// The watermark has risen: no height up to this one is ever delivered again. Record that
+    /// durably, with a gap for each height that was not delivered, and then remove the blocks.
     Prune {
-        /// The height of the block that is no longer kept.
+        /// The highest height that is no longer kept.
         height: u64,
+        /// A sole producer has signed that the heights above this one, up to `height`, have no
+        /// block. They are no gap.
+        last_block: u64,
     },
-    /// These heights can no longer be had. The producer may have skipped some of them. One that
-    /// turns up after all, above the floor, is still delivered.
-    Gap {
-        /// The first height.
-        from: u64,
-        /// The last height.
-        to: u64,
-    },
-    /// The mesh has moved past these heights, and no header for them is known, here or to the
-    /// producer of the next block. A block that turns up after all is still delivered.
-    Skipped {
-        /// The first height.
-        from: u64,
-        /// The last height.
-        to: u64,
-    },
+    /// The host has given its first position since the start. Remember that as
+    /// [`Recovered::was_given_position`].
+    GivenPosition,
     /// A peer was cut off. Store this durably.
     CutOff(CutOff),
     /// One producer signed two conflicting headers or manifests. Keep them.

@@ -25,8 +25,8 @@ pub struct Header {
     pub producer: PublicKey,
     /// The block's height.
     pub height: u64,
-    /// The highest height below this one that the producer knew of, or 0. It tells a skipped
-    /// height from a missed one.
+    /// The highest height below this one that the producer knew of, or 0. A sole producer
+    /// thereby says that the heights in between have no block.
     pub previous: u64,
     /// The block's length and how it is cut up.
     pub geometry: Geometry,

@@ -12,10 +12,8 @@ use serde::{Deserialize, Serialize};
 pub enum Entry {
     /// A block is verified and on disk.
     Delivered(Delivery),
-    /// Some heights can no longer be had.
+    /// The watermark has passed some heights undelivered.
     Gap(Gap),
-    /// Some heights have no block.
-    Skipped(Skipped),
     /// Two blocks have been signed for one height.
     Disputed(Disputed),
 }
@@ -36,7 +34,8 @@ pub struct Delivery {
     pub size: usize,
 }
 
-/// Heights that this node missed and that no neighbour still holds. The producer may have skipped some.
+/// Heights that the watermark has passed undelivered, so that this node never delivers them. Only the
+/// consensus knows whether they had blocks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
     /// Resumes the stream after this entry.
@@ -45,19 +44,6 @@ pub struct Gap {
     pub from: u64,
     /// The last height of the gap.
     pub to: u64,
-}
-
-/// Heights that the network has moved past without a block that anyone knows of. Nothing was missed,
-/// unless a producer lost its disk in the moment between signing and sending, or is beyond a
-/// partition. If the node learns of a block after all, a delivery or a [`Gap`] follows.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Skipped {
-    /// Resumes the stream after this entry.
-    pub cursor: Cursor,
-    /// The first of the heights.
-    pub first: u64,
-    /// The last of them.
-    pub last: u64,
 }
 
 /// A height for which two blocks have been signed. There may be more. A node takes at most one of them
@@ -102,8 +88,7 @@ impl Entry {
         match self {
             Self::Delivered(Delivery { cursor, .. })
             | Self::Disputed(Disputed { cursor, .. })
-            | Self::Gap(Gap { cursor, .. })
-            | Self::Skipped(Skipped { cursor, .. }) => *cursor,
+            | Self::Gap(Gap { cursor, .. }) => *cursor,
         }
     }
 }

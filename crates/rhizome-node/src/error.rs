@@ -108,8 +108,8 @@ pub enum PublishError {
 /// Why a block's bytes cannot be had.
 #[derive(Debug, thiserror::Error)]
 pub enum BlockError {
-    /// The node is up to date, and has heard of no such block.
-    #[error("no block is known at this height")]
+    /// The node is up to date and lacks the block, and no neighbour offers it. It may yet come.
+    #[error("no neighbour offers a block at this height")]
     Unknown,
     /// The block is on its way, or is being repaired.
     #[error("this block is being fetched")]
@@ -117,15 +117,9 @@ pub enum BlockError {
     /// The node cannot yet say whether there is such a block.
     #[error("cannot tell yet whether there is such a block: {0}")]
     NotReady(NotReady),
-    /// The block has been pruned, or is older than all that are kept.
+    /// The height is below the watermark. This is final.
     #[error("this height is no longer kept{}", oldest.map(|oldest| format!("; the oldest held is {oldest}")).unwrap_or_default())]
     TooOld {
-        /// The oldest height above it that the node holds, if it holds any.
-        oldest: Option<u64>,
-    },
-    /// The node lacks the block and no neighbour offers it. If it turns up, it is still delivered.
-    #[error("this node lacks the block, and no neighbour has it")]
-    Missed {
         /// The oldest height above it that the node holds, if it holds any.
         oldest: Option<u64>,
     },

@@ -48,7 +48,7 @@ mod transport;
 #[cfg(feature = "http")]
 pub use api::{Api, RETRY_AFTER};
 pub use config::{ApiConfig, Config, ConfigError, Settings};
-pub use entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap, Skipped};
+pub use entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 pub use error::{
     BlockError, FetchError, LiftError, NotReady, PublishError, ReloadError, StartError, Stopped,
 };

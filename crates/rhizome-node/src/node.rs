@@ -177,13 +177,12 @@ impl Node {
         let _turn = self.0.reads.acquire().await;
         let (reply, answer) = oneshot::channel();
         self.0.shared.reads.push(Read::ForClient { name, reply });
-        let is_lost = move |driver: &mut Driver| driver.mesh.is_unobtainable(driver.now(), height);
+        let is_coming =
+            move |driver: &mut Driver| driver.mesh.is_coming(height) || driver.readiness().is_err();
         match answer.await.map_err(|_| Stopped)? {
             Ok(bytes) => Ok(vec![bytes]),
-            Err(ReadError::Damaged) if self.ask(is_lost).await? => {
-                Err(BlockError::Missed { oldest: oldest() })
-            }
-            Err(ReadError::Damaged) => Err(BlockError::Fetching),
+            Err(ReadError::Damaged) if self.ask(is_coming).await? => Err(BlockError::Fetching),
+            Err(ReadError::Damaged) => Err(BlockError::Unknown),
             Err(ReadError::NotHeld) => Err(BlockError::TooOld { oldest: oldest() }),
         }
     }
@@ -204,7 +203,7 @@ impl Node {
         self.0.shared.store.ledger().first(height).map(|header| header.size)
     }
 
-    /// Waits until this node has delivered `height`, or has given up on it.
+    /// Waits until this node has delivered `height`, or the watermark has passed it.
     pub async fn delivered(&self, height: u64) -> Result<(), Stopped> {
         let store = &self.0.shared.store;
         let settled = |(): &()| store.ledger().has_settled(height);
@@ -323,23 +322,23 @@ mod tests {
             producer.stop().await;
         };
         timeout(Duration::from_secs(60), story).await.unwrap();
-        // The mesh would do this after 20 to 40 s.
-        relay.0.shared.store.record_gap(1, 1).unwrap();
-        assert!(matches!(relay.block(1).await, Err(BlockError::Missed { oldest: None })));
+        // The mesh would do this a window later.
+        relay.0.shared.store.prune(1).unwrap();
+        assert!(matches!(relay.block(1).await, Err(BlockError::TooOld { oldest: None })));
     }
 
     #[tokio::test]
-    async fn a_block_that_nobody_has_is_given_up_on_before_its_gap_is_reported() {
+    async fn a_block_that_nobody_offers_is_not_found_and_is_no_gap_yet() {
         let dir = tempfile::tempdir().unwrap();
         let subnet = rand::random();
-        let addresses = (1..=2).map(|host| {
+        let addresses = (1..=3).map(|host| {
             SocketAddr::from(([127, 123, subnet, host], rand::random_range(20_000..30_000)))
         });
         let files = Layout::new(addresses, 1).write(dir.path()).unwrap();
         let config = |index: usize| Config::load(&files[index].config).unwrap();
         let producer =
             Node::start(Config { uplink_mbit: Some(1), publish_copies: 0, ..config(0) }).unwrap();
-        let relay = Node::start(config(1)).unwrap();
+        let [relay, _other] = [1, 2].map(|index| Node::start(config(index)).unwrap());
         let is_fetching = async || matches!(relay.block(1).await, Err(BlockError::Fetching));
         let story = async {
             producer.ready().await.unwrap();
@@ -354,7 +353,7 @@ mod tests {
             }
         };
         timeout(Duration::from_secs(60), story).await.unwrap();
-        assert!(matches!(relay.block(1).await, Err(BlockError::Missed { oldest: None })));
+        assert!(matches!(relay.block(1).await, Err(BlockError::Unknown)));
         assert_eq!(relay.0.shared.store.gaps(), 0);
     }
 

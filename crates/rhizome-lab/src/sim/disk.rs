@@ -89,7 +89,7 @@ impl Disk {
                 self.unlogged.insert(synced, request);
             }
             Write::Note(_) => self.unlogged.insert(now, request),
-            Write::Neighbours(_) | Write::Rates(_) => {
+            Write::Neighbours(_) | Write::Rates(_) | Write::GivenPosition => {
                 self.finishing.insert(self.threads[thread].max(now), request)
             }
         }
@@ -155,7 +155,7 @@ mod tests {
     use super::*;
 
     fn gap() -> Request {
-        Request::Write(Priority::Live, Write::Note(Note::Gap { from: 1, to: 1 }))
+        Request::Write(Priority::Live, Write::Note(Note::Prune { height: 1, last_block: 1 }))
     }
 
     #[test]

@@ -30,6 +30,7 @@ pub(super) struct Store {
     cut_offs: Vec<CutOff>,
     pub neighbours: Vec<PublicKey>,
     rates: Rates,
+    was_given_position: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,6 +63,7 @@ impl Store {
             cut_offs: Vec::new(),
             neighbours: Vec::new(),
             rates: Rates::default(),
+            was_given_position: false,
         }
     }
 
@@ -86,7 +88,8 @@ impl Store {
         let with_bytes = |it: &Header| Some((it.clone(), self.signed.get(&it.height)?.clone()));
         let unfinished = self.ledger.unfinished().filter_map(with_bytes).collect();
         let (neighbours, rates) = (self.neighbours.clone(), self.rates);
-        self.ledger.recover(Found { held, lost, unfinished, neighbours, rates })
+        let was_given_position = self.was_given_position;
+        self.ledger.recover(Found { held, lost, unfinished, neighbours, rates, was_given_position })
     }
 
     /// Spoils about half of the blocks, some visibly and some not.
@@ -153,11 +156,8 @@ impl Store {
             Write::Note(Note::Disputed { height, hashes }) => {
                 self.record_once(node::Fact::Disputed { height, hashes })
             }
-            Write::Note(Note::Prune { height }) => self.prune(height),
-            Write::Note(Note::Gap { from, to }) => self.record_gap(from, to),
-            Write::Note(Note::Skipped { from, to }) => {
-                self.record_once(node::Fact::Skipped { from, to })
-            }
+            Write::Note(Note::Prune { height, last_block }) => self.prune(height, last_block),
+            Write::GivenPosition => self.was_given_position = true,
             Write::Note(Note::CutOff(cut_off)) => self.record_cut_off(cut_off),
             Write::Neighbours(keys) => self.neighbours = keys,
             Write::Rates(rates) => self.rates = rates,
@@ -215,20 +215,10 @@ impl Store {
         }
     }
 
-    fn prune(&mut self, height: u64) {
-        let pruning = self.ledger.plan_pruning(height);
-        pruning.missed.into_iter().for_each(|(from, to)| self.record_gap(from, to));
-        self.append(node::Fact::Pruned { height });
+    fn prune(&mut self, height: u64, last_block: u64) {
+        self.ledger.pruning(height, last_block).into_iter().for_each(|fact| self.append(fact));
         self.blocks.retain(|&name, _| self.ledger.find(name).is_some());
-        for height in pruning.released {
-            self.signed.remove(&height);
-        }
-    }
-
-    fn record_gap(&mut self, from: u64, to: u64) {
-        for (from, to) in self.ledger.unreported(from, to) {
-            self.append(node::Fact::Gap { from, to });
-        }
+        self.signed.retain(|&other, _| other > height);
     }
 
     fn record_once(&mut self, fact: node::Fact) {
@@ -256,7 +246,6 @@ impl Store {
                 Fact::Disputed { node, height: it.height, hashes: it.hashes.map(|it| Hash(it.0)) }
             }
             Entry::Gap(gap) => Fact::Gap { node, from: gap.from, to: gap.to },
-            Entry::Skipped(it) => Fact::Skipped { node, from: it.first, to: it.last },
         }));
     }
 }

@@ -299,60 +299,30 @@ fn a_frame_that_came_in_fragments_is_not_kept() {
 
 #[test]
 fn a_neighbour_that_claims_to_hold_a_lost_block_does_not_silence_its_gap() {
-    let mut world = World::<Hollow>::new(128);
+    let mut world = World::<Hollow>::new(8);
     world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
-    world.publish(0, 2, 1000);
     let boast =
         Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(1, true)] })
             .to_vec();
-    for _ in 0..60 {
+    for height in 2..=60 {
+        world.publish(0, height, 1000);
         world.send(0, 1, &boast);
         world.run(1000);
     }
     assert_eq!(world.nodes[1].gaps, [(1, 1)]);
 }
 
-/// A node has a minute to report it.
 #[test]
-fn a_lost_block_is_reported_within_40_s_whenever_it_is_lost_and_offered() {
-    for (lost_at_s, offered_every_s) in [(0, 1), (9, 1), (12, 1), (21, 1), (3, 19)] {
-        let mut world = World::<Hollow>::new(128);
-        world.run(lost_at_s * 1000);
-        world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
-        world.publish(0, 2, 1000);
-        for second in 0..40 {
-            let heights = vec![(1, second % offered_every_s == 0)];
-            world.send(
-                0,
-                1,
-                &Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec(),
-            );
-            world.run(1000);
-        }
-        assert_eq!(world.nodes[1].gaps, [(1, 1)], "lost at {lost_at_s} s");
-    }
-}
-
-#[test]
-fn a_height_that_nobody_has_is_known_to_be_unobtainable_within_5_s_whatever_a_liar_offers() {
-    let mut world = World::<Hollow>::new(128);
-    world.publish(0, 1, 1000);
-    // Of 2 there is no header, 3 and 4 have no pieces, and 2 and 4 are offered.
-    for height in [3, 4] {
-        world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(height, MIB).0));
-    }
-    let heights = vec![(4, true), (2, true)];
-    let offer = Frame::Inventory(Inventory { synced: true, position: None, heights });
-    world.send(0, 1, &offer.to_vec());
-    let mut unobtainable_after = |ms| {
-        world.run(ms);
-        let mesh = &world.nodes[1].mesh;
-        (1..=5).filter(|&height| mesh.is_unobtainable(world.now, height)).collect::<Vec<_>>()
-    };
-    assert_eq!(unobtainable_after(1000), [0; 0]);
-    assert_eq!(unobtainable_after(2000), [2, 3]);
-    assert_eq!(unobtainable_after(1500), [2, 3, 4]);
-    (0..100).for_each(|_| assert_eq!(unobtainable_after(200), [2, 3, 4]));
+fn a_lost_block_is_no_gap_until_the_watermark_passes_it() {
+    let mut world = World::<Hollow>::new(8);
+    world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
+    (2..=8).for_each(|height| world.publish(0, height, 1000));
+    world.run(120_000);
+    assert!(!world.nodes[1].mesh.is_coming(1));
+    assert_eq!(world.nodes[1].gaps, []);
+    world.publish(0, 9, 1000);
+    world.run(3000);
+    assert_eq!(world.nodes[1].gaps, [(1, 1)]);
 }
 
 #[test]
@@ -386,19 +356,9 @@ fn a_block_is_not_given_up_on_soon_if_its_holder_has_sent_some_nor_ever_if_most_
         }
         for _ in 0..for_s {
             world.run(1000);
-            assert!(!world.nodes[1].mesh.is_unobtainable(world.now, 1), "{holders} holders");
+            assert!(world.nodes[1].mesh.is_coming(1), "{holders} holders");
         }
     }
-}
-
-#[test]
-fn a_header_beyond_the_position_does_not_make_the_height_that_is_due_unobtainable() {
-    let mut world = World::<Hollow>::new(128);
-    world.set_position(3);
-    world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(4, MIB).0));
-    world.run(5000);
-    assert_eq!(world.nodes[1].mesh.header(4).map(|it| it.fields().previous), Some(3));
-    assert!(!world.nodes[1].mesh.is_unobtainable(world.now, 3));
 }
 
 #[test]
@@ -424,21 +384,6 @@ fn a_runaway_gets_no_turn_refused_for_good_before_the_host_has_spoken() {
 }
 
 #[test]
-fn a_neighbour_that_lists_skipped_heights_turns_no_skip_into_a_gap() {
-    let mut world = World::<Hollow>::new(8);
-    let heights = (1..=20).rev().map(|height| (height, true)).collect();
-    let lie = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
-    for height in [1].into_iter().chain(4..=20) {
-        world.publish(0, height, 1000);
-        world.run(3000);
-        world.send(0, 1, &lie);
-    }
-    world.run(30_000);
-    assert!(world.nodes[1].mesh.is_closed(3));
-    assert_eq!(world.nodes[1].gaps, []);
-}
-
-#[test]
 fn a_node_that_has_just_lost_its_links_does_not_conclude_that_nobody_has_a_block() {
     let mut world = World::<Hollow>::new(128);
     let heights = vec![(1, true)];
@@ -451,7 +396,7 @@ fn a_node_that_has_just_lost_its_links_does_not_conclude_that_nobody_has_a_block
     let mesh = &mut world.nodes[1].mesh;
     mesh.handle_timeout(world.now);
     assert_eq!(mesh.status().neighbours, 0);
-    assert!(!mesh.is_unobtainable(world.now, 1));
+    assert!(mesh.is_coming(1) || mesh.readiness(world.now).is_err());
 }
 
 #[test]
@@ -461,9 +406,9 @@ fn a_cancelled_block_is_not_said_to_be_on_its_way() {
     world.send(0, 1, &frames::live_header(&header));
     world.run(100);
     let mesh = &mut world.nodes[1].mesh;
-    assert!(mesh.is_fetching(1) && !mesh.is_unobtainable(world.now, 1));
+    assert!(mesh.is_fetching(1) && mesh.is_coming(1));
     mesh.cancel(world.now, header.name());
-    assert!(!mesh.is_fetching(1) && mesh.is_unobtainable(world.now, 1));
+    assert!(!mesh.is_fetching(1) && !mesh.is_coming(1));
 }
 
 #[test]

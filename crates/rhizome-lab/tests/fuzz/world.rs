@@ -297,11 +297,16 @@ impl<B: LabBackend> World<B> {
                 );
                 assert_eq!(manifests.len(), header.fields().geometry.sources());
             }
-            &Event::Gap { from, to } => {
-                assert!(0 < from && from <= to);
-                return this.gaps.push((from, to));
+            &Event::Prune { height, last_block } => {
+                assert!(this.floor < height && last_block <= height);
+                let mut from = std::mem::replace(&mut this.floor, height) + 1;
+                for next in this.delivered.range(from..).map(|(&next, _)| next) {
+                    let to = last_block.min(next - 1);
+                    this.gaps.extend((from <= to).then_some((from, to)));
+                    from = next.saturating_add(1);
+                }
+                return this.gaps.extend((from <= last_block).then_some((from, last_block)));
             }
-            &Event::Prune { height } => return this.floor = this.floor.max(height),
             Event::Signed { .. } | Event::Load { .. } => {}
             _ => return,
         }

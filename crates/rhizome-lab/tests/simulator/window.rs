@@ -143,26 +143,22 @@ fn one_neighbour_is_enough_for_a_producer_that_was_only_frozen() {
     assert_eq!(delivered(&run, 1), (1..=12).collect());
 }
 
-/// Each side calls the other's turns skipped, and has pruned most of its own by the heal.
+/// Each side has pruned most of its own blocks by the heal.
 #[test]
-fn skips_across_a_partition_become_gaps_when_it_heals() {
+fn each_height_that_a_partition_kept_away_gives_one_gap() {
     let run = survive(
         "nodes = 8\nproducers = 2\nturn = 3\nblocks = 30\nblock_sizes = [3000]\nretain_blocks = 8\n\
          warmup_s = 10\nlinks.loss = 0\n\
          fault = [{ do = 'partition', sides = ['node:0 node:2 node:4 node:6', 'all'], at_s = 17, for_s = 80 }]",
         &["once"],
     );
-    let named = |is_gap: bool| -> BTreeSet<u64> {
-        let ranges = run.records.iter().filter_map(|record| match record.fact {
-            Fact::Gap { node: 2, from, to } if is_gap => Some(from..=to),
-            Fact::Skipped { node: 2, from, to } if !is_gap => Some(from..=to),
-            _ => None,
-        });
-        ranges.flatten().collect()
-    };
-    let never_came = &named(false) - &delivered(&run, 2);
+    let gaps = run.records.iter().filter_map(|record| match record.fact {
+        Fact::Gap { node: 2, from, to } => Some(from..=to),
+        _ => None,
+    });
+    let never_came = &(1..=30).collect() - &delivered(&run, 2);
     assert!(never_came.contains(&10));
-    assert_eq!(&never_came - &named(true), BTreeSet::new());
+    assert_eq!(gaps.flatten().collect::<Vec<_>>(), Vec::from_iter(never_came));
 }
 
 /// As under a DAG consensus. The window is then 1.3 s long.

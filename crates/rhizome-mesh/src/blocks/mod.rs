@@ -76,7 +76,7 @@ impl<B: Backend> Blocks<B> {
                 return born.into_iter().for_each(|it| self.header_repeated(cx, from, &header, it));
             }
             Some(entry) if entry.disputed && !self.window.prefers(&header) => return,
-            None if !self.window.wants(height) => return,
+            None if !self.window.lacks(height) => return,
             _ => {}
         }
         if self.window.gate.record_shown(from.slot, &header, born) {
@@ -124,12 +124,11 @@ impl<B: Backend> Blocks<B> {
                 self.close(cx, height);
                 self.window.replace_header(cx.now, header);
             }
-        } else if self.window.wants(height) {
-            let born = born.filter(|_| self.window.lacks(height));
+        } else if self.window.lacks(height) {
             if born.is_some() {
                 self.window.insert(cx.now, header);
             } else {
-                self.window.insert_missed(cx.now, header, &mut cx.out.events);
+                self.window.insert_missed(cx.now, header);
             }
             self.trim_window(cx);
             if born.is_some() {
@@ -174,7 +173,7 @@ impl<B: Backend> Blocks<B> {
         let Some(transfer) =
             self.begin_transfer(cx, header, false).and_then(|id| self.transfers.find_mut(id))
         else {
-            return self.window.fail(cx.now, height, cx.around.congestion.is_starved(cx.now));
+            return self.window.fail(cx.now, height);
         };
         let is_resumed = transfer.resume(self.window.take_peers(height));
         self.window.set_state(height, State::Fetching);
@@ -469,9 +468,7 @@ impl<B: Backend> Blocks<B> {
         match (stored, in_memory) {
             (true, _) => self.window.set_state(height, State::Held),
             (false, true) => self.window.set_state(height, State::Fetching),
-            (false, false) => {
-                self.window.fail(cx.now, height, cx.around.congestion.is_starved(cx.now))
-            }
+            (false, false) => self.window.fail(cx.now, height),
         }
         self.trim_window(cx);
     }
@@ -558,7 +555,7 @@ impl<B: Backend> Blocks<B> {
         }
     }
 
-    /// Lets go of what has left the window, and reports what was never delivered.
+    /// Lets go of what has left the window.
     pub fn trim_window(&mut self, cx: &mut Context<'_, B>) {
         let inventories = cx.inventories;
         for height in self.window.trim(cx.now, |it| inventories.is_owed(it), &mut cx.out.events) {
@@ -609,7 +606,7 @@ impl<B: Backend> Blocks<B> {
         match self.transfers.block(height) {
             Some(block) => self.end(cx, block.id()),
             None if self.window.state(height) == Some(State::Fetching) => {
-                self.window.fail(cx.now, height, cx.around.congestion.is_starved(cx.now))
+                self.window.fail(cx.now, height)
             }
             None => {}
         }
@@ -626,7 +623,6 @@ impl<B: Backend> Blocks<B> {
         if matches!(block.stage(), Stage::Gathering | Stage::Hashing | Stage::Refused(_)) {
             cx.out.events.push_back(Event::Discard { height });
             cx.around.trace.stage(cx.now, height, Traced::Discarded);
-            self.window.record_senders(height, transfer.senders());
             if block.born().is_some() {
                 self.window.keep_peers(height, transfer.into_peers(cx.around));
             }

@@ -12,7 +12,6 @@ use crate::fixtures::{ME, at, config, header, neighbourhood, peer};
 use crate::neighbourhood::Neighbourhood;
 use crate::output::Output;
 use crate::uplink::Uplink;
-use crate::wire::Inventory;
 
 const FROM: Sender = Sender { slot: 0, id: PeerId(2) };
 
@@ -108,25 +107,4 @@ fn only_a_block_with_the_cancelled_hash_is_cancelled() {
     assert!(node.blocks.transfers.find(id).is_some());
     assert!(node.with(|blocks, cx| blocks.cancel(cx, name)));
     assert_eq!((node.state(), node.blocks.transfers.len()), (Some(State::Cancelled), 0));
-}
-
-#[test]
-fn an_offer_is_still_believed_after_tries_that_failed_for_want_of_a_core() {
-    let is_believed = |late_ms| {
-        let (mut node, _) = Node::fetching();
-        node.around.refresh(at(900), |_| None);
-        node.around.congestion.record_stall(at(1000), Duration::from_millis(late_ms));
-        for (slot, is_held) in [true, false, false].into_iter().enumerate() {
-            let inventory = Inventory { heights: vec![(1, is_held)], ..Inventory::default() };
-            node.inventories.handle_inventory(at(1000), slot, inventory);
-        }
-        for _ in 0..5 {
-            node.with(|blocks, cx| {
-                blocks.close(cx, 1);
-                blocks.open_transfer(cx, 1, None);
-            });
-        }
-        node.inventories.can_supply(node.blocks.window.get(1).unwrap())
-    };
-    assert!(is_believed(50) && !is_believed(1));
 }

@@ -33,8 +33,6 @@ const TRUST_UNSYNCED_AFTER: Duration = Duration::from_secs(2);
 const OUT_OF_TOUCH_AFTER: Duration = SEND_EVERY.saturating_mul(5);
 /// How long a node that was frozen may go on reading what reached its socket meanwhile.
 const BACKLOG_TAKES: Duration = Duration::from_millis(250);
-/// After this many tries in vain, a neighbour's offer of a block is no longer believed.
-const BELIEVE_FOR_TRIES: u32 = 3;
 
 pub(crate) struct Inventories {
     /// Each neighbour's latest inventory, and when its first one came.
@@ -44,8 +42,6 @@ pub(crate) struct Inventories {
     is_sole_producer: bool,
     /// When this node was last running and had a neighbour, or `Time::MAX` before the first.
     heard_at: Time,
-    /// When the last of the neighbours that had sent an inventory left.
-    emptied_at: Time,
     /// Inventories that are read before this time may be as old as a pause, and are ignored.
     fresh_from: Time,
     /// When the first inventory came since this node's start or last absence, or `Time::MAX` if
@@ -69,7 +65,6 @@ impl Inventories {
             quorum: config.quorum(),
             is_sole_producer: config.is_sole_producer(),
             heard_at: Time::MAX,
-            emptied_at: Time::ZERO,
             fresh_from: now,
             first_heard_at: Time::MAX,
             quorum_at: Time::MAX,
@@ -90,15 +85,8 @@ impl Inventories {
         self.send_soon();
     }
 
-    pub(super) fn leave(&mut self, now: Time, slot: Slot) {
-        if self.heard.remove(slot).is_some() && self.heard.len() == 0 {
-            self.emptied_at = now;
-        }
-    }
-
-    /// When this node last had to start collecting offers afresh, as after a pause.
-    pub fn emptied_at(&self) -> Time {
-        self.emptied_at
+    pub(super) fn leave(&mut self, slot: Slot) {
+        self.heard.remove(slot);
     }
 
     /// Whether this node knows how far the mesh has got.
@@ -150,22 +138,13 @@ impl Inventories {
         self.holders(height).next().is_some()
     }
 
-    /// Whether a block is wanted and offered, and has not been tried in vain too often. A hostile few
-    /// cannot fake the offers of most neighbours: then the trouble is this node's own, unless they
-    /// may hold a rival.
-    pub fn can_supply(&self, entry: &Entry) -> bool {
-        let height = entry.header.height();
-        entry.state != State::Cancelled
-            && self.is_on_offer(height)
-            && (entry.doubts < BELIEVE_FOR_TRIES || (self.do_most_hold(height) && !entry.disputed))
-    }
-
     /// Whether this node or a neighbour has yet to get a block from the other.
     pub fn is_owed(&self, entry: &Entry) -> bool {
         let lacked = (entry.header.height(), false);
         match entry.state {
             State::Held => self.heard.values().any(|(it, _)| it.heights.contains(&lacked)),
-            _ => self.can_supply(entry),
+            State::Cancelled => false,
+            _ => self.is_on_offer(entry.header.height()),
         }
     }
 
@@ -181,10 +160,6 @@ impl Inventories {
     /// Whether most of the neighbours that have sent an inventory lack a block.
     pub fn do_most_lack(&self, height: u64) -> bool {
         self.holders(height).count() * 2 < self.heard.len()
-    }
-
-    pub fn do_most_hold(&self, height: u64) -> bool {
-        self.holders(height).count() * 2 > self.heard.len()
     }
 
     /// Sends this node's inventory if it is time, and asks for the headers that it lacks.
@@ -216,7 +191,7 @@ impl Inventories {
             };
             let listed = inventory.heights.iter().map(|it| it.0).filter(is_near);
             let lacking: Vec<_> = (listed.take(config.retain_blocks + EARLY_BLOCKS))
-                .filter(|&height| window.wants(height) && !window.gate.has_shown(slot, height))
+                .filter(|&height| window.lacks(height) && !window.gate.has_shown(slot, height))
                 .collect();
             if lacking.is_empty() {
                 let is_patient = now - self.first_heard_at >= TRUST_UNSYNCED_AFTER;

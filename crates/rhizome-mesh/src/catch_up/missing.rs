@@ -13,7 +13,7 @@ use crate::report::NotReady;
 use crate::time::LIVE_FOR;
 use crate::transfer::{Assembly, Stage};
 use crate::transfers::{FetchOrder, Transfers};
-use crate::window::{Entry, State, Window};
+use crate::window::{State, Window};
 
 /// The most missed blocks that are fetched at once.
 const MAX_FETCHES: usize = 12;
@@ -26,8 +26,6 @@ const OVERDUE_FACTOR: u32 = 10;
 const TRICKLE: u64 = 10;
 /// A node is ready once it has this many of the newest blocks.
 const READY_WINDOW: usize = 64;
-/// In this time a neighbour that holds a block says so twice, and one that has pieces sends some.
-const OFFERED_WITHIN: Duration = Duration::from_secs(2);
 
 /// What catch-up should do next.
 #[derive(Debug, PartialEq, Eq)]
@@ -90,51 +88,6 @@ impl<B: Backend> Missing<'_, B> {
             0 => Ok(()),
             missing => Err(NotReady::CatchingUp { missing }),
         }
-    }
-
-    /// Whether there is reason to expect a listed block: this node has all of it, or a neighbour says
-    /// that it has and has not been tried in vain too often.
-    pub fn is_within_reach(&self, height: u64) -> bool {
-        self.window.get(height).is_some_and(|entry| {
-            matches!(entry.state, State::Storing | State::Held)
-                || self.inventories.can_supply(entry)
-        })
-    }
-
-    /// Whether there was a block at this height, or may have been, and it cannot be had just now: no
-    /// piece of it is coming, and no offer of it is to be believed. That of a few neighbours, who may
-    /// be liars, is believed only until a try has brought nothing from them.
-    pub fn is_unobtainable(&self, height: u64) -> bool {
-        let Some(next) = self.window.at_or_above(height) else { return false };
-        let is_listed = next.header.height() == height;
-        // A header beyond the position may name heights that are still to come.
-        let is_reached = next.header.height() <= self.window.position.reached();
-        let has_existed = is_listed || (height <= next.previous && is_reached);
-        let is_coming = self.transfers.block(height).is_some_and(|block| {
-            let has_progressed = block.progress_at() > block.opened_at();
-            block.stage() != Stage::Gathering
-                || (has_progressed && self.now - block.progress_at() < OFFERED_WITHIN)
-        });
-        let is_doubted = next.doubts > 0
-            && !self.inventories.do_most_hold(height)
-            && self.inventories.holders(height).all(|slot| !next.senders.contains(slot));
-        let is_offered = matches!(next.state, State::Storing | State::Held)
-            || (self.inventories.can_supply(next) && !is_doubted);
-        let is_given_up = has_existed
-            && !is_coming
-            && !(is_listed && is_offered)
-            && self.now - next.listed_at.max(self.inventories.emptied_at()) >= OFFERED_WITHIN
-            && self.inventories.synced(self.now).is_ok();
-        is_given_up || (is_listed && next.state == State::Cancelled)
-    }
-
-    /// The first and last heights of each range that is neither delivered, nor within reach, nor reported.
-    pub(super) fn ranges(&self) -> Vec<(u64, u64)> {
-        let is_edge = |it: &&Entry| it.delivered || self.is_within_reach(it.header.height());
-        let edges = self.window.reached().filter(is_edge).map(|entry| entry.header.height());
-        let edges: Vec<_> = edges.chain([self.window.floor()]).collect();
-        let apart = edges.windows(2).filter(|edges| edges[0].saturating_sub(edges[1]) > 1);
-        apart.map(|edges| (edges[1] + 1, edges[0] - 1)).collect()
     }
 
     /// The next height to fetch. The producer whose blocks have failed least goes first, so that

@@ -2,14 +2,12 @@
 //!
 //! This is anti-entropy (Demers et al., 1987). Neighbours exchange [`inventories`] of heights, and ask
 //! for the headers that they lack. A [`missing`] block is then pulled like a live one that has no
-//! trees, from neighbours that read it from their disks ([`loads`]). What nobody has is reported to
-//! clients ([`gaps`]).
+//! trees, from neighbours that read it from their disks ([`loads`]).
 //!
 //! Invariant: an inventory is only a neighbour's word. It can make this node ask and wait, for a
 //! bounded time, but only a signed header makes a height exist.
 
 mod courtesy;
-mod gaps;
 mod inventories;
 mod loads;
 mod missing;
@@ -17,7 +15,6 @@ mod missing;
 use rhizome_link::Time;
 
 use self::courtesy::Courtesy;
-use self::gaps::Gaps;
 pub(crate) use self::inventories::Inventories;
 use self::loads::Loads;
 pub(crate) use self::missing::{Missing, Step};
@@ -29,7 +26,6 @@ use crate::transfers::Transfers;
 pub(crate) struct CatchUp {
     pub inventories: Inventories,
     pub loads: Loads,
-    pub gaps: Gaps,
     pub courtesy: Courtesy,
 }
 
@@ -38,7 +34,6 @@ impl CatchUp {
         CatchUp {
             inventories: Inventories::new(now, config),
             loads: Loads::default(),
-            gaps: Gaps::default(),
             courtesy: Courtesy::default(),
         }
     }
@@ -59,7 +54,7 @@ impl CatchUp {
         }
     }
 
-    pub fn leave(&mut self, now: Time, slot: Slot) {
-        self.inventories.leave(now, slot);
+    pub fn leave(&mut self, slot: Slot) {
+        self.inventories.leave(slot);
     }
 }

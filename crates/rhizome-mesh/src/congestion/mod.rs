@@ -215,11 +215,6 @@ impl Congestion {
         if self.uplink.is_measured() { rate } else { rate / 4 }
     }
 
-    /// Whether the process has lately been kept waiting for a core.
-    pub fn is_starved(&self, now: Time) -> bool {
-        self.stalls.excused(now).is_infinite()
-    }
-
     /// The limit on all arrivals together, if there is one.
     pub fn downlink_limit(&self) -> Option<u64> {
         self.downlink.limit().map(|rate| rate as u64)

@@ -211,7 +211,7 @@ impl<B: Backend> Producer<B> {
     ) -> Result<Task<B>, PublishError> {
         let listed = window.get(draft.height).ok_or(PublishError::BadHeight)?;
         self.check_room(transfers)?;
-        let header = Header { previous: listed.previous, ..draft };
+        let header = Header { previous: listed.header.fields().previous, ..draft };
         Ok(Task::Sign { identity: self.identity.clone(), header, bytes })
     }
 

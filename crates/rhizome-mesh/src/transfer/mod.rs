@@ -166,11 +166,6 @@ impl<B: Backend> Transfer<B> {
         self.availability.peers()
     }
 
-    /// The neighbours that have sent useful pieces.
-    pub fn senders(&self) -> impl Iterator<Item = Slot> {
-        self.peers().iter().filter(|&slot| self.download.has_received_from(slot))
-    }
-
     /// Whether a neighbour has sent feedback on it, and so knows its header.
     pub fn has_answered(&self, slot: Slot) -> bool {
         self.availability.has_answered(slot)

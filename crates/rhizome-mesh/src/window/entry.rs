@@ -20,20 +20,14 @@ pub(crate) enum State {
 /// One height's header and the state of its block. Only the window changes it.
 pub(crate) struct Entry {
     pub header: SignedHeader,
-    /// The highest height below it that may have had a block. Those in between were skipped.
-    pub previous: u64,
     pub state: State,
     /// It is in the delivery log, even if its bytes have since been lost.
     pub delivered: bool,
     /// It is this node's own, and enough others have said that they stored it.
     pub is_confirmed: bool,
     pub failures: u32,
-    /// Those of the failures that count against the block's holders, since this node was not short of CPU.
-    pub doubts: u32,
     /// The neighbours that offered it when an attempt began. Only their offers are backed off from.
     pub tried: SlotSet,
-    /// The neighbours that sent useful pieces in an attempt that failed.
-    pub senders: SlotSet,
     /// The peers of a live attempt that failed. They count towards the next attempt's limit on
     /// peers.
     pub former_peers: Vec<PeerId>,
@@ -52,14 +46,11 @@ impl Entry {
     pub(super) fn new(now: Time, header: SignedHeader) -> Entry {
         let state = State::Missing(Time::ZERO);
         Entry {
-            previous: header.fields().previous,
             header,
             state,
             delivered: false,
             is_confirmed: false,
             failures: 0,
-            doubts: 0,
-            senders: SlotSet::default(),
             tried: SlotSet::default(),
             former_peers: Vec::new(),
             disputed: false,

@@ -10,15 +10,14 @@
 //! No rule that looks only at headers can tell where a chain is, so the host gives the
 //! [position](position). Without one there is no limit, and producers must trust each other.
 //!
-//! A height without a block is *skipped* if the next header's `previous` says so, and otherwise a *gap*.
-//! That word is doubted when signed headers show that blocks were made out of this
-//! node's reach. An inventory is nobody's signed word, and shows nothing.
+//! The floor is the height below the *watermark*. The window never judges whether a block existed:
+//! the host reports a gap for each height that the floor passes undelivered.
 //!
 //! Invariants:
 //! - The first block for a height stands, and so does its header unless the block cannot be had under it.
 //! - No height at or below the floor is listed again, so none is delivered twice.
-//! - The floor passes no height that has not been delivered, or reported as a gap or a skip.
-//! - The floor never passes the position that the host has given.
+//! - Only blocks up to the [settled](Position::settled) height count towards `retain`, so a
+//!   borrowed position starts fetches and never raises the floor.
 
 mod entry;
 mod gate;
@@ -50,20 +49,12 @@ const TOLD_BLOCKS: usize = 160;
 /// Among several producers, a block pushes an older one out only after this long. Otherwise one
 /// producer's backlog would close the heights of another's blocks while those are still spreading.
 const SPREADS_WITHIN: Duration = Duration::from_secs(2);
-/// A node that returns learns its neighbours' headers within this long.
-const LEARNS_WITHIN: Duration = Duration::from_secs(5);
-/// How many ranges below the floor are remembered as skipped, in case that turns out to be wrong.
-const SKIPS_KEPT: usize = 1024;
 
 pub(crate) struct Window {
     pub position: Position,
     pub gate: Gate,
     entries: BTreeMap<u64, Entry>,
     floor: u64,
-    /// The first and last heights of the ranges that the floor has passed as skipped, lowest first.
-    skips: VecDeque<(u64, u64)>,
-    /// The highest height above the floor that has been reported as skipped.
-    skipped_through: u64,
     me: PublicKey,
     retain: usize,
     has_several_producers: bool,
@@ -83,15 +74,11 @@ impl Window {
             };
             (header.height(), entry)
         });
-        let entries: BTreeMap<_, _> = entries.collect();
-        let newest = entries.keys().copied().fold(recovered.floor, u64::max);
         Window {
-            position: Position::new(now, &config.roster, newest),
+            position: Position::new(&config.roster, recovered.was_given_position),
             gate: Gate::default(),
-            entries,
+            entries: entries.collect(),
             floor: recovered.floor,
-            skips: VecDeque::new(),
-            skipped_through: 0,
             me: config.identity.key(),
             retain: config.retain_blocks,
             has_several_producers: config.roster.producers().len() > 1,
@@ -117,7 +104,7 @@ impl Window {
         self.version
     }
 
-    /// Every height up to this one has been delivered or reported, and is closed for good.
+    /// Every height up to this one is closed for good.
     pub fn floor(&self) -> u64 {
         self.floor
     }
@@ -157,11 +144,6 @@ impl Window {
 
     pub fn take_peers(&mut self, height: u64) -> Vec<PeerId> {
         self.entries.get_mut(&height).map_or(Vec::new(), |it| std::mem::take(&mut it.former_peers))
-    }
-
-    /// The lowest entry from this height up.
-    pub fn at_or_above(&self, height: u64) -> Option<&Entry> {
-        self.entries.range(height..).next().map(|(_, entry)| entry)
     }
 
     pub fn newest_first(&self) -> impl Iterator<Item = &Entry> {
@@ -230,17 +212,18 @@ impl Window {
         }
     }
 
-    /// Whether the window has room for a producer's block at this height. Blocks above the host's
-    /// position cannot be pruned, so only [`EARLY_BLOCKS`] of them are taken, or `retain` more
-    /// while the host is behind the neighbours. A few producers could use up that room, so each
-    /// producer may always have one block between the host's position and the limit.
+    /// Whether the window has room for a producer's block at this height. Blocks above the settled
+    /// height cannot be pruned, so only [`EARLY_BLOCKS`] of them are taken. While the host is behind
+    /// the neighbours, `retain` more are taken besides those found on disk. A few producers could use
+    /// up that room, so each producer may always have one block between the settled height and the limit.
     pub fn has_room_for(&self, height: u64, producer: PublicKey) -> bool {
         let (settled, limit) = (self.position.settled(), self.position.limit());
-        let room = EARLY_BLOCKS + if self.position.reached() > settled { self.retain } else { 0 };
+        let is_behind = self.position.reached() > settled;
+        let room = EARLY_BLOCKS + if is_behind { self.retain } else { 0 };
         let unsettled = self.entries.range((Excluded(settled), Unbounded));
         let mut near = unsettled.clone().take_while(|(other, _)| **other <= limit);
         height <= settled
-            || unsettled.count() < room
+            || unsettled.filter(|(_, entry)| !(is_behind && entry.is_recovered)).count() < room
             || (height <= limit && near.all(|(_, it)| it.header.fields().producer != producer))
     }
 
@@ -258,61 +241,10 @@ impl Window {
         }
     }
 
-    /// Takes in a header that it [`wants`](Self::wants) and that was not announced as live. It is
-    /// listed unless its height is closed.
-    pub fn insert_missed(
-        &mut self,
-        now: Time,
-        header: SignedHeader,
-        events: &mut impl Extend<Event>,
-    ) {
-        let (height, named) = (header.height(), header.fields().previous);
-        let disproved = [height, named].into_iter().find(|&it| self.was_called_skipped(it));
-        if self.lacks(height) {
-            self.version += 1;
-            self.entries.insert(height, Entry::new(now, header));
-        }
-        disproved.into_iter().for_each(|height| self.doubt_skips(height, events));
-    }
-
-    /// Whether a header for this height would be news, or show a skip to be false.
-    pub fn wants(&self, height: u64) -> bool {
-        self.lacks(height) || self.was_called_skipped(height)
-    }
-
-    /// The heights up to this one that are not gaps have been reported as skipped.
-    pub fn record_skipped(&mut self, through: u64) {
-        self.skipped_through = self.skipped_through.max(through);
-    }
-
-    fn was_called_skipped(&self, height: u64) -> bool {
-        if height <= self.floor {
-            let up_to = self.skips.partition_point(|&(from, _)| from <= height);
-            return up_to > 0 && height <= self.skips[up_to - 1].1;
-        }
-        let is_passed_over =
-            |next: &Entry| (next.previous + 1..next.header.height()).contains(&height);
-        height <= self.skipped_through && self.at_or_above(height).is_some_and(is_passed_over)
-    }
-
-    /// Some producer was at work out of this node's reach, up to this height. Its blocks may since have
-    /// been pruned everywhere, so every skip up to there becomes a gap.
-    fn doubt_skips(&mut self, height: u64, events: &mut impl Extend<Event>) {
-        let up_to = self.skips.partition_point(|&(from, _)| from <= height);
-        events.extend(self.skips.drain(..up_to).map(|(from, to)| Event::Gap { from, to }));
-        self.entries.range_mut(..=height).for_each(|(height, it)| it.previous = height - 1);
-    }
-
-    /// Among several producers, one may sign up to half a window late. So a node that has just missed
-    /// that many blocks cannot know what was made and pruned meanwhile at the window's edge.
-    fn doubt_the_edge(&mut self, now: Time) {
-        let is_just_missed =
-            |it: &&Entry| it.was_missed && !it.is_recovered && now - it.listed_at < LEARNS_WITHIN;
-        let missed = self.entries.values().filter(is_just_missed).count();
-        if self.has_several_producers && missed * 2 >= self.retain {
-            let reached = self.entries.range_mut(..=self.position.reached()).rev();
-            reached.skip(self.retain - 1).for_each(|(height, it)| it.previous = height - 1);
-        }
+    /// Lists a header that the window [`lacks`](Self::lacks) and that was not announced as live.
+    pub fn insert_missed(&mut self, now: Time, header: SignedHeader) {
+        self.version += 1;
+        self.entries.insert(header.height(), Entry::new(now, header));
     }
 
     pub fn record_confirmed(&mut self, height: u64) {
@@ -362,20 +294,11 @@ impl Window {
         }
     }
 
-    /// These neighbours sent useful pieces in an attempt that is given up.
-    pub fn record_senders(&mut self, height: u64, senders: impl Iterator<Item = Slot>) {
-        if let Some(entry) = self.entries.get_mut(&height) {
-            senders.for_each(|slot| entry.senders.insert(slot));
-        }
-    }
-
     /// Marks a block as missing after a failed attempt. The wait before the next doubles each time.
-    /// If it `is_own_fault`, it says nothing about the neighbours that offer the block.
-    pub fn fail(&mut self, now: Time, height: u64, is_own_fault: bool) {
+    pub fn fail(&mut self, now: Time, height: u64) {
         if let Some(entry) = self.entries.get_mut(&height) {
             let wait = Duration::from_millis(250) * (1 << entry.failures.min(8));
             entry.failures += 1;
-            entry.doubts += u32::from(!is_own_fault);
             entry.state = State::Missing(now + wait.min(MAX_BACKOFF));
         }
     }
@@ -417,8 +340,7 @@ impl Window {
     }
 
     /// Raises the floor until only the newest `retain` blocks are left, and returns the heights
-    /// that are no longer listed. The gaps and skips below a block go into `events` before its
-    /// `Prune`, so that no crash leaves the floor above an unreported gap.
+    /// that are no longer listed.
     ///
     /// Up to [`SPREADING_BLOCKS`] more stay while one of them `is_owed` to or by a neighbour.
     pub fn trim(
@@ -436,26 +358,22 @@ impl Window {
         let mut left: Vec<_> =
             self.entries.extract_if(beyond, is_unwanted).map(|it| it.0).collect();
 
-        self.doubt_the_edge(now);
-        let oldest_kept =
-            self.oldest_kept(now, is_owed).filter(|_| !self.position.is_awaited()).unwrap_or(0);
+        let oldest_kept = self.oldest_kept(now, is_owed).unwrap_or(0);
         while let Some((&height, entry)) = self.entries.first_key_value()
-            && height <= oldest_kept.min(self.position.settled()).max(self.floor)
+            && height <= oldest_kept
         {
             // A block that is being stored stays until the disk has answered.
             let stays = height == oldest_kept || entry.state == State::Storing;
-            let is_on_disk = entry.delivered || entry.header.fields().producer == self.me;
-            self.pass_missed(
-                if stays || entry.delivered { entry.previous } else { height },
-                events,
-            );
+            // Only a sole producer knows of every block before its own.
+            let knows_previous = !self.has_several_producers && !entry.disowned;
+            let last_block =
+                if knows_previous { entry.header.fields().previous } else { height - 1 };
+            self.raise_floor(height - 1, last_block, events);
             if stays {
                 break;
             }
-            self.pass_skipped(height - 1, events);
-            self.floor = self.floor.max(height);
+            self.raise_floor(height, height, events);
             self.entries.remove(&height);
-            events.extend(is_on_disk.then_some(Event::Prune { height }));
             left.push(height);
         }
         self.version += left.len() as u64;
@@ -465,34 +383,27 @@ impl Window {
     /// The lowest height that stays, once the window is full.
     fn oldest_kept(&self, now: Time, is_owed: impl Fn(&Entry) -> bool) -> Option<u64> {
         let mut slack = self.slack();
-        let mut counted = self.reached().filter(|entry| {
+        let settled = self.entries.range(..=self.position.settled()).rev().map(|(_, entry)| entry);
+        let mut counted = settled.clone().filter(|entry| {
             let is_spreading = slack > 0 && now - entry.listed_at < SPREADS_WITHIN;
             slack -= usize::from(is_spreading);
             !is_spreading
         });
         let oldest = counted.nth(self.retain - 1)?;
-        let owed = self.reached().skip(self.retain).take(SPREADING_BLOCKS).filter(|it| is_owed(it));
+        let owed = settled.skip(self.retain).take(SPREADING_BLOCKS).filter(|it| is_owed(it));
         owed.chain([oldest]).map(|entry| entry.header.height()).min()
     }
 
-    fn pass_missed(&mut self, to: u64, events: &mut VecDeque<Event>) {
-        if to > self.floor {
-            match events.back_mut() {
-                Some(Event::Gap { to: last, .. }) if *last == self.floor => *last = to,
-                _ => events.push_back(Event::Gap { from: self.floor + 1, to }),
-            }
-            self.floor = to;
+    /// Closes the heights up to `height`. Those above `last_block` are known to have had no block.
+    fn raise_floor(&mut self, height: u64, last_block: u64, events: &mut VecDeque<Event>) {
+        if height <= self.floor {
+            return;
         }
-    }
-
-    fn pass_skipped(&mut self, to: u64, events: &mut VecDeque<Event>) {
-        if to > self.floor {
-            let from = std::mem::replace(&mut self.floor, to) + 1;
-            events.push_back(Event::Skipped { from, to });
-            if self.skips.len() == SKIPS_KEPT {
-                self.skips.pop_front();
-            }
-            self.skips.push_back((from, to));
-        }
+        let floor = std::mem::replace(&mut self.floor, height);
+        // A step that excluded no height merges into this one.
+        events.pop_back_if(
+            |it| matches!(it, Event::Prune { last_block, .. } if *last_block == floor),
+        );
+        events.push_back(Event::Prune { height, last_block: last_block.max(floor) });
     }
 }

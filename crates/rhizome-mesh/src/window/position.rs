@@ -2,8 +2,10 @@
 //!
 //! The host says so. But after a start or an absence its consensus may need blocks before it knows,
 //! so until it has caught up the node borrows the position that most of its neighbours were given.
-//! A borrowed position only decides what is fetched. Heights are closed by the host's word alone,
-//! unless it has never spoken.
+//! A borrowed position only decides what is fetched. Heights are closed by the host's word alone.
+//!
+//! A node whose host has never spoken has to trust the producers, or its disk would fill. Its
+//! neighbours can then only hold that back: it closes no height that most of them have not reached.
 
 use std::time::Duration;
 
@@ -13,9 +15,9 @@ use crate::roster::Roster;
 
 /// Stands for no position: every height counts as reached.
 const NONE: u64 = u64::MAX;
-/// When many nodes start together, none has a position until its host has had time to speak. For
-/// this long a node that sees none closes no height.
-const HOST_SPEAKS_WITHIN: Duration = Duration::from_secs(10);
+/// How long a node without a position waits before it closes heights that its neighbours have reached.
+/// In this time a host speaks, and a node that hears only a few liars finds other neighbours.
+const SETTLES_AFTER: Duration = Duration::from_secs(10);
 
 pub(crate) struct Position {
     /// The highest position that the host has given.
@@ -25,8 +27,12 @@ pub(crate) struct Position {
     borrowed: u64,
     /// The host has not caught up with the neighbours since the node's start or its last absence.
     is_returning: bool,
-    /// The newest height on disk at the start, and until when the host may be about to speak.
-    awaited: Option<(u64, Time)>,
+    /// The host gave a position before the node's start, so it will again.
+    was_told: bool,
+    /// The lowest borrowed position since a time less than [`SETTLES_AFTER`] ago.
+    settling: Option<(u64, Time)>,
+    /// The lowest borrowed position of the last whole period of [`SETTLES_AFTER`].
+    lasting: u64,
     /// How many heights above the position a header may be and still enter.
     horizon: u64,
     /// The roster has a single producer, which has no others to run ahead of. Then every height
@@ -35,12 +41,14 @@ pub(crate) struct Position {
 }
 
 impl Position {
-    pub(super) fn new(now: Time, roster: &Roster, newest: u64) -> Position {
+    pub(super) fn new(roster: &Roster, was_told: bool) -> Position {
         let mut position = Position {
             told: None,
             borrowed: 0,
             is_returning: true,
-            awaited: Some((newest, now + HOST_SPEAKS_WITHIN)),
+            was_told,
+            settling: None,
+            lasting: 0,
             horizon: 0,
             is_trusted: false,
         };
@@ -67,7 +75,6 @@ impl Position {
     /// whether the position has moved.
     pub fn follow(&mut self, now: Time, neighbours: &[Option<u64>], is_synced: bool) -> bool {
         let before = (self.reached(), self.settled());
-        self.awaited.take_if(|&mut (_, until)| now >= until);
         self.is_returning |= !is_synced;
         // Where most nodes have no position, a node that has none either takes any height.
         let untold = if self.told.is_some() { 0 } else { NONE };
@@ -78,6 +85,13 @@ impl Position {
             let has_caught_up = self.told >= Some(median);
             self.is_returning &= !(has_caught_up && is_synced);
             self.borrowed = if self.is_returning && !has_caught_up { median } else { 0 };
+            let (lowest, since) = self.settling.get_or_insert((median, now));
+            *lowest = median.min(*lowest);
+            if now - *since >= SETTLES_AFTER {
+                (self.lasting, *lowest, *since) = (*lowest, median, now);
+            }
+        } else {
+            self.settling = None;
         }
         (self.reached(), self.settled()) != before
     }
@@ -103,16 +117,19 @@ impl Position {
         }
     }
 
-    /// The highest height that the floor may pass: the host's position if it has given one, the
-    /// newest height on disk while it may be about to, and otherwise [`Self::reached`].
+    /// The highest height whose block counts towards retention, and so may push an older one out.
     pub(super) fn settled(&self) -> u64 {
-        let newest = self.awaited.filter(|_| self.is_awaited()).map(|(newest, _)| newest);
-        self.told.or(newest).unwrap_or(self.reached())
+        match self.told {
+            Some(told) => told,
+            None if self.is_trusted => NONE,
+            None if self.was_told => 0,
+            None => self.lasting.min(self.borrowed),
+        }
     }
 
     /// Whether the node sees no position, but its host may be about to give one.
     pub fn is_awaited(&self) -> bool {
-        self.awaited.is_some() && self.told.is_none() && self.borrowed == NONE && !self.is_trusted
+        self.told.is_none() && self.borrowed == NONE && self.settled() != NONE
     }
 
     /// Headers above this height wait.
@@ -139,7 +156,7 @@ mod tests {
     use crate::fixtures::{ME, at, config};
 
     fn among_several() -> Position {
-        Position { is_trusted: false, ..Position::new(at(0), &config(ME).roster, 40) }
+        Position { is_trusted: false, ..Position::new(&config(ME).roster, false) }
     }
 
     #[test]
@@ -155,17 +172,37 @@ mod tests {
         position.follow(at(0), &[Some(1), None, None], true);
         assert_eq!(position.get(), None);
         position.follow(at(0), &[None, Some(500), Some(501), Some(NONE - 1)], true);
-        assert_eq!((position.get(), position.settled()), (Some(501), 501));
+        assert_eq!((position.get(), position.settled()), (Some(501), 0));
     }
 
     #[test]
     fn where_nobody_has_a_position_the_host_has_ten_seconds_before_new_heights_are_closed() {
         let mut position = among_several();
-        let settled = [9_000, 10_000].map(|ms| {
+        let settled = [0, 9_000, 10_000].map(|ms| {
             position.follow(at(ms), &[None; 3], true);
             position.settled()
         });
-        assert_eq!((settled, position.limit()), ([40, NONE], NONE));
+        assert_eq!((settled, position.limit()), ([0, 0, NONE], NONE));
+    }
+
+    #[test]
+    fn without_a_host_only_a_position_that_has_lasted_ten_seconds_settles() {
+        let mut position = among_several();
+        let claims = [(0, 100), (10, 105), (11, 1 << 41), (20, 1 << 41), (29, 110), (30, 1 << 41)];
+        let settled = claims.map(|(second, height)| {
+            position.follow(at(second * 1000), &[Some(height); 3], true);
+            position.settled()
+        });
+        assert_eq!(settled, [0, 100, 100, 105, 105, 110]);
+    }
+
+    #[test]
+    fn a_host_that_has_spoken_before_a_restart_is_awaited_for_good() {
+        let mut position = Position { was_told: true, ..among_several() };
+        for second in 0..100 {
+            position.follow(at(second * 1000), &[Some(1 << 41); 12], true);
+        }
+        assert_eq!((position.reached(), position.settled()), (1 << 41, 0));
     }
 
     #[test]

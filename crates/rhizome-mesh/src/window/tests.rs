@@ -44,6 +44,7 @@ struct Node {
     window: Window,
     now: Time,
     events: VecDeque<Event>,
+    delivered: BTreeSet<u64>,
 }
 
 impl Node {
@@ -55,7 +56,8 @@ impl Node {
     fn with(config: &Config, disk: &Recovered) -> Node {
         let mut window = Window::new(Time::ZERO, disk, config);
         window.position.tell(0);
-        Node { window, now: Time::ZERO, events: VecDeque::new() }
+        let delivered = disk.held.iter().map(SignedHeader::height).collect();
+        Node { window, now: Time::ZERO, events: VecDeque::new(), delivered }
     }
 
     /// A neighbour sends a header, and the block follows if it is taken. Returns whether it was.
@@ -65,6 +67,7 @@ impl Node {
         if is_taken {
             self.window.insert(self.now, header);
             self.window.set_state(height, state);
+            self.delivered.extend((state != State::Fetching).then_some(height));
             self.window.trim(self.now, |_| false, &mut self.events);
         }
         is_taken
@@ -91,33 +94,22 @@ impl Node {
 
     /// Learns of a block that it missed.
     fn learn(&mut self, height: u64, previous: u64) {
-        self.window.insert_missed(self.now, after(previous, height), &mut self.events);
+        self.window.insert_missed(self.now, after(previous, height));
         self.window.trim(self.now, |_| false, &mut self.events);
     }
 
-    /// With the even heights up to 40 delivered, and the odd ones skipped.
-    fn with_even_heights(retain: usize) -> Node {
-        let mut node = Node::new(retain);
-        for height in (2..=40).step_by(2) {
-            node.reach(height - 1);
-            node.hear(after(height - 2, height), State::Held);
-        }
-        node.window.record_skipped(37);
-        node
-    }
-
-    fn gaps(&self, heights: std::ops::Range<u64>) -> Vec<u64> {
-        heights.filter(|&height| self.is_gap(height)).collect()
-    }
-
+    /// Whether the host would have reported a gap for this height.
     fn is_gap(&self, height: u64) -> bool {
-        (self.events.iter())
-            .any(|it| matches!(*it, Event::Gap { from, to } if (from..=to).contains(&height)))
+        let passing = self.events.iter().find_map(|event| match *event {
+            Event::Prune { height: floor, last_block } if height <= floor => Some(last_block),
+            _ => None,
+        });
+        passing.is_some_and(|last_block| height <= last_block) && !self.delivered.contains(&height)
     }
 
     fn disk(&self) -> Recovered {
         let pruned = self.events.iter().filter_map(|event| match event {
-            Event::Prune { height } => Some(*height),
+            Event::Prune { height, .. } => Some(*height),
             _ => None,
         });
         let held = self.window.newest_first().filter(|it| it.delivered).map(|it| it.header.clone());
@@ -211,14 +203,14 @@ fn among_sparse_heights_one_producer_cannot_take_all_the_room_above_the_position
 }
 
 #[test]
-fn lying_neighbours_close_no_height_above_the_hosts_position() {
+fn lying_neighbours_close_no_height() {
     let mut node = Node::new(8);
     (1..=20).for_each(|height| node.publish(height));
     node.window.position.follow(node.now, &[Some(5000); 3], false);
     let taken = (4000..5000).filter(|&height| node.hear(signed(1, height), State::Fetching));
     assert_eq!(taken.count(), 8 + EARLY_BLOCKS - 1);
     node.reach(19);
-    assert_eq!(node.window.floor(), 19);
+    assert_eq!(node.window.floor(), 11, "the eight blocks up to the host's position stay");
 
     node.window.position.follow(node.now, &[Some(19); 3], true);
     node.publish(21);
@@ -322,17 +314,6 @@ fn a_header_that_came_early_does_not_pass_the_blocks_of_an_absence_off_as_skippe
     assert!((2..=7).all(|height| node.is_gap(height)), "{:?}", node.events);
 }
 
-#[test]
-fn skips_below_the_floor_become_gaps_when_a_block_is_heard_of_among_them() {
-    let mut node = Node::with_even_heights(4);
-    assert!(!node.window.wants(10) && node.window.wants(11));
-    node.learn(10, 8);
-    assert_eq!(node.gaps(1..40), [0; 0]);
-    node.learn(11, 10);
-    assert_eq!(node.gaps(1..40), [1, 3, 5, 7, 9, 11]);
-    assert!(!node.window.wants(11) && node.window.get(11).is_none());
-}
-
 /// The first to offer headers is itself catching up, and each says that nothing came before.
 #[test]
 fn a_node_that_has_missed_a_whole_window_does_not_believe_that_nothing_came_before_it() {
@@ -359,30 +340,30 @@ fn a_block_that_is_owed_stays_beyond_the_window_but_not_for_ever() {
     assert_eq!([44, 45].map(&mut floor_at), [4, 37]);
 }
 
-/// Of the blocks that were made out of reach, only the last is still kept anywhere.
 #[test]
-fn a_missed_block_turns_every_earlier_skip_into_a_gap_if_its_own_height_was_called_skipped() {
-    let gaps = |height| {
-        let mut node = Node::with_even_heights(4);
-        node.learn(height, height - 1);
-        (41..=50).for_each(|height| node.publish(height));
-        node.gaps(1..37).len()
-    };
-    assert_eq!([37, 39].map(gaps), [18, 0]);
+fn among_several_producers_no_header_excludes_a_height() {
+    let mut node = Node::new(4);
+    for height in (2..=40).step_by(2) {
+        node.reach(height - 1);
+        node.hear(after(height - 2, height), State::Held);
+    }
+    let gaps = (1..=node.window.floor()).filter(|&height| node.is_gap(height));
+    assert!(gaps.eq((1..=31).step_by(2)));
 }
 
-/// In a longer absence another producer may have signed its old turns, and have had them pruned.
+/// Two of the first three neighbours to answer claim 2^41, and send headers near 2^40.
 #[test]
-fn skips_stand_after_an_absence_only_if_it_is_shorter_than_half_the_window() {
-    let gaps = |missed: u64| {
-        let mut node = Node::with_even_heights(8);
-        node.now += Duration::from_secs(60);
-        node.reach(40 + missed);
-        (41..=40 + missed).for_each(|height| node.learn(height, height - 1));
-        (41 + missed..=60).for_each(|height| node.publish(height));
-        node.gaps(1..41)
-    };
-    assert_eq!(gaps(3), [0; 0]);
-    let doubted = gaps(8);
-    assert!(doubted.ends_with(&[33, 35, 37, 39]) && doubted[0] > 20, "{doubted:?}");
+fn a_borrowed_position_pushes_out_no_block_whether_or_not_the_host_has_spoken() {
+    let held = (1..=6).map(|height| signed(0, height)).collect();
+    let (config, disk) = (settings(2, 8, 16), Recovered { held, ..Recovered::default() });
+    for told in [None, Some(0), Some(6)] {
+        let mut node = Node::with(&config, &disk);
+        node.window = Window::new(node.now, &disk, &config);
+        told.into_iter().for_each(|height| _ = node.window.position.tell(height));
+        node.window.position.follow(node.now, &[Some(6), Some(1 << 41), Some(1 << 41)], false);
+        (0..250).for_each(|step| _ = node.hear(signed(1, (1 << 40) + step), State::Fetching));
+        node.now += SPREADS_WITHIN;
+        node.window.trim(node.now, |_| false, &mut node.events);
+        assert_eq!(node.window.floor(), 0, "told {told:?}");
+    }
 }

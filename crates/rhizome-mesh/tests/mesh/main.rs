@@ -2,8 +2,8 @@
 #![cfg(test)]
 
 mod partial_relays;
-mod skips;
 mod spares;
+mod watermark;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -49,7 +49,6 @@ async fn next_event(
                 Entry::Delivered(_) => "delivered",
                 Entry::Gap(_) => "gap",
                 Entry::Disputed(_) => "disputed",
-                Entry::Skipped(_) => "skipped",
             };
             (
                 Event::default().event(name).id(entry.cursor().to_string()).json_data(entry),

@@ -87,9 +87,6 @@ impl From<BlockError> for Refusal {
             BlockError::TooOld { oldest } => {
                 refusal(StatusCode::GONE, "too_old").with("oldest", *oldest)
             }
-            BlockError::Missed { oldest } => {
-                refusal(StatusCode::GONE, "gap").with("oldest", *oldest)
-            }
             BlockError::Fetching => refusal(StatusCode::SERVICE_UNAVAILABLE, "fetching"),
             BlockError::NotReady(_) => refusal(StatusCode::SERVICE_UNAVAILABLE, "not_ready"),
             BlockError::Stopped(stopped) => (*stopped).into(),

@@ -186,13 +186,13 @@ impl Driver {
             return None;
         }
         let oldest = ledger.heights().find(|&held| held > height);
-        let given_up = (ledger.has_settled(height) && !self.mesh.is_within_reach(height))
-            || self.mesh.is_unobtainable(self.now(), height);
         Some(match readiness {
-            _ if self.mesh.is_closed(height) => BlockError::TooOld { oldest },
-            _ if ledger.signed(height).is_some() => BlockError::Fetching,
-            _ if given_up => BlockError::Missed { oldest },
-            _ if self.mesh.is_fetching(height) => BlockError::Fetching,
+            _ if height <= ledger.floor() => BlockError::TooOld { oldest },
+            // A 410 is final, so it waits until the disk has recorded that the height is closed.
+            _ if self.mesh.is_closed(height) => BlockError::Fetching,
+            _ if ledger.signed(height).is_some() || self.mesh.is_coming(height) => {
+                BlockError::Fetching
+            }
             Err(reason) => BlockError::NotReady(reason),
             Ok(()) => BlockError::Unknown,
         })

@@ -96,10 +96,8 @@ fn record(store: &Store, notes: &mut VecDeque<Note>) -> io::Result<()> {
     let result = store.record(|changes| {
         for note in &*notes {
             match note {
-                &Note::Gap { from, to } => changes.gap(from, to),
-                &Note::Skipped { from, to } => changes.skipped(from, to),
                 &Note::Disputed { height, hashes } => changes.disputed(height, hashes),
-                &Note::Prune { height } => changes.prune(height),
+                &Note::Prune { height, last_block } => changes.prune(height, last_block),
                 Note::CutOff(cut_off) => changes.cut_off(cut_off),
                 Note::Evidence(_) => {}
             }
@@ -136,13 +134,14 @@ mod tests {
 
         // The writer needs the ledger for its first write, so this stalls it as a hung disk would.
         let stall = shared.store.ledger();
-        (1..=50_000).for_each(|height| report(Note::Gap { from: height, to: height }));
+        (1..=50_000).for_each(|height| report(Note::Prune { height, last_block: height }));
         report(Note::CutOff(cut_off.clone()));
         drop(stall);
         node.stop().await;
 
         let ledger = shared.store.ledger();
         assert_eq!(Vec::from_iter(ledger.cut_offs()), [&cut_off]);
-        assert_eq!(ledger.unreported(1, 50_001), [(50_001, 50_001)]);
+        assert_eq!(ledger.floor(), 50_000);
+        assert!(shared.store.gaps() > 0);
     }
 }

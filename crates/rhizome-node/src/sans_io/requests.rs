@@ -46,15 +46,15 @@ pub enum Write {
     Neighbours(Vec<PublicKey>),
     /// The rates to start from after a restart.
     Rates(Rates),
+    /// After a restart, wait for the host's position before pruning.
+    GivenPosition,
 }
 
 /// Something to record, in the order in which the mesh reported it.
 #[derive(Debug, PartialEq)]
 pub enum Note {
-    Gap { from: u64, to: u64 },
-    Skipped { from: u64, to: u64 },
     Disputed { height: u64, hashes: [BlockHash; 2] },
-    Prune { height: u64 },
+    Prune { height: u64, last_block: u64 },
     CutOff(CutOff),
     Evidence(Evidence),
 }
@@ -94,9 +94,10 @@ impl Requests {
                 self.batches.forget(block.header.height());
                 (priority(live), Write::Deliver(block))
             }
-            Event::Prune { height } => (Live, Write::Note(Note::Prune { height })),
-            Event::Gap { from, to } => (Live, Write::Note(Note::Gap { from, to })),
-            Event::Skipped { from, to } => (Live, Write::Note(Note::Skipped { from, to })),
+            Event::Prune { height, last_block } => {
+                (Live, Write::Note(Note::Prune { height, last_block }))
+            }
+            Event::GivenPosition => (CatchUp, Write::GivenPosition),
             Event::CutOff(cut_off) => {
                 warn!(
                     peer = %cut_off.key,

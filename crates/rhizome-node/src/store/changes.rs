@@ -1,4 +1,4 @@
-//! The records that are not about a block's own file: gaps, skips, prunings and cut-offs.
+//! The records that are not about a block's own file: prunings, gaps, disputes and cut-offs.
 
 use std::io;
 
@@ -6,7 +6,6 @@ use rhizome_mesh::{BlockHash, CutOff, PublicKey};
 
 use super::Store;
 use super::group_commit::Staged;
-use super::ledger::Pruning;
 use super::record::Fact;
 
 /// Records that become durable in order, and share a sync.
@@ -31,35 +30,20 @@ impl Store {
 }
 
 impl Changes<'_> {
-    /// Records those heights of `from..=to` that are not yet reported as delivered or missed.
-    pub fn gap(&mut self, from: u64, to: u64) {
-        for (from, to) in self.staged.ledger().unreported(from, to) {
-            self.staged.push(Fact::Gap { from, to });
-        }
-    }
-
-    /// Records heights without a block, unless that was done before a restart.
-    pub fn skipped(&mut self, from: u64, to: u64) {
-        self.once(Fact::Skipped { from, to });
-    }
-
     /// Records two blocks for one height, unless that was done before a restart.
     pub fn disputed(&mut self, height: u64, hashes: [BlockHash; 2]) {
-        self.once(Fact::Disputed { height, hashes });
-    }
-
-    fn once(&mut self, fact: Fact) {
+        let fact = Fact::Disputed { height, hashes };
         if !self.staged.ledger().has(&fact) {
             self.staged.push(fact);
         }
     }
 
-    /// Lets go of every block up to a height.
-    pub fn prune(&mut self, height: u64) {
-        let Pruning { missed, released } = self.staged.ledger().plan_pruning(height);
-        missed.into_iter().for_each(|(from, to)| self.gap(from, to));
-        self.staged.push(Fact::Pruned { height });
-        self.released.extend(released);
+    /// Lets go of every block up to a height. See [`Ledger::pruning`](super::Ledger::pruning).
+    pub fn prune(&mut self, height: u64, last_block: u64) {
+        let ledger = self.staged.ledger();
+        let with_files = ledger.heights().chain(ledger.unfinished().map(|header| header.height));
+        self.released.extend(with_files.filter(|&other| other <= height));
+        ledger.pruning(height, last_block).into_iter().for_each(|fact| self.staged.push(fact));
     }
 
     pub fn cut_off(&mut self, cut_off: &CutOff) {

@@ -1,14 +1,14 @@
 //! What the log says, in memory, and the rules for what may be added to it. It holds only records
 //! that are durable, and does no I/O, so the simulator's disks keep the same ledger.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rhizome_mesh::{BlockName, CutOff, PublicKey, Rates, Recovered, SignedHeader};
 use tracing::error;
 
 use super::record::{Fact, Header, Record};
-use crate::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap, Skipped};
+use crate::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 
 /// At a block every two seconds, an hour of a relay's log and 40 minutes of a producer's.
 pub const RECORDS_KEPT: u64 = 4096;
@@ -19,15 +19,6 @@ const MAX_RIVALS: usize = 32;
 /// The ledger does not allow this header at its height.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Conflict;
-
-/// What goes with the record of a pruning.
-pub struct Pruning {
-    /// Ranges of heights to record as gaps first, as far as they are [unreported](Ledger::unreported),
-    /// because nothing at or below the floor will be delivered.
-    pub missed: Vec<(u64, u64)>,
-    /// The heights whose files are no longer needed afterwards.
-    pub released: Vec<u64>,
-}
 
 /// What the disk held when the store was opened.
 #[derive(Debug, Default)]
@@ -41,6 +32,7 @@ pub struct Found {
     pub unfinished: Vec<(Header, Bytes)>,
     pub neighbours: Vec<PublicKey>,
     pub rates: Rates,
+    pub was_given_position: bool,
 }
 
 /// The newest records, and what all records so far add up to.
@@ -110,6 +102,7 @@ impl Ledger {
             cut_offs: self.cut_offs().cloned().collect(),
             neighbours: found.neighbours,
             rates: found.rates,
+            was_given_position: found.was_given_position,
         }
     }
 
@@ -141,23 +134,29 @@ impl Ledger {
             && header.fits_a_record()
     }
 
-    /// Pruning lets go of every block up to a height.
-    pub fn plan_pruning(&self, up_to: u64) -> Pruning {
-        let (mut released, mut missed, mut after) = (vec![up_to], Vec::new(), self.floor());
-        let heights = self.heights().take_while(|&height| height <= up_to);
-        for header in heights.filter_map(|height| self.delivered(height)) {
-            missed.push((after + 1, header.previous.min(header.height - 1)));
-            after = header.height;
-            released.extend((after < up_to).then_some(after));
+    /// The facts that raise the floor to `height`: a gap for each stretch up to `last_block` that was
+    /// not delivered, lowest first. A gap raises the floor too, so it is final even if a crash
+    /// loses the records after it.
+    pub fn pruning(&self, height: u64, last_block: u64) -> Vec<Fact> {
+        let rivals = self.rivals.keys().map(|name| name.height);
+        let delivered: BTreeSet<_> = self.heights().chain(rivals).collect();
+        let (mut facts, mut passed) = (Vec::new(), self.floor());
+        for &next in delivered.range(..=last_block) {
+            facts.extend((next - 1 > passed).then(|| Fact::Gap { from: passed + 1, to: next - 1 }));
+            passed = next;
         }
-        Pruning { missed, released }
+        let ends_in_gap = last_block > passed;
+        facts.extend(ends_in_gap.then(|| Fact::Gap { from: passed + 1, to: last_block }));
+        let floor = if ends_in_gap { last_block } else { self.floor() };
+        facts.extend((height > floor).then_some(Fact::Pruned { height }));
+        facts
     }
 
     /// The record that would add `fact`.
     pub fn next(&self, fact: Fact) -> Record {
         let last = self.last();
         let floor = match fact {
-            Fact::Pruned { height } => height,
+            Fact::Pruned { height } | Fact::Gap { to: height, .. } => height,
             _ => 0,
         };
         let seq = last.seq + u64::from(matches!(fact, Fact::Delivered(_) | Fact::Rival(_)));
@@ -198,7 +197,6 @@ impl Ledger {
             Fact::CutOff(cut_off) => drop(self.cut_offs.insert(cut_off.key, record.index)),
             Fact::Lifted { key } => drop(self.cut_offs.remove(key)),
             Fact::Gap { .. }
-            | Fact::Skipped { .. }
             | Fact::Disputed { .. }
             | Fact::Pruned { .. }
             | Fact::Unknown(_)
@@ -221,7 +219,6 @@ impl Ledger {
                     Fact::Signed(header) => self.signed.get(&header.height),
                     Fact::CutOff(cut_off) => self.cut_offs.get(&cut_off.key),
                     Fact::Gap { .. }
-                    | Fact::Skipped { .. }
                     | Fact::Disputed { .. }
                     | Fact::Pruned { .. }
                     | Fact::Lifted { .. }
@@ -311,38 +308,9 @@ impl Ledger {
         self.records.values().any(|record| record.fact == *fact)
     }
 
-    /// The stretches of `from..=to` that no record reports as delivered or as a gap.
-    pub fn unreported(&self, from: u64, to: u64) -> Vec<(u64, u64)> {
-        let span = |record: &Record| match record.fact {
-            Fact::Delivered(Header { height, .. }) | Fact::Rival(Header { height, .. }) => {
-                Some((height, height))
-            }
-            Fact::Gap { from, to } => Some((from, to)),
-            _ => None,
-        };
-        let mut reported: Vec<_> = self
-            .records
-            .values()
-            .filter_map(span)
-            .filter(|&(low, high)| low <= to && high >= from)
-            .collect();
-        reported.sort_unstable();
-        let mut stretches = Vec::new();
-        let mut next = from;
-        for (low, high) in reported {
-            if low > next {
-                stretches.push((next, low - 1));
-            }
-            let Some(after) = high.checked_add(1) else { return stretches };
-            next = next.max(after);
-        }
-        stretches.extend((next <= to).then_some((next, to)));
-        stretches
-    }
-
-    /// Whether a height has been delivered, pruned or reported as a gap.
+    /// Whether a height has been delivered, or never will be.
     pub fn has_settled(&self, height: u64) -> bool {
-        height <= self.floor() || self.unreported(height, height).is_empty()
+        height <= self.floor() || self.first(height).is_some()
     }
 
     /// The position of a reader that has seen everything up to `cursor`, or nothing.
@@ -380,9 +348,6 @@ impl Ledger {
                 Fact::Gap { from, to } => return Ok(Some(Entry::Gap(Gap { cursor, from, to }))),
                 Fact::Disputed { height, hashes } => {
                     return Ok(Some(Entry::Disputed(Disputed { cursor, height, hashes })));
-                }
-                Fact::Skipped { from: first, to: last } => {
-                    return Ok(Some(Entry::Skipped(Skipped { cursor, first, last })));
                 }
                 _ => {}
             }

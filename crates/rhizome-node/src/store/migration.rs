@@ -12,7 +12,7 @@ use super::OpenError;
 use super::disk::Disk;
 use super::ledger::Ledger;
 use super::log::Log;
-use super::record::{Fact, Label};
+use super::record::Label;
 
 /// What a node does with its data directory when it starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,11 +60,7 @@ pub(super) fn migrate(ledger: &mut Ledger) {
     let signed = ledger.unfinished().map(|header| header.height).max();
     let delivered = ledger.heights().next_back();
     let Some(height) = delivered.max(signed) else { return };
-    let undelivered = (delivered.unwrap_or(ledger.floor()).saturating_add(1), height);
-    for (from, to) in ledger.plan_pruning(height).missed.into_iter().chain([undelivered]) {
-        for (from, to) in ledger.unreported(from, to) {
-            ledger.push(ledger.next(Fact::Gap { from, to }));
-        }
+    for fact in ledger.pruning(height, height) {
+        ledger.push(ledger.next(fact));
     }
-    ledger.push(ledger.next(Fact::Pruned { height }));
 }

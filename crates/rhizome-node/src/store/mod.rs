@@ -7,6 +7,7 @@
 //! evidence/PRODUCER-HEIGHT            two conflicting things that one producer signed
 //! neighbours                          whom to dial first
 //! rates                               how fast the node's line was
+//! given-position                      empty; the node's host gives it the position
 //! ```
 //!
 //! A block's bytes are synced before its record is written, and the record is synced before it
@@ -153,7 +154,8 @@ impl Store {
 
     fn take_stock(&self) -> io::Result<Found> {
         let (neighbours, rates) = (self.remembered_neighbours(), self.remembered_rates());
-        let mut found = Found { neighbours, rates, ..Found::default() };
+        let was_given_position = self.was_given_position();
+        let mut found = Found { neighbours, rates, was_given_position, ..Found::default() };
         let files = self.disk.list(BLOCKS)?;
         self.rival_files
             .lock()
@@ -336,7 +338,7 @@ impl Store {
             drop(ledger);
             for record in batch {
                 if let Fact::Gap { from, to } = record.fact {
-                    warn!(from, to, "these heights can no longer be had");
+                    warn!(from, to, "the watermark has passed these heights undelivered");
                     self.gaps.fetch_add(1, Ordering::Relaxed);
                 }
             }

@@ -21,7 +21,7 @@ const TAIL: usize = 384;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
     pub height: u64,
-    /// The height of the block before it. Those in between were skipped, not missed.
+    /// The height of the block before it, as far as its producer knew.
     pub previous: u64,
     pub size: usize,
     /// BLAKE3 of the block's bytes.
@@ -43,13 +43,8 @@ pub enum Fact {
         height: u64,
         hashes: [BlockHash; 2],
     },
-    /// These heights, both ends included, can no longer be had.
+    /// The floor has passed these heights undelivered, both ends included.
     Gap {
-        from: u64,
-        to: u64,
-    },
-    /// No block is known at these heights, both ends included.
-    Skipped {
         from: u64,
         to: u64,
     },
@@ -119,8 +114,8 @@ impl Record {
         match &self.fact {
             Fact::Lost => slot.put_u8(0),
             Fact::Delivered(header) => put_header(&mut slot, 1, header),
-            Fact::Gap { from, to } | Fact::Skipped { from, to } => {
-                slot.put_u8(if matches!(self.fact, Fact::Gap { .. }) { 2 } else { 6 });
+            Fact::Gap { from, to } => {
+                slot.put_u8(2);
                 slot.put_u64_le(*from);
                 slot.put_u64_le(*to);
             }
@@ -177,7 +172,7 @@ impl Record {
                 hashes: [array(body)?.into(), array(body)?.into()],
             },
             5 => Fact::Lifted { key: array(body)?.into() },
-            6 => Fact::Skipped { from: number(body)?, to: number(body)? },
+            // Kind 6 is taken: 0.2.0 wrote it for heights that it called skipped.
             7 => Fact::Pruned { height: number(body)? },
             _ => Fact::Unknown(Bytes::copy_from_slice(kind_and_fields)),
         };

@@ -1,4 +1,4 @@
-//! What the store keeps beside the log and the blocks. No promise rests on these files.
+//! What the store keeps beside the log and the blocks.
 
 use std::io;
 
@@ -9,6 +9,7 @@ use super::{EVIDENCE, Store};
 
 const NEIGHBOURS: &str = "neighbours";
 const RATES: &str = "rates";
+const GIVEN_POSITION: &str = "given-position";
 const MAX_REMEMBERED_NEIGHBOURS: usize = 64;
 /// One case proves a producer's guilt, so a few are plenty. The room is each producer's own, and the
 /// first cases stay, so that none can crowd out the evidence against another or against itself.
@@ -59,6 +60,16 @@ impl Store {
         self.disk
             .open(RATES)?
             .write_at(0, [up, down, up, down].map(u32::to_le_bytes).as_flattened())
+    }
+
+    /// Notes that the host gives positions. The file's presence is the note.
+    pub fn remember_given_position(&self) -> io::Result<()> {
+        self.disk.open(GIVEN_POSITION)?.sync()?;
+        self.disk.sync_dir("")
+    }
+
+    pub(super) fn was_given_position(&self) -> bool {
+        self.disk.read(GIVEN_POSITION, 0).is_ok()
     }
 
     pub(super) fn remembered_rates(&self) -> Rates {

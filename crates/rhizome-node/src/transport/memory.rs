@@ -85,7 +85,7 @@ impl Storage for Memory {
                 self.deliver(block, false);
             }
             Write::Rival(block) => self.deliver(block, true),
-            Write::Note(Note::Prune { height }) => {
+            Write::Note(Note::Prune { height, .. }) => {
                 self.blocks.lock().retain(|it, _| it.height > height)
             }
             Write::Note(Note::Disputed { height, hashes }) => {
@@ -95,8 +95,8 @@ impl Storage for Memory {
                 self.emit(Event::Evidence { producer: it.producer, signed: [it.first, it.second] });
             }
             Write::Note(Note::CutOff(cut_off)) => self.emit(Event::CutOff(cut_off.key)),
-            // The consensus knows which heights it lacks, and there is no disk to prepare.
-            Write::Note(Note::Gap { .. } | Note::Skipped { .. })
+            // There is no disk to prepare.
+            Write::GivenPosition
             | Write::Ahead(_)
             | Write::Discard { .. }
             | Write::Neighbours(_)

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 use std::{fs, thread};
 
-use rhizome_node::{Entry, Layout, Member, Roster, Schedule};
+use rhizome_node::{Layout, Member, Roster, Schedule};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -221,13 +221,16 @@ fn a_skipped_turn_is_not_reported_as_missed() {
 }
 
 #[test]
-#[ignore = "waits 20 s for a node to give up on the heights"]
-fn a_skipped_turn_is_in_time_reported_as_skipped() {
-    let network = Network::ready(2);
+fn heights_that_a_sole_producer_skips_are_not_found_and_then_too_old_but_never_a_gap() {
+    let network = Network::laid_out(2, |layout| {
+        layout.nodes.iter_mut().for_each(|node| node.settings.retain_blocks = Some(3));
+    });
+    let network = network.start();
+    let relay = &network.nodes[1];
     network.spread([1, 4]);
-    let mut stream = network.nodes[1].stream(None);
-    stream.deliveries(2);
-    let Some(Entry::Skipped(skipped)) = stream.entry() else { panic!("not reported as skipped") };
-    assert_eq!((skipped.first, skipped.last), (2, 3));
-    network.nodes[1].block(2).assert_error(404, "not_found");
+    relay.block(2).assert_error(404, "not_found");
+    network.spread([5, 6, 7]);
+    eventually("the watermark passes", || (relay.block(2).status == 410).then_some(()));
+    network.spread([8]);
+    relay.assert_delivered_once([1, 4, 5, 6, 7, 8]);
 }

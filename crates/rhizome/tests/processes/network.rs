@@ -277,7 +277,6 @@ impl Stream {
         let expected = match entry {
             Entry::Delivered(_) => "delivered",
             Entry::Gap(_) => "gap",
-            Entry::Skipped(_) => "skipped",
             Entry::Disputed(_) => "disputed",
         };
         assert_eq!(name, expected);

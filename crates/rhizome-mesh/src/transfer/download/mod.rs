@@ -83,10 +83,6 @@ impl Download {
         self.senders[slot].requested > 0
     }
 
-    pub fn has_received_from(&self, slot: Slot) -> bool {
-        self.senders[slot].useful > 0
-    }
-
     pub fn conduct<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> Observation {
         self.senders[slot].conduct(view.peers.has_half(slot), view.block.lacking() == 0)
     }

@@ -18,7 +18,7 @@ enum Step {
     WriteWrong(u64),
     Sign(u64),
     Deliver(u64),
-    Gap(u64, u64),
+    Prune(u64),
     CutOff(u8),
 }
 
@@ -28,7 +28,7 @@ const WORKLOAD: &[Step] = {
     #[rustfmt::skip]
     let steps = &[
         WriteAhead(1), Deliver(1), CutOff(1), WriteAhead(3), WriteWrong(2), Deliver(3), Deliver(2),
-        Sign(15), Sign(4), WriteWrong(4), Deliver(4), WriteWrong(4), Gap(5, 6), Deliver(7), Deliver(3),
+        Sign(15), Sign(4), WriteWrong(4), Deliver(4), WriteWrong(4), Prune(6), Deliver(7), Deliver(3),
         Deliver(9), CutOff(2), Deliver(10), WriteAhead(11), Deliver(11), Deliver(12), Deliver(8),
         Deliver(13), Deliver(14), Deliver(15),
     ];
@@ -71,8 +71,7 @@ impl Witness {
                 store.sign(&block.header, &block.bytes).inspect(|()| self.signed.extend([height]))
             }
             Step::Deliver(height) => TestBlock::at(height).deliver(store),
-            Step::Gap(_, to) if to <= store.ledger().floor() => Ok(()),
-            Step::Gap(from, to) => store.record_gap(from, to),
+            Step::Prune(height) => store.prune(height),
             Step::CutOff(peer) => store
                 .record_cut_off(&CutOff {
                     key: [peer; 32].into(),
@@ -96,9 +95,13 @@ impl Witness {
                         "{} was delivered twice",
                         delivery.height
                     );
+                    assert!(!self.missed.contains(&delivery.height), "a gap is final");
                     assert_eq!(delivery.seq, self.delivered.len() as u64);
                 }
-                Entry::Gap(gap) => self.missed.extend(gap.from..=gap.to),
+                Entry::Gap(gap) => {
+                    assert!((gap.from..=gap.to).all(|height| !self.knows(height)), "{gap:?}");
+                    self.missed.extend(gap.from..=gap.to);
+                }
                 other => panic!("no step records {other:?}"),
             }
         }
@@ -259,14 +262,14 @@ fn power_loss_while_records_share_a_sync_leaves_their_beginning_and_every_cursor
         // The write succeeds, and the sync never returns.
         disk.fail_after(1, Failure::Forever);
         store
-            .record(|changes| [3, 5, 7].into_iter().for_each(|at| changes.gap(at, at)))
+            .record(|changes| [3, 5, 7].into_iter().for_each(|at| changes.prune(at, at)))
             .unwrap_err();
         disk.lose_power(Survivors::Drawn(seed));
         disk.heal();
 
         let store = open(&disk);
         lengths.insert(entries(&store, Some(cursor)).expect("the cursor stays good").len());
-        assert!("1 gap(3-3) gap(5-5) gap(7-7)".starts_with(&story(&store)));
+        assert!("1 gap(2-3) gap(4-5) gap(6-7)".starts_with(&story(&store)));
     }
     assert!(lengths.len() > 2, "{lengths:?}");
 }
@@ -301,7 +304,7 @@ fn power_loss_while_threads_deliver_side_by_side_neither_repeats_nor_loses_a_del
 #[test]
 fn a_mirror_whose_sync_failed_is_written_again() {
     let (disk, store) = delivered([]);
-    store.record_gap(1, 1).unwrap();
+    store.prune(1).unwrap();
     disk.fail_after(0, Failure::Once);
     store.tidy().unwrap_err();
     store.tidy().unwrap();

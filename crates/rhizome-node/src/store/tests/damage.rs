@@ -167,9 +167,9 @@ fn a_directory_serves_one_process_of_one_node_of_one_network() {
 #[test]
 fn damage_to_both_copies_inside_the_last_batch_spares_the_rest_of_it() {
     let (disk, store) = delivered([]);
-    store.record(|changes| [3, 5, 7].into_iter().for_each(|at| changes.gap(at, at))).unwrap();
+    store.record(|changes| [3, 5, 7].into_iter().for_each(|at| changes.prune(at, at))).unwrap();
     for name in [LOG, MIRROR] {
         disk.tamper(name, |file| file[2 * SLOT + 40] ^= 1);
     }
-    assert_eq!(story(&open(&disk)), "gap(3-3) gap(7-7)");
+    assert_eq!(story(&open(&disk)), "gap(1-3) gap(6-7)");
 }

@@ -41,7 +41,7 @@ pub fn check(mut input: &[u8]) {
                     "height {height} is signed twice"
                 );
             }
-            4 => drop(store.record_gap(height, height.saturating_add((code >> 5).into()))),
+            4 => drop(store.prune(height.saturating_add((code >> 5).into()))),
             5 if version == 0 => drop(store.lift_cut_off([argument % 4; 32].into())),
             5 => {
                 let reason = "é".repeat(argument.into());

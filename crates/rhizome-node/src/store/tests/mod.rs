@@ -31,16 +31,8 @@ const HISTORY: u64 = 12;
 
 /// One change at a time.
 impl Store {
-    fn prune(&self, height: u64) -> io::Result<()> {
-        self.record(|changes| changes.prune(height))
-    }
-
-    pub(crate) fn record_gap(&self, from: u64, to: u64) -> io::Result<()> {
-        self.record(|changes| changes.gap(from, to))
-    }
-
-    fn record_skipped(&self, from: u64, to: u64) -> io::Result<()> {
-        self.record(|changes| changes.skipped(from, to))
+    pub(crate) fn prune(&self, height: u64) -> io::Result<()> {
+        self.record(|changes| changes.prune(height, height))
     }
 
     pub(crate) fn record_cut_off(&self, cut_off: &CutOff) -> io::Result<()> {
@@ -134,7 +126,6 @@ fn story(store: &Store) -> String {
         Entry::Delivered(delivery) => delivery.height.to_string(),
         Entry::Gap(gap) => format!("gap({}-{})", gap.from, gap.to),
         Entry::Disputed(disputed) => format!("disputed({})", disputed.height),
-        Entry::Skipped(skipped) => format!("skipped({}-{})", skipped.first, skipped.last),
     };
     entries(store, None).unwrap().into_iter().map(word).collect::<Vec<_>>().join(" ")
 }

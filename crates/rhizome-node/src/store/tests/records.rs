@@ -17,19 +17,26 @@ fn prune_up_to(store: &Store, height: u64) {
 }
 
 #[test]
-fn a_skip_is_reported_once_and_never_as_a_gap() {
+fn a_gap_is_reported_once_and_never_for_heights_that_a_sole_producer_excluded() {
     let (disk, store) = delivered([1]);
-    store.record_skipped(2, 4).unwrap();
-    store.record_gap(5, 6).unwrap();
+    let prune = |store: &Store| store.record(|changes| changes.prune(6, 3)).unwrap();
+    prune(&store);
     assert_eq!(store.gaps(), 1);
     disk.lose_power(Survivors::None);
 
     let store = open(&disk);
-    assert_eq!(story(&store), "1 skipped(2-4) gap(5-6)");
-    store.record_skipped(2, 4).unwrap();
-    store.record_skipped(7, 7).unwrap();
-    assert_eq!(story(&store), "1 skipped(2-4) gap(5-6) skipped(7-7)");
-    assert_eq!(store.gaps(), 0);
+    prune(&store);
+    store.prune(7).unwrap();
+    assert_eq!(story(&store), "1 gap(2-3) gap(7-7)");
+}
+
+#[test]
+fn a_host_that_gave_a_position_is_remembered_through_power_loss() {
+    let (disk, store) = delivered([]);
+    assert!(!store.was_given_position());
+    store.remember_given_position().unwrap();
+    disk.lose_power(Survivors::None);
+    assert!(try_open(&disk).unwrap().1.was_given_position);
 }
 
 #[test]
@@ -94,10 +101,10 @@ fn a_restart_goes_on_after_the_last_record() {
     let (disk, _) = delivered([]);
     disk.set_full(true);
     for height in 1..=HISTORY / 2 {
-        open(&disk).record_gap(2 * height, 2 * height).unwrap();
+        open(&disk).prune(2 * height).unwrap();
     }
     assert_eq!(entries(&open(&disk), None).unwrap().len() as u64, HISTORY / 2);
-    assert!(open(&disk).record_gap(1, 1).is_err(), "every spare slot is used");
+    assert!(open(&disk).prune(2 * HISTORY).is_err(), "every spare slot is used");
 }
 
 #[test]
@@ -160,7 +167,7 @@ fn the_last_neighbours_are_remembered() {
 fn appends_within_one_run_need_no_free_space_either() {
     let (disk, store) = delivered([]);
     disk.set_full(true);
-    (1..=3).for_each(|height| store.record_gap(2 * height, 2 * height).unwrap());
+    (1..=3).for_each(|height| store.prune(2 * height).unwrap());
 }
 
 /// The log is sound but for the hole, so nothing else would have it rewritten.

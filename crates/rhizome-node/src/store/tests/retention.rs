@@ -72,10 +72,9 @@ fn a_reader_that_falls_behind_the_history_is_told_so() {
 #[test]
 fn a_gap_names_only_heights_that_were_neither_delivered_nor_reported() {
     let (_, store) = delivered([3]);
-    store.record_gap(2, 5).unwrap();
     assert!(!store.ledger().has_settled(1));
-    store.record_gap(1, 6).unwrap();
-    assert_eq!(story(&store), "3 gap(2-2) gap(4-5) gap(1-1) gap(6-6)");
+    [5, 6, 4].into_iter().for_each(|height| store.prune(height).unwrap());
+    assert_eq!(story(&store), "3 gap(1-2) gap(4-5) gap(6-6)");
     assert!((1..=6).all(|height| store.ledger().has_settled(height)));
 }
 
@@ -83,17 +82,6 @@ fn a_gap_names_only_heights_that_were_neither_delivered_nor_reported() {
 fn pruning_reports_the_missed_heights_that_it_passes() {
     let (_, store) = delivered([1, 4, 5, 6, 3, 7]);
     assert_eq!(story(&store), "1 4 5 6 3 gap(2-2) 7");
-}
-
-#[test]
-fn pruning_does_not_report_heights_that_the_producer_skipped() {
-    let (_, store) = delivered([]);
-    for (previous, height) in [(0, 10), (12, 20), (20, 30), (30, 40), (40, 50), (50, 60)] {
-        let mut block = TestBlock::at(height);
-        block.header.previous = previous;
-        block.deliver(&store).unwrap();
-    }
-    assert_eq!(story(&store), "10 20 30 40 50 gap(11-12) 60");
 }
 
 #[test]

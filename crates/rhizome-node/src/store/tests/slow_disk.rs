@@ -115,7 +115,7 @@ fn deliver(store: &Store, height: u64) -> io::Result<()> {
 fn a_delivery_waits_for_two_syncs_in_a_row_and_never_for_the_mirror() {
     let (_, gate, store) = gated_store();
     thread::scope(|scope| {
-        scope.spawn(|| store.record_gap(1, 1).and_then(|()| store.tidy()));
+        scope.spawn(|| store.prune(1).and_then(|()| store.tidy()));
         gate.expect(&[LOG]);
         gate.release(LOG);
         gate.expect(&[MIRROR]);
@@ -175,10 +175,10 @@ fn blocks_that_are_ready_during_a_sync_of_the_log_share_the_next_and_fail_with_i
 fn a_change_that_a_staged_record_makes_needless_is_not_done_until_that_is_durable() {
     let (disk, gate, store) = gated_store();
     thread::scope(|scope| {
-        let first = scope.spawn(|| store.record_gap(1, 1));
+        let first = scope.spawn(|| store.prune(1));
         gate.expect(&[LOG]);
         let second = store.record(|changes| {
-            changes.gap(1, 1);
+            changes.prune(1, 1);
             disk.fail_after(0, Failure::Once);
             gate.open();
         });
