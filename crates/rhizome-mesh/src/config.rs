@@ -36,6 +36,9 @@ pub struct Config {
     pub publish_quorum: usize,
     /// How many other nodes must have stored a block before it is [confirmed](crate::Mesh::confirm).
     pub publish_copies: usize,
+    /// Whether a block that the host has [stored](crate::Mesh::handle_stored) is synced to a disk.
+    /// If not, this node gives no receipts.
+    pub is_durable: bool,
     /// Numbers that only the lab has reason to change.
     pub tuning: Tuning,
 }

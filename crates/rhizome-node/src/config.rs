@@ -226,6 +226,7 @@ impl Config {
             retain_blocks: self.retain_blocks,
             publish_quorum: self.publish_quorum,
             publish_copies: self.publish_copies,
+            is_durable: true,
             tuning: self.tuning,
         }
     }

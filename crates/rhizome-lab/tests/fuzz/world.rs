@@ -145,6 +145,7 @@ impl<B: LabBackend> World<B> {
             retain_blocks: self.retain_blocks,
             publish_quorum: self.publish_quorum,
             publish_copies: 2,
+            is_durable: true,
             tuning: self.tuning,
         };
         Mesh::new(self.now, config, recovered, self.seed()).expect("a sound configuration")

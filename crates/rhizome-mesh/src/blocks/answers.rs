@@ -39,7 +39,7 @@ pub fn receipt<B: Backend>(
 ) {
     let is_held = (window.get(receipt.height))
         .is_some_and(|it| it.state == State::Held && it.header.hash() == receipt.hash);
-    if is_held && cx.out.uplink.allow_reply(cx.now, from.slot) {
+    if is_held && cx.config.is_durable && cx.out.uplink.allow_reply(cx.now, from.slot) {
         cx.out.uplink.queue_control(from.id, &Frame::Receipt(receipt));
     }
 }

@@ -457,8 +457,9 @@ impl<B: Backend> Blocks<B> {
         let stage = if stored { Traced::Stored } else { Traced::NotStored };
         cx.around.trace.stage(cx.now, height, stage);
         let producer = cx.config.roster.find(&entry.header.fields().producer);
+        let is_synced = stored && cx.config.is_durable;
         if let Some(producer) =
-            producer.filter(|&id| stored && cx.around.neighbours.slot_of(id).is_some())
+            producer.filter(|&id| is_synced && cx.around.neighbours.slot_of(id).is_some())
         {
             let receipt = entry.header.name();
             cx.out.uplink.queue_control(producer, &Frame::Receipt(receipt));

@@ -27,6 +27,9 @@ pub const MAX_CALLS: usize = 64;
 
 /// Where a host keeps blocks. No method may block.
 pub trait Storage: Send + Sync + Sized + 'static {
+    /// Whether a stored block survives a loss of power.
+    const IS_DURABLE: bool;
+
     fn engine(&self) -> &Engine<Self>;
 
     /// Takes work from the packet thread, which hears of the result by a [`Message`].
@@ -88,7 +91,8 @@ impl<S: Storage> Engine<S> {
         let listen = config.listen;
         let socket = Socket::bind(listen).map_err(|error| StartError::Listen(listen, error))?;
         rhizome_mesh::prepare_parity();
-        let mut mesh = Mesh::new(Time::ZERO, config.for_mesh(), recovered, rand::random())?;
+        let for_mesh = rhizome_mesh::Config { is_durable: S::IS_DURABLE, ..config.for_mesh() };
+        let mut mesh = Mesh::new(Time::ZERO, for_mesh, recovered, rand::random())?;
         config.judge.iter().for_each(|judge| mesh.set_judge(Arc::clone(judge)));
         let (packets, mailbox) = mailbox().map_err(StartError::Threads)?;
         let shared = Arc::new(storage(Self {

@@ -65,6 +65,8 @@ pub struct Shared {
 }
 
 impl Storage for Shared {
+    const IS_DURABLE: bool = true;
+
     fn engine(&self) -> &Engine<Self> {
         &self.engine
     }

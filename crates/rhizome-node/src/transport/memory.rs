@@ -63,6 +63,8 @@ impl Memory {
 }
 
 impl Storage for Memory {
+    const IS_DURABLE: bool = false;
+
     fn engine(&self) -> &Engine<Self> {
         &self.engine
     }
