@@ -58,8 +58,6 @@ pub(crate) enum Observation {
     Greedy,
     /// Its link is up, yet it has not so much as acknowledged the header.
     Deaf,
-    /// It told the producer that it had a generation which had been sent to nobody.
-    Lied,
     /// It had the block this many milliseconds later than the distance that it offers.
     Lag(u16),
 }
@@ -74,7 +72,6 @@ impl Observation {
             Observation::Withheld(_) => "it kept data back",
             Observation::Greedy => "it took too much",
             Observation::Deaf => "it never acknowledged a header",
-            Observation::Lied => "it claimed what it could not have",
             Observation::Served => "it delivered",
             Observation::Untried => "too little was asked of it to tell",
             Observation::Useful | Observation::Lag(_) => "no reason",
@@ -187,7 +184,6 @@ impl Scores {
             }
             Observation::Greedy => penalty + USELESS_MS / 3.0,
             Observation::Deaf => penalty + USELESS_MS / 2.0,
-            Observation::Lied => USELESS_MS,
             Observation::Lag(ms) => {
                 score.lag = ms;
                 penalty
@@ -254,7 +250,6 @@ mod tests {
         assert_eq!(fate(Observation::Withheld(1.0)), (Some(1), Some(3)));
         assert_eq!(fate(Observation::Greedy), (Some(1), Some(3)));
         assert_eq!(fate(Observation::Deaf), (Some(1), Some(2)));
-        assert_eq!(fate(Observation::Lied), (Some(1), Some(1)));
     }
 
     #[test]

@@ -360,9 +360,6 @@ impl<B: Backend> Blocks<B> {
         };
         if feedback.generations().end > transfer.block().geometry().generations() {
             return None;
-        } else if transfer.is_lie(feedback) {
-            cx.out.observe(from.id, Observation::Lied);
-            return None;
         }
         let (around, uplink) = (&*cx.around, &mut cx.out.uplink);
         let waits =

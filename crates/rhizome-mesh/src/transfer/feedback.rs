@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 
-use super::view::View;
+use super::assembly::Assembly;
 use crate::backend::Backend;
 use crate::header::SignedHeader;
 use crate::neighbours::Neighbour;
@@ -40,30 +40,14 @@ pub(crate) fn ranks_at_rest(header: &SignedHeader, is_held: bool) -> Vec<RankRep
     }
 }
 
-/// This node's ranks as it tells them to one peer, and whether any is lower than the truth.
-/// `seeded` says of a generation whether a piece of it has come from the producer itself.
-pub(super) fn ranks_for<B: Backend>(
-    view: &View<'_, B>,
-    to: &Neighbour,
-    seeded: &[bool],
-) -> (Vec<RankReport>, bool) {
-    let block = view.block;
-    let (mut reports, mut holds_back) = (block.reports().to_vec(), false);
+/// This node's ranks as it tells them to its peers.
+pub(super) fn ranks<B: Backend>(block: &Assembly<B>) -> Vec<RankReport> {
+    let mut reports = block.reports().to_vec();
     if block.has_false_parity() {
         // Counting that parity, peers would think that this node has enough, and stop answering.
         for parity in (block.sources()..reports.len()).filter(|&it| block.is_complete(it)) {
             reports[parity] = RankReport::default();
         }
     }
-    if to.id == block.producer() {
-        // The producer takes it for a lie if a node reports a generation that it has not sent yet.
-        // A hostile peer's unverified pieces must not trick this node into such a report.
-        for ((report, state), &seeded) in reports.iter_mut().zip(block.generations()).zip(seeded) {
-            if !seeded && report.is_complete(state.shape().pieces) {
-                *report = RankReport::new(state.verified_rank(), state.manifest().is_some(), false);
-                holds_back |= !report.is_complete(state.shape().pieces);
-            }
-        }
-    }
-    (reports, holds_back)
+    reports
 }

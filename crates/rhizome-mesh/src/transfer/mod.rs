@@ -92,8 +92,6 @@ pub(crate) struct Transfer<B: Backend> {
     download: Download,
     upload: Upload,
     seeding: Option<Seeding>,
-    /// For each generation, whether a piece of it has come from the producer itself.
-    seeded: Vec<bool>,
     /// An earlier attempt at the block failed while live, and its peers still count towards the
     /// limit.
     is_resumed: bool,
@@ -124,7 +122,6 @@ impl<B: Backend> Transfer<B> {
             download: Download::new(geometry.generations()),
             upload: Upload::new(geometry.generations()),
             seeding: None,
-            seeded: vec![false; geometry.generations()],
             is_resumed: false,
             is_rival: false,
             is_sought: false,
@@ -358,7 +355,6 @@ impl<B: Backend> Transfer<B> {
         around: &Neighbourhood,
     ) -> Option<Ticket> {
         let (generation, sender) = (usize::from(head.generation), around.neighbours.get(slot)?);
-        self.seeded[generation] |= sender.id == self.assembly.producer();
         if self.excluded(now).contains(slot) {
             return None;
         }
@@ -623,7 +619,7 @@ impl<B: Backend> Transfer<B> {
         }
         let mut awaits_verification = false;
         for (generation, &report) in feedback.generations().zip(&feedback.reports) {
-            let report = self.availability.interpret(slot, generation, report);
+            let report = self.interpret(now, slot, generation, report, around);
             if self.availability.report(slot, generation) != report {
                 self.handle_report(now, slot, generation, report, around);
                 let state = self.assembly.generation(generation);
@@ -646,15 +642,6 @@ impl<B: Backend> Transfer<B> {
             self.download.feedback().answer(now, slot, ms(around.tuning.feedback_ms));
         }
         Some(awaits_verification)
-    }
-
-    /// Whether feedback claims a generation of this node's own block that nobody can have yet.
-    pub fn is_lie(&self, feedback: &Feedback) -> bool {
-        let Some(seeding) = &self.seeding else { return false };
-        feedback.generations().zip(&feedback.reports).any(|(generation, report)| {
-            report.is_complete(self.assembly.generation(generation).shape().pieces)
-                && seeding.is_secret(generation)
-        })
     }
 
     /// When feedback is next due.
@@ -682,7 +669,7 @@ impl<B: Backend> Transfer<B> {
         for slot in self.download.feedback().poll_due(now).iter() {
             let Some(neighbour) = around.neighbours.get(slot) else { continue };
             let (view, block) = (self.view(now, around), &self.assembly);
-            let (mut reports, holds_back) = feedback::ranks_for(&view, neighbour, &self.seeded);
+            let mut reports = feedback::ranks(block);
             let first = if block.lacking() > 0 { 0 } else { block.sources() };
             for (generation, report) in reports.iter_mut().enumerate().skip(first) {
                 if self.download.is_requested_from(slot, generation) && view.wants(generation) {
@@ -707,7 +694,7 @@ impl<B: Backend> Transfer<B> {
                 // At a fixed period, every request could meet the same periodic outage.
                 false => SLOW_FEEDBACK.mul_f32(rng.random_range(0.5..1.5)),
             };
-            let goes_on = block.lacking() > 0 || holds_back || needs_header;
+            let goes_on = block.lacking() > 0 || needs_header;
             self.download.feedback().record_sent(now, slot, goes_on.then_some(period));
         }
     }
@@ -898,6 +885,30 @@ impl<B: Backend> Transfer<B> {
             let view = View::new(now, &self.assembly, &self.availability, around);
             self.download.handle_change(&view, generation, change);
         }
+    }
+
+    /// What a peer's report means here. At the producer, a claim to a generation that has not been
+    /// sent proves nothing, since the peer may lie or anyone who knows the bytes may have coded them.
+    /// So the first hop is sent the generation all the same, and is judged by how it spreads.
+    fn interpret(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        generation: usize,
+        report: RankReport,
+        around: &Neighbourhood,
+    ) -> RankReport {
+        let is_premature = report.is_complete(self.assembly.generation(generation).shape().pieces)
+            && self
+                .seeding
+                .as_mut()
+                .is_some_and(|seeding| seeding.is_early_claim(slot, generation));
+        let report = if is_premature {
+            RankReport::default().requesting(self.view(now, around).is_first_hop(slot, generation))
+        } else {
+            report
+        };
+        self.availability.interpret(slot, generation, report)
     }
 
     fn handle_report(

@@ -7,8 +7,8 @@
 //! The producer receives no pieces, so it never has proof against anyone. But its neighbours report
 //! their ranks, and a generation that several of them have without being sent it has got into the
 //! mesh. A few lying neighbours cannot change the outcome of that test. Many could, by reporting
-//! every generation as complete, but then they also report ones that have been sent to nobody, and
-//! are replaced at once.
+//! every generation as complete, so a neighbour that claims a generation before it was sent is no
+//! witness for that generation.
 
 use rhizome_codec::Geometry;
 use rhizome_link::Time;
@@ -94,6 +94,8 @@ pub(super) struct Seeding {
     failing: SlotSet,
     /// For each neighbour, how many generations it was sent that another had been sent before.
     second_copies: PerSlot<usize>,
+    /// For each generation, the neighbours that said that they had it before it was sent.
+    claimed_early: Vec<SlotSet>,
     /// The block has never been out before, so all that there is of it came from here.
     is_first: bool,
 }
@@ -109,6 +111,7 @@ impl Seeding {
             released: enough,
             failing: SlotSet::default(),
             second_copies: PerSlot::default(),
+            claimed_early: vec![SlotSet::default(); geometry.generations()],
             is_first,
         }
     }
@@ -121,6 +124,7 @@ impl Seeding {
     pub fn leave(&mut self, slot: Slot) {
         self.failing.remove(slot);
         self.second_copies[slot] = 0;
+        self.claimed_early.iter_mut().for_each(|slots| slots.remove(slot));
         for copy in self.first_copies.iter_mut().flatten() {
             copy.to.take_if(|to| *to == slot);
         }
@@ -145,19 +149,25 @@ impl Seeding {
         }
     }
 
-    /// Whether no honest node can have a generation: it has not been sent, and too few others have
-    /// been to restore it.
-    pub fn is_secret(&self, generation: usize) -> bool {
-        self.is_first
+    /// A neighbour says that it has all of a generation. Returns whether that is too early to have
+    /// come from here: the generation has not been sent, and too few others have been to restore it.
+    pub fn is_early_claim(&mut self, slot: Slot, generation: usize) -> bool {
+        let is_early = self.is_first
             && self.first_copies[generation].is_none()
-            && self.first_copies.iter().flatten().count() < self.sources
+            && self.first_copies.iter().flatten().count() < self.sources;
+        if is_early {
+            self.claimed_early[generation].insert(slot);
+        }
+        is_early
     }
 
     /// One more neighbour says that it has all of a generation.
     pub fn handle_complete<B: Backend>(&mut self, view: &View<'_, B>, generation: usize) {
         let Some(copy) = &mut self.first_copies[generation] else { return };
-        let sent_to = view.peers.sent_to(generation);
-        let others = witnesses(view).map(|(slot, _)| slot).filter(|&slot| !sent_to.contains(slot));
+        let (sent_to, early) = (view.peers.sent_to(generation), self.claimed_early[generation]);
+        let others = witnesses(view)
+            .map(|(slot, _)| slot)
+            .filter(|&slot| !sent_to.contains(slot) && !early.contains(slot));
         let answered = others.clone().filter(|&slot| view.peers.has_answered(slot)).count();
         let witnesses = others.filter(|&slot| view.peers.is_complete(slot, generation)).count();
         copy.escaped |= witnesses > 0 && !copy.is_written_off(view);

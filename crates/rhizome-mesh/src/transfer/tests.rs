@@ -322,13 +322,17 @@ fn a_request_is_served_once_and_repaired_when_feedback_accounts_for_what_was_in_
 }
 
 #[test]
-fn a_claim_to_what_the_producer_has_not_sent_is_a_lie_unless_the_block_was_out_before() {
+fn a_claim_to_what_the_producer_has_not_sent_is_ignored_unless_the_block_was_out_before() {
     for is_first in [true, false] {
         let mut node = Node::new(PRODUCER);
         node.transfer.begin_own(0, is_first);
-        let claim = |rank| node.feedback(vec![RankReport::new(rank, true, false)]);
-        assert_eq!(node.transfer.is_lie(&claim(32)), is_first);
-        assert!(!node.transfer.is_lie(&claim(31)));
+        let mut rank_after = |number, rank| {
+            let claim = node.feedback(vec![RankReport::new(rank, true, false)]);
+            let uplink = &mut node.out.uplink;
+            node.transfer.handle_feedback(at(BORN_MS), 0, number, &claim, &node.around, uplink);
+            node.transfer.availability.report(0, 0).rank()
+        };
+        assert_eq!([rank_after(1, 31), rank_after(2, 32)], [31, if is_first { 0 } else { 32 }]);
     }
 }
 
