@@ -72,7 +72,7 @@ pub struct Fetched {
     pub block: Option<Block>,
 }
 
-/// A peer that was proven to have sent bad pieces.
+/// A peer that was proven to have sent bad pieces, or a query or offer with a false signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CutOff {
     /// Its Ed25519 key.

@@ -62,7 +62,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         stripes,
     };
     let heights = vec![(9, false), (8, true), (7, true), (2, true)];
-    let flood = Flood { hops: 1, asker: [6; 32].into(), signature: [7; 64] };
+    let flood = Flood { hops: 1, asker: [6; 32].into(), asked_ms: 8, signature: [7; 64] };
     let frames = [
         (
             "header",

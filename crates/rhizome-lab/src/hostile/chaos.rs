@@ -120,10 +120,10 @@ fn send_about<B: LabBackend>(scene: &mut Scene<B>, peer: PeerId, header: &Signed
             scene.send(peer, &Frame::Header { age, header: bytes });
         }
         1 => {
-            let digest = Query::digest(&roster.network_id(), name);
+            let digest = Query::digest(&roster.network_id(), name, 0);
             let signature = B::sign(identity.signing_key(), &digest);
             let hops = edge(scene, 5) as u8;
-            let flood = Some(Flood { hops, asker: identity.key(), signature });
+            let flood = Some(Flood { hops, asker: identity.key(), asked_ms: 0, signature });
             scene.send(peer, &Frame::Query(Query { name, flood }));
         }
         2 => {

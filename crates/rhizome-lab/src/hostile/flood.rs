@@ -192,8 +192,10 @@ impl<B: LabBackend> Tactic<B> for Pester {
         let made_up = BlockName { height, hash: scene.rng.random::<[u8; 32]>().into() };
         for name in stored.into_iter().chain([made_up]) {
             let (identity, network) = (&scene.config.identity, scene.config.roster.network_id());
-            let signature = B::sign(identity.signing_key(), &Query::digest(&network, name));
-            let flood = Some(wire::Flood { hops: 0, asker: identity.key(), signature });
+            let asked_ms = scene.now.as_nanos() / 1_000_000;
+            let signature =
+                B::sign(identity.signing_key(), &Query::digest(&network, name, asked_ms));
+            let flood = Some(wire::Flood { hops: 0, asker: identity.key(), asked_ms, signature });
             for peer in scene.neighbours() {
                 scene.send(peer, &Frame::Query(Query { name, flood }));
             }

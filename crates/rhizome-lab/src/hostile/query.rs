@@ -23,7 +23,7 @@ impl<B: LabBackend> Tactic<B> for AskFalsely {
         let asker = scene.config.roster.member(PeerId(0)).key;
         let signature = B::sign(scene.config.identity.signing_key(), &[0; 32]);
         let name = BlockName { height: 1, hash: [1; 32].into() };
-        let flood = Some(Flood { hops: 0, asker, signature });
+        let flood = Some(Flood { hops: 0, asker, asked_ms: u64::MAX, signature });
         let frame = Frame::Query(Query { name, flood }).to_vec();
         for peer in scene.neighbours().repeat(Self::RUNS_EACH_TICK) {
             let (frames, frame_len) = (frame.repeat(Self::RUN), frame.len());

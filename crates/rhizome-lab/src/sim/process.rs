@@ -189,12 +189,9 @@ impl<B: LabBackend> Process<B> {
 
     fn give_position(&mut self, now: Time, Plan { position, blocks, .. }: &Plan) {
         let (clock, at) = (self.clock(now), now - Time::ZERO);
-        match position.source {
-            Source::Clock => self.mesh.handle_clock(clock, position.clock_reading(self.node, at)),
-            Source::Client if now >= self.knows_position_at => {
-                self.mesh.set_position(clock, position.told(blocks, self.node, at));
-            }
-            Source::Client | Source::None => {}
+        self.mesh.handle_clock(clock, position.clock_reading(self.node, at));
+        if position.source == Source::Client && now >= self.knows_position_at {
+            self.mesh.set_position(clock, position.told(blocks, self.node, at));
         }
     }
 

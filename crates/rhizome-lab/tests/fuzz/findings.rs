@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use rhizome_lab::{hostile::LabBackend, sim::Hollow};
-use rhizome_mesh::wire::{Frame, Inventory, RankReport};
+use rhizome_mesh::wire::{Flood, Frame, Inventory, Query, RankReport};
 use rhizome_mesh::{
     Header, Identity, Member, NotReady, PeerId, PublishError, Ristretto, Roster, Schedule,
     SignedHeader,
@@ -669,4 +669,16 @@ fn a_wiped_producer_learns_of_a_block_that_it_signed_far_beyond_its_position() {
             true => assert_eq!(other, Err(PublishError::Taken { hash: header.hash() })),
         }
     }
+}
+
+#[test]
+fn a_neighbour_that_passes_on_a_query_with_a_false_signature_is_cut_off() {
+    let mut world = World::<Hollow>::new(128);
+    let flood = Flood { hops: 0, asker: IDENTITIES[4].key(), asked_ms: 0, signature: [7; 64] };
+    let name = hostile_block::<Hollow>(1, 1000).0.name();
+    world.guilty[0] = true;
+    world.send(0, 1, &Frame::Query(Query { name, flood: Some(flood) }).to_vec());
+    world.run(10);
+    assert_eq!(world.nodes[1].cut_offs.len(), 1);
+    assert_eq!(world.nodes[1].mesh.status().neighbours, 2);
 }

@@ -12,6 +12,7 @@
 //!   times. It does so only at the expense of the member that signed it.
 //! - A query moves no block. A node pulls for a neighbour only while that neighbour pulls from it.
 
+mod floods;
 mod one;
 #[cfg(test)]
 mod tests;
@@ -19,8 +20,9 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use rhizome_link::{Budget, Pacer, PeerId, Time};
+use rhizome_link::{Pacer, Time};
 
+use self::floods::Floods;
 pub(crate) use self::one::Pull;
 use self::one::{Offer, Pace, Search};
 use crate::backend::Backend;
@@ -34,16 +36,12 @@ use crate::slot::{Slot, Slots};
 use crate::transfer::{Assembly, Stage};
 use crate::transfers::Transfers;
 use crate::window::{State, Window};
-use crate::wire::{Flood, Query, Tag};
+use crate::wire::{Query, Tag};
 
 /// How long a search for this node's host may take before it is reported as failed.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 /// The most searches that a node holds for others.
 const MAX_SEARCHES: usize = 4096;
-/// How many queries a member may have passed on to the whole mesh in a second.
-const FLOODS_PER_SECOND: u32 = 4;
-/// How many flooded queries a member may start at once, after a pause.
-const FLOOD_BURST: u32 = 16;
 /// The most blocks that a node pulls for its neighbours at once.
 const MAX_RELAYED: usize = 8;
 /// The most blocks that a node pulls for any one neighbour at once.
@@ -53,7 +51,7 @@ const READ_PER_SECOND: usize = 64 << 20;
 /// What each lookup is charged against [`READ_PER_SECOND`], whether or not the block is there.
 const LOOKUP_BYTES: usize = 512 << 10;
 
-/// A frame that no honest node sends.
+/// A neighbour has passed on a false signature. No honest node does, so this is proof against it.
 pub(crate) struct Forged;
 
 /// What a search needs to know of the rest of the node.
@@ -68,8 +66,7 @@ pub(crate) struct Context<'a, B: Backend> {
 #[derive(Default)]
 pub(crate) struct Searches {
     by_name: BTreeMap<BlockName, Search>,
-    /// The budget of each member, and under `None` that of this node's followers.
-    floods: BTreeMap<Option<PeerId>, Budget>,
+    floods: Floods,
     reads: Slots<Pacer>,
     ended: VecDeque<Fetched>,
 }
@@ -77,6 +74,11 @@ pub(crate) struct Searches {
 impl Searches {
     pub fn join(&mut self, slot: Slot) {
         self.reads.insert(slot, Pacer::new(READ_PER_SECOND as u64 * 8, READ_PER_SECOND));
+        self.floods.join(slot);
+    }
+
+    pub fn handle_clock(&mut self, now: Time, unix_time: Duration) {
+        self.floods.handle_clock(now, unix_time);
     }
 
     pub fn leave(&mut self, slot: Slot) {
@@ -137,7 +139,7 @@ impl Searches {
     ) -> Result<(), Forged> {
         let flood = flood.filter(|_| self.by_name.get(&name).is_none_or(|it| !it.is_flooded()));
         let flood = match flood {
-            Some(flood) => self.charge::<B>(now, config, name, flood)?,
+            Some(flood) => self.floods.charge::<B>(now, config, slot, (name, flood))?,
             None => None,
         };
         let is_checked = self.by_name.get(&name).is_some_and(|it| !it.needs_lookup());
@@ -158,9 +160,8 @@ impl Searches {
         config: &Config,
         slot: Slot,
         hops: u8,
-        header: &[u8],
+        header: SignedHeader,
     ) -> Result<Option<BlockName>, Forged> {
-        let header = SignedHeader::parse(header).map_err(|_| Forged)?;
         let name = header.name();
         let search = self.by_name.get_mut(&name).filter(|it| it.takes_offer(slot, hops));
         let Some(search) = search.filter(|_| header.fields().fits(&config.roster)) else {
@@ -240,47 +241,9 @@ impl Searches {
         search.send_offers(now, neighbours, &mut out.uplink);
         let pace = in_memory.map(|block| Pace::of(now, block)).max().unwrap_or(Pace::Still);
         if pace != Pace::OnCourse {
-            let sign = || own_flood::<B>(config, name);
+            let sign = || self.floods.sign::<B>(now, config, name);
             search.send_queries(now, name, sign, neighbours, &mut out.uplink);
         }
         search.pulls(now, pace)
     }
-
-    /// Charges a flooded query to the budget of the member that signed it. Returns `None` if that
-    /// member is unknown or has used up its budget, and an error if the signature is false.
-    fn charge<B: Backend>(
-        &mut self,
-        now: Time,
-        config: &Config,
-        name: BlockName,
-        flood: Flood,
-    ) -> Result<Option<Flood>, Forged> {
-        // The mesh does not know a follower's key, so whoever pins one asks in its own name. All its
-        // followers together may use a quarter of its budget.
-        let is_pinned = config.pins.iter().any(|pin| pin.key == flood.asker);
-        let (asker, is_follower) = match config.roster.find(&flood.asker) {
-            Some(member) => (Some(member), false),
-            None if is_pinned => (None, true),
-            // The sender may hold another roster.
-            None => return Ok(None),
-        };
-        let share = if is_follower { 4 } else { 1 };
-        let full = Budget::per_second(FLOODS_PER_SECOND / share, FLOOD_BURST / share);
-        let mut budget = self.floods.get(&asker).copied().unwrap_or(full);
-        if !budget.take(now) {
-            return Ok(None);
-        }
-        let digest = Query::digest(&config.roster.network_id(), name);
-        if !B::is_signed(&flood.asker, &digest, &flood.signature) {
-            return Err(Forged);
-        }
-        self.floods.insert(asker, budget);
-        Ok(Some(if is_follower { own_flood::<B>(config, name) } else { flood }))
-    }
-}
-
-fn own_flood<B: Backend>(config: &Config, name: BlockName) -> Flood {
-    let digest = Query::digest(&config.roster.network_id(), name);
-    let signature = B::sign(config.identity.signing_key(), &digest);
-    Flood { hops: 0, asker: config.identity.key(), signature }
 }

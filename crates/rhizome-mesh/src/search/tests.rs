@@ -1,12 +1,15 @@
 //! What queries can make a node do.
 
+use rhizome_link::PeerId;
+
+use super::floods::FLOOD_BURST;
 use super::*;
 use crate::backend::{Ristretto, Signatures};
 use crate::event::Recovered;
 use crate::fixtures::{ME, at, config, header, identity, neighbourhood, peer};
 use crate::neighbourhood::Neighbourhood;
 use crate::uplink::Uplink;
-use crate::wire::Frame;
+use crate::wire::{Flood, Frame};
 
 /// A node with three neighbours that holds no block.
 struct Node {
@@ -30,10 +33,14 @@ impl Node {
     }
 
     fn flooded(&self, asker: PeerId, name: BlockName) -> Query {
-        let (asker, digest) =
-            (identity(asker), Query::digest(&self.config.roster.network_id(), name));
+        self.flooded_at(asker, name, 0)
+    }
+
+    fn flooded_at(&self, asker: PeerId, name: BlockName, asked_ms: u64) -> Query {
+        let digest = Query::digest(&self.config.roster.network_id(), name, asked_ms);
+        let asker = identity(asker);
         let signature = Ristretto::sign(asker.signing_key(), &digest);
-        Query { name, flood: Some(Flood { hops: 0, asker: asker.key(), signature }) }
+        Query { name, flood: Some(Flood { hops: 0, asker: asker.key(), asked_ms, signature }) }
     }
 
     fn hear(&mut self, ms: u64, query: Query) -> bool {
@@ -95,7 +102,7 @@ fn a_node_pulls_for_a_neighbour_only_while_it_is_pulled_from_and_only_a_few_bloc
     let headers = [1, 2, 3].map(|height| header(height, 1000));
     for header in &headers {
         node.hear(0, node.flooded(peer(5), header.name()));
-        let taken = node.searches.handle_offer::<Ristretto>(&node.config, 2, 0, header.as_bytes());
+        let taken = node.searches.handle_offer::<Ristretto>(&node.config, 2, 0, header.clone());
         assert!(matches!(taken, Ok(Some(_))));
     }
     assert_eq!(node.run(0).1, [0; 0]);
@@ -116,4 +123,43 @@ fn the_host_is_answered_once_even_if_nobody_has_the_block() {
     assert!(node.searches.poll_fetched().is_some_and(|it| it.block.is_none()));
     node.run(7000);
     assert!(node.searches.poll_fetched().is_none() && !node.searches.contains(name(1)));
+}
+
+/// The node has just started, so the recorded queries are new to it.
+#[test]
+fn replayed_queries_do_not_use_up_their_signers_share() {
+    let mut node = Node::new();
+    let recorded = (1..=40).map(|height| node.flooded_at(peer(5), name(height), height * 250));
+    let recorded: Vec<_> = recorded.collect();
+    let fresh = node.flooded_at(peer(5), name(1000), 600_000);
+    let mut asked = Vec::new();
+    for ms in (0..2600).step_by(100) {
+        recorded.iter().for_each(|&query| _ = node.hear(ms, query));
+        if ms >= 2200 {
+            node.searches.handle_query::<Ristretto>(at(ms), &node.config, 1, fresh).ok().unwrap();
+        }
+        asked.extend(node.run(ms).0);
+    }
+    assert!(asked.contains(&1000));
+}
+
+#[test]
+fn a_member_whose_clock_was_set_back_is_heard_again_within_a_minute() {
+    let mut node = Node::new();
+    node.hear(0, node.flooded_at(peer(5), name(1), 1 << 50));
+    let is_passed_on = [30_000, 60_000].map(|ms| {
+        node.hear(ms, node.flooded_at(peer(5), name(2), ms));
+        node.run(ms).0.contains(&2)
+    });
+    assert_eq!(is_passed_on, [false, true]);
+}
+
+#[test]
+fn an_offered_header_with_a_false_signature_is_a_forgery() {
+    let (mut node, header) = (Node::new(), header(1, 1000));
+    node.searches.begin(at(0), header.name());
+    let mut bytes = header.as_bytes().to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    let forged = SignedHeader::parse(&bytes).unwrap();
+    assert!(node.searches.handle_offer::<Ristretto>(&node.config, 2, 0, forged).is_err());
 }

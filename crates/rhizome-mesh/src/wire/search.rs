@@ -21,30 +21,36 @@ pub struct Flood {
     pub hops: u8,
     /// The member that wants the block.
     pub asker: PublicKey,
+    /// When it asked, in milliseconds by its own clock. This is compared only with its other queries.
+    pub asked_ms: u64,
     /// Its signature of the query's [digest](Query::digest).
     pub signature: [u8; 64],
 }
 
 impl Query {
     /// What a member of this network signs to have a query for `name` flooded.
-    pub fn digest(network: &[u8; 32], name: BlockName) -> [u8; 32] {
-        let body = [&network[..], &name.height.to_be_bytes(), &name.hash.0].concat();
+    pub fn digest(network: &[u8; 32], name: BlockName, asked_ms: u64) -> [u8; 32] {
+        let body =
+            [&network[..], &name.height.to_be_bytes(), &name.hash.0, &asked_ms.to_be_bytes()]
+                .concat();
         blake3::derive_key("rhizome 1 query", &body)
     }
 
     pub(super) fn parse(rest: &mut &[u8]) -> Result<Query, Malformed> {
         let name = BlockName { height: rest.try_get_u64()?, hash: take(rest)?.into() };
         let Ok(hops) = rest.try_get_u8() else { return Ok(Query { name, flood: None }) };
-        let flood = Flood { hops, asker: take(rest)?.into(), signature: take(rest)? };
+        let (asker, asked_ms) = (take(rest)?.into(), rest.try_get_u64()?);
+        let flood = Flood { hops, asker, asked_ms, signature: take(rest)? };
         Ok(Query { name, flood: Some(flood) })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.name.height);
         out.put_slice(&self.name.hash.0);
-        if let Some(Flood { hops, asker, signature }) = &self.flood {
+        if let Some(Flood { hops, asker, asked_ms, signature }) = &self.flood {
             out.put_u8(*hops);
             out.put_slice(&asker.0);
+            out.put_u64(*asked_ms);
             out.put_slice(signature);
         }
     }

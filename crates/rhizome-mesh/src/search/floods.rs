@@ -1,0 +1,112 @@
+//! Who pays for a query that is passed on to the whole mesh.
+//!
+//! The member that signed it does, from a token bucket. It signs the time by its own clock too, so a
+//! query that is replayed later is free and goes nowhere, as with the timestamps of WireGuard's
+//! handshake. Clocks are never compared between nodes.
+//!
+//! Invariant: each signature that is checked is charged to its signer or to the link, or it is false
+//! and ends the link.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rhizome_link::{Budget, PeerId, Time};
+
+use super::{Forged, GIVE_UP_AFTER};
+use crate::backend::Backend;
+use crate::config::Config;
+use crate::names::BlockName;
+use crate::slot::{Slot, Slots};
+use crate::wire::{Flood, Query};
+
+/// How many queries a member may have passed on to the whole mesh in a second.
+const FLOODS_PER_SECOND: u32 = 4;
+/// How many flooded queries a member may start at once, after a pause.
+pub(super) const FLOOD_BURST: u32 = 16;
+/// How many signatures of members that have used up their budgets are checked for a link in a second.
+const CHECKS_PER_SECOND: u32 = 64;
+/// How long a reading of a member's clock is kept, so that a clock that was set back is accepted again.
+const READING_KEPT_FOR: Duration = Duration::from_secs(60);
+
+/// What a clock showed at a time.
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    ms: u64,
+    at: Time,
+}
+
+impl Reading {
+    fn ms_at(self, now: Time) -> u64 {
+        self.ms.saturating_add((now - self.at).as_millis() as u64)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Floods {
+    own_clock: Reading,
+    /// The most advanced reading of each asker's clock.
+    clocks: BTreeMap<PeerId, Reading>,
+    /// The budget of each member, and under `None` that of this node's followers.
+    budgets: BTreeMap<Option<PeerId>, Budget>,
+    checks: Slots<Budget>,
+}
+
+impl Floods {
+    pub fn join(&mut self, slot: Slot) {
+        self.checks.insert(slot, Budget::per_second(CHECKS_PER_SECOND, CHECKS_PER_SECOND));
+    }
+
+    pub fn handle_clock(&mut self, now: Time, unix_time: Duration) {
+        self.own_clock = Reading { ms: unix_time.as_millis() as u64, at: now };
+    }
+
+    /// Signs a query of this node's own.
+    pub fn sign<B: Backend>(&self, now: Time, config: &Config, name: BlockName) -> Flood {
+        let asked_ms = self.own_clock.ms_at(now);
+        let digest = Query::digest(&config.roster.network_id(), name, asked_ms);
+        let signature = B::sign(config.identity.signing_key(), &digest);
+        Flood { hops: 0, asker: config.identity.key(), asked_ms, signature }
+    }
+
+    /// Charges a neighbour's flooded query, and returns what to pass on. That is nothing if the
+    /// asker is unknown or has used up its budget, or if the query is stale.
+    pub fn charge<B: Backend>(
+        &mut self,
+        now: Time,
+        config: &Config,
+        slot: Slot,
+        (name, flood): (BlockName, Flood),
+    ) -> Result<Option<Flood>, Forged> {
+        let member = config.roster.find(&flood.asker);
+        let is_pinned = config.pins.iter().any(|pin| pin.key == flood.asker);
+        // The sender may hold another roster.
+        let asker = config.roster.id(&flood.asker).filter(|_| member.is_some() || is_pinned);
+        let Some(asker) = asker else { return Ok(None) };
+        let clock = self.clocks.get(&asker).filter(|reading| now - reading.at < READING_KEPT_FOR);
+        let age_ms = clock.map_or(0, |reading| reading.ms_at(now).saturating_sub(flood.asked_ms));
+        if Duration::from_millis(age_ms) > GIVE_UP_AFTER {
+            return Ok(None);
+        }
+
+        // The mesh does not know a follower's key, so whoever pins one asks in its own name. All its
+        // followers together may use a quarter of its budget.
+        let share = if member.is_some() { 1 } else { 4 };
+        let full = Budget::per_second(FLOODS_PER_SECOND / share, FLOOD_BURST / share);
+        let mut budget = self.budgets.get(&member).copied().unwrap_or(full);
+        let is_paid = budget.take(now);
+        // An unpaid query is checked too, because its time may show those that used up the budget as stale.
+        if !is_paid && !self.checks.get_mut(slot).is_some_and(|checks| checks.take(now)) {
+            return Ok(None);
+        }
+        let digest = Query::digest(&config.roster.network_id(), name, flood.asked_ms);
+        if !B::is_signed(&flood.asker, &digest, &flood.signature) {
+            return Err(Forged);
+        }
+        self.budgets.insert(member, budget);
+        if age_ms == 0 {
+            self.clocks.insert(asker, Reading { ms: flood.asked_ms, at: now });
+        }
+        Ok(is_paid
+            .then(|| if member.is_some() { flood } else { self.sign::<B>(now, config, name) }))
+    }
+}
