@@ -239,8 +239,11 @@ impl Searches {
             out.events.push_back(Event::Load { name });
         }
         search.send_offers(now, neighbours, &mut out.uplink);
-        let pace = in_memory.map(|block| Pace::of(now, block)).max().unwrap_or(Pace::Still);
-        if pace != Pace::OnCourse {
+        let pace =
+            in_memory.clone().map(|block| search.pace(now, block)).max().unwrap_or(Pace::Still);
+        // An offer costs its sender nothing, so only a live block or verified pieces put off the queries.
+        let mut coming = in_memory.filter(|block| search.pace(now, block) == Pace::OnCourse);
+        if !coming.any(|block| block.is_own() || block.is_live(now) || block.has_decoded()) {
             let sign = || self.floods.sign::<B>(now, config, name);
             search.send_queries(now, name, sign, neighbours, &mut out.uplink);
         }

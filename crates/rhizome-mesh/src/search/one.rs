@@ -86,6 +86,8 @@ pub(super) struct Search {
     offers: Slots<Offer>,
     /// The neighbours that this node pulls from although they have to fetch the block first.
     upstream: SlotSet,
+    /// When pulling began. Transfers are timed from then, since offers can begin new ones at will.
+    pulling_since: Option<Time>,
     /// When pulling began, or a neighbour was last added to `upstream`.
     widened_at: Option<Time>,
 }
@@ -108,6 +110,7 @@ impl Search {
             requested: None,
             offers: Slots::default(),
             upstream: SlotSet::default(),
+            pulling_since: None,
             widened_at: None,
         }
     }
@@ -132,7 +135,7 @@ impl Search {
     pub fn begin_own(&mut self, now: Time) {
         if self.own_since.is_none() {
             (self.own_since, self.flood, self.lookup) = (Some(now), None, Lookup::Due(None));
-            (self.offers, self.upstream, self.widened_at) = Default::default();
+            (self.offers, self.upstream, self.pulling_since, self.widened_at) = Default::default();
         }
     }
 
@@ -307,7 +310,23 @@ impl Search {
         }
         let chosen =
             self.offers.iter().filter(|&(slot, it)| it.hops == 0 || self.upstream.contains(slot));
-        chosen.map(|(from, offer)| Pull { header: offer.header.clone(), from }).collect()
+        let pulls: Vec<_> =
+            chosen.map(|(from, offer)| Pull { header: offer.header.clone(), from }).collect();
+        self.pulling_since = self.pulling_since.or(self.widened_at);
+        pulls
+    }
+
+    /// How a transfer of the block is coming along.
+    pub fn pace<B: Backend>(&self, now: Time, block: &Assembly<B>) -> Pace {
+        let began = block.opened_at().min(self.pulling_since.unwrap_or(now));
+        let done = (block.sources() - block.lacking()) as f32 / block.sources() as f32;
+        if block.is_own() || now - began < STARTS_WITHIN + DONE_WITHIN.mul_f32(done) {
+            Pace::OnCourse
+        } else if done > 0.0 && now - block.progress_at() < STARTS_WITHIN {
+            Pace::Slow
+        } else {
+            Pace::Still
+        }
     }
 }
 
@@ -321,17 +340,4 @@ pub(super) enum Pace {
     Slow,
     /// Nobody else need be asked.
     OnCourse,
-}
-
-impl Pace {
-    pub fn of<B: Backend>(now: Time, block: &Assembly<B>) -> Pace {
-        let done = (block.sources() - block.lacking()) as f32 / block.sources() as f32;
-        if block.is_own() || now - block.opened_at() < STARTS_WITHIN + DONE_WITHIN.mul_f32(done) {
-            Pace::OnCourse
-        } else if now - block.progress_at() < STARTS_WITHIN {
-            Pace::Slow
-        } else {
-            Pace::Still
-        }
-    }
 }

@@ -132,6 +132,11 @@ impl<B: Backend> Assembly<B> {
         }
     }
 
+    /// Whether any generation has been verified and decoded.
+    pub fn has_decoded(&self) -> bool {
+        self.decoded > 0
+    }
+
     pub fn at_distance(self, distance: u64) -> Self {
         Assembly { distance, ..self }
     }
