@@ -13,6 +13,8 @@ pub struct Block {
     pub header: SignedHeader,
     /// One signed manifest for each source generation.
     pub manifests: Vec<Bytes>,
+    /// Its producer's generators, for nodes whose rosters lack them. They may be empty.
+    pub generators: Bytes,
     /// Its bytes, split anywhere.
     pub chunks: Vec<Bytes>,
 }
@@ -35,9 +37,7 @@ impl Block {
     /// no other node could verify its pieces. That is about 3 % of a large block.
     pub fn proof(&self) -> Vec<u8> {
         let mut proof = Vec::new();
-        for part in
-            [self.header.as_bytes()].into_iter().chain(self.manifests.iter().map(|it| &it[..]))
-        {
+        for part in [Bytes::copy_from_slice(self.header.as_bytes())].iter().chain(&self.trailer()) {
             proof.put_u32(part.len() as u32);
             proof.put_slice(part);
         }
@@ -55,7 +55,19 @@ impl Block {
         });
         let header = SignedHeader::parse(&parts.next()?).ok()?;
         let is_intact = blake3::hash(body) == *checksum && BlockHash::of(&bytes) == header.hash();
-        is_intact.then(|| Block { header, manifests: parts.collect(), chunks: vec![bytes] })
+        is_intact.then(|| Block::from_trailer(header, parts.collect(), bytes))
+    }
+
+    /// What a store keeps of it besides its header and its bytes: the manifests, then the generators.
+    pub fn trailer(&self) -> Vec<Bytes> {
+        self.manifests.iter().chain([&self.generators]).cloned().collect()
+    }
+
+    /// Puts a block together from its [trailer](Self::trailer), which 0.2.0 wrote without generators.
+    pub fn from_trailer(header: SignedHeader, mut trailer: Vec<Bytes>, bytes: Bytes) -> Block {
+        let has_generators = trailer.len() > header.fields().geometry.sources();
+        let generators = trailer.pop_if(|_| has_generators).unwrap_or_default();
+        Block { header, manifests: trailer, generators, chunks: vec![bytes] }
     }
 
     pub(crate) fn is_whole(&self) -> bool {

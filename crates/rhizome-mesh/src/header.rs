@@ -62,12 +62,16 @@ impl Header {
         blake3::hash(&generators[..used]).into()
     }
 
-    /// The member that the header names, if the roster has the generators that it names too.
-    /// Verified against any others, an honest peer's pieces would look forged.
-    pub(crate) fn committer(&self, roster: &Roster) -> Option<PeerId> {
-        roster.find(&self.producer).filter(|&producer| {
-            self.generators == Header::name_generators(roster, &roster.member(producer).generators)
-        })
+    /// Whether these are the generators that the header names. Verified against any others, an
+    /// honest peer's pieces would look forged.
+    pub(crate) fn names(&self, generators: &[u8]) -> bool {
+        blake3::hash(generators) == self.generators
+    }
+
+    /// The generators that the header names, if the roster has them, or had them earlier.
+    pub(crate) fn generators_in<'a>(&self, roster: &'a Roster) -> Option<&'a [u8]> {
+        let generators = &roster.member(roster.id(&self.producer)?).generators;
+        self.names(generators).then_some(generators)
     }
 
     /// The producer whose trees the block borrows, if the roster has it.
@@ -77,8 +81,16 @@ impl Header {
 
     /// Whether a network with this roster admits the header, if its signature holds.
     pub(crate) fn fits(&self, roster: &Roster) -> bool {
-        self.committer(roster).is_some_and(|producer| roster.may_produce(producer, self.height))
-            && self.network == roster.network_id()
+        roster
+            .find(&self.producer)
+            .is_some_and(|producer| roster.may_produce(producer, self.height))
+            && self.generators_in(roster).is_some()
+            && self.can_travel(roster)
+    }
+
+    /// Whether a network with this roster could carry the block, whoever signed it.
+    pub(crate) fn can_travel(&self, roster: &Roster) -> bool {
+        self.network == roster.network_id()
             && self.geometry.width() == roster.width()
             && self.geometry.block_len() <= roster.max_block_size()
     }

@@ -137,7 +137,11 @@ impl Neighbours {
         self.get(slot).is_some_and(Neighbour::is_source)
             || matches!(
                 frame,
-                Frame::Feedback(_) | Frame::Adverts(_) | Frame::HeaderRequest(_) | Frame::Query(_)
+                Frame::Feedback(_)
+                    | Frame::Adverts(_)
+                    | Frame::HeaderRequest(_)
+                    | Frame::Query(_)
+                    | Frame::GeneratorsRequest(_)
             )
     }
 

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rhizome_link::{Pacer, PeerId, Time};
 
 use crate::backend::Backend;
@@ -212,7 +213,7 @@ impl<B: Backend> Transfers<B> {
         &mut self,
         now: Time,
         header: SignedHeader,
-        producer: PeerId,
+        (producer, generators): (PeerId, Bytes),
         distance: Option<u64>,
     ) -> &mut Transfer<B> {
         let (is_rival, distance) = (distance.is_none(), distance.unwrap_or(0));
@@ -222,7 +223,11 @@ impl<B: Backend> Transfers<B> {
         let begun = self.by_height.remove(&(id.height, tag));
         let new = || {
             begun.unwrap_or_else(|| {
-                Transfer::new(Assembly::new(now, id, header, producer).at_distance(distance))
+                Transfer::new(
+                    Assembly::new(now, id, header, producer)
+                        .with_generators(generators)
+                        .at_distance(distance),
+                )
             })
         };
         let transfer =
@@ -375,10 +380,15 @@ mod tests {
     #[test]
     fn headers_take_room_by_number_and_their_producer_makes_room_first() {
         let mut transfers = Transfers::<Ristretto>::new(300_000_000);
-        transfers.insert(at(0), header(1, 8 << 20), PRODUCER, Some(0));
+        transfers.insert(at(0), header(1, 8 << 20), (PRODUCER, Bytes::new()), Some(0));
         for height in 2..=MAX_BLOCKS as u64 {
             assert_eq!(transfers.to_evict(1), None);
-            transfers.insert(at(height), header(height, 16 << 20), peer(0), Some(0));
+            transfers.insert(
+                at(height),
+                header(height, 16 << 20),
+                (peer(0), Bytes::new()),
+                Some(0),
+            );
         }
         assert_eq!(transfers.to_evict(1).map(|id| id.height), Some(2));
     }
@@ -387,7 +397,12 @@ mod tests {
     fn four_times_as_many_small_blocks_fit() {
         let mut transfers = Transfers::<Ristretto>::new(300_000_000);
         let fitting = (1..).take_while(|&height| {
-            transfers.insert(at(height), header(height, 32 << 10), PRODUCER, Some(0));
+            transfers.insert(
+                at(height),
+                header(height, 32 << 10),
+                (PRODUCER, Bytes::new()),
+                Some(0),
+            );
             transfers.to_evict(0).is_none()
         });
         assert_eq!(fitting.count(), MAX_BLOCKS * 4);
@@ -398,7 +413,12 @@ mod tests {
         let mut transfers = Transfers::<Ristretto>::new(300_000_000);
         for height in 1..=MAX_BLOCKS as u64 {
             let (producer, distance) = (peer(height as usize % 2), u64::from(height == 7));
-            transfers.insert(at(height), header(height, 8 << 20), producer, Some(distance));
+            transfers.insert(
+                at(height),
+                header(height, 8 << 20),
+                (producer, Bytes::new()),
+                Some(distance),
+            );
         }
         assert_eq!(transfers.to_evict(1).map(|id| id.height), Some(7));
     }
@@ -406,11 +426,17 @@ mod tests {
     #[test]
     fn a_result_for_an_attempt_that_was_given_up_finds_nothing() {
         let mut transfers = Transfers::<Ristretto>::new(300_000_000);
-        let first = transfers.insert(at(0), header(1, 1000), PRODUCER, Some(0)).block().id();
+        let first = transfers
+            .insert(at(0), header(1, 1000), (PRODUCER, Bytes::new()), Some(0))
+            .block()
+            .id();
         let expired = |ms| transfers.expired(at(ms), |_| false);
         assert_eq!((expired(3000), expired(4000)), (vec![], vec![first]));
         transfers.remove(first);
-        let second = transfers.insert(at(5000), header(1, 1000), PRODUCER, Some(0)).block().id();
+        let second = transfers
+            .insert(at(5000), header(1, 1000), (PRODUCER, Bytes::new()), Some(0))
+            .block()
+            .id();
         assert!(transfers.find(first).is_none() && transfers.find(second).is_some());
     }
 }

@@ -188,3 +188,41 @@ async fn a_hidden_producer_reaches_a_follower_through_a_sentry_that_is_pinned_by
     })
     .await;
 }
+
+/// Neither the holder nor the newcomer has ever seen the roster that the producer was in.
+#[tokio::test]
+async fn a_block_comes_by_hash_after_its_producer_has_left_the_roster() {
+    for mtu in [1280, 1500, 9000] {
+        patiently(async {
+            let (subnet, port) = (rand::random(), rand::random_range(20_000..30_000));
+            let identity = |index: u8| Identity::from_secret([index; 32]);
+            let shelf = Arc::new(Shelf::default());
+            // Each member knows the true addresses of only the two beside it.
+            let start = |me: u8, members: &[u8], has_archive: bool| {
+                let member = |&index: &u8| {
+                    let host = index + if index.abs_diff(me) <= 1 { 1 } else { 101 };
+                    let address = SocketAddr::from(([127, 121, subnet, host], port));
+                    Member::producer(&identity(index), address, mtu).unwrap()
+                };
+                let members = members.iter().map(member).collect();
+                let roster = Roster::new("set", mtu, 16 << 20, Schedule::Any, members).unwrap();
+                let mut config = TransportConfig::new(identity(me), roster);
+                config.archive = has_archive.then(|| shelf.clone() as _);
+                Transport::start(config).unwrap()
+            };
+            let [(leaver, _), (holder, mut events)] = [0, 1].map(|me| start(me, &[0, 1], false));
+            leaver.ready().await.unwrap();
+            let name = leaver.publish(1, "", block(1, 300_000)).await.unwrap();
+            let kept = next_delivery(&mut events).await;
+            shelf.0.lock().unwrap().insert(name, (kept.proof(), kept.bytes()));
+            tokio::join!(leaver.stop(), holder.stop());
+
+            let [_holder, between, far] = [1, 2, 3].map(|me| start(me, &[1, 2, 3], me == 1).0);
+            while between.peers().await.unwrap().len() < 2 {
+                sleep(Duration::from_millis(20)).await;
+            }
+            assert_eq!(far.fetch(name).await.unwrap().bytes(), block(1, 300_000), "MTU {mtu}");
+        })
+        .await;
+    }
+}

@@ -291,7 +291,7 @@ impl<B: LabBackend> World<B> {
                 assert!(peer >= HONEST && self.guilty[peer - HONEST], "{peer} is cut off unfairly");
                 return this.cut_offs.push(cut_off.clone());
             }
-            Event::Complete { block: Block { header, manifests, chunks }, .. } => {
+            Event::Complete { block: Block { header, manifests, chunks, .. }, .. } => {
                 assert!(
                     header.is_signed::<B>() && B::matches(chunks, &header.hash()),
                     "wrong bytes"

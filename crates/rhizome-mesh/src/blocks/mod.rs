@@ -21,7 +21,6 @@ mod intake;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,15 +35,18 @@ use crate::header::SignedHeader;
 use crate::job::{BlockId, Opened, Restored, Task};
 use crate::manifest::Manifest;
 use crate::names::BlockName;
-use crate::roster::Roster;
 use crate::score::Observation;
-use crate::slot::{Slot, SlotSet};
+use crate::search::Pull;
+use crate::slot::SlotSet;
 use crate::time::{LIVE_FOR, Timer};
 use crate::transfer::{Stage, Transfer};
 use crate::transfers::Transfers;
 use crate::verify::Verifier;
 use crate::window::{State, Window};
 use crate::wire::{Feedback, Frame, PieceHead};
+
+/// Stands for a producer that the roster has never had. Its blocks move only when asked for by hash.
+const STRANGER: PeerId = PeerId(u32::MAX);
 
 pub(crate) struct Blocks<B: Backend> {
     pub window: Window,
@@ -170,9 +172,12 @@ impl<B: Backend> Blocks<B> {
     /// Starts to gather a block of the window: a live one if it has a time of publication.
     pub fn open_transfer(&mut self, cx: &mut Context<'_, B>, height: u64, born: Option<Time>) {
         let Some(header) = self.window.header(height).cloned() else { return };
-        let Some(transfer) =
-            self.begin_transfer(cx, header, false).and_then(|id| self.transfers.find_mut(id))
-        else {
+        let id = header
+            .fields()
+            .generators_in(&cx.config.roster)
+            .map(Bytes::copy_from_slice)
+            .map(|generators| self.begin_transfer(cx, header, generators, false));
+        let Some(transfer) = id.and_then(|id| self.transfers.find_mut(id)) else {
             return self.window.fail(cx.now, height);
         };
         let is_resumed = transfer.resume(self.window.take_peers(height));
@@ -213,9 +218,10 @@ impl<B: Backend> Blocks<B> {
         &mut self,
         cx: &mut Context<'_, B>,
         header: SignedHeader,
+        generators: Bytes,
         is_rival: bool,
-    ) -> Option<BlockId> {
-        let producer = header.fields().committer(&cx.config.roster)?;
+    ) -> BlockId {
+        let producer = cx.config.roster.id(&header.fields().producer).unwrap_or(STRANGER);
         let begun = self.transfers.tagged(header.height(), header.tag());
         if let Some(id) = begun.filter(|&id| {
             self.transfers
@@ -226,23 +232,26 @@ impl<B: Backend> Blocks<B> {
         }
         self.make_room(cx, 1);
         let distance = (!is_rival).then(|| self.window.position.distance(header.height()));
-        Some(self.transfers.insert(cx.now, header, producer, distance).block().id())
+        self.transfers.insert(cx.now, header, (producer, generators), distance).block().id()
     }
 
     /// Fetches a block that is wanted by hash from a neighbour that has offered it.
-    pub fn pull(&mut self, cx: &mut Context<'_, B>, header: SignedHeader, from: Slot) {
+    pub fn pull(&mut self, cx: &mut Context<'_, B>, Pull { header, generators, from }: Pull) {
         let (height, tag) = (header.height(), header.tag());
         match self.window.get(height).filter(|it| it.header == header).map(|it| it.state) {
             _ if self.transfers.tagged(height, tag).is_some() => {}
-            Some(State::Missing(_) | State::Cancelled) => self.open_transfer(cx, height, None),
+            Some(State::Missing(_) | State::Cancelled)
+                if header.fields().generators_in(&cx.config.roster).is_some() =>
+            {
+                self.open_transfer(cx, height, None)
+            }
             _ => {
                 // The window learns of the block too, or of the dispute.
-                cx.out.tasks.push_back(Task::Header {
-                    from: cx.around.me,
-                    header: header.clone(),
-                    born: None,
-                });
-                self.begin_transfer(cx, header, true);
+                if header.fields().fits(&cx.config.roster) {
+                    let (from, header) = (cx.around.me, header.clone());
+                    cx.out.tasks.push_back(Task::Header { from, header, born: None });
+                }
+                self.begin_transfer(cx, header, generators, true);
                 cx.out.review_at_once(cx.now);
             }
         }
@@ -399,7 +408,7 @@ impl<B: Backend> Blocks<B> {
 
     /// Has a block restored or hashed, if enough of it is decoded.
     pub fn finish(&mut self, cx: &mut Context<'_, B>, id: BlockId) {
-        let challenge = |producer| self.intake.verifier.challenge(producer);
+        let challenge = |generators: &Bytes| self.intake.verifier.challenge(generators);
         if let Some(task) = self.transfers.find_mut(id).and_then(|it| it.poll_finish(challenge)) {
             cx.out.tasks.push_front(task);
         }
@@ -570,17 +579,6 @@ impl<B: Backend> Blocks<B> {
         }
         let unused = self.intake.verifier.leave(from.slot);
         take_back(cx, &mut self.transfers, unused);
-    }
-
-    /// Follows a change of the roster. Blocks whose producers have new generators cannot be verified any more.
-    pub fn handle_roster(&mut self, cx: &mut Context<'_, B>, old: &Roster) {
-        let roster = &cx.config.roster;
-        self.intake.verifier.set_roster(Arc::clone(roster));
-        let is_changed = |id| old.member(id).generators != roster.member(id).generators;
-        let unverifiable = self.transfers.blocks().filter(|block| is_changed(block.producer()));
-        for id in unverifiable.map(|block| block.id()).collect::<Vec<_>>() {
-            self.end(cx, id);
-        }
     }
 
     /// Ends every transfer of a block. If it is the listed one, returns `true` and has neighbours stop pushing.

@@ -1,5 +1,7 @@
 //! Blocks among scripted neighbours. No job is run, so each test says how its jobs come out.
 
+use std::sync::Arc;
+
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 

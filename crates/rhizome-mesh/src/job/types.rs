@@ -8,7 +8,6 @@ use rhizome_link::PeerId;
 use crate::backend::{Backend, Shape};
 use crate::header::SignedHeader;
 use crate::manifest::Manifest;
-use crate::roster::Roster;
 
 /// How much of each kind of work a job is, so that a simulator can charge for it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,14 +47,18 @@ pub(crate) struct BlockId {
 
 /// A producer's generators, decompressed by the first worker that needs them.
 pub(crate) struct LazyGenerators<B: Backend> {
-    roster: Arc<Roster>,
-    producer: PeerId,
+    bytes: Bytes,
+    width: usize,
     parsed: OnceLock<Option<B::Generators>>,
 }
 
 impl<B: Backend> LazyGenerators<B> {
-    pub fn new(roster: Arc<Roster>, producer: PeerId) -> Self {
-        LazyGenerators { roster, producer, parsed: OnceLock::new() }
+    pub fn new(bytes: Bytes, width: usize) -> Self {
+        LazyGenerators { bytes, width, parsed: OnceLock::new() }
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
     }
 
     pub fn is_parsed(&self) -> bool {
@@ -63,8 +66,7 @@ impl<B: Backend> LazyGenerators<B> {
     }
 
     pub(super) fn get(&self) -> Option<&B::Generators> {
-        let bytes = &self.roster.member(self.producer).generators;
-        self.parsed.get_or_init(|| B::generators(bytes, self.roster.width())).as_ref()
+        self.parsed.get_or_init(|| B::generators(&self.bytes, self.width)).as_ref()
     }
 }
 

@@ -20,6 +20,7 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use rhizome_link::{Pacer, Time};
 
 use self::floods::Floods;
@@ -35,6 +36,7 @@ use crate::output::Output;
 use crate::slot::{Slot, Slots};
 use crate::transfer::{Assembly, Stage};
 use crate::transfers::Transfers;
+use crate::uplink::Uplink;
 use crate::window::{State, Window};
 use crate::wire::{Query, Tag};
 
@@ -119,8 +121,14 @@ impl Searches {
     }
 
     /// Forgets the searches that are over, and gives the names of the rest.
-    pub fn handle_upkeep(&mut self, now: Time) -> Vec<BlockName> {
+    pub fn handle_upkeep(
+        &mut self,
+        now: Time,
+        neighbours: &Neighbours,
+        uplink: &mut Uplink,
+    ) -> Vec<BlockName> {
         for (&name, search) in &mut self.by_name {
+            search.request_generators(now, neighbours, uplink);
             if search.own_since().is_some_and(|since| now - since >= GIVE_UP_AFTER) {
                 search.end_own(now);
                 self.ended.push_back(Fetched { name, block: None });
@@ -155,6 +163,7 @@ impl Searches {
     }
 
     /// Records a neighbour's offer of a block. Returns the block's name if a search took the offer.
+    /// The asker vouches for the hash, so the header's signer need not be in the roster.
     pub fn handle_offer<B: Backend>(
         &mut self,
         config: &Config,
@@ -164,14 +173,26 @@ impl Searches {
     ) -> Result<Option<BlockName>, Forged> {
         let name = header.name();
         let search = self.by_name.get_mut(&name).filter(|it| it.takes_offer(slot, hops));
-        let Some(search) = search.filter(|_| header.fields().fits(&config.roster)) else {
+        let Some(search) = search.filter(|_| header.fields().can_travel(&config.roster)) else {
             return Ok(None);
         };
         if !search.knows(&header) && !header.is_signed::<B>() {
             return Err(Forged);
         }
-        search.add_offer(slot, Offer { hops, header });
+        let generators = header.fields().generators_in(&config.roster).map(Bytes::copy_from_slice);
+        search.add_offer(slot, Offer { hops, header, generators });
         Ok(Some(name))
+    }
+
+    /// The generators of the headers that have been offered for a block.
+    pub fn generators(&self, name: BlockName) -> impl Iterator<Item = &Bytes> {
+        self.by_name.get(&name).into_iter().flat_map(Search::generators)
+    }
+
+    pub fn handle_generators(&mut self, slot: Slot, name: BlockName, generators: &[u8]) {
+        if let Some(search) = self.by_name.get_mut(&name) {
+            search.handle_generators(slot, generators);
+        }
     }
 
     /// Takes a neighbour's feedback on a block that this node has offered it as a request for that
@@ -224,7 +245,9 @@ impl Searches {
             let block = transfer.block().to_block();
             self.end(now, name, Some(&block));
             // Below the window, the host's log could not tell whether it has delivered the block before.
-            let is_open = name.height > window.floor();
+            // Nor is a block delivered that the roster does not admit. It is only handed over.
+            let is_open =
+                name.height > window.floor() && block.header.fields().fits(&config.roster);
             out.events.extend((transfer.is_rival() && is_open).then_some(Event::Rival(block)));
         }
         let whole = whole.map(|transfer| transfer.block());
@@ -239,6 +262,8 @@ impl Searches {
             out.events.push_back(Event::Load { name });
         }
         search.send_offers(now, neighbours, &mut out.uplink);
+        // Anyone can sign a header for any hash, so a stranger's block is never counted on.
+        let in_memory = in_memory.filter(|block| block.header().fields().fits(&config.roster));
         let pace =
             in_memory.clone().map(|block| search.pace(now, block)).max().unwrap_or(Pace::Still);
         // An offer costs its sender nothing, so only a live block or verified pieces put off the queries.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rhizome_link::Time;
 
 use crate::backend::Backend;
@@ -44,11 +45,14 @@ pub(super) struct Offer {
     pub hops: u8,
     /// The block's header, whose signature has been verified.
     pub header: SignedHeader,
+    /// The generators that the header names, from the roster or else from the neighbour.
+    pub generators: Option<Bytes>,
 }
 
 /// Pull the block with this header from this neighbour.
 pub(crate) struct Pull {
     pub header: SignedHeader,
+    pub generators: Bytes,
     pub from: Slot,
 }
 
@@ -241,6 +245,29 @@ impl Search {
         self.offers.insert(slot, offer);
     }
 
+    /// The generators of the offered headers, as far as they are known.
+    pub fn generators(&self) -> impl Iterator<Item = &Bytes> {
+        self.offers.values().filter_map(|offer| offer.generators.as_ref())
+    }
+
+    pub fn handle_generators(&mut self, slot: Slot, generators: &[u8]) {
+        if let Some(offer) = self.offers.get_mut(slot)
+            && offer.header.fields().names(generators)
+        {
+            offer.generators = Some(Bytes::copy_from_slice(generators));
+        }
+    }
+
+    /// Asks for the generators that the roster lacks, of each neighbour whose offer names such.
+    pub fn request_generators(&self, now: Time, neighbours: &Neighbours, uplink: &mut Uplink) {
+        for (slot, offer) in self.offers.iter().filter(|(_, offer)| offer.generators.is_none()) {
+            if let Some(neighbour) = neighbours.get(slot).filter(|_| uplink.allow_reply(now, slot))
+            {
+                uplink.queue_control(neighbour.id, &Frame::GeneratorsRequest(offer.header.name()));
+            }
+        }
+    }
+
     /// Whether this node may have offered a neighbour the block under this header.
     pub fn has_offered(&self, slot: Slot, tag: Tag) -> bool {
         let mut headers = self.held.iter().chain(self.offers.values().map(|it| &it.header));
@@ -310,8 +337,10 @@ impl Search {
         }
         let chosen =
             self.offers.iter().filter(|&(slot, it)| it.hops == 0 || self.upstream.contains(slot));
-        let pulls: Vec<_> =
-            chosen.map(|(from, offer)| Pull { header: offer.header.clone(), from }).collect();
+        let pull = |(from, offer): (Slot, &Offer)| {
+            Some(Pull { header: offer.header.clone(), generators: offer.generators.clone()?, from })
+        };
+        let pulls = chosen.filter_map(pull).collect();
         self.pulling_since = self.pulling_since.or(self.widened_at);
         pulls
     }

@@ -8,7 +8,6 @@ use crate::backend::{Ristretto, Signatures};
 use crate::event::Recovered;
 use crate::fixtures::{ME, at, config, header, identity, neighbourhood, peer};
 use crate::neighbourhood::Neighbourhood;
-use crate::uplink::Uplink;
 use crate::wire::{Flood, Frame};
 
 /// A node with three neighbours that holds no block.
@@ -53,7 +52,7 @@ impl Node {
         let transfers = &Transfers::new(1_000_000);
         let context =
             Context { now: at(ms), config, window, transfers, neighbours: &around.neighbours };
-        let names = searches.handle_upkeep(at(ms)).into_iter();
+        let names = searches.handle_upkeep(at(ms), &around.neighbours, &mut out.uplink).into_iter();
         let pulls = names
             .flat_map(|name| searches.advance(name, &context, out))
             .map(|it| it.from)

@@ -502,7 +502,7 @@ impl<B: Backend> Transfer<B> {
     /// See [`Assembly::poll_finish`].
     pub fn poll_finish(
         &mut self,
-        challenge: impl FnOnce(PeerId) -> Challenge<B>,
+        challenge: impl FnOnce(&Bytes) -> Challenge<B>,
     ) -> Option<Task<B>> {
         self.assembly.poll_finish(challenge)
     }

@@ -73,7 +73,7 @@ pub(crate) struct Verifier<B: Backend> {
     /// The headers that are being verified, and who sent them.
     headers: Vec<(PeerId, SignedHeader)>,
     /// The most recently used first.
-    generators: VecDeque<(PeerId, Arc<LazyGenerators<B>>)>,
+    generators: VecDeque<Arc<LazyGenerators<B>>>,
     /// For the weights of the linear combinations, which must stay secret.
     secret_rng: StdRng,
 }
@@ -95,9 +95,7 @@ impl<B: Backend> Verifier<B> {
     }
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
-        let old = std::mem::replace(&mut self.roster, roster);
-        self.generators
-            .retain(|&(id, _)| old.member(id).generators == self.roster.member(id).generators);
+        self.roster = roster;
     }
 
     pub fn join(&mut self, slot: Slot, binding_key: [u8; 32]) {
@@ -305,13 +303,13 @@ impl<B: Backend> Verifier<B> {
         transfers: &Transfers<B>,
         around: &Neighbourhood,
     ) -> Option<Task<B>> {
-        let (producer, suspects) = (self.batch_of_neighbours(now, transfers, around))
+        let (generators, suspects) = (self.batch_of_neighbours(now, transfers, around))
             .or_else(|| self.batch_left_behind(transfers, around))?;
         self.running += 1;
         for suspect in &suspects {
             *self.busy.entry(suspect.origin.sender).or_default() += 1;
         }
-        Some(Task::Verify { challenge: self.challenge(producer), suspects })
+        Some(Task::Verify { challenge: self.challenge(&generators), suspects })
     }
 
     /// How many of a sender's pieces are being examined.
@@ -325,14 +323,12 @@ impl<B: Backend> Verifier<B> {
         self.busy.retain(|sender, _| !senders.contains(sender));
     }
 
-    /// The producer's generators and a fresh secret seed, for verifying one batch.
-    pub fn challenge(&mut self, producer: PeerId) -> Challenge<B> {
-        let kept = self.generators.iter().position(|(id, _)| *id == producer);
-        let generators = match kept.and_then(|at| self.generators.remove(at)) {
-            Some((_, generators)) => generators,
-            None => Arc::new(LazyGenerators::new(Arc::clone(&self.roster), producer)),
-        };
-        self.generators.push_front((producer, Arc::clone(&generators)));
+    /// These generators and a fresh secret seed, for verifying one batch.
+    pub fn challenge(&mut self, bytes: &Bytes) -> Challenge<B> {
+        let kept = self.generators.iter().position(|generators| generators.bytes() == bytes);
+        let generators = (kept.and_then(|at| self.generators.remove(at)))
+            .unwrap_or_else(|| Arc::new(LazyGenerators::new(bytes.clone(), self.roster.width())));
+        self.generators.push_front(Arc::clone(&generators));
         self.generators.truncate(MAX_GENERATORS);
         Challenge { generators, seed: self.secret_rng.random() }
     }
@@ -355,9 +351,9 @@ impl<B: Backend> Verifier<B> {
         now: Time,
         transfers: &Transfers<B>,
         around: &Neighbourhood,
-    ) -> Option<(PeerId, Vec<Suspect<B>>)> {
+    ) -> Option<(Bytes, Vec<Suspect<B>>)> {
         let (_, id) = self.most_pressing(around).filter(|&(at, _)| at <= now)?;
-        let producer = transfers.find(id)?.block().producer();
+        let first = transfers.find(id)?.block();
         let mut suspects = Vec::new();
         for (slot, Sender { inbox, .. }) in self.senders.iter_mut() {
             let Some(neighbour) = around.neighbours.get(slot) else { continue };
@@ -370,20 +366,20 @@ impl<B: Backend> Verifier<B> {
             while suspects.len() < before + self.batch
                 && let Some(block) = inbox.front().and_then(|it| Some(transfers.find(it.block)?.block()))
                 // One batch is against one producer's generators.
-                && block.producer() == producer
+                && block.header().fields().generators == first.header().fields().generators
                 && let Some(piece) = inbox.pop()
             {
                 suspects.extend(suspect(block, piece));
             }
         }
-        Some((producer, suspects))
+        Some((first.generators().clone(), suspects))
     }
 
     fn batch_left_behind(
         &mut self,
         transfers: &Transfers<B>,
         around: &Neighbourhood,
-    ) -> Option<(PeerId, Vec<Suspect<B>>)> {
+    ) -> Option<(Bytes, Vec<Suspect<B>>)> {
         let (sender, block) = loop {
             let Origin { sender, block, .. } = self.left_behind.front()?.origin;
             match transfers.find(block) {
@@ -401,7 +397,7 @@ impl<B: Backend> Verifier<B> {
         };
         let pieces = std::iter::from_fn(|| self.left_behind.pop_front_if(alike)).take(self.batch);
         let suspects: Vec<_> = pieces.filter_map(|piece| suspect(block, piece)).collect();
-        Some((block.producer(), suspects))
+        Some((block.generators().clone(), suspects))
     }
 }
 

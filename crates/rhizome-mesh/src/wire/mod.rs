@@ -28,6 +28,8 @@ const INVENTORY: u8 = 0x15;
 const HEADER_REQUEST: u8 = 0x16;
 const QUERY: u8 = 0x17;
 const OFFER: u8 = 0x18;
+const GENERATORS: u8 = 0x19;
+const GENERATORS_REQUEST: u8 = 0x1a;
 const RECEIPT: u8 = 0x1e;
 const RECEIPT_REQUEST: u8 = 0x1f;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
@@ -99,6 +101,10 @@ pub enum Frame<'a> {
         /// A [`SignedHeader`](crate::SignedHeader).
         header: &'a [u8],
     },
+    /// Asks for the generators of an offered block, because the sender's roster lacks them.
+    GeneratorsRequest(BlockName),
+    /// The generators that a header of this block names.
+    Generators(BlockName, &'a [u8]),
     /// The sender has this block synced on its disk.
     Receipt(BlockName),
     /// Asks for a [`Frame::Receipt`], if the receiver has this block on its disk.
@@ -169,14 +175,10 @@ impl<'a> Frame<'a> {
             }
             QUERY => Frame::Query(Query::parse(rest)?),
             OFFER => Frame::Offer { hops: rest.try_get_u8()?, header: std::mem::take(rest) },
-            kind @ (RECEIPT | RECEIPT_REQUEST) => {
-                let receipt = BlockName { height: rest.try_get_u64()?, hash: take(rest)?.into() };
-                if kind == RECEIPT {
-                    Frame::Receipt(receipt)
-                } else {
-                    Frame::ReceiptRequest(receipt)
-                }
-            }
+            GENERATORS => Frame::Generators(take_name(rest)?, std::mem::take(rest)),
+            GENERATORS_REQUEST => Frame::GeneratorsRequest(take_name(rest)?),
+            RECEIPT => Frame::Receipt(take_name(rest)?),
+            RECEIPT_REQUEST => Frame::ReceiptRequest(take_name(rest)?),
             kind if OPTIONAL.contains(&kind) => {
                 Frame::Unknown { kind, fields: std::mem::take(rest) }
             }
@@ -224,15 +226,13 @@ impl<'a> Frame<'a> {
                 out.put_u8(INVENTORY);
                 inventory.write(out);
             }
-            Frame::Receipt(receipt) | Frame::ReceiptRequest(receipt) => {
-                out.put_u8(if matches!(self, Frame::Receipt(_)) {
-                    RECEIPT
-                } else {
-                    RECEIPT_REQUEST
-                });
-                out.put_u64(receipt.height);
-                out.put_slice(&receipt.hash.0);
+            Frame::Generators(name, generators) => {
+                put_named(out, GENERATORS, name);
+                out.put_slice(generators);
             }
+            Frame::GeneratorsRequest(name) => put_named(out, GENERATORS_REQUEST, name),
+            Frame::Receipt(name) => put_named(out, RECEIPT, name),
+            Frame::ReceiptRequest(name) => put_named(out, RECEIPT_REQUEST, name),
             Frame::Query(query) => {
                 out.put_u8(QUERY);
                 query.write(out);
@@ -263,6 +263,22 @@ impl<'a> Frame<'a> {
 /// About how many bytes a piece of this width takes on the wire, with all its headers.
 pub(crate) fn piece_wire_bytes(width: usize) -> usize {
     payload_len(width) + PIECE_OVERHEAD
+}
+
+/// The longest frame at an MTU. A generator takes 32 bytes for each 31.5 of a piece, so in jumbo
+/// frames they pass the MTU a little.
+pub(crate) fn max_frame_len(mtu: usize) -> usize {
+    mtu + mtu / 64
+}
+
+fn take_name(rest: &mut &[u8]) -> Result<BlockName, Malformed> {
+    Ok(BlockName { height: rest.try_get_u64()?, hash: take(rest)?.into() })
+}
+
+fn put_named(out: &mut Vec<u8>, kind: u8, name: &BlockName) {
+    out.put_u8(kind);
+    out.put_u64(name.height);
+    out.put_slice(&name.hash.0);
 }
 
 pub(crate) fn take<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N], Malformed> {

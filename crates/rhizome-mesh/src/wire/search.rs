@@ -2,7 +2,7 @@
 
 use bytes::{Buf, BufMut};
 
-use super::{Malformed, take};
+use super::{Malformed, take, take_name};
 use crate::names::{BlockName, PublicKey};
 
 /// Asks who can supply a block.
@@ -37,7 +37,7 @@ impl Query {
     }
 
     pub(super) fn parse(rest: &mut &[u8]) -> Result<Query, Malformed> {
-        let name = BlockName { height: rest.try_get_u64()?, hash: take(rest)?.into() };
+        let name = take_name(rest)?;
         let Ok(hops) = rest.try_get_u8() else { return Ok(Query { name, flood: None }) };
         let (asker, asked_ms) = (take(rest)?.into(), rest.try_get_u64()?);
         let flood = Flood { hops, asker, asked_ms, signature: take(rest)? };

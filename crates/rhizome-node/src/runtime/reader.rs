@@ -25,12 +25,12 @@ pub fn run(shared: &Shared, mut unchecked: Vec<BlockName>) {
         match request {
             Some(Read::ForMesh { name }) => {
                 let block =
-                    shared.store.read_named(name).ok().and_then(|(header, bytes, manifests)| {
-                        Some(Block {
-                            header: SignedHeader::parse(&header.signed).ok()?,
-                            manifests,
-                            chunks: vec![bytes],
-                        })
+                    shared.store.read_named(name).ok().and_then(|(header, bytes, trailer)| {
+                        Some(Block::from_trailer(
+                            SignedHeader::parse(&header.signed).ok()?,
+                            trailer,
+                            bytes,
+                        ))
                     });
                 shared.engine.packets.send(Message::Loaded { name, block });
             }

@@ -141,9 +141,10 @@ fn write_in_turn(shared: &Shared, write: Write) {
             shared.notes.tidy_soon();
         }
         Write::Deliver(block) => deliver(shared, block),
-        Write::Rival(Block { header, chunks, manifests }) => {
-            let result = store.deliver_rival(&(&header).into(), &chunks, &manifests);
-            note_health(shared, &header, result.err().as_ref());
+        Write::Rival(block) => {
+            let result =
+                store.deliver_rival(&(&block.header).into(), &block.chunks, &block.trailer());
+            note_health(shared, &block.header, result.err().as_ref());
             shared.notes.tidy_soon();
         }
         Write::Note(note) => shared.notes.push(note),
@@ -158,9 +159,10 @@ fn write_in_turn(shared: &Shared, write: Write) {
     }
 }
 
-fn deliver(shared: &Shared, Block { header, chunks, manifests }: Block) {
+fn deliver(shared: &Shared, block: Block) {
+    let (trailer, Block { header, chunks, .. }) = (block.trailer(), block);
     let (began, _busy) = (Instant::now(), shared.writes.begin());
-    let result = shared.store.deliver(&(&header).into(), &chunks, &manifests);
+    let result = shared.store.deliver(&(&header).into(), &chunks, &trailer);
     if result.is_ok() {
         info!(height = header.height(), size = header.block_len(), took = ?began.elapsed(), "stored a block");
     }

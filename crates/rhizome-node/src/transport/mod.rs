@@ -195,7 +195,8 @@ impl Transport {
     }
 
     /// That very block, from memory, the archive or any member in reach, whatever the position, the
-    /// judge or another block for its height. If it is on its way, this waits for it.
+    /// judge or another block for its height. If it is on its way, this waits for it. Only the hash vouches
+    /// for the block: its header may be of a former member, or of anyone who had the bytes.
     pub async fn fetch(&self, name: BlockName) -> Result<Block, FetchError> {
         match self.0.0.get(name) {
             Some(block) => Ok(block),

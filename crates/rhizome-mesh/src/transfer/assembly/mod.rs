@@ -80,6 +80,8 @@ pub(crate) struct Assembly<B: Backend> {
     id: BlockId,
     header: SignedHeader,
     producer: PeerId,
+    /// The generators that its header names. They are empty only for a block from the disk.
+    generators: Bytes,
     /// The member whose trees it goes down.
     root: PeerId,
     /// When it was published, by this node's clock. None for a block that is being caught up on.
@@ -113,6 +115,7 @@ impl<B: Backend> Assembly<B> {
             id,
             header,
             producer,
+            generators: Bytes::new(),
             root: producer,
             born: None,
             distance: 0,
@@ -130,6 +133,14 @@ impl<B: Backend> Assembly<B> {
             completed_at: now,
             starved_for: Duration::ZERO,
         }
+    }
+
+    pub fn with_generators(self, generators: Bytes) -> Self {
+        Assembly { generators, ..self }
+    }
+
+    pub fn generators(&self) -> &Bytes {
+        &self.generators
     }
 
     /// Whether any generation has been verified and decoded.
@@ -427,7 +438,7 @@ impl<B: Backend> Assembly<B> {
     /// from parity, or to hash them all.
     pub fn poll_finish(
         &mut self,
-        challenge: impl FnOnce(PeerId) -> Challenge<B>,
+        challenge: impl FnOnce(&Bytes) -> Challenge<B>,
     ) -> Option<Task<B>> {
         if self.stage != Stage::Gathering || self.decoded < self.sources {
             return None;
@@ -443,7 +454,7 @@ impl<B: Backend> Assembly<B> {
         self.parity = Parity::Restoring;
         let held = self.generations.iter().map(Generation::share).collect();
         let opened = self.generations.iter().map(Generation::opened).collect();
-        let challenge = challenge(self.producer);
+        let challenge = challenge(&self.generators);
         Some(Task::Restore(Restore { block, header, held, opened, challenge }))
     }
 
@@ -474,6 +485,7 @@ impl<B: Backend> Assembly<B> {
         Block {
             header: self.header.clone(),
             manifests: manifests.map(|manifest| manifest.bytes().clone()).collect(),
+            generators: self.generators.clone(),
             chunks: self.chunks(),
         }
     }
@@ -566,7 +578,7 @@ mod tests {
     #[test]
     fn a_decoded_block_is_hashed_once() {
         let mut block = assembly();
-        let no_parity = |_| unreachable!("the block has no parity");
+        let no_parity = |_: &Bytes| unreachable!("the block has no parity");
         assert!(block.poll_finish(no_parity).is_none());
         assert!(block.add_chunk(at(1), 0, Bytes::from("chunk")).is_some());
         assert!(block.add_chunk(at(1), 0, Bytes::from("chunk")).is_none());
