@@ -106,7 +106,7 @@ fn frames_are_as_the_document_says() {
 fn frames_change_only_with_the_version() {
     let frames: Vec<u8> = vectors().into_iter().flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
-    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (5, "f58f69c86453304c"));
+    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (6, "0b3f41976f891409"));
 }
 
 /// Another version of the erasure code's crate must not change them unnoticed.

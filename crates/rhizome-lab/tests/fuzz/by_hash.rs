@@ -13,6 +13,7 @@ use crate::world::{HONEST, IDENTITIES, ROSTER, World, draft};
 fn is_fetched(header: SignedHeader, bytes: Bytes) -> bool {
     let mut world = World::<Hollow>::new(128);
     world.run(3000);
+    world.guilty[0] = !header.is_signed::<Hollow>();
     world.nodes[1].mesh.fetch(world.now, header.name());
     world.run(10);
     world.send(0, 1, &Frame::Offer { hops: 0, header: header.as_bytes() }.to_vec());
