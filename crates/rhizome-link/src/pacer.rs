@@ -90,6 +90,16 @@ mod tests {
     }
 
     #[test]
+    fn forfeiting_drops_a_burst_and_keeps_a_debt() {
+        let mut pacer = Pacer::new(8_000_000, 1000);
+        pacer.forfeit(Time::ZERO);
+        assert_eq!(pacer.available(Time::ZERO), 0);
+        pacer.spend(Time::ZERO, 500);
+        pacer.forfeit(Time::ZERO);
+        assert_eq!(pacer.available(Time::ZERO), -500);
+    }
+
+    #[test]
     fn idle_time_earns_one_burst_and_debt_is_repaid() {
         let mut pacer = Pacer::new(8_000_000, 1000);
         let later = Time::ZERO + Duration::from_secs(100_000);

@@ -109,3 +109,45 @@ impl Guard {
         mac(&self.secret, &[b"cookie", &period.to_le_bytes(), sender, &ip.octets()])
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOME: SocketAddr = SocketAddr::new(IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1)), 1);
+
+    /// Presents a cookie to a guard whose budget for callers without one is used up.
+    fn admit(guard: &mut Guard, ms: u64, from: SocketAddr, cookie: Mac) -> Admission {
+        let now = Time::ZERO + Duration::from_millis(ms);
+        while guard.unproven.take(now) {}
+        let contact = Contact { peer: PeerId(1), addresses: HOME.into(), link_key: [1; 32] };
+        let (mac1, mac2) = ([2; 16], guard.mac2(&cookie, &[2; 16]));
+        let initiation = Initiation { sender: [1; 32], call: [0; CALL_LEN], mac1, mac2 };
+        guard.admit(now, from, &contact, &initiation)
+    }
+
+    fn challenged(ms: u64) -> (Guard, Mac) {
+        let mut guard = Guard::new([3; 32], [4; 32]);
+        let Admission::Challenge { cookie } = admit(&mut guard, ms, HOME, [0; 16]) else {
+            panic!("a caller without a cookie is not challenged")
+        };
+        (guard, cookie)
+    }
+
+    #[test]
+    fn a_cookie_holds_only_at_its_own_address_and_until_the_end_of_the_next_period() {
+        let holds = |ms, from| {
+            let (mut guard, cookie) = challenged(81_000);
+            matches!(admit(&mut guard, ms, from, cookie), Admission::Respond)
+        };
+        assert_eq!([81_000, 95_900, 96_000].map(|ms| holds(ms, HOME)), [true, true, false]);
+        assert!(!holds(81_000, ([192, 0, 2, 2], 1).into()));
+    }
+
+    #[test]
+    fn a_caller_with_a_cookie_gets_two_handshakes_a_second() {
+        let (mut guard, cookie) = challenged(81_000);
+        let is_served = |ms| matches!(admit(&mut guard, ms, HOME, cookie), Admission::Respond);
+        assert_eq!([81_000, 81_400, 81_500].map(is_served), [true, false, true]);
+    }
+}

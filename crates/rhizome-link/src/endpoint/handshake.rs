@@ -467,6 +467,29 @@ mod tests {
     }
 
     #[test]
+    fn an_index_that_a_dial_or_a_response_has_is_not_drawn_again() {
+        let (mut a, mut b) = (Side::new(1), Side::new(2));
+        let rngs = [1, 2].map(|id| StdRng::from_seed([id; 32]));
+        let initiation = a.dial(&b);
+        b.receive(&a, &initiation);
+        let taken = [a.handshakes.dials[0].index, b.handshakes.responses[0].index];
+        for ((mut side, rng), taken) in [a, b].into_iter().zip(rngs).zip(taken) {
+            // The same generator draws the same index first.
+            side.rng = rng;
+            side.act(|handshakes, cx| assert_ne!(handshakes.unused_index(cx), taken));
+        }
+    }
+
+    #[test]
+    fn a_response_that_nobody_confirms_expires() {
+        let (mut a, mut b) = (Side::new(1), Side::new(2));
+        let initiation = a.dial(&b);
+        let response = b.receive(&a, &initiation).remove(0);
+        b.act(|handshakes, cx| drop(handshakes.tick(NOW + 2 * TIMEOUT, cx)));
+        assert_eq!(b.confirm(a.receive(&b, &response).remove(0)), Err(Dropped::NoSession));
+    }
+
+    #[test]
     fn a_dial_is_retransmitted_until_it_times_out() {
         let (mut a, b) = (Side::new(1), Side::new(2));
         let initiation = a.dial(&b);

@@ -98,3 +98,39 @@ impl Migration {
         challenge
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    fn address(host: u8) -> SocketAddr {
+        ([192, 0, 2, host], 1).into()
+    }
+
+    fn challenged(migration: &mut Migration, ms: u64, failing: bool) -> Vec<SocketAddr> {
+        let (now, rng) = (Time::ZERO + Duration::from_millis(ms), &mut StdRng::seed_from_u64(ms));
+        migration.poll_challenges(now, failing, rng).iter().map(|sent| sent.address).collect()
+    }
+
+    #[test]
+    fn a_working_link_to_an_unlisted_address_tries_the_listed_one_once_a_second_and_no_other() {
+        let mut migration = Migration::new(address(2), address(1).into());
+        let sent = [5000, 5900, 6000].map(|ms| {
+            migration.record_source(address(3));
+            challenged(&mut migration, ms, false)
+        });
+        assert_eq!(sent, [vec![address(1)], vec![], vec![address(1)]]);
+    }
+
+    #[test]
+    fn a_working_link_to_a_listed_address_challenges_nobody() {
+        let mut migration = Migration::new(address(1), [1, 2].map(address).into_iter().collect());
+        migration.record_source(address(3));
+        assert_eq!(challenged(&mut migration, 5000, false), []);
+        migration.record_source(address(3));
+        assert_eq!(challenged(&mut migration, 5100, true), [2, 3].map(address));
+    }
+}

@@ -170,3 +170,47 @@ impl Path {
         packet
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Offer;
+
+    fn address(host: u8) -> SocketAddr {
+        ([192, 0, 2, host], 1).into()
+    }
+
+    /// The peer at host 1 sends so many path packets at once, from the host `from`. Returns the
+    /// address of each datagram that they draw.
+    fn replies(count: usize, from: u8, kind: u8, body_len: usize) -> Vec<SocketAddr> {
+        let [mut ours, mut theirs] = [[1, 2], [2, 1]].map(|[send, receive]| {
+            let (send, receive, their_offer) = ([send; 32], [receive; 32], Offer::CURRENT);
+            let session =
+                Session { send, receive, binding: [0; 32], their_index: [0; 3], their_offer };
+            Path::new(address(1), address(1).into(), 1500, &session)
+        });
+        let (mut outbox, mut replies) = (Outbox::new([0; 6]), Vec::new());
+        for _ in 0..count {
+            let mut packet = theirs.seal(kind, &vec![0; body_len]);
+            let header = Header::parse(&packet).unwrap();
+            ours.handle_packet(Time::ZERO, address(from), header, &mut packet, &mut outbox)
+                .unwrap();
+            replies.extend(std::iter::from_fn(|| outbox.pop(&mut Vec::new())));
+        }
+        replies
+    }
+
+    #[test]
+    fn a_peer_cannot_draw_many_replies_nor_any_with_a_packet_of_the_wrong_length() {
+        assert!((1..100).contains(&replies(1000, 1, MTU_PROBE, 1200).len()));
+        assert!((1..100).contains(&replies(1000, 1, CHALLENGE, 8).len()));
+        assert_eq!(replies(1, 1, MTU_PROBE, 10), []);
+        assert_eq!(replies(1, 1, CHALLENGE, 1200), []);
+    }
+
+    #[test]
+    fn a_challenge_is_answered_at_its_source_and_at_the_links_address() {
+        assert_eq!(replies(1, 1, CHALLENGE, 8), [address(1)]);
+        assert_eq!(replies(1, 2, CHALLENGE, 8), [address(2), address(1)]);
+    }
+}

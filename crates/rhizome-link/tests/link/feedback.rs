@@ -1,6 +1,8 @@
 //! What a link tells the layer above about loss and queues, and the grants that it carries.
 
-use crate::net::{MBIT, Net, id, ms};
+use rhizome_link::{Class, Losses};
+
+use crate::net::{MBIT, Net, PAYLOAD, address, id, ms};
 
 /// Node 0 sends so many bulk packets a millisecond to node 1, and then waits for the last reports.
 fn send_for(net: &mut Net, millis: u64, packets: usize) {
@@ -80,5 +82,40 @@ fn a_grant_reaches_the_peer_and_can_be_lifted() {
             net.act(1, |endpoint, _| endpoint.set_grant(id(0), grant.map(of)));
             net.run_until(ms(1000), |net| net.stats(0, 1).grant == seen.map(of));
         }
+    }
+}
+
+/// Node 0 sends a hundred packets of a class, and loses three in a row of every ten. Returns what
+/// node 1 has counted meanwhile.
+fn counted_of_runs_of_three(class: Class) -> Losses {
+    let mut net = Net::star(2, ms(40), 0.0, 1);
+    net.attacker = address(0);
+    net.run(ms(2000));
+    let before = net.stats(1, 0).inward.losses;
+    for number in 0..100 {
+        let mut datagram = Vec::new();
+        net.act(0, |endpoint, now| endpoint.seal(now, id(1), class, &PAYLOAD, &mut datagram));
+        if number % 10 >= 3 {
+            net.inject(1, &datagram);
+        }
+    }
+    net.run(ms(500));
+    net.stats(1, 0).inward.losses.since(before)
+}
+
+#[test]
+fn losses_are_counted_with_their_runs_unless_they_are_of_padding() {
+    let Losses { packets, lost, runs_squared } = counted_of_runs_of_three(Class::Bulk);
+    assert_eq!((lost, runs_squared), (30, 90));
+    assert!((100..120).contains(&packets), "{packets} with the keepalives");
+    assert_eq!(counted_of_runs_of_three(Class::Padding).lost, 0);
+}
+
+#[test]
+fn a_peers_beacon_follows_each_change() {
+    let mut net = Net::star(2, ms(40), 0.3, 1);
+    for beacon in [7, 200] {
+        net.act(1, |endpoint, _| endpoint.set_beacon(beacon));
+        net.run_until(ms(1000), |net| net.nodes[0].endpoint.beacon(id(1)) == Some(beacon));
     }
 }

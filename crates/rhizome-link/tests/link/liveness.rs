@@ -94,3 +94,10 @@ fn a_link_carries_on_across_changes_of_key() {
     assert!(net.nodes[1].received.len() > 194_000);
     assert!(net.nodes[1].endpoint.counters().drops().all(|(_, count)| count < 10));
 }
+
+#[test]
+fn a_link_with_a_round_trip_of_most_of_a_second_stays_up() {
+    let mut net = Net::star(2, ms(900), 0.0, 1);
+    net.run(ms(30_000));
+    assert!(net.linked(0, 1) && net.nodes.iter().all(|node| node.events.is_empty()));
+}

@@ -3,6 +3,7 @@
 mod attacks;
 mod feedback;
 mod handshake;
+mod limits;
 mod liveness;
 mod measuring;
 mod negotiation;

@@ -2,7 +2,7 @@
 
 use rhizome_link::MAX_LOSS;
 
-use crate::net::{Net, ms, quantile};
+use crate::net::{Net, id, ms, quantile};
 
 /// A link that has carried a few blocks' worth at this loss.
 fn seasoned(loss: f64, seed: u64) -> Net {
@@ -128,4 +128,18 @@ fn the_round_trip_leaves_out_the_time_that_a_report_was_held() {
     net.one_way = ms(100);
     net.run(ms(11_000));
     assert_eq!(net.stats(1, 0).min_rtt.as_millis(), 200);
+}
+
+#[test]
+fn a_peer_can_feign_a_longer_round_trip_but_not_an_absurd_one_nor_a_longer_handshake() {
+    for (feigned, measured) in [(500, 480..520), (5000, 30..50)] {
+        let mut net = Net::star(2, ms(40), 0.0, 1);
+        // Echoes that are dated back this far must still fall within the link's life.
+        net.run(ms(10_000));
+        net.act(1, |endpoint, _| endpoint.feign_rtt(ms(feigned)));
+        net.run(ms(20_000));
+        let rtt = net.stats(0, 1).rtt.as_millis();
+        assert!(measured.contains(&rtt), "{rtt} ms");
+        assert_eq!(net.nodes[0].endpoint.handshake_rtt(id(1)).unwrap().as_millis(), 40);
+    }
 }

@@ -227,3 +227,12 @@ fn rates_are_remembered() {
     store.remember_rates(rates).unwrap();
     assert_eq!(try_open(&disk).unwrap().1.rates, rates);
 }
+
+#[test]
+fn damaged_rates_are_forgotten() {
+    let (disk, store) = delivered([]);
+    let rates = rhizome_mesh::Rates { uplink_mbit: Some(300), downlink_mbit: Some(300) };
+    store.remember_rates(rates).unwrap();
+    disk.tamper("rates", |bytes| bytes[1] ^= 1);
+    assert_eq!(try_open(&disk).unwrap().1.rates, rhizome_mesh::Rates::default());
+}

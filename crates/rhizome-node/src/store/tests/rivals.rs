@@ -46,6 +46,8 @@ fn a_rival_that_was_delivered_is_served_after_a_power_loss_at_any_moment() {
             let is_served = TestBlock::version(1, 1).is_served(&store);
             assert!(is_delivered || !is_done, "{operations} operations, {survivors:?}");
             assert_eq!(is_served, is_delivered, "{operations} operations, {survivors:?}");
+            let files = disk.list("blocks").unwrap().len();
+            assert_eq!(files, 1 + usize::from(is_delivered), "a file without a record is removed");
         }
         if is_done {
             break;
@@ -69,4 +71,24 @@ fn rivals_cannot_fill_the_disk() {
     let (disk, store) = delivered([]);
     (0..200).for_each(|version| TestBlock::version(1, version).deliver_rival(&store));
     assert_eq!(disk.list("blocks").unwrap().len(), 32);
+}
+
+#[test]
+fn a_height_that_came_only_by_hash_is_read_as_the_first_block_that_came_for_it() {
+    let (_, store) = delivered([]);
+    let [other, first, second] = [TestBlock::at(2), TestBlock::at(1), TestBlock::version(1, 1)];
+    [&other, &first, &second].into_iter().for_each(|block| block.deliver_rival(&store));
+    assert_eq!(store.ledger().first(1), Some(&first.header));
+}
+
+#[test]
+fn a_dispute_is_told_once_and_outlives_a_restart() {
+    let (disk, store) = delivered([1]);
+    let hashes = [0, 1].map(|version| TestBlock::version(1, version).header.hash);
+    let dispute = |store: &Store| store.record(|changes| changes.disputed(1, hashes)).unwrap();
+    dispute(&store);
+    let store = open(&disk);
+    assert_eq!(story(&store), "1 disputed(1)");
+    dispute(&store);
+    assert_eq!(story(&store), "1 disputed(1)");
 }
