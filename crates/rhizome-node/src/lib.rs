@@ -60,6 +60,7 @@ pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, Header, Identity, Judge, Member, MemberAddress,
     PeerStatus, Pin, PublicKey, Roster, Schedule, SlotClock, Standing,
 };
+pub use rhizome_trace::Trace;
 pub use runtime::{SmallBuffers, UnreachableMembers};
 pub use status::{CutOffPeer, Peers, Status};
 #[cfg(all(fuzzing, not(test)))]

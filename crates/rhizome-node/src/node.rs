@@ -13,7 +13,7 @@ use crate::sans_io::Publish;
 use crate::store::{Directory, Disk, ReadError};
 use crate::{
     BlockError, Config, Cursor, CursorError, Entry, FetchError, LiftError, NotReady, Peers,
-    PublishError, StartError, Status, Stopped,
+    PublishError, StartError, Status, Stopped, Trace,
 };
 
 /// A running node. Clones share it, and it stops when the last one is dropped.
@@ -232,6 +232,19 @@ impl Node {
     /// The neighbours, and the peers that are cut off.
     pub async fn peers(&self) -> Result<Peers, Stopped> {
         self.ask(|driver| Peers::of(driver)).await
+    }
+
+    /// What the flight recorder holds: the last twenty minutes or so, for `rhizome explain` or the
+    /// `rhizome-explain` crate. After a late block the node saves the same under `traces/` in its
+    /// data directory.
+    pub fn trace(&self) -> Trace {
+        self.0.shared.engine.traces.current()
+    }
+
+    /// The recorder's trace or the newest saved one that covers the block at `height`. This reads
+    /// files, and blocks.
+    pub fn trace_of(&self, height: u64) -> Option<Trace> {
+        self.0.shared.engine.traces.covering(height)
     }
 
     /// Lets a peer that was cut off be a neighbour again.

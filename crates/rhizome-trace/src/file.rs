@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::event::Event;
+use crate::event::{Event, Stage};
 
 /// The last byte is the format's version.
 const MAGIC: &[u8] = b"rhizome trace\n\x01";
@@ -83,19 +83,40 @@ impl Trace {
         body.and_then(|body| postcard::from_bytes(body).ok()).ok_or(TraceError::OtherVersion)
     }
 
-    /// Decodes the events, oldest first.
-    pub fn records(&self) -> Result<Vec<Record>, TraceError> {
-        let mut records = self.older.clone();
-        for chunk in &self.chunks {
-            let (mut at_us, mut rest) = (chunk.from_us, &chunk.bytes[..]);
-            while !rest.is_empty() {
-                let ((after_us, event), tail) = postcard::take_from_bytes::<(u64, Event)>(rest)
-                    .map_err(|_| TraceError::OtherVersion)?;
-                (at_us, rest) = (at_us.saturating_add(after_us), tail);
-                records.push(Record { at_us, event });
+    /// Decodes the events, oldest first. Those before [`from_us`](Self::from_us) are only the
+    /// decisions that still stood then.
+    pub fn records(&self) -> impl Iterator<Item = Result<Record, TraceError>> {
+        self.older.iter().cloned().map(Ok).chain(self.chunks.iter().flat_map(Chunk::records))
+    }
+
+    /// The time on the node's clock from which no event is missing.
+    pub fn from_us(&self) -> u64 {
+        self.chunks.first().map_or(0, |chunk| chunk.from_us)
+    }
+
+    /// Whether it shows the node beginning to gather or send the block at `height`.
+    pub fn covers(&self, height: u64) -> bool {
+        self.records().flatten().any(|record| match record.event {
+            Event::Block { height: at, stage: Stage::Live { .. } | Stage::Fetching } => {
+                at == height
             }
-        }
-        Ok(records)
+            _ => false,
+        })
+    }
+}
+
+impl Chunk {
+    fn records(&self) -> impl Iterator<Item = Result<Record, TraceError>> {
+        let (mut at_us, mut rest) = (self.from_us, &self.bytes[..]);
+        std::iter::from_fn(move || {
+            let bytes = Some(std::mem::take(&mut rest)).filter(|bytes| !bytes.is_empty())?;
+            let Ok(((after_us, event), tail)) = postcard::take_from_bytes::<(u64, Event)>(bytes)
+            else {
+                return Some(Err(TraceError::OtherVersion));
+            };
+            (at_us, rest) = (at_us.saturating_add(after_us), tail);
+            Some(Ok(Record { at_us, event }))
+        })
     }
 }
 
@@ -104,7 +125,7 @@ mod tests {
     use rhizome_link::Time;
 
     use super::*;
-    use crate::{Recorder, Stage};
+    use crate::Recorder;
 
     #[test]
     fn every_changed_byte_and_every_shortening_is_an_error() {

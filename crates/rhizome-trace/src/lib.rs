@@ -11,8 +11,9 @@
 //! let recorder = Recorder::new(1 << 20);
 //! recorder.stage(Time::from_nanos(5_000), 7, Stage::Stored);
 //! let file = recorder.snapshot(0).to_bytes();
-//! let records = Trace::from_bytes(&file)?.records()?;
-//! assert_eq!(records[0].event, Event::Block { height: 7, stage: Stage::Stored });
+//! for record in Trace::from_bytes(&file)?.records() {
+//!     assert_eq!(record?.event, Event::Block { height: 7, stage: Stage::Stored });
+//! }
 //! # Ok::<(), rhizome_trace::TraceError>(())
 //! ```
 

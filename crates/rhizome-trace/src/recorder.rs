@@ -40,9 +40,10 @@ impl Recorder {
         Recorder(Arc::new(Mutex::new(Ring { capacity, ..Ring::default() })))
     }
 
-    /// Changes how many bytes of events are kept.
-    pub fn set_capacity(&self, capacity: usize) {
-        self.0.lock().capacity = capacity;
+    /// Keeps no more than `capacity` bytes of events from now on.
+    pub fn limit_to(&self, capacity: usize) {
+        let mut ring = self.0.lock();
+        ring.capacity = ring.capacity.min(capacity);
     }
 
     /// Names a member that events may mention. The first must be the node itself.
@@ -109,6 +110,9 @@ impl fmt::Debug for Recorder {
 
 impl Ring {
     fn push(&mut self, at_us: u64, event: Event) {
+        if self.newest_us == 0 && self.open.is_empty() {
+            (self.open_from_us, self.newest_us) = (at_us, at_us);
+        }
         let at_us = at_us.max(self.newest_us);
         let entry = (at_us - std::mem::replace(&mut self.newest_us, at_us), &event);
         self.open = postcard::to_extend(&entry, std::mem::take(&mut self.open))
@@ -144,7 +148,7 @@ mod tests {
         let trace = recorder.snapshot(0);
         assert!((64 << 10..73 << 10).contains(&trace.to_bytes().len()));
 
-        let records = trace.records().unwrap();
+        let records: Vec<_> = trace.records().map(Result::unwrap).collect();
         assert!(
             matches!(&records[0].event, Event::Decided { decision, .. } if decision.to == 50.0)
         );

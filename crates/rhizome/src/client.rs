@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use rhizome_node::{Peers, Status};
+use rhizome_explain::Traces;
+use rhizome_node::{Peers, Status, Trace};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use ureq::{Agent, AsSendBody, Body, http};
@@ -73,6 +74,11 @@ impl Client {
 
     pub fn status(&self) -> anyhow::Result<Status> {
         parse(self.get("/v1/status")?)
+    }
+
+    pub fn traces(&self, path: &str) -> anyhow::Result<Traces> {
+        let bytes = self.get(path)?.into_with_config().read_to_vec()?;
+        Ok(Traces::new([Trace::from_bytes(&bytes).context("cannot use the node's trace")?])?)
     }
 
     pub fn peers(&self) -> anyhow::Result<Peers> {

@@ -27,6 +27,7 @@ enum Command {
     Get(commands::get::Args),
     Watch(commands::watch::Args),
     Status(commands::status::Args),
+    Explain(commands::explain::Args),
     Reload(commands::reload::Args),
     Lift(commands::lift::Args),
     #[cfg(feature = "lab")]
@@ -47,6 +48,7 @@ fn main() -> ExitCode {
         Command::Get(args) => commands::get::run(args),
         Command::Watch(args) => commands::watch::run(args),
         Command::Status(args) => commands::status::run(args),
+        Command::Explain(args) => commands::explain::run(args),
         Command::Reload(args) => commands::reload::run(args),
         Command::Lift(args) => commands::lift::run(args),
         #[cfg(feature = "lab")]

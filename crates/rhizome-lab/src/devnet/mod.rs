@@ -20,6 +20,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use rhizome_mesh::Schedule;
 use rhizome_node::{Layout, LayoutError};
+use rhizome_trace::Trace;
 
 use self::machine::Machine;
 pub use self::machine::comfortable_size;
@@ -129,6 +130,12 @@ impl<'a> Devnet<'a> {
             std::fs::copy(node.log(), directory.join(format!("node-{index}.log")))?;
         }
         Ok(())
+    }
+
+    /// What the flight recorder of each running honest node holds.
+    pub fn traces(&self) -> Vec<Trace> {
+        let api = |node: NodeId| Api::new(self.nodes[node as usize].files.api, None);
+        self.clients_nodes().filter_map(|node| api(node).trace()).collect()
     }
 
     /// Plays the plan to its end, says how it is going line by line, and gives the records. The

@@ -4,6 +4,7 @@ use std::io::{self, BufRead, BufReader};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use rhizome_trace::Trace;
 use serde::Deserialize;
 use ureq::http::Response;
 use ureq::{Agent, Body, RequestBuilder};
@@ -58,6 +59,13 @@ impl Api {
             // A connection kept from before a restart would fail, and be held against the node.
             .max_idle_connections(0);
         Self { agent: config.build().into(), address, token }
+    }
+
+    /// What the node's flight recorder holds, if the node answers.
+    pub fn trace(&self) -> Option<Trace> {
+        let request = self.authorised(self.agent.get(self.url("/v1/trace")));
+        let mut response = request.config().timeout_global(Some(PATIENCE)).build().call().ok()?;
+        Trace::from_bytes(&response.body_mut().read_to_vec().ok()?).ok()
     }
 
     /// Publishes a block, and says how long to wait if another try could end differently.

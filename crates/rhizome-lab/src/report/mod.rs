@@ -9,6 +9,8 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::process::ExitCode;
 
+use rhizome_explain::Traces;
+use rhizome_trace::Trace;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
@@ -315,11 +317,16 @@ impl Report {
     }
 }
 
-/// Ends a run as its options ask: keeps the records, judges them and prints the report.
-pub fn conclude(records: Vec<Record>, options: &Options) -> io::Result<ExitCode> {
+/// Ends a run as its options ask: keeps the records and traces, judges them and prints the report.
+pub fn conclude(
+    records: Vec<Record>,
+    traces: Vec<Trace>,
+    options: &Options,
+) -> io::Result<ExitCode> {
     if let Some(directory) = &options.out {
         std::fs::create_dir_all(directory)?;
         check::save(&directory.join("records.jsonl"), &records)?;
+        Traces::new(traces).map_err(io::Error::other)?.save(&directory.join("traces"))?;
     }
     let report = check::judge(records);
     if let Some(directory) = &options.out {

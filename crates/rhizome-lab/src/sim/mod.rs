@@ -37,6 +37,7 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_mesh::{Ristretto, RosterError, Tuning};
+use rhizome_trace::Trace;
 
 pub use self::disturbances::{Disturbance, Draw};
 use self::engine::Engine;
@@ -98,6 +99,8 @@ pub struct Run {
     pub records: Vec<Record>,
     /// For analysis, by node and then by height.
     pub trace: Vec<trace::Row>,
+    /// What the flight recorder held at the end of each life of each honest node.
+    pub traces: Vec<Trace>,
     /// The meshes' own counters, summed over all nodes.
     pub counters: BTreeMap<String, u64>,
     /// How many packets were sent.
@@ -169,6 +172,7 @@ fn gather<B: LabBackend>(plan: &Plan, mut stations: Vec<&mut Station<B>>, length
     let mut run = Run {
         records: plan.records(Setting::Simulated, B::PAYLOADS, 0),
         trace: Vec::new(),
+        traces: Vec::new(),
         counters: BTreeMap::new(),
         packets: 0,
         length,

@@ -12,6 +12,7 @@ use rhizome_link::Time;
 use rhizome_mesh::{BlockHash, Confirmation, Done, Fetched, Job, Mesh};
 use rhizome_node::PublishError;
 use rhizome_node::sans_io::{Dispatcher, Host, Outcome, Publish, Repeat, Request, Write};
+use rhizome_trace::Trace;
 
 use super::LabBackend;
 use super::asker::Asker;
@@ -97,6 +98,12 @@ impl<B: LabBackend> Process<B> {
     /// The CPU time of all its threads.
     pub fn cpu(&self) -> Duration {
         self.cpu + self.disk.cpu
+    }
+
+    /// What its flight recorder holds, timed from the start of the run.
+    pub fn trace(&self) -> Trace {
+        let [run, own] = [self.started.0, self.started.1].map(|it| (it.as_nanos() / 1000) as i64);
+        self.mesh.recorder().snapshot(run - own)
     }
 
     /// When the packet thread next runs.

@@ -4,6 +4,7 @@ mod bottlenecks;
 mod congestion;
 mod delivery;
 mod disturbances;
+mod explain;
 mod fault_mixes;
 mod faults;
 mod fidelity;

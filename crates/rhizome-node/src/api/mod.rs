@@ -22,13 +22,14 @@ use prometheus_client::encoding::prometheus_text;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::net::TcpListener;
+use tokio::sync::Mutex;
 use tracing::info;
 
 use self::blocks::Room;
 pub use self::error::RETRY_AFTER;
 use self::error::Refusal;
 use crate::metrics::Snapshot;
-use crate::{ApiConfig, Node, Stopped};
+use crate::{ApiConfig, Node, PublishError, Stopped, Trace};
 
 const OPENAPI: &str = include_str!("openapi.json");
 
@@ -44,6 +45,8 @@ struct Context {
     token: Option<blake3::Hash>,
     uploads: Room,
     downloads: Room,
+    /// Traces are searched and encoded one at a time.
+    tracing: Arc<Mutex<()>>,
 }
 
 type Ctx = State<Arc<Context>>;
@@ -76,6 +79,7 @@ impl Api {
             token: self.token,
             uploads: Room::new(64 << 20),
             downloads: Room::new(128 << 20),
+            tracing: Arc::default(),
         };
         tokio::select! {
             () = connections::accept(self.listener, router(Arc::new(context))) => {}
@@ -85,7 +89,7 @@ impl Api {
 }
 
 /// Every path, with its methods. `openapi.json` must agree, and a test sees to it.
-fn routes() -> [(&'static str, Access, MethodRouter<Arc<Context>>); 11] {
+fn routes() -> [(&'static str, Access, MethodRouter<Arc<Context>>); 13] {
     [
         ("/v1/blocks/{height}", Access::Token, get(blocks::get).put(blocks::put)),
         ("/v1/deliveries", Access::Token, get(deliveries::stream)),
@@ -93,6 +97,8 @@ fn routes() -> [(&'static str, Access, MethodRouter<Arc<Context>>); 11] {
         ("/v1/status", Access::Token, get(status)),
         ("/v1/peers", Access::Token, get(peers)),
         ("/v1/peers/{key}/cut-off", Access::Token, delete(lift_cut_off)),
+        ("/v1/trace", Access::Token, get(trace)),
+        ("/v1/trace/{height}", Access::Token, get(trace_of)),
         ("/v1/roster/reload", Access::Token, post(reload_roster)),
         ("/metrics", Access::Token, get(metrics)),
         ("/livez", Access::Open, get(live)),
@@ -181,6 +187,30 @@ async fn status(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {
 
 async fn peers(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {
     Ok(Json(context.node.peers().await?))
+}
+
+async fn trace(State(context): Ctx) -> Result<Vec<u8>, Refusal> {
+    send_trace(context, |node| Some(node.trace())).await
+}
+
+async fn trace_of(State(context): Ctx, Path(height): Path<String>) -> Result<Vec<u8>, Refusal> {
+    let height = height.parse().map_err(|_| PublishError::BadHeight)?;
+    send_trace(context, move |node| node.trace_of(height)).await
+}
+
+async fn send_trace(
+    context: Arc<Context>,
+    find: impl FnOnce(&Node) -> Option<Trace> + Send + 'static,
+) -> Result<Vec<u8>, Refusal> {
+    let turn = Arc::clone(&context.tracing).lock_owned().await;
+    let encode = move || {
+        let _turn = turn;
+        find(&context.node).map(|trace| trace.to_bytes())
+    };
+    tokio::task::spawn_blocking(encode).await.map_err(|_| Stopped)?.ok_or_else(|| {
+        let message = "neither the flight recorder nor a saved trace has that height";
+        Refusal::new(StatusCode::NOT_FOUND, "no_trace", message)
+    })
 }
 
 async fn metrics(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {

@@ -107,6 +107,9 @@ impl<S: Storage> Driver<S> {
 
             let (dispatcher, mut host) = self.split();
             dispatcher.turn(&mut host);
+            if let Some(height) = dispatcher.take_late() {
+                self.shared.engine().traces.record_late(height);
+            }
 
             if self.shared.engine().ready.receiver_count() > 0 && self.readiness().is_ok() {
                 self.shared.engine().ready.send_replace(());

@@ -2,6 +2,7 @@
 //!
 //! A [`Node`](crate::Node) adds a disk to it, and a [`Transport`](crate::Transport) only memory.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
@@ -19,6 +20,7 @@ use super::driver::{Driver, Reply};
 use super::mailbox::{Address, mailbox};
 use super::queue::Queue;
 use super::socket::Socket;
+use super::traces::Traces;
 use crate::sans_io::{Outcome, Publish, Repeat, Request};
 use crate::{Config, FetchError, PublishError, Published, StartError, Stopped};
 
@@ -77,15 +79,18 @@ pub struct Engine<S: Storage> {
     pub worked_us: AtomicU64,
     /// Rung again and again while the node is ready and somebody listens.
     pub ready: watch::Sender<()>,
+    pub traces: Traces,
     calls: Semaphore,
     threads_running: watch::Sender<usize>,
 }
 
 impl<S: Storage> Engine<S> {
     /// Binds the socket, and starts the packet thread and the workers around a host's `storage`.
+    /// The traces of late blocks go to `trace_dir`.
     pub fn start(
         config: &Config,
         recovered: Recovered,
+        trace_dir: Option<PathBuf>,
         storage: impl FnOnce(Self) -> S,
     ) -> Result<Arc<S>, StartError> {
         let listen = config.listen;
@@ -101,6 +106,7 @@ impl<S: Storage> Engine<S> {
             jobs: Queue::default(),
             worked_us: AtomicU64::new(0),
             ready: watch::Sender::new(()),
+            traces: Traces::new(mesh.recorder().clone(), trace_dir),
             calls: Semaphore::new(MAX_CALLS),
             threads_running: watch::Sender::new(0),
         }));
@@ -109,6 +115,7 @@ impl<S: Storage> Engine<S> {
             // Also when it panics: the other threads serve this one, and end after it.
             let _close = OnDrop(|| {
                 shared.engine().jobs.close(|_| false);
+                shared.engine().traces.close();
                 shared.close_queues();
             });
             driver.run(mailbox);
@@ -116,6 +123,7 @@ impl<S: Storage> Engine<S> {
         for _ in 0..config.workers {
             spawn(&shared, "worker", |shared| shared.engine().work())?;
         }
+        spawn(&shared, "traces", |shared| shared.engine().traces.run())?;
         Ok(shared)
     }
 

@@ -24,6 +24,7 @@ mod queue;
 mod reader;
 mod resolver;
 mod socket;
+mod traces;
 mod writer;
 
 use std::fs::File;
@@ -126,17 +127,18 @@ pub fn start<D: Disk + 'static>(
 
     let unchecked = found.held.iter().map(Header::name).collect();
     let recovered = store.ledger().recover(found);
-    let shared = Engine::start(&config, recovered, |engine| Shared {
-        engine,
-        store,
-        live: Writer::default(),
-        catch_up: Writer::default(),
-        notes: Notes::default(),
-        writes: Writes::default(),
-        reads: Queue::default(),
-        disk_error: Mutex::default(),
-        directory_lock: Mutex::new(Some(lock)),
-    })?;
+    let shared =
+        Engine::start(&config, recovered, Some(data_dir.join("traces")), |engine| Shared {
+            engine,
+            store,
+            live: Writer::default(),
+            catch_up: Writer::default(),
+            notes: Notes::default(),
+            writes: Writes::default(),
+            reads: Queue::default(),
+            disk_error: Mutex::default(),
+            directory_lock: Mutex::new(Some(lock)),
+        })?;
     spawn(&shared, "write-live", |shared| shared.live.run(shared))?;
     spawn(&shared, "write-catch-up", |shared| shared.catch_up.run(shared))?;
     spawn(&shared, "write-notes", |shared| shared.notes.run(shared))?;

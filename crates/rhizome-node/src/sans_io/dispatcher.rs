@@ -42,6 +42,11 @@ impl<R> Dispatcher<R> {
         &self.vitals
     }
 
+    /// The height of a block that has been late, missed or given up since the last call.
+    pub fn take_late(&mut self) -> Option<u64> {
+        self.vitals.late.take()
+    }
+
     /// Says how many datagrams were waiting in the socket. A backlog keeps jobs off this thread.
     pub fn found_waiting(&mut self, now: Time, datagrams: usize) {
         self.allowance.found_waiting(now, datagrams);
@@ -77,7 +82,7 @@ impl<R> Dispatcher<R> {
     /// The disk has finished a [`Write::Deliver`](super::Write::Deliver).
     pub fn handle_stored(&mut self, now: Time, host: &mut impl Host, height: u64, stored: bool) {
         if stored {
-            self.vitals.note_stored(now, host.mesh().age(now, height));
+            self.vitals.note_stored(now, height, host.mesh().age(now, height));
         }
         host.mesh().handle_stored(now, height, stored);
     }
@@ -86,6 +91,7 @@ impl<R> Dispatcher<R> {
     pub fn turn(&mut self, host: &mut impl Host) {
         let now = host.now();
         host.handle_timeout(now);
+        self.vitals.note_turn(now);
         self.vitals.note_foreign_headers(now, host.mesh().counters().foreign_headers);
         self.flush(host);
         self.run_jobs(host);
@@ -127,6 +133,7 @@ impl<R> Dispatcher<R> {
                 Event::Signed { header, .. } => {
                     self.publishing.record_hash(header.height(), header.hash())
                 }
+                Event::Discard { height } => self.vitals.late = Some(*height),
                 Event::Evidence { .. } => self.vitals.equivocations += 1,
                 _ => {}
             }

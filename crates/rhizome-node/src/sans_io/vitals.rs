@@ -8,7 +8,9 @@ use rhizome_link::Time;
 
 /// How many live blocks the status looks back over: about a minute's.
 const RECENT_BLOCKS: usize = 32;
-/// Closest around the deadline of 1.5 s. Nothing may take over 6 s.
+/// A block that takes longer is late.
+const DEADLINE: Duration = Duration::from_millis(1500);
+/// Closest around the deadline. Nothing may take over 6 s.
 const BUCKETS_S: [f64; 14] =
     [0.01, 0.025, 0.05, 0.1, 0.2, 0.4, 0.6, 0.8, 1.0, 1.25, 1.5, 2.0, 3.0, 6.0];
 
@@ -23,6 +25,11 @@ pub struct Vitals {
     /// The last height that was refused as too old, unless a block has been signed since.
     pub refused_height: Option<u64>,
     pub last_stored: Option<Time>,
+    /// The last turn of the packet thread, and the longest gap between two since a block was stored.
+    last_turn: Option<Time>,
+    longest_gap: Duration,
+    /// A height whose trace should be saved.
+    pub late: Option<u64>,
     /// Pairs of conflicting things that a producer signed.
     pub equivocations: u64,
     pub last_foreign_header: Option<Time>,
@@ -37,6 +44,9 @@ impl Default for Vitals {
             signing: Histogram::new(BUCKETS_S),
             refused_height: None,
             last_stored: None,
+            late: None,
+            last_turn: None,
+            longest_gap: Duration::ZERO,
             equivocations: 0,
             last_foreign_header: None,
             foreign_headers: 0,
@@ -45,13 +55,23 @@ impl Default for Vitals {
 }
 
 impl Vitals {
-    pub fn note_stored(&mut self, now: Time, age: Option<Duration>) {
+    pub fn note_stored(&mut self, now: Time, height: u64, age: Option<Duration>) {
         self.last_stored = Some(now);
+        // A header that waited in the socket of a paused process understates its age.
+        let unseen = std::mem::take(&mut self.longest_gap);
+        if age.is_none_or(|age| age + unseen > DEADLINE) {
+            self.late = Some(height);
+        }
         if let Some(age) = age {
             self.delivery.observe(age.as_secs_f64());
             self.recent.truncate(RECENT_BLOCKS - 1);
             self.recent.push_front(age);
         }
+    }
+
+    pub fn note_turn(&mut self, now: Time) {
+        let last = self.last_turn.replace(now).unwrap_or(now);
+        self.longest_gap = self.longest_gap.max(now - last);
     }
 
     pub fn note_foreign_headers(&mut self, now: Time, total: u64) {

@@ -16,14 +16,14 @@ use self::memory::Memory;
 use crate::runtime::{Engine, Storage, spawn};
 use crate::sans_io::{Publish, explain};
 use crate::{
-    Config, FetchError, PublishError, ReloadError, Reloaded, StartError, Stopped, membership,
+    Config, FetchError, PublishError, ReloadError, Reloaded, StartError, Stopped, Trace, membership,
 };
 
 /// Blocks are kept in memory, so fewer than a node keeps on disk.
 const DEFAULT_RETAIN_BLOCKS: usize = 32;
 
 /// Moves blocks, and leaves to its host which of them matter and how long they are kept. It writes
-/// nothing to disk and serves no HTTP.
+/// nothing to disk but [traces](TransportConfig::trace_dir), and serves no HTTP.
 ///
 /// It runs on threads of its own, and works under any executor. Clones share it, and it stops when the
 /// last one is dropped. It remembers nothing across restarts: blocks are delivered again, peers that
@@ -68,6 +68,8 @@ pub struct TransportConfig {
     pub judge: Option<Arc<dyn Judge>>,
     /// Where older blocks are looked for, when any node asks for one by hash.
     pub archive: Option<Arc<dyn Archive>>,
+    /// Where the [trace](Transport::trace) is saved after a late block, in at most 8 files of 4 MiB.
+    pub trace_dir: Option<PathBuf>,
 }
 
 /// The host's own store of blocks.
@@ -122,6 +124,7 @@ impl TransportConfig {
             publish_quorum: None,
             judge: None,
             archive: None,
+            trace_dir: None,
         }
     }
 }
@@ -142,7 +145,9 @@ impl Transport {
         };
         config.check()?;
         let (sender, events) = broadcast::channel(config.retain_blocks.max(DEFAULT_RETAIN_BLOCKS));
-        let memory = Engine::start(&config, Recovered::default(), |it| Memory::new(it, sender))?;
+        let memory = Engine::start(&config, Recovered::default(), given.trace_dir, |it| {
+            Memory::new(it, sender)
+        })?;
         spawn(&memory, "read", move |memory| memory.serve_loads(given.archive.as_deref()))?;
         Ok((Self(Arc::new(Running(memory.clone()))), Events(events, memory)))
     }
@@ -223,6 +228,11 @@ impl Transport {
     /// The neighbours.
     pub async fn peers(&self) -> Result<Vec<PeerStatus>, Stopped> {
         self.engine().ask(|driver| driver.mesh.peers()).await
+    }
+
+    /// What the flight recorder holds. See [`Node::trace`](crate::Node::trace).
+    pub fn trace(&self) -> Trace {
+        self.engine().traces.current()
     }
 
     /// Stops it, and waits until its threads have let go of the socket.

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
+use rhizome_explain::Cause;
 use rhizome_node::{CutOffPeer, PeerStatus, Peers, Standing, Status};
 use serde::Serialize;
 
@@ -38,6 +39,8 @@ struct Health {
     problems: Vec<String>,
     /// What has a cost, but is no fault.
     notes: Vec<String>,
+    /// What holds the node back now, going by its flight recorder.
+    limit: Option<Cause>,
 }
 
 pub fn run(Args { json, client }: Args) -> anyhow::Result<ExitCode> {
@@ -46,17 +49,32 @@ pub fn run(Args { json, client }: Args) -> anyhow::Result<ExitCode> {
     let problems = [own_problems(&status), unlinked.collect(), blame(&peers.neighbours)].concat();
     let limits = rate_limits(status.uplink_mbit, status.downlink_mbit, &peers.neighbours);
     let notes = [limits, narrow_paths(&peers.neighbours)].concat();
+    // A node of another version still has a status.
+    let limit = client.traces("/v1/trace").map(|traces| traces.limit_now());
     let verdict = if status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     let out = &mut stdout();
     if json {
         writeln!(
             out,
             "{}",
-            serde_json::to_string_pretty(&Health { status, peers, problems, notes })?
+            serde_json::to_string_pretty(&Health {
+                status,
+                peers,
+                problems,
+                notes,
+                limit: limit.ok().flatten()
+            })?
         )?;
     } else {
         print_status(out, &status, &problems)?;
         notes.iter().try_for_each(|note| writeln!(out, "note     {note}"))?;
+        match limit {
+            Ok(Some(cause)) => {
+                writeln!(out, "limit    {}", cause.to_string().replace("\n     ", "\n"))?
+            }
+            Ok(None) => writeln!(out, "limit    nothing unusual holds it back")?,
+            Err(error) => writeln!(out, "limit    unknown: {error:#}")?,
+        }
         print_peers(out, &peers)?;
     }
     Ok(verdict)

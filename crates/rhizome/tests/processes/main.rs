@@ -7,6 +7,7 @@ mod bad_input;
 mod by_hash;
 mod commands;
 mod copies;
+mod explain;
 mod fast_links;
 mod faults;
 #[cfg(feature = "lab")]

@@ -50,7 +50,7 @@ pub fn run(Args { mut options, keep, disks }: Args) -> anyhow::Result<ExitCode> 
         return Ok(ExitCode::from(INTERRUPTED));
     }
     eprintln!();
-    let verdict = report::conclude(outcome?, &options)?;
+    let verdict = report::conclude(outcome?, devnet.traces(), &options)?;
     if keep {
         eprintln!(
             "\nThe nodes run on until Ctrl-C. The next free height is {}.",

@@ -141,7 +141,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(file) = trace_file {
         trace::write_csv(&run.trace, &plan, BufWriter::new(file))?;
     }
-    Ok(report::conclude(run.records, &args.options)?)
+    Ok(report::conclude(run.records, run.traces, &args.options)?)
 }
 
 /// Runs many fault mixes, one to a thread, and prints those that break a promise.

@@ -1,0 +1,331 @@
+//! The answer, and how it is put together.
+
+use std::collections::BTreeMap;
+
+use rhizome_trace::Quantity;
+use serde::Serialize;
+
+use crate::blame::{self, Case, Suspect};
+use crate::compare::Comparison;
+use crate::delivery::{Block, Delivery, Phase, Span};
+use crate::life::{Decided, Life, Window};
+use crate::measure::{Load, Measure};
+use crate::traces::Traces;
+use crate::{DEADLINE_MS, median, wording};
+
+/// How many healthy blocks a block is held against.
+const HEALTHY_BLOCKS: usize = 5;
+/// Healthy blocks are sought among this many heights on either side.
+const NEARBY: usize = 100;
+/// A healthy block took less than this share of the time of the one in question.
+const CLEARLY_FASTER: f64 = 0.85;
+/// Of a large run, so many nodes are compared besides those on the path.
+const SAMPLE: usize = 64;
+/// The bits on the wire for each byte of a block, with coding, headers and usual loss.
+const BITS_PER_BYTE: f64 = 8.0 * 1.4;
+/// How far back "now" reaches.
+const NOW_MS: f64 = 5000.0;
+/// A cause is shown if it weighs so many milliseconds, and this share of the first.
+const WORTH_SHOWING: (f64, f64) = (30.0, 0.15);
+/// For this long before a block, a lost neighbour is worth a note.
+const RECENT_MS: f64 = 20_000.0;
+const MAX_CAUSES: usize = 3;
+const MAX_EVIDENCE: usize = 3;
+
+/// Why one delivery took as long as it did. Its `Display` is the text for an operator.
+#[derive(Clone, Debug, Serialize)]
+pub struct Explanation {
+    /// The block.
+    pub height: u64,
+    /// Its size, unless no trace saw it live.
+    pub bytes: Option<u64>,
+    /// Who produced it, by position in the roster.
+    pub producer: Option<u32>,
+    /// Whose delivery this is.
+    pub node: u32,
+    /// The call to publish, in milliseconds on the traces' clock.
+    pub began_ms: f64,
+    /// The time from then to the delivery, or else to the end of the node's trace.
+    pub took_ms: f64,
+    /// Whether the trace shows the delivery.
+    pub delivered: bool,
+    /// Whether it took over 1.5 s.
+    pub late: bool,
+    /// Whether it was late, or clearly slower than healthy blocks, other nodes or its causes allow.
+    pub slow: bool,
+    /// How many nodes' deliveries the traces show or lack.
+    pub nodes: usize,
+    /// The median of their times, unless most never delivered.
+    pub median_ms: Option<f64>,
+    /// The clearly faster blocks at the same node that it was held against.
+    pub healthy_heights: Vec<u64>,
+    /// The median of their times.
+    pub healthy_ms: Option<f64>,
+    /// Where the time went. These add up to `took_ms`.
+    pub phases: Vec<PhaseTime>,
+    /// The same time step by step, for a waterfall.
+    pub spans: Vec<Span>,
+    /// The producer's rate and the decision that set it, unless a cause has that.
+    pub pace: Option<String>,
+    /// What was unusual, the likeliest cause first.
+    pub causes: Vec<Cause>,
+    /// Whether the block was slow and the first cause does not account for that.
+    pub cannot_tell: bool,
+    /// Other facts, and what the traces do not show.
+    pub notes: Vec<String>,
+}
+
+/// The time in one phase.
+#[derive(Clone, Debug, Serialize)]
+pub struct PhaseTime {
+    /// Which.
+    pub phase: Phase,
+    /// For this block.
+    pub ms: f64,
+    /// The median for healthy blocks.
+    pub healthy_ms: Option<f64>,
+}
+
+/// Something that was unusual about a node, a link or the whole mesh.
+#[derive(Clone, Debug, Serialize)]
+pub struct Cause {
+    /// Who, and what that most probably means.
+    pub summary: String,
+    /// The node in question, if it is one node.
+    pub node: Option<u32>,
+    /// Other nodes or links with the same trouble.
+    pub likewise: Vec<String>,
+    /// Whether the delivery waited for it.
+    pub on_path: bool,
+    /// A rough estimate of its cost, by which causes are ranked.
+    pub weight_ms: f64,
+    /// The differences that it rests on.
+    pub evidence: Vec<Evidence>,
+}
+
+/// One way in which the state differed.
+#[derive(Clone, Debug, Serialize)]
+pub struct Evidence {
+    /// What was measured.
+    pub measure: &'static str,
+    /// Its value during the block.
+    pub value: f64,
+    /// The value that it was held against, which is infinite for a limit that was not in force.
+    pub usual: f64,
+    /// Where that value is from.
+    pub against: &'static str,
+    /// All of that, in words.
+    pub text: String,
+    /// The decision that set it, with its inputs.
+    pub set_by: Option<String>,
+}
+
+pub(crate) fn explain(delivery: &Delivery) -> Explanation {
+    let (block, window) = (&delivery.block, delivery.window());
+    let healthy = healthy(block, delivery.life, delivery.took());
+    let (involved, step) = (delivery.involved(), block.lives.len().div_ceil(SAMPLE));
+    let lives = block.lives.iter().enumerate();
+    let lives = lives.filter(|(place, life)| place % step == 0 || involved.contains(&life.node));
+    let comparison = compare(block, lives.map(|(_, life)| *life).collect(), window, &healthy);
+    let cases = blame::cases(&comparison, Some(delivery));
+
+    let healthy_ms = median(healthy.iter().map(Delivery::took));
+    let late = delivery.took() > DEADLINE_MS;
+    let waits = block.waits();
+    let median_ms = median(waits.iter().map(|&(_, wait)| wait)).filter(|ms| ms.is_finite());
+    let usual = healthy_ms.into_iter().chain(median_ms).fold(DEADLINE_MS, f64::min);
+    let excess = delivery.took() - usual;
+    let is_slow = late || excess > usual / 2.0;
+    let is_explained = cases.first().is_some_and(|case| {
+        !case.is_only_symptoms() && case.weight >= excess.min(DEADLINE_MS) / 4.0
+    });
+    let phase = |phase| PhaseTime {
+        phase,
+        ms: delivery.time_in(phase),
+        healthy_ms: median(healthy.iter().map(|it| it.time_in(phase))),
+    };
+    let least = WORTH_SHOWING.0.max(WORTH_SHOWING.1 * cases.first().map_or(0.0, |it| it.weight));
+    let shown =
+        cases.iter().filter(|case| case.weight >= least && (is_slow || !case.is_only_symptoms()));
+    let shown: Vec<_> = shown.take(MAX_CAUSES).collect();
+    let is_cited = |life: &&Life| {
+        let findings = shown.iter().flat_map(|case| case.findings.iter().take(MAX_EVIDENCE));
+        findings
+            .map(|it| it.differences[0])
+            .any(|it| (it.measure, it.life.node) == (Measure::Uplink, life.node))
+    };
+    let pace = block.producer.filter(|life| !is_cited(life)).and_then(|life| {
+        let rate = Measure::Uplink.read(life, None, window)?;
+        Some(format!("sent at {rate:.0} Mbit/s, set by: {}", wording::cite_uplink(life, window)))
+    });
+    Explanation {
+        height: block.height,
+        bytes: block.live.map(|live| live.bytes),
+        producer: block.producer_id(),
+        node: delivery.life.node,
+        began_ms: block.began,
+        took_ms: delivery.took(),
+        delivered: delivery.stages.stored.is_some(),
+        late,
+        slow: is_slow
+            || cases.first().is_some_and(|it| it.is_on_path && it.weight > delivery.took() / 3.0),
+        nodes: waits.len(),
+        median_ms,
+        healthy_heights: healthy.iter().map(|it| it.block.height).collect(),
+        healthy_ms,
+        phases: Phase::ALL.map(phase).into(),
+        spans: delivery.spans.clone(),
+        pace,
+        causes: shown.iter().map(|case| cause(block.traces, case, window)).collect(),
+        cannot_tell: is_slow && !is_explained,
+        notes: [notes(delivery), lost_neighbours(&comparison)].concat(),
+    }
+}
+
+pub(crate) fn limit_now(traces: &Traces, life: &Life) -> Option<Cause> {
+    let opened =
+        life.blocks.iter().filter_map(|(&height, it)| Some((height, it.live?.at, it.stored)));
+    let newest = opened
+        .filter(|it| it.2.is_some() || it.1 < life.to - DEADLINE_MS)
+        .max_by(|a, b| a.1.total_cmp(&b.1));
+    let block = Block::find(traces, newest?.0)?;
+    let window = Window { height: block.height, from: life.to - NOW_MS, to: life.to };
+    let healthy = healthy(&block, life, f64::INFINITY);
+    let cases = blame::cases(&compare(&block, vec![life], window, &healthy), None);
+    let limit = cases
+        .iter()
+        .find(|case| !case.is_only_symptoms() && case.weight >= 3.0 * WORTH_SHOWING.0)?;
+    Some(cause(traces, limit, window))
+}
+
+/// The fastest deliveries to a node of nearby blocks of about the same size, if they were on time and
+/// clearly faster than `took`.
+fn healthy<'a>(block: &Block<'a>, life: &Life, took: f64) -> Vec<Delivery<'a>> {
+    let before = life.blocks.range(..block.height).rev().take(NEARBY);
+    let nearby = before.chain(life.blocks.range(block.height..).take(NEARBY));
+    let mut alike: Vec<_> = nearby
+        .filter_map(|(&height, stages)| {
+            let (live, this) = (stages.live?, block.live.or(stages.live)?);
+            let is_alike = live.bytes <= 2 * this.bytes && this.bytes <= 2 * live.bytes;
+            let is_same_role = (live.producer == life.node) == (this.producer == life.node);
+            let rank = (live.producer != this.producer, stages.stored? - live.born);
+            (is_alike && is_same_role && height != block.height).then_some((rank, height))
+        })
+        .collect();
+    alike.sort_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+    let deliveries = (alike.into_iter().take(2 * HEALTHY_BLOCKS))
+        .filter_map(|(_, height)| Block::find(block.traces, height)?.delivery_to(life.node));
+    let mut healthy: Vec<_> =
+        deliveries.filter(|it| it.took() < DEADLINE_MS.min(CLEARLY_FASTER * took)).collect();
+    // A block that was merely less slow is no yardstick.
+    let best = healthy.first().map_or(0.0, Delivery::took);
+    healthy.retain(|it| it.took() * CLEARLY_FASTER * CLEARLY_FASTER < best);
+    healthy.truncate(HEALTHY_BLOCKS);
+    healthy
+}
+
+fn compare<'a>(
+    block: &Block<'a>,
+    lives: Vec<&'a Life>,
+    window: Window,
+    healthy: &[Delivery],
+) -> Comparison<'a> {
+    let seeding = healthy.iter().filter_map(|it| it.block.live).map(|live| live.seeding);
+    let load = Load {
+        mbit: block.live.map_or(0.0, |live| live.bytes as f64 * BITS_PER_BYTE / 1e6),
+        seeding: median(seeding).or(block.live.map(|live| live.seeding)).unwrap_or(0.0),
+        window: window.to - window.from,
+    };
+    let healthy = healthy.iter().map(Delivery::window).collect();
+    Comparison { lives, producer: block.producer_id(), window, healthy, load }
+}
+
+fn cause(traces: &Traces, case: &Case, window: Window) -> Cause {
+    let root = &case.findings[0];
+    Cause {
+        summary: wording::headline(traces, root, window),
+        node: if let Suspect::Node(node) = root.suspect { Some(node) } else { None },
+        likewise: case.likewise.iter().map(|&suspect| wording::name(traces, suspect)).collect(),
+        on_path: case.is_on_path,
+        weight_ms: case.weight,
+        evidence: case
+            .findings
+            .iter()
+            .take(MAX_EVIDENCE)
+            .map(|it| wording::evidence(it, window))
+            .collect(),
+    }
+}
+
+/// The members that several nodes lost before the block, and that none has as a neighbour now.
+fn lost_neighbours(Comparison { lives, window, .. }: &Comparison) -> Vec<String> {
+    let mut lost = BTreeMap::<u32, Vec<&Decided>>::new();
+    for life in lives {
+        for peer in life.acquaintances() {
+            let last = life.decisions(Quantity::Linked, Some(peer), window.from).last();
+            let recent = last.filter(|(at, it)| it.to == 0.0 && *at > window.from - RECENT_MS);
+            lost.entry(peer).or_default().extend(recent);
+        }
+    }
+    lives.iter().flat_map(|life| life.peers(*window)).for_each(|peer| drop(lost.remove(&peer)));
+    let widely = lost.into_iter().filter(|(_, ends)| ends.len() > (lives.len() / 3).max(1));
+    let describe = |(peer, ends): (u32, Vec<&Decided>)| {
+        let ((at, decision), count) = (ends[ends.len() / 2], ends.len());
+        let ago = wording::time(window.from - at);
+        format!(
+            "Node {peer} is gone: {count} nodes lost it about {ago} earlier ({}).",
+            decision.reason
+        )
+    };
+    widely.take(MAX_CAUSES).map(describe).collect()
+}
+
+fn notes(delivery: &Delivery) -> Vec<String> {
+    let Delivery { block, life, stages, .. } = delivery;
+    let (mut notes, node) = (block.traces.notes.clone(), life.node);
+    match block.producer.map(|life| &life.blocks[&block.height].refused) {
+        Some(Some((count, why))) => notes.push(format!("The producer refused the block {count} times: {why}.")),
+        Some(None) => {}
+        None if block.is_bound => notes.push(
+            "There is no trace of the producer, and the node heard of the block late: the time counts \
+             from the earliest that it can have been published."
+                .into(),
+        ),
+        None => notes.push(
+            "There is no trace of the producer: the time counts from its first packet, going by the header, \
+             and its uplink's share is the one that it planned."
+                .into(),
+        ),
+    }
+    let untraced = delivery.involved().into_iter();
+    let untraced =
+        untraced.filter(|&it| block.life_of(it).is_none() && Some(it) != block.producer_id());
+    if let untraced @ [_, ..] = &untraced.collect::<Vec<_>>()[..] {
+        notes.push(format!(
+            "There is no trace of {}, on the last generation's way.",
+            wording::nodes(untraced)
+        ));
+    }
+    if life.from > block.began {
+        let after = wording::time(life.from - block.began);
+        notes.push(format!(
+            "The trace of node {node} begins {after} after the publish: it was probably down."
+        ));
+    }
+    if stages.live.is_none() && stages.signing.is_none() {
+        notes.push(format!("Node {node} did not hear of the block while it was live."));
+    }
+    if stages.discards > 0 {
+        notes.push(format!(
+            "Node {node} gave the block up {} times, and began again.",
+            stages.discards
+        ));
+    }
+    if stages.disk_errors > 0 {
+        notes.push(format!(
+            "The disk of node {node} refused the block {} times.",
+            stages.disk_errors
+        ));
+    }
+    notes
+}

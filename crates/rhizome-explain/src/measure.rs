@@ -1,0 +1,230 @@
+//! What is compared between a late block and healthy ones, and what a difference can cost.
+
+use std::collections::BTreeSet;
+
+use rhizome_trace::{Event, Quantity, Way};
+
+use crate::delivery::Phase;
+use crate::life::{Life, Subject, Window};
+use crate::{median, quantile};
+
+/// From the most fundamental to the most derived: trouble with one often shows in those below it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Measure {
+    Stalled,
+    Sync,
+    Silence,
+    JobTime,
+    Uplink,
+    Downlink,
+    LossIn,
+    LossOut,
+    Distance,
+    PathLimit,
+    Grant,
+    InFlight,
+    Withheld,
+    FirstHops,
+    FirstHopDistance,
+    Penalty,
+    Queueing,
+    Late,
+    Backlog,
+    Gathering,
+}
+
+/// Whose state a measure is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Scope {
+    Node,
+    /// It matters only at the block's producer.
+    Producer,
+    /// A link's, for which either end or the path may be to blame.
+    Path,
+    /// A link's, which says something about the peer.
+    Peer,
+}
+
+pub(crate) struct Spec {
+    /// Completes "... was 40 ms".
+    pub name: &'static str,
+    pub unit: &'static str,
+    pub scope: Scope,
+    /// A smaller difference is noise.
+    pub least: f64,
+    /// The worst value that the design allows for.
+    pub expected: Option<f64>,
+    /// The quantity whose decisions set it.
+    pub set_by: Option<Quantity>,
+}
+
+/// What a cost is reckoned from, in milliseconds unless named otherwise.
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    /// The megabits that carry the block, with the usual overhead.
+    pub mbit: f64,
+    /// How long the producer needs for the block when all is well.
+    pub seeding: f64,
+    pub window: f64,
+}
+
+impl Measure {
+    pub const ALL: [Measure; 20] = {
+        use Measure::*;
+        [
+            Stalled,
+            Sync,
+            Silence,
+            JobTime,
+            Uplink,
+            Downlink,
+            LossIn,
+            LossOut,
+            Distance,
+            PathLimit,
+            Grant,
+            InFlight,
+            Withheld,
+            FirstHops,
+            FirstHopDistance,
+            Penalty,
+            Queueing,
+            Late,
+            Backlog,
+            Gathering,
+        ]
+    };
+
+    #[rustfmt::skip]
+    pub fn spec(self) -> Spec {
+        use {Measure::*, Quantity as Q, Scope::*};
+        let (name, unit, scope, least, expected, set_by) = match self {
+            Stalled          => ("time lost to late timers",      " %",      Node,     10.0,  Some(2.0),   None),
+            Sync             => ("the block's sync",              " ms",     Node,     40.0,  Some(20.0),  None),
+            Silence          => ("silence",                       " ms",     Peer,     350.0, Some(250.0), Some(Q::Linked)),
+            JobTime          => ("the longest wait for a worker", " ms",     Node,     60.0,  Some(30.0),  None),
+            Uplink           => ("the uplink's limit",            " Mbit/s", Node,     0.0,   Some(200.0), Some(Q::UplinkLimit)),
+            Downlink         => ("the downlink's limit",          " Mbit/s", Node,     0.0,   Some(200.0), Some(Q::DownlinkLimit)),
+            LossIn           => ("inward loss",                   " %",      Path,     14.0,  Some(30.0),  None),
+            LossOut          => ("outward loss",                  " %",      Path,     14.0,  Some(30.0),  None),
+            Distance         => ("the shortest round trip",       " ms",     Path,     60.0,  None,        None),
+            PathLimit        => ("the path's limit",              " Mbit/s", Path,     0.0,   Some(40.0),  Some(Q::PathLimit)),
+            Grant            => ("the rate granted",              " Mbit/s", Peer,     0.0,   None,        None),
+            InFlight         => ("own blocks in flight",          "",        Producer, 1.0,   Some(1.0),   Some(Q::InFlight)),
+            Withheld         => ("generations kept back",         "",        Peer,     2.0,   Some(0.0),   None),
+            FirstHops        => ("the number of first hops",      "",        Producer, 2.0,   None,        None),
+            FirstHopDistance => ("the neighbours' median round trip", " ms", Producer, 80.0,  None,        None),
+            Penalty          => ("the penalty",                   " ms",     Peer,     90.0,  Some(0.0),   Some(Q::Penalty)),
+            Queueing         => ("queueing",                      " ms",     Path,     40.0,  Some(20.0),  None),
+            Late             => ("generations that came late",    "",        Peer,     10.0,  None,        None),
+            Backlog          => ("the uplink's backlog",          " ms",     Node,     250.0, None,        None),
+            Gathering        => ("blocks arriving at once",       "",        Node,     2.0,   Some(1.0),   None),
+        };
+        Spec { name, unit, scope, least, expected, set_by }
+    }
+
+    pub fn is_rate(self) -> bool {
+        matches!(self, Measure::Uplink | Measure::Downlink | Measure::PathLimit | Measure::Grant)
+    }
+
+    pub fn is_higher_worse(self) -> bool {
+        !self.is_rate() && self != Measure::FirstHops
+    }
+
+    /// Whether a `value` is clearly worse than the `usual` one.
+    pub fn is_worse(self, value: f64, usual: f64) -> bool {
+        let (high, low) = if self.is_higher_worse() { (value, usual) } else { (usual, value) };
+        high - low >= self.spec().least && high > 1.3 * low
+    }
+
+    /// Its value during a window. A limit that is not in force is infinite.
+    pub fn read(self, life: &Life, subject: Subject, window: Window) -> Option<f64> {
+        let samples = life.samples(subject, window);
+        let values = |quantity| {
+            let absent = if self.is_rate() { f64::INFINITY } else { 0.0 };
+            samples.iter().map(move |sample| sample.get(quantity).unwrap_or(absent))
+        };
+        let moved = |wanted: &[Way]| {
+            let events = life.generations(window.height).iter();
+            let moved = events.filter(|(_, event)| {
+                matches!(event, Event::Moved { from, way, .. } if Some(*from) == subject && wanted.contains(way))
+            });
+            samples.first().map(|_| moved.count() as f64)
+        };
+        match self {
+            Measure::Stalled => {
+                let length = samples.last()?.at - window.from;
+                Some((values(Quantity::Stalled).sum::<f64>() / length.max(1.0)).min(1.0) * 100.0)
+            }
+            Measure::Sync => {
+                let stages = life.blocks.get(&window.height)?;
+                match stages.saving {
+                    Some(saving) => Some(stages.live.map_or(life.to, |live| live.at) - saving),
+                    None => Some(stages.stored.unwrap_or(life.to) - stages.storing?),
+                }
+            }
+            Measure::Silence => quantile(values(Quantity::Silence), 1.0),
+            Measure::JobTime => quantile(values(Quantity::JobTime), 0.75),
+            Measure::InFlight => quantile(values(Quantity::InFlight), 0.75),
+            Measure::Uplink => quantile(values(Quantity::UplinkLimit), 0.25),
+            Measure::Downlink => quantile(values(Quantity::DownlinkLimit), 0.25),
+            Measure::LossIn => median(values(Quantity::LossIn)),
+            Measure::LossOut => median(values(Quantity::LossOut)),
+            Measure::Distance => median(values(Quantity::Distance)),
+            Measure::PathLimit => median(values(Quantity::PathLimit)),
+            Measure::Grant => quantile(values(Quantity::Grant), 1.0),
+            Measure::Withheld => moved(&[Way::Withheld]),
+            Measure::FirstHops => {
+                let copies = life.first_copies(window.height);
+                // Later copies go wherever they can, so only the first round of stripes counts.
+                let hops: BTreeSet<_> = copies.get(..32)?.iter().map(|&(.., to)| to).collect();
+                Some(hops.len() as f64)
+            }
+            Measure::FirstHopDistance => {
+                let peers = life.peers(window).into_iter();
+                median(peers.filter_map(|peer| Measure::Distance.read(life, Some(peer), window)))
+            }
+            Measure::Penalty => values(Quantity::Penalty).next(),
+            Measure::Queueing => median(values(Quantity::Queueing)),
+            Measure::Late => moved(&[Way::Late, Way::Withheld]),
+            Measure::Backlog => median(values(Quantity::Backlog)),
+            Measure::Gathering => quantile(values(Quantity::Gathering), 0.75),
+        }
+    }
+
+    /// Roughly how many milliseconds a `value` adds to a block that depends on it. This only ranks
+    /// the differences.
+    pub fn cost(self, value: f64, usual: f64, load: Load) -> f64 {
+        let (more, time_at) = (value - usual, |mbit: f64| load.mbit / mbit * 1e3);
+        match self {
+            Measure::Stalled => more / 100.0 * load.window,
+            Measure::Sync | Measure::Silence | Measure::JobTime | Measure::Distance => more,
+            Measure::InFlight => more * load.seeding,
+            Measure::Uplink | Measure::Downlink => {
+                time_at(value) - time_at(usual).max(load.seeding)
+            }
+            // One link carries about a sixth of a block.
+            Measure::PathLimit | Measure::Grant => (time_at(value) / 6.0 - load.seeding) / 2.0,
+            Measure::LossIn | Measure::LossOut => {
+                load.seeding * ((100.0 - usual) / (100.0 - value).max(10.0) - 1.0) + 3.0 * more
+            }
+            Measure::Withheld => 100.0 + 10.0 * more.min(30.0),
+            Measure::FirstHops => load.seeding * (usual / value - 1.0) / 2.0,
+            Measure::Penalty => more * 0.75,
+            Measure::FirstHopDistance | Measure::Queueing => more / 2.0,
+            Measure::Late => 3.0 * more.min(50.0),
+            Measure::Backlog => more / 4.0,
+            Measure::Gathering => more * load.seeding / 4.0,
+        }
+    }
+
+    /// The phases that it can lengthen.
+    pub fn phases(self) -> &'static [Phase] {
+        match self {
+            Measure::Sync => &[Phase::Disk],
+            Measure::Stalled | Measure::JobTime => &Phase::ALL,
+            Measure::FirstHopDistance | Measure::Distance => &[Phase::Hops, Phase::Repair],
+            _ => &[Phase::Waiting, Phase::Uplink, Phase::Hops, Phase::Repair],
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! An explanation as text, and as a page.
+
+use std::fmt::{self, Display, Formatter};
+
+use crate::explanation::{Cause, Explanation};
+use crate::wording::time;
+
+impl Explanation {
+    /// One sentence on how long the block took.
+    pub fn headline(&self) -> String {
+        let Explanation { height, node, nodes, .. } = self;
+        let mut text = format!("Block {height}");
+        if let (Some(bytes), Some(producer)) = (self.bytes, self.producer) {
+            text +=
+                &format!(" ({:.1} MiB, from node {producer})", bytes as f64 / f64::from(1 << 20));
+        }
+        let took = time(self.took_ms);
+        text += &match (self.delivered, self.late) {
+            (true, true) => format!(" was late at node {node}: {took}."),
+            (true, false) => format!(" was on time at node {node}: {took}."),
+            (false, _) => {
+                format!(" had not reached node {node} after {took}, when its trace ends.")
+            }
+        };
+        if let Some(healthy) = self.healthy_ms {
+            text += &format!(" Healthy blocks took {} there.", time(healthy));
+        }
+        match self.median_ms {
+            _ if *nodes < 2 => {}
+            Some(median) => text += &format!(" The median of {nodes} nodes took {}.", time(median)),
+            None => text += &format!(" Most of {nodes} nodes never had it."),
+        }
+        text
+    }
+
+    /// A page that needs no network, with the text and a waterfall.
+    pub fn to_html(&self) -> String {
+        let escape = |text: &str| text.replace('&', "&amp;").replace('<', "&lt;");
+        let share = |ms: f64| 100.0 * ms / self.took_ms.max(1.0);
+        let bars = self.spans.iter().map(|span| {
+            let length = span.to_ms - span.from_ms;
+            format!(
+                "<tr><td>{}<td>node {} {}<td>{}<td width=45%><div style='margin-left:{:.2}%;width:{:.2}%'></div>\n",
+                span.phase.label(),
+                span.node,
+                escape(&span.what),
+                time(length),
+                share(span.from_ms),
+                share(length),
+            )
+        });
+        format!(
+            "<!doctype html>\n<html lang=en><meta charset=utf-8><title>Block {}</title>\n<style>\
+             body{{font:15px system-ui;max-width:70em;margin:2em auto;padding:0 1em}}table{{width:100%}}\
+             td{{padding:.2em .5em}}td div{{background:#2a7ab0;height:1em;min-width:1px}}pre{{white-space:pre-wrap}}\
+             </style>\n<h1>Block {0}</h1>\n<table>\n{}</table>\n<pre>{}</pre>\n",
+            self.height,
+            bars.collect::<String>(),
+            escape(&self.to_string()),
+        )
+    }
+}
+
+impl Display for Explanation {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}\n", self.headline())?;
+        let healthy = if self.healthy_ms.is_some() { "  healthy" } else { "" };
+        writeln!(f, "{:<24}{:>7}{healthy}", "where the time went", "ms")?;
+        for phase in &self.phases {
+            let healthy = phase.healthy_ms.map(|ms| format!("{ms:>9.0}")).unwrap_or_default();
+            writeln!(f, "  {:<22}{:>7.0}{healthy}", phase.phase.label(), phase.ms)?;
+        }
+        writeln!(f)?;
+        let length = |span: &&crate::Span| span.to_ms - span.from_ms;
+        if let Some(span) = self.spans.iter().max_by(|a, b| length(a).total_cmp(&length(b))) {
+            writeln!(f, "longest step  node {} {}: {}", span.node, span.what, time(length(&span)))?;
+        }
+        if let Some(pace) = &self.pace {
+            writeln!(f, "producer      {pace}")?;
+        }
+        writeln!(f)?;
+        if self.cannot_tell {
+            writeln!(f, "CANNOT TELL   nothing in the traces accounts for the delay")?;
+        } else if self.causes.is_empty() {
+            writeln!(f, "Nothing was unusual.")?;
+        }
+        for (place, cause) in self.causes.iter().enumerate() {
+            let label = match (place, cause.on_path) {
+                _ if !self.slow => "unusual",
+                (_, false) => "elsewhere",
+                (0, true) if !self.cannot_tell => "likely cause",
+                _ => "also",
+            };
+            writeln!(f, "{label:<14}{cause}")?;
+        }
+        self.notes.iter().try_for_each(|note| writeln!(f, "note          {note}"))
+    }
+}
+
+impl Display for Cause {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.summary)?;
+        for evidence in &self.evidence {
+            write!(f, "\n{:14}- {}", "", evidence.text)?;
+            if let Some(set_by) = &evidence.set_by {
+                write!(f, "\n{:14}  set by: {set_by}", "")?;
+            }
+        }
+        match &self.likewise[..] {
+            [] => Ok(()),
+            few @ ([_] | [_, _] | [_, _, _]) => {
+                write!(f, "\n{:14}- likewise {}", "", few.join(", "))
+            }
+            many => write!(
+                f,
+                "\n{:14}- likewise {} and {} more",
+                "",
+                many[..2].join(", "),
+                many.len() - 2
+            ),
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! The traces of one or more nodes, on one clock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use rhizome_trace::{Quantity, Trace, TraceError};
+
+use crate::delivery::Block;
+use crate::explanation::{self, Cause, Explanation};
+use crate::life::Life;
+
+/// A clock that disagrees by more than this with the ages in headers is taken to be wrong.
+const MAX_SKEW_MS: f64 = 100.0;
+/// A run that has more bytes of traces saves only some.
+const SAVED_BYTES: usize = 128 << 20;
+
+/// The traces of one network's nodes. A node may have several, as after a restart.
+pub struct Traces {
+    pub(crate) lives: Vec<Life>,
+    /// What a reader should know about these traces.
+    pub(crate) notes: Vec<String>,
+}
+
+/// Why there is no explanation.
+#[derive(Debug, thiserror::Error)]
+pub enum ExplainError {
+    /// A file or directory cannot be read.
+    #[error("cannot read {0}: {1}")]
+    Io(PathBuf, io::Error),
+    /// A file is no trace that this version can read.
+    #[error("cannot use {0}: {1}")]
+    File(PathBuf, TraceError),
+    /// A trace's events cannot be decoded.
+    #[error("cannot use a trace: {0}")]
+    Trace(#[from] TraceError),
+    /// The directory has no trace files.
+    #[error("there are no .trace files in {0}")]
+    NoTraces(PathBuf),
+    /// Two traces give one position in the roster to different keys.
+    #[error("the traces disagree on who node {0} is: they are of different networks or rosters")]
+    MixedRosters(u32),
+    /// No trace mentions the height.
+    #[error("no trace has block {height}; {}", match .known {
+        Some((first, last)) => format!("they have blocks from {first} to {last}"),
+        None => "they have no blocks at all".into(),
+    })]
+    #[expect(missing_docs, reason = "the message explains the fields")]
+    UnknownHeight { height: u64, known: Option<(u64, u64)> },
+    /// The chosen node has no trace from the block's time.
+    #[error("there is no trace of node {0} from the time of that block")]
+    UnknownNode(u32),
+}
+
+impl Traces {
+    /// Lines the traces up by their clocks, corrected by the ages that headers carried.
+    pub fn new(traces: impl IntoIterator<Item = Trace>) -> Result<Traces, ExplainError> {
+        let mut lives = traces.into_iter().map(Life::new).collect::<Result<Vec<_>, _>>()?;
+        lives.sort_by(|a, b| a.node.cmp(&b.node).then(a.to.total_cmp(&b.to)));
+        let mut keys = BTreeMap::new();
+        for member in lives.iter().flat_map(|life| &life.trace.members) {
+            if *keys.entry(member.id).or_insert(member.key) != member.key {
+                return Err(ExplainError::MixedRosters(member.id));
+            }
+        }
+        let notes = correct_clocks(&mut lives)?;
+        Ok(Traces { lives, notes })
+    }
+
+    /// Reads one trace file, or all in a directory and below it.
+    pub fn load(path: &Path) -> Result<Traces, ExplainError> {
+        let mut files = Vec::new();
+        find_files(path, &mut files)?;
+        if files.is_empty() {
+            return Err(ExplainError::NoTraces(path.into()));
+        }
+        let read = |file: PathBuf| match fs::read(&file) {
+            Ok(bytes) => Trace::from_bytes(&bytes).map_err(|error| ExplainError::File(file, error)),
+            Err(error) => Err(ExplainError::Io(file, error)),
+        };
+        Traces::new(files.into_iter().map(read).collect::<Result<Vec<_>, _>>()?)
+    }
+
+    /// Replaces the trace files in a directory. Of a large run it keeps the traces on each block's
+    /// slowest path, and an even sample of the rest.
+    pub fn save(&self, directory: &Path) -> io::Result<()> {
+        fs::create_dir_all(directory)?;
+        for entry in fs::read_dir(directory)? {
+            Some(entry?.path()).filter(|path| is_trace(path)).map_or(Ok(()), fs::remove_file)?;
+        }
+        let bytes: usize = self.lives.iter().map(|life| life.trace.to_bytes().len()).sum();
+        let step = bytes.div_ceil(SAVED_BYTES).max(1);
+        let blocks = self.heights().into_iter().filter(|_| step > 1);
+        let slowest = blocks.filter_map(|height| Block::find(self, height)?.slowest());
+        let needed: BTreeSet<u32> = slowest.flat_map(|delivery| delivery.involved()).collect();
+        for lives in self.lives.chunk_by(|a, b| a.node == b.node) {
+            let node = lives[0].node;
+            if (node as usize).is_multiple_of(step) || needed.contains(&node) {
+                for (count, life) in (1..).zip(lives) {
+                    let name = format!("node-{node}-{count}.{}", Trace::EXTENSION);
+                    fs::write(directory.join(name), life.trace.to_bytes())?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Explains the delivery of a block to one `node`, or else to the slowest.
+    pub fn explain(&self, height: u64, node: Option<u32>) -> Result<Explanation, ExplainError> {
+        let unknown = || {
+            let heights = self.heights();
+            let known = heights.first().copied().zip(heights.last().copied());
+            ExplainError::UnknownHeight { height, known }
+        };
+        let block = Block::find(self, height).ok_or_else(unknown)?;
+        let delivery = match node {
+            Some(node) => block.delivery_to(node).ok_or(ExplainError::UnknownNode(node))?,
+            None => block.slowest().ok_or_else(unknown)?,
+        };
+        Ok(explanation::explain(&delivery))
+    }
+
+    /// What holds the first trace's node back at the end of its trace, if anything does.
+    pub fn limit_now(&self) -> Option<Cause> {
+        explanation::limit_now(self, self.lives.first()?)
+    }
+
+    /// The heights of the blocks that any trace mentions, lowest first.
+    pub fn heights(&self) -> Vec<u64> {
+        let heights = self.lives.iter().flat_map(|life| life.blocks.keys().copied());
+        heights.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Each trace with its node's number. [`Trace::records`] has the events.
+    pub fn iter(&self) -> impl Iterator<Item = (u32, &Trace)> {
+        self.lives.iter().map(|life| (life.node, &life.trace))
+    }
+
+    /// A quantity of a node, or of its link to `peer`, over time: milliseconds on the shared clock,
+    /// and the value. That is `None` for a zero, or for a limit that is not in force.
+    pub fn series(
+        &self,
+        node: u32,
+        peer: Option<u32>,
+        quantity: Quantity,
+    ) -> Vec<(f64, Option<f64>)> {
+        let lives = self.lives.iter().filter(|life| life.node == node);
+        let samples = lives.flat_map(|life| life.all_samples(peer));
+        samples.map(|sample| (sample.at, sample.get(quantity))).collect()
+    }
+
+    /// A node's number, with its address if any trace has it.
+    pub(crate) fn name(&self, node: u32) -> String {
+        let mut members = self.lives.iter().flat_map(|life| &life.trace.members);
+        match members.find(|member| member.id == node) {
+            Some(member) => format!("node {node} ({})", member.address),
+            None => format!("node {node}"),
+        }
+    }
+}
+
+/// Each header tells a node when the producer began, and queues only make that seem later. So the
+/// least difference from the producer's own record, over several blocks, is the clocks'.
+fn correct_clocks(lives: &mut [Life]) -> Result<Vec<String>, TraceError> {
+    let mut sent = BTreeMap::new();
+    for life in lives.iter() {
+        let live = life.blocks.iter().filter_map(|(&height, it)| Some((height, it.live?)));
+        for (height, live) in live.filter(|(_, live)| live.producer == life.node) {
+            sent.entry(height).or_insert((life.node, live.at));
+        }
+    }
+    let Some(&(reference, _)) = sent.values().next() else { return Ok(Vec::new()) };
+    let mut notes = Vec::new();
+    for life in lives.iter_mut().filter(|life| life.node != reference) {
+        let ahead = life.blocks.iter().filter_map(|(height, stages)| {
+            let (_, at) = sent.get(height).filter(|(producer, _)| *producer == reference)?;
+            Some(stages.live?.born - at)
+        });
+        let least = ahead.clone().fold(f64::INFINITY, f64::min);
+        let agreeing = ahead.filter(|ahead| ahead - least < MAX_SKEW_MS / 4.0).count();
+        if least < -2.0 * MAX_SKEW_MS || (least.abs() > MAX_SKEW_MS && agreeing >= 3) {
+            life.shift(least)?;
+            notes.push(format!(
+                "The clock of node {} was corrected by {:.0} ms.",
+                life.node, -least
+            ));
+        }
+    }
+    if notes.len() > 2 {
+        notes = vec![format!("The clocks of {} traces were corrected.", notes.len())];
+    }
+    Ok(notes)
+}
+
+fn is_trace(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == Trace::EXTENSION)
+}
+
+fn find_files(path: &Path, files: &mut Vec<PathBuf>) -> Result<(), ExplainError> {
+    if path.is_file() {
+        files.push(path.into());
+        return Ok(());
+    }
+    let failed = |error| ExplainError::Io(path.into(), error);
+    for entry in fs::read_dir(path).map_err(failed)? {
+        let entry = entry.map_err(failed)?;
+        if entry.file_type().map_err(failed)?.is_dir() || is_trace(&entry.path()) {
+            find_files(&entry.path(), files)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,282 @@
+//! Puts findings into an operator's words, and cites the decisions behind them.
+
+use std::collections::BTreeSet;
+
+use rhizome_trace::{Decision, Quantity, Text};
+
+use crate::blame::{Finding, Suspect};
+use crate::compare::{Difference, Yardstick};
+use crate::explanation::Evidence;
+use crate::life::{Decided, Life, PAUSE_MS, Subject, Window};
+use crate::measure::Measure;
+use crate::traces::Traces;
+use crate::{median, quantile};
+
+/// Drops with a shorter queue than this come from a policer, or from a buffer too small to matter.
+const NO_QUEUE_MS: f32 = 4.0;
+/// How far beyond a decision or a block the trace is searched for what came of it.
+const HINDSIGHT_MS: f64 = 5000.0;
+
+/// What a finding most probably means, in one sentence.
+pub(crate) fn headline(traces: &Traces, finding: &Finding, window: Window) -> String {
+    let (worst, is_own) = (&finding.differences[0], finding.is_own());
+    let who = name(traces, finding.suspect);
+    let is_line = !matches!(finding.suspect, Suspect::Link(..));
+    let stalls = worst.life.samples(None, window).iter().filter_map(|it| it.get(Quantity::Stalled));
+    let is_pause = |&longest: &f64| longest >= PAUSE_MS.max(stalls.clone().sum::<f64>() / 2.0);
+    let what = match finding.measure {
+        Measure::Stalled => match quantile(stalls.clone(), 1.0).filter(is_pause) {
+            Some(ms) => format!("paused or frozen: the process did not run for {}", time(ms)),
+            None => "short of CPU".into(),
+        },
+        Measure::JobTime => "short of CPU: jobs wait for a worker".into(),
+        Measure::Sync => "a slow disk".into(),
+        Measure::Silence if is_own => {
+            "stopped hearing most of its neighbours: they died, or it was cut off".into()
+        }
+        Measure::Silence if finding.suspect == Suspect::Mesh => "a partition or an outage".into(),
+        Measure::Silence if ran_on(traces, worst, window) => {
+            "unreachable, although its process ran on".into()
+        }
+        Measure::Silence => "fell silent: dead, paused or unreachable".into(),
+        Measure::InFlight => {
+            "took new blocks faster than the mesh delivered the earlier ones".into()
+        }
+        Measure::Uplink => format!("a low limit on the uplink{}", bottleneck(worst, window)),
+        Measure::Downlink => format!("a low limit on the downlink{}", bottleneck(worst, window)),
+        Measure::PathLimit if is_line && !is_own && finding.suspect != Suspect::Mesh => {
+            format!("its neighbours limit what it sends them{}", bottleneck(worst, window))
+        }
+        Measure::PathLimit => format!("a low limit on the path{}", bottleneck(worst, window)),
+        Measure::Grant => "lets little be sent to it: a narrow downlink or path".into(),
+        Measure::LossIn | Measure::LossOut if finding.suspect == Suspect::Mesh || !is_line => {
+            "heavy packet loss".into()
+        }
+        Measure::LossIn | Measure::LossOut => {
+            let is_inward = is_own == (finding.measure == Measure::LossIn);
+            format!(
+                "heavy loss of the packets that it {}",
+                if is_inward { "is sent" } else { "sends" }
+            )
+        }
+        Measure::Distance => "a longer route than before".into(),
+        Measure::Withheld if is_own => {
+            "most of its neighbours delivered nothing that it asked for".into()
+        }
+        Measure::Withheld => {
+            "withholds: it answers, but does not send the pieces that it should".into()
+        }
+        Measure::FirstHops => "the producer sent the block through few neighbours".into(),
+        Measure::FirstHopDistance => "the producer's neighbours are far from it".into(),
+        Measure::Penalty if is_own => {
+            "holds penalties against most of its neighbours, and so avoids them".into()
+        }
+        Measure::Penalty => {
+            let reason =
+                setting(worst, window).map(|(_, (_, decision))| format!(": {}", decision.reason));
+            format!("distrusted by neighbours{}", reason.unwrap_or_default())
+        }
+        Measure::Queueing => "packets wait in a queue".into(),
+        Measure::Late if is_own => "most of its neighbours were late".into(),
+        Measure::Late => "late with what it was asked for".into(),
+        Measure::Backlog => "more to send than the uplink carries".into(),
+        Measure::Gathering => "several blocks compete".into(),
+    };
+    format!("{who}: {what}")
+}
+
+pub(crate) fn name(traces: &Traces, suspect: Suspect) -> String {
+    match suspect {
+        Suspect::Mesh => "most nodes".into(),
+        Suspect::Node(node) => traces.name(node),
+        Suspect::Link(from, to) => format!("the link from node {from} to node {to}"),
+    }
+}
+
+/// Whether a silent peer's own trace shows that it was running all the while.
+fn ran_on(traces: &Traces, silence: &Difference, window: Window) -> bool {
+    let mut lives = traces.lives.iter().filter(|life| Some(life.node) == silence.peer);
+    lives.any(|life| life.from < window.from - HINDSIGHT_MS && life.to > window.to)
+}
+
+/// What kind of bottleneck a limit's decision went by.
+fn bottleneck(limit: &Difference, window: Window) -> &'static str {
+    let Some((_, (at, decision))) = setting(limit, window) else { return "" };
+    let input = |name: &str| decision.inputs.iter().find(|it| it.0 == name).map(|it| it.1);
+    let (Some(loss), Some(queue)) = (input("loss_pct"), input("queue_ms")) else { return "" };
+    let [idle, busy] = match limit.measure {
+        Measure::Uplink => [Quantity::IdleLossOut, Quantity::LossOut],
+        _ => [Quantity::IdleLossIn, Quantity::LossIn],
+    };
+    let after = Window { from: *at, to: window.to.max(at + HINDSIGHT_MS), ..window };
+    let peers = limit.peer.map_or_else(|| limit.life.peers(window), |peer| vec![peer]);
+    let later = |quantity, share| {
+        let values = |&peer: &u32| {
+            let samples = limit.life.samples(Some(peer), after).iter();
+            quantile(samples.map(|sample| sample.get(quantity).unwrap_or(0.0)), share)
+        };
+        median(peers.iter().filter_map(values)).unwrap_or(0.0)
+    };
+    let is_random = later(idle, 0.9).max(later(busy, 0.25)) >= 0.8 * f64::from(loss) - 2.0;
+    match (queue >= NO_QUEUE_MS, is_random) {
+        (true, _) => ", set when the line was full and packets queued",
+        (false, false) => ", set for drops without a queue, as at a policer",
+        (false, true) if decision.to < decision.from => {
+            ", cut for packet loss that sending less did not cure: a lossy line, and no bottleneck"
+        }
+        (false, true) => ", although nothing showed that the line was full",
+    }
+}
+
+pub(crate) fn evidence(finding: &Finding, window: Window) -> Evidence {
+    let (all, worst, spec) =
+        (&finding.differences, &finding.differences[0], finding.measure.spec());
+    let distinct = |end: fn(&Difference) -> Option<u32>| {
+        Vec::from_iter(all.iter().filter_map(end).collect::<BTreeSet<_>>())
+    };
+    let (observers, peers) = (distinct(|it| Some(it.life.node)), distinct(|it| it.peer));
+    let place = match (finding.suspect, peers.is_empty()) {
+        (Suspect::Mesh, true) => format!(" at {}", nodes(&observers)),
+        (Suspect::Mesh, false) => format!(" on {} links", all.len()),
+        (Suspect::Link(..), _) | (_, true) => String::new(),
+        _ if finding.is_own() => {
+            format!(" on its links with {} (of {})", nodes(&peers), worst.life.peers(window).len())
+        }
+        _ => format!(", seen by {}", nodes(&observers)),
+    };
+    let alike = all.iter().filter(|it| it.yardstick == worst.yardstick);
+    let value = median(alike.clone().map(|it| it.value)).unwrap_or(worst.value);
+    let usual = median(alike.map(|it| it.usual)).unwrap_or(worst.usual);
+    let against = match worst.yardstick {
+        Yardstick::Healthy => "healthy blocks",
+        Yardstick::Others => "elsewhere",
+        Yardstick::Expected => "expected",
+    };
+    let show = |value: f64| {
+        if value.is_finite() { format!("{value:.0}{}", spec.unit) } else { "none".into() }
+    };
+    let set_by = match finding.measure {
+        Measure::FirstHopDistance => lost_links(worst, window),
+        Measure::Silence => ended_link(worst, window),
+        _ => cite_setting(worst, window),
+    };
+    let by = if observers.len() > 1 || peers.len() > 1 {
+        let peer = worst.peer.map(|peer| format!(" for node {peer}")).unwrap_or_default();
+        format!("at node {}{peer}, ", worst.life.node)
+    } else {
+        String::new()
+    };
+    Evidence {
+        measure: spec.name,
+        value,
+        usual,
+        against,
+        text: format!("{}: {}{place} ({against}: {})", spec.name, show(value), show(usual)),
+        set_by: set_by.map(|text| by + &text),
+    }
+}
+
+/// The decisions since the value was last as usual, and the one that did most harm.
+fn setting<'a>(it: &Difference<'a>, window: Window) -> Option<(&'a [Decided], &'a Decided)> {
+    let to = if it.measure == Measure::Penalty { window.from + 250.0 } else { window.to };
+    let all = it.life.decisions(it.measure.spec().set_by?, it.peer, to);
+    let is_bad = |value: f32| it.measure.is_worse(value.into(), it.usual.min(it.value * 3.0 + 1e3));
+    let all = &all[..=all.iter().rposition(|(_, decision)| is_bad(decision.to))?];
+    let run = &all[all.iter().rposition(|(_, decision)| !is_bad(decision.from)).unwrap_or(0)..];
+    let harm = |Decision { from, to, .. }: &Decision| match it.measure.is_higher_worse() {
+        true => to - from,
+        false => (from / to).max(1.0),
+    };
+    Some((run, run.iter().max_by(|a, b| harm(&a.1).total_cmp(&harm(&b.1)))?))
+}
+
+fn cite_setting(it: &Difference, window: Window) -> Option<String> {
+    let spec = it.measure.spec();
+    let Some((run, worst)) = setting(it, window) else {
+        return it.measure.is_rate().then_some(spec.set_by?).map(|_| NO_DECISION.into());
+    };
+    let mut text = cite(worst, spec.unit, window);
+    if let [_, .., (at, last)] = run {
+        let (count, when) = (run.len(), when(*at, window));
+        text += &format!(". The last of {count} changes left it at {:.0}, {when}", last.to);
+    }
+    Some(text)
+}
+
+const NO_DECISION: &str =
+    "no decision: it is a ceiling, a first guess or remembered from before a restart";
+
+/// The last decision about a node's uplink that was more than a small step.
+pub(crate) fn cite_uplink(life: &Life, window: Window) -> String {
+    let all = life.decisions(Quantity::UplinkLimit, None, window.from);
+    let is_step =
+        |(_, it): &&Decided| it.from != it.to && (0.85..1.15).contains(&(it.to / it.from));
+    let Some(last) = all.iter().rfind(|it| !is_step(it)) else { return NO_DECISION.into() };
+    cite(last, " Mbit/s", window)
+}
+
+fn cite((at, decision): &Decided, unit: &str, window: Window) -> String {
+    let Decision { from, to, reason, inputs } = decision;
+    let input = |(name, value): &(Text, f32)| {
+        let (name, unit) = match name.rsplit_once('_') {
+            Some((name, "mbit")) => (name, " Mbit/s"),
+            Some((name, "pct")) => (name, " %"),
+            Some((name, "ms")) => (name, " ms"),
+            _ => (&name[..], ""),
+        };
+        format!("{} {value:.0}{unit}", name.replace('_', " "))
+    };
+    let inputs: Vec<_> = inputs.iter().map(input).collect();
+    let inputs =
+        if inputs.is_empty() { String::new() } else { format!(" ({})", inputs.join(", ")) };
+    format!("{from:.0} to {to:.0}{unit}, {}: {reason}{inputs}", when(*at, window))
+}
+
+fn unlinkings(life: &Life, peer: Subject, to: f64) -> impl Iterator<Item = &Decided> {
+    life.decisions(Quantity::Linked, peer, to).iter().filter(|(_, decision)| decision.to == 0.0)
+}
+
+fn ended_link(it: &Difference, window: Window) -> Option<String> {
+    let mut ends = unlinkings(it.life, it.peer, window.to + HINDSIGHT_MS);
+    let (at, decision) = ends.find(|(at, _)| *at >= window.from)?;
+    Some(format!("the link ended {}: {}", when(*at, window), decision.reason))
+}
+
+/// How a node came to lose its links to nearer members than it now has.
+fn lost_links(it: &Difference, window: Window) -> Option<String> {
+    let now = it.life.peers(window);
+    let lost = it.life.acquaintances().filter(|peer| !now.contains(peer)).filter_map(|peer| {
+        let (at, decision) = unlinkings(it.life, Some(peer), window.from).last()?;
+        let trip = f64::from(decision.inputs.first()?.1);
+        it.measure.is_worse(it.value, trip).then_some((*at, trip, &decision.reason))
+    });
+    let lost: Vec<_> = lost.collect();
+    let count = |reason| lost.iter().filter(|it| it.2 == reason).count();
+    let reason = lost.iter().map(|it| it.2).max_by_key(|&reason| count(reason))?;
+    Some(format!(
+        "it lost its links to {} nearer members (round trip {:.0} ms at the median), the last {}; {} of them because {reason}",
+        lost.len(),
+        median(lost.iter().map(|it| it.1))?,
+        when(quantile(lost.iter().map(|it| it.0), 1.0)?, window),
+        count(reason),
+    ))
+}
+
+/// A time, counted from the window's start, which is a block's publish.
+fn when(at: f64, window: Window) -> String {
+    let side = if at < window.from { "before" } else { "after" };
+    format!("{} {side} the publish", time((at - window.from).abs()))
+}
+
+pub(crate) fn time(ms: f64) -> String {
+    if ms < 2000.0 { format!("{ms:.0} ms") } else { format!("{:.1} s", ms / 1e3) }
+}
+
+pub(crate) fn nodes(ids: &[u32]) -> String {
+    let list = |ids: &[u32]| ids.iter().map(u32::to_string).collect::<Vec<_>>().join(", ");
+    match ids {
+        [id] => format!("node {id}"),
+        [first @ .., last] if ids.len() <= 5 => format!("nodes {} and {last}", list(first)),
+        _ => format!("{} nodes", ids.len()),
+    }
+}

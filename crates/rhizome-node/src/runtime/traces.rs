@@ -1,0 +1,120 @@
+//! The flight recorder's way out: a copy on request, and a file after each late block.
+//!
+//! Invariant: there are at most [`FILES_KEPT`] files, each no larger than the recorder. No promise
+//! rests on them, so they are never synced, and no other thread waits for them.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::{fs, io};
+
+use rhizome_trace::{Recorder, Trace};
+use tracing::{info, warn};
+
+use super::queue::{Closed, Queue};
+
+const FILES_KEPT: usize = 8;
+/// A file is written this long after the late block, so that it shows what followed too.
+const AFTERMATH: Duration = Duration::from_secs(3);
+/// The least time between two files, each of which covers far longer.
+const SAVE_EVERY: Duration = Duration::from_secs(60);
+
+pub struct Traces {
+    recorder: Recorder,
+    /// The time of day at which the mesh's clock showed zero, in microseconds.
+    zero_us: i64,
+    directory: Option<PathBuf>,
+    /// The heights of late blocks.
+    late: Queue<u64>,
+}
+
+impl Traces {
+    /// Call this as the mesh's clock starts. Without a `directory` nothing is saved.
+    pub fn new(recorder: Recorder, directory: Option<PathBuf>) -> Self {
+        let zero_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+        Self { recorder, zero_us, directory, late: Queue::default() }
+    }
+
+    pub fn current(&self) -> Trace {
+        self.recorder.snapshot(self.zero_us)
+    }
+
+    /// The recorder's contents if they cover the block at `height`, or else the newest file that
+    /// does. This blocks.
+    pub fn covering(&self, height: u64) -> Option<Trace> {
+        let files = self.directory.iter().flat_map(|directory| files(directory).into_iter().rev());
+        let saved = files.filter_map(|path| Trace::from_bytes(&fs::read(path).ok()?).ok());
+        [self.current()].into_iter().chain(saved).find(|trace| trace.covers(height))
+    }
+
+    pub fn record_late(&self, height: u64) {
+        if self.late.is_empty() {
+            self.late.push(height);
+        }
+    }
+
+    pub fn close(&self) {
+        self.late.close(|_| true);
+    }
+
+    /// The thread that writes the files.
+    pub fn run(&self) {
+        let mut not_before = Instant::now();
+        while let Ok(Some(height)) = self.late.pop(None) {
+            let due = not_before.max(Instant::now() + AFTERMATH);
+            while let Some(left) = due.checked_duration_since(Instant::now())
+                && !matches!(self.late.pop(Some(left)), Err(Closed))
+            {}
+            let Some(directory) = &self.directory else { continue };
+            match save(directory, height, &self.current()) {
+                Ok(file) => info!(height, ?file, "saved the trace of a late block"),
+                Err(error) => warn!(height, %error, "cannot save the trace of a late block"),
+            }
+            not_before = Instant::now() + SAVE_EVERY;
+        }
+    }
+}
+
+/// Writes `MILLISECONDS-HEIGHT.trace`, whose name sorts by age, and removes the oldest files.
+fn save(directory: &Path, height: u64, trace: &Trace) -> io::Result<PathBuf> {
+    fs::create_dir_all(directory)?;
+    files(directory).iter().rev().skip(FILES_KEPT - 1).try_for_each(fs::remove_file)?;
+    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+    let file = directory.join(format!("{now_ms:013}-{height}.{}", Trace::EXTENSION));
+    let draft = directory.join("draft");
+    fs::write(&draft, trace.to_bytes())?;
+    fs::rename(draft, &file).map(|()| file)
+}
+
+/// The trace files in a directory, oldest first.
+fn files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut files: Vec<_> =
+        paths.filter(|path| path.extension().is_some_and(|it| it == Trace::EXTENSION)).collect();
+    files.sort();
+    files
+}
+
+#[cfg(test)]
+mod tests {
+    use rhizome_link::Time;
+    use rhizome_trace::Stage;
+
+    use super::*;
+
+    #[test]
+    fn each_life_saves_its_late_block_and_only_the_newest_files_stay() {
+        let dir = tempfile::tempdir().unwrap();
+        let start = |recorder| Traces::new(recorder, Some(dir.path().into()));
+        for height in 10..22 {
+            let traces = start(Recorder::new(1 << 20));
+            traces.recorder.stage(Time::ZERO, height, Stage::Fetching);
+            traces.record_late(height);
+            traces.close();
+            traces.run();
+        }
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), FILES_KEPT);
+        let restarted = start(Recorder::default());
+        let found: Vec<_> = (10..30).filter(|&it| restarted.covering(it).is_some()).collect();
+        assert_eq!(found, Vec::from_iter(14..22));
+    }
+}

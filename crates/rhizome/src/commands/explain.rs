@@ -1,0 +1,51 @@
+//! `rhizome explain`
+
+use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use rhizome_explain::Traces;
+
+use crate::client::Client;
+use crate::output::stdout;
+
+/// Say why a block took as long as it did: at a running node, or from traces.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The block's height.
+    height: u64,
+    /// Read the traces in this directory, and ask no node: a run's --out, or files that nodes saved.
+    #[arg(long, value_name = "DIR")]
+    from: Option<PathBuf>,
+    /// Explain the delivery to the node at this position in the roster [default: the slowest].
+    #[arg(long, value_name = "NUMBER", requires = "from")]
+    node: Option<u32>,
+    /// Print JSON.
+    #[arg(long)]
+    json: bool,
+    /// Also write a page with a waterfall.
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+    #[command(flatten)]
+    client: Client,
+}
+
+pub fn run(Args { height, from, node, json, html, client }: Args) -> anyhow::Result<ExitCode> {
+    let traces = match from {
+        Some(directory) => Traces::load(&directory)?,
+        None => client.traces(&format!("/v1/trace/{height}"))?,
+    };
+    let explanation = traces.explain(height, node)?;
+    if json {
+        writeln!(stdout(), "{}", serde_json::to_string_pretty(&explanation)?)?;
+    } else {
+        write!(stdout(), "{explanation}")?;
+    }
+    if let Some(file) = html {
+        fs::write(&file, explanation.to_html())
+            .with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
