@@ -20,6 +20,9 @@ pub type NodeId = u32;
 /// mesh is behind: then it waits for as long as `Retry-After` says.
 pub const PUBLISH_RETRY: Duration = Duration::from_millis(250);
 
+/// For one block a node exchanges pieces with at most this many peers.
+pub(crate) const MAX_PEERS: usize = 12;
+
 /// How long after a dispute a node's client asks for the blocks by hash. The times are spread, so that
 /// the first to ask have no neighbours that have just done so.
 pub(crate) fn time_to_decide(node: NodeId, height: u64) -> Duration {

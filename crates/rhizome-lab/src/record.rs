@@ -91,7 +91,7 @@ pub enum Fact {
     /// A request for the block with this hash, at the time it began.
     FetchedByHash { node: NodeId, height: u64, hash: Hash, took_us: u64, answer: Answer },
     /// A node's neighbours, as it lists them. Read before each partition, to know who gets its
-    /// grace. The simulator also reads a producer's when a call ends, to know who gave receipts.
+    /// grace.
     Neighbours { node: NodeId, peers: Vec<NodeId> },
     /// A node lists a peer as cut off.
     CutOff { node: NodeId, peer: NodeId, bad_pieces: u32 },
@@ -120,7 +120,8 @@ pub enum Fact {
         checked: u32,
         invalid: u32,
     },
-    /// A node sent pieces of a block to these peers, or got some from them, as seen on the wire.
+    /// A node sent pieces of a block to these peers, or got some from them, as seen on the wire. Its
+    /// time is that of the last peer's first piece, or later.
     /// Without a hash, they may have been of any block at that height.
     Exchanged { node: NodeId, height: u64, hash: Option<Hash>, peers: Vec<NodeId> },
 

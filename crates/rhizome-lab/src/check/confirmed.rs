@@ -7,7 +7,7 @@ use crate::record::Outcome;
 use crate::report::Finding;
 
 /// By default a block is confirmed once this many other nodes have it.
-pub(super) const COPIES: usize = 2;
+const COPIES: usize = 2;
 /// No owed delivery may take longer.
 const DELIVERED_WITHIN: u64 = 6 * SECOND;
 /// How long a producer waits for the copies.

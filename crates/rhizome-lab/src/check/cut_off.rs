@@ -51,9 +51,10 @@ pub(super) fn judge(history: &History) -> Finding {
                 {
                     continue;
                 }
-                // A producer that signs twice may have given the node another manifest than the witness.
+                // A piece counts from the arrival of its manifest, and a framer gives half the nodes
+                // another. Nothing that the witness sees tells which half a node is in.
                 let mut calls = history.blocks.get(&height).into_iter().flat_map(|it| it.signed());
-                if calls.any(|call| history.signs_twice(call.producer)) {
+                if calls.any(|call| history.frames(call.producer)) {
                     continue;
                 }
                 case.count(sent, arrived, history.worst_links(&reaction));

@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::confirmed::COPIES;
 use super::finding;
 use super::history::{Call, History, SECOND};
 use crate::plan::{Disk, NodeId};
@@ -133,22 +132,10 @@ fn died_with_the_disk(history: &History, height: u64, call: &Call) -> bool {
     let at_the_end = history.end.saturating_sub(TIME_TO_READ)..history.end;
     let mut others = history.honest().filter(|&(id, _)| id != call.producer).peekable();
     lost_disk(call.producer)
-        && !may_rest_on_false_receipts(history, call)
         && others.peek().is_some()
         && others.all(|(id, node)| {
             node.delivered(height, 0).is_none() && !lost_disk(id) && node.runs(&at_the_end)
         })
-}
-
-/// Whether hostile nodes could have given every receipt that a call needed: two were the producer's
-/// neighbours as the call ended, or one and nobody else. A receipt is only its sender's word.
-fn may_rest_on_false_receipts(history: &History, call: &Call) -> bool {
-    let mut lists = history.nodes.get(&call.producer).into_iter().flat_map(|node| &node.neighbours);
-    let first_after = lists.find(|(at, _)| *at >= call.at);
-    first_after.is_some_and(|(_, peers)| {
-        let hostile = peers.iter().filter(|&&peer| history.is_hostile(peer)).count();
-        hostile >= COPIES.min(peers.len()).max(1)
-    })
 }
 
 impl Log {

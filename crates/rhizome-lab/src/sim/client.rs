@@ -86,13 +86,6 @@ impl Client {
         }
     }
 
-    /// Records whose receipts a call may have counted.
-    pub fn note_neighbours(&mut self, now: Time, height: u64, peers: Vec<NodeId>) {
-        if let Some(call) = self.confirming.get(&height) {
-            self.records.push(record(now, Fact::Neighbours { node: call.block.producer, peers }));
-        }
-    }
-
     /// The wait for copies is over.
     pub fn answered(&mut self, now: Time, height: u64, is_safe: bool) {
         if let Some(call) = self.confirming.remove(&height) {

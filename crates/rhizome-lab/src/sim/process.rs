@@ -1,7 +1,7 @@
 //! One life of a node's process: the real node's [`Dispatcher`], with models of the clock, socket,
 //! workers and disk. Each thread is a core of its own that is busy for as long as [`costs`] says.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use super::costs::{self, HAND_OVER, WAKE};
 use super::disk::Disk;
 use super::engine::Post;
 use super::player::{Exchange, Player};
-use super::port::{self, Buffers, Burst, Port};
+use super::port::{Buffers, Burst, Port};
 use super::store::{Report, Store};
 use super::world::World;
 use crate::plan::{Ending, NodeId, Plan};
@@ -63,7 +63,8 @@ pub(super) struct Machine {
     pub store: Store,
     pub client: Client,
     pub asker: Asker,
-    pub exchanged: BTreeSet<Exchange>,
+    /// When each exchange began.
+    pub exchanged: BTreeMap<Exchange, Time>,
 }
 
 impl<B: LabBackend> Process<B> {
@@ -128,7 +129,7 @@ impl<B: LabBackend> Process<B> {
         self.give_position(now, world.plan);
         let (mut datagrams, mut bytes) = (0, 0);
         machine.port.receive(now, buffers, |from, datagram, size, waited| {
-            let sees = |exchange| _ = machine.exchanged.insert(exchange);
+            let sees = |exchange| _ = machine.exchanged.entry(exchange).or_insert(now);
             self.mesh.handle_datagram(clock, waited, from, datagram, sees);
             (datagrams, bytes) = (datagrams + 1, bytes + size);
         });
@@ -315,7 +316,7 @@ impl<B: LabBackend> Host for Turn<'_, '_, B> {
 
     fn transmit(&mut self, now: Time) {
         let Machine { port, exchanged, .. } = self.machine;
-        let mut sees = |exchange| _ = exchanged.insert(exchange);
+        let mut sees = |exchange| _ = exchanged.entry(exchange).or_insert(self.began);
         while let Some((transmit, as_if_from)) =
             self.mesh.poll_transmit(now, &mut self.buffers.outgoing, &mut sees)
         {
@@ -366,9 +367,6 @@ impl<B: LabBackend> Host for Turn<'_, '_, B> {
     }
 
     fn confirmed(&mut self, ended: Confirmation) {
-        let peers = self.mesh.peers();
-        let peers = peers.iter().filter_map(|peer| port::node_at(peer.address)).collect();
-        self.machine.client.note_neighbours(self.began, ended.height, peers);
         self.machine.client.answered(self.began, ended.height, ended.is_safe());
     }
 

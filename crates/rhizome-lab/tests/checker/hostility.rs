@@ -42,11 +42,13 @@ fn without_a_count_of_arrivals_only_what_loss_cannot_explain_breaks_cut_off() {
 }
 
 #[test]
-fn bad_pieces_may_lack_their_manifest_only_if_the_producer_signs_twice() {
+fn bad_pieces_may_lack_their_manifest_only_if_the_producer_signs_two_under_one_header() {
     let run =
         |kind| run().hostile_as(0, kind).add(20.0, polluted(20, Some(20))).add(30.0, got(2, 0));
     assert_eq!(run("framer").report().verdict("cut-off"), Some(NotExercised));
-    run("spammer").breaks("cut-off", "still sent pieces");
+    for kind in ["equivocator", "false-spares", "staller", "spammer"] {
+        run(kind).breaks("cut-off", "still sent pieces");
+    }
 }
 
 #[test]
@@ -102,7 +104,11 @@ fn a_thirteenth_peer_breaks_the_limit_unless_it_replaces_one_that_failed() {
     wide(13).restart(0, 18.0, 18.6, Disk::Empty).breaks("neighbours", "with 13 peers");
     let cut = || Fact::Partitioned { sides: vec![vec![0, 1], vec![2, 3]], one_way: false };
     wide(13).add(30.0, cut()).breaks("neighbours", "with 13 peers");
-    let unfinished = wide(13).omit(|_, height| height == 1).add(30.0, cut());
-    assert_eq!(unfinished.report().verdict("neighbours"), Some(NotExercised));
+    let unfinished = || wide(13).omit(|_, height| height == 1);
+    assert_eq!(unfinished().add(20.5, cut()).report().verdict("neighbours"), Some(NotExercised));
+    // A fault excuses only the peers that came after it.
+    unfinished().add(30.0, cut()).breaks("neighbours", "with 13 peers");
+    wide(13).add(22.0, cut()).breaks("neighbours", "with 13 peers");
+    wide(13).kill(5, 22.0).breaks("neighbours", "with 13 peers");
     assert_eq!(run().add(21.0, got(2, 0)).report().verdict("neighbours"), Some(NotExercised));
 }

@@ -149,12 +149,7 @@ fn a_confirmed_block_must_outlive_its_producers_disk() {
     unconfirmed(run(9)).holds("once");
     run(9).restart(2, down, up, Disk::Empty).holds("once");
 
-    // Receipts can be false, but only as many as the producer has hostile neighbours.
-    let beside =
-        |peers| run(9).hostile(1).add(published(3) + 0.05, Fact::Neighbours { node: 0, peers });
-    beside(vec![1]).holds("once");
-    beside(vec![1, 2, 3]).breaks("once", "confirmed block 3 was lost");
-    beside(vec![1, 2, 3]).hostile(2).holds("once");
-    beside(vec![1, 3]).hostile(2).breaks("once", "was lost");
-    run(9).hostile(1).hostile(2).breaks("once", "was lost");
+    // Hostile neighbours are no excuse.
+    let peers = Fact::Neighbours { node: 0, peers: vec![1, 2, 3] };
+    run(9).hostile(1).hostile(2).add(published(3) + 0.05, peers).breaks("once", "was lost");
 }
