@@ -281,25 +281,41 @@ def mended(h):
 
 
 def no_silent_gap(h):
-    gaps = 0
     for node in h.honest:
-        disk, excused = h.disk(node, h.end), set()
-        for event in h.streamed[disk]:
-            if event["event"] == "gap":
-                gaps += 1
-                excused |= set(range(event["from"], event["to"] + 1))
-        silent = set(h.confirmed) - set(h.delivered[disk]) - excused
+        disk = h.disk(node, h.end)
+        silent = set(h.confirmed) - set(h.delivered[disk]) - set(h.gaps(disk))
         if silent and h.is_up(node, h.end, h.end + 1):
             yield f"node {node} says nothing of {sorted(silent)}"
-    for event in h.of["event"]:
-        if event["event"] == "gap" and any(event["from"] <= height <= event["to"] for height in h.newest(event["t"])):
-            yield f"{h.when(event)} gave up on {event['from']}-{event['to']}, among the 64 newest"
-        if event["event"] == "gap" and h.programme != "producers" \
-                and not any(event["from"] <= height <= event["to"] for height in h.first_put):
-            yield f"{h.when(event)} reported the skipped {event['from']}-{event['to']} as missed"
-        if event["event"] == "skipped" and any(event["first"] <= height <= event["last"] for height in h.confirmed):
-            yield f"{h.when(event)} called {event['first']}-{event['last']} skipped, but there is a block"
-    return f"{len(h.confirmed)} confirmed blocks accounted for at every running node, with {gaps} gap events"
+    return f"{len(h.confirmed)} confirmed blocks accounted for at every running node"
+
+
+def watermark(h):
+    """A gap and a 410 name only heights that retention has passed, and both are final on their disk."""
+    gaps = 0
+    for disk, events in h.streamed.items():
+        told = set()
+        for event in (event for event in events if event["event"] == "gap"):
+            gaps, heights = gaps + 1, set(range(event["from"], event["to"] + 1))
+            if event["to"] >= h.oldest_kept(event["t"]):
+                yield f"{h.when(event)} gave up on {event['from']}-{event['to']}, which it had to fetch"
+            if both := heights & set(h.delivered[disk]):
+                yield f"{h.when(event)} has both a delivery and a gap for {sorted(both)}"
+            if twice := heights & told:
+                yield f"{h.when(event)} reported a second gap for {sorted(twice)}"
+            if h.programme != "producers" and not heights & set(h.first_put):
+                yield f"{h.when(event)} reported {event['from']}-{event['to']}, which the sole producer skipped"
+            told |= heights
+    gone = {}
+    for get in h.of["get"]:
+        disk = h.disk(get["node"], get["began"])
+        if get["status"] == 410:
+            gone.setdefault((disk, get["height"]), get["t"])
+            if get["height"] >= h.oldest_kept(get["t"]):
+                yield f"{h.when(get)} answered 410 for {get['height']}, which it had to keep"
+        elif get["status"] in (200, 404) and gone.get((disk, get["height"]), math.inf) < get["began"] \
+                and disk == h.disk(get["node"], get["t"]):
+            yield f"{h.when(get)} answered {get['status']} for {get['height']} after a 410"
+    return f"{gaps} gap events and {len(gone)} closed heights"
 
 
 def copies(h):
@@ -324,25 +340,17 @@ def copies(h):
 
 
 def unconfirmed(h):
-    """A block whose producer died under it reaches all or none. If none, all report the gap and answer 410."""
+    """A block whose producer died under it reaches all or none. If none, all answer 404 while it is in the window."""
     running, fates = [node for node in h.honest if h.is_up(node, h.end, h.end + 1)], {}
     for height in sorted(set(h.first_put) - set(h.confirmed)):
         exists = h.first_put[height].get("survives") or any(height in heights for heights in h.delivered.values())
         fates[height] = "delivered" if exists else "lost"
         for node in running:
-            disk = h.disk(node, h.end)
-            if height not in (h.delivered[disk] if exists else h.gaps(disk)):
-                yield f"node {node} does not say that {height} was {fates[height]}"
+            if exists and height not in h.delivered[h.disk(node, h.end)]:
+                yield f"node {node} never delivered {height}"
         for get in h.of["get"]:
-            if (get["height"], get["why"]) == (height, "sweep") \
-                    and (get["status"], get["answer"].get("error")) != ((200, None) if exists else (410, "gap")):
+            if (get["height"], get["why"]) == (height, "sweep") and get["status"] != (200 if exists else 404):
                 yield f"{h.when(get)} answered {get['status']} for {height}, which was {fates[height]}"
-    for get in h.of["get"]:
-        if get["answer"].get("error") == "gap" and h.is_up(get["node"], get["t"] + 20, get["t"] + 40):
-            disk = h.disk(get["node"], get["began"])
-            told = min(h.gaps(disk).get(get["height"], math.inf), h.delivered_at(get["node"], get["began"], get["height"]))
-            if told > get["t"] + 40 and disk == h.disk(get["node"], get["t"] + 40):
-                yield f"{h.when(get)} answered with a gap at {get['height']}, and its stream says nothing for 40 s"
     return f"{fates}"
 
 
@@ -365,29 +373,8 @@ def files(h):
             f"the running nodes had restored {restored:.0f} generations")
 
 
-def prompt_gaps(h):
-    """A node that stays up reports a lost or skipped height within 40 s of the next block."""
-    waits = defaultdict(list)
-    lost = {height for height in h.first_put if not any(height in heights for heights in h.delivered.values())}
-    for height in lost | set(range(1, max(h.first_put))) - set(h.first_put):
-        passed = min(put["t"] for later, put in h.confirmed.items() if later > height)
-        for node in h.honest:
-            if h.is_up(node, passed - 4, passed + 40):
-                disk = h.disk(node, passed)
-                skips = [event["t"] for event in h.streamed[disk]
-                         if event["event"] == "skipped" and event["first"] <= height <= event["last"]]
-                wait = min([h.gaps(disk).get(height, math.inf), *skips]) - passed
-                waits["lost" if height in lost else "skipped"].append(wait)
-                if wait > 40:
-                    yield f"node {node} reported {height} after {wait:.1f} s"
-    return "; ".join(f"{len(some)} {kind}, after {min(some):.1f} to {max(some):.1f} s" for kind, some in waits.items())
-
-
 def answers(h):
-    """A node may only deny a block that was published while it ran, and has not reached it yet.
-
-    It may call one a gap only while it is cut off, and for a second more.
-    """
+    """A node may only deny a block that was published while it ran, and has not reached it yet."""
     for get in h.of["get"]:
         node, height, began = get["node"], get["height"], get["began"]
         if not h.is_up(node, began - 1, get["t"]) and get["status"] == 0:
@@ -395,10 +382,6 @@ def answers(h):
         if get["status"] not in (200, 404, 410, 503) or get["took"] > 5 and h.is_up(node, began, get["t"]):
             yield f"{h.when(get)} answered {get['status']} for {height} after {get['took']:.1f} s"
         if height not in h.confirmed:
-            signed = h.first_put.get(height, {"answer": {}})
-            if get["status"] == 410 and signed["answer"].get("error") == "unconfirmed" \
-                    and all(h.is_up(it, signed["began"], get["t"]) for it in (node, signed["node"])):
-                yield f"{h.when(get)} answered 410 for {height}, which its producer had signed and held"
             continue
         since = h.confirmed[height]["t"]
         had_it = h.delivered_at(node, began, height) < began and h.is_up(node, began, get["t"])
@@ -406,9 +389,6 @@ def answers(h):
                                      or since < began - 6 and h.is_up(node, began - 6, get["t"])):
             yield f"{h.when(get)} denied {height}, confirmed {began - since:.1f} s earlier"
         is_cut_off = lambda t: node in [links for links in h.of["links"] if links["t"] < t][-1]["cut"]
-        if get["status"] == 410 and height in h.newest(get["t"], 120) \
-                and not (get["answer"]["error"] == "gap" and is_cut_off(began - 1) and not had_it):
-            yield f"{h.when(get)} answered 410 {get['answer']['error']} for {height}, which was in reach"
         if get["answer"].get("error") == "fetching" and is_cut_off(began - 5) and is_cut_off(get["t"]):
             yield f"{h.when(get)} is still fetching {height}, 5 s after it was cut off"
         if get["status"] == 503 and get["why"] == "sweep":
@@ -578,9 +558,9 @@ def api(h):
     return f"{len(h.of['api'])} cases, and {len(pruned)} requests for pruned blocks"
 
 
-ALWAYS = [right_bytes, once, no_silent_gap, files, answers, fair, recovers, polite]
+ALWAYS = [right_bytes, once, no_silent_gap, watermark, files, answers, fair, recovers, polite]
 CHECKS = {
-    "faults": ALWAYS + [cursors, on_time, lost_roots, catch_up, mended, prompt_gaps, copies, unconfirmed, ready, one_block,
+    "faults": ALWAYS + [cursors, on_time, lost_roots, catch_up, mended, copies, unconfirmed, ready, one_block,
                         cut_off, clean, neighbours, lean, footprint, api],
     "producers": ALWAYS + [cursors, isolated, by_hash, disputes, catch_up, one_block, under_attack],
     "lines": ALWAYS + [on_time, stable, lean, footprint],

@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 
 PRODUCER = 0
+RETAINED = 128
 
 
 def load(directory):
@@ -81,6 +82,13 @@ class History:
     def newest(self, t, count=64):
         """The newest confirmed blocks."""
         return sorted(height for height, put in self.confirmed.items() if put["t"] < t)[-count:]
+
+    def oldest_kept(self, t):
+        """The highest watermark that any node may have. Among several producers, every height may have been signed."""
+        signed = sorted(height for height, put in self.first_put.items() if put["began"] < t)
+        if self.programme == "producers":
+            signed = range(1, max(signed, default=0) + 1)
+        return signed[-RETAINED] if len(signed) >= RETAINED else 0
 
     def gaps(self, disk):
         """When a disk reported each height as missed."""

@@ -62,22 +62,22 @@ def about_faults(h):
         (check.mended, "never served again", change("get", {"node": 2, "status": 200}, drop, False)),
         (check.no_silent_gap, "a block never mentioned", change("event", delivery, drop)),
         (check.no_silent_gap, "gap events left out", change("event", {"event": "gap"}, drop, False)),
-        (check.no_silent_gap, "a needless gap", add(**{"event": "gap", "from": 129, "to": 129})),
-        (check.no_silent_gap, "a block called skipped", add(event="skipped", first=70, last=70)),
+        (check.watermark, "a needless gap", add(**{"event": "gap", "from": lost, "to": lost}), "had to fetch"),
+        (check.watermark, "a delivered block in a gap", add(**{"event": "gap", "from": 1, "to": 1}), "both"),
+        (check.watermark, "a gap twice", change("event", {"event": "gap"}, lambda r: [r, r]), "second gap"),
+        (check.watermark, "410 for a retained block", change("get", {"height": 130}, to(status=410)), "had to keep"),
+        (check.watermark, "a 410 taken back", change("get", {"status": 410}, lambda r: [
+            r, {**r, "began": r["t"] + 0.1, "t": r["t"] + 0.2, "status": 200}]), "after a 410"),
         (check.copies, "confirmed with one copy", change("put", {"status": 201}, to(holders=[0, 4]))),
         (check.copies, "confirmed while cut off", change("put", {"alone": True}, to(status=201, answer={}))),
-        (check.unconfirmed, "a lost block is passed over", change("event", {"event": "gap", "node": 8}, drop, False)),
         (check.unconfirmed, "503 for ever", change("get", {"why": "sweep", "height": lost}, to(status=503, answer={}))),
         (check.unconfirmed, "one node alone has it", add(height=lost)),
-        (check.unconfirmed, "410, and never a gap", change("get", {"height": 130}, to(height=999, status=410, answer={"error": "gap"}))),
-        (check.answers, "410 for a block in reach", change("get", {"height": 130}, to(status=410, answer={"error": "gap"}))),
         (check.answers, "fetching while cut off", change("get", {"node": 8, "height": 92}, lambda r: [
             r, {**r, "began": h.zero + 66, "t": h.zero + 66, "status": 503, "answer": {"error": "fetching"}}])),
         (check.neighbours, "13 peers on the wire", change("traffic", {}, lambda r: [
             {**r, "sent": [[sent + int(r["t"] - h.zero) * 30_000 for sent in row] for row in r["sent"]]}], False)),
         (check.files, "other manifests", change("files", {}, in_file(manifests="0"))),
         (check.files, "other bytes in a file", change("files", {}, in_file(hash="0"))),
-        (check.prompt_gaps, "a gap 41 s later", change("event", {"event": "gap"}, plus("t", 41), False)),
         (check.lost_roots, "no neighbour was killed", change("roots", {}, to(nodes=[0]))),
         (check.mended, "harmless damage", change("damage", {}, lambda r: [{**r, "after": r["before"]}])),
         (check.copies, "unconfirmed for no reason", change("put", {"height": 66}, to(status=503, answer={"error": "unconfirmed"}))),
@@ -135,10 +135,8 @@ def about_lines(h):
     offered = max(height for height, put in h.first_put.items() if put["why"] == "offer")
     slow = min(height for height, put in h.first_put.items() if put.get("outside"))
     every_other = lambda record: [record] * (record["seq"] % 2)
-    unconfirmed = change("put", {"height": offered}, to(status=503, answer={"error": "unconfirmed"}))
-    given_up = change("get", {"height": offered}, to(status=410, answer={"error": "gap"}))
     return [
-        (check.answers, "410 for an unconfirmed block", lambda records: given_up(unconfirmed(records)), "signed and held"),
+        (check.watermark, "410 for a block that is slow to come", change("get", {"height": offered}, to(status=410)), "had to keep"),
         (check.stable, "half the throughput", change("event", {"event": "delivered"}, every_other, False),
          "blocks a second"),
         (check.stable, "no Retry-After", change("put", {"height": refused["height"]}, to(retry_after=None))),

@@ -124,13 +124,17 @@ def take(node, directory, name, data):
     if name != "delivered" or (directory / str(data["height"])).exists():
         return None
     height = data["height"]
-    try:
-        save(directory / str(height), node.block(height))
-    except Refused as refusal:
-        if refusal.error != "too_old":
-            raise
-        return f"missed {height}-{height}"
-    return f"saved {height}"
+    while True:
+        try:
+            save(directory / str(height), node.block(height))
+            return f"saved {height}"
+        except Refused as refusal:
+            if refusal.error == "too_old":
+                return f"missed {height}-{height}"
+            # The node's copy is damaged, and no neighbour offers another yet. Only a 410 is final.
+            if refusal.error != "not_found":
+                raise
+            time.sleep(RETRY_SECONDS)
 
 
 def main():

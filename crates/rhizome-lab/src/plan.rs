@@ -7,7 +7,6 @@ use std::time::Duration;
 use rhizome_mesh::Standing;
 use serde::{Deserialize, Serialize};
 
-use crate::hostile::Kind;
 use crate::map::{City, Map};
 use crate::network::{Bottleneck, Buffer, Conditions, Flow, Line, LinkRule};
 use crate::position::{PositionPlan, Source};
@@ -189,7 +188,7 @@ pub enum Role {
     Observer,
     /// A lab peer that misbehaves, and testifies to what it sends and gets.
     Hostile {
-        /// The behaviour's name: see [`Kind`].
+        /// The behaviour's name: see [`Kind`](crate::hostile::Kind).
         kind: String,
         /// The node that it tries to sit next to.
         target: Option<NodeId>,
@@ -408,11 +407,10 @@ impl Plan {
                 note(at, Fact::Starved { node, starved });
             }
         }
-        for block in self.blocks.iter().copied().chain(self.later_slots()) {
-            if let Role::Hostile { kind, .. } = &self.node(block.producer).role
-                && kind.parse().is_ok_and(Kind::is_producer)
-            {
-                note(block.at, Fact::HostileTurn { height: block.height });
+        // A sole producer is trusted, whatever the position.
+        if self.producers > 1 {
+            for (at, height) in self.position.earliest(&self.blocks, self.end) {
+                note(at, Fact::Reached { height });
             }
         }
         for Bottleneck { name, from, to, line, .. } in &self.bottlenecks {
@@ -437,18 +435,6 @@ impl Plan {
             note(partition.during.end, Fact::Healed);
         }
         records
-    }
-
-    /// The turns after the last block, which a clock goes on giving out. They have no bytes.
-    fn later_slots(&self) -> impl Iterator<Item = BlockPlan> {
-        let clock = self.position.clock(&self.blocks, Duration::ZERO).zip(self.turn);
-        let next = move |last: &BlockPlan| {
-            let (clock, turn) = clock?;
-            let at = last.at + Duration::from_millis(clock.slot_ms.get());
-            let producer = (last.height / turn % self.producers as u64) as NodeId;
-            (at <= self.end).then_some(BlockPlan { at, height: last.height + 1, size: 0, producer })
-        };
-        std::iter::successors(self.blocks.last().copied(), next).skip(1)
     }
 
     /// The highest mean loss and the longest burst of any link at one time.

@@ -13,6 +13,8 @@ use crate::plan::{BlockPlan, NodeId};
 
 /// How long after the last block the consensus reaches its height.
 const LAST_TURN: Duration = Duration::from_secs(2);
+/// The devnet writes its roster, and so sets its clock, up to this long before the run begins.
+const CLOCK_LEAD: Duration = Duration::from_millis(500);
 
 /// Who gives a node the position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -47,6 +49,21 @@ impl PositionPlan {
         let is_over = blocks.last().is_some_and(|last| at >= last.at + LAST_TURN);
         let reached = &blocks[..due.saturating_sub(usize::from(!is_over))];
         reached.last().map_or(0, |block| block.height)
+    }
+
+    /// Each position up to the `end` of a run, and when the first node may have it.
+    pub(crate) fn earliest(&self, blocks: &[BlockPlan], end: Duration) -> Vec<(Duration, u64)> {
+        if let Some(clock) = self.clock(blocks, Duration::ZERO) {
+            let slot_ends = |height| {
+                let at = Duration::from_millis(clock.genesis_ms + height * clock.slot_ms.get());
+                (at.saturating_sub(self.skew / 2 + CLOCK_LEAD), height)
+            };
+            return (0..).map(slot_ends).take_while(|&(at, _)| at <= end).collect();
+        }
+        let times = blocks.iter().map(|block| block.at);
+        let times = times.chain(blocks.last().map(|last| last.at + LAST_TURN));
+        let heights = [0].into_iter().chain(blocks.iter().map(|block| block.height));
+        times.zip(heights).filter(|_| self.source == Source::Client).collect()
     }
 
     /// The roster's clock, if it has one, for a run that starts at a Unix time.

@@ -47,9 +47,8 @@ pub enum Fact {
     Warning { text: String },
     /// The run is over. Of several such records the last counts.
     Ended,
-    /// The turn of a hostile producer has come. Whatever it signs for the height takes a place in
-    /// each node's window, like an honest block.
-    HostileTurn { height: u64 },
+    /// From now on some node may be given this position. Without any such record, nodes have none.
+    Reached { height: u64 },
 
     // Faults.
     /// A node is about to be stopped.
@@ -80,10 +79,8 @@ pub enum Fact {
     /// A `delivered` event. The same `seq` again after [`Fact::LogOpened`] is a re-reading, not a
     /// delivery.
     Delivered { node: NodeId, seq: u64, height: u64, size: u64, hash: Hash },
-    /// A `gap` event, both ends included: these heights may have had blocks that the node missed.
+    /// A `gap` event, both ends included: the watermark has passed these heights undelivered.
     Gap { node: NodeId, from: u64, to: u64 },
-    /// A `skipped` event, both ends included: these heights have no blocks, as far as the node knows.
-    Skipped { node: NodeId, from: u64, to: u64 },
     /// A request for a block, at the time it began, and how long its answer took to begin.
     Fetched { node: NodeId, height: u64, took_us: u64, answer: Answer },
     /// A `disputed` event: two blocks have been signed for this height.
@@ -136,6 +133,17 @@ pub enum Fact {
     Relayed { node: NodeId, pieces: u64, mixed_before_decode: u64 },
     /// A node's CPU time, and the peaks of its memory and disk where they are known.
     Usage { node: NodeId, cpu_ms: f64, rss_mib: Option<f64>, disk_mib: Option<f64> },
+}
+
+impl Fact {
+    /// The height for which this shows that a header may have been signed.
+    pub(crate) fn signed_height(&self) -> Option<u64> {
+        match *self {
+            Self::Published { outcome: Outcome::Refused, .. } => None,
+            Self::Published { height, .. } | Self::DudAnnounced { height, .. } => Some(height),
+            _ => None,
+        }
+    }
 }
 
 /// A queue or policer.

@@ -462,7 +462,7 @@ fn a_producer_that_runs_away_with_the_heights_holds_no_other_up() {
     let honest = played.plan.blocks.iter().filter(|block| block.producer != runaway);
     let honest: Vec<_> = honest.map(|block| block.height).collect();
     for fact in played.facts() {
-        if let &Fact::Gap { node, from, to } | &Fact::Skipped { node, from, to } = fact
+        if let &Fact::Gap { node, from, to } = fact
             && node != runaway
         {
             assert!(!honest.iter().any(|height| (from..=to).contains(height)), "{fact:?}");
@@ -497,7 +497,7 @@ fn several_runaways_among_rotating_producers_hold_no_other_up() {
     let honest = played.plan.blocks.iter().filter(|block| is_honest(block.producer));
     let honest: Vec<_> = honest.map(|block| block.height).collect();
     for fact in played.facts() {
-        if let &Fact::Gap { node, from, to } | &Fact::Skipped { node, from, to } = fact
+        if let &Fact::Gap { node, from, to } = fact
             && is_honest(node)
         {
             assert!(!honest.iter().any(|height| (from..=to).contains(height)), "{fact:?}");

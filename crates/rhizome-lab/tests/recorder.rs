@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rhizome_lab::plan::{BlockPlan, Disputes};
-use rhizome_lab::record::{Fact, Outcome};
+use rhizome_lab::record::{Answer, Fact, Outcome};
 use rhizome_lab::recorder::{Api, Clock, Recorder};
 use serde_json::json;
 
@@ -47,25 +47,30 @@ fn a_publish_call_that_is_under_way_at_the_end_is_recorded() {
 }
 
 #[test]
-fn a_skip_and_a_gap_are_different_records() {
+fn a_delivered_block_is_read_back_after_the_run() {
     let (api, requests) = scripted_node();
     let mut recorder = Recorder::new(Clock::start(), []);
     recorder.follow(3, api, Disputes::Fetch);
-    let mut requests = std::iter::from_fn(|| requests.recv_timeout(PATIENCE).ok());
-    let (_, mut stream) = requests.find(|(line, _)| line.contains("/v1/deliveries")).unwrap();
-    let answer = concat!(
-        "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n",
-        "event: gap\ndata: {\"cursor\":\"0-1\",\"from\":1,\"to\":2}\n\n",
-        "event: skipped\ndata: {\"cursor\":\"0-2\",\"first\":3,\"last\":4}\n\n",
+    let hash = "00".repeat(32);
+    let events = format!(
+        "event: gap\ndata: {{\"cursor\":\"0-1\",\"from\":1,\"to\":2}}\n\n\
+         event: delivered\ndata: {}\n\n",
+        json!({ "cursor": "1-2", "seq": 1, "height": 4, "size": 1, "hash": hash })
     );
-    stream.write_all(answer.as_bytes()).unwrap();
+    std::thread::spawn(move || {
+        for (request, mut stream) in requests {
+            let (status, body) =
+                if request.contains("/v1/deliveries") { (200, &*events) } else { (410, "") };
+            write!(stream, "HTTP/1.1 {status} \r\nConnection: close\r\n\r\n{body}").ok();
+        }
+    });
 
-    let facts = std::iter::from_fn(|| recorder.next(PATIENCE)).map(|record| json!(record.fact));
-    assert_eq!(
-        facts.filter(|fact| fact["is"] != "log-opened").take(2).collect::<Vec<_>>(),
-        [
-            json!({ "is": "gap", "node": 3, "from": 1, "to": 2 }),
-            json!({ "is": "skipped", "node": 3, "from": 3, "to": 4 }),
-        ]
-    );
+    let facts = std::iter::from_fn(|| recorder.next(PATIENCE)).map(|record| record.fact);
+    let mut events = facts.filter(|fact| !matches!(fact, Fact::LogOpened { .. }));
+    assert_eq!(events.next(), Some(Fact::Gap { node: 3, from: 1, to: 2 }));
+    assert!(matches!(events.next(), Some(Fact::Delivered { height: 4, .. })));
+    recorder.finish(|_| false);
+    let is_gone =
+        |fact: &Fact| matches!(fact, Fact::Fetched { height: 4, answer: Answer::Error(410), .. });
+    assert!(recorder.read_back(|_| true).iter().any(|record| is_gone(&record.fact)));
 }

@@ -77,8 +77,7 @@ fn can_supply(
     let is_spoilt = |&(start, disk): &(u64, Disk)| {
         start <= at && (disk == Disk::Damaged || (disk.forgets() && start >= seen))
     };
-    let newer = history.blocks.range(height..).filter(|(_, it)| it.first().at < during.end);
-    newer.count() <= history.retain_blocks
+    history.retention.keeps(height, during.end)
         && !starts.clone().any(is_spoilt)
         && history.runs(holder, &during)
         && history.runs(asker, &during)

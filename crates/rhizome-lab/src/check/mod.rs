@@ -26,6 +26,7 @@ mod polite;
 mod recovers;
 mod right_bytes;
 mod stable;
+mod watermark;
 
 use self::history::History;
 pub(crate) use self::load::load_file;

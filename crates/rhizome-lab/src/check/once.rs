@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::finding;
 use super::history::{Call, History, SECOND};
 use crate::plan::{Disk, NodeId};
-use crate::record::{Answer, Fact, Hash, Outcome};
+use crate::record::{Fact, Hash, Outcome};
 use crate::report::Finding;
 
 /// A reading that a fault or the end of the run cuts shorter than this may not have reached the
@@ -23,8 +23,8 @@ const RECORDS_KEPT: usize = 64;
 #[derive(Default)]
 struct Log {
     by_seq: BTreeMap<u64, (u64, Hash)>,
-    /// Each block's first delivery: its number, and when it was seen.
-    by_block: BTreeMap<(u64, Hash), (u64, u64)>,
+    /// The number of each block's first delivery.
+    by_block: BTreeMap<(u64, Hash), u64>,
     /// The block of each height that came unasked.
     unasked: BTreeMap<u64, Hash>,
     reading: Option<Reading>,
@@ -81,17 +81,6 @@ pub(super) fn judge(history: &History) -> Finding {
                         .map(|breach| format!("node {node} {breach}")),
                 );
             }
-            Fact::Fetched { node, height, answer: Answer::Error(404), .. } => {
-                let seen = logs
-                    .get(&node)
-                    .filter(|log| !log.replaced)
-                    .and_then(|log| log.first_at(height));
-                if seen.is_some_and(|(_, seen)| seen < at) {
-                    breaches.push(format!(
-                        "node {node} did not know block {height}, which it had delivered"
-                    ));
-                }
-            }
             _ => {}
         }
     }
@@ -139,12 +128,6 @@ fn died_with_the_disk(history: &History, height: u64, call: &Call) -> bool {
 }
 
 impl Log {
-    /// The first delivery for a height: its number, and when it was seen.
-    fn first_at(&self, height: u64) -> Option<(u64, u64)> {
-        let blocks = self.by_block.range((height, Hash([0; 32]))..=(height, Hash([0xff; 32])));
-        blocks.map(|(_, &first)| first).min()
-    }
-
     fn read(
         &mut self,
         at: u64,
@@ -156,7 +139,7 @@ impl Log {
         let reading = self.reading.get_or_insert(Reading { opened: at, known: 0, reached: None });
         let previous = reading.reached.replace(seq);
         let before = *self.by_seq.entry(seq).or_insert(block);
-        let (first_seq, _) = *self.by_block.entry(block).or_insert((seq, at));
+        let first_seq = *self.by_block.entry(block).or_insert(seq);
         if before != block {
             Some(format!("changed delivery {seq} from block {} to block {}", before.0, block.0))
         } else if first_seq != seq {

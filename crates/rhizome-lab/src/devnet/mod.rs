@@ -200,8 +200,10 @@ impl<'a> Devnet<'a> {
         if let Some((machine, baseline)) = measuring {
             self.note_totals(&recorder, machine, &baseline, say);
         }
-        records.extend(recorder.finish(|node| self.nodes[node as usize].is_running()));
+        let is_running = |node: NodeId| self.nodes[node as usize].is_running();
+        records.extend(recorder.finish(is_running));
         records.push(Record { at_us: self.clock.micros(Instant::now()), fact: Fact::Ended });
+        records.extend(recorder.read_back(is_running));
         for testimony in self.nodes.iter().map(Process::testimony).filter(|path| path.exists()) {
             records.extend(check::load_file(&testimony)?);
         }

@@ -197,6 +197,7 @@ pub(super) fn made_up_header<B: LabBackend>(
     height: u64,
     len: usize,
 ) -> Option<Header> {
+    scene.witness.note(scene.now, Fact::DudAnnounced { witness: scene.me.0, height });
     let roster = &scene.config.roster;
     Some(Header {
         network: roster.network_id(),

@@ -30,7 +30,6 @@ pub struct Api {
 pub(super) enum Event {
     Delivered { cursor: String, seq: u64, height: u64, size: u64, hash: Hash },
     Gap { cursor: String, from: u64, to: u64 },
-    Skipped { cursor: String, first: u64, last: u64 },
     Disputed { cursor: String, height: u64, hashes: [Hash; 2] },
 }
 

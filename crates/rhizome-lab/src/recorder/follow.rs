@@ -1,6 +1,6 @@
 //! Reads one node's stream of deliveries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -28,6 +28,8 @@ pub(super) struct Follower {
     pub(super) node: NodeId,
     pub(super) api: Api,
     disputes: Disputes,
+    /// Every height that the node has delivered, on any of its disks.
+    pub(super) delivered: Mutex<BTreeSet<u64>>,
     /// The heights to fetch, and when.
     pub(super) fetches: Mutex<BTreeMap<u64, Instant>>,
     /// The blocks of disputed heights, with when to ask for each by hash unless that has been done.
@@ -44,6 +46,7 @@ impl Follower {
             node,
             api,
             disputes,
+            delivered: Mutex::default(),
             fetches: Mutex::default(),
             disputed: Mutex::default(),
             seen: Mutex::default(),
@@ -96,15 +99,12 @@ impl Follower {
             match event {
                 Ok(Event::Delivered { cursor, seq, height, size, hash }) => {
                     self.shared.note(Fact::Delivered { node, seq, height, size, hash });
+                    lock(&self.delivered).insert(height);
                     self.plan_fetch(height);
                     *last_cursor = Some(cursor);
                 }
                 Ok(Event::Gap { cursor, from, to }) => {
                     self.shared.note(Fact::Gap { node, from, to });
-                    *last_cursor = Some(cursor);
-                }
-                Ok(Event::Skipped { cursor, first, last }) => {
-                    self.shared.note(Fact::Skipped { node, from: first, to: last });
                     *last_cursor = Some(cursor);
                 }
                 Ok(Event::Disputed { cursor, height, hashes }) => {

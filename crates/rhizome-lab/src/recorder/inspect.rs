@@ -58,7 +58,7 @@ fn fetch_disputed(follower: &Follower, now: Instant) {
     lock(&follower.disputed).insert((height, hash), None);
 }
 
-fn fetch(follower: &Follower, height: u64) {
+pub(super) fn fetch(follower: &Follower, height: u64) {
     let asked = Instant::now();
     let answer = follower.api.fetch(height, None);
     if let Some((answer, took)) = answer {

@@ -122,7 +122,7 @@ impl Recorder {
 
     /// Reads the logs and peers of the nodes that are `running` one last time, and gives the
     /// remaining records.
-    pub fn finish(self, running: impl Fn(NodeId) -> bool) -> Vec<Record> {
+    pub fn finish(&self, running: impl Fn(NodeId) -> bool) -> Vec<Record> {
         self.shared.finished.store(true, Ordering::Release);
         thread::scope(|scope| {
             for follower in self.followers.iter().filter(|follower| running(follower.node)) {
@@ -134,6 +134,20 @@ impl Recorder {
         {
             self.shared.note_at(began, fact);
         }
+        self.records.try_iter().collect()
+    }
+
+    /// Asks each node that is `running` for every block that it has delivered, and gives the
+    /// records. Call it once the run has ended, so that the work counts towards no figure.
+    pub fn read_back(self, running: impl Fn(NodeId) -> bool) -> Vec<Record> {
+        thread::scope(|scope| {
+            for follower in self.followers.iter().filter(|follower| running(follower.node)) {
+                let heights = std::mem::take(&mut *lock(&follower.delivered));
+                scope.spawn(|| {
+                    heights.into_iter().for_each(|height| inspect::fetch(follower, height))
+                });
+            }
+        });
         self.records.try_iter().collect()
     }
 }

@@ -156,11 +156,8 @@ fn simulate_with<B: LabBackend>(plan: &Plan, settings: &Settings) -> Result<Run,
         (settings.progress)(reached);
         if reached > plan.quiet {
             let hosts: Vec<_> = engine.actors().filter_map(Station::host).collect();
-            // A gap that a node reports too readily must not end the run before it is found out.
-            let with_holder = |&height| (height, hosts.iter().any(|host| host.holds(height)));
-            let heights = hosts.iter().flat_map(|host| host.saved());
-            let blocks: Vec<_> = heights.map(with_holder).collect();
-            if hosts.iter().all(|host| host.has_settled(&blocks)) {
+            let heights: Vec<_> = hosts.iter().flat_map(|host| host.saved()).copied().collect();
+            if hosts.iter().all(|host| host.has_settled(&heights)) {
                 end = end.min(reached + LINGER);
             }
         }

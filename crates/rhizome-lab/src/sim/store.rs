@@ -14,7 +14,7 @@ use rhizome_node::sans_io::{
 use super::LabBackend;
 use super::world::World;
 use crate::plan::NodeId;
-use crate::record::{Fact, Hash};
+use crate::record::{Answer, Fact, Hash};
 
 #[derive(Clone)]
 pub(super) struct Store {
@@ -109,12 +109,11 @@ impl Store {
         own.any(|(_, (_, health))| *health == Health::Damaged)
     }
 
-    /// Whether the log says that a height was delivered or, unless the block `is_held` by some node
-    /// after all, that it can no longer be had.
-    pub fn has_settled(&self, height: u64, is_held: bool) -> bool {
+    /// Whether the log says that a height was delivered, or is a gap.
+    pub fn has_settled(&self, height: u64) -> bool {
         self.log.iter().rev().any(|fact| match *fact {
             Fact::Delivered { height: delivered, .. } => delivered == height,
-            Fact::Gap { from, to, .. } => !is_held && (from..=to).contains(&height),
+            Fact::Gap { from, to, .. } => (from..=to).contains(&height),
             _ => false,
         })
     }
@@ -123,10 +122,22 @@ impl Store {
         self.blocks.get(&name).map_or(0, |(block, _)| block.header.block_len())
     }
 
-    /// A block that is there and sound.
-    pub fn peek(&self, name: BlockName) -> Option<&Block> {
-        let (block, health) = self.blocks.get(&name)?;
-        (*health == Health::Sound).then_some(block)
+    /// What a client gets that asks for a height which was delivered or closed. It leaves a rotten
+    /// block alone, because reading one would start its repair and so change the run.
+    pub fn answer<B: LabBackend>(&self, height: u64) -> Option<Answer> {
+        let name = self.ledger.first(height).map(|header| header.name());
+        Some(match name.and_then(|name| self.blocks.get(&name)) {
+            Some((block, Health::Sound)) if B::PAYLOADS => {
+                let mut hasher = blake3::Hasher::new();
+                block.chunks.iter().for_each(|chunk| _ = hasher.update(chunk));
+                Answer::Bytes(Hash(hasher.finalize().into()))
+            }
+            Some((block, Health::Sound)) => Answer::Bytes(Hash(block.header.hash().0)),
+            Some((_, Health::Rotten)) => return None,
+            Some((_, Health::Damaged)) => Answer::Error(503),
+            None if height <= self.ledger.floor() => Answer::Error(410),
+            None => Answer::Error(404),
+        })
     }
 
     /// Applies a request that the disk has finished.

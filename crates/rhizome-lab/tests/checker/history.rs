@@ -77,6 +77,14 @@ impl Run {
         self
     }
 
+    pub fn retaining(self, blocks: usize) -> Self {
+        self.edit(|record| {
+            if let Fact::Run { retain_blocks, .. } = &mut record.fact {
+                *retain_blocks = blocks;
+            }
+        })
+    }
+
     pub fn end(mut self, at: f64) -> Self {
         self.records.retain(|record| record.fact != Fact::Ended);
         self.add(at, Fact::Ended)

@@ -8,6 +8,7 @@ mod hostility;
 mod page;
 mod recovery;
 mod timing;
+mod watermark;
 
 use rhizome_lab::check;
 use rhizome_lab::plan::Disk;
@@ -94,7 +95,7 @@ fn a_delivery_that_a_restart_loses_breaks_once() {
         .add(32.0, Fact::LogOpened { node: 2, cursor_refused: true })
         .breaks("once", "its own cursor");
     let unknown = Fact::Fetched { node: 2, height: 3, took_us: 0, answer: Answer::Error(404) };
-    back().reread(2, 32.0, &[1, 2, 3]).add(33.0, unknown).breaks("once", "did not know block 3");
+    back().reread(2, 32.0, &[1, 2, 3]).add(33.0, unknown).breaks("catch-up", "it had delivered");
 }
 
 #[test]

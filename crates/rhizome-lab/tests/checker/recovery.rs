@@ -6,9 +6,9 @@ use rhizome_lab::report::Verdict::{Broken, NotExercised};
 
 use crate::history::{Run, hash, published};
 
-/// Node 2 comes back empty at 200 s, after 70 blocks.
+/// Node 2 comes back empty at 200 s, after 70 blocks, of which nodes keep 64.
 fn wiped() -> Run {
-    Run::new(4, 70).restart(2, 190.0, 200.0, Disk::Empty).end(261.0)
+    Run::new(4, 70).retaining(64).restart(2, 190.0, 200.0, Disk::Empty).end(261.0)
 }
 
 fn heights(from: u64) -> Vec<u64> {
@@ -47,11 +47,7 @@ fn a_block_is_not_owed_once_a_header_has_pushed_it_out_of_every_window() {
     let run = |outcome| {
         let unfinished = Fact::Published { node: 0, height: 71, size: 1, hash: hash(71), outcome };
         let run = wiped().reread(2, 210.0, &heights(64)).add(210.0, gap(63));
-        run.add(180.0, unfinished).kill(0, 180.1).edit(|record| {
-            if let Fact::Run { retain_blocks, .. } = &mut record.fact {
-                *retain_blocks = 8;
-            }
-        })
+        run.add(180.0, unfinished).kill(0, 180.1).retaining(8)
     };
     assert_ne!(run(Outcome::Unknown).report().verdict("catch-up"), Some(Broken));
     run(Outcome::Refused).breaks("catch-up", "such as 63");
@@ -59,55 +55,9 @@ fn a_block_is_not_owed_once_a_header_has_pushed_it_out_of_every_window() {
 
 #[test]
 fn a_silent_gap_breaks_it() {
-    wiped().reread(2, 210.0, &heights(7)).breaks("catch-up", "neither delivered block 1");
-}
-
-#[test]
-fn a_block_that_is_called_skipped_breaks_it_unless_the_node_puts_that_right() {
-    let skip = Fact::Skipped { node: 2, from: 1, to: 6 };
-    let skipped = || wiped().reread(2, 210.0, &heights(7)).add(210.0, skip.clone());
-    skipped().breaks("catch-up", "node 2 called block 1 skipped");
-    skipped().add(230.0, gap(5)).breaks("catch-up", "node 2 called block 6 skipped");
-    skipped().add(230.0, gap(6)).holds("catch-up");
-    skipped().add(230.0, gap(5)).deliver(2, 65, 6, 240.0).holds("catch-up");
-}
-
-#[test]
-fn a_block_that_no_disk_remembers_may_be_called_skipped() {
-    let lost = || Run::new(4, 3).omit(|_, height| height == 2).restart(0, 22.1, 23.0, Disk::Empty);
-    lost().breaks("catch-up", "neither delivered block 2");
-    let skip = |run: Run, node| run.add(50.0, Fact::Skipped { node, from: 2, to: 2 });
-    let report = (0..4).fold(lost().reread(0, 25.0, &[1, 3]), skip).report();
-    assert_ne!(report.verdict("catch-up"), Some(Broken), "{report}");
-}
-
-#[test]
-fn a_skip_is_excused_only_if_the_next_producer_lacked_the_block_and_it_was_pruned_out_of_reach() {
-    // Node 1 produces block 3, and node 2 takes its word that there is no block 2.
-    let run = |lacking: &'static [u32]| {
-        Run::new(4, 3)
-            .omit(|node, height| height == 2 && lacking.contains(&node))
-            .edit(|record| {
-                if let Fact::Published { height: 3, node, .. } = &mut record.fact {
-                    *node = 1;
-                }
-            })
-            .add(50.0, Fact::Skipped { node: 2, from: 2, to: 2 })
-    };
-    let is_blamed = |run: Run| run.report().to_string().contains("node 2 called block 2 skipped");
-    let keeping = |blocks, run: Run| {
-        run.edit(|record| {
-            if let Fact::Run { retain_blocks, .. } = &mut record.fact {
-                *retain_blocks = blocks;
-            }
-        })
-    };
-    let away = |lacking| run(lacking).restart(2, published(2) - 0.5, 30.0, Disk::Intact);
-    assert!(!is_blamed(keeping(1, away(&[1, 2]))));
-    assert!(is_blamed(keeping(2, away(&[1, 2]))));
-    assert!(is_blamed(keeping(2, run(&[1, 2]))));
-    assert!(is_blamed(keeping(1, away(&[2]))));
-    assert!(is_blamed(keeping(1, away(&[1, 2]).hostile(1))));
+    let run = || wiped().reread(2, 201.0, &heights(7));
+    run().breaks("catch-up", "neither delivered block 1");
+    run().retaining(128).breaks("catch-up", "neither delivered block 1");
 }
 
 #[test]

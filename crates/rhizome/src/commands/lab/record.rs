@@ -97,6 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     recorder.finish(|_| true).into_iter().try_for_each(&mut write)?;
     write(Record { at_us: clock.micros(Instant::now()), fact: Fact::Ended })?;
+    recorder.read_back(|_| true).into_iter().try_for_each(&mut write)?;
     Ok(ExitCode::SUCCESS)
 }
 
