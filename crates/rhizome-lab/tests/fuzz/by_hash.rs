@@ -1,11 +1,13 @@
-//! What a node takes from a neighbour when its host asks for a block by hash.
+//! Blocks that a host or a neighbour asks for by hash.
 
 use bytes::Bytes;
 use rhizome_lab::sim::Hollow;
-use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Header, Identity, SignedHeader};
+use rhizome_mesh::backend::Signatures;
+use rhizome_mesh::wire::{Flood, Frame, Query};
+use rhizome_mesh::{BlockName, Header, Identity, SignedHeader};
 
 use crate::findings::push;
+use crate::frames;
 use crate::world::{HONEST, IDENTITIES, ROSTER, World, draft};
 
 /// Node 1 asks for a block, and a hostile neighbour offers and sends it under this header. Returns
@@ -39,4 +41,189 @@ fn an_offered_block_is_refused_unless_its_header_fits_the_roster() {
 
     let (too_large, bytes) = draft::<Hollow>(HONEST, 1, ROSTER.max_block_size() + 1);
     assert!(!is_fetched(too_large.sign::<Hollow>(&IDENTITIES[HONEST]), bytes));
+}
+
+/// A hostile producer's block for height 1. Each size gives other bytes.
+fn block(size: usize) -> (SignedHeader, Bytes) {
+    let (header, bytes) = draft::<Hollow>(HONEST, 1, size);
+    (header.sign::<Hollow>(&IDENTITIES[HONEST]), bytes)
+}
+
+/// Each honest node has delivered the block of this size, and has it only on its disk by now.
+fn holding(sizes: [usize; 2], retain_blocks: usize) -> World<Hollow> {
+    let mut world = World::<Hollow>::new(retain_blocks);
+    world.run(3000);
+    for (node, size) in sizes.into_iter().enumerate() {
+        world.send(0, node, &frames::live_header(&block(size).0));
+        world.run_job(node, 0);
+        world.nodes[1 - node].deaf = true;
+        push(&mut world, node, &block(size));
+        world.nodes[1 - node].deaf = false;
+    }
+    world.run(10_000);
+    assert!(world.nodes.iter().all(|node| node.mesh.status().in_memory == 0));
+    assert_eq!([0, 1].map(|node| world.nodes[node].delivered[&1].header.block_len()), sizes);
+    world.overheard = Some(Vec::new());
+    world
+}
+
+/// Whether node 0's host has its block within so many milliseconds. `meanwhile` runs every 50 ms.
+fn comes_within(
+    world: &mut World<Hollow>,
+    ms: u64,
+    name: BlockName,
+    meanwhile: impl Fn(&mut World<Hollow>),
+) -> bool {
+    world.nodes[0].mesh.fetch(world.now, name);
+    for _ in 0..ms / 50 {
+        meanwhile(world);
+        world.run(50);
+        if let Some(fetched) = world.nodes[0].mesh.poll_fetched() {
+            return fetched.block.is_some_and(|block| block.header.name() == name);
+        }
+    }
+    false
+}
+
+fn offer(hops: u8, header: &SignedHeader) -> Vec<u8> {
+    Frame::Offer { hops, header: header.as_bytes() }.to_vec()
+}
+
+/// The queries that one honest node has sent to the first hostile one.
+fn queries(world: &World<Hollow>, node: usize) -> Vec<Query> {
+    let sent = world.overheard.iter().flatten().filter(|(from, _)| *from == node);
+    let query = |(_, frame): &(_, Vec<u8>)| match Frame::parse(frame) {
+        Ok(Frame::Query(query)) => Some(query),
+        _ => None,
+    };
+    sent.filter_map(query).collect()
+}
+
+fn unknown(height: u64) -> BlockName {
+    BlockName { height, hash: [7; 32].into() }
+}
+
+#[test]
+fn a_block_on_the_nodes_own_disk_is_fetched_without_a_query_and_not_delivered_again() {
+    let mut world = holding([1000, 1000], 128);
+    assert!(comes_within(&mut world, 50, block(1000).0.name(), |_| ()));
+    assert_eq!(queries(&world, 0), []);
+    assert_eq!(world.nodes[0].rivals, []);
+}
+
+#[test]
+fn a_rival_on_a_neighbours_disk_comes_without_a_flood_and_is_delivered() {
+    let (mut world, name) = (holding([1000, 2000], 128), block(2000).0.name());
+    assert!(comes_within(&mut world, 150, name, |_| ()));
+    assert!(queries(&world, 0).iter().all(|query| query.flood.is_none()));
+    assert_eq!(world.nodes[0].rivals, [name]);
+}
+
+/// Only the first hostile node has the block, and it answers only node 1.
+#[test]
+fn a_neighbour_relays_a_rival_that_it_does_not_deliver_whatever_a_liar_offers() {
+    for liars_hops in [None, Some(0), Some(1)] {
+        let (mut world, rival) = (holding([1000, 1000], 128), block(2000));
+        let is_fetched = comes_within(&mut world, 3000, rival.0.name(), |world| {
+            if let Some(hops) = liars_hops {
+                world.send(1, 0, &offer(hops, &rival.0));
+            }
+            if !queries(world, 1).is_empty() {
+                world.send(0, 1, &offer(0, &rival.0));
+            }
+            if world.nodes[1].mesh.status().in_memory > 0 {
+                push(world, 1, &rival);
+            }
+        });
+        assert!(is_fetched, "{liars_hops:?}");
+        assert_eq!([0, 1].map(|node| world.nodes[node].rivals.len()), [1, 0]);
+        assert_eq!(
+            [0, 1].map(|node| world.nodes[node].mesh.counters().blocks_relayed_by_hash),
+            [0, 1]
+        );
+    }
+}
+
+/// The log can no longer tell whether the block was delivered before.
+#[test]
+fn a_block_below_the_watermark_is_handed_over_and_not_delivered() {
+    let (mut world, rival) = (holding([1000, 1000], 4), block(2000));
+    for height in 2..=5 {
+        world.publish(0, height, 1000);
+        world.run(3000);
+    }
+    assert!(world.nodes[0].mesh.is_closed(1));
+    assert!(comes_within(&mut world, 500, rival.0.name(), |world| {
+        world.send(0, 0, &offer(0, &rival.0));
+        push(world, 0, &rival);
+    }));
+    assert_eq!(world.nodes[0].rivals, []);
+}
+
+#[test]
+fn cancelling_a_fetch_answers_it_at_once() {
+    let mut world = holding([1000, 1000], 128);
+    assert!(!comes_within(&mut world, 500, unknown(1), |_| ()));
+    world.nodes[0].mesh.cancel(world.now, unknown(1));
+    assert!(world.nodes[0].mesh.poll_fetched().is_some_and(|fetched| fetched.block.is_none()));
+}
+
+#[test]
+fn a_fetch_that_finds_nothing_repeats_its_query_ten_times_a_second() {
+    let mut world = holding([1000, 1000], 128);
+    assert!(!comes_within(&mut world, 2000, unknown(1), |_| ()));
+    assert!((15..=21).contains(&queries(&world, 0).len()), "{}", queries(&world, 0).len());
+}
+
+#[test]
+fn a_neighbours_queries_cause_few_reads_of_the_disk() {
+    let reads = |heights: &mut dyn Iterator<Item = u64>| {
+        let mut world = holding([1000, 1000], 128);
+        for height in heights.take(2000) {
+            world.send(0, 0, &Frame::Query(Query { name: unknown(height), flood: None }).to_vec());
+            world.settle();
+        }
+        world.nodes[0].loads
+    };
+    assert_eq!(reads(&mut std::iter::repeat(5)), 1);
+    assert!((100..200).contains(&reads(&mut (5..))));
+}
+
+#[test]
+fn an_answered_query_draws_a_few_offers_and_then_none() {
+    let (mut world, header) = (holding([1000, 1000], 128), block(1000).0);
+    world.send(0, 0, &Frame::Query(Query { name: header.name(), flood: None }).to_vec());
+    let offers = [50, 5000].map(|ms| {
+        world.run(ms);
+        world.overheard.iter().flatten().filter(|(_, frame)| *frame == offer(0, &header)).count()
+    });
+    assert_eq!(offers, [1, 3]);
+}
+
+#[test]
+fn a_flooded_query_goes_on_only_if_a_member_signed_it_and_only_for_so_many_hops() {
+    let passed_on = |asker: &Identity, hops| {
+        let mut world = holding([1000, 1000], 128);
+        let digest = Query::digest(&ROSTER.network_id(), unknown(5), 0);
+        let signature = Hollow::<true>::sign(asker.signing_key(), &digest);
+        let flood = Some(Flood { hops, asker: asker.key(), asked_ms: 0, signature });
+        world.send(1, 0, &Frame::Query(Query { name: unknown(5), flood }).to_vec());
+        world.run(50);
+        queries(&world, 0).first().and_then(|query| query.flood).map(|flood| flood.hops)
+    };
+    let (member, stranger) = (&IDENTITIES[4], &Identity::from_secret([9; 32]));
+    assert_eq!([3, 16].map(|hops| passed_on(member, hops)), [Some(4), None]);
+    assert_eq!(passed_on(stranger, 3), None);
+}
+
+#[test]
+fn a_true_header_does_not_vouch_for_a_forged_one_of_the_same_block() {
+    let (mut world, (header, _)) = (holding([1000, 1000], 128), block(2000));
+    let forged = header.fields().clone().sign::<Hollow>(&IDENTITIES[HONEST + 1]);
+    world.guilty[1] = true;
+    world.nodes[0].mesh.fetch(world.now, header.name());
+    world.send(0, 0, &offer(0, &header));
+    world.send(1, 0, &offer(0, &forged));
+    world.settle();
+    assert_eq!(world.nodes[0].cut_offs.len(), 1);
 }

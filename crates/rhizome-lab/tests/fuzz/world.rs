@@ -14,8 +14,8 @@ use rhizome_lab::{hostile::LabBackend, plan::BlockPlan};
 use rhizome_link::Class;
 use rhizome_mesh::overlay::Overlay;
 use rhizome_mesh::{
-    Block, Config, CutOff, Event, Header, Identity, Job, Member, Mesh, PeerId, Recovered, Roster,
-    Schedule, SignedHeader, Time, Tuning,
+    Block, BlockName, Config, CutOff, Event, Header, Identity, Job, Member, Mesh, PeerId,
+    Recovered, Roster, Schedule, SignedHeader, Time, Tuning,
 };
 
 pub const HONEST: usize = 2;
@@ -72,6 +72,10 @@ pub struct Node<B: LabBackend> {
     floor: u64,
     pub cut_offs: Vec<CutOff>,
     pub gaps: Vec<(u64, u64)>,
+    /// The blocks that the mesh has told the disk to deliver as rivals.
+    pub rivals: Vec<BlockName>,
+    /// How many times the mesh has asked the disk for a block.
+    pub loads: usize,
 }
 
 pub struct World<B: LabBackend> {
@@ -88,6 +92,8 @@ pub struct World<B: LabBackend> {
     pub tuning: Tuning,
     /// Honest nodes' pieces and manifests are lost, if the backend leaves their payloads out.
     pub loses_payloads: bool,
+    /// While this is `Some`, it collects what the first hostile node receives, with each sender.
+    pub overheard: Option<Vec<(usize, Vec<u8>)>>,
     retain_blocks: usize,
     starts: u8,
 }
@@ -105,6 +111,7 @@ impl<B: LabBackend> World<B> {
             publish_quorum: 0,
             tuning: Tuning::default(),
             loses_payloads: false,
+            overheard: None,
             retain_blocks,
             starts: 0,
         };
@@ -122,6 +129,8 @@ impl<B: LabBackend> World<B> {
                 floor: 0,
                 cut_offs: Vec::new(),
                 gaps: Vec::new(),
+                rivals: Vec::new(),
+                loads: 0,
             });
         }
         world.hostile = vec![world.start_hostile(0), world.start_hostile(1)];
@@ -207,7 +216,11 @@ impl<B: LabBackend> World<B> {
             Some(node) if node.deaf => {}
             Some(node) => node.mesh.handle_datagram(self.now, address(from), datagram),
             None => {
-                self.hostile[to - HONEST].handle_datagram(self.now, address(from), datagram);
+                let hostile = &mut self.hostile[to - HONEST];
+                let incoming = hostile.handle_datagram(self.now, address(from), datagram);
+                if let Some(overheard) = self.overheard.as_mut().filter(|_| to == HONEST) {
+                    overheard.extend(incoming.map(|incoming| (from, incoming.payload.to_vec())));
+                }
             }
         }
     }
@@ -308,7 +321,9 @@ impl<B: LabBackend> World<B> {
                 }
                 return this.gaps.extend((from <= last_block).then_some((from, last_block)));
             }
-            Event::Signed { .. } | Event::Load { .. } => {}
+            Event::Rival(block) => return this.rivals.push(block.header.name()),
+            Event::Load { .. } => this.loads += 1,
+            Event::Signed { .. } => {}
             _ => return,
         }
         this.requests.push_back(event);
