@@ -9,6 +9,7 @@ use std::mem::discriminant;
 use crate::compare::{Comparison, Difference};
 use crate::delivery::Delivery;
 use crate::measure::{Measure, Scope};
+use crate::median;
 
 /// The weight of trouble at a node that the delivery did not wait for.
 const ASIDE: f64 = 0.3;
@@ -51,8 +52,10 @@ pub(crate) fn cases<'a>(comparison: &Comparison<'a>, delivery: Option<&Delivery>
     let mut by_suspect = BTreeMap::<Suspect, Vec<Finding>>::new();
     for differences in comparison.differences().chunk_by(|a, b| a.measure == b.measure) {
         for (suspect, mut differences) in cover(comparison, differences.to_vec()) {
-            let rank =
-                |it: &Difference| it.cost * if is_involved(it.life.node) { 1.0 } else { ASIDE };
+            let rank = |it: &Difference| match it.life.node {
+                node if suspect == Suspect::Mesh && Some(node) == comparison.producer => f64::MAX,
+                node => it.cost * if is_involved(node) { 1.0 } else { ASIDE },
+            };
             differences.sort_by(|a, b| rank(b).total_cmp(&rank(a)));
             let finding = Finding::new(suspect, differences, comparison, delivery);
             by_suspect.entry(suspect).or_default().push(finding);
@@ -94,8 +97,9 @@ impl<'a> Finding<'a> {
         comparison: &Comparison,
         delivery: Option<&Delivery>,
     ) -> Self {
-        let (Difference { measure, peer, cost, .. }, count) =
-            (differences[0], differences.len() as f64);
+        let (Difference { measure, peer, .. }, count) = (differences[0], differences.len() as f64);
+        let costs = differences.iter().map(|it| it.cost);
+        let cost = differences[0].cost.max(median(costs).unwrap_or(0.0));
         let most = delivery.map_or(f64::INFINITY, |delivery| {
             let time = measure.phases().iter().map(|&phase| delivery.time_in(phase));
             time.sum::<f64>().max(comparison.load.seeding)
@@ -124,6 +128,11 @@ impl<'a> Finding<'a> {
 impl<'a> Case<'a> {
     /// Takes the findings with the most fundamental measure first.
     fn new(mut findings: Vec<Finding<'a>>) -> Self {
+        // From outside, any trouble at a node looks like withholding. Its own trace knows better.
+        let knows_better = findings.iter().any(|it| it.is_own() && !it.is_symptom);
+        for finding in findings.iter_mut().filter(|it| it.measure == Measure::Withheld) {
+            finding.is_symptom |= knows_better;
+        }
         let weight = findings.iter().map(|finding| finding.cost).fold(0.0, f64::max);
         let is_root = |finding: &Finding| !finding.is_symptom && finding.cost >= weight / 4.0;
         let root =

@@ -246,7 +246,12 @@ impl Delivery<'_> {
     /// The nodes that had a part in the last generation.
     pub fn involved(&self) -> BTreeSet<u32> {
         let hops = self.hops.iter().flat_map(|hop| hop.abandoned.iter().copied().chain([hop.from]));
-        hops.chain([self.life.node]).chain(self.block.producer_id()).collect()
+        let copies = self.block.producer.map(|life| life.first_copies(self.block.height));
+        let is_last = |&(_, generation, _): &(f64, u16, u32)| {
+            self.hops.iter().any(|hop| hop.generation == generation)
+        };
+        let first_hop = copies.into_iter().flatten().filter(is_last).map(|(.., to)| to);
+        hops.chain(first_hop).chain([self.life.node]).chain(self.block.producer_id()).collect()
     }
 
     fn divide(&mut self) {

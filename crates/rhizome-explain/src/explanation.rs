@@ -26,7 +26,7 @@ const BITS_PER_BYTE: f64 = 8.0 * 1.4;
 /// How far back "now" reaches.
 const NOW_MS: f64 = 5000.0;
 /// A cause is shown if it weighs so many milliseconds, and this share of the first.
-const WORTH_SHOWING: (f64, f64) = (30.0, 0.15);
+const WORTH_SHOWING: (f64, f64) = (30.0, 0.1);
 /// For this long before a block, a lost neighbour is worth a note.
 const RECENT_MS: f64 = 20_000.0;
 const MAX_CAUSES: usize = 3;
@@ -284,7 +284,7 @@ fn notes(delivery: &Delivery) -> Vec<String> {
     let Delivery { block, life, stages, .. } = delivery;
     let (mut notes, node) = (block.traces.notes.clone(), life.node);
     match block.producer.map(|life| &life.blocks[&block.height].refused) {
-        Some(Some((count, why))) => notes.push(format!("The producer refused the block {count} times: {why}.")),
+        Some(Some((count, why))) => notes.push(format!("Calls that the producer refused: {count} ({why}).")),
         Some(None) => {}
         None if block.is_bound => notes.push(
             "There is no trace of the producer, and the node heard of the block late: the time counts \
@@ -316,16 +316,10 @@ fn notes(delivery: &Delivery) -> Vec<String> {
         notes.push(format!("Node {node} did not hear of the block while it was live."));
     }
     if stages.discards > 0 {
-        notes.push(format!(
-            "Node {node} gave the block up {} times, and began again.",
-            stages.discards
-        ));
+        notes.push(format!("Attempts that node {node} gave up: {}.", stages.discards));
     }
     if stages.disk_errors > 0 {
-        notes.push(format!(
-            "The disk of node {node} refused the block {} times.",
-            stages.disk_errors
-        ));
+        notes.push(format!("Writes that the disk of node {node} refused: {}.", stages.disk_errors));
     }
     notes
 }

@@ -32,7 +32,7 @@ pub(crate) fn headline(traces: &Traces, finding: &Finding, window: Window) -> St
         Measure::JobTime => "short of CPU: jobs wait for a worker".into(),
         Measure::Sync => "a slow disk".into(),
         Measure::Silence if is_own => {
-            "stopped hearing most of its neighbours: they died, or it was cut off".into()
+            "stopped hearing many of its neighbours: they died, or it was cut off".into()
         }
         Measure::Silence if finding.suspect == Suspect::Mesh => "a partition or an outage".into(),
         Measure::Silence if ran_on(traces, worst, window) => {
@@ -61,7 +61,7 @@ pub(crate) fn headline(traces: &Traces, finding: &Finding, window: Window) -> St
         }
         Measure::Distance => "a longer route than before".into(),
         Measure::Withheld if is_own => {
-            "most of its neighbours delivered nothing that it asked for".into()
+            "many of its neighbours delivered nothing that it asked for".into()
         }
         Measure::Withheld => {
             "withholds: it answers, but does not send the pieces that it should".into()
@@ -69,7 +69,7 @@ pub(crate) fn headline(traces: &Traces, finding: &Finding, window: Window) -> St
         Measure::FirstHops => "the producer sent the block through few neighbours".into(),
         Measure::FirstHopDistance => "the producer's neighbours are far from it".into(),
         Measure::Penalty if is_own => {
-            "holds penalties against most of its neighbours, and so avoids them".into()
+            "holds penalties against many of its neighbours, and so avoids them".into()
         }
         Measure::Penalty => {
             let reason =
@@ -77,7 +77,7 @@ pub(crate) fn headline(traces: &Traces, finding: &Finding, window: Window) -> St
             format!("distrusted by neighbours{}", reason.unwrap_or_default())
         }
         Measure::Queueing => "packets wait in a queue".into(),
-        Measure::Late if is_own => "most of its neighbours were late".into(),
+        Measure::Late if is_own => "many of its neighbours were late".into(),
         Measure::Late => "late with what it was asked for".into(),
         Measure::Backlog => "more to send than the uplink carries".into(),
         Measure::Gathering => "several blocks compete".into(),
@@ -101,7 +101,8 @@ fn ran_on(traces: &Traces, silence: &Difference, window: Window) -> bool {
 
 /// What kind of bottleneck a limit's decision went by.
 fn bottleneck(limit: &Difference, window: Window) -> &'static str {
-    let Some((_, (at, decision))) = setting(limit, window) else { return "" };
+    let Some((run, (at, decision))) = setting(limit, window) else { return "" };
+    let is_stale = run.last().is_some_and(|(at, _)| *at < window.from - HINDSIGHT_MS);
     let input = |name: &str| decision.inputs.iter().find(|it| it.0 == name).map(|it| it.1);
     let (Some(loss), Some(queue)) = (input("loss_pct"), input("queue_ms")) else { return "" };
     let [idle, busy] = match limit.measure {
@@ -119,6 +120,9 @@ fn bottleneck(limit: &Difference, window: Window) -> &'static str {
     };
     let is_random = later(idle, 0.9).max(later(busy, 0.25)) >= 0.8 * f64::from(loss) - 2.0;
     match (queue >= NO_QUEUE_MS, is_random) {
+        (true, _) if is_stale => {
+            ", set when the line was full and packets queued, and never tried again"
+        }
         (true, _) => ", set when the line was full and packets queued",
         (false, false) => ", set for drops without a queue, as at a policer",
         (false, true) if decision.to < decision.from => {
@@ -178,7 +182,11 @@ pub(crate) fn evidence(finding: &Finding, window: Window) -> Evidence {
 
 /// The decisions since the value was last as usual, and the one that did most harm.
 fn setting<'a>(it: &Difference<'a>, window: Window) -> Option<(&'a [Decided], &'a Decided)> {
-    let to = if it.measure == Measure::Penalty { window.from + 250.0 } else { window.to };
+    let to = match it.measure {
+        Measure::Penalty => it.life.samples(it.peer, window).first()?.at,
+        Measure::InFlight => it.life.blocks.get(&window.height)?.signing?,
+        _ => window.to,
+    };
     let all = it.life.decisions(it.measure.spec().set_by?, it.peer, to);
     let is_bad = |value: f32| it.measure.is_worse(value.into(), it.usual.min(it.value * 3.0 + 1e3));
     let all = &all[..=all.iter().rposition(|(_, decision)| is_bad(decision.to))?];
@@ -196,7 +204,12 @@ fn cite_setting(it: &Difference, window: Window) -> Option<String> {
         return it.measure.is_rate().then_some(spec.set_by?).map(|_| NO_DECISION.into());
     };
     let mut text = cite(worst, spec.unit, window);
-    if let [_, .., (at, last)] = run {
+    let is_cut = |(_, later): &&Decided| it.measure.is_worse(later.to.into(), later.from.into());
+    if let Some(later) =
+        run.iter().rfind(is_cut).filter(|it| it.1.reason != worst.1.reason && it.0 > worst.0)
+    {
+        text += &format!(". Then {}", cite(later, spec.unit, window));
+    } else if let [_, .., (at, last)] = run {
         let (count, when) = (run.len(), when(*at, window));
         text += &format!(". The last of {count} changes left it at {:.0}, {when}", last.to);
     }
@@ -254,7 +267,7 @@ fn lost_links(it: &Difference, window: Window) -> Option<String> {
     let count = |reason| lost.iter().filter(|it| it.2 == reason).count();
     let reason = lost.iter().map(|it| it.2).max_by_key(|&reason| count(reason))?;
     Some(format!(
-        "it lost its links to {} nearer members (round trip {:.0} ms at the median), the last {}; {} of them because {reason}",
+        "it lost its links to {} nearer members (round trip {:.0} ms at the median), the last {}. The reason for {}: {reason}",
         lost.len(),
         median(lost.iter().map(|it| it.1))?,
         when(quantile(lost.iter().map(|it| it.0), 1.0)?, window),

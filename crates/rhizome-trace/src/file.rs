@@ -68,7 +68,11 @@ impl Trace {
 
     /// The contents of its file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_extend(self, MAGIC.to_vec()).expect("a trace is plain data");
+        // With room to spare, so that a full recorder is not copied once more as the buffer grows.
+        let events: usize = self.chunks.iter().map(|chunk| chunk.bytes.len()).sum();
+        let mut bytes = Vec::with_capacity(2 * events);
+        bytes.extend(MAGIC);
+        let mut bytes = postcard::to_extend(self, bytes).expect("a trace is plain data");
         bytes.extend(blake3::hash(&bytes).as_bytes());
         bytes
     }
