@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use rhizome_trace::Quantity;
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 
 use crate::blame::{self, Case, Suspect};
@@ -73,6 +75,15 @@ pub struct Explanation {
     pub cannot_tell: bool,
     /// Other facts, and what the traces do not show.
     pub notes: Vec<String>,
+}
+
+impl Explanation {
+    /// The producer, the receiver, the relays on the way and the suspects.
+    pub(crate) fn involved(&self) -> BTreeSet<u32> {
+        let suspects = self.causes.iter().filter_map(|cause| cause.node);
+        let relays = self.spans.iter().map(|span| span.node);
+        suspects.chain(relays).chain(self.producer).chain([self.node]).collect()
+    }
 }
 
 /// The time in one phase.

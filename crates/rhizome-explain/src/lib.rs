@@ -22,12 +22,16 @@ mod delivery;
 mod explanation;
 mod life;
 mod measure;
+mod perfetto;
+mod picture;
 mod render;
 mod traces;
 mod wording;
 
 pub use self::delivery::{Phase, Span};
 pub use self::explanation::{Cause, Evidence, Explanation, PhaseTime};
+pub use self::perfetto::write_perfetto;
+pub use self::picture::Picture;
 pub use self::traces::{ExplainError, Traces};
 
 /// A block that takes longer, in milliseconds, is late.

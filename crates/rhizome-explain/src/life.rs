@@ -97,7 +97,8 @@ impl Life {
         self.index()
     }
 
-    fn time(&self, at_us: u64) -> f64 {
+    /// A time on the node's own clock, on the shared one.
+    pub fn time(&self, at_us: u64) -> f64 {
         self.zero + at_us as f64 / 1e3
     }
 

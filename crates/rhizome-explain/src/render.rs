@@ -1,4 +1,4 @@
-//! An explanation as text, and as a page.
+//! An explanation as text.
 
 use std::fmt::{self, Display, Formatter};
 
@@ -31,33 +31,6 @@ impl Explanation {
             None => text += &format!(" Most of {nodes} nodes never had it."),
         }
         text
-    }
-
-    /// A page that needs no network, with the text and a waterfall.
-    pub fn to_html(&self) -> String {
-        let escape = |text: &str| text.replace('&', "&amp;").replace('<', "&lt;");
-        let share = |ms: f64| 100.0 * ms / self.took_ms.max(1.0);
-        let bars = self.spans.iter().map(|span| {
-            let length = span.to_ms - span.from_ms;
-            format!(
-                "<tr><td>{}<td>node {} {}<td>{}<td width=45%><div style='margin-left:{:.2}%;width:{:.2}%'></div>\n",
-                span.phase.label(),
-                span.node,
-                escape(&span.what),
-                time(length),
-                share(span.from_ms),
-                share(length),
-            )
-        });
-        format!(
-            "<!doctype html>\n<html lang=en><meta charset=utf-8><title>Block {}</title>\n<style>\
-             body{{font:15px system-ui;max-width:70em;margin:2em auto;padding:0 1em}}table{{width:100%}}\
-             td{{padding:.2em .5em}}td div{{background:#2a7ab0;height:1em;min-width:1px}}pre{{white-space:pre-wrap}}\
-             </style>\n<h1>Block {0}</h1>\n<table>\n{}</table>\n<pre>{}</pre>\n",
-            self.height,
-            bars.collect::<String>(),
-            escape(&self.to_string()),
-        )
     }
 }
 

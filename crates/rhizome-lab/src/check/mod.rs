@@ -32,7 +32,7 @@ use self::history::History;
 pub(crate) use self::load::load_file;
 pub use self::load::{LoadError, load, save};
 use crate::record::{Fact, Record};
-use crate::report::{Distribution, Finding, Report, Spread};
+use crate::report::{Distribution, Finding, Report, Spread, Verdict};
 
 /// Judges every promise.
 pub fn judge(mut records: Vec<Record>) -> Report {
@@ -66,6 +66,14 @@ pub fn judge(mut records: Vec<Record>) -> Report {
         warnings.push(format!("{missing} owed deliveries never happened"));
     }
 
+    let on_time = on_time::judge(&history, &owed);
+    let (recovers, mut suspects) = recovers::judge(&history, &changes, &owed);
+    if suspects.is_empty() {
+        let is_broken = on_time.verdict == Verdict::Broken;
+        suspects.extend(owed.iter().filter(|it| !is_broken || it.promised && !it.graced));
+    }
+    let slowest = suspects.iter().min_by(|a, b| b.ms.total_cmp(&a.ms));
+
     let latency_ms = on_time::latency(&history, &owed);
     Report {
         setting: history.setting,
@@ -74,6 +82,8 @@ pub fn judge(mut records: Vec<Record>) -> Report {
         blocks: history.blocks.len(),
         detail: detail::gather(&history, &owed, &latency_ms),
         latency_ms,
+        slowest: slowest.map(|delivery| (delivery.height, delivery.node)),
+        explained: None,
         missing,
         received_ratio: traffic.received.spread(),
         sent_ratio: traffic.sent.spread(),
@@ -87,7 +97,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
         promises: vec![
             ("right-bytes", right_bytes::judge(&history)),
             ("once", once::judge(&history)),
-            ("on-time", on_time::judge(&history, &owed)),
+            ("on-time", on_time),
             ("clean", clean::judge(&history)),
             ("cut-off", cut_off::judge(&history)),
             ("fair", fair::judge(&history)),
@@ -96,7 +106,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
             ("isolated", isolated::judge(&history, &links, &owed)),
             ("by-hash", by_hash::judge(&history)),
             ("stable", stable::judge(&history, &links, &owed)),
-            ("recovers", recovers::judge(&history, &changes, &owed)),
+            ("recovers", recovers),
             ("polite", polite::judge(&queues)),
         ],
         limits: vec![

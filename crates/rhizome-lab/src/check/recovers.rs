@@ -58,7 +58,9 @@ pub(super) fn excuse_aftermath(history: &History, changes: &[Change], owed: &mut
     }
 }
 
-pub(super) fn judge(history: &History, changes: &[Change], owed: &[Owed]) -> Finding {
+/// The finding, and the deliveries that were judged after each disturbance that broke the promise.
+pub(super) fn judge(history: &History, changes: &[Change], owed: &[Owed]) -> (Finding, Vec<Owed>) {
+    let mut culprits = Vec::new();
     let (mut judged, mut slowest_ms, mut breaches) = (0, 0.0_f64, Vec::new());
     let waits = waits(history);
     let mut recovered = 0;
@@ -82,20 +84,23 @@ pub(super) fn judge(history: &History, changes: &[Change], owed: &[Owed]) -> Fin
             waits.iter().filter(|(_, wait)| wait.contains(&(calm.start + DEADLINE)));
         for &(height, _) in still_waiting {
             let moment = calm.start..calm.start + DEADLINE;
-            let is_held_up = |delivery: &Owed| {
+            let is_held_up = |delivery: &&Owed| {
                 delivery.height == height && is_in_envelope(history, delivery, &moment)
             };
-            if moment.end <= next && owed.iter().any(is_held_up) {
+            if let Some(delivery) = owed.iter().find(is_held_up).filter(|_| moment.end <= next) {
+                culprits.push(*delivery);
                 found.push(format!("the publisher still waited with block {height}"));
             }
         }
+        culprits.extend(deliveries.iter().filter(|_| !found.is_empty()));
         let ended = history.when(change.at);
         breaches
             .extend(found.iter().map(|it| format!("after the disturbance until {ended}, {it}")));
     }
     let summary =
         format!("{judged} deliveries after a disturbance, the slowest {slowest_ms:.0} ms");
-    finding(judged, breaches, summary, "no block was owed 6 s after a disturbance had ended")
+    let untried = "no block was owed 6 s after a disturbance had ended";
+    (finding(judged, breaches, summary, untried), culprits)
 }
 
 /// The deliveries inside the envelope of the blocks that were due during a time. Their clocks start

@@ -9,7 +9,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::process::ExitCode;
 
-use rhizome_explain::Traces;
+use rhizome_explain::{ExplainError, Explanation, Picture, Traces};
 use rhizome_trace::Trace;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
@@ -17,6 +17,7 @@ use serde_json::{Map, Value, json};
 use self::detail::Detail;
 use crate::check;
 use crate::network::FlowKind;
+use crate::plan::NodeId;
 use crate::record::{Offered, QueueId, Record, Setting};
 use crate::scenario::Options;
 
@@ -38,6 +39,11 @@ pub struct Report {
     pub blocks: usize,
     /// From publish to delivery.
     pub latency_ms: Latency,
+    /// The height and node of the slowest delivery among those that broke `recovers`, or else
+    /// `on-time`, or else among all.
+    pub slowest: Option<(u64, NodeId)>,
+    /// What the traces say of that delivery, once [`explain`](Self::explain) has read them.
+    pub explained: Option<Explained>,
     /// How many owed deliveries never happened.
     pub missing: usize,
     /// IP bytes in, over the sum of block sizes.
@@ -68,6 +74,15 @@ pub struct Report {
     pub warnings: Vec<String>,
     /// What only the page shows.
     pub detail: Detail,
+}
+
+/// Why the slowest delivery took as long as it did.
+#[derive(Clone, Debug)]
+pub struct Explained {
+    /// For the text and the JSON.
+    pub explanation: Explanation,
+    /// For the page.
+    picture: String,
 }
 
 /// The times that owed deliveries took. One that never happened is infinite.
@@ -210,6 +225,29 @@ impl Report {
         self.findings().all(|(_, finding)| finding.verdict != Verdict::Broken)
     }
 
+    /// Whether `on-time` or `recovers` was broken.
+    pub fn was_late(&self) -> bool {
+        ["on-time", "recovers"].iter().any(|name| self.verdict(name) == Some(Verdict::Broken))
+    }
+
+    /// Explains the [`slowest`](Self::slowest) delivery from the run's traces, or warns that they
+    /// cannot. The page shows the explanation, and so do the text and the JSON if the run was late.
+    pub fn explain(&mut self, traces: Result<&Traces, &ExplainError>) {
+        let Some((height, node)) = self.slowest else { return };
+        let explained = traces.map_err(ToString::to_string).and_then(|traces| {
+            let explanation = traces.explain(height, Some(node)).map_err(|it| it.to_string())?;
+            Ok(Explained { picture: Picture::new(traces, &explanation).to_string(), explanation })
+        });
+        match explained {
+            Ok(explained) => self.explained = Some(explained),
+            Err(why) => self.warnings.push(format!("block {height} has no explanation: {why}")),
+        }
+    }
+
+    fn explanation_of_lateness(&self) -> Option<&Explanation> {
+        self.explained.as_ref().filter(|_| self.was_late()).map(|it| &it.explanation)
+    }
+
     /// The run in one sentence. It has `Held` only if blocks were judged for time and none went
     /// missing, since a run that merely broke nothing may have shown nothing.
     fn conclusion(&self) -> (Verdict, String) {
@@ -282,6 +320,7 @@ impl Report {
             "promises": verdicts(&self.promises),
             "limits": verdicts(&self.limits),
             "reasons": reasons,
+            "explanation": self.explanation_of_lateness(),
             "warnings": self.warnings,
         })
     }
@@ -326,9 +365,16 @@ pub fn conclude(
     if let Some(directory) = &options.out {
         std::fs::create_dir_all(directory)?;
         check::save(&directory.join("records.jsonl"), &records)?;
-        Traces::new(traces).map_err(io::Error::other)?.save(&directory.join("traces"))?;
     }
-    let report = check::judge(records);
+    let mut report = check::judge(records);
+    // The traces of a large run take seconds to read.
+    if report.was_late() || options.out.is_some() || options.html.is_some() {
+        let traces = Traces::new(traces);
+        report.explain(traces.as_ref());
+        if let Some(directory) = &options.out {
+            traces.map_err(io::Error::other)?.save(&directory.join("traces"))?;
+        }
+    }
     if let Some(directory) = &options.out {
         std::fs::write(directory.join("report.json"), format!("{:#}\n", report.to_json()))?;
     }

@@ -75,6 +75,9 @@ impl Display for Report {
             }
         }
         writeln!(f)?;
+        if let Some(explanation) = self.explanation_of_lateness() {
+            writeln!(f, "{explanation}")?;
+        }
         self.warnings.iter().try_for_each(|warning| writeln!(f, "Warning: {warning}."))?;
         writeln!(f, "{}.", self.conclusion().1)
     }

@@ -1,12 +1,12 @@
 //! `rhizome explain`
 
-use std::fs;
-use std::io::Write;
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use rhizome_explain::Traces;
+use rhizome_explain::{Picture, Traces, write_perfetto};
 
 use crate::client::Client;
 use crate::output::stdout;
@@ -25,14 +25,18 @@ pub struct Args {
     /// Print JSON.
     #[arg(long)]
     json: bool,
-    /// Also write a page with a waterfall.
+    /// Also write a page with a waterfall, and with rates and penalties over time.
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
+    /// Also write the traces in Chrome's JSON format, which ui.perfetto.dev opens.
+    #[arg(long, value_name = "FILE")]
+    perfetto: Option<PathBuf>,
     #[command(flatten)]
     client: Client,
 }
 
-pub fn run(Args { height, from, node, json, html, client }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let Args { height, from, node, json, html, perfetto, client } = args;
     let traces = match from {
         Some(directory) => Traces::load(&directory)?,
         None => client.traces(&format!("/v1/trace/{height}"))?,
@@ -44,7 +48,12 @@ pub fn run(Args { height, from, node, json, html, client }: Args) -> anyhow::Res
         write!(stdout(), "{explanation}")?;
     }
     if let Some(file) = html {
-        fs::write(&file, explanation.to_html())
+        fs::write(&file, Picture::new(&traces, &explanation).to_page())
+            .with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    if let Some(file) = perfetto {
+        File::create(&file)
+            .and_then(|out| write_perfetto(&traces, &explanation, BufWriter::new(out)))
             .with_context(|| format!("cannot write {}", file.display()))?;
     }
     Ok(ExitCode::SUCCESS)

@@ -26,9 +26,11 @@ impl Report {
         run["land"] = LAND.into();
         // Names and warnings come from records, and must not be able to close the script element.
         let run = run.to_string().replace('<', "\\u003c");
-        include_str!("page.html")
+        let picture = self.explained.as_ref().map_or("", |explained| &explained.picture);
+        let page = include_str!("page.html")
             .replace("/* style */", include_str!("page.css"))
-            .replace("/* script */", SCRIPT)
-            .replace("/* run */", &run)
+            .replace("/* script */", SCRIPT);
+        let (top, rest) = page.split_once("/* picture */").expect("the page has a place for it");
+        [top, picture, &rest.replace("/* run */", &run)].concat()
     }
 }
