@@ -11,7 +11,7 @@ use rhizome_lab::check::judge;
 use rhizome_lab::hostile::Behaviour;
 use rhizome_lab::map::Map;
 use rhizome_lab::plan::{NodeId, Plan, Role};
-use rhizome_lab::record::{Fact, Record};
+use rhizome_lab::record::{Answer, Fact, Record};
 use rhizome_lab::report::{Report, Verdict};
 use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::Arithmetic::{self, Full, Hollow, Unchecked};
@@ -280,6 +280,59 @@ fn floods_of_queries_and_false_offers_keep_nobody_from_a_block() {
     pestered.assert_held(&["by-hash"]);
     let calm = play(&Scenario { hostile: 0.0, ..scenario }, Hollow);
     assert!(pestered.count("control_bytes") > 2 * calm.count("control_bytes"));
+}
+
+fn from_file(name: &str, seed: u64) -> Scenario {
+    let path = format!("{}/../../scenarios/attacks/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    Scenario { seed, ..Scenario::parse(&std::fs::read_to_string(path).unwrap()).unwrap() }
+}
+
+#[test]
+fn a_false_position_costs_a_restarting_node_no_block() {
+    for name in ["eraser", "eraser-devnet"] {
+        let played = survive(&from_file(name, 1), Hollow);
+        let is_far =
+            |fact: &Fact| matches!(fact, Fact::DudAnnounced { height, .. } if *height >> 40 > 0);
+        assert!(played.facts().any(is_far), "{name} signed nothing");
+        let mut answers = played.facts().filter_map(|fact| match *fact {
+            Fact::Fetched { node: 9, height: 1, answer, .. } => Some(answer),
+            _ => None,
+        });
+        assert!(answers.all(|answer| matches!(answer, Answer::Bytes(_))), "{name}");
+    }
+}
+
+#[test]
+fn ever_new_headers_keep_no_lone_asker_from_a_block() {
+    survive(&from_file("staller", 1), Hollow).assert_held(&["by-hash"]);
+}
+
+#[test]
+fn pieces_that_come_before_the_producers_own_cost_it_no_neighbour() {
+    survive(&from_file("prophet", 3), Hollow);
+}
+
+#[test]
+fn a_pin_that_forges_queries_is_cut_off_at_its_first() {
+    let played = survive(&from_file("false-asker", 1), Hollow);
+    let attacker = played.attacker();
+    assert!(
+        played.facts().any(|fact| matches!(*fact, Fact::CutOff { peer, .. } if peer == attacker))
+    );
+    assert_eq!(played.count("forgeries"), 1);
+}
+
+/// The attacker's own frames add a third. If nodes passed them on, that would be nearly two more.
+#[test]
+#[ignore = "takes a minute; .ci/run includes it"]
+fn queries_that_are_replayed_go_no_further_than_a_neighbour() {
+    let mut scenario = from_file("query-replayer", 1);
+    let attacked = survive(&scenario, Hollow);
+    attacked.assert_held(&["by-hash"]);
+    scenario.groups[2].hostile = Some("query-replayer@1000".into());
+    let calm = play(&scenario, Hollow);
+    let ratio = attacked.count("control_bytes") as f64 / calm.count("control_bytes") as f64;
+    assert!((1.1..1.8).contains(&ratio), "{ratio}");
 }
 
 #[test]

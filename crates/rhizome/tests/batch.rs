@@ -43,3 +43,13 @@ fn a_batch_passes_against_itself_and_fails_when_it_is_slower() {
 
     assert_eq!(sim(dir, "batch cases/small.toml --seeds 13 --against baseline").0, Some(2));
 }
+
+#[test]
+fn a_batch_without_a_baseline_fails_if_a_run_breaks_a_promise() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = "nodes = 6\nblocks = 2\nblock_sizes = [1000]\nwarmup_s = 5";
+    fs::write(dir.path().join("small.toml"), scenario).unwrap();
+    fs::write(dir.path().join("slow.toml"), format!("{scenario}\nsync_ms = 2000")).unwrap();
+    assert_eq!(sim(dir.path(), "batch small.toml --seeds 1..2").0, Some(0));
+    assert_eq!(sim(dir.path(), "batch slow.toml --seeds 1..2").0, Some(1));
+}

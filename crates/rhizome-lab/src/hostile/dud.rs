@@ -58,7 +58,7 @@ impl Duds {
 }
 
 /// Announces a header as live to every neighbour, and acknowledges it as an honest node would.
-fn announce<B: LabBackend>(scene: &mut Scene<B>, header: &SignedHeader) {
+pub(super) fn announce<B: LabBackend>(scene: &mut Scene<B>, header: &SignedHeader) {
     let status = Frame::Feedback(Feedback {
         height: header.height(),
         tag: header.tag(),

@@ -33,6 +33,40 @@ impl<B: LabBackend> Tactic<B> for AskFalsely {
     }
 }
 
+/// Records the flooded queries of other members, and sends them all again and again, so that nodes
+/// charge their signers until no budget is left for a true query.
+#[derive(Default)]
+pub(super) struct AskAgain {
+    recorded: BTreeMap<BlockName, Flood>,
+    beat: Beat,
+}
+
+impl AskAgain {
+    const MAX_RECORDED: usize = 256;
+    const EVERY_MS: u64 = 250;
+}
+
+impl<B: LabBackend> Tactic<B> for AskAgain {
+    fn hear(&mut self, _: &mut Scene<B>, _: PeerId, frame: &mut Frame<'_>) {
+        if let Frame::Query(Query { name, flood: Some(flood) }) = *frame
+            && self.recorded.len() < Self::MAX_RECORDED
+        {
+            self.recorded.entry(name).or_insert(Flood { hops: 0, ..flood });
+        }
+    }
+
+    fn tick(&mut self, scene: &mut Scene<B>) {
+        if !self.beat.is_due(scene.now, Self::EVERY_MS) {
+            return;
+        }
+        for peer in scene.neighbours() {
+            for (&name, &flood) in &self.recorded {
+                scene.send(peer, &Frame::Query(Query { name, flood: Some(flood) }));
+            }
+        }
+    }
+}
+
 /// Answers its target's query with one new header after another for the wanted hash, each a hop
 /// nearer than the last, and sends no pieces.
 #[derive(Default)]

@@ -15,15 +15,12 @@ const BLOCKS: usize = 64;
 /// Enough generations for every stripe to carry one.
 const BLOCK_SIZE: usize = 1_400_000;
 /// Each of these signs hundreds of heights for every honest one, and a long run takes minutes.
-const TOO_COSTLY: &[Behaviour] =
-    &[Behaviour::HeaderFlooder, Behaviour::Runaway, Behaviour::Spammer, Behaviour::Pecker];
-/// These break a promise today, as `docs/threats.md` says.
-const NOT_WITHSTOOD: &[Behaviour] = &[
-    Behaviour::Prophet,
-    Behaviour::Eraser,
-    Behaviour::Choker,
-    Behaviour::FalseAsker,
-    Behaviour::Staller,
+const TOO_COSTLY: &[Behaviour] = &[
+    Behaviour::HeaderFlooder,
+    Behaviour::Runaway,
+    Behaviour::Spammer,
+    Behaviour::Pecker,
+    Behaviour::Herald,
 ];
 
 const FILES: &[(&str, &str)] = &[
@@ -45,8 +42,8 @@ fn breaches(short: &Scenario, arithmetic: Arithmetic) -> Vec<String> {
 #[test]
 #[ignore = "takes ten minutes of CPU time; .ci/run includes it"]
 fn no_kind_of_attacker_does_harm_in_the_long_run() {
-    let left_out = [&[Behaviour::Observer], TOO_COSTLY, NOT_WITHSTOOD].concat();
-    let attacks = Behaviour::all().filter(|attack| !left_out.contains(attack));
+    let attacks =
+        Behaviour::all().filter(|it| *it != Behaviour::Observer && !TOO_COSTLY.contains(it));
     let kinds: Vec<_> = attacks.map(|attack| attack.to_string()).collect();
     assert_none_breaks(kinds, |name| {
         let mut scenario = Scenario { nodes: 16, ..Scenario::default() };

@@ -16,13 +16,14 @@ use crate::output::stdout;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Play many seeds without payloads, and save their figures or compare them with a baseline.
+    ///
+    /// With neither --save nor --against, exits with 1 if a run breaks a promise.
     Batch(Box<Batch>),
     /// Compare two saved batches, seed by seed. Exits with 1 if the second is worse.
     Compare { before: PathBuf, after: PathBuf },
 }
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("use").args(["save", "against"]).required(true).multiple(true))]
 pub struct Batch {
     #[command(flatten)]
     case: Case,
@@ -91,7 +92,12 @@ fn play(args: Batch) -> anyhow::Result<ExitCode> {
     if let Some(path) = &args.save {
         batch::save(path, &samples).with_context(|| format!("cannot write {path:?}"))?;
     }
-    baseline.map_or(Ok(ExitCode::SUCCESS), |baseline| compare(&baseline, &samples))
+    let all_held = samples.iter().all(|sample| sample.broken.is_empty());
+    match baseline {
+        Some(baseline) => compare(&baseline, &samples),
+        None if all_held || args.save.is_some() => Ok(ExitCode::SUCCESS),
+        None => Ok(ExitCode::FAILURE),
+    }
 }
 
 fn load(path: &Path) -> anyhow::Result<Vec<Sample>> {
