@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::sched_getaffinity;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -137,6 +138,35 @@ fn real_nodes_wait_for_a_shared_bottleneck_and_for_a_slow_disk() {
     let mut queues = live["queues"].as_array().unwrap().iter();
     let inward = queues.find(|it| it["queue"] == "rack inward").unwrap();
     assert!(inward["first_blocks"]["offered_bytes"].as_u64() > Some(1_000_000), "{live:#}");
+}
+
+#[test]
+fn a_starved_node_keeps_to_its_core_and_then_gets_the_others_back() {
+    let starve = "fault = [{ at_s = 0, for_s = 2, do = 'starve', nodes = 'node:1', cores = 1 }]";
+    let scenario = format!("nodes = 3\nwarmup_s = 3\nblocks = 3\nblock_sizes = [1000]\n{starve}");
+    let (dir, mut command) = devnet(&scenario);
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    // How many cores the least confined thread of node 1 may use.
+    let cores = || {
+        let is_node = |process: &fs::DirEntry| {
+            let arguments = fs::read_to_string(process.path().join("cmdline")).unwrap_or_default();
+            arguments.contains(&*dir.path().to_string_lossy()) && arguments.contains("node-1/")
+        };
+        let process = fs::read_dir("/proc").ok()?.flatten().find(is_node)?;
+        let threads = fs::read_dir(process.path().join("task")).ok()?.flatten();
+        let ids = threads.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
+        ids.filter_map(|id| Some(sched_getaffinity(Some(id)).ok()?.count())).max()
+    };
+    let mut seen = Vec::new();
+    while child.try_wait().unwrap().is_none() {
+        seen.extend(cores());
+        thread::sleep(Duration::from_millis(50));
+    }
+    seen.dedup();
+    let mut expected = vec![sched_getaffinity(None).unwrap().count(); 3];
+    expected[1] = 1;
+    expected.dedup();
+    assert_eq!(seen, expected);
 }
 
 #[test]

@@ -1,0 +1,51 @@
+# Judging `recovers`, and drawing disturbances
+
+**The checker judges recovery from the changes in the records alone, and a generator draws the disturbances. 0.2.0 broke `recovers` in 43 of
+its first 400 draws, and `on-time` in 8 of the 138 that stay wholly inside the envelope.** All figures are simulated.
+
+## The problem
+
+A review on real processes stopped the whole mesh with a one-second dip of the producer's line, and with bursts that are inside the envelope. The lab had
+found neither. Its links lost either steadily or everything, each by itself. Its fault mixes had blocks of at most 4 MB, and stopped publishing soon after their faults.
+And no promise said that a mesh must come back.
+
+## Reading the promise
+
+**When has a disturbance ended?** Comparing with a line's first state fails for a bad start, where the first state is the disturbance. Calling only the time outside the
+envelope a disturbance misses a dip from 1,000 to 200 Mbit/s. So a change for the worse begins one, any other change ends one, and the blocks between an ending and the next change are judged.
+
+**When has a backlog ended?** Taken as observed, a mesh that never recovers has a backlog for ever, and is never judged. So the backlog ends when the publisher no longer waits, or
+when a mesh at the 80 % of `stable` would be through, whichever is sooner. A judged block's clock starts when it was due. A client that is stuck makes no later
+calls at all, so a publisher that still waits is a breach by itself.
+
+That last rule was wrong at first. In fault mixes 632 and 823190 a restarted producer was cut off from its quorum, and had to refuse. Such a refusal now counts as a disturbance.
+
+**What is on time?** A p99 over a long run would hide one late block, so each block is judged by its own p99. One slow node among 300 hides in that, so the blocks together must keep
+`on-time` too.
+
+**`on-time` was owed from the first microsecond after a dip.** That left `recovers` nothing to allow. A delivery whose own way was outside the envelope is now owed again when `recovers` says.
+Other nodes get no grace.
+
+## The generator
+
+A draw is the text of a scenario file, and not a value that is printed afterwards, so `devnet` plays exactly what `sim` found. It names nodes by groups, and so holds at 300 nodes too.
+Unlike a fault mix, a seed's draw may change: a draw that is worth keeping is kept as a file.
+
+| 0.2.0, seeds 1 to 400 | `recovers` broken | `on-time` broken |
+|---|--:|--:|
+| All | 43 of 400 | 53 of 347 |
+| Wholly inside the envelope | 1 of 138 | 8 of 138 |
+| Only a dip, a brownout or a bad start | 5 of 54 | 5 of 54 |
+| Only bursts, or loss by size | 5 of 51 | 6 of 51 |
+| Only kills, a pause, starved cores or overload | 0 of 66 | 0 of 51 |
+
+All eight failures inside the envelope had bursts. A draw that holds takes about 6 s of CPU time in a release build (13 draws). One that stalls takes a minute or more, since many
+blocks are live until the run's end, so the mean with 0.2.0 was 17 s (40 draws, on a busy machine).
+
+The seven cases of the review are files in `scenarios/internet`. With 0.2.0's controller six break a promise, and `bitloss-30` holds with a p99 of 1,405 ms, where real processes took 1,700 to 1,800.
+
+## What it leaves out
+
+- Loss counts by the worst link, so a brownout of one relay takes every node out of `on-time` while it lasts. Rates and cores count for each node.
+- No draw has policers, shared lines, cross traffic or hostile nodes. The third edition of the fault mixes has those.
+- The devnet starves a node by whole cores, which is far milder than the simulator's hundredth of one.
