@@ -61,6 +61,7 @@ impl Reassembly {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::Sealed;
 
     #[test]
     fn fragments_are_joined_in_order_and_odd_ones_are_ignored() {
@@ -72,6 +73,12 @@ mod tests {
         assert_eq!(insert(1, 1, b"of another count"), None);
         assert_eq!(insert(0, 2, b"a"), None);
         assert_eq!(insert(1, 2, b"b").unwrap(), b"abc");
+    }
+
+    #[test]
+    fn no_fragment_has_an_index_beyond_the_last() {
+        let is_sound = |kind| !matches!(kind, Sealed::Fragment(part) if part.index > part.last);
+        assert!((0..=u8::MAX).filter_map(Sealed::parse).all(is_sound));
     }
 
     #[test]

@@ -1,10 +1,12 @@
 //! Blocks that a host or a neighbour asks for by hash.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::backend::Signatures;
-use rhizome_mesh::wire::{Flood, Frame, Query};
-use rhizome_mesh::{BlockName, Header, Identity, SignedHeader};
+use rhizome_mesh::wire::{Flood, Frame, Query, RankReport};
+use rhizome_mesh::{BlockName, Header, Identity, PeerId, SignedHeader};
 
 use crate::findings::push;
 use crate::frames;
@@ -97,6 +99,13 @@ fn queries(world: &World<Hollow>, node: usize) -> Vec<Query> {
         _ => None,
     };
     sent.filter_map(query).collect()
+}
+
+fn flooded_query(asker: &Identity, name: BlockName, hops: u8) -> Vec<u8> {
+    let digest = Query::digest(&ROSTER.network_id(), name, 0);
+    let signature = Hollow::<true>::sign(asker.signing_key(), &digest);
+    let flood = Some(Flood { hops, asker: asker.key(), asked_ms: 0, signature });
+    Frame::Query(Query { name, flood }).to_vec()
 }
 
 fn unknown(height: u64) -> BlockName {
@@ -204,10 +213,7 @@ fn an_answered_query_draws_a_few_offers_and_then_none() {
 fn a_flooded_query_goes_on_only_if_a_member_signed_it_and_only_for_so_many_hops() {
     let passed_on = |asker: &Identity, hops| {
         let mut world = holding([1000, 1000], 128);
-        let digest = Query::digest(&ROSTER.network_id(), unknown(5), 0);
-        let signature = Hollow::<true>::sign(asker.signing_key(), &digest);
-        let flood = Some(Flood { hops, asker: asker.key(), asked_ms: 0, signature });
-        world.send(1, 0, &Frame::Query(Query { name: unknown(5), flood }).to_vec());
+        world.send(1, 0, &flooded_query(asker, unknown(5), hops));
         world.run(50);
         queries(&world, 0).first().and_then(|query| query.flood).map(|flood| flood.hops)
     };
@@ -226,4 +232,73 @@ fn a_true_header_does_not_vouch_for_a_forged_one_of_the_same_block() {
     world.send(1, 0, &offer(0, &forged));
     world.settle();
     assert_eq!(world.nodes[0].cut_offs.len(), 1);
+}
+
+#[test]
+fn a_block_that_has_left_a_neighbours_window_is_served_from_its_hosts_archive() {
+    let mut world = holding([1000, 2000], 4);
+    for height in 2..=5 {
+        world.publish(0, height, 1000);
+        world.run(3000);
+    }
+    assert!(world.nodes[1].mesh.is_closed(1));
+    assert!(comes_within(&mut world, 150, block(2000).0.name(), |_| ()));
+}
+
+/// By its uptime, a node that has restarted would seem to replay old queries.
+#[test]
+fn a_flooded_query_is_dated_by_the_time_of_day() {
+    let mut world = holding([1000, 1000], 128);
+    world.nodes[0].mesh.handle_clock(world.now, Duration::from_secs(1_800_000_000));
+    comes_within(&mut world, 500, unknown(1), |_| ());
+    let flood = queries(&world, 0).iter().find_map(|query| query.flood).expect("a flood");
+    assert_eq!(flood.asked_ms / 1000, 1_800_000_000);
+}
+
+#[test]
+fn a_neighbours_offers_of_one_block_under_many_headers_open_one_transfer() {
+    let (mut world, (header, _)) = (holding([1000, 1000], 128), block(2000));
+    world.nodes[0].mesh.fetch(world.now, header.name());
+    for ms in 1..20 {
+        let fields = Header { pace: Duration::from_millis(ms), ..header.fields().clone() };
+        world.send(0, 0, &offer(0, &fields.sign::<Hollow>(&IDENTITIES[HONEST])));
+        world.settle();
+    }
+    assert_eq!(world.nodes[0].mesh.status().in_memory, 1);
+}
+
+/// The first hostile node has asked node 0 for a block, which the second has offered from afar.
+fn between_asker_and_holder() -> (World<Hollow>, SignedHeader) {
+    let (mut world, (header, _)) = (holding([1000, 1000], 128), block(2000));
+    world.send(0, 0, &flooded_query(&IDENTITIES[HONEST], header.name(), 0));
+    world.send(1, 0, &offer(2, &header));
+    world.run(10);
+    (world, header)
+}
+
+#[test]
+fn an_offer_is_passed_back_with_one_more_hop_until_its_sender_leaves() {
+    let (mut world, header) = between_asker_and_holder();
+    let is_offered = |world: &mut World<Hollow>| {
+        world.overheard = Some(Vec::new());
+        world.send(0, 0, &flooded_query(&IDENTITIES[HONEST], header.name(), 0));
+        world.run(10);
+        world.overheard.iter().flatten().any(|heard| *heard == (0, offer(3, &header)))
+    };
+    assert!(is_offered(&mut world));
+    world.hostile[1].ban(world.now, PeerId(0));
+    world.settle();
+    assert!(!is_offered(&mut world));
+}
+
+#[test]
+fn a_node_pulls_a_block_only_for_a_neighbour_that_has_asked_for_it() {
+    let (mut world, header) = between_asker_and_holder();
+    let request = Frame::Feedback(frames::status(&header, RankReport::new(0, false, true)));
+    let transfers = [1, 0].map(|which| {
+        world.send(which, 0, &request.to_vec());
+        world.run(10);
+        world.nodes[0].mesh.status().in_memory
+    });
+    assert_eq!(transfers, [0, 1]);
 }

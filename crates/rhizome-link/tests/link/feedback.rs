@@ -27,6 +27,7 @@ fn both_ends_count_every_loss_and_no_reordered_packet() {
     // The probes of the path's MTU have numbers of their own, and do not count.
     assert!((net.overflows - 5..=net.overflows).contains(&lost), "{lost} of {}", net.overflows);
     assert_eq!(net.stats(1, 0).inward.losses.lost, lost);
+    assert_eq!(net.stats(0, 1).outward.sent, net.nodes[0].endpoint.next_number(id(1)));
 }
 
 #[test]
@@ -100,6 +101,7 @@ fn counted_of_runs_of_three(class: Class) -> Losses {
         }
     }
     net.run(ms(500));
+    assert!(net.nodes[1].endpoint.counters().drops().all(|(_, count)| count == 0));
     net.stats(1, 0).inward.losses.since(before)
 }
 
