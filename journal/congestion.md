@@ -128,6 +128,8 @@ and **the other collapsed after two blocks**, with the shaper a second late and 
 
 ## Overload: a window for the producer
 
+The window's size and its ages [have been replaced](producer-window.md).
+
 Overload was carried at 67 to 72 % of the links' capacity, with 1.64 times the bytes. The producer's uplink set the pace, but the busiest
 relays carry more than it does. Their queues grew, everything looked late, and 78 generations a block were fetched twice.
 With 24 nodes, where the links could carry a block in 415 ms:

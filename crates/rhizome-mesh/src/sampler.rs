@@ -46,12 +46,13 @@ impl Sampler {
         let past = std::mem::replace(self, Sampler { sampled_at: now, ..Sampler::default() });
         let Neighbourhood { congestion, scores, trees, trace, .. } = around;
         let gathering = transfers.blocks().filter(|block| !block.is_own() && block.lacking() > 0);
+        let in_flight = transfers.in_flight(now, around).filter(|block| block.lacking > 0);
         let node = [
             (UplinkLimit, Some(in_mbit(congestion.uplink_rate()))),
             (DownlinkLimit, congestion.downlink_limit().map(in_mbit)),
             (Backlog, Some(in_ms(backlog))),
             (Gathering, Some(gathering.count() as f32)),
-            (InFlight, Some(transfers.count_unspread(now) as f32)),
+            (InFlight, Some(in_flight.count() as f32)),
             (Stalled, Some(in_ms(past.stalled))),
             (JobTime, Some(in_ms(past.longest_job))),
         ];

@@ -23,7 +23,7 @@ use crate::names::BlockName;
 use crate::neighbourhood::Neighbourhood;
 use crate::report::Counters;
 use crate::slot::PerSlot;
-use crate::transfer::{Assembly, Review, Stage, Transfer};
+use crate::transfer::{Assembly, InFlight, Review, Stage, Transfer};
 use crate::wire::Tag;
 
 const MAX_BLOCKS: usize = 48;
@@ -50,8 +50,6 @@ const OUTAGE_LINKS: usize = 2;
 const OUTAGE_MEMORY: Duration = Duration::from_secs(10);
 /// Pulls may run ahead of the downlink's rate by this many milliseconds.
 const PULL_BURST_MS: u64 = 15;
-/// The mesh is behind if one of the node's own blocks has not reached its peers in this time.
-const MAX_UNSPREAD_AGE: Duration = Duration::from_millis(1500);
 
 /// The order in which missed blocks are fetched: the newest that a node needs to be ready, from the
 /// position down, then those above the position, and then the rest from the oldest up, since
@@ -127,24 +125,9 @@ impl<B: Backend> Transfers<B> {
         std::array::from_fn(|slot| all[slot] * of_nearest + 3 * nearest[slot] * of_all)
     }
 
-    /// Whether this node's blocks are piling up at its neighbours, which are then slower than its
-    /// uplink. One block alone never is: it may take long, but nothing is queued behind it.
-    pub fn is_behind(&self, now: Time) -> bool {
-        let unspread = self.iter().filter(|it| it.block().is_own() && it.unspread(now) > 0);
-        let ages: Vec<_> = unspread.filter_map(|it| it.block().age(now)).collect();
-        ages.len() >= 2 && ages.iter().any(|&age| age > MAX_UNSPREAD_AGE)
-    }
-
-    /// How long this node's uplink needs for what its neighbours still lack of its recent blocks.
-    pub fn in_flight(&self, now: Time) -> Duration {
-        let is_recent = |it: &Assembly<B>| it.age(now).is_some_and(|age| age <= MAX_UNSPREAD_AGE);
-        let recent = self.iter().filter(|it| it.block().is_own() && is_recent(it.block()));
-        recent.map(|it| it.block().header().fields().pace * it.unspread(now) as u32).sum()
-    }
-
-    /// How many of this node's own blocks most of its peers still lack.
-    pub fn count_unspread(&self, now: Time) -> usize {
-        self.iter().filter(|it| it.block().is_own() && it.unspread(now) > 0).count()
+    /// Where the neighbours stand with each of this node's own blocks.
+    pub fn in_flight(&self, now: Time, around: &Neighbourhood) -> impl Iterator<Item = InFlight> {
+        self.iter().map(move |transfer| transfer.in_flight(now, around))
     }
 
     /// A timer has gone off so `late`, which shows for how long the node was kept from running.
@@ -278,12 +261,22 @@ impl<B: Backend> Transfers<B> {
     }
 
     /// The attempts that nobody has a use for any more, or that are getting nowhere.
-    pub fn expired(&self, now: Time, is_sought: impl Fn(BlockName) -> bool) -> Vec<BlockId> {
+    pub fn expired(
+        &self,
+        now: Time,
+        around: &Neighbourhood,
+        is_sought: impl Fn(BlockName) -> bool,
+    ) -> Vec<BlockId> {
         let expired = self.iter().filter(|transfer| {
             let block = transfer.block();
             match block.stage() {
-                // While it is live it stays, so that the limit on its peers is not forgotten.
-                Stage::Stored => now - transfer.used_at() >= LINGER && !block.is_live(now),
+                // While it is live it stays, so that the limit on its peers is not forgotten. The
+                // producer's window needs it for as long as it is in flight.
+                Stage::Stored => {
+                    now - transfer.used_at() >= LINGER
+                        && !block.is_live(now)
+                        && transfer.in_flight(now, around).lacking == 0
+                }
                 Stage::Gathering if transfer.is_rival() && !block.is_own() => {
                     !is_sought(block.header().name())
                 }
@@ -375,7 +368,7 @@ fn keys_at(height: u64) -> RangeInclusive<(u64, Option<Tag>)> {
 mod tests {
     use super::*;
     use crate::backend::Ristretto;
-    use crate::fixtures::{PRODUCER, at, header, peer};
+    use crate::fixtures::{ME, PRODUCER, at, header, neighbourhood, peer};
 
     #[test]
     fn headers_take_room_by_number_and_their_producer_makes_room_first() {
@@ -430,7 +423,8 @@ mod tests {
             .insert(at(0), header(1, 1000), (PRODUCER, Bytes::new()), Some(0))
             .block()
             .id();
-        let expired = |ms| transfers.expired(at(ms), |_| false);
+        let around = neighbourhood(ME, &[]);
+        let expired = |ms| transfers.expired(at(ms), &around, |_| false);
         assert_eq!((expired(3000), expired(4000)), (vec![], vec![first]));
         transfers.remove(first);
         let second = transfers

@@ -81,6 +81,26 @@ fn nodes_that_are_short_of_cpu_get_slower_and_not_wasteful() {
 }
 
 #[test]
+fn the_producer_keeps_its_line_full_although_its_neighbours_are_far() {
+    let cities = ["Frankfurt", "Washington", "Singapore", "Sydney"].repeat(3);
+    let load = "nodes = 12\nblocks = 14\nmbit = 100\nlinks.loss = 0.05\nblock_intervals_s = [0.4]";
+    for seed in 1..=2 {
+        held(&format!("seed = {seed}\ncities = {cities:?}\n{load}"), &["stable"]);
+    }
+}
+
+#[test]
+fn a_mesh_that_needs_longer_for_a_block_than_the_block_is_live_still_gets_each_in_its_turn() {
+    // These cores need 5.5 s for a block. The last interval only lets the run go on.
+    let intervals = [[0.75; 9].as_slice(), &[70.0]].concat();
+    let load = format!("nodes = 12\nblocks = 11\nblock_intervals_s = {intervals:?}");
+    let scenario = scenario(&format!("{load}\nmbit = 1000\ncores = 0.4\nlinks.loss = 0.05"));
+    let report = rhizome_lab::check::judge(play(&scenario, Arithmetic::Hollow, 2).records);
+    // The clock also runs while a block waits for the two before it.
+    assert!(p99(&report) < 4.0 * 5500.0, "{report}");
+}
+
+#[test]
 fn a_narrow_ocean_path_is_known_before_the_first_block() {
     let ocean = "[[bottleneck]]\nname = 'ocean'\nroute = ['continent:europe', 'all']\nmbit = 100";
     let report = held(&format!("{TWELVE}mbit = 1000\nblocks = 2\n{ocean}"), &[]);

@@ -550,7 +550,7 @@ impl<B: Backend> Blocks<B> {
     ) {
         let stale = self.intake.verifier.expire(cx.now);
         take_back(cx, &mut self.transfers, stale);
-        let expired = self.transfers.expired(cx.now, is_sought);
+        let expired = self.transfers.expired(cx.now, cx.around, is_sought);
         expired.into_iter().for_each(|id| self.end(cx, id));
         self.transfers.to_store_again(cx.now).into_iter().for_each(|id| self.store(cx, id));
         self.make_room(cx, 0);

@@ -10,7 +10,7 @@ mod plan;
 mod queue;
 mod receipts;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ use crate::names::BlockName;
 use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbours;
 use crate::report::{NotReady, PublishError};
-use crate::transfer::{Stage, Transfer};
+use crate::transfer::{InFlight, Stage, Transfer};
 use crate::transfers::Transfers;
 use crate::window::{State, Window};
 
@@ -68,8 +68,9 @@ impl Source {
 
 pub(crate) struct Producer<B: Backend> {
     identity: Identity,
-    /// Heights between the call to publish and the disk's word that they are saved.
-    signing: BTreeSet<u64>,
+    /// Heights between the call to publish and the disk's word that they are saved, each with its
+    /// number of source generations.
+    signing: BTreeMap<u64, usize>,
     /// The signing jobs that wait for their turn at the uplink.
     queue: Queue<Task<B>>,
     sources: BTreeMap<BlockId, Source>,
@@ -82,7 +83,7 @@ impl<B: Backend> Producer<B> {
     pub fn new(identity: Identity) -> Self {
         Producer {
             identity,
-            signing: BTreeSet::new(),
+            signing: BTreeMap::new(),
             queue: Queue::default(),
             sources: BTreeMap::new(),
             resending: None,
@@ -91,7 +92,7 @@ impl<B: Backend> Producer<B> {
     }
 
     pub fn is_signing(&self, height: u64) -> bool {
-        self.signing.contains(&height)
+        self.signing.contains_key(&height)
     }
 
     /// Drafts the header for a block of `len` bytes, if this node may produce it. The hash and
@@ -152,7 +153,7 @@ impl<B: Backend> Producer<B> {
         // empty, nor which heights the others have closed while it was away.
         inventories.synced(now).map_err(PublishError::NotReady)?;
 
-        let signing = self.signing.last().copied().unwrap_or(0);
+        let signing = self.signing.keys().last().copied().unwrap_or(0);
         if height <= self.newest_signed(window).unwrap_or(0).max(signing) || !window.lacks(height) {
             return Err(PublishError::BadHeight);
         } else if window.is_left_behind(height) {
@@ -166,13 +167,12 @@ impl<B: Backend> Producer<B> {
         self.check_room(transfers)?;
         if !window.has_room_for(height, self.identity.key())
             || self.queue.is_full(now)
-            || transfers.is_behind(now)
             || self.would_evict_unspread(height, missing, neighbours, receipts)
         {
             return Err(PublishError::Busy);
         }
 
-        self.signing.insert(height);
+        self.signing.insert(height, draft.geometry.sources());
         let mut header = Header { previous: window.before(height).max(signing), ..draft };
         if self.queue.has_backlog(now) {
             // Parity buys time with bytes, and in a backlog bytes are time.
@@ -193,8 +193,19 @@ impl<B: Backend> Producer<B> {
     }
 
     /// The job that signs the next block, once its turn has come.
-    pub fn poll_signing(&mut self, now: Time, transfers: &Transfers<B>) -> Option<Task<B>> {
-        self.queue.pop(now, || transfers.in_flight(now))
+    pub fn poll_signing(
+        &mut self,
+        now: Time,
+        transfers: &Transfers<B>,
+        around: &Neighbourhood,
+    ) -> Option<Task<B>> {
+        let queued = self.queue.len();
+        self.queue.pop(now, || {
+            let let_go = self.signing.iter().take(self.signing.len().saturating_sub(queued));
+            let unsigned = let_go.filter(|&(&height, _)| transfers.block(height).is_none());
+            let unsigned = unsigned.map(|(_, &lacking)| InFlight { lacking, taken: 0.0 });
+            transfers.in_flight(now, around).chain(unsigned).sum()
+        })
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -255,7 +266,7 @@ impl<B: Backend> Producer<B> {
                 && !matches!(entry.state, State::Missing(_))
                 && (is_awaited || now - entry.listed_at.max(linked_at) < patience)
         };
-        let added: Vec<_> = self.signing.iter().copied().chain([height]).collect();
+        let added: Vec<_> = self.signing.keys().copied().chain([height]).collect();
         window.pushed_out_by(&added).into_iter().enumerate().any(is_spreading)
     }
 
@@ -291,7 +302,7 @@ impl<B: Backend> Producer<B> {
     pub fn step_from(&self, window: &Window, height: u64) -> u64 {
         let listed = window.get(height).map_or(window.before(height), |_| height);
         let reached = window.position.get().unwrap_or(0).min(height);
-        self.signing.range(..=height).fold(listed.max(reached), |a, &b| a.max(b))
+        self.signing.range(..=height).fold(listed.max(reached), |a, (&b, _)| a.max(b))
     }
 
     /// Gives the header of a block of `len` bytes that this node has signed and does not have, if any.

@@ -3,9 +3,13 @@
 //! Every node times a block from its first packet, and requests elsewhere what seems late. A block
 //! that was announced while an earlier one still filled the uplinks would seem late everywhere, and
 //! be sent twice just when there is least room. So it is not even signed until the producer's uplink
-//! is about to be free, and its neighbours have nearly all of what went before. The first is a leaky
-//! bucket, whose length is what tells a client to wait. The second is a window, as in TCP, which
-//! finds the pace of the relays.
+//! is about to be free, and its neighbours keep up. The first is a leaky bucket, whose length is what
+//! tells a client to wait.
+//!
+//! The second is a window. A generation needs about the tree delay to reach a neighbour and be
+//! reported, so as much as the neighbours took in that time is simply on its way. Whatever more they
+//! lack is queued somewhere, for a line or a core, and the next block would only queue behind it. TCP
+//! Vegas sizes its window in the same way (Brakmo and Peterson, 1995).
 //!
 //! Invariant: blocks leave in the order in which they came.
 
@@ -14,18 +18,20 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 
+use crate::transfer::InFlight;
+use crate::wire::STRIPES;
+
 /// A block is let go this long before the uplink is free, which signing and saving it will take.
 const LEAD: Duration = Duration::from_millis(20);
 /// The longest that a block is kept waiting. A client that is refused tries again after a second,
 /// which the queue must outlast or the uplink would go idle.
 const MAX_WAIT: Duration = Duration::from_millis(1200);
-/// How much the neighbours may lack when the next block is let go, in time on this node's uplink.
-/// It is about what passes between sending a generation and hearing that the nearer ones have it.
-const WINDOW: Duration = Duration::from_millis(90);
+/// The window's least size, in generations: one for each stripe.
+const LEAST_WINDOW: usize = STRIPES;
 
 pub(super) struct Queue<T> {
-    /// Each block, with the time for which it will fill the uplink.
-    waiting: VecDeque<(T, Duration)>,
+    /// Each block, with the time for which it will fill the uplink and the time when it came.
+    waiting: VecDeque<(T, Duration, Time)>,
     /// When the uplink will have sent the blocks that were let go.
     free_at: Time,
     /// When a block last came that did not have to wait.
@@ -43,7 +49,8 @@ impl<T> Default for Queue<T> {
 
 impl<T> Queue<T> {
     pub fn is_full(&self, now: Time) -> bool {
-        self.wait(now) > MAX_WAIT
+        let is_overdue = |&(.., came_at): &(T, Duration, Time)| now - came_at > MAX_WAIT;
+        self.wait(now) > MAX_WAIT || self.waiting.front().is_some_and(is_overdue)
     }
 
     /// Whether a block that comes now is part of a backlog, and not just of a short burst.
@@ -57,7 +64,7 @@ impl<T> Queue<T> {
         if self.wait(now).is_zero() {
             self.busy_since = now;
         }
-        self.waiting.push_back((block, sending_time));
+        self.waiting.push_back((block, sending_time, now));
     }
 
     /// The block that was popped last will not be sent after all, so the waiting ones move up.
@@ -69,11 +76,14 @@ impl<T> Queue<T> {
         self.waiting.len()
     }
 
-    /// The next block, if its turn has come. `in_flight` is what counts against the [`WINDOW`].
-    pub fn pop(&mut self, now: Time, in_flight: impl FnOnce() -> Duration) -> Option<T> {
+    /// The next block, if its turn has come and what is `in_flight` fits the window.
+    pub fn pop(&mut self, now: Time, in_flight: impl FnOnce() -> InFlight) -> Option<T> {
         let is_due = !self.waiting.is_empty() && now >= self.free_at - LEAD;
-        self.is_held = is_due && in_flight() > WINDOW;
-        let (block, sending_time) = self.waiting.pop_front_if(|_| is_due && !self.is_held)?;
+        self.is_held = is_due && {
+            let InFlight { lacking, taken } = in_flight();
+            lacking > LEAST_WINDOW.max(taken as usize)
+        };
+        let (block, sending_time, _) = self.waiting.pop_front_if(|_| is_due && !self.is_held)?;
         self.free_at = self.free_at.max(now) + sending_time;
         Some(block)
     }
@@ -85,7 +95,7 @@ impl<T> Queue<T> {
 
     /// The least that a block would wait if it came now.
     fn wait(&self, now: Time) -> Duration {
-        self.waiting.iter().map(|&(_, time)| time).sum::<Duration>() + (self.free_at - now)
+        self.waiting.iter().map(|&(_, time, _)| time).sum::<Duration>() + (self.free_at - now)
     }
 }
 
@@ -96,8 +106,8 @@ mod tests {
 
     const SENDING: Duration = Duration::from_millis(400);
 
-    fn nothing() -> Duration {
-        Duration::ZERO
+    fn nothing() -> InFlight {
+        InFlight::default()
     }
 
     #[test]
@@ -114,8 +124,16 @@ mod tests {
     fn a_block_waits_for_neighbours_that_are_slower_than_the_uplink() {
         let mut queue = Queue::default();
         queue.push(at(100), 1, SENDING);
-        assert_eq!((queue.pop(at(100), || WINDOW * 2), queue.poll_timeout()), (None, Time::MAX));
-        assert_eq!(queue.pop(at(200), || WINDOW), Some(1));
+        let taking = |taken| move || InFlight { lacking: 100, taken };
+        assert_eq!((queue.pop(at(100), taking(90.0)), queue.poll_timeout()), (None, Time::MAX));
+        assert_eq!(queue.pop(at(200), taking(100.0)), Some(1));
+    }
+
+    #[test]
+    fn a_client_is_refused_once_the_window_has_held_a_block_for_long() {
+        let mut queue = Queue::default();
+        queue.push(at(0), 1, SENDING);
+        assert_eq!([1200, 1201].map(|ms| queue.is_full(at(ms))), [false, true]);
     }
 
     #[test]

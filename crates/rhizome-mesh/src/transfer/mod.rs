@@ -8,6 +8,7 @@
 //! | [`download`] | whom each generation is requested from, and when to ask someone else |
 //! | [`upload`] | what each peer has been sent, and how much more it needs |
 //! | [`seeding`] | at the producer, how each generation got into the mesh |
+//! | [`spread`] | at the producer, how much of the block its neighbours have yet to take |
 //!
 //! Each part changes only itself, and reads `assembly` and `availability` through a [`View`].
 //! [`Transfer`] passes events between them. A transfer is one *attempt* at its block: if it fails,
@@ -19,6 +20,7 @@ mod download;
 mod feedback;
 mod peer_set;
 mod seeding;
+mod spread;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -39,6 +41,8 @@ use self::download::{Download, Repeats};
 pub(crate) use self::feedback::{queue_feedback, ranks_at_rest};
 use self::peer_set::PeerSet;
 use self::seeding::Seeding;
+pub(crate) use self::spread::InFlight;
+use self::spread::Spread;
 use self::upload::{Destination, Upload};
 use self::view::View;
 use crate::backend::{Backend, Undecodable};
@@ -57,10 +61,6 @@ use crate::wire::{Feedback, Frame, PieceHead, RankReport, STRIPES};
 /// The mean period of feedback that is not urgent, such as to a peer that nothing is requested
 /// from.
 const SLOW_FEEDBACK: Duration = Duration::from_millis(200);
-/// After this long without feedback from a peer that lacks the block, all peers are taken to have
-/// it. It is several periods of [`SLOW_FEEDBACK`], so such a peer is hardly ever silent for so
-/// long.
-const FINISHED_IF_SILENT: Duration = Duration::from_millis(700);
 /// After this long without progress, feedback on a block slows to [`SLOW_FEEDBACK`].
 const QUIET_AFTER: Duration = Duration::from_millis(800);
 /// After this long without progress, peers exchange what they have of incomplete generations.
@@ -92,6 +92,7 @@ pub(crate) struct Transfer<B: Backend> {
     download: Download,
     upload: Upload,
     seeding: Option<Seeding>,
+    spread: Option<Spread>,
     /// An earlier attempt at the block failed while live, and its peers still count towards the
     /// limit.
     is_resumed: bool,
@@ -104,10 +105,6 @@ pub(crate) struct Transfer<B: Backend> {
     is_marked: bool,
     /// When a peer last requested any of it.
     requested_at: Time,
-    /// The peers that have sent feedback, but for a member's followers.
-    answering: SlotSet,
-    /// When the feedback of one of those last showed that it lacks some of the block.
-    lacked_at: Time,
     /// When incomplete generations were last exchanged.
     exchanged_at: Time,
 }
@@ -122,14 +119,13 @@ impl<B: Backend> Transfer<B> {
             download: Download::new(geometry.generations()),
             upload: Upload::new(geometry.generations()),
             seeding: None,
+            spread: None,
             is_resumed: false,
             is_rival: false,
             is_sought: false,
             is_ending: false,
             is_marked: false,
             requested_at: now,
-            answering: SlotSet::default(),
-            lacked_at: now,
             exchanged_at: now,
         }
     }
@@ -178,16 +174,10 @@ impl<B: Backend> Transfer<B> {
         self.assembly.progress_at().max(self.requested_at)
     }
 
-    /// The most generations that any of the best third of the peers that send feedback lacks. Slow
-    /// or lying peers cannot raise this unless they are more than two in three. It is 0 after
-    /// [`FINISHED_IF_SILENT`] without word from a peer that lacks the block: such a peer keeps
-    /// sending feedback, whereas the feedback that says it has finished may be lost.
-    pub fn unspread(&self, now: Time) -> usize {
-        let answering = self.answering.iter();
-        let mut lacking: Vec<_> = answering.map(|slot| self.availability.lacking(slot)).collect();
-        lacking.sort_unstable();
-        let third = lacking.get(lacking.len().saturating_sub(1) / 3).copied();
-        third.filter(|_| now - self.lacked_at <= FINISHED_IF_SILENT).unwrap_or(0)
+    /// At the producer, where the neighbours stand with the block. Elsewhere nothing is in flight.
+    pub fn in_flight(&self, now: Time, around: &Neighbourhood) -> InFlight {
+        let in_flight = |spread: &Spread| spread.in_flight(&self.view(now, around));
+        self.spread.as_ref().map(in_flight).unwrap_or_default()
     }
 
     /// The neighbour that each source generation is requested from, for those that have a request.
@@ -212,6 +202,7 @@ impl<B: Backend> Transfer<B> {
     pub fn begin_own(&mut self, parity: usize, is_first: bool) {
         self.assembly.begin_own();
         self.seeding = Some(Seeding::new(self.assembly.geometry(), parity, is_first));
+        self.spread = Some(Spread::default());
     }
 
     /// Counts the `former` peers, those of an earlier attempt that failed while live, towards the
@@ -306,10 +297,12 @@ impl<B: Backend> Transfer<B> {
     pub fn neighbour_left(&mut self, slot: Slot, id: PeerId, failed: bool) {
         self.peer_set.leave(slot, id, failed, self.has_exchanged_with(slot));
         self.availability.leave(slot);
-        self.answering.remove(slot);
         self.download.leave(slot);
         self.upload.leave(slot);
         self.seeding.iter_mut().for_each(|seeding| seeding.leave(slot));
+        if let Some(spread) = &mut self.spread {
+            spread.leave(slot);
+        }
     }
 
     /// Answers a neighbour that repeats the header, which it does until it gets feedback.
@@ -632,13 +625,11 @@ impl<B: Backend> Transfer<B> {
                 self.offer(now, generation, slot, around, uplink);
             }
         }
-        let is_source = around.neighbours.get(slot).is_some_and(Neighbour::is_source);
-        self.answering.set(slot, is_source);
+        if let Some(spread) = &mut self.spread {
+            spread.record(&View::new(now, &self.assembly, &self.availability, around), slot);
+        }
         // A peer keeps sending feedback until it has enough, and is answered for as long.
         if !self.availability.has_enough(slot) {
-            if is_source {
-                self.lacked_at = now;
-            }
             self.download.feedback().answer(now, slot, ms(around.tuning.feedback_ms));
         }
         Some(awaits_verification)

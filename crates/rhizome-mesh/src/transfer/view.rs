@@ -14,7 +14,7 @@ use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbours;
 use crate::score::Scores;
 use crate::slot::Slot;
-use crate::trees::Forest;
+use crate::trees::{Forest, USUAL_TREE_DELAY_MS};
 use crate::wire::{Advertised, STRIPES};
 
 /// A live block should be everywhere by this age, which leaves time to store it.
@@ -88,6 +88,11 @@ impl<'a, B: Backend> View<'a, B> {
     /// How long the producer expects to take to send so many generations.
     pub fn seeding_time(&self, generations: usize) -> Duration {
         self.block.header().fields().pace * generations as u32
+    }
+
+    /// How long a generation takes from the root to the farthest nodes.
+    pub fn tree_delay_ms(&self) -> f32 {
+        self.forest.map_or(USUAL_TREE_DELAY_MS.into(), Forest::tree_delay_ms)
     }
 
     /// How long a generation takes from the producer up to the root.

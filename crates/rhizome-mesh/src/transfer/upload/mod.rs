@@ -29,7 +29,6 @@ use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::slot::{PerSlot, Slot};
 use crate::time::{in_ms, ms};
-use crate::trees::{Forest, USUAL_TREE_DELAY_MS};
 use crate::uplink::Outgoing;
 use crate::wire::{Advertised, PieceHead};
 
@@ -465,9 +464,9 @@ fn redundancy<B: Backend>(
 ) -> Redundancy {
     let loss = neighbour.rates.loss_to_cover;
     let Some(age) = view.age() else { return Redundancy::unhurried(loss) };
-    let tree_delay_ms = view.forest.map_or(USUAL_TREE_DELAY_MS.into(), Forest::tree_delay_ms);
     let pace_ms = in_ms(view.seeding_time(1));
-    let slack_ms = in_ms(view.at_root(view.block.sources())) + tree_delay_ms * TREE_DELAY_SHARE
+    let slack_ms = in_ms(view.at_root(view.block.sources()))
+        + view.tree_delay_ms() * TREE_DELAY_SHARE
         - in_ms(age)
         - priority::reach_ms(view, generation, slot, neighbour);
     let piece_ms = match view.advertised(slot, generation) {

@@ -1,0 +1,146 @@
+//! How much of the producer's block its neighbours have yet to take, and how fast they take it.
+//!
+//! Invariant: whatever a third of the neighbours report, the excess of [`InFlight::lacking`] over
+//! [`InFlight::taken`] lies between those of two other neighbours.
+
+use std::iter::Sum;
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use super::view::View;
+use crate::backend::Backend;
+use crate::slot::{PerSlot, Slot};
+use crate::time::in_ms;
+
+/// A neighbour that has completed no generation for this long, plus a round trip, is *idle*. Loss
+/// hardly ever hides a neighbour's progress for so long.
+const IDLE_AFTER: Duration = Duration::from_millis(700);
+
+/// Where a neighbour stands with the producer's blocks, in generations.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct InFlight {
+    pub lacking: usize,
+    /// What the neighbour has completed in about the last tree delay.
+    pub taken: f32,
+}
+
+impl Sum for InFlight {
+    fn sum<I: Iterator<Item = InFlight>>(blocks: I) -> InFlight {
+        blocks.fold(InFlight::default(), |sum, block| InFlight {
+            lacking: sum.lacking + block.lacking,
+            taken: sum.taken + block.taken,
+        })
+    }
+}
+
+/// One neighbour's progress with the block.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    /// The most generations that the neighbour has reported as complete, and when that last rose.
+    complete: usize,
+    rose_at: Time,
+    /// [`InFlight::taken`] as of `rose_at`.
+    taken: f32,
+}
+
+impl Progress {
+    fn taken<B: Backend>(&self, view: &View<'_, B>) -> f32 {
+        self.taken * (-in_ms(view.now - self.rose_at) / view.tree_delay_ms().max(1.0)).exp()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Spread(PerSlot<Progress>);
+
+impl Spread {
+    /// Takes in a neighbour's latest feedback.
+    pub fn record<B: Backend>(&mut self, view: &View<'_, B>, slot: Slot) {
+        let (old, complete) = (self.0[slot], view.peers.complete(slot).min(view.block.sources()));
+        if complete > old.complete {
+            let taken = old.taken(view) + (complete - old.complete) as f32;
+            self.0[slot] = Progress { complete, rose_at: view.now, taken };
+        }
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.0[slot] = Progress::default();
+    }
+
+    /// The state of the neighbour that comes just after the best third.
+    ///
+    /// An idle neighbour counts as lacking nothing. It has failed, has declined the block, or has
+    /// finished and its last feedback was lost. In no case would it gain if the producer waited.
+    /// A neighbour that has not even answered by the time that another has finished is idle too.
+    pub fn in_flight<B: Backend>(&self, view: &View<'_, B>) -> InFlight {
+        // No neighbour is idle while this node is still making the block, or waiting for a core.
+        let made_at = view.block.born().map_or(view.now, |_| view.block.progress_at());
+        let patience = IDLE_AFTER + view.block.starved_for();
+        let is_out = self.0.iter().any(|progress| progress.complete == view.block.sources());
+        let states = view.neighbours.sources().map(|(slot, neighbour)| {
+            let progress = &self.0[slot];
+            let is_idle = view.now - progress.rose_at.max(made_at) > patience + neighbour.link.rtt
+                || (is_out && !view.peers.has_answered(slot));
+            let lacking = if is_idle { 0 } else { view.block.sources() - progress.complete };
+            InFlight { lacking, taken: progress.taken(view) }
+        });
+        let mut states: Vec<_> = states.collect();
+        let excess = |state: &InFlight| state.lacking as f32 - state.taken;
+        states.sort_by(|a, b| excess(a).total_cmp(&excess(b)));
+        states.get(states.len() / 3).copied().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::backend::Ristretto;
+    use crate::fixtures::{PRODUCER, at, header, neighbourhood};
+    use crate::job::BlockId;
+    use crate::transfer::{Assembly, Availability};
+    use crate::wire::RankReport;
+
+    const GENERATIONS: usize = 100;
+
+    /// What is lacking at an age, if each of twelve neighbours has so many generations at each age.
+    fn lacking_at(age_ms: u64, complete: impl Fn(Slot, u64) -> usize) -> usize {
+        let around = neighbourhood(PRODUCER, &[50; 12]);
+        let (id, header) = (BlockId { height: 1, attempt: 1 }, header(1, GENERATIONS * 32 * 1323));
+        let mut block = Assembly::<Ristretto>::new(at(0), id, header, PRODUCER);
+        block.set_born(at(0), at(0));
+        let (mut peers, mut spread) = (Availability::new(block.geometry()), Spread::default());
+        for ms in (0..=age_ms).step_by(100) {
+            for slot in 0..12 {
+                peers.begin_feedback(slot, ms);
+                for generation in 0..complete(slot, ms) {
+                    peers.record_report(slot, generation, RankReport::new(32, true, false));
+                }
+                spread.record(&View::new(at(ms), &block, &peers, &around), slot);
+            }
+        }
+        spread.in_flight(&View::new(at(age_ms), &block, &peers, &around)).lacking
+    }
+
+    fn slowly(ms: u64) -> usize {
+        ms as usize / 200
+    }
+
+    #[test]
+    fn a_block_that_spreads_slowly_stays_in_flight_however_old() {
+        assert_eq!(lacking_at(10_000, |_, ms| slowly(ms)), GENERATIONS / 2);
+    }
+
+    #[test]
+    fn a_third_that_lie_or_are_dead_can_neither_open_the_window_nor_hold_it_shut() {
+        for claim in [0, GENERATIONS] {
+            let lacking = lacking_at(2000, |slot, ms| if slot < 4 { claim } else { slowly(ms) });
+            assert_eq!(lacking, GENERATIONS - 10);
+        }
+        assert_eq!(lacking_at(2000, |slot, ms| if slot < 7 { slowly(ms) } else { GENERATIONS }), 0);
+    }
+
+    #[test]
+    fn a_block_that_nobody_takes_is_not_waited_for_long() {
+        assert_eq!([700, 800].map(|age_ms| lacking_at(age_ms, |_, _| 0)), [GENERATIONS, 0]);
+    }
+}
