@@ -66,6 +66,8 @@ failed, one of the two random picks was itself a sinkhole, and so was never time
 roots were suspects and no sinkhole was: what an honest root passes to the liars beside it is late too. Two sinkholes
 still had 18 of the 32 lanes in the third block.
 
+(The replacement that follows was [taken back](weak-evidence.md): an honest neighbour can make such a claim.)
+
 Timing cannot sort that out, but the sinkholes claimed generations that the producer had sent to nobody. That is impossible
 while too few are out to restore the rest, unless the block was out before a restart. Such a neighbour is now no witness, has
 no credit, and is replaced when the block is judged. The run that failed then took 700. The slowest delivery of the third
