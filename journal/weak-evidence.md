@@ -57,4 +57,4 @@ own generators, which removed the rule that ended transfers when the roster chan
 
 ## A receipt needs a disk
 
-`Transport` answered that it had stored each block, and the mesh took that for a sync. A host now says whether it is durable.
+`Transport` answered that it had stored each block, and the mesh took that for a sync. Receipts [have left the mesh](hosts.md).

@@ -32,13 +32,10 @@ pub struct Config {
     pub downlink_mbit: Option<u32>,
     /// How many of the newest blocks it keeps, and fetches if it missed them.
     pub retain_blocks: usize,
-    /// How many neighbours must have told it their heights before it signs or calls itself ready.
+    /// How many neighbours must have told it their heights before it is [synced](crate::Mesh::synced).
     pub publish_quorum: usize,
-    /// How many other nodes must have stored a block before it is [confirmed](crate::Mesh::confirm).
+    /// How many neighbours should hold a block of its own before a later one pushes it out of the window.
     pub publish_copies: usize,
-    /// Whether a block that the host has [stored](crate::Mesh::handle_stored) is synced to a disk.
-    /// If not, this node gives no receipts.
-    pub is_durable: bool,
     /// Numbers that only the lab has reason to change.
     pub tuning: Tuning,
 }
@@ -161,7 +158,7 @@ impl Config {
     }
 
     /// [`publish_copies`](Self::publish_copies), or as many as there can be.
-    pub(crate) fn copies(&self) -> usize {
+    pub fn copies(&self) -> usize {
         self.publish_copies.min(self.possible_sources())
     }
 

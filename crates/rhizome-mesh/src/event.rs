@@ -193,6 +193,13 @@ pub enum Event {
     /// The host has given its first position since the start. Remember that as
     /// [`Recovered::was_given_position`].
     GivenPosition,
+    /// A neighbour's host has [sent](crate::Mesh::send_message) this node's host some bytes.
+    Message {
+        /// The neighbour.
+        from: PublicKey,
+        /// The bytes.
+        bytes: Bytes,
+    },
     /// A peer was cut off. Store this durably.
     CutOff(CutOff),
     /// One producer signed two conflicting headers or manifests. Keep them.

@@ -52,7 +52,6 @@ pub fn config_among(me: PeerId, count: u8) -> Config {
         retain_blocks: 8,
         publish_quorum: 2,
         publish_copies: 2,
-        is_durable: true,
         tuning: Tuning::default(),
     }
 }

@@ -84,7 +84,7 @@ pub use manifest::Manifest;
 pub use mesh::Mesh;
 pub use names::{BlockHash, BlockName, PublicKey};
 pub use overlay::Pin;
-pub use report::{Confirmation, Counters, NotReady, PeerStatus, PublishError, Status};
+pub use report::{Counters, NotReady, PeerStatus, PublishError, Status};
 pub use rhizome_codec::prepare_parity;
 pub use rhizome_link::{Offer, PeerId, Time};
 pub use roster::{
@@ -92,4 +92,5 @@ pub use roster::{
     SlotClock, Standing, SuccessionError,
 };
 pub use uplink::{Outgoing, Transmit};
+pub use window::Hold;
 pub use wire::{Binding, Tag};

@@ -1,26 +1,20 @@
 //! A node's settings: as they stand in `rhizome.toml`, and checked and ready to use.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::num::NonZero;
-use std::ops::RangeInclusive;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fmt, fs, io, thread};
+use std::{fmt, fs, io};
 
 use rhizome_mesh::{
-    Identity, Judge, KeyFileError, Member, MemberAddress, Pin, PublicKey, Roster, RosterError,
-    Standing, Tuning,
+    Identity, Judge, KeyFileError, MemberAddress, Pin, Roster, RosterError, Standing, Tuning,
 };
+use rhizome_transport::{DEFAULT_PORT, TransportConfig, own_entry};
 use serde::{Deserialize, Serialize};
 
 use crate::store::{Directory, Label, OpenError, Opening};
 
 /// Twice the 64 blocks that a returning node is owed, because that window moves while it catches up.
 const DEFAULT_RETAIN_BLOCKS: usize = 128;
-/// One more than the loss of the producer's disk needs, against a liar or another lost disk.
-const DEFAULT_PUBLISH_COPIES: usize = 2;
-/// The port of a node that has no address in the roster.
-const DEFAULT_PORT: u16 = 7400;
 const MIN_TOKEN_LEN: usize = 16;
 
 /// The contents of `rhizome.toml`. Whatever is left out gets its default in [`Settings::resolve`].
@@ -123,25 +117,9 @@ pub enum ConfigError {
     /// The roster file was refused.
     #[error("{0}: {1}")]
     Roster(PathBuf, RosterError),
-    /// The key, the roster and the pins do not go together.
+    /// The key, the roster, the pins or a number cannot be used.
     #[error(transparent)]
-    Mesh(#[from] rhizome_mesh::ConfigError),
-    /// The roster has this node's key, but with the link key of another.
-    #[error("the roster's `link_key` for this node should be {}", hex::encode(.0))]
-    WrongLinkKey(PublicKey),
-    /// The roster gives this producer generators whose logarithms it does not know.
-    #[error("the roster's `generators` for this node were not made from its key")]
-    WrongGenerators,
-    /// A number is outside what makes sense.
-    #[error("`{name}` is {value}, but must be from {} to {}", allowed.start(), allowed.end())]
-    OutOfRange {
-        /// The setting's name.
-        name: &'static str,
-        /// Its value.
-        value: usize,
-        /// The values that it may have.
-        allowed: RangeInclusive<usize>,
-    },
+    Transport(#[from] rhizome_transport::ConfigError),
     /// The API would be open to the network.
     #[error("the API address {0} is not loopback, so `api_token_file` is needed")]
     TokenNeeded(SocketAddr),
@@ -215,19 +193,21 @@ impl Config {
         Opening::of(&Directory::unlocked(&self.data_dir), label)
     }
 
-    /// What the protocol's state machine is told of these settings.
-    pub fn for_mesh(&self) -> rhizome_mesh::Config {
-        rhizome_mesh::Config {
-            identity: self.identity.clone(),
-            roster: Arc::clone(&self.roster),
+    /// What the transport is told of these settings.
+    pub fn for_transport(&self) -> TransportConfig {
+        TransportConfig {
             pins: self.pins.clone(),
+            listen: Some(self.listen),
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             retain_blocks: self.retain_blocks,
-            publish_quorum: self.publish_quorum,
+            publish_quorum: Some(self.publish_quorum),
             publish_copies: self.publish_copies,
-            is_durable: true,
+            workers: Some(self.workers),
+            judge: self.judge.clone(),
+            trace_dir: Some(self.data_dir.join("traces")),
             tuning: self.tuning,
+            ..TransportConfig::new(self.identity.clone(), Arc::clone(&self.roster))
         }
     }
 
@@ -249,45 +229,29 @@ impl Config {
     ) -> Result<Self, ConfigError> {
         let member = own_entry(&identity, &roster)?;
         let address = member.map(|member| member.address.clone()).unwrap_or_default();
-        // A producer's commitments are on the critical path, and they spread well over cores.
-        let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        let workers =
-            if member.is_some_and(|it| it.producer) { (cores - 1).clamp(2, 6) } else { 2 };
-        let config = Self {
+        let usual = TransportConfig { pins, ..TransportConfig::new(identity, roster) };
+        usual.check()?;
+        Ok(Self {
             roster_file: None,
             data_dir: data_dir.into(),
-            listen: default_listen_address(&address, &roster),
+            listen: usual.listen_address(),
             uplink_mbit: None,
             downlink_mbit: None,
             retain_blocks: DEFAULT_RETAIN_BLOCKS,
-            publish_quorum: 0,
-            publish_copies: DEFAULT_PUBLISH_COPIES,
-            workers,
+            publish_quorum: usual.for_mesh().publish_quorum,
+            publish_copies: usual.publish_copies,
+            workers: usual.worker_count(),
             judge: None,
-            tuning: Tuning::default(),
+            tuning: usual.tuning,
             api: ApiConfig { address: default_api_address(&address), token: None },
-            identity,
-            roster,
-            pins,
-        };
-        config.for_mesh().validate()?;
-        Ok(Self { publish_quorum: config.for_mesh().usual_quorum(), ..config })
+            identity: usual.identity,
+            roster: usual.roster,
+            pins: usual.pins,
+        })
     }
 
     pub(crate) fn check(&self) -> Result<(), ConfigError> {
-        let most_neighbours = self.for_mesh().possible_sources().min(8);
-        for (name, value, allowed) in [
-            ("uplink_mbit", self.uplink_mbit.unwrap_or(1) as usize, 1..=100_000),
-            ("downlink_mbit", self.downlink_mbit.unwrap_or(1) as usize, 1..=100_000),
-            ("retain_blocks", self.retain_blocks, 1..=4096),
-            ("publish_quorum", self.publish_quorum, 0..=most_neighbours),
-            ("publish_copies", self.publish_copies, 0..=8),
-            ("workers", self.workers, 1..=64),
-        ] {
-            if !allowed.contains(&value) {
-                return Err(ConfigError::OutOfRange { name, value, allowed });
-            }
-        }
+        self.for_transport().check()?;
         self.api.check()
     }
 }
@@ -313,27 +277,6 @@ impl fmt::Debug for ApiConfig {
     }
 }
 
-/// The roster's entry for this node, if it has one. It is an error if the node cannot live up to it.
-pub(crate) fn own_entry<'a>(
-    identity: &Identity,
-    roster: &'a Roster,
-) -> Result<Option<&'a Member>, ConfigError> {
-    let Some(member) = roster.find(&identity.key()).map(|id| roster.member(id)) else {
-        return Ok(None);
-    };
-    if member.link_key != identity.link_key() {
-        return Err(ConfigError::WrongLinkKey(identity.link_key().into()));
-    }
-    // With the generators of another key, every piece that it sent would fail its check.
-    if member.producer
-        && !Member::producer(identity, member.address.clone(), roster.mtu())
-            .is_ok_and(|own| own.generators == member.generators)
-    {
-        return Err(ConfigError::WrongGenerators);
-    }
-    Ok(Some(member))
-}
-
 pub(crate) fn read_roster(path: &Path) -> Result<Roster, ConfigError> {
     Roster::parse(&read(path)?).map_err(|error| ConfigError::Roster(path.into(), error))
 }
@@ -342,19 +285,6 @@ pub(crate) fn read_roster(path: &Path) -> Result<Roster, ConfigError> {
 pub(crate) fn default_api_address(member: &MemberAddress) -> SocketAddr {
     let loopback = member.single().filter(|address| address.ip().is_loopback());
     loopback.unwrap_or((Ipv4Addr::LOCALHOST, member.port().unwrap_or(DEFAULT_PORT)).into())
-}
-
-/// The node's own address where that is sure to reach everyone, so that nodes on one host can share
-/// a port number. Otherwise all of the host's addresses.
-fn default_listen_address(own: &MemberAddress, roster: &Roster) -> SocketAddr {
-    let reaches_all = |listen: &SocketAddr| {
-        let same_version = |it: SocketAddr| it.is_ipv4() == listen.is_ipv4();
-        let mut addresses = roster.ids().map(|id| &roster.member(id).address);
-        addresses.all(|it| it.is_none() || it.literal().iter().any(same_version))
-    };
-    own.single()
-        .filter(reaches_all)
-        .unwrap_or((Ipv6Addr::UNSPECIFIED, own.port().unwrap_or(DEFAULT_PORT)).into())
 }
 
 fn read(path: &Path) -> Result<String, ConfigError> {

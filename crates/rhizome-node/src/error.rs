@@ -1,11 +1,9 @@
 //! What can go wrong with each thing that a [`Node`](crate::Node) is asked to do.
 
 use std::io;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use crate::{ConfigError, OpenError};
-use rhizome_mesh::BlockHash;
+use crate::{ConfigError, NotReady, OpenError, Stopped};
 
 /// Why a node did not start.
 #[derive(Debug, thiserror::Error)]
@@ -13,96 +11,12 @@ pub enum StartError {
     /// A setting is out of range.
     #[error(transparent)]
     Config(#[from] ConfigError),
-    /// The key is not in the roster.
-    #[error(transparent)]
-    Mesh(#[from] rhizome_mesh::ConfigError),
     /// The data directory cannot be used.
     #[error("cannot use the data directory {0}: {1}")]
     DataDir(PathBuf, OpenError),
-    /// The UDP address is taken, or is not one of this host's.
-    #[error("cannot listen on UDP {0}: {1}; `listen` may differ from the address in the roster")]
-    Listen(SocketAddr, io::Error),
-    /// The system has no threads or file descriptors to spare.
-    #[error("cannot start the node's threads: {0}")]
-    Threads(io::Error),
-}
-
-/// The node has been stopped, or has failed.
-#[derive(Clone, Copy, Debug, thiserror::Error, PartialEq, Eq)]
-#[error("the node has stopped")]
-pub struct Stopped;
-
-/// Why a running node should not be relied on just now.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum NotReady {
-    /// It lacks neighbours, or has not caught up.
+    /// The socket or the threads cannot be had.
     #[error(transparent)]
-    Mesh(#[from] rhizome_mesh::NotReady),
-    /// It could not store its last block, or its disk does not answer. It goes on relaying.
-    #[error("cannot store blocks: {0}")]
-    Disk(String),
-}
-
-/// Why a block was not published, or not confirmed.
-#[derive(Debug, thiserror::Error)]
-pub enum PublishError {
-    /// The block has no bytes.
-    #[error("a block must have at least one byte")]
-    Empty,
-    /// The note is longer than [`Header::MAX_NOTE`](crate::Header::MAX_NOTE).
-    #[error("a note may have at most {} bytes", crate::Header::MAX_NOTE)]
-    LongNote,
-    /// The block is larger than the network allows.
-    #[error("a block may have at most {max} bytes")]
-    TooLarge {
-        /// The size of the largest block.
-        max: usize,
-    },
-    /// The height is 0.
-    #[error("a height is a whole number from 1")]
-    BadHeight,
-    /// The roster does not let this node sign the height.
-    #[error("this height is not this node's to produce")]
-    NotProducer,
-    /// Other bytes have been signed for the height.
-    #[error("other bytes have been signed for this height")]
-    Conflict {
-        /// Their hash.
-        hash: BlockHash,
-    },
-    /// The height lies behind the newest, so the node cannot rule out that it was signed before.
-    #[error("the network has moved past this height")]
-    TooOld,
-    /// The height is more than [`Node::MAX_STEP`](crate::Node::MAX_STEP) above the last known one.
-    #[error(
-        "this height is far above the last known one, {previous}, and no lower one could ever be signed after it; say so if the leap is meant"
-    )]
-    Leap {
-        /// The highest known height below it, or 0.
-        previous: u64,
-    },
-    /// The node cannot yet rule out that the height was signed before.
-    #[error("not ready to sign: {0}")]
-    NotReady(NotReady),
-    /// Too many blocks are on their way out.
-    #[error("too many blocks are being published; try again shortly")]
-    Busy,
-    /// The block is out, and may yet be delivered everywhere, but a lost disk could still lose it.
-    #[error(
-        "the block is signed, saved here and still spreading, but only {copies} of the {needed} other nodes needed have stored it; put the same bytes again to confirm it"
-    )]
-    Unconfirmed {
-        /// How many other nodes said that they have it synced.
-        copies: usize,
-        /// How many had to.
-        needed: usize,
-    },
-    /// The block could not be synced, so it was not sent.
-    #[error("cannot store the block, so it was not sent: {0}")]
-    Disk(io::Error),
-    /// The node stopped. It may have signed the block, and then it sends it when it starts again.
-    #[error(transparent)]
-    Stopped(#[from] Stopped),
+    Transport(#[from] rhizome_transport::StartError),
 }
 
 /// Why a block's bytes cannot be had.
@@ -128,18 +42,6 @@ pub enum BlockError {
     Stopped(#[from] Stopped),
 }
 
-/// Why a block that was asked for by hash did not come.
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-pub enum FetchError {
-    /// No node in reach has supplied it within five seconds. If it was on its way, it goes on coming
-    /// for a moment, so asking again at once loses nothing.
-    #[error("no node in reach has supplied this block")]
-    NotFound,
-    /// The node stopped.
-    #[error(transparent)]
-    Stopped(#[from] Stopped),
-}
-
 /// Why a cut-off was not lifted.
 #[derive(Debug, thiserror::Error)]
 pub enum LiftError {
@@ -160,13 +62,10 @@ pub enum ReloadError {
     /// The node was given its roster as a value.
     #[error("this node's roster did not come from a file")]
     NoFile,
-    /// The file is unreadable or invalid, or its entry for this node is wrong.
+    /// The file is unreadable or invalid.
     #[error(transparent)]
     Config(#[from] ConfigError),
-    /// It cannot follow the roster in force.
-    #[error("the roster cannot replace the present one: {0}")]
-    Succession(#[from] rhizome_mesh::SuccessionError),
-    /// The node stopped.
+    /// The roster cannot follow the one in force, or the node stopped.
     #[error(transparent)]
-    Stopped(#[from] Stopped),
+    Transport(#[from] rhizome_transport::ReloadError),
 }

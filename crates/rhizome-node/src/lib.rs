@@ -1,4 +1,4 @@
-//! A Rhizome node to run or embed: sockets, threads, the block store and the HTTP API.
+//! A Rhizome node to run or embed: a transport with a block store, a delivery log and the HTTP API.
 //!
 //! A [`Node`] runs on threads of its own. Its methods are `async`, and work under any executor.
 //!
@@ -25,11 +25,12 @@
 //! [`Roster::with_schedule`] or a [`Judge`] says who produces. [`Node::register_metrics`] adds the
 //! node's metrics to the program's own. `examples/` has programs that run.
 //!
-//! A consensus engine with a store of its own embeds a [`Transport`] instead: the same mesh, with no
-//! disk, no log and no HTTP. Without the default feature `http`, the server is not even built.
+//! A consensus engine with a store of its own embeds the `rhizome-transport` crate instead: the same mesh,
+//! with no disk, no log and no HTTP. Without the default feature `http`, the server is not even built.
 
 #[cfg(feature = "http")]
 mod api;
+mod chain;
 mod config;
 mod entry;
 mod error;
@@ -43,27 +44,25 @@ pub mod sans_io;
 mod status;
 #[allow(missing_docs, reason = "parts of it are public only through the hidden `sans_io`")]
 mod store;
-mod transport;
 
 #[cfg(feature = "http")]
 pub use api::{Api, RETRY_AFTER};
 pub use config::{ApiConfig, Config, ConfigError, Settings};
 pub use entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
-pub use error::{
-    BlockError, FetchError, LiftError, NotReady, PublishError, ReloadError, StartError, Stopped,
-};
+pub use error::{BlockError, LiftError, ReloadError, StartError};
 pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
-pub use membership::Reloaded;
-pub use node::{Deliveries, Node, Published};
+pub use node::{Deliveries, Node};
 pub use prometheus_client;
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, Header, Identity, Judge, Member, MemberAddress,
     PeerStatus, Pin, PublicKey, Roster, Schedule, SlotClock, Standing,
 };
 pub use rhizome_trace::Trace;
-pub use runtime::{SmallBuffers, UnreachableMembers};
+pub use rhizome_transport::{
+    FetchError, NotReady, PublishError, Published, Reloaded, SmallBuffers, Stopped,
+    UnreachableMembers,
+};
 pub use status::{CutOffPeer, Peers, Status};
 #[cfg(all(fuzzing, not(test)))]
 pub use store::tests::fuzz::check as fuzz_store;
 pub use store::{Directory, Disk, OpenError, Opening, Writable, Written};
-pub use transport::{Archive, Event, Events, Transport, TransportConfig};

@@ -4,7 +4,6 @@
 //! that thread for a [`Snapshot`], so the path of a packet pays for no atomics.
 
 use std::fmt;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -17,9 +16,9 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::{MetricType, TypedMetric};
 use prometheus_client::registry::Registry;
 use rhizome_mesh::{Counters, PeerStatus};
+use rhizome_transport::{SocketCounters, Vitals, kernel_drops};
 
-use crate::runtime::{Driver, Message, Shared, SocketCounters, kernel_drops};
-use crate::sans_io::Vitals;
+use crate::runtime::{Driver, Shared};
 use crate::{Node, Peers, Status};
 
 const PREFIX: &str = "rhizome";
@@ -44,7 +43,7 @@ impl Collector for Live {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (reply, answer) = mpsc::channel();
         let ask = move |driver: &mut Driver| drop(reply.send(Snapshot::of(driver)));
-        self.0.engine.packets.send(Message::Ask(Box::new(ask)));
+        self.0.packets.tell(ask);
         // An error would cost the embedding program all its other metrics.
         answer.recv_timeout(PATIENCE).map_or(Ok(()), |snapshot| snapshot.encode(encoder))
     }
@@ -76,18 +75,19 @@ pub(crate) struct Snapshot {
 
 impl Snapshot {
     pub fn of(driver: &Driver) -> Self {
-        let shared = &driver.shared;
+        let shared = &driver.host.shared;
+        let ((socket, socket_inode), (worked, jobs_waiting)) = (driver.socket(), driver.workers());
         Self {
             status: Status::of(driver),
             peers: Peers::of(driver),
             mesh: driver.mesh.counters().clone(),
             links: *driver.mesh.overlay().counters(),
-            socket: driver.socket.counters,
-            socket_inode: driver.socket.inode(),
+            socket,
+            socket_inode,
             vitals: driver.vitals().clone(),
             gaps: shared.store.gaps(),
-            worked: Duration::from_micros(shared.engine.worked_us.load(Ordering::Relaxed)),
-            jobs_waiting: shared.engine.jobs.len(),
+            worked,
+            jobs_waiting,
             reads_waiting: shared.reads.len(),
             bytes_waiting: [
                 ("live", shared.live.waiting_bytes()),

@@ -1,44 +1,34 @@
 //! The handle through which a program uses a node.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rhizome_mesh::{BlockHash, BlockName, PublicKey};
-use serde::{Deserialize, Serialize};
+use rhizome_mesh::{BlockName, PublicKey};
+use rhizome_transport::{Publish, Transport};
 use tokio::sync::{Semaphore, oneshot, watch};
 
-use crate::membership::Membership;
-use crate::runtime::{self, Driver, MAX_CALLS, Read, Shared};
-use crate::sans_io::Publish;
+use crate::runtime::{self, Driver, NodeHost, Read, Shared};
 use crate::store::{Directory, Disk, ReadError};
 use crate::{
     BlockError, Config, Cursor, CursorError, Entry, FetchError, LiftError, NotReady, Peers,
-    PublishError, StartError, Status, Stopped, Trace,
+    PublishError, Published, StartError, Status, Stopped, Trace,
 };
+
+/// More reads than this wait their turn, which bounds the reader's queue.
+const MAX_READS: usize = 64;
 
 /// A running node. Clones share it, and it stops when the last one is dropped.
 #[derive(Clone)]
 pub struct Node(pub(crate) Arc<Inner>);
 
 pub(crate) struct Inner {
+    pub transport: Transport<NodeHost>,
     pub shared: Arc<Shared>,
-    pub membership: Membership,
+    /// Locked for a whole reload, so that the file read last is the one in force.
+    pub roster_file: tokio::sync::Mutex<Option<PathBuf>>,
     /// Bounds the reads apart from the rest, so that a slow disk holds up nothing but them.
     reads: Semaphore,
-}
-
-/// A block that is signed, and on the disks of its producer and of [`Config::publish_copies`] others.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Published {
-    /// The block's height.
-    pub height: u64,
-    /// BLAKE3 of its bytes.
-    pub hash: BlockHash,
-    /// Its length in bytes.
-    pub size: usize,
-    /// False if these very bytes had been published at this height before.
-    #[serde(skip)]
-    pub is_new: bool,
 }
 
 /// A node's delivery log from some cursor on, and then each new entry as it becomes durable.
@@ -65,9 +55,9 @@ impl Node {
         wrap: impl FnOnce(Directory) -> D,
     ) -> Result<Self, StartError> {
         config.check()?;
-        let membership = Membership::new(&config);
-        let reads = Semaphore::new(MAX_CALLS);
-        Ok(Self(Arc::new(Inner { shared: runtime::start(config, wrap)?, membership, reads })))
+        let (roster_file, reads) = (config.roster_file.clone().into(), Semaphore::new(MAX_READS));
+        let (transport, shared) = runtime::start(config, wrap)?;
+        Ok(Self(Arc::new(Inner { transport, shared, roster_file, reads })))
     }
 
     /// Signs a block, syncs it, sends it, and waits up to 10 s until [`Config::publish_copies`] other
@@ -108,7 +98,7 @@ impl Node {
 
     /// The second half of [`publish`](Self::publish), which holds neither a turn nor the bytes.
     pub(crate) async fn confirm(&self, height: u64) -> Result<(), PublishError> {
-        let mut verdict = self.ask(move |driver| driver.confirm(height)).await?;
+        let mut verdict = self.ask(move |driver| NodeHost::confirm(driver, height)).await?;
         match *verdict.wait_for(Option::is_some).await.map_err(|_| Stopped)? {
             Some(ended) if !ended.is_safe() => {
                 Err(PublishError::Unconfirmed { copies: ended.copies, needed: ended.needed })
@@ -125,7 +115,7 @@ impl Node {
         bytes: Bytes,
         may_leap: bool,
     ) -> Result<Published, PublishError> {
-        self.0.shared.engine.sign(Publish { height, note, bytes, may_leap }).await
+        self.0.transport.sign(Publish { height, note, bytes, may_leap }).await
     }
 
     /// Says that the consensus has reached this height. It never goes back. Headers beyond the roster's
@@ -163,7 +153,7 @@ impl Node {
     pub(crate) async fn block_parts(&self, height: u64) -> Result<Vec<Bytes>, BlockError> {
         let store = &self.0.shared.store;
         if self.block_size(height).is_none()
-            && let Some(error) = self.ask(move |driver| driver.why_not(height)).await?
+            && let Some(error) = self.ask(move |driver| NodeHost::why_not(driver, height)).await?
         {
             return Err(error);
         }
@@ -190,7 +180,7 @@ impl Node {
     /// That very block, from this disk or from any node in reach that holds it, even if another has
     /// been delivered for its height. Then this one is delivered too, unless the height has been pruned.
     pub async fn fetch(&self, name: BlockName) -> Result<Bytes, FetchError> {
-        Ok(self.0.shared.engine.fetch(name).await?.bytes())
+        Ok(self.0.transport.fetch(name).await?.bytes())
     }
 
     /// Stops sending and receiving a block that the consensus has no use for. It can still be fetched.
@@ -221,7 +211,7 @@ impl Node {
 
     /// Waits until the node is ready, as a producer must before its first block.
     pub async fn ready(&self) -> Result<(), Stopped> {
-        self.0.shared.engine.await_ready().await
+        self.0.transport.ready().await
     }
 
     /// What the node holds, and how it is doing.
@@ -238,13 +228,13 @@ impl Node {
     /// `rhizome-explain` crate. After a late block the node saves the same under `traces/` in its
     /// data directory.
     pub fn trace(&self) -> Trace {
-        self.0.shared.engine.traces.current()
+        self.0.transport.trace()
     }
 
     /// The recorder's trace or the newest saved one that covers the block at `height`. This reads
     /// files, and blocks.
     pub fn trace_of(&self, height: u64) -> Option<Trace> {
-        self.0.shared.engine.traces.covering(height)
+        self.0.transport.trace_of(height)
     }
 
     /// Lets a peer that was cut off be a neighbour again.
@@ -260,13 +250,12 @@ impl Node {
 
     /// Stops the node, and waits until its threads have let go of the socket and the data directory.
     pub async fn stop(&self) {
-        self.0.shared.engine.stop();
-        self.stopped().await;
+        self.0.transport.stop().await;
     }
 
     /// Waits until the node has been stopped, or one of its threads has panicked.
     pub async fn stopped(&self) {
-        self.0.shared.engine.ended().await;
+        self.0.transport.stopped().await;
     }
 
     /// Has the packet thread, which alone owns the mesh, answer a question.
@@ -274,13 +263,7 @@ impl Node {
         &self,
         question: impl FnOnce(&mut Driver) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
-        self.0.shared.engine.ask(question).await
-    }
-}
-
-impl Drop for Inner {
-    fn drop(&mut self) {
-        self.shared.engine.stop();
+        self.0.transport.ask(question).await
     }
 }
 
@@ -295,7 +278,7 @@ impl Deliveries {
             tokio::select! {
                 biased;
                 _ = self.appended.changed() => {}
-                () = self.shared.engine.ended() => return Ok(None),
+                () = self.shared.packets.stopped() => return Ok(None),
             }
         }
     }

@@ -91,22 +91,22 @@ impl Status {
     pub(crate) fn of(driver: &Driver) -> Self {
         let (mesh, roster, reason) =
             (driver.mesh.status(), driver.mesh.roster(), driver.readiness().err());
-        let vitals = driver.vitals();
+        let (vitals, key) = (driver.vitals(), driver.mesh.config().identity.key());
         let seconds_since = |then: Time| (driver.now() - then).as_secs();
-        let damaged = driver.store().damaged();
-        let ledger = driver.store().ledger();
+        let damaged = driver.host.store().damaged();
+        let ledger = driver.host.store().ledger();
         let held: Vec<u64> = ledger.heights().filter(|height| !damaged.contains(height)).collect();
         Self {
             version: env!("CARGO_PKG_VERSION").to_owned(),
-            key: driver.key,
+            key,
             network: roster.network().to_owned(),
             roster: roster.digest(),
-            roster_error: driver.roster_error.clone(),
+            roster_error: driver.host.roster_error.clone(),
             members: roster.len(),
-            standing: roster.standing_of(&driver.key),
-            producer: roster.find(&driver.key).is_some_and(|id| roster.member(id).producer),
+            standing: roster.standing_of(&key),
+            producer: roster.find(&key).is_some_and(|id| roster.member(id).producer),
             signing_error: signing_error(driver),
-            uptime_s: driver.started.elapsed().as_secs(),
+            uptime_s: seconds_since(Time::ZERO),
             ready: reason.is_none(),
             reason: reason.map(|reason| reason.to_string()),
             neighbours: mesh.neighbours,
@@ -155,7 +155,7 @@ impl Peers {
             reason: cut_off.reason.clone(),
             bad_pieces: cut_off.bad_pieces,
         };
-        let cut_off = driver.store().ledger().cut_offs().map(describe).collect();
+        let cut_off = driver.host.store().ledger().cut_offs().map(describe).collect();
         let neighbours = driver.mesh.peers();
         let is_unlinked = |key: &PublicKey| neighbours.iter().all(|it| it.key != key.to_string());
         let pins = driver.mesh.config().pins.iter().map(|pin| pin.key);

@@ -28,7 +28,7 @@ use commonware_cryptography::certificate::Scheme;
 use commonware_cryptography::ed25519;
 use commonware_utils::ordered::Set;
 use parking_lot::Mutex;
-use rhizome_node::{
+use rhizome_transport::{
     Admission, Block, BlockHash, BlockName, Events, FetchError, Header, PublicKey, PublishError,
     StartError, Stopped, Transport, TransportConfig,
 };
@@ -96,8 +96,8 @@ impl BlockRelay {
     /// Starts a transport, with a judge that admits only each view's leader. Call it within a Tokio runtime.
     ///
     /// `validators` are the Rhizome keys of the engine's participants, in the engine's order. The roster
-    /// should make each a producer, under [`Schedule::Any`](rhizome_node::Schedule::Any). Give the
-    /// configuration an [archive](rhizome_node::Archive), or a validator that has been away for longer
+    /// should make each a producer, under [`Schedule::Any`](rhizome_transport::Schedule::Any). Give the
+    /// configuration an [archive](rhizome_transport::Archive), or a validator that has been away for longer
     /// than the window cannot catch up.
     pub fn start(
         mut config: TransportConfig,
@@ -161,7 +161,7 @@ impl BlockRelay {
                     self.views.lock().proposals.insert(height, name.hash);
                     return;
                 }
-                Err(PublishError::Busy | PublishError::NotReady(_)) => {
+                Err(PublishError::Busy) => {
                     tokio::time::sleep(RETRY_EVERY).await
                 }
                 Err(error) => return warn!(height, %error, "cannot send a proposal"),

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use quinn_udp::{RecvMeta, UdpSocketState};
 use rhizome_mesh::{Block, Done, Event, Job, Recovered, Ristretto, Time, Transmit};
+use rhizome_node::sans_io::Receipts;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{Part, Peer};
@@ -43,7 +44,13 @@ pub fn run_live(
     mut testimony: impl Write,
 ) -> io::Result<Infallible> {
     rhizome_codec::prepare_parity();
-    let peer = Peer::new(Time::ZERO, node.for_mesh(), Recovered::default(), rand::random(), part);
+    let peer = Peer::new(
+        Time::ZERO,
+        node.for_transport().for_mesh(),
+        Recovered::default(),
+        rand::random(),
+        part,
+    );
     let socket = UdpSocket::bind(node.listen)?;
     let udp = UdpSocketState::new((&socket).into())?;
     udp.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER)?;
@@ -150,6 +157,10 @@ impl Live {
                 }
                 Event::Load { name } => {
                     self.peer.handle_loaded(now, name, self.blocks.get(&name.height).cloned());
+                }
+                // It has no disk, and gives receipts all the same.
+                Event::Message { from, bytes } => {
+                    Receipts::default().handle_message(now, &mut self.peer, from, &bytes);
                 }
                 _ => {}
             }

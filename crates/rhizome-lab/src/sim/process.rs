@@ -9,10 +9,11 @@ use bytes::Bytes;
 use rand::{Rng, RngExt};
 use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
-use rhizome_mesh::{BlockHash, Confirmation, Done, Fetched, Job, Mesh};
+use rhizome_mesh::{BlockHash, Done, Event, Fetched, Job, Mesh};
 use rhizome_node::PublishError;
-use rhizome_node::sans_io::{Dispatcher, Host, Outcome, Publish, Repeat, Request, Write};
+use rhizome_node::sans_io::{Receipts, Request, Requests, Write, check_signing};
 use rhizome_trace::Trace;
+use rhizome_transport::sans_io::{Dispatcher, Environment, Outcome, Publish, Repeat};
 
 use super::LabBackend;
 use super::asker::Asker;
@@ -45,6 +46,8 @@ pub(super) struct Process<B: LabBackend> {
     alarm: Time,
     /// The client makes one call at a time, so a reply needs no address.
     dispatcher: Dispatcher<()>,
+    requests: Requests,
+    receipts: Receipts,
     workers: Vec<Worker<B>>,
     disk: Disk,
     cpu: Duration,
@@ -90,6 +93,8 @@ impl<B: LabBackend> Process<B> {
             knows_position_at: Time::ZERO,
             alarm: now,
             dispatcher: Dispatcher::default(),
+            requests: Requests::default(),
+            receipts: Receipts::default(),
             workers: workers.map(|_| Worker { free_at: now, results: VecDeque::new() }).collect(),
             disk: Disk::new(world.plan.node(node).sync_delay),
             cpu: Duration::ZERO,
@@ -135,13 +140,15 @@ impl<B: LabBackend> Process<B> {
         });
         self.dispatcher.found_waiting(clock, datagrams);
 
-        let Self { mesh, dispatcher, workers, disk, cpu, .. } = self;
+        let Self { mesh, dispatcher, requests, receipts, workers, disk, cpu, .. } = self;
         let mut turn = Turn {
             began: now,
             clock,
             reached: now,
             answer: None,
             mesh,
+            requests,
+            receipts,
             workers,
             disk,
             cpu,
@@ -153,6 +160,9 @@ impl<B: LabBackend> Process<B> {
         turn.read_mailbox(dispatcher);
         turn.reached += costs::step(datagrams, bytes, world.plan.single_datagrams);
         dispatcher.turn(&mut turn);
+        while let Some(ended) = turn.receipts.poll_confirmation() {
+            turn.machine.client.answered(now, ended.height, ended.is_safe());
+        }
         let reached = turn.reached;
 
         self.cpu += reached - now;
@@ -162,7 +172,8 @@ impl<B: LabBackend> Process<B> {
             self.busy_until = reached.max(now + (self.cpu() - cpu_before).div_f64(cores.each()));
         }
         let run_time = |clock: Time| self.started.0 + (clock - self.started.1);
-        let (ended, timeout) = (clock + (reached - now), self.mesh.poll_timeout());
+        let (ended, timeout) =
+            (clock + (reached - now), self.mesh.poll_timeout().min(self.receipts.poll_timeout()));
         self.gathering_until =
             run_time(self.dispatcher.rest(ended, self.mesh.gathering_until(), timeout));
         let timer = run_time(timeout).max(self.gathering_until);
@@ -197,7 +208,7 @@ impl<B: LabBackend> Process<B> {
 
     fn give_position(&mut self, now: Time, Plan { position, blocks, .. }: &Plan) {
         let (clock, at) = (self.clock(now), now - Time::ZERO);
-        self.mesh.handle_clock(clock, position.clock_reading(self.node, at));
+        self.dispatcher.handle_clock(clock, &mut self.mesh, position.clock_reading(self.node, at));
         if position.source == Source::Client && now >= self.knows_position_at {
             self.mesh.set_position(clock, position.told(blocks, self.node, at));
         }
@@ -218,6 +229,8 @@ struct Turn<'a, 'w, B: LabBackend> {
     /// The answer to the client's call, until the client has taken it.
     answer: Option<Result<Outcome, PublishError>>,
     mesh: &'a mut Player<B>,
+    requests: &'a mut Requests,
+    receipts: &'a mut Receipts,
     workers: &'a mut [Worker<B>],
     disk: &'a mut Disk,
     cpu: &'a mut Duration,
@@ -243,14 +256,26 @@ impl<B: LabBackend> Turn<'_, '_, B> {
             }
             match self.machine.store.carry_out(request, self.world) {
                 Some(Report::Saved { height, saved }) => {
-                    let result = saved.then_some(()).ok_or(io::ErrorKind::AlreadyExists.into());
+                    let result = saved.then_some(()).ok_or_else(|| {
+                        let signed = self.machine.store.ledger().signed(height);
+                        signed.map_or(
+                            PublishError::Disk(io::ErrorKind::AlreadyExists.into()),
+                            |other| PublishError::Conflict { hash: other.hash },
+                        )
+                    });
                     dispatcher.handle_saved(clock, self, height, result);
                     self.answer_client(height);
                 }
                 Some(Report::Stored { height, stored }) => {
-                    dispatcher.handle_stored(clock, self, height, stored)
+                    dispatcher.handle_stored(clock, self.mesh, height, stored);
+                    self.receipts.handle_stored(clock, self.mesh, height);
                 }
-                Some(Report::Loaded { name, block }) => self.mesh.handle_loaded(clock, name, block),
+                Some(Report::Loaded { name, block }) => {
+                    if block.is_none() {
+                        self.receipts.handle_damaged(self.mesh, name);
+                    }
+                    self.mesh.handle_loaded(clock, name, block);
+                }
                 None => {}
             }
         }
@@ -289,7 +314,7 @@ impl<B: LabBackend> Turn<'_, '_, B> {
     fn answer_client(&mut self, height: u64) {
         match self.answer.take() {
             Some(Ok(_)) => {
-                self.mesh.confirm(self.clock, height);
+                self.receipts.confirm(self.clock, self.mesh, height);
                 self.machine.client.signed(self.began);
             }
             Some(Err(error)) => self.machine.client.refused(self.began, error),
@@ -298,7 +323,7 @@ impl<B: LabBackend> Turn<'_, '_, B> {
     }
 }
 
-impl<B: LabBackend> Host for Turn<'_, '_, B> {
+impl<B: LabBackend> Environment for Turn<'_, '_, B> {
     type Backend = B;
     type Reply = ();
 
@@ -312,6 +337,7 @@ impl<B: LabBackend> Host for Turn<'_, '_, B> {
 
     fn handle_timeout(&mut self, now: Time) {
         self.mesh.handle_timeout(now);
+        self.receipts.handle_timeout(now, self.mesh);
     }
 
     fn transmit(&mut self, now: Time) {
@@ -349,25 +375,31 @@ impl<B: LabBackend> Host for Turn<'_, '_, B> {
         }
     }
 
-    fn submit(&mut self, request: Request) {
-        self.disk.submit(self.reached, request, &self.machine.store);
+    fn handle_event(&mut self, now: Time, event: Event) {
+        // Every chunk counts as a full one, so that a run is the same without payloads.
+        let chunk_len = |_: &Bytes| GENERATION_PIECES * self.world.piece_size();
+        if let Event::Message { from, bytes } = event {
+            self.receipts.handle_message(now, self.mesh, from, &bytes);
+        } else if let Some(request) = self.requests.for_event(event, chunk_len) {
+            self.disk.submit(self.reached, request, &self.machine.store);
+        }
     }
 
-    /// Every chunk counts as a full one, so that a run is the same without payloads.
-    fn chunk_len(&self, _: &Bytes) -> usize {
-        GENERATION_PIECES * self.world.piece_size()
+    fn check_signing(&mut self, now: Time, call: &Publish) -> Result<(), PublishError> {
+        check_signing(now, self.mesh, call.height, call.may_leap)
     }
 
-    fn signed_hash(&self, height: u64) -> Option<BlockHash> {
-        self.machine.store.ledger().signed(height).map(|header| header.hash)
+    fn handle_accepted(&mut self, height: u64, bytes: Bytes) {
+        let len = B::block_len(&bytes);
+        self.disk.submit(
+            self.reached,
+            Request::for_accepted(height, bytes, len),
+            &self.machine.store,
+        );
     }
 
     fn answer(&mut self, (): (), answer: Result<Outcome, PublishError>) {
         self.answer = Some(answer);
-    }
-
-    fn confirmed(&mut self, ended: Confirmation) {
-        self.machine.client.answered(self.began, ended.height, ended.is_safe());
     }
 
     fn fetched(&mut self, fetched: Fetched) {

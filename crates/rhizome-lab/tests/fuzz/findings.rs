@@ -10,6 +10,7 @@ use rhizome_mesh::{
     Header, Identity, Member, NotReady, PeerId, PublishError, Ristretto, Roster, Schedule,
     SignedHeader,
 };
+use rhizome_node::PublishError as Refused;
 
 use crate::frames::{self, Part};
 use crate::world::{HONEST, IDENTITIES, ROSTER, World, draft, roster_of};
@@ -377,9 +378,10 @@ fn a_runaway_gets_no_turn_refused_for_good_before_the_host_has_spoken() {
     let publish = |world: &mut World<Hollow>| {
         world.nodes[0].mesh.publish(world.now, 1, draft::<Hollow>(0, 1, 1000).1)
     };
-    assert!(matches!(publish(&mut world), Err(PublishError::NotReady(_))));
+    assert!(matches!(world.check_signing(0, 1), Err(Refused::NotReady(_))));
     world.set_position(0);
     world.run(100);
+    world.check_signing(0, 1).unwrap();
     assert_eq!(publish(&mut world), Ok(()));
 }
 
@@ -533,11 +535,11 @@ fn a_wiped_producer_among_a_crowd_never_signs_below_the_window_whatever_its_neig
                 &Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec(),
             );
         }
-        world.nodes[0].mesh.publish(world.now, 481, draft::<Hollow>(0, 481, 1000).1)
+        world.check_signing(0, 481)
     };
-    assert_eq!(signs_if_held_by(0), Err(PublishError::BadHeight));
-    assert_eq!(signs_if_held_by(1), Err(PublishError::BadHeight));
-    assert_eq!(signs_if_held_by(2), Err(PublishError::BadHeight));
+    assert!(matches!(signs_if_held_by(0), Err(Refused::TooOld)));
+    assert!(matches!(signs_if_held_by(1), Err(Refused::TooOld)));
+    assert!(matches!(signs_if_held_by(2), Err(Refused::TooOld)));
 }
 
 #[test]
@@ -630,9 +632,9 @@ fn a_copy_counts_under_whichever_header_the_producer_gave_the_same_bytes() {
     assert_ne!(world.blocks[0].0.digest(), other.0.digest());
 
     world.nodes[0].deaf = false;
-    world.nodes[0].mesh.confirm(world.now, 1);
+    world.confirm(0, 1);
     world.run(10_100);
-    assert_eq!(world.nodes[0].mesh.poll_confirmation().map(|it| it.copies), Some(1));
+    assert_eq!(world.nodes[0].receipts.poll_confirmation().map(|it| it.copies), Some(1));
 }
 
 /// As after a pause, when its links look alive for a while although their far ends are gone.
@@ -663,10 +665,12 @@ fn a_wiped_producer_learns_of_a_block_that_it_signed_far_beyond_its_position() {
             }
             world.run(100);
         }
-        let other = world.nodes[0].mesh.publish(world.now, 900, draft::<Hollow>(0, 900, 2000).1);
-        match is_shown {
-            false => assert!(matches!(other, Err(PublishError::NotReady(_))), "{other:?}"),
-            true => assert_eq!(other, Err(PublishError::Taken { hash: header.hash() })),
+        if is_shown {
+            let other =
+                world.nodes[0].mesh.publish(world.now, 900, draft::<Hollow>(0, 900, 2000).1);
+            assert_eq!(other, Err(PublishError::Taken { hash: header.hash() }));
+        } else {
+            assert!(matches!(world.check_signing(0, 900), Err(Refused::NotReady(_))));
         }
     }
 }

@@ -7,10 +7,11 @@ use rhizome_lab::plan::BlockPlan;
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::wire::{Frame, Inventory};
 use rhizome_mesh::{Backend, BlockName, Header, PeerId, PublishError};
+use rhizome_node::sans_io::Receipts;
 
 use crate::findings::push;
 use crate::frames;
-use crate::world::{IDENTITIES, World, draft};
+use crate::world::{IDENTITIES, Node, World, draft};
 
 /// The producer lost its disk just after the first header had left, and was given the block again.
 #[test]
@@ -112,12 +113,13 @@ fn the_wait_for_copies_ends_when_the_producers_own_turns_out_to_be_damaged() {
     world.nodes[1].deaf = true;
     world.publish(0, 1, 1000);
     world.run(6000);
-    world.nodes[0].mesh.confirm(world.now, 1);
+    world.confirm(0, 1);
     world.run(100);
-    assert!(world.nodes[0].mesh.poll_confirmation().is_none());
+    assert!(world.nodes[0].receipts.poll_confirmation().is_none());
     let name = world.nodes[0].mesh.header(1).unwrap().name();
-    world.nodes[0].mesh.handle_loaded(world.now, name, None);
-    assert!(world.nodes[0].mesh.poll_confirmation().is_some_and(|it| !it.is_safe()));
+    let Node { mesh, receipts, .. } = &mut world.nodes[0];
+    receipts.handle_damaged(mesh, name);
+    assert!(world.nodes[0].receipts.poll_confirmation().is_some_and(|it| !it.is_safe()));
 }
 
 #[test]
@@ -125,13 +127,13 @@ fn a_producer_does_not_wait_for_the_spread_of_a_block_that_was_confirmed() {
     let mut world = World::<Hollow>::new(4);
     for height in 1..=4 {
         world.publish(0, height, 1000);
-        world.nodes[0].mesh.confirm(world.now, height);
+        world.confirm(0, height);
         let receipt =
             BlockName { height, hash: world.nodes[0].mesh.header(height).unwrap().hash() };
-        world.send(0, 0, &Frame::Receipt(receipt).to_vec());
+        world.send(0, 0, &Frame::Message(&Receipts::receipt(receipt)).to_vec());
         assert!(world.run_until(1000, |world| world.nodes[1].delivered.contains_key(&height)));
         world.run(200);
-        assert!(world.nodes[0].mesh.poll_confirmation().is_some_and(|it| it.is_safe()));
+        assert!(world.nodes[0].receipts.poll_confirmation().is_some_and(|it| it.is_safe()));
     }
     // Nobody offers them now, as when the holders have gone or their inventories are lost.
     world.nodes[1].deaf = true;
@@ -160,7 +162,7 @@ fn publish_fifth(world: &mut World<Hollow>) -> Result<(), PublishError> {
 #[test]
 fn a_block_keeps_its_place_for_a_while_if_its_client_still_waits_for_receipts() {
     let mut world = spread_window();
-    world.nodes[0].mesh.confirm(world.now, 1);
+    world.confirm(0, 1);
     assert_eq!(publish_fifth(&mut world), Err(PublishError::Busy));
     world.run(1600);
     assert_eq!(publish_fifth(&mut world), Ok(()));
@@ -184,12 +186,12 @@ fn a_producer_that_loses_its_neighbours_does_not_settle_for_the_one_receipt_that
     let mut world = World::<Hollow>::new(128);
     world.nodes[1].deaf = true;
     world.publish(0, 1, 1000);
-    world.nodes[0].mesh.confirm(world.now, 1);
+    world.confirm(0, 1);
     let receipt = BlockName { height: 1, hash: world.nodes[0].mesh.header(1).unwrap().hash() };
-    world.send(0, 0, &Frame::Receipt(receipt).to_vec());
+    world.send(0, 0, &Frame::Message(&Receipts::receipt(receipt)).to_vec());
     world.nodes[0].deaf = true;
     world.run(10_100);
-    assert!(world.nodes[0].mesh.poll_confirmation().is_some_and(|it| !it.is_safe()));
+    assert!(world.nodes[0].receipts.poll_confirmation().is_some_and(|it| !it.is_safe()));
 }
 
 /// They finished from each other, and the feedback that said so was lost.

@@ -63,7 +63,6 @@ impl Star {
             retain_blocks: 128,
             publish_quorum: 0,
             publish_copies: 0,
-            is_durable: true,
             tuning: Default::default(),
         };
         let hub =

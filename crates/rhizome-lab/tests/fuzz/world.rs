@@ -17,6 +17,8 @@ use rhizome_mesh::{
     Block, BlockName, Config, CutOff, Event, Header, Identity, Job, Member, Mesh, PeerId,
     Recovered, Roster, Schedule, SignedHeader, Time, Tuning,
 };
+use rhizome_node::PublishError;
+use rhizome_node::sans_io::{Receipts, check_signing};
 
 pub const HONEST: usize = 2;
 const MTU: usize = 1280;
@@ -61,6 +63,7 @@ pub fn draft<B: LabBackend>(producer: usize, height: u64, size: usize) -> (Heade
 /// An honest node with its workers and its disk.
 pub struct Node<B: LabBackend> {
     pub mesh: Mesh<B>,
+    pub receipts: Receipts,
     pub jobs: VecDeque<Job<B>>,
     /// Events that the disk has yet to answer.
     pub requests: VecDeque<Event>,
@@ -119,6 +122,7 @@ impl<B: LabBackend> World<B> {
             let mesh = world.start(node, Recovered::default());
             world.nodes.push(Node {
                 mesh,
+                receipts: Receipts::default(),
                 jobs: VecDeque::new(),
                 requests: VecDeque::new(),
                 jobs_wait: false,
@@ -154,7 +158,6 @@ impl<B: LabBackend> World<B> {
             retain_blocks: self.retain_blocks,
             publish_quorum: self.publish_quorum,
             publish_copies: 2,
-            is_durable: true,
             tuning: self.tuning,
         };
         Mesh::new(self.now, config, recovered, self.seed()).expect("a sound configuration")
@@ -186,6 +189,7 @@ impl<B: LabBackend> World<B> {
             ..Recovered::default()
         };
         self.nodes[node].mesh = self.start(node, recovered);
+        self.nodes[node].receipts = Receipts::default();
         self.nodes[node].jobs.clear();
         self.nodes[node].requests.clear();
     }
@@ -196,9 +200,23 @@ impl<B: LabBackend> World<B> {
         self.nodes.iter_mut().for_each(|node| node.mesh.set_position(self.now, height));
     }
 
+    /// Publishes a block, if a node would.
     pub fn publish(&mut self, node: usize, height: u64, size: usize) {
-        let _ = self.nodes[node].mesh.publish(self.now, height, draft::<B>(node, height, size).1);
+        if self.check_signing(node, height).is_ok() {
+            let _ =
+                self.nodes[node].mesh.publish(self.now, height, draft::<B>(node, height, size).1);
+        }
         self.settle();
+    }
+
+    pub fn check_signing(&self, node: usize, height: u64) -> Result<(), PublishError> {
+        check_signing(self.now, &self.nodes[node].mesh, height, true)
+    }
+
+    #[allow(dead_code, reason = "the fuzz targets share this file, and only the tests call it")]
+    pub fn confirm(&mut self, node: usize, height: u64) {
+        let Node { mesh, receipts, .. } = &mut self.nodes[node];
+        receipts.confirm(self.now, mesh, height);
     }
 
     /// Seals a payload on a hostile node's link and delivers it.
@@ -242,7 +260,10 @@ impl<B: LabBackend> World<B> {
     }
 
     fn next_timeout(&self) -> Time {
-        let honest = self.nodes.iter().map(|node| node.mesh.poll_timeout());
+        let honest = self
+            .nodes
+            .iter()
+            .map(|node| node.mesh.poll_timeout().min(node.receipts.poll_timeout()));
         honest.chain(self.hostile.iter().map(Overlay::poll_timeout)).fold(Time::MAX, Time::min)
     }
 
@@ -274,6 +295,7 @@ impl<B: LabBackend> World<B> {
         let (now, mut out, mut busy) = (self.now, Vec::new(), false);
         let this = &mut self.nodes[node];
         this.mesh.handle_timeout(now);
+        this.receipts.handle_timeout(now, &mut this.mesh);
         this.jobs.extend(std::iter::from_fn(|| this.mesh.poll_job(now)));
         assert!(this.jobs.len() < MAX_JOBS, "jobs pile up");
         while let Some(transmit) = self.nodes[node].mesh.poll_transmit(now, &mut out) {
@@ -299,6 +321,9 @@ impl<B: LabBackend> World<B> {
     fn take_event(&mut self, node: usize, event: Event) {
         let this = &mut self.nodes[node];
         match &event {
+            Event::Message { from, bytes } => {
+                return this.receipts.handle_message(self.now, &mut this.mesh, *from, bytes);
+            }
             Event::CutOff(cut_off) => {
                 let peer = ROSTER.find(&cut_off.key).expect("a member").0 as usize;
                 assert!(peer >= HONEST && self.guilty[peer - HONEST], "{peer} is cut off unfairly");
@@ -354,6 +379,7 @@ impl<B: LabBackend> World<B> {
                     assert_eq!(earlier.header, header, "two blocks at one height");
                 }
                 this.mesh.handle_stored(now, height, works);
+                this.receipts.handle_stored(now, &mut this.mesh, height);
             }
             Some(Event::Load { name }) => {
                 let block = this.delivered.get(&name.height).filter(|_| works).cloned();

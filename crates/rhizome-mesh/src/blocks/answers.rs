@@ -30,20 +30,6 @@ pub fn headers<B: Backend>(
     }
 }
 
-/// Sends a receipt, if the block is on the disk.
-pub fn receipt<B: Backend>(
-    cx: &mut Context<'_, B>,
-    window: &Window,
-    from: Sender,
-    receipt: BlockName,
-) {
-    let is_held = (window.get(receipt.height))
-        .is_some_and(|it| it.state == State::Held && it.header.hash() == receipt.hash);
-    if is_held && cx.config.is_durable && cx.out.uplink.allow_reply(cx.now, from.slot) {
-        cx.out.uplink.queue_control(from.id, &Frame::Receipt(receipt));
-    }
-}
-
 /// Answers feedback on a block that has no transfer. Returns the block's name if the neighbour
 /// requests any of it and the disk has it.
 pub fn feedback<B: Backend>(

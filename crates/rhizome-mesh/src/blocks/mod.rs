@@ -457,19 +457,11 @@ impl<B: Backend> Blocks<B> {
 
     /// The disk's answer to [`Event::Complete`]. A refused block is offered again later.
     pub fn handle_stored(&mut self, cx: &mut Context<'_, B>, height: u64, stored: bool) {
-        let Some(entry) = self.window.get(height).filter(|it| it.state == State::Storing) else {
+        if self.window.state(height) != Some(State::Storing) {
             return;
-        };
+        }
         let stage = if stored { Traced::Stored } else { Traced::NotStored };
         cx.around.trace.stage(cx.now, height, stage);
-        let producer = cx.config.roster.find(&entry.header.fields().producer);
-        let is_synced = stored && cx.config.is_durable;
-        if let Some(producer) =
-            producer.filter(|&id| is_synced && cx.around.neighbours.slot_of(id).is_some())
-        {
-            let receipt = entry.header.name();
-            cx.out.uplink.queue_control(producer, &Frame::Receipt(receipt));
-        }
         let in_memory =
             self.transfers.get_mut(height).map(|it| it.end_storing(cx.now, stored)).is_some();
         match (stored, in_memory) {

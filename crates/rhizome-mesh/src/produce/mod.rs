@@ -2,13 +2,12 @@
 //!
 //! From there a block takes the same way out as any other, through its [`Transfer`](crate::transfer).
 //!
-//! Invariant: a node never signs two blocks for one height, across crashes and lost disks. So what it
-//! signed is written ahead to the disk before any of it is sent, as a Raft node does with its vote,
-//! and after a start it signs nothing until a quorum of neighbours have told it their heights.
+//! Invariant: nothing of a block is sent before the host has answered [`Event::Signed`](crate::Event::Signed),
+//! so a host can write ahead what it signs. Whether a height was signed in an earlier life is the
+//! host's business.
 
 mod plan;
 mod queue;
-mod receipts;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -19,7 +18,6 @@ use rhizome_codec::Geometry;
 use rhizome_link::Time;
 
 use self::queue::Queue;
-pub(crate) use self::receipts::Receipts;
 use crate::backend::Backend;
 use crate::catch_up::{Inventories, Missing};
 use crate::config::Config;
@@ -29,17 +27,17 @@ use crate::job::{BlockId, Commit, Task};
 use crate::names::BlockName;
 use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbours;
-use crate::report::{NotReady, PublishError};
+use crate::report::PublishError;
 use crate::transfer::{InFlight, Stage, Transfer};
 use crate::transfers::Transfers;
-use crate::window::{State, Window};
+use crate::window::{Hold, State, Window};
 
 /// The most blocks of its own that a node has in hand and not yet stored.
 const MAX_IN_HAND: usize = 16;
 /// The longest that a block keeps its place in the window for a neighbour that does not have it yet.
 const SPREADS_WITHIN: Duration = Duration::from_millis(1500);
-/// The longest that a block keeps its place while no neighbour has it at all, unless it was
-/// confirmed or the neighbours have moved past it.
+/// The longest that a block keeps its place while no neighbour has it at all, unless the host
+/// knows better or the neighbours have moved past it.
 const FIRST_COPY_WITHIN: Duration = Duration::from_secs(10);
 /// The most generations handed to workers at one review.
 const MAX_COMMITS_AT_ONCE: usize = 64;
@@ -132,42 +130,29 @@ impl<B: Backend> Producer<B> {
         })
     }
 
-    /// Queues the job that signs a [draft](Self::draft), if this node cannot have signed its height
-    /// before, and has room for the block.
+    /// Queues the job that signs a [draft](Self::draft), if its height is open and there is room
+    /// for the block.
     pub fn sign(
         &mut self,
         draft: Header,
         bytes: Bytes,
         missing: &Missing<'_, B>,
         neighbours: &Neighbours,
-        receipts: &Receipts,
     ) -> Result<(), PublishError> {
-        let (height, &Missing { now, window, inventories, transfers, .. }) =
-            (draft.height, missing);
+        let (height, &Missing { now, window, transfers, .. }) = (draft.height, missing);
         if let Some(entry) = window.get(height) {
             return Err(PublishError::Taken { hash: entry.header.hash() });
         } else if self.is_signing(height) {
             return Err(PublishError::InProgress);
         }
-        // Until it has synced, this node may not know what it has signed, if its disk is old or
-        // empty, nor which heights the others have closed while it was away.
-        inventories.synced(now).map_err(PublishError::NotReady)?;
-
         let signing = self.signing.keys().last().copied().unwrap_or(0);
-        if height <= self.newest_signed(window).unwrap_or(0).max(signing) || !window.lacks(height) {
+        if height <= signing || !window.lacks(height) {
             return Err(PublishError::BadHeight);
-        } else if window.is_left_behind(height) {
-            // No neighbour could have told this node that it had signed the height before. But
-            // until the host has spoken, the later headers may be a runaway's.
-            return Err(match window.position.is_awaited() && inventories.has_any_position() {
-                true => PublishError::NotReady(NotReady::NoPosition),
-                false => PublishError::BadHeight,
-            });
         }
         self.check_room(transfers)?;
         if !window.has_room_for(height, self.identity.key())
             || self.queue.is_full(now)
-            || self.would_evict_unspread(height, missing, neighbours, receipts)
+            || self.would_evict_unspread(height, missing, neighbours)
         {
             return Err(PublishError::Busy);
         }
@@ -234,7 +219,6 @@ impl<B: Backend> Producer<B> {
         height: u64,
         missing: &Missing<'_, B>,
         neighbours: &Neighbours,
-        receipts: &Receipts,
     ) -> bool {
         let &Missing { now, config, window, inventories, .. } = missing;
         let linked_at = neighbours.iter().map(|(_, it)| it.joined_at).min().unwrap_or(now);
@@ -249,7 +233,7 @@ impl<B: Backend> Producer<B> {
             let Some(entry) = window.get(older) else { return older != height };
             let patience = match inventories.holders(older).count() {
                 0 if config.copies() == 0 => Duration::ZERO,
-                0 if !entry.is_confirmed && !inventories.have_moved_past(older) => {
+                0 if entry.hold != Hold::Spread && !inventories.have_moved_past(older) => {
                     FIRST_COPY_WITHIN
                 }
                 // Wait for as many holders as `publish_copies` even if there are fewer neighbours:
@@ -259,12 +243,10 @@ impl<B: Backend> Producer<B> {
                 }
                 _ => Duration::ZERO,
             };
-            // A neighbour gives no receipt for a block that it has pruned.
-            let is_awaited =
-                receipts.awaited_since(older).is_some_and(|at| now - at < SPREADS_WITHIN);
+            let is_held = matches!(entry.hold, Hold::Until(until) if now < until);
             entry.header.fields().producer == self.identity.key()
                 && !matches!(entry.state, State::Missing(_))
-                && (is_awaited || now - entry.listed_at.max(linked_at) < patience)
+                && (is_held || now - entry.listed_at.max(linked_at) < patience)
         };
         let added: Vec<_> = self.signing.keys().copied().chain([height]).collect();
         window.pushed_out_by(&added).into_iter().enumerate().any(is_spreading)

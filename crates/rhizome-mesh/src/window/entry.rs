@@ -17,14 +17,25 @@ pub(crate) enum State {
     Cancelled,
 }
 
+/// How long a producer refuses to push one of its own blocks out of the window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hold {
+    /// While its neighbours' inventories show that the block has yet to spread, within bounds.
+    Usual,
+    /// The same, and in any case until this time.
+    Until(Time),
+    /// The host knows that other nodes have the block, even if no inventory shows that.
+    Spread,
+}
+
 /// One height's header and the state of its block. Only the window changes it.
 pub(crate) struct Entry {
     pub header: SignedHeader,
     pub state: State,
     /// It is in the delivery log, even if its bytes have since been lost.
     pub delivered: bool,
-    /// It is this node's own, and enough others have said that they stored it.
-    pub is_confirmed: bool,
+    /// What the host has said about this node's own block keeping its place.
+    pub hold: Hold,
     pub failures: u32,
     /// The neighbours that offered it when an attempt began. Only their offers are backed off from.
     pub tried: SlotSet,
@@ -49,7 +60,7 @@ impl Entry {
             header,
             state,
             delivered: false,
-            is_confirmed: false,
+            hold: Hold::Usual,
             failures: 0,
             tried: SlotSet::default(),
             former_peers: Vec::new(),

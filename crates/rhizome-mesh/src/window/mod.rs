@@ -31,6 +31,7 @@ use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 
+pub use self::entry::Hold;
 pub(crate) use self::entry::{Entry, State};
 use self::gate::Gate;
 pub(crate) use self::position::Position;
@@ -247,9 +248,9 @@ impl Window {
         self.entries.insert(header.height(), Entry::new(now, header));
     }
 
-    pub fn record_confirmed(&mut self, height: u64) {
+    pub fn set_hold(&mut self, height: u64, hold: Hold) {
         if let Some(entry) = self.entries.get_mut(&height) {
-            entry.is_confirmed = true;
+            entry.hold = hold;
         }
     }
 

@@ -30,8 +30,7 @@ const QUERY: u8 = 0x17;
 const OFFER: u8 = 0x18;
 const GENERATORS: u8 = 0x19;
 const GENERATORS_REQUEST: u8 = 0x1a;
-const RECEIPT: u8 = 0x1e;
-const RECEIPT_REQUEST: u8 = 0x1f;
+const MESSAGE: u8 = 0x1e;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
 const OPTIONAL: RangeInclusive<u8> = 0x40..=0x7f;
 
@@ -105,10 +104,8 @@ pub enum Frame<'a> {
     GeneratorsRequest(BlockName),
     /// The generators that a header of this block names.
     Generators(BlockName, &'a [u8]),
-    /// The sender has this block synced on its disk.
-    Receipt(BlockName),
-    /// Asks for a [`Frame::Receipt`], if the receiver has this block on its disk.
-    ReceiptRequest(BlockName),
+    /// Bytes from the sender's host to the receiver's.
+    Message(&'a [u8]),
     /// A frame of a later release, which is ignored.
     Unknown {
         /// Its first byte.
@@ -177,8 +174,7 @@ impl<'a> Frame<'a> {
             OFFER => Frame::Offer { hops: rest.try_get_u8()?, header: std::mem::take(rest) },
             GENERATORS => Frame::Generators(take_name(rest)?, std::mem::take(rest)),
             GENERATORS_REQUEST => Frame::GeneratorsRequest(take_name(rest)?),
-            RECEIPT => Frame::Receipt(take_name(rest)?),
-            RECEIPT_REQUEST => Frame::ReceiptRequest(take_name(rest)?),
+            MESSAGE => Frame::Message(std::mem::take(rest)),
             kind if OPTIONAL.contains(&kind) => {
                 Frame::Unknown { kind, fields: std::mem::take(rest) }
             }
@@ -231,8 +227,10 @@ impl<'a> Frame<'a> {
                 out.put_slice(generators);
             }
             Frame::GeneratorsRequest(name) => put_named(out, GENERATORS_REQUEST, name),
-            Frame::Receipt(name) => put_named(out, RECEIPT, name),
-            Frame::ReceiptRequest(name) => put_named(out, RECEIPT_REQUEST, name),
+            Frame::Message(bytes) => {
+                out.put_u8(MESSAGE);
+                out.put_slice(bytes);
+            }
             Frame::Query(query) => {
                 out.put_u8(QUERY);
                 query.write(out);

@@ -28,7 +28,6 @@ fn config(node: usize, roster: &Arc<Roster>) -> Config {
         retain_blocks: 8,
         publish_quorum: 1,
         publish_copies: 0,
-        is_durable: true,
         tuning: Tuning::default(),
     }
 }

@@ -78,9 +78,7 @@ pub async fn get(
         let size = context.node.block_size(height).unwrap_or(0);
         let mut room = context.downloads.take(size).await?;
         let parts = match hash {
-            Some(hash) => {
-                context.node.0.shared.engine.fetch(BlockName { height, hash }).await?.chunks
-            }
+            Some(hash) => context.node.0.transport.fetch(BlockName { height, hash }).await?.chunks,
             None => context.node.block_parts(height).await?,
         };
         // The length of a block that comes from the mesh is not known before.

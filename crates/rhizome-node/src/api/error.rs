@@ -126,7 +126,9 @@ impl From<LiftError> for Refusal {
 impl From<ReloadError> for Refusal {
     fn from(error: ReloadError) -> Self {
         match error {
-            ReloadError::Stopped(stopped) => stopped.into(),
+            ReloadError::Transport(rhizome_transport::ReloadError::Stopped(stopped)) => {
+                stopped.into()
+            }
             _ => Self::new(StatusCode::UNPROCESSABLE_ENTITY, "bad_roster", error),
         }
     }

@@ -1,57 +1,39 @@
-//! The threads of a node, and what they share.
+//! The threads that a node adds to its [`Transport`], and what they share.
 //!
 //! ```text
-//!                 workers (check, decode, commit)
-//!                          ^ |
-//!                    jobs  | |  results
-//!                          | v           -->  live writer      -->
-//! UDP socket  <-->  packet thread        -->  catch-up writer  -->  store  -->  clients
-//!                   (owns the mesh)      -->  notes            -->
-//!                                        -->  reader           <--
+//!                    -->  live writer      -->
+//! packet thread      -->  catch-up writer  -->  store  -->  clients
+//! (mesh and host)    -->  notes            -->
+//!                    -->  reader           <--
 //! ```
-//!
-//! The packet thread never waits for the disk or a worker: everything comes back to it as a
-//! [`Message`]. It runs brief jobs itself, within an [`Allowance`](rhizome_mesh::Allowance).
 
 mod backlog;
-mod confirming;
-mod driver;
-mod engine;
-mod fetching;
-mod mailbox;
+mod host;
 mod notes;
-mod queue;
 mod reader;
-mod resolver;
-mod socket;
-mod traces;
 mod writer;
 
-use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rhizome_mesh::BlockHash;
+use rhizome_transport::{Bound, Queue, Remote, Transport};
 use tracing::info;
 
-pub use self::driver::Driver;
-pub use self::engine::{Engine, MAX_CALLS, Message, Storage, spawn};
+pub use self::host::NodeHost;
 use self::notes::Notes;
-pub use self::queue::Queue;
 pub use self::reader::Read;
-pub use self::socket::{SmallBuffers, SocketCounters, UnreachableMembers, kernel_drops};
 use self::writer::{Writer, Writes};
-use crate::sans_io::{Priority, Request};
 use crate::store::{Directory, Disk, Header, Label, RECORDS_KEPT, Store};
 use crate::{Config, StartError};
+
+pub type Driver = rhizome_transport::Driver<NodeHost>;
 
 /// A write that takes this long has missed its block's deadline twice over.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 
-/// An engine with a data directory.
 pub struct Shared {
-    pub engine: Engine<Shared>,
+    pub packets: Remote<NodeHost>,
     pub store: Store,
     pub live: Writer,
     pub catch_up: Writer,
@@ -61,29 +43,10 @@ pub struct Shared {
     pub reads: Queue<Read>,
     /// Why the last block could not be stored, if it could not.
     disk_error: Mutex<Option<String>>,
-    /// The last thread to end gives it up, so that a node can start again while old handles remain.
-    directory_lock: Mutex<Option<File>>,
 }
 
-impl Storage for Shared {
-    const IS_DURABLE: bool = true;
-
-    fn engine(&self) -> &Engine<Self> {
-        &self.engine
-    }
-
-    fn submit(&self, request: Request) {
-        match request {
-            Request::Write(Priority::Live, write) => self.live.push(self, write),
-            Request::Write(Priority::CatchUp, write) => self.catch_up.push(self, write),
-            Request::Load { name } => self.reads.push(Read::ForMesh { name }),
-        }
-    }
-
-    fn signed_hash(&self, height: u64) -> Option<BlockHash> {
-        self.store.ledger().signed(height).map(|header| header.hash)
-    }
-
+impl Shared {
+    /// Why blocks are not being stored, if they are not.
     fn trouble(&self) -> Option<String> {
         let waited = self.writes.longest_wait();
         if waited >= STUCK_AFTER {
@@ -91,23 +54,12 @@ impl Storage for Shared {
         }
         self.disk_error.lock().clone()
     }
-
-    fn close_queues(&self) {
-        self.reads.close(|_| false);
-        self.live.close();
-        self.catch_up.close();
-        self.notes.close();
-    }
-
-    fn release(&self) {
-        self.directory_lock.lock().take();
-    }
 }
 
 pub fn start<D: Disk + 'static>(
     config: Config,
     wrap: impl FnOnce(Directory) -> D,
-) -> Result<Arc<Shared>, StartError> {
+) -> Result<(Transport<NodeHost>, Arc<Shared>), StartError> {
     let Config { identity, roster, data_dir, listen, .. } = &config;
     let key = identity.key();
     let unusable = |error| StartError::DataDir(data_dir.clone(), error);
@@ -127,23 +79,32 @@ pub fn start<D: Disk + 'static>(
 
     let unchecked = found.held.iter().map(Header::name).collect();
     let recovered = store.ledger().recover(found);
-    let shared =
-        Engine::start(&config, recovered, Some(data_dir.join("traces")), |engine| Shared {
-            engine,
-            store,
-            live: Writer::default(),
-            catch_up: Writer::default(),
-            notes: Notes::default(),
-            writes: Writes::default(),
-            reads: Queue::default(),
-            disk_error: Mutex::default(),
-            directory_lock: Mutex::new(Some(lock)),
-        })?;
-    spawn(&shared, "write-live", |shared| shared.live.run(shared))?;
-    spawn(&shared, "write-catch-up", |shared| shared.catch_up.run(shared))?;
-    spawn(&shared, "write-notes", |shared| shared.notes.run(shared))?;
-    spawn(&shared, "read", |shared| reader::run(shared, unchecked))?;
-    Ok(shared)
+    let bound = Bound::new(&config.for_transport(), recovered)?;
+    let shared = Arc::new(Shared {
+        packets: bound.remote(),
+        store,
+        live: Writer::default(),
+        catch_up: Writer::default(),
+        notes: Notes::default(),
+        writes: Writes::default(),
+        reads: Queue::default(),
+        disk_error: Mutex::default(),
+    });
+    let transport = bound.start(NodeHost::new(Arc::clone(&shared)))?;
+    // The last thread to end gives up the directory, so that a node can start again while old handles remain.
+    let lock = Arc::new(lock);
+    let spawn = |name, work: Box<dyn FnOnce(&Shared) + Send>| {
+        let (own, lock) = (Arc::clone(&shared), Arc::clone(&lock));
+        shared.packets.spawn(name, move || {
+            work(&own);
+            drop(lock);
+        })
+    };
+    spawn("write-live", Box::new(|shared| shared.live.run(shared)))?;
+    spawn("write-catch-up", Box::new(|shared| shared.catch_up.run(shared)))?;
+    spawn("write-notes", Box::new(|shared| shared.notes.run(shared)))?;
+    spawn("read", Box::new(|shared| reader::run(shared, unchecked)))?;
+    Ok((transport, shared))
 }
 
 struct OnDrop<F: FnMut()>(F);

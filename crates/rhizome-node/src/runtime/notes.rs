@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rhizome_mesh::PublicKey;
+use rhizome_transport::Queue;
 use tokio::sync::oneshot;
 use tracing::{error, info};
 
+use super::Shared;
 use super::backlog::Backlog;
-use super::queue::Queue;
 use super::writer::tidy;
-use super::{Message, Shared};
 use crate::sans_io::Note;
 use crate::store::Store;
 
@@ -78,7 +78,7 @@ impl Notes {
                 let result = result.and_then(|()| shared.store.record(|changes| changes.lift(key)));
                 if result.is_ok() {
                     info!(key = %key, "lifted a cut-off");
-                    shared.engine.packets.send(Message::Lifted { key });
+                    shared.packets.tell(move |driver| driver.mesh.lift_cut_off(key));
                 }
                 let _ = reply.send(result);
             }

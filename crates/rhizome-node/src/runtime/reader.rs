@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rhizome_mesh::{Block, BlockName, SignedHeader};
 use tokio::sync::oneshot;
 
-use super::{Message, Shared};
+use super::{NodeHost, Shared};
 use crate::store::{Header, ReadError};
 
 /// After a start every block is read once, so that damage is repaired while neighbours still have
@@ -32,7 +32,7 @@ pub fn run(shared: &Shared, mut unchecked: Vec<BlockName>) {
                             bytes,
                         ))
                     });
-                shared.engine.packets.send(Message::Loaded { name, block });
+                shared.packets.tell(move |driver| NodeHost::handle_loaded(driver, name, block));
             }
             Some(Read::ForClient { name, reply }) if !reply.is_closed() => {
                 let _ = reply.send(read(shared, name).map(|(_, bytes, _)| bytes));
@@ -48,7 +48,7 @@ fn read(shared: &Shared, name: BlockName) -> Result<(Header, Bytes, Vec<Bytes>),
     let known = shared.store.damaged().contains(&name.height);
     shared.store.read_named(name).inspect_err(|error| {
         if *error == ReadError::Damaged && !known {
-            shared.engine.packets.send(Message::Loaded { name, block: None });
+            shared.packets.tell(move |driver| NodeHost::handle_loaded(driver, name, None));
         }
     })
 }

@@ -11,10 +11,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rhizome_mesh::{Block, SignedHeader};
+use rhizome_transport::Queue;
 use tracing::{error, info, warn};
 
-use super::queue::Queue;
-use super::{Message, OnDrop, Shared};
+use super::{NodeHost, OnDrop, Shared};
+use crate::PublishError;
 use crate::sans_io::{Batch, Write};
 use crate::store::Store;
 
@@ -99,7 +100,7 @@ impl Writer {
                 let work = move || {
                     let _alarm = OnDrop(|| {
                         if thread::panicking() {
-                            shared.engine.stop()
+                            shared.packets.stop()
                         }
                     });
                     deliver(shared, block);
@@ -177,13 +178,19 @@ pub fn tidy(store: &Store) {
 
 fn report_signed(shared: &Shared, header: &SignedHeader, result: io::Result<()>) {
     note_health(shared, header, result.as_ref().err());
-    shared.engine.packets.send(Message::Saved { height: header.height(), result });
+    let height = header.height();
+    let result = result.map_err(|error| match shared.store.ledger().signed(height) {
+        // The store remembers a header whose bytes were damaged, and of which the mesh never heard.
+        Some(other) if other.hash != header.hash() => PublishError::Conflict { hash: other.hash },
+        _ => PublishError::Disk(error),
+    });
+    shared.packets.tell(move |driver| driver.handle_saved(height, result));
 }
 
 fn report_stored(shared: &Shared, header: &SignedHeader, result: io::Result<()>) {
     note_health(shared, header, result.as_ref().err());
-
-    shared.engine.packets.send(Message::Stored { height: header.height(), stored: result.is_ok() });
+    let (height, stored) = (header.height(), result.is_ok());
+    shared.packets.tell(move |driver| NodeHost::handle_stored(driver, height, stored));
 }
 
 fn note_health(shared: &Shared, header: &SignedHeader, error: Option<&io::Error>) {

@@ -59,6 +59,16 @@ pub enum Note {
     Evidence(Evidence),
 }
 
+impl Request {
+    /// Writes the `len` bytes of a block while it is being hashed and signed.
+    pub fn for_accepted(height: u64, bytes: Bytes, len: usize) -> Request {
+        Request::Write(
+            Priority::Live,
+            Write::Ahead(Batch { height, chunks: vec![(0, bytes)], len }),
+        )
+    }
+}
+
 /// Turns events into requests. It holds the chunks that wait for their batch to fill.
 #[derive(Default)]
 pub struct Requests {
@@ -76,6 +86,7 @@ impl Requests {
         let priority = |live| if live { Live } else { CatchUp };
         let (priority, write) = match event {
             Event::Load { name } => return Some(Request::Load { name }),
+            Event::Message { .. } => return None,
             Event::Rival(block) => (CatchUp, Write::Rival(block)),
             Event::Disputed { height, hashes } => {
                 (Live, Write::Note(Note::Disputed { height, hashes }))

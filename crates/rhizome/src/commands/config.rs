@@ -60,7 +60,8 @@ pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<Exit
         }
         Err(error) => return Err(StartError::DataDir(config.data_dir, error).into()),
     }
-    let disk_mib = (config.for_mesh().most_blocks_kept() * roster.max_block_size()) >> 20;
+    let disk_mib =
+        (config.for_transport().for_mesh().most_blocks_kept() * roster.max_block_size()) >> 20;
     writeln!(stdout(), "# Blocks of the largest size would take {disk_mib} MiB of disk.")?;
     let effective = Settings {
         listen: Some(config.listen),
@@ -81,7 +82,7 @@ pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<Exit
 }
 
 fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Result<Vec<String>> {
-    let mut mesh = config.for_mesh();
+    let mut mesh = config.for_transport().for_mesh();
     let standing = mesh.validate().map(|me| mesh.roster.standing(me))?;
     let mut warnings = Vec::from_iter(SmallBuffers::probe()?.map(|small| small.to_string()));
     warnings.extend(UnreachableMembers::find(config.listen, &mesh).map(|it| it.to_string()));

@@ -14,7 +14,7 @@ use commonware_cryptography::blake3::Digest;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::channel::oneshot;
 use parking_lot::Mutex;
-use rhizome_node::BlockHash;
+use rhizome_transport::BlockHash;
 use rhizome_simplex::BlockRelay;
 use tokio::sync::{OnceCell, mpsc, watch};
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_consensus::types::Round;
-use rhizome_node::{PublishError, Transport};
+use rhizome_transport::{PublishError, Transport};
 use rhizome_simplex::height;
 
 /// In this time a block gets to a neighbour first.

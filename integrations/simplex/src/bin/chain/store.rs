@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::{fs, io};
 
-use rhizome_node::{Archive, Block, BlockName};
+use rhizome_transport::{Archive, Block, BlockName};
 
 /// It survives a killed process. A real chain's would sync, and take each block before it is certified.
 pub struct Store(PathBuf);

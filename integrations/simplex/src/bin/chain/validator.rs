@@ -23,7 +23,7 @@ use commonware_runtime::{Quota, Runner, Supervisor, buffer::paged::CacheRef};
 use commonware_stream::{cups, sake};
 use commonware_utils::{Faults, N3f1, NZDuration, NZU16, NZU32, NZUsize, ordered::Set};
 use rand::SeedableRng;
-use rhizome_node::{Event, Events, Identity, Member, Roster, Schedule, Transport, TransportConfig};
+use rhizome_transport::{Event, Events, Identity, Member, Roster, Schedule, Transport, TransportConfig};
 use rhizome_simplex::BlockRelay;
 
 use crate::app::{App, Carrier, GENESIS};

@@ -44,10 +44,12 @@ impl<T> Queue<T> {
         }
     }
 
+    /// How many items wait.
     pub fn len(&self) -> usize {
         self.state.lock().items.len()
     }
 
+    /// Whether no item waits.
     pub fn is_empty(&self) -> bool {
         self.state.lock().items.is_empty()
     }

@@ -14,6 +14,7 @@ const DEADLINE: Duration = Duration::from_millis(1500);
 const BUCKETS_S: [f64; 14] =
     [0.01, 0.025, 0.05, 0.1, 0.2, 0.4, 0.6, 0.8, 1.0, 1.25, 1.5, 2.0, 3.0, 6.0];
 
+/// What the packet thread measures about its own node.
 #[derive(Clone, Debug)]
 pub struct Vitals {
     /// From the producer's first packet until the block is synced here, for live blocks.
@@ -24,14 +25,16 @@ pub struct Vitals {
     pub signing: Histogram,
     /// The last height that was refused as too old, unless a block has been signed since.
     pub refused_height: Option<u64>,
+    /// When a block was last stored.
     pub last_stored: Option<Time>,
     /// The last turn of the packet thread, and the longest gap between two since a block was stored.
     last_turn: Option<Time>,
     longest_gap: Duration,
     /// A height whose trace should be saved.
-    pub late: Option<u64>,
+    pub(super) late: Option<u64>,
     /// Pairs of conflicting things that a producer signed.
     pub equivocations: u64,
+    /// When a neighbour last sent a header that the roster does not allow.
     pub last_foreign_header: Option<Time>,
     foreign_headers: u64,
 }
@@ -55,7 +58,7 @@ impl Default for Vitals {
 }
 
 impl Vitals {
-    pub fn note_stored(&mut self, now: Time, height: u64, age: Option<Duration>) {
+    pub(super) fn note_stored(&mut self, now: Time, height: u64, age: Option<Duration>) {
         self.last_stored = Some(now);
         // A header that waited in the socket of a paused process understates its age.
         let unseen = std::mem::take(&mut self.longest_gap);
@@ -69,12 +72,12 @@ impl Vitals {
         }
     }
 
-    pub fn note_turn(&mut self, now: Time) {
+    pub(super) fn note_turn(&mut self, now: Time) {
         let last = self.last_turn.replace(now).unwrap_or(now);
         self.longest_gap = self.longest_gap.max(now - last);
     }
 
-    pub fn note_foreign_headers(&mut self, now: Time, total: u64) {
+    pub(super) fn note_foreign_headers(&mut self, now: Time, total: u64) {
         if std::mem::replace(&mut self.foreign_headers, total) != total {
             self.last_foreign_header = Some(now);
         }

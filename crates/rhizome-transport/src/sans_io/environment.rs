@@ -2,27 +2,24 @@
 
 use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_mesh::{Backend, BlockHash, Confirmation, Done, Fetched, Job, Mesh};
+use rhizome_mesh::{Backend, BlockHash, Done, Event, Fetched, Job, Mesh};
 
-use super::requests::Request;
-use crate::PublishError;
+use crate::{Publish, PublishError};
 
-/// A mesh with a clock, a socket, workers and a disk: real ones in a node, and models of them in the
+/// A mesh with a clock, a socket, workers and a host: real ones in a transport, and models of them in the
 /// simulator. No method may block.
-pub trait Host {
+pub trait Environment {
     type Backend: Backend;
     /// The way to answer one call to publish.
     type Reply;
 
     fn mesh(&mut self) -> &mut Mesh<Self::Backend>;
 
-    /// The mesh's clock. It advances while the host sends or runs a job.
+    /// The mesh's clock. It advances while this thread sends or runs a job.
     fn now(&self) -> Time;
 
-    /// Calls the mesh's `handle_timeout`. The lab's attackers run their own timers here too.
-    fn handle_timeout(&mut self, now: Time) {
-        self.mesh().handle_timeout(now);
-    }
+    /// Runs the timers of the mesh and the host.
+    fn handle_timeout(&mut self, now: Time);
 
     /// Sends every datagram that the mesh has ready at `now`.
     fn transmit(&mut self, now: Time);
@@ -33,21 +30,16 @@ pub trait Host {
     /// Gives a job to a worker, whose result goes to the mesh's `handle_done`.
     fn spawn(&mut self, job: Job<Self::Backend>);
 
-    /// Queues work for the disk.
-    fn submit(&mut self, request: Request);
+    /// See [`Host::handle_event`](crate::Host::handle_event).
+    fn handle_event(&mut self, now: Time, event: Event);
 
-    /// The bytes that a decoded chunk takes on disk. Without payloads, that is not its length.
-    fn chunk_len(&self, chunk: &Bytes) -> usize {
-        chunk.len()
-    }
+    /// See [`Host::check_signing`](crate::Host::check_signing).
+    fn check_signing(&mut self, now: Time, call: &Publish) -> Result<(), PublishError>;
 
-    /// The hash of the block that the ledger holds as signed and not yet delivered.
-    fn signed_hash(&self, height: u64) -> Option<BlockHash>;
+    /// See [`Host::handle_accepted`](crate::Host::handle_accepted).
+    fn handle_accepted(&mut self, height: u64, bytes: Bytes);
 
     fn answer(&mut self, reply: Self::Reply, answer: Result<Outcome, PublishError>);
-
-    /// Ends a wait that the mesh's `confirm` began.
-    fn confirmed(&mut self, confirmation: Confirmation);
 
     /// Ends a wait that the mesh's `fetch` began.
     fn fetched(&mut self, fetched: Fetched);

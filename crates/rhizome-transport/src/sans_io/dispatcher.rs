@@ -1,27 +1,26 @@
 //! The packet thread's logic: in which order it serves the mesh, and where each piece of work goes.
 //!
 //! This is the usual event loop around a sans-I/O state machine, as in quinn's endpoint driver. A
-//! host hands the mesh its datagrams and whatever other threads have finished, calls
+//! driver hands the mesh its datagrams and whatever other threads have finished, calls
 //! [`Dispatcher::turn`], and sleeps until the mesh's next timeout. Invariants:
 //!
 //! - A turn leaves the mesh with no datagram, job or event pending.
 //! - What a job makes ready is sent before the next job starts.
 //! - Every call to publish is answered once, unless the process ends first.
 
-use std::io;
+use std::time::Duration;
 
 use rhizome_link::Time;
-use rhizome_mesh::{Allowance, Event};
+use rhizome_mesh::{Allowance, Backend, Event, Mesh};
 
-use super::host::Host;
+use super::environment::Environment;
 use super::publishing::{Publish, Publishing, Repeat};
-use super::requests::Requests;
 use super::vitals::Vitals;
+use crate::PublishError;
 
-/// `R` is the host's [`Reply`](Host::Reply).
+/// `R` is the environment's [`Reply`](Environment::Reply).
 pub struct Dispatcher<R> {
     allowance: Allowance,
-    requests: Requests,
     publishing: Publishing<R>,
     vitals: Vitals,
 }
@@ -30,7 +29,6 @@ impl<R> Default for Dispatcher<R> {
     fn default() -> Self {
         Self {
             allowance: Allowance::default(),
-            requests: Requests::default(),
             publishing: Publishing::default(),
             vitals: Vitals::default(),
         }
@@ -57,78 +55,101 @@ impl<R> Dispatcher<R> {
         self.allowance.rest(now, gathering_until, timeout)
     }
 
-    pub fn publish(&mut self, now: Time, host: &mut impl Host<Reply = R>, call: Publish, reply: R) {
-        self.publishing.publish(now, host, &mut self.vitals, call, reply);
+    pub fn publish(
+        &mut self,
+        now: Time,
+        env: &mut impl Environment<Reply = R>,
+        call: Publish,
+        reply: R,
+    ) {
+        self.publishing.publish(now, env, &mut self.vitals, call, reply);
     }
 
     /// Follows an [`Outcome::Taken`](super::Outcome::Taken) whose hash is that of the caller's bytes,
     /// which the node may have lost.
-    pub fn repeat(&mut self, now: Time, host: &mut impl Host<Reply = R>, call: Repeat, reply: R) {
-        self.publishing.repeat(now, host, &mut self.vitals, call, reply);
+    pub fn repeat(
+        &mut self,
+        now: Time,
+        env: &mut impl Environment<Reply = R>,
+        call: Repeat,
+        reply: R,
+    ) {
+        self.publishing.repeat(now, env, &mut self.vitals, call, reply);
     }
 
-    /// The disk has finished a [`Write::Sign`](super::Write::Sign).
+    /// The host has answered [`Event::Signed`].
     pub fn handle_saved(
         &mut self,
         now: Time,
-        host: &mut impl Host<Reply = R>,
+        env: &mut impl Environment<Reply = R>,
         height: u64,
-        result: io::Result<()>,
+        result: Result<(), PublishError>,
     ) {
-        host.mesh().handle_saved(now, height, result.is_ok());
-        self.publishing.handle_saved(now, host, &mut self.vitals, height, result);
+        env.mesh().handle_saved(now, height, result.is_ok());
+        self.publishing.handle_saved(now, env, &mut self.vitals, height, result);
     }
 
-    /// The disk has finished a [`Write::Deliver`](super::Write::Deliver).
-    pub fn handle_stored(&mut self, now: Time, host: &mut impl Host, height: u64, stored: bool) {
+    /// The host has answered [`Event::Complete`].
+    pub fn handle_stored<B: Backend>(
+        &mut self,
+        now: Time,
+        mesh: &mut Mesh<B>,
+        height: u64,
+        stored: bool,
+    ) {
         if stored {
-            self.vitals.note_stored(now, height, host.mesh().age(now, height));
+            self.vitals.note_stored(now, height, mesh.age(now, height));
         }
-        host.mesh().handle_stored(now, height, stored);
+        mesh.handle_stored(now, height, stored);
+    }
+
+    /// Gives the mesh the time of day, and the position that follows from it if the roster has a clock.
+    pub fn handle_clock<B: Backend>(&self, now: Time, mesh: &mut Mesh<B>, unix_time: Duration) {
+        mesh.handle_clock(now, unix_time);
+        if let Some(clock) = mesh.roster().clock() {
+            mesh.set_position(now, clock.position(unix_time));
+        }
     }
 
     /// Does everything that is due.
-    pub fn turn(&mut self, host: &mut impl Host) {
-        let now = host.now();
-        host.handle_timeout(now);
+    pub fn turn(&mut self, env: &mut impl Environment) {
+        let now = env.now();
+        env.handle_timeout(now);
         self.vitals.note_turn(now);
-        self.vitals.note_foreign_headers(now, host.mesh().counters().foreign_headers);
-        self.flush(host);
-        self.run_jobs(host);
-        while let Some(confirmation) = host.mesh().poll_confirmation() {
-            host.confirmed(confirmation);
-        }
-        while let Some(fetched) = host.mesh().poll_fetched() {
-            host.fetched(fetched);
+        self.vitals.note_foreign_headers(now, env.mesh().counters().foreign_headers);
+        self.flush(env);
+        self.run_jobs(env);
+        while let Some(fetched) = env.mesh().poll_fetched() {
+            env.fetched(fetched);
         }
     }
 
     /// Runs brief jobs here while the allowance lasts, and leaves the rest to the workers.
-    fn run_jobs(&mut self, host: &mut impl Host) {
-        let mut now = host.now();
-        while let Some(job) = host.mesh().poll_job(now) {
+    fn run_jobs(&mut self, env: &mut impl Environment) {
+        let mut now = env.now();
+        while let Some(job) = env.mesh().poll_job(now) {
             if self.allowance.admits(now, &job) {
-                let (done, ended) = (host.run(job), host.now());
+                let (done, ended) = (env.run(job), env.now());
                 self.allowance.spend(now, ended);
-                host.mesh().handle_done(ended, done);
-                self.flush(host);
-                now = host.now();
+                env.mesh().handle_done(ended, done);
+                self.flush(env);
+                now = env.now();
             } else {
-                host.spawn(job);
+                env.spawn(job);
             }
         }
     }
 
-    /// Events go first, so that the disk starts while this thread sends. Sending can cause more.
-    fn flush(&mut self, host: &mut impl Host) {
-        let now = host.now();
-        self.handle_events(host);
-        host.transmit(now);
-        self.handle_events(host);
+    /// Events go first, so that the host's disk starts while this thread sends. Sending can cause more.
+    fn flush(&mut self, env: &mut impl Environment) {
+        let now = env.now();
+        self.handle_events(env);
+        env.transmit(now);
+        self.handle_events(env);
     }
 
-    fn handle_events(&mut self, host: &mut impl Host) {
-        while let Some(event) = host.mesh().poll_event() {
+    fn handle_events(&mut self, env: &mut impl Environment) {
+        while let Some(event) = env.mesh().poll_event() {
             match &event {
                 Event::Signed { header, .. } => {
                     self.publishing.record_hash(header.height(), header.hash())
@@ -137,22 +158,21 @@ impl<R> Dispatcher<R> {
                 Event::Evidence { .. } => self.vitals.equivocations += 1,
                 _ => {}
             }
-            if let Some(request) = self.requests.for_event(event, |chunk| host.chunk_len(chunk)) {
-                host.submit(request);
-            }
+            env.handle_event(env.now(), event);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use bytes::Bytes;
+    use rhizome_mesh::{
+        BlockHash, Done, Identity, Job, Member, Recovered, Ristretto, Roster, Schedule,
+    };
 
-    use rhizome_mesh::{BlockHash, Confirmation, Done, Job, Mesh, Recovered, Ristretto};
-
-    use super::super::{Outcome, Request, Write};
+    use super::super::Outcome;
     use super::*;
-    use crate::{Config, Layout, PublishError};
+    use crate::TransportConfig;
 
     /// The only member of its network, with a disk that does nothing and no workers.
     struct Alone {
@@ -163,7 +183,7 @@ mod tests {
         answers: Vec<(u8, Result<Outcome, PublishError>)>,
     }
 
-    impl Host for Alone {
+    impl Environment for Alone {
         type Backend = Ristretto;
         type Reply = u8;
 
@@ -180,28 +200,31 @@ mod tests {
         fn spawn(&mut self, job: Job<Ristretto>) {
             self.mesh.handle_done(self.now, job.run());
         }
-        fn submit(&mut self, request: Request) {
-            if let Request::Write(_, Write::Sign { header, .. }) = request {
+        fn handle_timeout(&mut self, now: Time) {
+            self.mesh.handle_timeout(now);
+        }
+        fn handle_event(&mut self, _: Time, event: Event) {
+            if let Event::Signed { header, .. } = event {
                 self.signing.push(header.hash());
             }
         }
-        fn signed_hash(&self, _: u64) -> Option<BlockHash> {
-            None
+        fn check_signing(&mut self, _: Time, _: &Publish) -> Result<(), PublishError> {
+            Ok(())
         }
+        fn handle_accepted(&mut self, _: u64, _: Bytes) {}
         fn answer(&mut self, caller: u8, answer: Result<Outcome, PublishError>) {
             self.answers.push((caller, answer));
         }
-        fn confirmed(&mut self, _: Confirmation) {}
         fn fetched(&mut self, _: rhizome_mesh::Fetched) {}
     }
 
     #[test]
     fn a_second_caller_for_a_height_is_answered_only_once_the_first_block_is_durable() {
-        let dir = tempfile::tempdir().unwrap();
-        let files = Layout::new([std::net::SocketAddr::from(([127, 0, 0, 1], 7000))], 1)
-            .write(dir.path())
-            .unwrap();
-        let config = Config::load(&files[0].config).unwrap().for_mesh();
+        let (identity, address) = (Identity::from_secret([1; 32]), ([127, 0, 0, 1], 7000));
+        let member =
+            Member::producer(&identity, std::net::SocketAddr::from(address), 1500).unwrap();
+        let roster = Roster::new("alone", 1500, 1000, Schedule::Any, vec![member]).unwrap();
+        let config = TransportConfig::new(identity, roster).for_mesh();
         let mesh = Mesh::new(Time::ZERO, config, Recovered::default(), [1; 32]).unwrap();
         let now = Time::ZERO + Duration::from_secs(30);
         let host = &mut Alone { mesh, now, signing: Vec::new(), answers: Vec::new() };

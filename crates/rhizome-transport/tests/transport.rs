@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rhizome_node::{
+use rhizome_transport::{
     Admission, Archive, Block, BlockHash, BlockName, Event, Events, FetchError, Header, Identity,
     Member, MemberAddress, Pin, PublishError, Roster, Schedule, Transport, TransportConfig,
 };

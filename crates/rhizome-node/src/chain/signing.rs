@@ -1,0 +1,33 @@
+//! Whether a height is safe to sign.
+//!
+//! Invariant: a node never signs two blocks for one height, across crashes and lost disks. What it
+//! signs is written ahead to the disk, as a Raft node does with its vote. The disk may be old or
+//! empty, so after a start the node also signs nothing until a quorum of neighbours have listed their
+//! heights, and never a height that they may have forgotten.
+
+use rhizome_mesh::{Backend, Mesh, Time};
+
+use crate::{Node, NotReady, PublishError};
+
+/// Checks a height for which the mesh knows no header.
+pub fn check_signing<B: Backend>(
+    now: Time,
+    mesh: &Mesh<B>,
+    height: u64,
+    may_leap: bool,
+) -> Result<(), PublishError> {
+    mesh.synced(now).map_err(|reason| PublishError::NotReady(reason.into()))?;
+    let previous = mesh.step_from(height);
+    if height - previous > Node::MAX_STEP && !may_leap {
+        Err(PublishError::Leap { previous })
+    } else if Some(height) <= mesh.newest_signed() || mesh.is_closed(height) {
+        Err(PublishError::TooOld)
+    } else if !mesh.is_left_behind(height) {
+        Ok(())
+    } else if mesh.awaits_position() {
+        // Until the position is known, the later headers may be a runaway's.
+        Err(PublishError::NotReady(NotReady::NoPosition))
+    } else {
+        Err(PublishError::TooOld)
+    }
+}

@@ -1,0 +1,150 @@
+//! The node's part of the packet thread: it hands the mesh's events to the disk's threads, and runs
+//! the chain's rules.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rhizome_mesh::{Block, BlockName, Event, Time};
+use rhizome_transport::{Host, Mesh, Publish};
+use tokio::sync::watch;
+use tracing::warn;
+
+use super::{Driver, Read, Shared};
+use crate::chain::{Confirmation, Receipts, check_signing};
+use crate::sans_io::{Priority, Request, Requests};
+use crate::store::Store;
+use crate::{BlockError, NotReady, PublishError};
+
+/// Becomes `Some` when the wait for copies is over. All who wait for one height share it.
+pub type Verdict = watch::Receiver<Option<Confirmation>>;
+
+pub struct NodeHost {
+    pub shared: Arc<Shared>,
+    /// Why the last roster was refused, if it was.
+    pub roster_error: Option<String>,
+    requests: Requests,
+    receipts: Receipts,
+    /// The callers who wait for copies, of as many heights as `receipts` waits for.
+    confirming: BTreeMap<u64, watch::Sender<Option<Confirmation>>>,
+}
+
+impl NodeHost {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        let (requests, receipts, confirming) = Default::default();
+        Self { shared, roster_error: None, requests, receipts, confirming }
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.shared.store
+    }
+
+    /// Starts to wait until other nodes have stored the block at a height.
+    pub fn confirm(driver: &mut Driver, height: u64) -> Verdict {
+        driver.host.receipts.confirm(driver.now(), &mut driver.mesh, height);
+        driver.host.confirming.entry(height).or_default().subscribe()
+    }
+
+    /// The disk has synced a block, or has refused it.
+    pub fn handle_stored(driver: &mut Driver, height: u64, stored: bool) {
+        driver.handle_stored(height, stored);
+        driver.host.receipts.handle_stored(driver.now(), &mut driver.mesh, height);
+    }
+
+    /// The disk has read a block, or has found it missing or damaged.
+    pub fn handle_loaded(driver: &mut Driver, name: BlockName, block: Option<Block>) {
+        if block.is_none() {
+            driver.host.receipts.handle_damaged(&driver.mesh, name);
+        }
+        driver.mesh.handle_loaded(driver.now(), name, block);
+    }
+
+    /// Why there are no bytes for a height, unless the store has delivered it.
+    pub fn why_not(driver: &Driver, height: u64) -> Option<BlockError> {
+        let readiness = driver.readiness();
+        let ledger = driver.host.store().ledger();
+        if ledger.first(height).is_some() {
+            return None;
+        }
+        let oldest = ledger.heights().find(|&held| held > height);
+        Some(match readiness {
+            _ if height <= ledger.floor() => BlockError::TooOld { oldest },
+            // A 410 is final, so it waits until the disk has recorded that the height is closed.
+            _ if driver.mesh.is_closed(height) => BlockError::Fetching,
+            _ if ledger.signed(height).is_some() || driver.mesh.is_coming(height) => {
+                BlockError::Fetching
+            }
+            Err(reason) => BlockError::NotReady(reason),
+            Ok(()) => BlockError::Unknown,
+        })
+    }
+
+    fn submit(&self, request: Request) {
+        let shared = &*self.shared;
+        match request {
+            Request::Write(Priority::Live, write) => shared.live.push(shared, write),
+            Request::Write(Priority::CatchUp, write) => shared.catch_up.push(shared, write),
+            Request::Load { name } => shared.reads.push(Read::ForMesh { name }),
+        }
+    }
+
+    fn answer_callers(&mut self) {
+        while let Some(ended) = self.receipts.poll_confirmation() {
+            let Confirmation { height, copies, needed } = ended;
+            if !ended.is_safe() {
+                warn!(height, copies, needed, "too few other nodes have stored a block so far");
+            }
+            if let Some(callers) = self.confirming.remove(&height) {
+                callers.send_replace(Some(ended));
+            }
+        }
+    }
+}
+
+impl Host for NodeHost {
+    fn handle_event(&mut self, now: Time, mesh: &mut Mesh, event: Event) {
+        if let Event::Message { from, bytes } = event {
+            self.receipts.handle_message(now, mesh, from, &bytes);
+            self.answer_callers();
+        } else if let Some(request) = self.requests.for_event(event, Bytes::len) {
+            self.submit(request);
+        }
+    }
+
+    fn check_signing(
+        &mut self,
+        now: Time,
+        mesh: &Mesh,
+        call: &Publish,
+    ) -> Result<(), PublishError> {
+        check_signing(now, mesh, call.height, call.may_leap)
+    }
+
+    fn handle_accepted(&mut self, height: u64, bytes: Bytes) {
+        let len = bytes.len();
+        self.submit(Request::for_accepted(height, bytes, len));
+    }
+
+    fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh) {
+        self.receipts.handle_timeout(now, mesh);
+        self.answer_callers();
+    }
+
+    fn poll_timeout(&self) -> Time {
+        self.receipts.poll_timeout()
+    }
+
+    fn readiness(&self) -> Result<(), NotReady> {
+        self.shared.trouble().map_or(Ok(()), |error| Err(NotReady::Disk(error)))
+    }
+}
+
+/// The transport has stopped, so the threads that serve it should.
+impl Drop for NodeHost {
+    fn drop(&mut self) {
+        self.shared.reads.close(|_| false);
+        self.shared.live.close();
+        self.shared.catch_up.close();
+        self.shared.notes.close();
+    }
+}

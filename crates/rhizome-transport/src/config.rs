@@ -1,0 +1,164 @@
+//! What a transport needs to start.
+
+use std::net::{Ipv6Addr, SocketAddr};
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+
+use rhizome_mesh::{Identity, Judge, Member, MemberAddress, Pin, Roster, Tuning};
+
+use crate::{Archive, ConfigError};
+
+/// The port of a node that has no address in the roster.
+pub const DEFAULT_PORT: u16 = 7400;
+/// A [`Memory`](crate::Memory) holds this many whole blocks.
+pub(crate) const DEFAULT_RETAIN_BLOCKS: usize = 32;
+/// One more than the loss of the producer's disk needs, against a liar or another lost disk.
+const DEFAULT_PUBLISH_COPIES: usize = 2;
+
+/// A [`Transport`](crate::Transport)'s settings.
+pub struct TransportConfig {
+    /// This member's keys.
+    pub identity: Identity,
+    /// The network. A node that is not in it is a follower.
+    pub roster: Arc<Roster>,
+    /// The peers that it keeps a link with, whatever else happens. They are the only neighbours of a
+    /// follower, or of a member that has no address in the roster.
+    pub pins: Vec<Pin>,
+    /// The UDP address to bind, if not that of the roster.
+    pub listen: Option<SocketAddr>,
+    /// A ceiling on the rate at which it sends, in Mbit/s of IP packets. It measures what its line can
+    /// carry, so this is needed only to leave some of the line to others.
+    pub uplink_mbit: Option<u32>,
+    /// The same for the rate at which it lets its neighbours send to it.
+    pub downlink_mbit: Option<u32>,
+    /// How many of the highest blocks the host keeps, and are fetched unasked if they were missed.
+    pub retain_blocks: usize,
+    /// How many neighbours must have listed their heights before it is ready. By default three, or
+    /// half of those that it can have.
+    pub publish_quorum: Option<usize>,
+    /// How many neighbours should hold a block of its own before a later one pushes it out.
+    pub publish_copies: usize,
+    /// Threads for verifying, decoding and committing. By default two, and up to six on a producer.
+    pub workers: Option<usize>,
+    /// Decides which headers' blocks are carried. Without one, all that the roster allows are.
+    pub judge: Option<Arc<dyn Judge>>,
+    /// Where a [`Memory`](crate::Memory) looks for older blocks, when any node asks for one by hash.
+    pub archive: Option<Arc<dyn Archive>>,
+    /// Where the [trace](crate::Transport::trace) is saved after a late block, in at most 8 files of 4 MiB.
+    pub trace_dir: Option<PathBuf>,
+    /// What only the lab has reason to change.
+    #[doc(hidden)]
+    pub tuning: Tuning,
+}
+
+impl TransportConfig {
+    /// The defaults for one member of a network.
+    pub fn new(identity: Identity, roster: impl Into<Arc<Roster>>) -> Self {
+        Self {
+            identity,
+            roster: roster.into(),
+            pins: Vec::new(),
+            listen: None,
+            uplink_mbit: None,
+            downlink_mbit: None,
+            retain_blocks: DEFAULT_RETAIN_BLOCKS,
+            publish_quorum: None,
+            publish_copies: DEFAULT_PUBLISH_COPIES,
+            workers: None,
+            judge: None,
+            archive: None,
+            trace_dir: None,
+            tuning: Tuning::default(),
+        }
+    }
+
+    /// Whether a transport could start with these settings.
+    pub fn check(&self) -> Result<(), ConfigError> {
+        own_entry(&self.identity, &self.roster)?;
+        let most_neighbours = self.for_mesh().possible_sources().min(8);
+        for (name, value, allowed) in [
+            ("uplink_mbit", self.uplink_mbit.unwrap_or(1) as usize, 1..=100_000),
+            ("downlink_mbit", self.downlink_mbit.unwrap_or(1) as usize, 1..=100_000),
+            ("retain_blocks", self.retain_blocks, 1..=4096),
+            ("publish_quorum", self.publish_quorum.unwrap_or(0), 0..=most_neighbours),
+            ("publish_copies", self.publish_copies, 0..=8),
+            ("workers", self.worker_count(), 1..=64),
+        ] {
+            if !allowed.contains(&value) {
+                return Err(ConfigError::OutOfRange { name, value, allowed });
+            }
+        }
+        Ok(self.for_mesh().validate().map(drop)?)
+    }
+
+    /// What the protocol's state machine is told of these settings.
+    pub fn for_mesh(&self) -> rhizome_mesh::Config {
+        let config = rhizome_mesh::Config {
+            identity: self.identity.clone(),
+            roster: Arc::clone(&self.roster),
+            pins: self.pins.clone(),
+            uplink_mbit: self.uplink_mbit,
+            downlink_mbit: self.downlink_mbit,
+            retain_blocks: self.retain_blocks,
+            publish_quorum: 0,
+            publish_copies: self.publish_copies,
+            tuning: self.tuning,
+        };
+        let publish_quorum = self.publish_quorum.unwrap_or(config.usual_quorum());
+        rhizome_mesh::Config { publish_quorum, ..config }
+    }
+
+    /// [`listen`](Self::listen), or its default.
+    pub fn listen_address(&self) -> SocketAddr {
+        let own = self.member().map(|member| member.address.clone()).unwrap_or_default();
+        self.listen.unwrap_or_else(|| default_listen_address(&own, &self.roster))
+    }
+
+    /// [`workers`](Self::workers), or its default.
+    pub fn worker_count(&self) -> usize {
+        // A producer's commitments are on the critical path, and they spread well over cores.
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let is_producer = self.member().is_some_and(|member| member.producer);
+        self.workers.unwrap_or(if is_producer { (cores - 1).clamp(2, 6) } else { 2 })
+    }
+
+    fn member(&self) -> Option<&Member> {
+        self.roster.find(&self.identity.key()).map(|id| self.roster.member(id))
+    }
+}
+
+/// The roster's entry for this node, if it has one. It is an error if the node cannot live up to it.
+pub fn own_entry<'a>(
+    identity: &Identity,
+    roster: &'a Roster,
+) -> Result<Option<&'a Member>, ConfigError> {
+    let Some(member) = roster.find(&identity.key()).map(|id| roster.member(id)) else {
+        return Ok(None);
+    };
+    if member.link_key != identity.link_key() {
+        return Err(ConfigError::WrongLinkKey(identity.link_key().into()));
+    }
+    // With the generators of another key, every piece that it sent would fail its check.
+    if member.producer
+        && !Member::producer(identity, member.address.clone(), roster.mtu())
+            .is_ok_and(|own| own.generators == member.generators)
+    {
+        return Err(ConfigError::WrongGenerators);
+    }
+    Ok(Some(member))
+}
+
+/// The node's own address where that is sure to reach everyone, so that nodes on one host can share
+/// a port number. Otherwise all of the host's addresses.
+fn default_listen_address(own: &MemberAddress, roster: &Roster) -> SocketAddr {
+    let reaches_all = |listen: &SocketAddr| {
+        let same_version = |it: SocketAddr| it.is_ipv4() == listen.is_ipv4();
+        let mut addresses = roster.ids().map(|id| &roster.member(id).address);
+        addresses.all(|it| it.is_none() || it.literal().iter().any(same_version))
+    };
+    own.single()
+        .filter(reaches_all)
+        .unwrap_or((Ipv6Addr::UNSPECIFIED, own.port().unwrap_or(DEFAULT_PORT)).into())
+}

@@ -1,0 +1,153 @@
+//! What can go wrong with each thing that a [`Transport`](crate::Transport) is asked to do.
+
+use std::io;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+use rhizome_mesh::{BlockHash, PublicKey, SuccessionError};
+
+/// Why the settings cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// The key, the roster and the pins do not go together.
+    #[error(transparent)]
+    Mesh(#[from] rhizome_mesh::ConfigError),
+    /// The roster has this node's key, but with the link key of another.
+    #[error("the roster's `link_key` for this node should be {}", hex::encode(.0))]
+    WrongLinkKey(PublicKey),
+    /// The roster gives this producer generators whose logarithms it does not know.
+    #[error("the roster's `generators` for this node were not made from its key")]
+    WrongGenerators,
+    /// A number is outside what makes sense.
+    #[error("`{name}` is {value}, but must be from {} to {}", allowed.start(), allowed.end())]
+    OutOfRange {
+        /// The setting's name.
+        name: &'static str,
+        /// Its value.
+        value: usize,
+        /// The values that it may have.
+        allowed: RangeInclusive<usize>,
+    },
+}
+
+/// Why a transport did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The settings cannot be used.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The UDP address is taken, or is not one of this host's.
+    #[error("cannot listen on UDP {0}: {1}; `listen` may differ from the address in the roster")]
+    Listen(SocketAddr, io::Error),
+    /// The system has no threads or file descriptors to spare.
+    #[error("cannot start the node's threads: {0}")]
+    Threads(io::Error),
+}
+
+/// The node has been stopped, or has failed.
+#[derive(Clone, Copy, Debug, thiserror::Error, PartialEq, Eq)]
+#[error("the node has stopped")]
+pub struct Stopped;
+
+/// Why a running node should not be relied on just now.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum NotReady {
+    /// It lacks neighbours, or has not caught up.
+    #[error(transparent)]
+    Mesh(#[from] rhizome_mesh::NotReady),
+    /// It cannot tell whether a height is too old until it has been given the position.
+    #[error("waiting to be told the position")]
+    NoPosition,
+    /// Its host could not store its last block, or its disk does not answer. It goes on relaying.
+    #[error("cannot store blocks: {0}")]
+    Disk(String),
+}
+
+/// Why a block was not published. `Leap`, `NotReady`, `Unconfirmed` and `Disk` come only from a
+/// [`Host`](crate::Host) that keeps what it has signed, such as a node's.
+#[derive(Debug, thiserror::Error)]
+pub enum PublishError {
+    /// The block has no bytes.
+    #[error("a block must have at least one byte")]
+    Empty,
+    /// The note is longer than [`Header::MAX_NOTE`](crate::Header::MAX_NOTE).
+    #[error("a note may have at most {} bytes", crate::Header::MAX_NOTE)]
+    LongNote,
+    /// The block is larger than the network allows.
+    #[error("a block may have at most {max} bytes")]
+    TooLarge {
+        /// The size of the largest block.
+        max: usize,
+    },
+    /// The height is 0.
+    #[error("a height is a whole number from 1")]
+    BadHeight,
+    /// The roster does not let this node sign the height.
+    #[error("this height is not this node's to produce")]
+    NotProducer,
+    /// Other bytes have been signed for the height.
+    #[error("other bytes have been signed for this height")]
+    Conflict {
+        /// Their hash.
+        hash: BlockHash,
+    },
+    /// The height lies behind the newest, so the node cannot rule out that it was signed before.
+    #[error("the network has moved past this height")]
+    TooOld,
+    /// The height is so far above the last known one that it looks like a mistake.
+    #[error(
+        "this height is far above the last known one, {previous}, and no lower one could ever be signed after it; say so if the leap is meant"
+    )]
+    Leap {
+        /// The highest known height below it, or 0.
+        previous: u64,
+    },
+    /// The node cannot yet rule out that the height was signed before.
+    #[error("not ready to sign: {0}")]
+    NotReady(NotReady),
+    /// Too many blocks are on their way out.
+    #[error("too many blocks are being published; try again shortly")]
+    Busy,
+    /// The block is out, and may yet be delivered everywhere, but a lost disk could still lose it.
+    #[error(
+        "the block is signed, saved here and still spreading, but only {copies} of the {needed} other nodes needed have stored it; put the same bytes again to confirm it"
+    )]
+    Unconfirmed {
+        /// How many other nodes said that they have it synced.
+        copies: usize,
+        /// How many had to.
+        needed: usize,
+    },
+    /// The block could not be synced, so it was not sent.
+    #[error("cannot store the block, so it was not sent: {0}")]
+    Disk(io::Error),
+    /// The node stopped. It may have signed the block, and then it sends it when it starts again.
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+}
+
+/// Why a block that was asked for by hash did not come.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum FetchError {
+    /// No node in reach has supplied it within five seconds. If it was on its way, it goes on coming
+    /// for a moment, so asking again at once loses nothing.
+    #[error("no node in reach has supplied this block")]
+    NotFound,
+    /// The node stopped.
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+}
+
+/// Why a roster was not taken. The transport goes on with the one that it had.
+#[derive(Debug, thiserror::Error)]
+pub enum ReloadError {
+    /// Its entry for this node is wrong.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// It cannot follow the roster in force.
+    #[error("the roster cannot replace the present one: {0}")]
+    Succession(#[from] SuccessionError),
+    /// The transport stopped.
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+}

@@ -1,0 +1,45 @@
+//! The part of a program that runs beside the mesh.
+
+use bytes::Bytes;
+use rhizome_mesh::{Event, Ristretto, Time};
+
+use crate::{NotReady, Publish, PublishError};
+
+/// The protocol's state machine, with real arithmetic.
+pub type Mesh = rhizome_mesh::Mesh<Ristretto>;
+
+/// Keeps a transport's blocks, and has the last word on what is signed.
+///
+/// It runs on the packet thread, so no method may block. Slow work goes to threads of the host's,
+/// which answer through a [`Remote`](crate::Remote). The host is dropped when the transport stops.
+pub trait Host: Send + 'static {
+    /// Acts on an event. Each event says what answer it needs. Those for blocks that are signed or
+    /// complete go through the [`Driver`](crate::Driver).
+    fn handle_event(&mut self, now: Time, mesh: &mut Mesh, event: Event);
+
+    /// Whether a valid block may be signed at a height that has none.
+    fn check_signing(
+        &mut self,
+        _now: Time,
+        _mesh: &Mesh,
+        _call: &Publish,
+    ) -> Result<(), PublishError> {
+        Ok(())
+    }
+
+    /// A block is about to be hashed and signed. The host may begin to write its bytes.
+    fn handle_accepted(&mut self, _height: u64, _bytes: Bytes) {}
+
+    /// Does whatever is due. It is called in every turn of the packet thread.
+    fn handle_timeout(&mut self, _now: Time, _mesh: &mut Mesh) {}
+
+    /// When the host next needs a turn.
+    fn poll_timeout(&self) -> Time {
+        Time::MAX
+    }
+
+    /// Whether the host can take blocks.
+    fn readiness(&self) -> Result<(), NotReady> {
+        Ok(())
+    }
+}

@@ -1,0 +1,43 @@
+//! The Rhizome mesh on a socket and threads, for a program that has a consensus and a store of its own.
+//!
+//! A [`Transport`] moves blocks. What becomes of them is up to its [`Host`]. The usual one keeps the
+//! newest in [`Memory`] and looks for older ones in the program's [`Archive`]. The `rhizome-node`
+//! crate is another, with a disk, a delivery log and HTTP, and it uses nothing but what is public here.
+//!
+//! ```text
+//!                 workers (verify, decode, commit)
+//!                          ^ |
+//!                    jobs  | |  results
+//!                          | v
+//! UDP socket  <-->  packet thread: mesh and host  <-- calls --  handles, the host's threads
+//! ```
+//!
+//! The packet thread waits for nothing: whatever is slow comes back to it as a call. It runs brief
+//! jobs itself, within an [`Allowance`](rhizome_mesh::Allowance).
+
+mod config;
+mod error;
+mod host;
+mod memory;
+mod runtime;
+#[doc(hidden)]
+pub mod sans_io;
+mod transport;
+
+pub use config::{DEFAULT_PORT, TransportConfig, own_entry};
+pub use error::{
+    ConfigError, FetchError, NotReady, PublishError, ReloadError, StartError, Stopped,
+};
+pub use host::{Host, Mesh};
+pub use memory::{Archive, Event, Events, Memory};
+pub use rhizome_mesh::{
+    Admission, Block, BlockHash, BlockName, Header, Identity, Judge, Member, MemberAddress,
+    PeerStatus, Pin, PublicKey, Roster, RosterError, Schedule, SignedHeader, SlotClock, Standing,
+};
+pub use rhizome_trace::Trace;
+pub use runtime::{
+    Bound, Closed, Driver, Queue, Reloaded, Remote, SmallBuffers, SocketCounters,
+    UnreachableMembers, kernel_drops,
+};
+pub use sans_io::{Publish, Published, Vitals};
+pub use transport::Transport;

@@ -1,0 +1,146 @@
+//! The usual host: the blocks of the window in memory, and the program's archive behind them.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc;
+
+use bytes::Bytes;
+use rhizome_mesh::{Block, BlockHash, BlockName, PublicKey, Recovered, Time};
+use tokio::sync::broadcast::{self, error::RecvError};
+
+use crate::config::DEFAULT_RETAIN_BLOCKS;
+use crate::{Bound, Host, Mesh, Remote, StartError, Transport, TransportConfig};
+
+/// The most blocks that are kept beside their heights' own. More are handed to the caller alone.
+const MAX_RIVALS: usize = 16;
+
+/// The [`Host`] of [`Transport::start`]. It remembers nothing across restarts.
+pub struct Memory {
+    remote: Remote<Memory>,
+    /// Each with whether it is a rival.
+    blocks: BTreeMap<BlockName, (Block, bool)>,
+    /// To the thread that waits for the archive. The mesh bounds its loads.
+    loads: mpsc::Sender<BlockName>,
+    events: broadcast::Sender<Event>,
+}
+
+/// The program's own store of blocks.
+pub trait Archive: Send + Sync {
+    /// Gives a block, from its bytes and its [proof](Block::proof) by way of [`Block::from_parts`].
+    ///
+    /// It runs on a thread of its own, and may block. Peers choose the names, so a block that is not
+    /// there should be quick to rule out.
+    fn load(&self, name: BlockName) -> Option<Block>;
+}
+
+/// What a [`Transport`] tells its host.
+#[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly all events are deliveries")]
+pub enum Event {
+    /// A block matches its signed hash. Unasked, a height has at most one.
+    Delivered(Block),
+    /// Two blocks have been signed for a height. There may be more.
+    Disputed {
+        /// The height.
+        height: u64,
+        /// The block that is taken unasked, and the other.
+        hashes: [BlockHash; 2],
+    },
+    /// One producer signed two conflicting headers or manifests.
+    Evidence {
+        /// Its key.
+        producer: PublicKey,
+        /// Both of them, with their signatures.
+        signed: [Bytes; 2],
+    },
+    /// This peer sent a bad piece, and is no longer spoken to.
+    CutOff(PublicKey),
+    /// So many events were dropped, because the host was a whole window behind. Their blocks can be fetched.
+    Missed(u64),
+}
+
+/// A transport's events. A host that fetches every block by hash may drop this.
+pub struct Events(broadcast::Receiver<Event>);
+
+impl Memory {
+    pub(crate) fn start(config: TransportConfig) -> Result<(Transport, Events), StartError> {
+        let bound = Bound::<Memory>::new(&config, Recovered::default())?;
+        let (events, receiver) =
+            broadcast::channel(config.retain_blocks.max(DEFAULT_RETAIN_BLOCKS));
+        let ((loads, names), remote) = (mpsc::channel(), bound.remote());
+        bound.remote().spawn("read", move || {
+            for name in names {
+                let archived = config.archive.as_ref().and_then(|archive| archive.load(name));
+                remote.tell(move |driver| {
+                    // The block may have been delivered while the archive was searched.
+                    let (now, block) = (driver.now(), driver.host.get(name).or(archived));
+                    driver.mesh.handle_loaded(now, name, block);
+                });
+            }
+        })?;
+        let memory = Memory { remote: bound.remote(), blocks: BTreeMap::new(), loads, events };
+        Ok((bound.start(memory)?, Events(receiver)))
+    }
+
+    fn get(&self, name: BlockName) -> Option<Block> {
+        self.blocks.get(&name).map(|(block, _)| block.clone())
+    }
+
+    fn deliver(&mut self, block: Block, is_rival: bool) {
+        let rivals = self.blocks.values().filter(|(_, is_rival)| *is_rival).count();
+        if is_rival && (self.blocks.contains_key(&block.name()) || rivals >= MAX_RIVALS) {
+            return;
+        }
+        if self.blocks.insert(block.name(), (block.clone(), is_rival)).is_none() {
+            self.emit(Event::Delivered(block));
+        }
+    }
+
+    fn emit(&self, event: Event) {
+        // A program need not listen.
+        let _ = self.events.send(event);
+    }
+}
+
+impl Host for Memory {
+    fn handle_event(&mut self, now: Time, mesh: &mut Mesh, event: rhizome_mesh::Event) {
+        use rhizome_mesh::Event as FromMesh;
+        match event {
+            FromMesh::Load { name } => match self.get(name) {
+                Some(block) => mesh.handle_loaded(now, name, Some(block)),
+                None => _ = self.loads.send(name),
+            },
+            FromMesh::Signed { header, .. } => {
+                self.remote.tell(move |driver| driver.handle_saved(header.height(), Ok(())));
+            }
+            FromMesh::Complete { block, .. } => {
+                let height = block.header.height();
+                self.remote.tell(move |driver| driver.handle_stored(height, true));
+                self.deliver(block, false);
+            }
+            FromMesh::Rival(block) => self.deliver(block, true),
+            FromMesh::Prune { height, .. } => self.blocks.retain(|name, _| name.height > height),
+            FromMesh::Disputed { height, hashes } => self.emit(Event::Disputed { height, hashes }),
+            FromMesh::Evidence { producer, first, second, .. } => {
+                self.emit(Event::Evidence { producer, signed: [first, second] });
+            }
+            FromMesh::CutOff(cut_off) => self.emit(Event::CutOff(cut_off.key)),
+            // There is no disk to prepare, and so no receipt to give.
+            FromMesh::Chunk { .. }
+            | FromMesh::Discard { .. }
+            | FromMesh::GivenPosition
+            | FromMesh::Message { .. }
+            | FromMesh::Neighbours(_)
+            | FromMesh::Rates(_) => {}
+        }
+    }
+}
+
+impl Events {
+    /// Waits for the next event. `None` once the transport has stopped. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> Option<Event> {
+        match self.0.recv().await {
+            Err(RecvError::Lagged(missed)) => Some(Event::Missed(missed)),
+            event => event.ok(),
+        }
+    }
+}

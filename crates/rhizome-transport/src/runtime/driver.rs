@@ -1,0 +1,303 @@
+//! The packet thread: a [`Dispatcher`] with a real clock, socket and workers, and a [`Host`].
+
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use bytes::Bytes;
+use rhizome_link::Time;
+use rhizome_mesh::{Allowance, Block, BlockName, Done, Event, Fetched, Job, Ristretto, Roster};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tracing::{info, warn};
+
+use super::engine::{Engine, Message, Remote};
+use super::fetching::Fetching;
+use super::mailbox::Mailbox;
+use super::resolver::Resolver;
+use super::socket::{Socket, SocketCounters};
+use crate::sans_io::{Dispatcher, Environment, Outcome, Repeat, Vitals};
+use crate::{Host, Mesh, NotReady, Publish, PublishError, ReloadError};
+
+type Reply = oneshot::Sender<Result<Outcome, PublishError>>;
+
+/// What a call finds on the packet thread.
+pub struct Driver<H: Host> {
+    /// The protocol.
+    pub mesh: Mesh,
+    /// The host.
+    pub host: H,
+    engine: Arc<Engine<H>>,
+    socket: Socket,
+    resolver: Resolver,
+    started: Instant,
+    dispatcher: Dispatcher<Reply>,
+    fetching: Fetching,
+    /// Room for the datagrams that are being sent.
+    out: Vec<u8>,
+}
+
+/// What a new roster changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reloaded {
+    /// Its [digest](Roster::digest).
+    pub roster: String,
+    /// How many members it has.
+    pub members: usize,
+    /// How many keys are new.
+    pub joined: usize,
+    /// How many are gone.
+    pub left: usize,
+    /// How many have another address.
+    pub moved: usize,
+    /// How many of the blocks that the node knows it would not admit. Nodes that missed those can no
+    /// longer fetch them; a producer's `last_height` avoids this.
+    pub disowned: usize,
+}
+
+impl<H: Host> Driver<H> {
+    /// The mesh's clock, which started at zero.
+    pub fn now(&self) -> Time {
+        Time::ZERO + self.started.elapsed()
+    }
+
+    /// The host's answer to [`Event::Signed`]. An error goes to the caller, and nothing is sent.
+    pub fn handle_saved(&mut self, height: u64, result: Result<(), PublishError>) {
+        let (now, (dispatcher, mut real)) = (self.now(), self.split());
+        dispatcher.handle_saved(now, &mut real, height, result);
+    }
+
+    /// The host's answer to [`Event::Complete`]. A block that was not stored is offered again.
+    pub fn handle_stored(&mut self, height: u64, stored: bool) {
+        self.dispatcher.handle_stored(self.now(), &mut self.mesh, height, stored);
+    }
+
+    /// Whether the host is ready, and the mesh has neighbours and has caught up.
+    pub fn readiness(&self) -> Result<(), NotReady> {
+        self.host.readiness()?;
+        Ok(self.mesh.readiness(self.now())?)
+    }
+
+    /// How long blocks have taken.
+    pub fn vitals(&self) -> &Vitals {
+        self.dispatcher.vitals()
+    }
+
+    /// The socket's totals, and the inode for [`kernel_drops`](crate::kernel_drops).
+    pub fn socket(&self) -> (SocketCounters, Option<u64>) {
+        (self.socket.counters, self.socket.inode())
+    }
+
+    /// The time that the workers have spent on jobs, and how many jobs wait for one.
+    pub fn workers(&self) -> (Duration, usize) {
+        (
+            Duration::from_micros(self.engine.worked_us.load(Ordering::Relaxed)),
+            self.engine.jobs.len(),
+        )
+    }
+
+    pub(super) fn new(engine: Arc<Engine<H>>, mesh: Mesh, host: H, socket: Socket) -> Self {
+        let remote = Remote::new(Arc::clone(&engine));
+        let mut resolver = Resolver::new(move |peer, entry, addresses| {
+            remote.tell(move |driver| {
+                // The roster may have changed while this call waited.
+                if *driver.mesh.config().address(peer) == entry {
+                    driver.mesh.set_addresses(peer, addresses);
+                }
+            });
+        });
+        resolver.set_contacts(mesh.config().contacts());
+        socket.warn_of_unreachable(mesh.config());
+        Self {
+            mesh,
+            host,
+            engine,
+            socket,
+            resolver,
+            started: Instant::now(),
+            dispatcher: Dispatcher::default(),
+            fetching: Fetching::default(),
+            out: Vec::new(),
+        }
+    }
+
+    pub(crate) fn publish(&mut self, call: Publish, reply: Reply) {
+        let (now, (dispatcher, mut real)) = (self.now(), self.split());
+        dispatcher.publish(now, &mut real, call, reply);
+    }
+
+    pub(crate) fn repeat(&mut self, call: Repeat, reply: Reply) {
+        let (now, (dispatcher, mut real)) = (self.now(), self.split());
+        dispatcher.repeat(now, &mut real, call, reply);
+    }
+
+    pub(crate) fn fetch(&mut self, name: BlockName) -> oneshot::Receiver<Option<Block>> {
+        self.fetching.begin(self.now(), &mut self.mesh, name)
+    }
+
+    pub(crate) fn set_roster(&mut self, next: &Roster) -> Result<Reloaded, ReloadError> {
+        let old = self.mesh.roster().clone();
+        let disowned = self.mesh.set_roster(self.now(), next)?;
+        let new = self.mesh.roster();
+        *self.engine.roster.lock() = new.clone();
+        self.resolver.set_contacts(self.mesh.config().contacts());
+        self.socket.warn_of_unreachable(self.mesh.config());
+
+        let stayed: Vec<_> =
+            old.ids().filter(|&id| new.find(&old.member(id).key).is_some()).collect();
+        let has_moved = |id| old.member(id).address != new.member(id).address;
+        let change = Reloaded {
+            roster: new.digest(),
+            members: new.len(),
+            joined: new.len() - stayed.len(),
+            left: old.len() - stayed.len(),
+            moved: stayed.iter().filter(|&&id| has_moved(id)).count(),
+            disowned,
+        };
+        let Reloaded { ref roster, members, joined, left, moved, .. } = change;
+        info!(roster, members, joined, left, moved, "took a roster");
+        if disowned > 0 {
+            warn!(
+                disowned,
+                "the roster disowns recent blocks; nodes that missed them cannot fetch them"
+            );
+        }
+        if new.find(&self.engine.identity.key()).is_some_and(has_moved) {
+            warn!(
+                "the roster gives this node another address; it listens where it did until it restarts"
+            );
+        }
+        Ok(change)
+    }
+
+    pub(super) fn run(mut self, mailbox: Mailbox<Message<H>>) {
+        let mut readable = true;
+        loop {
+            let now = self.now();
+            self.dispatcher.handle_clock(
+                now,
+                &mut self.mesh,
+                UNIX_EPOCH.elapsed().unwrap_or_default(),
+            );
+
+            let more = readable && self.receive(now);
+
+            for message in mailbox.take() {
+                match message {
+                    Message::Done(done) => self.mesh.handle_done(now, done),
+                    Message::Call(call) => call(&mut self),
+                    Message::Stop => return,
+                }
+            }
+
+            let (dispatcher, mut real) = self.split();
+            dispatcher.turn(&mut real);
+            if let Some(height) = dispatcher.take_late() {
+                self.engine.traces.record_late(height);
+            }
+
+            if self.engine.ready.receiver_count() > 0 && self.readiness().is_ok() {
+                self.engine.ready.send_replace(());
+            }
+
+            readable = more || self.wait(&mailbox);
+        }
+    }
+
+    /// Empties the socket, unless it has a backlog. Returns whether more may be waiting.
+    fn receive(&mut self, now: Time) -> bool {
+        let (mut datagrams, mut more) = (0, true);
+        // Empty datagrams are not handed over, so the calls have a bound of their own.
+        for _ in 0..Allowance::BACKLOG {
+            more = self.socket.receive(|from, datagram| {
+                datagrams += 1;
+                self.mesh.handle_datagram(now, from, datagram);
+            });
+            if !more || datagrams >= Allowance::BACKLOG {
+                break;
+            }
+        }
+        self.dispatcher.found_waiting(now, datagrams);
+        more
+    }
+
+    /// Sleeps until there is something to do. Returns whether the socket is worth reading.
+    fn wait(&mut self, mailbox: &Mailbox<Message<H>>) -> bool {
+        let (now, timeout) = (self.now(), self.mesh.poll_timeout().min(self.host.poll_timeout()));
+        let gathering_until = self.dispatcher.rest(now, self.mesh.gathering_until(), timeout);
+        if now < gathering_until {
+            mailbox.wait(None, gathering_until - now)
+        } else {
+            mailbox.wait(Some(self.socket.as_fd()), timeout - now)
+        }
+    }
+
+    fn split(&mut self) -> (&mut Dispatcher<Reply>, Real<'_, H>) {
+        let Self { dispatcher, engine, mesh, host, socket, out, fetching, started, .. } = self;
+        (dispatcher, Real { engine, mesh, host, socket, out, fetching, started: *started })
+    }
+}
+
+struct Real<'a, H: Host> {
+    engine: &'a Engine<H>,
+    mesh: &'a mut Mesh,
+    host: &'a mut H,
+    socket: &'a mut Socket,
+    out: &'a mut Vec<u8>,
+    fetching: &'a mut Fetching,
+    started: Instant,
+}
+
+impl<H: Host> Environment for Real<'_, H> {
+    type Backend = Ristretto;
+    type Reply = Reply;
+
+    fn mesh(&mut self) -> &mut Mesh {
+        self.mesh
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        self.mesh.handle_timeout(now);
+        self.host.handle_timeout(now, self.mesh);
+    }
+
+    fn now(&self) -> Time {
+        Time::ZERO + self.started.elapsed()
+    }
+
+    fn transmit(&mut self, now: Time) {
+        while let Some(transmit) = self.mesh.poll_transmit(now, self.out) {
+            self.socket.send(transmit.to, self.out, transmit.segment_size);
+        }
+    }
+
+    fn run(&mut self, job: Job<Ristretto>) -> Done<Ristretto> {
+        job.run()
+    }
+
+    fn spawn(&mut self, job: Job<Ristretto>) {
+        self.engine.jobs.push(job);
+    }
+
+    fn handle_event(&mut self, now: Time, event: Event) {
+        self.host.handle_event(now, self.mesh, event);
+    }
+
+    fn check_signing(&mut self, now: Time, call: &Publish) -> Result<(), PublishError> {
+        self.host.check_signing(now, self.mesh, call)
+    }
+
+    fn handle_accepted(&mut self, height: u64, bytes: Bytes) {
+        self.host.handle_accepted(height, bytes);
+    }
+
+    fn answer(&mut self, reply: Reply, answer: Result<Outcome, PublishError>) {
+        // The caller may have gone.
+        let _ = reply.send(answer);
+    }
+
+    fn fetched(&mut self, fetched: Fetched) {
+        self.fetching.end(fetched);
+    }
+}

@@ -1,0 +1,179 @@
+//! The callers who wait for a block to be signed and synced.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rhizome_link::Time;
+use rhizome_mesh::{BlockHash, PublishError as Refused, Roster};
+use rhizome_trace::Stage;
+use serde::{Deserialize, Serialize};
+use tracing::info;
+
+use super::environment::{Environment, Outcome};
+use super::vitals::Vitals;
+use crate::PublishError;
+
+/// Callers who may wait behind the first for one height.
+const MAX_QUEUED: usize = 8;
+
+/// A call to publish.
+pub struct Publish {
+    /// The block's height.
+    pub height: u64,
+    /// The [note](crate::Header::note) for the other members' judges.
+    pub note: Bytes,
+    /// The block.
+    pub bytes: Bytes,
+    /// Tells the [`Host`](crate::Host) that a height far above the last known one is meant.
+    pub may_leap: bool,
+}
+
+/// A block that is signed and on its way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Published {
+    /// The block's height.
+    pub height: u64,
+    /// BLAKE3 of its bytes.
+    pub hash: BlockHash,
+    /// Its length in bytes.
+    pub size: usize,
+    /// False if these very bytes had been published at this height before.
+    #[serde(skip)]
+    pub is_new: bool,
+}
+
+/// The bytes of a block that has been signed before.
+pub struct Repeat {
+    pub height: u64,
+    pub hash: BlockHash,
+    pub bytes: Bytes,
+}
+
+/// Holds as many heights as the mesh has agreed to publish at once.
+pub struct Publishing<R>(BTreeMap<u64, Waiting<R>>);
+
+struct Waiting<R> {
+    first: R,
+    since: Time,
+    hash: BlockHash,
+    /// Later callers for the same height, whose answer depends on what becomes of the first.
+    queued: Vec<(Publish, R)>,
+}
+
+impl<R> Default for Publishing<R> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<R> Publishing<R> {
+    pub fn repeat(
+        &mut self,
+        now: Time,
+        env: &mut impl Environment<Reply = R>,
+        vitals: &mut Vitals,
+        Repeat { height, hash, bytes }: Repeat,
+        reply: R,
+    ) {
+        if self.0.contains_key(&height) {
+            let call = Publish { height, note: Bytes::new(), bytes, may_leap: true };
+            return self.publish(now, env, vitals, call, reply);
+        }
+        match env.mesh().publish_again(now, height, bytes) {
+            Ok(true) => self.wait(now, height, hash, reply),
+            Ok(false) => env.answer(reply, Ok(Outcome::Taken { hash })),
+            Err(_) => env.answer(reply, Err(PublishError::Busy)),
+        }
+    }
+
+    /// The mesh has hashed and signed a block.
+    pub fn record_hash(&mut self, height: u64, hash: BlockHash) {
+        self.0.entry(height).and_modify(|waiting| waiting.hash = hash);
+    }
+
+    pub fn handle_saved(
+        &mut self,
+        now: Time,
+        env: &mut impl Environment<Reply = R>,
+        vitals: &mut Vitals,
+        height: u64,
+        result: Result<(), PublishError>,
+    ) {
+        let Some(Waiting { first, since, hash, queued }) = self.0.remove(&height) else { return };
+        if result.is_ok() {
+            vitals.signing.observe((now - since).as_secs_f64());
+            info!(height, took = ?(now - since), "signed and synced a block");
+        }
+        env.answer(first, result.map(|()| Outcome::Signed { hash }));
+        for (call, reply) in queued {
+            self.publish(now, env, vitals, call, reply);
+        }
+    }
+
+    pub fn publish(
+        &mut self,
+        now: Time,
+        env: &mut impl Environment<Reply = R>,
+        vitals: &mut Vitals,
+        call: Publish,
+        reply: R,
+    ) {
+        if let Some(waiting) = self.0.get_mut(&call.height) {
+            match waiting.queued.len() < MAX_QUEUED {
+                true => waiting.queued.push((call, reply)),
+                false => env.answer(reply, Err(PublishError::Busy)),
+            }
+            return;
+        }
+        let height = call.height;
+        match accept(now, env, call) {
+            Ok(()) => {
+                vitals.refused_height = None;
+                self.wait(now, height, [0; 32].into(), reply);
+            }
+            Err(PublishError::Conflict { hash }) => env.answer(reply, Ok(Outcome::Taken { hash })),
+            Err(error) => {
+                if matches!(error, PublishError::TooOld) {
+                    vitals.refused_height = Some(height);
+                }
+                env.answer(reply, Err(error));
+            }
+        }
+    }
+
+    fn wait(&mut self, now: Time, height: u64, hash: BlockHash, first: R) {
+        self.0.insert(height, Waiting { first, since: now, hash, queued: Vec::new() });
+    }
+}
+
+/// Has the mesh sign a block, if the block is valid and the host agrees.
+fn accept(now: Time, env: &mut impl Environment, call: Publish) -> Result<(), PublishError> {
+    let (height, roster) = (call.height, env.mesh().roster().clone());
+    let refused = |why| PublishError::of(why, height, &roster);
+    env.mesh().check_block(height, &call.note, &call.bytes).map_err(refused)?;
+    if env.mesh().header(height).is_none()
+        && let Err(error) = env.check_signing(now, &call)
+    {
+        env.mesh().recorder().stage(now, height, Stage::Refused(error.to_string().into()));
+        return Err(error);
+    }
+    env.mesh().publish_with_note(now, height, call.note, call.bytes.clone()).map_err(refused)?;
+    env.handle_accepted(height, call.bytes);
+    Ok(())
+}
+
+impl PublishError {
+    /// The mesh's refusal to sign for a height, as a caller is told of it.
+    pub(crate) fn of(why: Refused, height: u64, roster: &Roster) -> PublishError {
+        match why {
+            Refused::Taken { hash } => PublishError::Conflict { hash },
+            Refused::NotProducer => PublishError::NotProducer,
+            Refused::Empty => PublishError::Empty,
+            Refused::LongNote => PublishError::LongNote,
+            Refused::TooLarge => PublishError::TooLarge { max: roster.max_block_size() },
+            Refused::BadHeight if height == 0 => PublishError::BadHeight,
+            Refused::BadHeight => PublishError::TooOld,
+            Refused::Busy | Refused::InProgress => PublishError::Busy,
+        }
+    }
+}

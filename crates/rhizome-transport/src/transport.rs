@@ -1,0 +1,209 @@
+//! The handle through which a program uses the mesh.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rhizome_mesh::{Block, BlockHash, BlockName, PeerStatus, PublicKey, Roster};
+
+use crate::runtime::Engine;
+use crate::sans_io::{Outcome, Repeat};
+use crate::{
+    Driver, Events, FetchError, Host, Memory, Publish, PublishError, Published, ReloadError,
+    Reloaded, Remote, StartError, Stopped, Trace, TransportConfig,
+};
+
+/// Moves blocks, and leaves to its host which of them matter and how long they are kept. It writes
+/// nothing to disk but [traces](TransportConfig::trace_dir), and serves no HTTP.
+///
+/// It runs on threads of its own, and works under any executor. Clones share it, and it stops when the
+/// last one is dropped. With the usual host it remembers nothing across restarts: blocks are delivered
+/// again, peers that were cut off may return, and the consensus must know what it has proposed.
+///
+/// ```no_run
+/// use rhizome_transport::{BlockName, Identity, Roster, Transport, TransportConfig};
+///
+/// # async fn validator(identity: Identity, roster: Roster, voted_for: BlockName) -> Result<(), Box<dyn std::error::Error>> {
+/// let (transport, _events) = Transport::start(TransportConfig::new(identity, roster))?;
+/// transport.set_position(7);
+/// transport.ready().await?;
+/// let proposed = transport.publish(7, "", b"a block".to_vec()).await?; // As the leader.
+/// let bytes = transport.fetch(voted_for).await?.bytes(); // As anyone.
+/// # Ok(())
+/// # }
+/// ```
+pub struct Transport<H: Host = Memory>(Arc<Running<H>>);
+
+/// Stops the threads when it is dropped.
+struct Running<H: Host>(Arc<Engine<H>>);
+
+impl Transport {
+    /// Binds the UDP socket and starts looking for neighbours. For another host, see [`Bound`](crate::Bound).
+    pub fn start(config: TransportConfig) -> Result<(Self, Events), StartError> {
+        Memory::start(config)
+    }
+}
+
+impl<H: Host> Transport<H> {
+    pub(crate) fn new(engine: Arc<Engine<H>>) -> Self {
+        Self(Arc::new(Running(engine)))
+    }
+
+    /// Says that the consensus has reached this height. It never goes back. Headers beyond the roster's
+    /// [horizon](Roster::with_horizon) wait, so no producer can stall another with its future turns.
+    ///
+    /// Call it after every start, with 0 if the consensus does not know yet. Until that has caught up,
+    /// blocks are fetched by the position of most neighbours. A single producer needs none.
+    pub fn set_position(&self, height: u64) {
+        self.remote().tell(move |driver| driver.mesh.set_position(driver.now(), height));
+    }
+
+    /// Names the next few producers, soonest first, so that their trees are ready. It is a hint and
+    /// never a permission. The [judge](TransportConfig::judge) is asked again about the headers that it put off.
+    pub fn expect(&self, producers: Vec<PublicKey>) {
+        self.remote().tell(move |driver| driver.mesh.expect(driver.now(), &producers));
+    }
+
+    /// Signs a block and begins to send it, with a [note](crate::Header::note) for the other members'
+    /// judges, which may be empty. Heights should rise. If another block is known for this one, the
+    /// answer is [`PublishError::Conflict`].
+    pub async fn publish(
+        &self,
+        height: u64,
+        note: impl Into<Bytes>,
+        bytes: impl Into<Bytes>,
+    ) -> Result<BlockName, PublishError> {
+        let call = Publish { height, note: note.into(), bytes: bytes.into(), may_leap: true };
+        Ok(BlockName { height, hash: self.sign(call).await?.hash })
+    }
+
+    /// The same with every choice, and with all that there is to say of the outcome.
+    pub async fn sign(&self, call: Publish) -> Result<Published, PublishError> {
+        let (height, size, bytes) = (call.height, call.bytes.len(), call.bytes.clone());
+        match self.engine().call(|driver, reply| driver.publish(call, reply)).await?? {
+            Outcome::Signed { hash } => Ok(Published { height, hash, size, is_new: true }),
+            Outcome::Taken { hash } if BlockHash::of(&bytes) == hash => {
+                let call = Repeat { height, hash, bytes };
+                self.engine().call(|driver, reply| driver.repeat(call, reply)).await??;
+                Ok(Published { height, hash, size, is_new: false })
+            }
+            Outcome::Taken { hash } => Err(PublishError::Conflict { hash }),
+        }
+    }
+
+    /// Like [`publish`](Self::publish), even if the height has another block. Members that have that one
+    /// take this one only when they [`fetch`](Self::fetch) it.
+    ///
+    /// If both are this member's, that is an equivocation and others get the [evidence](crate::Event::Evidence).
+    /// It is for a consensus that allows a leader a second proposal, as after a crash.
+    pub async fn publish_rival(
+        &self,
+        height: u64,
+        note: impl Into<Bytes>,
+        bytes: impl Into<Bytes>,
+    ) -> Result<BlockName, PublishError> {
+        let (note, bytes) = (note.into(), bytes.into());
+        match self.publish(height, note.clone(), bytes.clone()).await {
+            Err(PublishError::Conflict { .. }) => {}
+            ended => return ended,
+        }
+        let name = BlockName { height, hash: BlockHash::of(&bytes) };
+        let signing = self.ask(move |driver| {
+            let signed = driver.mesh.publish_rival(height, note, bytes);
+            signed.map_err(|why| PublishError::of(why, height, driver.mesh.roster()))
+        });
+        signing.await?.map(|()| name)
+    }
+
+    /// That very block, from the host or any member in reach, whatever the position, the judge or
+    /// another block for its height. If it is on its way, this waits for it. Only the hash vouches for
+    /// the block: its header may be of a former member, or of anyone who had the bytes.
+    pub async fn fetch(&self, name: BlockName) -> Result<Block, FetchError> {
+        let answer = self.ask(move |driver| driver.fetch(name)).await?;
+        answer.await.map_err(|_| Stopped)?.ok_or(FetchError::NotFound)
+    }
+
+    /// Stops sending and receiving a block that the consensus has no use for. Whoever has all of it
+    /// still serves it to a [`fetch`](Self::fetch).
+    pub fn cancel(&self, name: BlockName) {
+        self.remote().tell(move |driver| driver.mesh.cancel(driver.now(), name));
+    }
+
+    /// The roster in force.
+    pub fn roster(&self) -> Arc<Roster> {
+        self.engine().roster.lock().clone()
+    }
+
+    /// Changes to another roster of the same network. Blocks go on flowing, and cut-offs stay with
+    /// their keys. Other nodes need not change at the same moment.
+    pub async fn set_roster(&self, roster: Roster) -> Result<Reloaded, ReloadError> {
+        crate::own_entry(&self.engine().identity, &roster)?;
+        self.ask(move |driver| driver.set_roster(&roster)).await?
+    }
+
+    /// Waits until it has neighbours and has caught up, and its host is ready.
+    pub async fn ready(&self) -> Result<(), Stopped> {
+        let mut ready = self.engine().ready.subscribe();
+        tokio::select! {
+            _ = ready.changed() => Ok(()),
+            () = self.stopped() => Err(Stopped),
+        }
+    }
+
+    /// The neighbours.
+    pub async fn peers(&self) -> Result<Vec<PeerStatus>, Stopped> {
+        self.ask(|driver| driver.mesh.peers()).await
+    }
+
+    /// What the flight recorder holds: the last twenty minutes or so, for `rhizome explain` or the
+    /// `rhizome-explain` crate.
+    pub fn trace(&self) -> Trace {
+        self.engine().traces.current()
+    }
+
+    /// The recorder's trace or the newest saved one that covers the block at `height`. This reads
+    /// files, and blocks.
+    pub fn trace_of(&self, height: u64) -> Option<Trace> {
+        self.engine().traces.covering(height)
+    }
+
+    /// Has the packet thread, which alone owns the mesh and the host, answer a question. The
+    /// question must not block.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&mut Driver<H>) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
+        self.engine().call(|driver, reply| drop(reply.send(question(driver)))).await
+    }
+
+    /// A handle that does not keep the transport running.
+    pub fn remote(&self) -> Remote<H> {
+        Remote::new(Arc::clone(&self.0.0))
+    }
+
+    /// Stops it, and waits until its threads have let go of the socket.
+    pub async fn stop(&self) {
+        self.engine().stop();
+        self.stopped().await;
+    }
+
+    /// Waits until it has been stopped, or one of its threads has panicked.
+    pub async fn stopped(&self) {
+        self.remote().stopped().await;
+    }
+
+    fn engine(&self) -> &Engine<H> {
+        &self.0.0
+    }
+}
+
+impl<H: Host> Clone for Transport<H> {
+    fn clone(&self) -> Self {
+        Self(Arc::clone(&self.0))
+    }
+}
+
+impl<H: Host> Drop for Running<H> {
+    fn drop(&mut self) {
+        self.0.stop();
+    }
+}
