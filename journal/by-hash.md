@@ -90,3 +90,27 @@ A node that returns to 17 disputes and asks for all 34 blocks at once cannot hav
 **No fair queue between producers.** The uplink serves the block nearest to the position first. With 15 of 45 producers publishing 16 MiB each as an
 honest block begins, its p99 was 1,116 ms (`crowders.toml`), against 639 without them. With every other turn published just too late it was 869. A fair
 queue would give the honest block a sixteenth of the uplink in the first case, so none was built.
+
+## The holder gives way too
+
+**A peer whose first feedback on a block comes after that block's deadline is served after all live traffic.** Giving way at the asker was not enough.
+
+The test of giving way passed on its seed, and went over its limit of 760 ms on five of the next eight. Our first guess was the asker's downlink,
+but some of the late nodes had asked for nothing. A trace of one relay's queues showed why. A block is live for 4 s, clients ask after 1.5 s, and the uplink
+serves the earliest deadline first. So the holder took the whole 8 MiB of the rival for more pressing than the honest block that followed it.
+In seed 3 the last pieces for eight children stood still for 400 ms, while the relay's uplink served four askers.
+
+Simulated, `hostile-producer.toml` with 24 nodes and 8 blocks, seeds 1 to 24:
+
+| | Mean of the honest p99, ms | Highest | Seeds over 760 | Slowest request |
+|---|--:|--:|--:|--:|
+| Nobody asks | 658 | 763 | 1 |  |
+| Before | 745 | 903 | 10 | 2,611 |
+| The asker waits for all of the live block, not four fifths | 681 | 931 | 2 | 2,763 |
+| **The holder serves latecomers last** | 665 | 763 | 1 | 2,453 |
+| Both | 663 | 763 | 1 | 2,577 |
+
+Seed 17 is over the limit in every row, with the same 763 ms when nobody asks at all.
+
+The asker's wait only hides the cause: a near node that has finished still outranks a far one that has not.
+We did not demote every block that is past its deadline, because under overload all are, and the oldest would then starve.

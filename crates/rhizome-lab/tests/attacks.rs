@@ -265,10 +265,17 @@ fn after_an_equivocation_every_node_is_told_and_gets_the_other_block_by_its_hash
 #[test]
 fn blocks_that_are_fetched_by_hash_give_way_to_live_ones() {
     let scenario = Scenario::parse(include_str!("../../../scenarios/hostile-producer.toml"));
-    let played = survive(&Scenario { nodes: 24, blocks: 8, ..scenario.unwrap() }, Hollow);
-    played.assert_held(&["by-hash"]);
-    let p99 = played.report.latency_ms.overall.as_ref().unwrap().p99;
-    assert!(p99 < 760.0, "{}", played.report);
+    let scenario = &Scenario { nodes: 24, blocks: 8, ..scenario.unwrap() };
+    thread::scope(|scope| {
+        for seed in 1..=9 {
+            scope.spawn(move || {
+                let played = survive(&Scenario { seed, ..scenario.clone() }, Hollow);
+                played.assert_held(&["by-hash"]);
+                let p99 = played.report.latency_ms.overall.as_ref().unwrap().p99;
+                assert!(p99 < 760.0, "seed {seed}\n{}", played.report);
+            });
+        }
+    });
 }
 
 #[test]

@@ -602,6 +602,10 @@ impl<B: Backend> Transfer<B> {
             return None;
         }
         self.add_peer(slot);
+        if !self.has_answered(slot) {
+            let view = View::new(now, &self.assembly, &self.availability, around);
+            self.upload.handle_first_feedback(&view, slot);
+        }
         if !self.availability.begin_feedback(slot, number) {
             return None;
         }
@@ -851,7 +855,7 @@ impl<B: Backend> Transfer<B> {
         slot: Slot,
         neighbour: &Neighbour,
     ) -> Priority {
-        let is_pressing = view.is_live() && neighbour.is_source() && !self.upload.is_wasteful(slot);
+        let is_pressing = view.is_live() && neighbour.is_source() && !self.upload.is_demoted(slot);
         let Some(born) = view.block.born().filter(|_| is_pressing) else {
             return Priority::Background(view.now);
         };

@@ -322,6 +322,20 @@ fn a_request_is_served_once_and_repaired_when_feedback_accounts_for_what_was_in_
 }
 
 #[test]
+fn only_a_peer_that_began_on_a_block_before_its_deadline_is_served_as_live() {
+    let mut node = Node::live();
+    let manifests = vec![Bytes::from(vec![0; 96]); GENERATIONS];
+    node.transfer.load(node.now(), manifests, &vec![0; BLOCK_LEN].into(), None);
+    node.hear_has(PARENT, 0);
+    node.now_ms += 2000;
+    let [early, late] = [PARENT, NEAR].map(|slot| {
+        node.hear(slot, &node.feedback(vec![RankReport::new(0, true, true)]));
+        node.out.uplink.poll_burst(node.now()).expect("a burst").1.priority
+    });
+    assert!(matches!((early, late), (Priority::Live(_), Priority::Background(_))), "{late:?}");
+}
+
+#[test]
 fn a_claim_to_what_the_producer_has_not_sent_is_ignored_unless_the_block_was_out_before() {
     for is_first in [true, false] {
         let mut node = Node::new(PRODUCER);

@@ -17,7 +17,8 @@ pub(crate) enum Priority {
     Manifest,
     /// Part of a live block, by a deadline in microseconds on a scale that all live blocks share.
     Live(i64),
-    /// Catch-up, followers, and peers that waste what they are sent. First come, first served.
+    /// Catch-up, fetches by hash, followers, and peers that waste what they are sent. First come,
+    /// first served.
     Background(Time),
 }
 

@@ -122,6 +122,8 @@ struct Peer {
     pieces_sent: usize,
     /// Of how many generations this peer has been sent at least [`WASTEFUL`] datagrams.
     wasted: usize,
+    /// The peer's first feedback came after the block's deadline.
+    is_latecomer: bool,
 }
 
 pub(super) struct Upload {
@@ -138,8 +140,20 @@ impl Upload {
         self.peers[slot].pieces_sent > 0
     }
 
-    /// Whether a peer has taken so much more than it can have needed that it should be served last.
-    pub fn is_wasteful(&self, slot: Slot) -> bool {
+    /// Whether a peer is served after all live traffic, even while the block is live.
+    ///
+    /// A latecomer is catching up, or wants the block by hash. Earlier deadlines go first, so its
+    /// whole block would otherwise hold up a newer one that can still be on time.
+    pub fn is_demoted(&self, slot: Slot) -> bool {
+        self.peers[slot].is_latecomer || self.is_wasteful(slot)
+    }
+
+    pub fn handle_first_feedback<B: Backend>(&mut self, view: &View<'_, B>, slot: Slot) {
+        self.peers[slot].is_latecomer = !view.is_before_deadline();
+    }
+
+    /// Whether a peer has taken far more than it can have needed.
+    fn is_wasteful(&self, slot: Slot) -> bool {
         self.peers[slot].wasted > WASTE_DEMOTED
     }
 
