@@ -9,7 +9,8 @@
 //!
 //! - Those with the lowest lots, however far away. These are the graph's random links.
 //! - [`NEEDY_SLOTS`] that say that they have few others, like HyParView's high-priority requests
-//!   (Leitão et al., DSN 2007). Anyone can say so, and liars gain those slots and no more.
+//!   (Leitão et al., DSN 2007). Anyone can say so, and liars gain those slots and no more. A
+//!   producer has the same claim, so that it gets the links that it chooses.
 
 use std::time::Duration;
 

@@ -16,6 +16,7 @@ use std::time::Duration;
 use rhizome_link::{Addresses, Budget, Contact, PeerId, Time};
 
 use super::admission::Price;
+use super::neighbours::MAX_NEIGHBOURS;
 use crate::roster::{Roster, Standing};
 
 /// How many members are eligible for one node, on average, in a roster larger than this.
@@ -171,6 +172,14 @@ impl Pool {
     /// Whether this node is a producer.
     pub fn produces(&self) -> bool {
         self.roster.member(self.me).producer
+    }
+
+    /// Whether a peer counts as needy whatever its degree. A producer does, because every block crosses
+    /// its links, and a remote one is the dearest link of even its nearest peers. Where producers are
+    /// so many that a node would have more than one as a neighbour, none does.
+    pub fn has_priority(&self, peer: PeerId) -> bool {
+        let are_few = self.roster.producers().len() * MAX_NEIGHBOURS <= self.roster.public_len();
+        are_few && self.roster.member(peer).producer
     }
 
     pub fn contact(&self, peer: PeerId) -> Contact {

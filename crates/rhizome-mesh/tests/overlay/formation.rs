@@ -1,7 +1,7 @@
 //! A network that starts from nothing.
 
 use rhizome_link::Class;
-use rhizome_mesh::overlay::OverlayTuning;
+use rhizome_mesh::overlay::{OverlayTuning, lot};
 
 use crate::graph::mean;
 use crate::world::{CONTINENTS, World, id, ms};
@@ -64,6 +64,24 @@ fn small_rosters_connect_and_settle() {
             println!("{size} nodes: {:?}", world.degrees());
         }
     }
+}
+
+#[test]
+fn a_remote_producer_gets_the_links_that_it_would_choose() {
+    const SIZE: usize = 100;
+    let mut held = 0;
+    for seed in 0..4 {
+        let mut world = World::new(SIZE, 0.3, seed, |node| node as u32);
+        world.nodes[0].continent = CONTINENTS - 1;
+        (0..SIZE).for_each(|node| world.start(node, &[]));
+        world.run(ms(10_000));
+        let lot = |&node: &usize| f64::from(lot(&world.roster, id(0), id(node)));
+        let cost = |node: &usize| lot(node) * (world.rtt_ms(0, *node) + 10.0).powi(3);
+        let mut pool: Vec<_> = (1..SIZE).filter(|node| lot(node) * SIZE as f64 <= 64.0).collect();
+        pool.sort_by(|a, b| cost(a).total_cmp(&cost(b)));
+        held += pool[..8].iter().filter(|node| world.nodes[0].joined.contains(node)).count();
+    }
+    assert!(held >= 28, "{held} of the 32 cheapest links");
 }
 
 #[test]
