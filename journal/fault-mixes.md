@@ -144,7 +144,7 @@ Each test below passes as the code is, and fails with the change beside it.
 
 | Seeds | The fix is switched off by | Fails |
 |---|---|---|
-| 444, 711, 837 | a peer that leaves in good order stops counting (`PeerSet::leave`) | `a_live_block_that_twelve_peers_have_finished_with…` |
+| 444, 711, 837 | a peer that leaves in good order stops counting (`PeerSet::leave`) | `a_block_that_twelve_peers_have_finished_with…` |
 | 615 | an attempt that fails forgets its peers (`keep_peers`) | *new:* `the_twelve_peers_of_a_block_still_count…` |
 | 235 | a header from a peer that was left out gets no answer (`header_repeated`) | *new:* `a_thirteenth_peer_that_announces_the_block…` |
 | 2141557 | a useless piece does not count its sender (`record_piece`) | `pieces_that_a_thirteenth_peer_sends_unasked…` |
@@ -213,6 +213,5 @@ These are known and not mended. Any change to timing moves a seed, so each is gi
 | A producer lost power with many others and came back with an empty disk. It still refused a block 6 to 9 s later. Which wait that was has not been found. | `on-time` | 3003583 at `7b346cf` |
 | A producer was cut off 3 ms after a block was put, and that block took up to 1,566 ms. Why has not been found. | `on-time` | 3015211 at `7b346cf` |
 | A producer that restarted with a damaged disk answered `busy` for 8 s. Which of its waits that was has not been found. | `on-time` | 2410826 at `53bcd83` |
-| A producer stopped in mid-block, and sent it again 16 s later. A node's neighbours had changed meanwhile, and it dealt with 13. Probably a liar's offer used up the one further attempt for which the peers are remembered. | `neighbours` | 2180731, just before `c54cd66` |
 | Twenty of 22 nodes stop or freeze as a block begins, and it takes 1.7 s. | `on-time` | 342620, just before `999be0c` |
 | A downlink's limit falls to 4 Mbit/s at a light load. It has not been seen since `04f9ed5`. | `on-time` | 1617134 at `8bf9931` |

@@ -107,6 +107,8 @@ that time, and it resumes at its own pace, which leaves a little of the downlink
 
 ## The thirteenth peer
 
+*Superseded by [twelve peers](twelve-peers.md).*
+
 The overlay may swap a neighbour at any time, and fault mixes kept finding ways for both to touch one
 block: one that left just before the header came had already served its standing orders; a block whose
 producer died was given up, and tried again with new neighbours; and a restarted node that heard a late

@@ -270,7 +270,7 @@ impl<B: Backend> Transfers<B> {
         let expired = self.iter().filter(|transfer| {
             let block = transfer.block();
             match block.stage() {
-                // While it is live it stays, so that the limit on its peers is not forgotten. The
+                // While it is live, a new neighbour may still ask for it. The
                 // producer's window needs it for as long as it is in flight.
                 Stage::Stored => {
                     now - transfer.used_at() >= LINGER

@@ -71,7 +71,15 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ("piece", Frame::Piece(head, &[0xee; 4])),
         (
             "feedback",
-            Frame::Feedback(Feedback { height, tag, through: 258, backlog, first: 0, reports }),
+            Frame::Feedback(Feedback {
+                height,
+                tag,
+                through: 258,
+                backlog,
+                is_recovering: false,
+                first: 0,
+                reports,
+            }),
         ),
         ("advert", Frame::Adverts(vec![advert])),
         ("inventory", Frame::Inventory(Inventory { synced: true, position: None, heights })),

@@ -139,7 +139,8 @@ fn send_about<B: LabBackend>(scene: &mut Scene<B>, peer: PeerId, header: &Signed
             let (through, backlog) =
                 (scene.rng.random(), Duration::from_millis(edge(scene, 0) % 2000));
             let first = first as u16;
-            let feedback = Feedback { height, tag, through, backlog, first, reports };
+            let feedback =
+                Feedback { height, tag, through, backlog, is_recovering: false, first, reports };
             scene.send(peer, &Frame::Feedback(feedback));
         }
         _ if header.fields().producer == identity.key() => {

@@ -64,6 +64,7 @@ pub(super) fn announce<B: LabBackend>(scene: &mut Scene<B>, header: &SignedHeade
         tag: header.tag(),
         through: 0,
         backlog: Duration::ZERO,
+        is_recovering: false,
         first: 0,
         reports: vec![RankReport::default()],
     });

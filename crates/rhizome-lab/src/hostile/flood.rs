@@ -155,6 +155,7 @@ impl<B: LabBackend> Tactic<B> for Gorge {
                     tag: header.tag(),
                     through: scene.last_numbers.get(&peer).map_or(0, |&number| number as u32),
                     backlog: TICK,
+                    is_recovering: false,
                     first: 0,
                     reports: vec![RankReport::new(0, false, true); count],
                 };

@@ -30,6 +30,7 @@ impl<B: LabBackend> Tactic<B> for Trickle {
                 tag: header.tag(),
                 through: scene.last_numbers.get(&peer).map_or(0, |&number| number as u32),
                 backlog: Duration::ZERO,
+                is_recovering: false,
                 first: first as u16,
                 reports: vec![report],
             };

@@ -24,7 +24,15 @@ pub fn live_header(header: &SignedHeader) -> Vec<u8> {
 pub fn status(header: &SignedHeader, report: RankReport) -> Feedback {
     let reports = vec![report; header.fields().geometry.generations()];
     let (height, tag) = (header.height(), header.tag());
-    Feedback { height, tag, through: 0, backlog: Duration::ZERO, first: 0, reports }
+    Feedback {
+        height,
+        tag,
+        through: 0,
+        backlog: Duration::ZERO,
+        is_recovering: false,
+        first: 0,
+        reports,
+    }
 }
 
 /// The spares of a block's bytes, with the manifests of the `noted` block in them.

@@ -9,7 +9,7 @@ use rhizome_lab::hostile::LabBackend;
 use rhizome_lab::{plan::BlockPlan, sim::Hollow};
 use rhizome_link::Class;
 use rhizome_mesh::overlay::Overlay;
-use rhizome_mesh::wire::{Feedback, Frame, RankReport};
+use rhizome_mesh::wire::{Feedback, Frame, Inventory, RankReport};
 use rhizome_mesh::{
     Block, Config, Event, Identity, Member, Mesh, PeerId, Recovered, SignedHeader, Time,
 };
@@ -129,12 +129,16 @@ impl Star {
 
     /// Whether an overlay gets pieces when it orders a block.
     fn is_served(&mut self, node: u8, header: &SignedHeader) -> bool {
+        self.is_served_if(node, header, false)
+    }
+
+    fn is_served_if(&mut self, node: u8, header: &SignedHeader, is_recovering: bool) -> bool {
         let sent =
             |hub: &Mesh<Hollow>| hub.counters().pieces_produced + hub.counters().pieces_relayed;
         let before = sent(&self.hub);
         for wanted in [true, true, false] {
             let status = frames::status(header, RankReport::new(0, true, wanted));
-            self.send(node, &Frame::Feedback(status).to_vec());
+            self.send(node, &Frame::Feedback(Feedback { is_recovering, ..status }).to_vec());
             self.run(3);
         }
         sent(&self.hub) > before
@@ -175,7 +179,7 @@ impl Star {
 }
 
 #[test]
-fn a_live_block_that_twelve_peers_have_finished_with_is_not_served_to_a_thirteenth() {
+fn a_block_that_twelve_peers_have_finished_with_is_served_to_a_thirteenth_only_after_a_fault() {
     let mut star = Star::new();
     let (at, size) = (Duration::ZERO, 1000);
     star.hub
@@ -195,10 +199,16 @@ fn a_live_block_that_twelve_peers_have_finished_with_is_not_served_to_a_thirteen
         star.run(1);
     }
     assert!(!star.is_served(13, &header));
+    assert!(!star.is_served_if(13, &header, true), "the block is still live");
 
-    // Whoever still lacks it by now is catching up.
-    star.run(1500);
-    assert!(star.is_served(13, &header));
+    // The block leaves memory before each of these requests, and is read from the disk.
+    for loads in 1..=2 {
+        star.run(3000);
+        assert!(!star.is_served(13, &header));
+        assert_eq!(star.loads.len(), loads);
+    }
+    assert!(star.is_served(2, &header));
+    assert!(star.is_served_if(13, &header, true));
 }
 
 #[test]
@@ -210,19 +220,65 @@ fn pieces_that_a_thirteenth_peer_sends_unasked_are_not_used() {
     star.send(1, &frames::live_header(&header));
     star.run(5);
     star.send(1, &part.manifest_frame());
-    let completes = |star: &mut Star, node: u8, pieces: u8| {
-        let key = star.others[usize::from(node - 1)].binding_key(HUB).unwrap();
-        let frames = part.piece_frames::<Hollow>(&key, pieces, star.now.as_nanos());
-        frames.iter().for_each(|frame| star.send(node, frame));
-        star.run(50);
-        !star.stored.is_empty()
-    };
-    assert!((1..=11).all(|node| !completes(&mut star, node, 1)));
+    assert!((1..=11).all(|node| !star.completes(node, &part, 1)));
     star.swap(1, 12);
-    assert!(!completes(&mut star, 12, 1));
+    assert!(!star.completes(12, &part, 1));
     star.swap(3, 13);
-    assert!(!completes(&mut star, 13, 40));
-    assert!(completes(&mut star, 2, 40));
+    assert!(!star.completes(13, &part, 40));
+    assert!(star.completes(2, &part, 40));
+}
+
+/// A block stalls, as when its producer stops, and is tried again more than once.
+#[test]
+fn a_block_keeps_its_twelve_peers_through_any_number_of_attempts() {
+    let mut star = Star::new();
+    let (header, part) = star.begin_block_with_twelve();
+    star.swap(3, 13);
+    star.run(5000);
+
+    // A false offer starts an attempt that is not live.
+    let offer = Inventory { synced: true, position: None, heights: vec![(1, true)] };
+    star.send(2, &Frame::Inventory(offer).to_vec());
+    star.run(500);
+    assert_eq!(star.hub.status().in_memory, 1);
+    star.send(2, &Frame::Inventory(Inventory::default()).to_vec());
+    star.run(15_000);
+    assert_eq!(star.hub.status().in_memory, 0);
+
+    star.send(2, &frames::live_header(&header));
+    star.run(5);
+    assert!(!star.completes(13, &part, 40));
+    assert!(star.completes(2, &part, 40));
+}
+
+/// Everyone is stuck when a producer dies in mid-block, and a thirteenth peer is no cure for that.
+#[test]
+fn a_stuck_node_takes_on_no_thirteenth_peer_that_lacks_the_block_too() {
+    let mut star = Star::new();
+    let (header, part) = star.begin_block_with_twelve();
+    star.run(2500);
+    assert!(!star.completes(2, &part, 1));
+    star.run(1500);
+    star.swap(3, 13);
+    assert_eq!(star.hub.status().in_memory, 1);
+    assert!(!star.is_served_if(13, &header, true));
+    assert!(!star.completes(13, &part, 40));
+}
+
+/// The twelve have nothing more, and a thirteenth holds the block.
+#[test]
+fn a_block_that_has_stopped_coming_is_taken_from_a_thirteenth_peer() {
+    let mut star = Star::new();
+    let (_, part) = star.begin_block_with_twelve();
+    star.swap(3, 13);
+    star.run(6000);
+
+    let offer = Inventory { synced: true, position: None, heights: vec![(1, true)] };
+    star.send(13, &Frame::Inventory(offer).to_vec());
+    star.run(200);
+    assert!(!star.completes(13, &part, 40), "the twelve are tried first");
+    star.run(1200);
+    assert!(star.completes(13, &part, 40));
 }
 
 /// The thirteenth would otherwise go on pushing what the hub has subscribed to.

@@ -56,6 +56,8 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     1303968, 1309975, 134699,
     // Rounding made a loss negative, and the node panicked.
     1315293, 1317689,
+    // An attempt that was not live forgot the block's twelve peers.
+    2180731,
     // The same bytes were signed under two headers.
     102418,
     // A fetch was given up just after its block had gone live.

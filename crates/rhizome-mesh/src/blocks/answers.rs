@@ -70,6 +70,6 @@ pub fn ranks<B: Backend>(
         && cx.out.uplink.allow_reply(cx.now, slot)
     {
         let (backlog, reports) = (cx.backlog(), ranks_at_rest(header, is_held));
-        queue_feedback(cx.now, &mut cx.out.uplink, to, header, backlog, &reports);
+        queue_feedback(cx.now, &mut cx.out.uplink, to, header, backlog, false, &reports);
     }
 }

@@ -127,8 +127,8 @@ impl<B: Backend> Intake<B> {
                 continue;
             };
             let Some(transfer) = transfers.find_mut(block) else { continue };
-            let is_excluded = |slot| transfer.excluded(cx.now).contains(slot);
-            if (ticket.is_some() || !cx.around.neighbours.slot_of(sender).is_some_and(is_excluded))
+            let is_peer = |slot| transfer.peers().contains(slot);
+            if (ticket.is_some() || cx.around.neighbours.slot_of(sender).is_none_or(is_peer))
                 && transfer.add_piece(cx.now, generation, ticket, piece, cx.around)
                 && !risen.contains(&(block, generation))
             {

@@ -149,12 +149,11 @@ impl<B: Backend> Blocks<B> {
     ) {
         let height = header.height();
         match (self.transfers.get_mut(height), self.window.state(height)) {
-            (Some(transfer), _) if transfer.excluded(cx.now).contains(from.slot) => {
-                answers::ranks(cx, from.slot, header, false);
-            }
             (Some(transfer), _) => {
-                transfer.acknowledge_header(cx.now, from.slot);
-                if transfer.block().born().is_none() && transfer.block().stage() == Stage::Gathering
+                if !transfer.acknowledge_header(cx.now, from.slot, cx.around) {
+                    answers::ranks(cx, from.slot, header, false);
+                } else if transfer.block().born().is_none()
+                    && transfer.block().stage() == Stage::Gathering
                 {
                     self.go_live(cx, height, born);
                 }
@@ -172,24 +171,15 @@ impl<B: Backend> Blocks<B> {
     /// Starts to gather a block of the window: a live one if it has a time of publication.
     pub fn open_transfer(&mut self, cx: &mut Context<'_, B>, height: u64, born: Option<Time>) {
         let Some(header) = self.window.header(height).cloned() else { return };
-        let id = header
-            .fields()
-            .generators_in(&cx.config.roster)
-            .map(Bytes::copy_from_slice)
-            .map(|generators| self.begin_transfer(cx, header, generators, false));
-        let Some(transfer) = id.and_then(|id| self.transfers.find_mut(id)) else {
+        let Some(generators) = header.fields().generators_in(&cx.config.roster) else {
             return self.window.fail(cx.now, height);
         };
-        let is_resumed = transfer.resume(self.window.take_peers(height));
+        self.begin_transfer(cx, header, Bytes::copy_from_slice(generators), false);
         self.window.set_state(height, State::Fetching);
         cx.out.review_at_once(cx.now);
-        if born.is_none() {
-            cx.around.trace.stage(cx.now, height, Traced::Fetching);
-        }
         match born {
             Some(born) => self.go_live(cx, height, born),
-            None if is_resumed => transfer.choose_peers(cx.now, cx.around),
-            None => {}
+            None => cx.around.trace.stage(cx.now, height, Traced::Fetching),
         }
         let senders = cx.around.neighbours.iter().map(|(slot, it)| Sender { slot, id: it.id });
         for from in senders.collect::<Vec<_>>() {
@@ -232,7 +222,12 @@ impl<B: Backend> Blocks<B> {
         }
         self.make_room(cx, 1);
         let distance = (!is_rival).then(|| self.window.position.distance(header.height()));
-        self.transfers.insert(cx.now, header, (producer, generators), distance).block().id()
+        let transfer = self.transfers.insert(cx.now, header, (producer, generators), distance);
+        let id = transfer.block().id();
+        if !is_rival {
+            transfer.resume(self.window.take_peers(id.height));
+        }
+        id
     }
 
     /// Fetches a block that is wanted by hash from a neighbour that has offered it.
@@ -257,7 +252,7 @@ impl<B: Backend> Blocks<B> {
         }
         let transfer =
             self.transfers.tagged(height, tag).and_then(|id| self.transfers.find_mut(id));
-        transfer.into_iter().for_each(|transfer| transfer.seek(cx.now, from));
+        transfer.into_iter().for_each(|transfer| transfer.seek(cx.now, from, cx.around));
     }
 
     // ---- Its manifests, pieces and feedback ----
@@ -371,8 +366,14 @@ impl<B: Backend> Blocks<B> {
             return None;
         }
         let (around, uplink) = (&*cx.around, &mut cx.out.uplink);
-        let waits =
-            transfer.handle_feedback(cx.now, from.slot, number, feedback, around, uplink)?;
+        let waits = transfer.handle_feedback(cx.now, from.slot, number, feedback, around, uplink);
+        if !transfer.peers().contains(from.slot)
+            && feedback.reports.iter().any(|report| report.is_requested())
+        {
+            // Empty ranks make the neighbour ask elsewhere without waiting for a timeout.
+            answers::ranks(cx, from.slot, transfer.block().header(), false);
+        }
+        let waits = waits?;
         cx.around.neighbours.record_backlog(from.slot, feedback.backlog);
         if waits {
             self.intake.verifier.hurry();
@@ -486,9 +487,6 @@ impl<B: Backend> Blocks<B> {
         let id = block.id();
         self.window.insert(cx.now, block.header().clone());
         self.window.set_state(height, State::Fetching);
-        if let Some(transfer) = self.transfers.find_mut(id) {
-            transfer.resume(self.window.take_peers(height));
-        }
         self.go_live(cx, height, cx.now);
         if let Some(transfer) = self.transfers.find_mut(id) {
             transfer.offer_everything(cx.now, cx.around, &mut cx.out.uplink);
@@ -611,10 +609,8 @@ impl<B: Backend> Blocks<B> {
         if matches!(block.stage(), Stage::Gathering | Stage::Hashing | Stage::Refused(_)) {
             cx.out.events.push_back(Event::Discard { height });
             cx.around.trace.stage(cx.now, height, Traced::Discarded);
-            if block.born().is_some() {
-                self.window.keep_peers(height, transfer.into_peers(cx.around));
-            }
         }
+        self.window.keep_peers(height, transfer.into_peers(cx.around));
         self.close(cx, height);
     }
 }

@@ -20,6 +20,7 @@ use self::loads::Loads;
 pub(crate) use self::missing::{Missing, Step};
 use crate::backend::Backend;
 use crate::config::Config;
+use crate::neighbourhood::Neighbourhood;
 use crate::slot::Slot;
 use crate::transfers::Transfers;
 
@@ -44,12 +45,17 @@ impl CatchUp {
     }
 
     /// Has each unfinished block requested from the neighbours that say that they hold it.
-    pub fn invite_holders<B: Backend>(&self, now: Time, transfers: &mut Transfers<B>) {
+    pub fn invite_holders<B: Backend>(
+        &self,
+        now: Time,
+        transfers: &mut Transfers<B>,
+        around: &Neighbourhood,
+    ) {
         for transfer in transfers.iter_mut() {
             let block = transfer.block();
             if !block.is_own() && block.lacking() > 0 && !transfer.is_rival() {
                 let holders = self.inventories.holders(block.id().height);
-                holders.for_each(|slot| transfer.invite(now, slot));
+                holders.for_each(|slot| transfer.invite(now, slot, around));
             }
         }
     }

@@ -18,12 +18,13 @@ pub(crate) fn queue_feedback(
     to: &Neighbour,
     header: &SignedHeader,
     backlog: Duration,
+    is_recovering: bool,
     reports: &[RankReport],
 ) {
     let (height, tag, through) = (header.height(), header.tag(), to.accounted_through(now) as u32);
     for (index, reports) in reports.chunks(MAX_REPORTS).enumerate() {
         let (first, reports) = ((index * MAX_REPORTS) as u16, reports.to_vec());
-        let feedback = Feedback { height, tag, through, backlog, first, reports };
+        let feedback = Feedback { height, tag, through, backlog, is_recovering, first, reports };
         uplink.queue_control(to.id, &Frame::Feedback(feedback));
     }
 }

@@ -54,7 +54,7 @@ use crate::output::Output;
 use crate::overlay::MAX_NEIGHBOURS;
 use crate::score::Observation;
 use crate::slot::{Slot, SlotSet};
-use crate::time::{LIVE_FOR, ms};
+use crate::time::ms;
 use crate::uplink::{Outgoing, Priority, Queued, Uplink};
 use crate::wire::{Feedback, Frame, PieceHead, RankReport, STRIPES};
 
@@ -93,8 +93,7 @@ pub(crate) struct Transfer<B: Backend> {
     upload: Upload,
     seeding: Option<Seeding>,
     spread: Option<Spread>,
-    /// An earlier attempt at the block failed while live, and its peers still count towards the
-    /// limit.
+    /// An earlier transfer of the block has exchanged pieces.
     is_resumed: bool,
     /// It is not the block that the window lists for its height.
     is_rival: bool,
@@ -149,9 +148,9 @@ impl<B: Backend> Transfer<B> {
     }
 
     /// Pulls it from a neighbour that has offered it to a search.
-    pub fn seek(&mut self, now: Time, slot: Slot) {
+    pub fn seek(&mut self, now: Time, slot: Slot, around: &Neighbourhood) {
         self.is_sought = true;
-        self.invite(now, slot);
+        self.invite(now, slot, around);
     }
 
     /// The neighbours that take part.
@@ -205,24 +204,24 @@ impl<B: Backend> Transfer<B> {
         self.spread = Some(Spread::default());
     }
 
-    /// Counts the `former` peers, those of an earlier attempt that failed while live, towards the
-    /// limit on peers. Returns whether there are any and the block is another node's.
-    pub fn resume(&mut self, former: Vec<PeerId>) -> bool {
-        self.is_resumed = !former.is_empty() && !self.assembly.is_own();
+    /// Counts the peers of the block's earlier transfers towards the limit on peers.
+    pub fn resume(&mut self, former: Vec<PeerId>) {
+        self.is_resumed |= !former.is_empty();
         self.peer_set.inherit(former);
-        self.is_resumed
     }
 
-    /// Picks its peers: first those of its last attempt, then parents, then the oldest neighbours.
-    pub fn choose_peers(&mut self, now: Time, around: &Neighbourhood) {
+    /// Admits neighbours while there is room: parents first, then the oldest.
+    fn choose_peers(&mut self, now: Time, around: &Neighbourhood) {
         self.peer_set.inherit(around.neighbours.draining(now));
         let forest = around.trees.forest(self.assembly.root());
         let mut neighbours: Vec<_> = around.neighbours.iter().collect();
         neighbours.sort_by_key(|&(slot, neighbour)| {
             let is_parent = forest.is_some_and(|forest| forest.subscriptions(slot).0 > 0);
-            (!self.peer_set.is_former(neighbour.id), !is_parent, neighbour.joined_at)
+            (!is_parent, neighbour.joined_at)
         });
-        neighbours.into_iter().for_each(|(slot, neighbour)| self.admit(now, slot, neighbour.id));
+        for (slot, _) in neighbours {
+            self.admit(now, slot, false, around);
+        }
     }
 
     /// Names the member whose trees it goes down, if that is not its producer.
@@ -246,10 +245,8 @@ impl<B: Backend> Transfer<B> {
         around.trace.stage(now, block.id().height, live);
         self.choose_peers(now, around);
         self.download.feedback().hurry_all(now, Repeats::Twice);
-        let excluded = self.excluded(now);
         if !self.assembly.is_own() {
-            self.download
-                .subscribe(&View::new(now, &self.assembly, &self.availability, around), excluded);
+            self.download.subscribe(&View::new(now, &self.assembly, &self.availability, around));
         } else if is_new && self.assembly.is_borrowing() {
             (0..self.assembly.generations().len()).for_each(|it| self.climb(now, it, around));
         }
@@ -274,28 +271,23 @@ impl<B: Backend> Transfer<B> {
         }
     }
 
-    /// Fills it from the disk, for the neighbour that asked.
-    pub fn load(&mut self, now: Time, manifests: Vec<Bytes>, bytes: &Bytes, asker: Option<Slot>) {
+    /// Fills it from the disk.
+    pub fn load(&mut self, now: Time, manifests: Vec<Bytes>, bytes: &Bytes) {
         self.assembly.load(now, manifests, bytes);
-        asker.into_iter().for_each(|slot| self.add_peer(slot));
     }
 
-    /// The neighbours that may not exchange this block's pieces, because of the limit in
-    /// [`peer_set`]. The limit holds while the block is live, while one that was live is unfinished
-    /// or has only just arrived, and throughout a [resumed](Self::resume) attempt.
-    pub fn excluded(&self, now: Time) -> SlotSet {
-        if self.is_limited(now) { self.peer_set.excluded() } else { SlotSet::default() }
-    }
-
-    pub fn neighbour_joined(&mut self, now: Time, slot: Slot, id: PeerId) {
-        if self.is_limited(now) {
-            self.admit(now, slot, id);
+    pub fn neighbour_joined(&mut self, now: Time, slot: Slot, around: &Neighbourhood) {
+        let block = &self.assembly;
+        let is_gathering = block.born().is_some() && block.stage() == Stage::Gathering;
+        if (block.is_live(now) || is_gathering) && self.admit(now, slot, false, around) {
+            self.download.feedback().hurry(now, slot, Repeats::Once);
         }
     }
 
     /// Forgets a neighbour. One that has `failed` may be replaced at once.
     pub fn neighbour_left(&mut self, slot: Slot, id: PeerId, failed: bool) {
-        self.peer_set.leave(slot, id, failed, self.has_exchanged_with(slot));
+        self.record_requests(slot, id);
+        self.peer_set.leave(id, failed);
         self.availability.leave(slot);
         self.download.leave(slot);
         self.upload.leave(slot);
@@ -305,26 +297,50 @@ impl<B: Backend> Transfer<B> {
         }
     }
 
-    /// Answers a neighbour that repeats the header, which it does until it gets feedback.
-    pub fn acknowledge_header(&mut self, now: Time, slot: Slot) {
-        self.add_peer(slot);
-        self.download.feedback().hurry(now, slot, Repeats::None);
+    /// Answers a neighbour that repeats the header, which it does until it gets feedback. Returns
+    /// whether the neighbour takes part.
+    pub fn acknowledge_header(&mut self, now: Time, slot: Slot, around: &Neighbourhood) -> bool {
+        let is_admitted = self.admit(now, slot, false, around);
+        if is_admitted {
+            self.download.feedback().hurry(now, slot, Repeats::None);
+        }
+        is_admitted
     }
 
-    /// Asks a neighbour for its ranks, because its inventory lists the block.
-    pub fn invite(&mut self, now: Time, slot: Slot) {
-        if !self.peers().contains(slot) && !self.excluded(now).contains(slot) {
-            self.add_peer(slot);
+    /// Asks a neighbour that offers the block for its ranks, if it is not yet a peer and may become one.
+    pub fn invite(&mut self, now: Time, slot: Slot, around: &Neighbourhood) {
+        if !self.peers().contains(slot) && self.admit(now, slot, self.is_recovering(now), around) {
             self.download.feedback().hurry(now, slot, Repeats::Once);
         }
     }
 
-    /// Ends the attempt. Returns the peers that count towards the limit in the next one.
+    /// Makes a neighbour a peer, if the [`peer_set`] has room. Returns whether it is one now.
+    ///
+    /// This is the only way to become a peer, and only peers are asked for pieces, sent pieces or
+    /// have their pieces used. The limit is waived for an exchange `after_fault`, once the block is
+    /// no longer live: see [`Self::is_recovering`].
+    pub fn admit(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        after_fault: bool,
+        around: &Neighbourhood,
+    ) -> bool {
+        let Some(neighbour) = around.neighbours.get(slot) else { return false };
+        let is_waived = after_fault && !self.assembly.is_live(now);
+        if !self.peers().contains(slot) && (self.peer_set.admit(neighbour.id) || is_waived) {
+            self.availability.join(slot);
+            self.download.join(slot);
+        }
+        self.peers().contains(slot)
+    }
+
+    /// Ends the transfer. Returns the peers that count towards the limit in the block's next one.
     pub fn into_peers(mut self, around: &Neighbourhood) -> Vec<PeerId> {
         for (slot, neighbour) in around.neighbours.iter() {
-            self.peer_set.leave(slot, neighbour.id, false, self.has_exchanged_with(slot));
+            self.record_requests(slot, neighbour.id);
         }
-        self.peer_set.into_former()
+        self.peer_set.into_exchanged()
     }
 
     // ---- Receiving ----
@@ -337,8 +353,8 @@ impl<B: Backend> Transfer<B> {
     }
 
     /// Counts an unverified piece. If it raises the rank, returns a ticket that names it until it
-    /// has been verified. An excluded neighbour's pieces are never counted, although a bad one
-    /// still gets it cut off.
+    /// has been verified. Only peers' pieces are counted, although any neighbour is cut off for a
+    /// bad one.
     pub fn count_piece(
         &mut self,
         now: Time,
@@ -348,14 +364,13 @@ impl<B: Backend> Transfer<B> {
         around: &Neighbourhood,
     ) -> Option<Ticket> {
         let (generation, sender) = (usize::from(head.generation), around.neighbours.get(slot)?);
-        if self.excluded(now).contains(slot) {
+        if !self.admit(now, slot, false, around) {
             return None;
         }
-        self.peer_set.record_piece(slot);
+        self.peer_set.record_exchange(sender.id);
         let arrival = Arrival { at: now, mid_run: head.left > 2, last_run: head.last_run };
         let counted = self.assembly.count_piece(generation, B::coefficients(piece), arrival);
         if let Some((_, change)) = counted {
-            self.add_peer(slot);
             if self.assembly.is_borrowing()
                 && self.assembly.is_live(now)
                 && self.download.accept_unasked(now, slot, generation)
@@ -368,7 +383,6 @@ impl<B: Backend> Transfer<B> {
             self.download.handle_change(&view, generation, change);
         }
         if head.last_run && !self.assembly.is_complete(generation) && around.tuning.fast_repair {
-            self.add_peer(slot);
             self.download.feedback().await_last_run(now, slot, generation, sender.run_settles_at());
         }
         counted.map(|(ticket, _)| ticket)
@@ -528,9 +542,8 @@ impl<B: Backend> Transfer<B> {
 
     /// Requests elsewhere what is late.
     pub fn review_requests(&mut self, now: Time, around: &Neighbourhood, review: &mut Review<'_>) {
-        let (excluded, view) =
-            (self.excluded(now), View::new(now, &self.assembly, &self.availability, around));
-        self.download.review(&view, excluded, review);
+        let view = View::new(now, &self.assembly, &self.availability, around);
+        self.download.review(&view, review);
     }
 
     pub fn withdraw_requests(&mut self, now: Time) {
@@ -587,7 +600,7 @@ impl<B: Backend> Transfer<B> {
     // ---- Feedback ----
 
     /// Takes in a peer's feedback from the packet with this `number`, and queues what it requests.
-    /// Returns `None` if the feedback is ignored, because it is stale or the peer is excluded.
+    /// Returns `None` if the feedback is ignored, because it is stale or its sender is not admitted.
     /// Otherwise returns whether the peer requests pieces that are here but not yet verified.
     pub fn handle_feedback(
         &mut self,
@@ -598,10 +611,11 @@ impl<B: Backend> Transfer<B> {
         around: &Neighbourhood,
         uplink: &mut Uplink,
     ) -> Option<bool> {
-        if self.excluded(now).contains(slot) {
+        // A node that lacks the block itself is no cure for the sender's fault.
+        let after_fault = feedback.is_recovering && self.assembly.lacking() == 0;
+        if !self.admit(now, slot, after_fault, around) {
             return None;
         }
-        self.add_peer(slot);
         if !self.has_answered(slot) {
             let view = View::new(now, &self.assembly, &self.availability, around);
             self.upload.handle_first_feedback(&view, slot);
@@ -677,7 +691,8 @@ impl<B: Backend> Transfer<B> {
                 let (age, header) = (block.announced_age(now), block.header().as_bytes());
                 uplink.queue_control(neighbour.id, &Frame::Header { age, header });
             }
-            queue_feedback(now, uplink, neighbour, block.header(), backlog, &reports);
+            let (header, is_recovering) = (block.header(), self.is_recovering(now));
+            queue_feedback(now, uplink, neighbour, header, backlog, is_recovering, &reports);
 
             let has_use = self.download.has_requests_with(slot) || view.is_live() || !has_answered;
             // A peer that has pieces sends them only in answer to feedback.
@@ -789,6 +804,7 @@ impl<B: Backend> Transfer<B> {
                     around.trace.record(now, trace::Event::Sent { height, generation, to });
                 }
                 self.availability.record_sent(slot, generation);
+                self.peer_set.record_exchange(neighbour.id);
                 let count = (run.frames.len() / run.frame_len) as u64;
                 out.counters.pieces_mixed_before_decode += early as u64;
                 match self.assembly.producer() == around.me {
@@ -933,30 +949,20 @@ impl<B: Backend> Transfer<B> {
         }
     }
 
-    fn is_limited(&self, now: Time) -> bool {
+    /// Whether this node lacks the block because of a fault, and so may take it from any holder,
+    /// whatever the limit on peers at either end. The node was away while the block was live, or
+    /// wants the block by hash, or gets nothing more from the peers that it has.
+    fn is_recovering(&self, now: Time) -> bool {
         let block = &self.assembly;
-        // A block that has only just arrived here is still on its way to the neighbours, however old.
-        let is_spreading =
-            block.stage() == Stage::Gathering || now - block.progress_at() < LIVE_FOR / 2;
-        block.is_live(now) || (block.born().is_some() && is_spreading) || self.is_resumed
+        let was_away = block.born().is_none() && !self.is_resumed;
+        let is_stuck = block.stalled_for(now) > STANDSTILL * 2;
+        block.lacking() > 0 && !block.is_own() && (was_away || self.is_sought || is_stuck)
     }
 
-    fn admit(&mut self, now: Time, slot: Slot, id: PeerId) {
-        if self.peer_set.admit(slot, id, self.peers()) {
-            self.add_peer(slot);
-            self.download.feedback().hurry(now, slot, Repeats::Once);
+    /// Counts an open request as an exchange, since its pieces may be on their way.
+    fn record_requests(&mut self, slot: Slot, id: PeerId) {
+        if self.download.has_requests_with(slot) {
+            self.peer_set.record_exchange(id);
         }
-    }
-
-    fn add_peer(&mut self, slot: Slot) {
-        if !self.peers().contains(slot) {
-            self.availability.join(slot);
-            self.download.join(slot);
-        }
-    }
-
-    /// Whether pieces have been sent to a neighbour, or may be on their way from it.
-    fn has_exchanged_with(&self, slot: Slot) -> bool {
-        self.upload.has_sent_to(slot) || self.download.has_requests_with(slot)
     }
 }

@@ -83,7 +83,15 @@ impl Node {
 
     fn feedback(&self, reports: Vec<RankReport>) -> Feedback {
         let tag = self.transfer.block().header().tag();
-        Feedback { height: 1, tag, through: u32::MAX, backlog: Duration::ZERO, first: 0, reports }
+        Feedback {
+            height: 1,
+            tag,
+            through: u32::MAX,
+            backlog: Duration::ZERO,
+            is_recovering: false,
+            first: 0,
+            reports,
+        }
     }
 
     fn hear(&mut self, slot: Slot, feedback: &Feedback) {
@@ -277,7 +285,7 @@ fn an_unanswered_tail_is_sent_again_at_uneven_intervals() {
     let waits = (1150..1180).step_by(4).map(|age| {
         let mut node = Node::live();
         let manifests = vec![Bytes::from(vec![0; 96]); GENERATIONS];
-        node.transfer.load(node.now(), manifests, &vec![0; BLOCK_LEN].into(), None);
+        node.transfer.load(node.now(), manifests, &vec![0; BLOCK_LEN].into());
         let mut reports = vec![RankReport::new(32, true, false); GENERATIONS];
         reports[0] = RankReport::new(30, true, true);
         let lacking = Feedback { through: 99, ..node.feedback(reports) };
@@ -310,7 +318,7 @@ fn a_peer_is_asked_for_much_only_once_it_has_delivered() {
 fn a_request_is_served_once_and_repaired_when_feedback_accounts_for_what_was_in_flight() {
     let mut node = Node::new(ME);
     let manifests = vec![Bytes::from(vec![0; 96]); GENERATIONS];
-    node.transfer.load(node.now(), manifests, &vec![0; BLOCK_LEN].into(), None);
+    node.transfer.load(node.now(), manifests, &vec![0; BLOCK_LEN].into());
     let mut sends = |rank, through| {
         let feedback = node.feedback(vec![RankReport::new(rank, true, true)]);
         node.hear(NEAR, &Feedback { through, ..feedback });
@@ -325,7 +333,7 @@ fn a_request_is_served_once_and_repaired_when_feedback_accounts_for_what_was_in_
 fn only_a_peer_that_began_on_a_block_before_its_deadline_is_served_as_live() {
     let mut node = Node::live();
     let manifests = vec![Bytes::from(vec![0; 96]); GENERATIONS];
-    node.transfer.load(node.now(), manifests, &vec![0; BLOCK_LEN].into(), None);
+    node.transfer.load(node.now(), manifests, &vec![0; BLOCK_LEN].into());
     node.hear_has(PARENT, 0);
     node.now_ms += 2000;
     let [early, late] = [PARENT, NEAR].map(|slot| {

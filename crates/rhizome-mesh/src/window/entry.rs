@@ -39,8 +39,7 @@ pub(crate) struct Entry {
     pub failures: u32,
     /// The neighbours that offered it when an attempt began. Only their offers are backed off from.
     pub tried: SlotSet,
-    /// The peers of a live attempt that failed. They count towards the next attempt's limit on
-    /// peers.
+    /// The peers that earlier transfers exchanged pieces with. They count towards the limit on peers.
     pub former_peers: Vec<PeerId>,
     /// Its producer is known to have signed something in conflict with it.
     pub disputed: bool,

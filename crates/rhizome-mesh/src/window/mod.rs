@@ -136,7 +136,7 @@ impl Window {
         self.entries.get_mut(&height).is_some_and(|it| !std::mem::replace(&mut it.disputed, true))
     }
 
-    /// Keeps the peers of a live attempt that failed, for the next attempt.
+    /// Keeps the peers of a transfer that has ended, for the block's next one.
     pub fn keep_peers(&mut self, height: u64, peers: Vec<PeerId>) {
         if let Some(entry) = self.entries.get_mut(&height) {
             entry.former_peers = peers;

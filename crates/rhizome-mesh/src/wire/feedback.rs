@@ -14,6 +14,8 @@ pub const MAX_REPORTS: usize = 1024;
 /// Run-length coding: this byte and a count stand for that many more of the report before them. No
 /// rank is this high.
 const REPEAT: u8 = RankReport::RANK;
+/// The bit of the first generation's number that carries [`Feedback::is_recovering`].
+const RECOVERING: u16 = 0x8000;
 const BACKLOG_UNIT: Duration = Duration::from_millis(4);
 
 /// What a node has of one generation, and whether it wants more from the node that it tells.
@@ -69,6 +71,9 @@ pub struct Feedback {
     pub through: u32,
     /// How long the sender's uplink needs for what is already requested from it.
     pub backlog: Duration,
+    /// The sender lacks the block because of a fault, and asks to be served beyond the limit of
+    /// twelve peers.
+    pub is_recovering: bool,
     /// The first generation covered.
     pub first: u16,
     /// One entry for each generation from there on.
@@ -82,12 +87,15 @@ impl Feedback {
     }
 
     pub(super) fn parse(rest: &mut &[u8]) -> Result<Feedback, Malformed> {
+        let (height, tag, through) = (rest.try_get_u64()?, take(rest)?, rest.try_get_u32()?);
+        let (backlog, first) = (rest.try_get_u8()?, rest.try_get_u16()?);
         let mut feedback = Feedback {
-            height: rest.try_get_u64()?,
-            tag: take(rest)?,
-            through: rest.try_get_u32()?,
-            backlog: BACKLOG_UNIT * u32::from(rest.try_get_u8()?),
-            first: rest.try_get_u16()?,
+            height,
+            tag,
+            through,
+            backlog: BACKLOG_UNIT * u32::from(backlog),
+            is_recovering: first & RECOVERING != 0,
+            first: first & !RECOVERING,
             reports: Vec::with_capacity(256),
         };
         while let Ok(byte) = rest.try_get_u8() {
@@ -108,7 +116,7 @@ impl Feedback {
         out.put_slice(&self.tag);
         out.put_u32(self.through);
         out.put_u8((self.backlog.as_micros() / BACKLOG_UNIT.as_micros()).min(255) as u8);
-        out.put_u16(self.first);
+        out.put_u16(self.first | if self.is_recovering { RECOVERING } else { 0 });
         for run in self.reports.chunk_by(|a, b| a == b).flat_map(|run| run.chunks(256)) {
             match run.len() {
                 len @ ..=3 => out.extend(std::iter::repeat_n(run[0].0, len)),

@@ -123,9 +123,9 @@ impl Download {
     }
 
     /// Expects each generation from its parent, which will push it unasked.
-    pub fn subscribe<B: Backend>(&mut self, view: &View<'_, B>, excluded: SlotSet) {
+    pub fn subscribe<B: Backend>(&mut self, view: &View<'_, B>) {
         for generation in 0..self.generations.len() {
-            if let Some(sender) = parent(view, generation, excluded)
+            if let Some(sender) = parent(view, generation)
                 && !view.block.is_complete(generation)
             {
                 self.set(generation, Some(Request { sender, at: view.now, kind: Kind::Parent }));
@@ -218,12 +218,7 @@ impl Download {
     }
 
     /// Looks at each generation that is not complete, and requests it elsewhere if that is better.
-    pub fn review<B: Backend>(
-        &mut self,
-        view: &View<'_, B>,
-        excluded: SlotSet,
-        review: &mut Review<'_>,
-    ) {
+    pub fn review<B: Backend>(&mut self, view: &View<'_, B>, review: &mut Review<'_>) {
         // Catch-up requests no parity: it only saves time, and peers do not store it.
         let with_parity = view.is_live() && !view.block.has_false_parity();
         let count = if with_parity { self.generations.len() } else { view.block.sources() };
@@ -231,7 +226,7 @@ impl Download {
             let is_unseen = self.generations[generation].due == Time::MAX
                 && view.block.generation(generation).rank() == 0;
             if is_unseen {
-                self.follow_parent(view, generation, excluded);
+                self.follow_parent(view, generation);
             } else if review.downlink.available(view.now) >= 0 {
                 self.review_generation(view, generation, review);
             }
@@ -280,13 +275,8 @@ impl Download {
     }
 
     /// No peer has any of the generation, so nothing is lost by following a change of parent.
-    fn follow_parent<B: Backend>(
-        &mut self,
-        view: &View<'_, B>,
-        generation: usize,
-        excluded: SlotSet,
-    ) {
-        if let Some(parent) = parent(view, generation, excluded).filter(|_| view.is_live())
+    fn follow_parent<B: Backend>(&mut self, view: &View<'_, B>, generation: usize) {
+        if let Some(parent) = parent(view, generation).filter(|_| view.is_live())
             && (self.generations[generation].request)
                 .is_none_or(|old| old.kind == Kind::Parent && old.sender != parent)
         {
@@ -451,7 +441,7 @@ impl Download {
     }
 }
 
-/// The parent in a generation's stripe, unless it is kept out of this block.
-fn parent<B: Backend>(view: &View<'_, B>, generation: usize, excluded: SlotSet) -> Option<Slot> {
-    view.forest?.parent(generation % STRIPES).filter(|&slot| !excluded.contains(slot))
+/// The parent in a generation's stripe, if it takes part in this block.
+fn parent<B: Backend>(view: &View<'_, B>, generation: usize) -> Option<Slot> {
+    view.forest?.parent(generation % STRIPES).filter(|&slot| view.peers.peers().contains(slot))
 }

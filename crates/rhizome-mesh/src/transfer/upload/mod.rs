@@ -136,10 +136,6 @@ impl Upload {
         Upload { generations: vec![PerSlot::default(); generations], peers: PerSlot::default() }
     }
 
-    pub fn has_sent_to(&self, slot: Slot) -> bool {
-        self.peers[slot].pieces_sent > 0
-    }
-
     /// Whether a peer is served after all live traffic, even while the block is live.
     ///
     /// A latecomer is catching up, or wants the block by hash. Earlier deadlines go first, so its

@@ -1,0 +1,39 @@
+# Twelve peers for a block, for as long as it is kept
+
+**A block has one set of twelve peers, which lasts while the window lists the block. `Transfer::admit` is the only way into it.** The
+promise's own exception, a replacement after a fault, is now said on the wire and no longer guessed from the block's age.
+This supersedes [the thirteenth peer](repair.md#the-thirteenth-peer). All figures are simulated.
+
+## The problem
+
+The limit was a state that a transfer was in: while live, while unfinished, for 2 s after its last progress, and for one further attempt.
+Every breach fell in a time that the list left out.
+
+- **Mix 2180731.** The producer stopped in mid-block. Node 18 gave the block up, and its peers were kept for one more attempt. An attempt
+  that was not live passed them on to nobody. When the block came again 16 s later, one neighbour had been displaced, and the node dealt with 13.
+- **`very-lossy`, seed 2.** Nodes that had never been down pulled blocks older than 4 s from new neighbours. A stored block was served to anyone, and four nodes had 13.
+
+## What we chose
+
+The set goes back to the window whenever a transfer ends, and every new transfer takes it, one that is read from the disk too. A neighbour
+that is not admitted is not a peer, so the second set, `excluded`, and the tests against it are gone.
+
+A server cannot know who was away. So feedback has a bit, *recovering*, which waives the limit at both ends once the block is not live. A node sets it if
+it never saw the block live, wants it by hash, or has had nothing of it for a second.
+
+| Other options | Why not |
+|---|---|
+| No exception | A restarted node's new neighbours may all have twelve, and it would never catch up. `catch-up` comes first. |
+| Only the asker limits itself | It cannot see that a new neighbour already has twelve. |
+| A place is never freed, even if unused | Simpler, but a node that has lost all its neighbours would be refused by all the new ones, even for a small block. |
+
+None of those was built. Our first version also waived the limit between two nodes that both lacked the block. When a producer died in mid-block everyone was stuck, and they took each other on for nothing.
+
+Mix 2180731 now holds, and nine cases of the regression suite with faults and attacks, 72 runs, moved the p99 by -0.2 ± 3.0 ms.
+
+## What remains
+
+- A node that is stuck for a second on a block older than 4 s counts as having had a fault. The checker does not agree if the node was never down,
+  so a badly overloaded node can still be somebody's thirteenth. The alternative is that it never gets the block.
+- A count of bytes from outside cannot judge the limit. Padding, and pieces of other blocks, rightly go to a neighbour that joined during a block. We left padding
+  alone: it carries nothing of any block, and a new link needs its rate measured.
