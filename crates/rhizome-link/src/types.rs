@@ -46,6 +46,17 @@ pub enum Class {
     Padding,
 }
 
+/// An authentic payload that arrived within 2 s after this end closed its link.
+#[derive(Debug)]
+pub struct Stray {
+    /// Who sealed it.
+    pub peer: PeerId,
+    /// The closed link's [binding key](crate::Endpoint::binding_key).
+    pub binding_key: [u8; 32],
+    /// The plain text.
+    pub payload: Vec<u8>,
+}
+
 /// A payload that has been authenticated and was not seen before.
 #[derive(Debug)]
 pub struct Incoming<'a> {

@@ -9,6 +9,7 @@ mod frames;
 mod headers;
 mod scoring;
 mod spy;
+mod strays;
 mod waiting;
 #[path = "../fuzz/world.rs"]
 #[allow(dead_code, reason = "the fuzz targets use the rest")]
@@ -97,10 +98,15 @@ impl Scene {
     }
 
     fn send_bad(&mut self, which: usize, part: &Part, count: u8) {
-        let mut frames = self.good(which, part, count);
+        let frames = self.good(which, part, count);
+        let frames = self.spoil(which, frames);
+        self.send(which, &frames);
+    }
+
+    fn spoil(&mut self, which: usize, mut frames: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
         frames.iter_mut().for_each(|frame| Spy::shift(frame, self.world.roster.width(), 1));
         self.world.guilty[which] = true;
-        self.send(which, &frames);
+        frames
     }
 
     /// Malformed frames get a neighbour replaced at once, which is no cut-off.

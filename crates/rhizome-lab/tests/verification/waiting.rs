@@ -118,13 +118,15 @@ fn pieces_of_a_block_that_is_given_up_do_not_hold_up_their_senders_next() {
     // These wait for the rest of their run.
     let run = scene.good(FIRST, &block.part(0), 40);
     scene.send(FIRST, &run[..5]);
+    scene.world.settle();
+    assert_eq!(scene.mesh().counters().checks, 0);
     let (mut broken, no_points) = (block.part(1), vec![0xff; 32 * 32]);
     broken.manifest =
         Manifest::sign::<Spy>(frames::producer_of(&block.header), &block.header, 1, no_points);
     scene.send(FIRST, &[broken.manifest_frame()]);
     scene.world.settle();
     let counters = scene.mesh().counters();
-    assert_eq!((counters.producer_faults, counters.checks), (1, 0));
+    assert_eq!((counters.producer_faults, counters.checks), (1, 1));
 
     let next = Block::by(SECOND, 2, 1);
     scene.announce(FIRST, &next);

@@ -1,8 +1,10 @@
 //! Links that we have closed, kept until the peer must have noticed.
 //!
-//! This is QUIC's closing state (RFC 9000, section 10.2.1): only the close packet is kept, and it
-//! is sent again, at a limited rate, to a peer that goes on sending. The keys are gone, so those
-//! packets cannot be authenticated. The reply is therefore never larger than what caused it.
+//! This is QUIC's closing state (RFC 9000, section 10.2.1): the close packet is sent again, at a
+//! limited rate, to a peer that goes on sending. The reply does not wait for authentication, and is
+//! therefore never larger than what caused it.
+//!
+//! Each link's keys `K` are kept too, to open what the peer sent before it heard of the close.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -18,13 +20,13 @@ const LINGER: Duration = Duration::from_secs(2);
 const REPEAT_INTERVAL: Duration = Duration::from_millis(20);
 const CAPACITY: usize = 32;
 
-#[derive(Default)]
-pub(super) struct Closing {
+pub(super) struct Closing<K> {
     /// Oldest first.
-    links: VecDeque<Closed>,
+    links: VecDeque<Closed<K>>,
 }
 
-struct Closed {
+struct Closed<K> {
+    keys: K,
     index: Index,
     to: SocketAddr,
     packet: Vec<u8>,
@@ -32,7 +34,11 @@ struct Closed {
     sent_at: Time,
 }
 
-impl Closing {
+impl<K> Closing<K> {
+    pub fn new() -> Self {
+        Closing { links: VecDeque::new() }
+    }
+
     /// Sends a link's close packet and keeps it.
     pub fn insert(
         &mut self,
@@ -40,25 +46,34 @@ impl Closing {
         index: Index,
         to: SocketAddr,
         packet: Vec<u8>,
+        keys: K,
         outbox: &mut Outbox,
     ) {
         outbox.send(to, packet.clone(), COPIES);
         if self.links.len() == CAPACITY {
             self.links.pop_front();
         }
-        self.links.push_back(Closed { index, to, packet, closed_at: now, sent_at: now });
+        self.links.push_back(Closed { keys, index, to, packet, closed_at: now, sent_at: now });
     }
 
-    /// Repeats the close if this packet, of `len` bytes, belongs to a closed link.
-    pub fn handle_packet(&mut self, now: Time, header: Header, len: usize, outbox: &mut Outbox) {
-        if let Some(link) = self.links.iter_mut().find(|link| link.index == header.index)
-            && header.kind != Sealed::Close
+    /// Repeats the close if this packet, of `len` bytes, belongs to a closed link. Returns that
+    /// link's keys.
+    pub fn handle_packet(
+        &mut self,
+        now: Time,
+        header: Header,
+        len: usize,
+        outbox: &mut Outbox,
+    ) -> Option<&mut K> {
+        let link = self.links.iter_mut().find(|link| link.index == header.index)?;
+        if header.kind != Sealed::Close
             && len >= link.packet.len()
             && now - link.sent_at >= REPEAT_INTERVAL
         {
             link.sent_at = now;
             outbox.send(link.to, link.packet.clone(), 1);
         }
+        Some(&mut link.keys)
     }
 
     pub fn expire(&mut self, now: Time) {
@@ -72,9 +87,16 @@ mod tests {
 
     #[test]
     fn a_close_is_repeated_slowly_without_amplification_and_not_for_ever() {
-        let (mut closing, mut outbox) = (Closing::default(), Outbox::new([0; 6]));
+        let (mut closing, mut outbox) = (Closing::new(), Outbox::new([0; 6]));
         let sent = |outbox: &mut Outbox| std::iter::from_fn(|| outbox.pop(&mut Vec::new())).count();
-        closing.insert(Time::ZERO, [7; 3], ([127, 0, 0, 1], 1).into(), vec![0; 25], &mut outbox);
+        closing.insert(
+            Time::ZERO,
+            [7; 3],
+            ([127, 0, 0, 1], 1).into(),
+            vec![0; 25],
+            (),
+            &mut outbox,
+        );
         assert_eq!(sent(&mut outbox), usize::from(COPIES));
 
         let mut replies = |ms, kind, len| {

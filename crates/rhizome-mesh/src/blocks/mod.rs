@@ -273,6 +273,18 @@ impl<B: Backend> Blocks<B> {
             Frame::Manifest { tag, .. } => self.transfers.tagged(height, tag),
             _ => None,
         };
+        if let Frame::Piece(head, piece) = frame
+            && let Some(neighbour) = cx.around.neighbours.get(from.slot)
+        {
+            let block = id.and_then(|id| self.transfers.find(id)).map(Transfer::block);
+            let state =
+                block.and_then(|block| block.generations().get(usize::from(head.generation)));
+            if state.is_none_or(|state| state.manifest().is_none()) {
+                // A transfer that has ended may have had the manifest.
+                let sender = (from.id, &neighbour.binding_key);
+                self.intake.verifier.push_stray(cx.now, sender, head, piece, &self.transfers);
+            }
+        }
         let is_useful = match (id.and_then(|id| self.transfers.find_mut(id)), frame) {
             (Some(transfer), Frame::Piece(head, piece)) => {
                 self.intake.handle_piece(cx, from, transfer, head, piece)
@@ -602,9 +614,11 @@ impl<B: Backend> Blocks<B> {
     /// disk was not given it, that block is missing again.
     fn end(&mut self, cx: &mut Context<'_, B>, id: BlockId) {
         cx.out.uplink.forget(id);
-        self.intake.verifier.forget(id);
-
-        let Some(transfer) = self.transfers.remove(id).filter(|it| !it.is_rival()) else { return };
+        let Some(transfer) = self.transfers.remove(id) else { return };
+        self.intake.verifier.end_transfer(transfer.block());
+        if transfer.is_rival() {
+            return;
+        }
         let (block, height) = (transfer.block(), id.height);
         if matches!(block.stage(), Stage::Gathering | Stage::Hashing | Stage::Refused(_)) {
             cx.out.events.push_back(Event::Discard { height });

@@ -14,7 +14,9 @@ use rhizome_link::{PeerId, Time};
 
 pub(crate) use self::restore::{Restore, Restored};
 pub use self::types::Work;
-pub(crate) use self::types::{BlockId, Challenge, LazyGenerators, Opened, Origin, Suspect, Ticket};
+pub(crate) use self::types::{
+    BlockId, Challenge, Commitments, LazyGenerators, Opened, Origin, Suspect, Ticket,
+};
 use crate::backend::Backend;
 use crate::backend::{Shape, Share, Undecodable, Verdict};
 use crate::header::{Header, SignedHeader};

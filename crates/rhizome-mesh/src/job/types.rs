@@ -95,9 +95,15 @@ pub(crate) struct Origin {
 pub(crate) struct Suspect<B: Backend> {
     pub origin: Origin,
     pub piece: B::Piece,
-    pub commitments: Arc<B::Commitments>,
+    pub commitments: Commitments<B>,
     /// The generation's chunk and shape, if it has been decoded by now.
     pub decoded: Option<(Bytes, Shape)>,
+}
+
+/// A generation's commitments. They are kept parsed only while pieces of it are expected.
+pub(crate) enum Commitments<B: Backend> {
+    Parsed(Arc<B::Commitments>),
+    Compressed(Manifest, Shape),
 }
 
 /// A manifest whose signature holds. It has no commitments if the producer signed nonsense.

@@ -1,9 +1,12 @@
 //! The job that verifies a batch of pieces.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use super::types::{Challenge, Origin, Suspect};
+use super::types::{Challenge, Commitments, Origin, Suspect};
 use crate::backend::{Backend, Claim, Verdict};
 
 /// Gives a verdict on each piece, except those that an already decoded generation *explains*:
@@ -24,8 +27,18 @@ pub(super) fn verify<B: Backend>(
         let (_, explains) = explainer.get_or_insert_with(|| (of, B::explainer(chunk, *shape)));
         !explains(&suspect.piece)
     });
-    let (against, pieces): (Vec<_>, Vec<_>) =
-        unexplained.map(|suspect| ((suspect.origin, suspect.commitments), suspect.piece)).unzip();
+    let mut parsed = BTreeMap::new();
+    let with_commitments =
+        unexplained.filter_map(|Suspect { origin, piece, commitments, .. }| {
+            let commitments = match commitments {
+                Commitments::Parsed(commitments) => commitments,
+                Commitments::Compressed(manifest, shape) => (parsed.entry(*manifest.digest()))
+                    .or_insert_with(|| B::commitments(manifest.commitments(), shape).map(Arc::new))
+                    .clone()?,
+            };
+            Some(((origin, commitments), piece))
+        });
+    let (against, pieces): (Vec<_>, Vec<_>) = with_commitments.unzip();
     let claims: Vec<_> = against
         .iter()
         .zip(pieces)

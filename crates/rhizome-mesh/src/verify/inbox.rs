@@ -129,10 +129,13 @@ impl<B: Backend> Inbox<B> {
         stale.map(|piece| piece.origin).collect()
     }
 
-    pub fn forget(&mut self, block: BlockId) {
-        self.ready.retain(|piece| piece.origin.block != block);
+    /// Removes all of a block's pieces, and returns those that have their manifest.
+    pub fn take_block(&mut self, block: BlockId) -> VecDeque<Unverified<B>> {
+        let (taken, kept) = self.ready.drain(..).partition(|piece| piece.origin.block == block);
+        self.ready = kept;
         self.urgent = self.urgent.min(self.ready.len());
         self.without_manifest.retain(|piece| piece.origin.block != block);
+        taken
     }
 
     /// Drops everything, and says which pieces those were.
@@ -225,7 +228,7 @@ mod tests {
         }
         let released = inbox.take_waiting(block(1), 0);
         assert_eq!(places(released.iter().map(|piece| piece.origin)), [(1, 0)]);
-        inbox.forget(block(2));
+        inbox.take_block(block(2));
         assert_eq!(places(inbox.into_origins()), [(1, 10), (1, 11), (1, 1)]);
     }
 

@@ -9,9 +9,9 @@
 //!   piece cuts it off. So no more than that many of its bad pieces are ever examined.
 //! - A piece is verified only against the manifest that its sender meant, which the piece names by
 //!   a short keyed hash, its [`Binding`].
-//! - When a neighbour leaves, none of its waiting pieces is used, but they are still verified. The
-//!   exceptions are those whose manifest has not come, those whose block leaves memory first, and
-//!   any beyond [`MAX_LEFT_BEHIND`], a cap that all former neighbours share.
+//! - A piece that names a manifest which this node has in memory is verified, even if the piece is a
+//!   *stray*: its link has ended, or the transfer that had the manifest. Otherwise a peer could send
+//!   bad pieces and keep a clean record. Only a full queue drops a piece unverified.
 
 mod inbox;
 
@@ -25,14 +25,15 @@ use rhizome_link::{PeerId, Time};
 
 use self::inbox::Inbox;
 pub(crate) use self::inbox::Unverified;
-use crate::backend::Backend;
+use crate::backend::{Backend, Shape};
 use crate::event::CutOff;
 use crate::header::SignedHeader;
-use crate::job::{BlockId, Challenge, LazyGenerators, Origin, Suspect, Task};
+use crate::job::{BlockId, Challenge, Commitments, LazyGenerators, Origin, Suspect, Task};
+use crate::manifest::Manifest;
 use crate::neighbourhood::Neighbourhood;
 use crate::roster::Roster;
 use crate::slot::{Slot, Slots};
-use crate::transfer::Assembly;
+use crate::transfer::{Assembly, Transfer};
 use crate::transfers::Transfers;
 use crate::wire::{Binding, PieceHead};
 
@@ -40,8 +41,10 @@ use crate::wire::{Binding, PieceHead};
 const MAX_PER_SENDER: usize = 20;
 /// With this many batches running, pieces wait, and so the next batch is larger and cheaper.
 const MAX_BATCHES: usize = 2;
-/// The most pieces of former neighbours that wait for a batch.
-const MAX_LEFT_BEHIND: usize = 2048;
+/// The most strays that wait for a batch.
+const MAX_STRAYS: usize = 2048;
+/// How many ended transfers' manifests are kept for strays: 5 MB, for blocks of 8 MiB.
+const MAX_ENDED: usize = 16;
 /// The most headers from one neighbour that workers verify at once.
 const MAX_HEADERS: usize = 32;
 /// The most manifests from one neighbour that workers verify at once.
@@ -57,13 +60,21 @@ struct Sender<B: Backend> {
     last_binding: Option<(BlockId, usize, Binding)>,
 }
 
+/// What the strays of a transfer that has ended are verified against.
+struct Ended {
+    id: BlockId,
+    generators: Bytes,
+    manifests: Vec<Option<(Manifest, Shape)>>,
+}
+
 pub(crate) struct Verifier<B: Backend> {
     roster: Arc<Roster>,
     /// The most pieces of one sender in a batch.
     batch: usize,
     senders: Slots<Sender<B>>,
-    /// What neighbours left unverified when they went.
-    left_behind: VecDeque<Unverified<B>>,
+    strays: VecDeque<Unverified<B>>,
+    /// The transfers that ended last, newest first.
+    ended: VecDeque<Ended>,
     running: usize,
     /// How many pieces each sender has in running batches. By roster id, so that a new link changes
     /// nothing.
@@ -84,7 +95,8 @@ impl<B: Backend> Verifier<B> {
             roster,
             batch: batch.clamp(1, MAX_PER_SENDER),
             senders: Slots::default(),
-            left_behind: VecDeque::new(),
+            strays: VecDeque::new(),
+            ended: VecDeque::new(),
             running: 0,
             busy: BTreeMap::new(),
             manifests: BTreeMap::new(),
@@ -104,25 +116,63 @@ impl<B: Backend> Verifier<B> {
     }
 
     /// Frees a slot, and returns the origins of all its waiting pieces, so that the ranks that they
-    /// raised can be taken back. Those that have a manifest are still verified, up to
-    /// [`MAX_LEFT_BEHIND`], or a peer could send bad ones, leave before they are looked at, and
-    /// come back with a clean record.
+    /// raised can be taken back. Those that have a manifest become strays.
     pub fn leave(&mut self, slot: Slot) -> Vec<Origin> {
         let Some(Sender { mut inbox, .. }) = self.senders.remove(slot) else { return Vec::new() };
-        let mut unused = Vec::new();
-        while let Some(mut piece) = inbox.pop() {
-            unused.push(piece.origin);
-            piece.origin.ticket = None;
-            if self.left_behind.len() < MAX_LEFT_BEHIND {
-                self.left_behind.push_back(piece);
-            }
-        }
-        unused.extend(inbox.into_origins());
+        let ready: Vec<_> = std::iter::from_fn(|| inbox.pop()).collect();
+        let unused = ready.iter().map(|piece| piece.origin).chain(inbox.into_origins()).collect();
+        self.queue_strays(ready);
         unused
     }
 
-    pub fn forget(&mut self, block: BlockId) {
-        self.senders.values_mut().for_each(|sender| sender.inbox.forget(block));
+    /// Keeps the manifests of a transfer that has ended. Its waiting pieces become strays.
+    pub fn end_transfer(&mut self, block: &Assembly<B>) {
+        let (id, generators) = (block.id(), block.generators().clone());
+        let inboxes = self.senders.values_mut();
+        let ready: Vec<_> = inboxes.flat_map(|sender| sender.inbox.take_block(id)).collect();
+        self.queue_strays(ready);
+        let manifests: Vec<_> = (block.generations().iter())
+            .map(|state| Some((state.manifest()?.clone(), state.shape())))
+            .collect();
+        if manifests.iter().any(Option::is_some) {
+            self.ended.push_front(Ended { id, generators, manifests });
+            self.ended.truncate(MAX_ENDED);
+        }
+    }
+
+    /// Queues a piece as a stray, if its binding under the link's `key` names a known manifest.
+    pub fn push_stray(
+        &mut self,
+        now: Time,
+        (sender, key): (PeerId, &[u8; 32]),
+        head: PieceHead,
+        bytes: &[u8],
+        transfers: &Transfers<B>,
+    ) {
+        let (generation, binding) = (usize::from(head.generation), head.binding);
+        let open = transfers.at(head.height).filter_map(|transfer| {
+            let state = transfer.block().generations().get(generation)?;
+            Some((transfer.block().id(), state.manifest()?, state.shape()))
+        });
+        let ended = self.ended.iter().filter(|ended| ended.id.height == head.height);
+        let ended = ended.filter_map(|ended| {
+            let (manifest, shape) = ended.manifests.get(generation)?.as_ref()?;
+            Some((ended.id, manifest, *shape))
+        });
+        let named = open.chain(ended).find(|(_, manifest, _)| manifest.binding(key) == binding);
+        if let Some((block, _, shape)) = named
+            && let Some(piece) = B::parse(bytes, shape)
+        {
+            let origin = Origin { sender, block, generation, ticket: None };
+            self.queue_strays([Unverified { origin, binding, piece, arrived: now }]);
+        }
+    }
+
+    fn queue_strays(&mut self, pieces: impl IntoIterator<Item = Unverified<B>>) {
+        for mut piece in pieces.into_iter().take(MAX_STRAYS - self.strays.len()) {
+            piece.origin.ticket = None;
+            self.strays.push_back(piece);
+        }
     }
 
     /// Drops what has waited too long for its header or manifest, and gives the pieces among that.
@@ -240,13 +290,11 @@ impl<B: Backend> Verifier<B> {
         binding: Binding,
     ) -> bool {
         let state = block.generation(generation);
-        // A block that was read from disk, or made here, has no commitments to verify against.
-        let is_verifiable = state.manifest().is_none() || state.commitments().is_some();
         self.senders.get_mut(slot).is_some_and(|sender| {
             // A link may be faster than verification. A piece that is needed waits its turn all the
             // same, because dropping it would only have it sent again into the same queue.
             let has_room = state.needs_pieces() || !sender.inbox.is_full();
-            is_verifiable && has_room && sender.is_bound(block, generation, binding)
+            has_room && sender.is_bound(block, generation, binding)
         })
     }
 
@@ -304,7 +352,7 @@ impl<B: Backend> Verifier<B> {
         around: &Neighbourhood,
     ) -> Option<Task<B>> {
         let (generators, suspects) = (self.batch_of_neighbours(now, transfers, around))
-            .or_else(|| self.batch_left_behind(transfers, around))?;
+            .or_else(|| self.batch_of_strays(transfers, around))?;
         self.running += 1;
         for suspect in &suspects {
             *self.busy.entry(suspect.origin.sender).or_default() += 1;
@@ -375,29 +423,37 @@ impl<B: Backend> Verifier<B> {
         Some((first.generators().clone(), suspects))
     }
 
-    fn batch_left_behind(
+    fn batch_of_strays(
         &mut self,
         transfers: &Transfers<B>,
         around: &Neighbourhood,
     ) -> Option<(Bytes, Vec<Suspect<B>>)> {
-        let (sender, block) = loop {
-            let Origin { sender, block, .. } = self.left_behind.front()?.origin;
-            match transfers.find(block) {
-                Some(transfer) if !around.scores.is_cut_off(sender) => {
-                    break (sender, transfer.block());
-                }
-                _ => drop(self.left_behind.pop_front()),
+        loop {
+            let Origin { sender, block: id, .. } = self.strays.front()?.origin;
+            if self.running >= MAX_BATCHES || self.busy.contains_key(&sender) {
+                return None;
             }
-        };
-        if self.running >= MAX_BATCHES || self.busy.contains_key(&sender) {
-            return None;
+            let alike =
+                |next: &mut Unverified<B>| (next.origin.sender, next.origin.block) == (sender, id);
+            let pieces = std::iter::from_fn(|| self.strays.pop_front_if(alike)).take(self.batch);
+            let pieces: Vec<_> = pieces.collect();
+            if around.scores.is_cut_off(sender) {
+                continue;
+            }
+            if let Some(block) = transfers.find(id).map(Transfer::block) {
+                let suspects = pieces.into_iter().filter_map(|piece| suspect(block, piece));
+                return Some((block.generators().clone(), suspects.collect()));
+            }
+            if let Some(ended) = self.ended.iter().find(|ended| ended.id == id) {
+                let suspects =
+                    pieces.into_iter().filter_map(|Unverified { origin, piece, .. }| {
+                        let (manifest, shape) = ended.manifests[origin.generation].clone()?;
+                        let commitments = Commitments::Compressed(manifest, shape);
+                        Some(Suspect { origin, piece, commitments, decoded: None })
+                    });
+                return Some((ended.generators.clone(), suspects.collect()));
+            }
         }
-        let alike = |next: &mut Unverified<B>| {
-            next.origin.sender == sender && next.origin.block == block.id()
-        };
-        let pieces = std::iter::from_fn(|| self.left_behind.pop_front_if(alike)).take(self.batch);
-        let suspects: Vec<_> = pieces.filter_map(|piece| suspect(block, piece)).collect();
-        Some((block.generators().clone(), suspects))
     }
 }
 
@@ -418,7 +474,11 @@ fn suspect<B: Backend>(block: &Assembly<B>, unverified: Unverified<B>) -> Option
     let Unverified { origin, piece, .. } = unverified;
     let state = block.generation(origin.generation);
     let decoded = state.chunk().map(|chunk| (chunk.clone(), state.shape()));
-    Some(Suspect { origin, piece, commitments: Arc::clone(state.commitments()?), decoded })
+    let commitments = match state.commitments() {
+        Some(parsed) => Commitments::Parsed(Arc::clone(parsed)),
+        None => Commitments::Compressed(state.manifest()?.clone(), state.shape()),
+    };
+    Some(Suspect { origin, piece, commitments, decoded })
 }
 
 #[cfg(test)]
