@@ -36,6 +36,9 @@ const MAX_BYTES: usize = 160 << 20;
 const LINGER: Duration = Duration::from_millis(1500);
 /// How long an unfinished block waits for its peers after it last made progress.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
+/// The same for a block that [waits in line](Transfer::waits_in_line). The wait must end, because
+/// the peer may be lying.
+const WAIT_IN_LINE: Duration = Duration::from_secs(30);
 /// Catch-up requests nothing while a live block younger than this is arriving.
 const YIELD_FOR: Duration = Duration::from_millis(1500);
 /// A block that is sought by hash gives way to live ones only for this long after it began. It is due
@@ -280,7 +283,10 @@ impl<B: Backend> Transfers<B> {
                 Stage::Gathering if transfer.is_rival() && !block.is_own() => {
                     !is_sought(block.header().name())
                 }
-                Stage::Gathering => block.stalled_for(now) >= GIVE_UP_AFTER && !block.is_own(),
+                Stage::Gathering => {
+                    let wait = if transfer.waits_in_line() { WAIT_IN_LINE } else { GIVE_UP_AFTER };
+                    block.stalled_for(now) >= wait && !block.is_own()
+                }
                 _ => false,
             }
         });

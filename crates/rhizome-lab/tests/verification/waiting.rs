@@ -1,6 +1,7 @@
 //! What waits for a header, a manifest or a worker, and how much of it a neighbour may leave.
 
 use rhizome_mesh::Manifest;
+use rhizome_mesh::wire::{Frame, RankReport};
 
 use crate::spy::{DRAWS, Spy};
 use crate::{Block, FIRST, SECOND, Scene, VICTIM, frames};
@@ -132,4 +133,35 @@ fn pieces_of_a_block_that_is_given_up_do_not_hold_up_their_senders_next() {
     scene.announce(FIRST, &next);
     scene.send_good(FIRST, &next.part(0), 40);
     assert!(scene.delivers(2));
+}
+
+/// On a slow line, newer blocks can keep an older one waiting for many seconds.
+#[test]
+fn half_a_block_is_kept_for_long_but_not_for_ever_while_a_peer_has_the_rest() {
+    for (has_rest, wait_ms, is_kept) in
+        [(true, 20_000, true), (true, 35_000, false), (false, 5000, false)]
+    {
+        let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 2));
+        scene.announce(FIRST, &block);
+        scene.send_good(FIRST, &block.part(0), 40);
+        let ranks = frames::status(&block.header, RankReport::new(32, has_rest, false));
+        scene.send(FIRST, &[Frame::Feedback(ranks).to_vec()]);
+        scene.world.run(wait_ms);
+        scene.send_good(FIRST, &block.part(1), 40);
+        assert_eq!(scene.delivers(1), is_kept, "{has_rest} {wait_ms}");
+    }
+}
+
+/// Only a new attempt drops the manifest that this node has.
+#[test]
+fn half_a_block_is_soon_given_up_if_the_rest_comes_under_another_manifest() {
+    let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 2));
+    let other = Block { header: block.header.clone(), bytes: vec![7; block.bytes.len()].into() };
+    scene.announce(FIRST, &block);
+    scene.send_good(SECOND, &block.part(0), 40);
+    let ranks = frames::status(&block.header, RankReport::new(32, true, false));
+    scene.send(SECOND, &[Frame::Feedback(ranks).to_vec()]);
+    scene.send_good(SECOND, &other.part(1), 40);
+    scene.world.run(5000);
+    assert_eq!(scene.mesh().status().in_memory, 0);
 }

@@ -66,6 +66,7 @@ impl<B: Backend> Intake<B> {
         self.gathering_until =
             cx.now + if transfer.is_ending() { half_run.min(GATHER_FOR) } else { GATHER_FOR };
         if !self.verifier.admits(from.slot, transfer.block(), generation, head.binding) {
+            transfer.record_refused_piece();
             cx.out.counters.dropped_pieces += 1;
             return false;
         }

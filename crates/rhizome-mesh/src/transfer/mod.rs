@@ -100,6 +100,8 @@ pub(crate) struct Transfer<B: Backend> {
     /// Somebody has asked for it by hash, and is waiting.
     is_sought: bool,
     is_ending: bool,
+    /// Pieces have come that name another manifest, which may be the one that most peers have.
+    has_refused_pieces: bool,
     /// The peers have been scored for this block.
     is_marked: bool,
     /// When a peer last requested any of it.
@@ -123,6 +125,7 @@ impl<B: Backend> Transfer<B> {
             is_rival: false,
             is_sought: false,
             is_ending: false,
+            has_refused_pieces: false,
             is_marked: false,
             requested_at: now,
             exchanged_at: now,
@@ -177,6 +180,14 @@ impl<B: Backend> Transfer<B> {
     pub fn in_flight(&self, now: Time, around: &Neighbourhood) -> InFlight {
         let in_flight = |spread: &Spread| spread.in_flight(&self.view(now, around));
         self.spread.as_ref().map(in_flight).unwrap_or_default()
+    }
+
+    /// Whether part of the block is here and a peer has the rest. Newer blocks go first on every line,
+    /// so a slow line can stall such a block for long, and a new attempt would only add to the queue.
+    pub fn waits_in_line(&self) -> bool {
+        self.assembly.complete() > 0
+            && !self.has_refused_pieces
+            && self.peers().iter().any(|slot| self.availability.has_enough(slot))
     }
 
     /// The neighbour that each source generation is requested from, for those that have a request.
@@ -350,6 +361,10 @@ impl<B: Backend> Transfer<B> {
         let block = &self.assembly;
         self.is_ending |=
             block.born().is_some() && generation + LAST_GENERATIONS >= block.sources();
+    }
+
+    pub fn record_refused_piece(&mut self) {
+        self.has_refused_pieces = true;
     }
 
     /// Counts an unverified piece. If it raises the rank, returns a ticket that names it until it
@@ -955,7 +970,7 @@ impl<B: Backend> Transfer<B> {
     fn is_recovering(&self, now: Time) -> bool {
         let block = &self.assembly;
         let was_away = block.born().is_none() && !self.is_resumed;
-        let is_stuck = block.stalled_for(now) > STANDSTILL * 2;
+        let is_stuck = block.stalled_for(now) > STANDSTILL * 2 && !self.waits_in_line();
         block.lacking() > 0 && !block.is_own() && (was_away || self.is_sought || is_stuck)
     }
 
