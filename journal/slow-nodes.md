@@ -1,6 +1,6 @@
 # A slow node made itself slower
 
-**A node that falls behind keeps the part of a block that it has, for up to 30 s, while a peer has the rest.** All figures are simulated.
+**A node that falls behind keeps the part of a block that it has, for up to 30 s, while a peer has the rest. It keeps its neighbours too, while useful pieces fill its downlink.** All figures are simulated.
 
 ## The problem
 
@@ -31,3 +31,19 @@ Our first version waited with the wrong one of a `framer`'s two manifests too. F
 
 With a producer cut to 12 Mbit/s, five blocks of 4 MB and twelve nodes, three of eight seeds never finished one of the blocks, and the producer sent up to 108 MB. Now all eight finish, with 47 to 62 MB.
 Where both finish, the mean delivery is about 50 s into the run, within 4 s of each other.
+
+## Keeping the neighbours
+
+An eclipsed node receives little, and a slow one all that its line can take. Congestion control already knew which, so the detector now starts its wait again
+whenever useful pieces fill the downlink. We did not use "any generation has arrived": attackers around a victim could then starve it with a trickle.
+
+## Both together
+
+Three of 24 nodes had a downlink of 10 Mbit/s for 24 s, under a block of 4 MB every 2 s.
+
+| | Transfers discarded | Neighbours dropped | The most that a node received, in blocks | Promises |
+|---|--:|--:|--:|---|
+| Before | 74 | 36 | 1.54 | `neighbours` broke |
+| After | 0 | 0 | 1.34 | held |
+
+Eight fresh seeds also discarded nothing, dropped nobody and held every promise.

@@ -1,5 +1,8 @@
 //! Nodes that are told no rates, on lines that are slow, shared or changing.
 
+use std::collections::BTreeSet;
+
+use rhizome_lab::record::Fact;
 use rhizome_lab::report::{Report, Verdict};
 use rhizome_lab::sim::Arithmetic;
 
@@ -129,4 +132,20 @@ fn lines_that_become_three_times_as_fast_are_in_full_use_two_blocks_later() {
     let report = held(&format!("{TWELVE}mbit = 100\nblocks = 6\n{widen}"), &[]);
     let p50 = |height| report.latency_ms.by_block[&height].p50;
     assert!(p50(5) < 0.7 * p50(2), "the faster lines are not in use: {report}");
+}
+
+/// For 18 s no block reaches the node while it is live, which is also how an eclipse looks.
+#[test]
+fn a_node_whose_own_line_is_too_slow_keeps_its_neighbours() {
+    let dip = "[[fault]]\ndo = 'caps'\nat_s = 1\nfor_s = 18\nnodes = 'node:3'\ndownlink_mbit = 10";
+    let mesh = "nodes = 24\nblocks = 10\nblock_sizes = [4000000]\nlinks.loss = 0.1";
+    let scenario = scenario(&format!("{mesh}\n{dip}"));
+    let run = play(&scenario, Arithmetic::Hollow, 2);
+    assert_held(&scenario, &run, &["neighbours"]);
+    let peers = run.records.iter().filter_map(|record| match &record.fact {
+        Fact::Exchanged { node: 3, peers, .. } => Some(peers),
+        _ => None,
+    });
+    let peers = BTreeSet::from_iter(peers.flatten());
+    assert!(peers.len() <= 12, "{peers:?}");
 }

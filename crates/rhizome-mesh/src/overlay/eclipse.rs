@@ -6,6 +6,9 @@
 //! replaces a random neighbour. One honest neighbour is enough: it brings the blocks that expose the
 //! others. Bitcoin Core reacts to a stale tip in much the same way, with one more outbound peer.
 //!
+//! A node whose own line is too slow gets no live block either. It does not poll while useful pieces
+//! fill its downlink, since new neighbours would only interrupt its requests.
+//!
 //! Invariant: while no blocks flow, fewer than half of a sample cannot make a node change anything.
 
 use std::time::Duration;
