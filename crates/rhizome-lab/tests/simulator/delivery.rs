@@ -16,8 +16,9 @@ fn assert_delivered(seed: u64, nodes: usize, block_sizes: Vec<usize>) {
         Scenario { seed, nodes, blocks, block_sizes, warmup_s: 10.0, ..Scenario::default() };
     let run = play(&scenario, Arithmetic::Full, 1);
     assert_held(&scenario, &run, &["right-bytes", "once", "on-time", "fair"]);
+    // Each block is fetched when it is delivered, and again at the end.
     let hashed = run.records.iter().filter(|record| matches!(record.fact, Fact::Fetched { .. }));
-    assert_eq!(hashed.count(), nodes * blocks, "seed {seed}");
+    assert_eq!(hashed.count(), 2 * nodes * blocks, "seed {seed}");
 }
 
 /// The largest block whose geometry passes a test.

@@ -26,7 +26,10 @@ fn every_draw_ends_its_disturbances_in_time_for_three_blocks_to_be_judged() {
         let plan = plan(&draw);
         assert!(plan.nodes.iter().all(|node| node.told.is_none()));
         let records = plan.records(Setting::Simulated, false, 0);
-        let changes = records.iter().map(|record| Duration::from_micros(record.at_us));
+        let changes = records
+            .iter()
+            .filter(|record| !matches!(record.fact, Fact::Reached { .. }))
+            .map(|record| Duration::from_micros(record.at_us));
         let calm = changes.chain(plan.steps.iter().map(|step| step.at)).max().unwrap();
         let judged = plan.blocks.iter().filter(|it| it.at >= calm + Duration::from_millis(5_980));
         assert!(judged.count() >= 3, "{}", draw.text);
