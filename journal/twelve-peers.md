@@ -29,7 +29,7 @@ it never saw the block live, wants it by hash, or has had nothing of it for a se
 
 None of those was built. Our first version also waived the limit between two nodes that both lacked the block. When a producer died in mid-block everyone was stuck, and they took each other on for nothing.
 
-Mix 2180731 now holds, and nine cases of the regression suite with faults and attacks, 72 runs, moved the p99 by -0.2 ± 3.0 ms.
+Mix 2180731 now holds, as do 100 fresh mixes of the second edition. With that first version, nine cases of the regression suite with faults and attacks, 72 runs, moved the p99 by -0.2 ± 3.0 ms.
 
 ## What remains
 
