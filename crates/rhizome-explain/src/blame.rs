@@ -138,8 +138,7 @@ impl<'a> Case<'a> {
         let root =
             findings.iter().position(is_root).or(findings.iter().position(|it| it.cost == weight));
         findings[..=root.unwrap_or(0)].rotate_right(1);
-        findings[1..]
-            .sort_by(|a, b| a.is_symptom.cmp(&b.is_symptom).then(b.cost.total_cmp(&a.cost)));
+        findings[1..].sort_by(|a, b| b.cost.total_cmp(&a.cost));
         Case { findings, is_on_path: true, weight, likewise: Vec::new() }
     }
 
@@ -183,6 +182,9 @@ fn cover<'a>(
             .flatten()
             .collect();
         let is_enough = |&(end, node): &(End, u32)| match (end, scope) {
+            (End::Far, _) if left[0].measure == Measure::Silence => {
+                count(end, node) * 2 > degree(end, node)
+            }
             (End::Far, Scope::Peer) => true,
             _ => count(end, node) >= 2 && count(end, node) * 3 > degree(end, node),
         };
@@ -192,6 +194,9 @@ fn cover<'a>(
             Suspect::Node(node),
             left.extract_if(.., |it| end.of(it) == Some(node)).collect(),
         ));
+    }
+    if left.len() >= QUORUM && left[0].measure == Measure::Silence {
+        groups.push((Suspect::Mesh, std::mem::take(&mut left)));
     }
     let alone = left.into_iter().map(|it| match it.peer {
         None => (Suspect::Node(it.life.node), vec![it]),

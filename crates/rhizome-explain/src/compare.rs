@@ -62,7 +62,12 @@ impl<'a> Comparison<'a> {
         // These differ from one node or link to the next by nature.
         let is_alike = !matches!(
             measure,
-            Measure::Distance | Measure::Grant | Measure::Backlog | Measure::InFlight
+            Measure::Distance
+                | Measure::Grant
+                | Measure::Backlog
+                | Measure::InFlight
+                | Measure::Control
+                | Measure::Offered
         );
         let others = median(readings.iter().map(|&(.., value)| value)).filter(|_| is_alike);
 
@@ -71,7 +76,12 @@ impl<'a> Comparison<'a> {
             let is_hearsay = matches!(measure, Measure::LossOut | Measure::Grant)
                 && peer.is_some_and(|peer| self.has_trace_of(peer));
             let is_producer = Some(life.node) == self.producer;
-            if is_hearsay || (spec.scope == Scope::Producer && !is_producer) {
+            let matters = if is_producer {
+                measure != Measure::Downlink
+            } else {
+                spec.scope != Scope::Producer
+            };
+            if is_hearsay || !matters {
                 return None;
             }
             let healthy =

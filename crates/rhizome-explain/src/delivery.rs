@@ -11,6 +11,9 @@ use crate::DEADLINE_MS;
 use crate::life::{Life, Live, Stages, Window};
 use crate::traces::Traces;
 
+/// What holds a block up shows within this time of its arrival. Later state would only dilute it.
+const LONGEST_WINDOW_MS: f64 = 6000.0;
+
 /// What a block was waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -146,6 +149,13 @@ impl<'a> Block<'a> {
         self.producer.map(|life| life.node).or(self.live.map(|live| live.producer))
     }
 
+    /// Whether the producer was called and never took the block.
+    pub fn is_refused(&self) -> bool {
+        let own = self.producer.map(|life| &life.blocks[&self.height]);
+        own.is_some_and(|stages| stages.refused.is_some() && stages.signing.is_none())
+            && self.live.is_none()
+    }
+
     pub fn life_of(&self, node: u32) -> Option<&'a Life> {
         Some(self.lives[self.lives.binary_search_by_key(&node, |life| life.node).ok()?])
     }
@@ -169,6 +179,9 @@ impl<'a> Block<'a> {
     }
 
     pub fn slowest(&self) -> Option<Delivery<'a>> {
+        if self.is_refused() {
+            return self.delivery_to(self.producer_id()?);
+        }
         let (life, _) = self.waits().into_iter().max_by(|a, b| a.1.total_cmp(&b.1))?;
         self.delivery_to(life.node)
     }
@@ -177,6 +190,7 @@ impl<'a> Block<'a> {
         let life = self.life_of(node)?;
         let stages = life.blocks.get(&self.height).cloned().unwrap_or_default();
         let ended = stages.stored.unwrap_or(life.to).max(self.began);
+        let ended = if self.is_refused() { ended.min(self.began + DEADLINE_MS) } else { ended };
         let hops = self.follow_back(life, &stages);
         let mut delivery =
             Delivery { block: self.clone(), life, stages, ended, spans: Vec::new(), hops };
@@ -234,8 +248,11 @@ impl Delivery<'_> {
         self.ended - self.block.began
     }
 
+    /// The time whose state counts.
     pub fn window(&self) -> Window {
-        Window { height: self.block.height, from: self.block.began, to: self.ended }
+        let sent = self.block.live.map_or(self.block.began, |live| live.born.max(self.block.began));
+        let to = self.ended.min(sent.max(self.stages.opened().unwrap_or(sent)) + LONGEST_WINDOW_MS);
+        Window { height: self.block.height, from: self.block.began, to }
     }
 
     pub fn time_in(&self, phase: Phase) -> f64 {

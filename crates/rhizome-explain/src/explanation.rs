@@ -10,7 +10,7 @@ use serde::Serialize;
 use crate::blame::{self, Case, Suspect};
 use crate::compare::Comparison;
 use crate::delivery::{Block, Delivery, Phase, Span};
-use crate::life::{Decided, Life, Window};
+use crate::life::{Decided, Life, Stages, Window};
 use crate::measure::{Load, Measure};
 use crate::traces::Traces;
 use crate::{DEADLINE_MS, median, wording};
@@ -30,9 +30,10 @@ const NOW_MS: f64 = 5000.0;
 /// A cause is shown if it weighs so many milliseconds, and this share of the first.
 const WORTH_SHOWING: (f64, f64) = (30.0, 0.1);
 /// For this long before a block, a lost neighbour is worth a note.
-const RECENT_MS: f64 = 20_000.0;
+const RECENT_MS: f64 = 60_000.0;
 const MAX_CAUSES: usize = 3;
-const MAX_EVIDENCE: usize = 3;
+/// How many differences are shown for the first cause, and for each of the others.
+const MAX_EVIDENCE: [usize; MAX_CAUSES] = [4, 2, 2];
 
 /// Why one delivery took as long as it did. Its `Display` is the text for an operator.
 #[derive(Clone, Debug, Serialize)]
@@ -49,6 +50,8 @@ pub struct Explanation {
     pub began_ms: f64,
     /// The time from then to the delivery, or else to the end of the node's trace.
     pub took_ms: f64,
+    /// Whether the producer only ever refused the block. The state is then that of the refusal.
+    pub refused: bool,
     /// Whether the trace shows the delivery.
     pub delivered: bool,
     /// Whether it took over 1.5 s.
@@ -141,7 +144,7 @@ pub(crate) fn explain(delivery: &Delivery) -> Explanation {
     let cases = blame::cases(&comparison, Some(delivery));
 
     let healthy_ms = median(healthy.iter().map(Delivery::took));
-    let late = delivery.took() > DEADLINE_MS;
+    let late = delivery.took() > DEADLINE_MS || block.is_refused();
     let waits = block.waits();
     let median_ms = median(waits.iter().map(|&(_, wait)| wait)).filter(|ms| ms.is_finite());
     let usual = healthy_ms.into_iter().chain(median_ms).fold(DEADLINE_MS, f64::min);
@@ -158,17 +161,15 @@ pub(crate) fn explain(delivery: &Delivery) -> Explanation {
     let least = WORTH_SHOWING.0.max(WORTH_SHOWING.1 * cases.first().map_or(0.0, |it| it.weight));
     let shown =
         cases.iter().filter(|case| case.weight >= least && (is_slow || !case.is_only_symptoms()));
-    let shown: Vec<_> = shown.take(MAX_CAUSES).collect();
+    let shown: Vec<_> = shown.zip(MAX_EVIDENCE).collect();
     let is_cited = |life: &&Life| {
-        let findings = shown.iter().flat_map(|case| case.findings.iter().take(MAX_EVIDENCE));
+        let findings = shown.iter().flat_map(|&(case, most)| case.findings.iter().take(most));
         findings
             .map(|it| it.differences[0])
             .any(|it| (it.measure, it.life.node) == (Measure::Uplink, life.node))
     };
-    let pace = block.producer.filter(|life| !is_cited(life)).and_then(|life| {
-        let rate = Measure::Uplink.read(life, None, window)?;
-        Some(format!("sent at {rate:.0} Mbit/s, set by: {}", wording::cite_uplink(life, window)))
-    });
+    let pace =
+        block.producer.filter(|life| !is_cited(life)).and_then(|life| wording::pace(life, window));
     Explanation {
         height: block.height,
         bytes: block.live.map(|live| live.bytes),
@@ -176,6 +177,7 @@ pub(crate) fn explain(delivery: &Delivery) -> Explanation {
         node: delivery.life.node,
         began_ms: block.began,
         took_ms: delivery.took(),
+        refused: block.is_refused(),
         delivered: delivery.stages.stored.is_some(),
         late,
         slow: is_slow
@@ -187,7 +189,7 @@ pub(crate) fn explain(delivery: &Delivery) -> Explanation {
         phases: Phase::ALL.map(phase).into(),
         spans: delivery.spans.clone(),
         pace,
-        causes: shown.iter().map(|case| cause(block.traces, case, window)).collect(),
+        causes: shown.iter().map(|&(case, most)| cause(block, case, most, window)).collect(),
         cannot_tell: is_slow && !is_explained,
         notes: [notes(delivery), lost_neighbours(&comparison)].concat(),
     }
@@ -206,7 +208,7 @@ pub(crate) fn limit_now(traces: &Traces, life: &Life) -> Option<Cause> {
     let limit = cases
         .iter()
         .find(|case| !case.is_only_symptoms() && case.weight >= 3.0 * WORTH_SHOWING.0)?;
-    Some(cause(traces, limit, window))
+    Some(cause(&block, limit, MAX_EVIDENCE[1], window))
 }
 
 /// The fastest deliveries to a node of nearby blocks of about the same size, if they were on time and
@@ -251,8 +253,8 @@ fn compare<'a>(
     Comparison { lives, producer: block.producer_id(), window, healthy, load }
 }
 
-fn cause(traces: &Traces, case: &Case, window: Window) -> Cause {
-    let root = &case.findings[0];
+fn cause(block: &Block, case: &Case, most: usize, window: Window) -> Cause {
+    let (traces, root) = (block.traces, &case.findings[0]);
     Cause {
         summary: wording::headline(traces, root, window),
         node: if let Suspect::Node(node) = root.suspect { Some(node) } else { None },
@@ -262,29 +264,30 @@ fn cause(traces: &Traces, case: &Case, window: Window) -> Cause {
         evidence: case
             .findings
             .iter()
-            .take(MAX_EVIDENCE)
-            .map(|it| wording::evidence(it, window))
+            .take(most)
+            .map(|it| wording::evidence(it, block.producer, window))
             .collect(),
     }
 }
 
-/// The members that several nodes lost before the block, and that none has as a neighbour now.
+/// The members that many nodes lost before the block, once the mesh had formed.
 fn lost_neighbours(Comparison { lives, window, .. }: &Comparison) -> Vec<String> {
     let mut lost = BTreeMap::<u32, Vec<&Decided>>::new();
     for life in lives {
+        let formed = life.blocks.values().filter_map(Stages::opened).fold(window.from, f64::min);
+        let since = formed.max(window.from - RECENT_MS);
         for peer in life.acquaintances() {
             let last = life.decisions(Quantity::Linked, Some(peer), window.from).last();
-            let recent = last.filter(|(at, it)| it.to == 0.0 && *at > window.from - RECENT_MS);
+            let recent = last.filter(|(at, it)| it.to == 0.0 && *at > since);
             lost.entry(peer).or_default().extend(recent);
         }
     }
-    lives.iter().flat_map(|life| life.peers(*window)).for_each(|peer| drop(lost.remove(&peer)));
     let widely = lost.into_iter().filter(|(_, ends)| ends.len() > (lives.len() / 3).max(1));
     let describe = |(peer, ends): (u32, Vec<&Decided>)| {
         let ((at, decision), count) = (ends[ends.len() / 2], ends.len());
         let ago = wording::time(window.from - at);
         format!(
-            "Node {peer} is gone: {count} nodes lost it about {ago} earlier ({}).",
+            "{count} nodes lost their links to node {peer} about {ago} earlier: {}.",
             decision.reason
         )
     };
@@ -323,7 +326,7 @@ fn notes(delivery: &Delivery) -> Vec<String> {
             "The trace of node {node} begins {after} after the publish: it was probably down."
         ));
     }
-    if stages.live.is_none() && stages.signing.is_none() {
+    if stages.live.is_none() && stages.offered.is_none() {
         notes.push(format!("Node {node} did not hear of the block while it was live."));
     }
     if stages.discards > 0 {

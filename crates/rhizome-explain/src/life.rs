@@ -189,6 +189,16 @@ impl Life {
         self.detail().generations.get(&height).map_or(&[], Vec::as_slice)
     }
 
+    /// How many generations of any block were completed during a window.
+    pub fn completions(&self, window: Window) -> usize {
+        let within = |events: &Vec<(f64, Event)>| {
+            let events = &events[events.partition_point(|(at, _)| *at < window.from)..];
+            let events = events.iter().take_while(|(at, _)| *at <= window.to);
+            events.filter(|(_, event)| matches!(event, Event::Completed { .. })).count()
+        };
+        self.detail().generations.values().map(within).sum()
+    }
+
     /// At a producer, each generation's first sending: when, which, and to whom.
     pub fn first_copies(&self, height: u64) -> Vec<(f64, u16, u32)> {
         let mut seen = std::collections::BTreeSet::new();

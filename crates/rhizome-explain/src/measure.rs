@@ -8,6 +8,9 @@ use crate::delivery::Phase;
 use crate::life::{Life, Subject, Window};
 use crate::{median, quantile};
 
+/// Just under the interval that the design allows for between two large blocks.
+const OFFERED_WITHIN_MS: f64 = 1700.0;
+
 /// From the most fundamental to the most derived: trouble with one often shows in those below it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Measure {
@@ -15,8 +18,9 @@ pub(crate) enum Measure {
     Sync,
     Silence,
     JobTime,
-    Uplink,
+    Offered,
     Downlink,
+    Uplink,
     LossIn,
     LossOut,
     Distance,
@@ -31,6 +35,7 @@ pub(crate) enum Measure {
     Late,
     Backlog,
     Gathering,
+    Control,
 }
 
 /// Whose state a measure is.
@@ -69,15 +74,16 @@ pub(crate) struct Load {
 }
 
 impl Measure {
-    pub const ALL: [Measure; 20] = {
+    pub const ALL: [Measure; 22] = {
         use Measure::*;
         [
             Stalled,
             Sync,
             Silence,
             JobTime,
-            Uplink,
+            Offered,
             Downlink,
+            Uplink,
             LossIn,
             LossOut,
             Distance,
@@ -92,6 +98,7 @@ impl Measure {
             Late,
             Backlog,
             Gathering,
+            Control,
         ]
     };
 
@@ -103,8 +110,9 @@ impl Measure {
             Sync             => ("the block's sync",              " ms",     Node,     40.0,  Some(20.0),  None),
             Silence          => ("silence",                       " ms",     Peer,     350.0, Some(250.0), Some(Q::Linked)),
             JobTime          => ("the longest wait for a worker", " ms",     Node,     60.0,  Some(30.0),  None),
-            Uplink           => ("the uplink's limit",            " Mbit/s", Node,     0.0,   Some(200.0), Some(Q::UplinkLimit)),
+            Offered          => ("data published within 2 s",     " MiB",    Producer, 4.0,   Some(8.0),   None),
             Downlink         => ("the downlink's limit",          " Mbit/s", Node,     0.0,   Some(200.0), Some(Q::DownlinkLimit)),
+            Uplink           => ("the uplink's limit",            " Mbit/s", Node,     0.0,   Some(200.0), Some(Q::UplinkLimit)),
             LossIn           => ("inward loss",                   " %",      Path,     14.0,  Some(30.0),  None),
             LossOut          => ("outward loss",                  " %",      Path,     14.0,  Some(30.0),  None),
             Distance         => ("the shortest round trip",       " ms",     Path,     60.0,  None,        None),
@@ -119,6 +127,7 @@ impl Measure {
             Late             => ("generations that came late",    "",        Peer,     10.0,  None,        None),
             Backlog          => ("the uplink's backlog",          " ms",     Node,     250.0, None,        None),
             Gathering        => ("blocks arriving at once",       "",        Node,     2.0,   Some(1.0),   None),
+            Control          => ("feedback for each generation",  " kB",     Node,     5.0,   None,        None),
         };
         Spec { name, unit, scope, least, expected, set_by }
     }
@@ -165,6 +174,15 @@ impl Measure {
             }
             Measure::Silence => quantile(values(Quantity::Silence), 1.0),
             Measure::JobTime => quantile(values(Quantity::JobTime), 0.75),
+            Measure::Offered => {
+                let recent = life.blocks.values().filter_map(|stages| {
+                    let (live, at) = (stages.live?, stages.offered.unwrap_or(stages.live?.born));
+                    (window.from - OFFERED_WITHIN_MS..=window.from)
+                        .contains(&at)
+                        .then_some(live.bytes)
+                });
+                Some(recent.sum::<u64>() as f64 / f64::from(1 << 20))
+            }
             Measure::InFlight => quantile(values(Quantity::InFlight), 0.75),
             Measure::Uplink => quantile(values(Quantity::UplinkLimit), 0.25),
             Measure::Downlink => quantile(values(Quantity::DownlinkLimit), 0.25),
@@ -189,6 +207,10 @@ impl Measure {
             Measure::Late => moved(&[Way::Late, Way::Withheld]),
             Measure::Backlog => median(values(Quantity::Backlog)),
             Measure::Gathering => quantile(values(Quantity::Gathering), 0.75),
+            Measure::Control => {
+                let completed = life.completions(window);
+                (completed > 0).then(|| values(Quantity::Control).sum::<f64>() / completed as f64)
+            }
         }
     }
 
@@ -199,6 +221,7 @@ impl Measure {
         match self {
             Measure::Stalled => more / 100.0 * load.window,
             Measure::Sync | Measure::Silence | Measure::JobTime | Measure::Distance => more,
+            Measure::Offered => load.window * more / value,
             Measure::InFlight => more * load.seeding,
             Measure::Uplink | Measure::Downlink => {
                 time_at(value) - time_at(usual).max(load.seeding)
@@ -215,6 +238,7 @@ impl Measure {
             Measure::Late => 3.0 * more.min(50.0),
             Measure::Backlog => more / 4.0,
             Measure::Gathering => more * load.seeding / 4.0,
+            Measure::Control => more * 10.0,
         }
     }
 

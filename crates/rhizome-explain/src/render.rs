@@ -14,6 +14,11 @@ impl Explanation {
             text +=
                 &format!(" ({:.1} MiB, from node {producer})", bytes as f64 / f64::from(1 << 20));
         }
+        if self.refused {
+            return format!(
+                "{text} was refused by its producer, node {node}, and never published."
+            );
+        }
         let took = time(self.took_ms);
         text += &match (self.delivered, self.late) {
             (true, true) => format!(" was late at node {node}: {took}."),

@@ -34,7 +34,10 @@ pub(crate) fn headline(traces: &Traces, finding: &Finding, window: Window) -> St
         Measure::Silence if is_own => {
             "stopped hearing many of its neighbours: they died, or it was cut off".into()
         }
-        Measure::Silence if finding.suspect == Suspect::Mesh => "a partition or an outage".into(),
+        Measure::Silence if !is_line => "an outage".into(),
+        Measure::Silence if finding.suspect == Suspect::Mesh => {
+            "links fall silent: outages, or a partition".into()
+        }
         Measure::Silence if ran_on(traces, worst, window) => {
             "unreachable, although its process ran on".into()
         }
@@ -81,6 +84,10 @@ pub(crate) fn headline(traces: &Traces, finding: &Finding, window: Window) -> St
         Measure::Late => "late with what it was asked for".into(),
         Measure::Backlog => "more to send than the uplink carries".into(),
         Measure::Gathering => "several blocks compete".into(),
+        Measure::Control => "much feedback for little progress".into(),
+        Measure::Offered => {
+            "was given more to publish than usual: a large block, or blocks close together".into()
+        }
     };
     format!("{who}: {what}")
 }
@@ -128,11 +135,13 @@ fn bottleneck(limit: &Difference, window: Window) -> &'static str {
         (false, true) if decision.to < decision.from => {
             ", cut for packet loss that sending less did not cure: a lossy line, and no bottleneck"
         }
-        (false, true) => ", although nothing showed that the line was full",
+        (false, true) => {
+            ", although nothing showed that the line was full: a ceiling, or a poor measurement"
+        }
     }
 }
 
-pub(crate) fn evidence(finding: &Finding, window: Window) -> Evidence {
+pub(crate) fn evidence(finding: &Finding, producer: Option<&Life>, window: Window) -> Evidence {
     let (all, worst, spec) =
         (&finding.differences, &finding.differences[0], finding.measure.spec());
     let distinct = |end: fn(&Difference) -> Option<u32>| {
@@ -162,9 +171,12 @@ pub(crate) fn evidence(finding: &Finding, window: Window) -> Evidence {
     let set_by = match finding.measure {
         Measure::FirstHopDistance => lost_links(worst, window),
         Measure::Silence => ended_link(worst, window),
+        Measure::Gathering if finding.suspect == Suspect::Mesh => {
+            producer.and_then(|life| admission(life, window))
+        }
         _ => cite_setting(worst, window),
     };
-    let by = if observers.len() > 1 || peers.len() > 1 {
+    let by = if finding.measure != Measure::Gathering && (observers.len() > 1 || peers.len() > 1) {
         let peer = worst.peer.map(|peer| format!(" for node {peer}")).unwrap_or_default();
         format!("at node {}{peer}, ", worst.life.node)
     } else {
@@ -193,7 +205,7 @@ fn setting<'a>(it: &Difference<'a>, window: Window) -> Option<(&'a [Decided], &'
     let run = &all[all.iter().rposition(|(_, decision)| !is_bad(decision.from)).unwrap_or(0)..];
     let harm = |Decision { from, to, .. }: &Decision| match it.measure.is_higher_worse() {
         true => to - from,
-        false => (from / to).max(1.0),
+        false => from / to,
     };
     Some((run, run.iter().max_by(|a, b| harm(&a.1).total_cmp(&harm(&b.1)))?))
 }
@@ -219,13 +231,15 @@ fn cite_setting(it: &Difference, window: Window) -> Option<String> {
 const NO_DECISION: &str =
     "no decision: it is a ceiling, a first guess or remembered from before a restart";
 
-/// The last decision about a node's uplink that was more than a small step.
-pub(crate) fn cite_uplink(life: &Life, window: Window) -> String {
+/// The rate at which a producer began, and the last decision about it that was more than a small step.
+pub(crate) fn pace(life: &Life, window: Window) -> Option<String> {
     let all = life.decisions(Quantity::UplinkLimit, None, window.from);
-    let is_step =
-        |(_, it): &&Decided| it.from != it.to && (0.85..1.15).contains(&(it.to / it.from));
-    let Some(last) = all.iter().rfind(|it| !is_step(it)) else { return NO_DECISION.into() };
-    cite(last, " Mbit/s", window)
+    let sampled = life.samples(None, window).first()?.get(Quantity::UplinkLimit)?;
+    let rate = all.last().map_or(sampled, |(_, decision)| decision.to.into());
+    let is_step = |(_, it): &Decided| it.from != it.to && (0.85..1.15).contains(&(it.to / it.from));
+    let last = all.iter().rfind(|it| !is_step(it)).or(all.last());
+    let set_by = last.map_or(NO_DECISION.into(), |last| cite(last, " Mbit/s", window));
+    Some(format!("began at {rate:.0} Mbit/s, set by: {set_by}"))
 }
 
 fn cite((at, decision): &Decided, unit: &str, window: Window) -> String {
@@ -243,6 +257,13 @@ fn cite((at, decision): &Decided, unit: &str, window: Window) -> String {
     let inputs =
         if inputs.is_empty() { String::new() } else { format!(" ({})", inputs.join(", ")) };
     format!("{from:.0} to {to:.0}{unit}, {}: {reason}{inputs}", when(*at, window))
+}
+
+/// Why a producer let a block go, whatever was still on its way.
+fn admission(producer: &Life, window: Window) -> Option<String> {
+    let at = producer.blocks.get(&window.height)?.signing?;
+    let decided = producer.decisions(Quantity::InFlight, None, at).last()?;
+    Some(format!("the producer's count of its blocks in flight, {}", cite(decided, "", window)))
 }
 
 fn unlinkings(life: &Life, peer: Subject, to: f64) -> impl Iterator<Item = &Decided> {

@@ -19,6 +19,7 @@ pub(crate) struct Sampler {
     sampled_at: Time,
     stalled: Duration,
     longest_job: Duration,
+    control_bytes: u64,
 }
 
 impl Sampler {
@@ -39,11 +40,13 @@ impl Sampler {
         around: &Neighbourhood,
         transfers: &Transfers<B>,
         backlog: Duration,
+        control_bytes: u64,
     ) {
         if now - self.sampled_at < PERIOD * if transfers.len() > 0 { 1 } else { 4 } {
             return;
         }
-        let past = std::mem::replace(self, Sampler { sampled_at: now, ..Sampler::default() });
+        let next = Sampler { sampled_at: now, control_bytes, ..Sampler::default() };
+        let past = std::mem::replace(self, next);
         let Neighbourhood { congestion, scores, trees, trace, .. } = around;
         let gathering = transfers.blocks().filter(|block| !block.is_own() && block.lacking() > 0);
         let in_flight = transfers.in_flight(now, around).filter(|block| block.lacking > 0);
@@ -55,6 +58,7 @@ impl Sampler {
             (InFlight, Some(in_flight.count() as f32)),
             (Stalled, Some(in_ms(past.stalled))),
             (JobTime, Some(in_ms(past.longest_job))),
+            (Control, Some((control_bytes - past.control_bytes) as f32 / 1e3)),
         ];
         trace.state(now, None, &node);
         for (slot, neighbour) in around.neighbours.iter() {

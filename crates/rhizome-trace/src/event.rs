@@ -74,6 +74,8 @@ pub enum Quantity {
     IdleLossIn,
     /// The part of [`LossOut`](Self::LossOut) that is there while the node is idle.
     IdleLossOut,
+    /// The kilobytes of feedback and other control frames received since the last sample.
+    Control,
 }
 
 /// A change of a [`Quantity`], and what the rule that made it went by.

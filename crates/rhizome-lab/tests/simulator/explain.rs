@@ -48,6 +48,7 @@ fn the_first_cause_names_the_node_and_the_kind_of_fault() {
             5,
             "downlink, set for drops without a queue",
         ),
+        ("block_intervals_s = [0.15]", 0, "more to publish than usual"),
     ];
     assert_none_breaks(cases, |&(fault, node, words)| {
         let explanation = explain(&run(fault));
