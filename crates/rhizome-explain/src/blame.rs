@@ -106,7 +106,11 @@ impl<'a> Finding<'a> {
         });
         // A block can go round one bad link, and hardly round many.
         let cost = cost.min(most)
-            * if peer.is_some() { (count / (count + 2.0) * 1.2).min(1.0) } else { 1.0 };
+            * if peer.is_some() && measure != Measure::Pace {
+                (count / (count + 2.0) * 1.2).min(1.0)
+            } else {
+                1.0
+            };
         let mut finding = Finding { measure, suspect, differences, cost, is_symptom: false };
         // A node that is in trouble itself complains of its neighbours. And if a neighbour is at
         // fault, then other nodes complain of it too.
@@ -185,7 +189,7 @@ fn cover<'a>(
             (End::Far, _) if left[0].measure == Measure::Silence => {
                 count(end, node) * 2 > degree(end, node)
             }
-            (End::Far, Scope::Peer) => true,
+            (End::Far, Scope::Peer | Scope::Header) => true,
             _ => count(end, node) >= 2 && count(end, node) * 3 > degree(end, node),
         };
         let best = ends.into_iter().filter(is_enough).max_by_key(|&(end, node)| count(end, node));

@@ -52,6 +52,7 @@ impl<'a> Comparison<'a> {
         for &life in &self.lives {
             let subjects = match spec.scope {
                 Scope::Node | Scope::Producer => vec![None],
+                Scope::Header => vec![self.producer],
                 Scope::Path | Scope::Peer => {
                     life.peers(self.window).into_iter().map(Some).collect()
                 }
@@ -73,7 +74,7 @@ impl<'a> Comparison<'a> {
 
         let compare = |(life, peer, value): (&'a Life, Subject, f64)| {
             // The peer's own trace has these first hand.
-            let is_hearsay = matches!(measure, Measure::LossOut | Measure::Grant)
+            let is_hearsay = matches!(measure, Measure::LossOut | Measure::Grant | Measure::Pace)
                 && peer.is_some_and(|peer| self.has_trace_of(peer));
             let is_producer = Some(life.node) == self.producer;
             let matters = if is_producer {

@@ -156,6 +156,12 @@ impl<'a> Block<'a> {
             && self.live.is_none()
     }
 
+    /// When the producer had sent a whole block's worth, if its trace shows that.
+    fn seeded(&self) -> Option<f64> {
+        let copies = self.producer?.first_copies(self.height);
+        copies.get(self.live?.generations.checked_sub(1)?).map(|&(at, ..)| at)
+    }
+
     pub fn life_of(&self, node: u32) -> Option<&'a Life> {
         Some(self.lives[self.lives.binary_search_by_key(&node, |life| life.node).ok()?])
     }
@@ -189,7 +195,11 @@ impl<'a> Block<'a> {
     pub fn delivery_to(&self, node: u32) -> Option<Delivery<'a>> {
         let life = self.life_of(node)?;
         let stages = life.blocks.get(&self.height).cloned().unwrap_or_default();
-        let ended = stages.stored.unwrap_or(life.to).max(self.began);
+        let mut ended = stages.stored.unwrap_or(life.to).max(self.began);
+        if Some(node) == self.producer_id() {
+            // A producer stores its block long before it has sent it.
+            ended = ended.max(self.seeded().unwrap_or(ended));
+        }
         let ended = if self.is_refused() { ended.min(self.began + DEADLINE_MS) } else { ended };
         let hops = self.follow_back(life, &stages);
         let mut delivery =
@@ -281,15 +291,9 @@ impl Delivery<'_> {
             ends.push((Phase::Disk, node, "syncs before sending".into(), own.live.map(|it| it.at)));
         }
         if let Some(live) = block.live {
-            let seeded = match block.producer {
-                Some(life) => {
-                    life.first_copies(block.height).get(live.generations.max(1) - 1).map(|it| it.0)
-                }
-                None => Some(block.began + live.seeding),
-            };
+            let unseen = block.producer.map_or(block.began + live.seeding, |life| life.to);
             let enough = self.hops.last().map_or(f64::INFINITY, |hop| hop.at);
-            let seeded =
-                seeded.unwrap_or(block.producer.map_or(self.ended, |life| life.to)).min(enough);
+            let seeded = block.seeded().unwrap_or(unseen).min(enough);
             ends.push((Phase::Uplink, live.producer, "sends the first copy".into(), Some(seeded)));
         }
         // A relay passes pieces on before it has them all, so a child may finish before its parent.

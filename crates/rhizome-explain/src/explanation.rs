@@ -11,7 +11,7 @@ use crate::blame::{self, Case, Suspect};
 use crate::compare::Comparison;
 use crate::delivery::{Block, Delivery, Phase, Span};
 use crate::life::{Decided, Life, Stages, Window};
-use crate::measure::{Load, Measure};
+use crate::measure::{BITS_PER_BYTE, Load, Measure};
 use crate::traces::Traces;
 use crate::{DEADLINE_MS, median, wording};
 
@@ -23,8 +23,6 @@ const NEARBY: usize = 100;
 const CLEARLY_FASTER: f64 = 0.85;
 /// Of a large run, so many nodes are compared besides those on the path.
 const SAMPLE: usize = 64;
-/// The bits on the wire for each byte of a block, with coding, headers and usual loss.
-const BITS_PER_BYTE: f64 = 8.0 * 1.4;
 /// How far back "now" reaches.
 const NOW_MS: f64 = 5000.0;
 /// A cause is shown if it weighs so many milliseconds, and this share of the first.
@@ -60,7 +58,7 @@ pub struct Explanation {
     pub slow: bool,
     /// How many nodes' deliveries the traces show or lack.
     pub nodes: usize,
-    /// The median of their times, unless most never delivered.
+    /// The median of their times, if there are several and most delivered.
     pub median_ms: Option<f64>,
     /// The clearly faster blocks at the same node that it was held against.
     pub healthy_heights: Vec<u64>,
@@ -146,10 +144,11 @@ pub(crate) fn explain(delivery: &Delivery) -> Explanation {
     let healthy_ms = median(healthy.iter().map(Delivery::took));
     let late = delivery.took() > DEADLINE_MS || block.is_refused();
     let waits = block.waits();
-    let median_ms = median(waits.iter().map(|&(_, wait)| wait)).filter(|ms| ms.is_finite());
+    let median_ms =
+        median(waits.iter().map(|&(_, wait)| wait)).filter(|ms| ms.is_finite() && waits.len() > 1);
     let usual = healthy_ms.into_iter().chain(median_ms).fold(DEADLINE_MS, f64::min);
     let excess = delivery.took() - usual;
-    let is_slow = late || excess > usual / 2.0;
+    let is_slow = late || excess > (usual / 2.0).max(DEADLINE_MS / 10.0);
     let is_explained = cases.first().is_some_and(|case| {
         !case.is_only_symptoms() && case.weight >= excess.min(DEADLINE_MS) / 4.0
     });
@@ -311,7 +310,7 @@ fn notes(delivery: &Delivery) -> Vec<String> {
                 .into(),
         ),
     }
-    let untraced = delivery.involved().into_iter();
+    let untraced = delivery.involved().into_iter().filter(|_| block.lives.len() > 1);
     let untraced =
         untraced.filter(|&it| block.life_of(it).is_none() && Some(it) != block.producer_id());
     if let untraced @ [_, ..] = &untraced.collect::<Vec<_>>()[..] {
@@ -319,6 +318,11 @@ fn notes(delivery: &Delivery) -> Vec<String> {
             "There is no trace of {}, on the last generation's way.",
             wording::nodes(untraced)
         ));
+    }
+    if block.producer_id() == Some(node) && !block.is_refused() {
+        notes.push(
+            "This is the producer's own part. Deliveries are in the other nodes' traces.".into(),
+        );
     }
     if life.from > block.began {
         let after = wording::time(life.from - block.began);

@@ -8,6 +8,8 @@ use crate::delivery::Phase;
 use crate::life::{Life, Subject, Window};
 use crate::{median, quantile};
 
+/// The bits on the wire for each byte of a block, with coding, headers and usual loss.
+pub(crate) const BITS_PER_BYTE: f64 = 8.0 * 1.4;
 /// Just under the interval that the design allows for between two large blocks.
 const OFFERED_WITHIN_MS: f64 = 1700.0;
 
@@ -21,6 +23,7 @@ pub(crate) enum Measure {
     Offered,
     Downlink,
     Uplink,
+    Pace,
     LossIn,
     LossOut,
     Distance,
@@ -48,6 +51,8 @@ pub(crate) enum Scope {
     Path,
     /// A link's, which says something about the peer.
     Peer,
+    /// The producer's, by its header. It matters only without the producer's trace.
+    Header,
 }
 
 pub(crate) struct Spec {
@@ -74,7 +79,7 @@ pub(crate) struct Load {
 }
 
 impl Measure {
-    pub const ALL: [Measure; 22] = {
+    pub const ALL: [Measure; 23] = {
         use Measure::*;
         [
             Stalled,
@@ -84,6 +89,7 @@ impl Measure {
             Offered,
             Downlink,
             Uplink,
+            Pace,
             LossIn,
             LossOut,
             Distance,
@@ -113,6 +119,7 @@ impl Measure {
             Offered          => ("data published within 2 s",     " MiB",    Producer, 4.0,   Some(8.0),   None),
             Downlink         => ("the downlink's limit",          " Mbit/s", Node,     0.0,   Some(200.0), Some(Q::DownlinkLimit)),
             Uplink           => ("the uplink's limit",            " Mbit/s", Node,     0.0,   Some(200.0), Some(Q::UplinkLimit)),
+            Pace             => ("the pace in its header",        " Mbit/s", Header,   0.0,   Some(160.0), None),
             LossIn           => ("inward loss",                   " %",      Path,     14.0,  Some(30.0),  None),
             LossOut          => ("outward loss",                  " %",      Path,     14.0,  Some(30.0),  None),
             Distance         => ("the shortest round trip",       " ms",     Path,     60.0,  None,        None),
@@ -133,7 +140,14 @@ impl Measure {
     }
 
     pub fn is_rate(self) -> bool {
-        matches!(self, Measure::Uplink | Measure::Downlink | Measure::PathLimit | Measure::Grant)
+        matches!(
+            self,
+            Measure::Uplink
+                | Measure::Pace
+                | Measure::Downlink
+                | Measure::PathLimit
+                | Measure::Grant
+        )
     }
 
     pub fn is_higher_worse(self) -> bool {
@@ -186,6 +200,10 @@ impl Measure {
             Measure::InFlight => quantile(values(Quantity::InFlight), 0.75),
             Measure::Uplink => quantile(values(Quantity::UplinkLimit), 0.25),
             Measure::Downlink => quantile(values(Quantity::DownlinkLimit), 0.25),
+            Measure::Pace => {
+                let live = life.blocks.get(&window.height)?.live?;
+                (live.seeding > 0.0).then(|| live.bytes as f64 * BITS_PER_BYTE / live.seeding / 1e3)
+            }
             Measure::LossIn => median(values(Quantity::LossIn)),
             Measure::LossOut => median(values(Quantity::LossOut)),
             Measure::Distance => median(values(Quantity::Distance)),
@@ -226,6 +244,7 @@ impl Measure {
             Measure::Uplink | Measure::Downlink => {
                 time_at(value) - time_at(usual).max(load.seeding)
             }
+            Measure::Pace => time_at(value) - time_at(usual),
             // One link carries about a sixth of a block.
             Measure::PathLimit | Measure::Grant => (time_at(value) / 6.0 - load.seeding) / 2.0,
             Measure::LossIn | Measure::LossOut => {

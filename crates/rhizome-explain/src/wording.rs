@@ -51,6 +51,7 @@ pub(crate) fn headline(traces: &Traces, finding: &Finding, window: Window) -> St
             format!("its neighbours limit what it sends them{}", bottleneck(worst, window))
         }
         Measure::PathLimit => format!("a low limit on the path{}", bottleneck(worst, window)),
+        Measure::Pace => "the producer sends slowly, and its own trace would say why".into(),
         Measure::Grant => "lets little be sent to it: a narrow downlink or path".into(),
         Measure::LossIn | Measure::LossOut if finding.suspect == Suspect::Mesh || !is_line => {
             "heavy packet loss".into()

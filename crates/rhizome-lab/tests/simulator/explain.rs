@@ -3,6 +3,8 @@
 use rhizome_explain::{ExplainError, Explanation, Phase, Traces};
 use rhizome_lab::record::Fact;
 use rhizome_lab::sim::{Arithmetic, Run};
+use rhizome_link::Time;
+use rhizome_trace::{Member, Recorder, Stage};
 
 use crate::{assert_none_breaks, play, scenario};
 
@@ -79,7 +81,7 @@ fn a_calm_run_has_no_cause_and_its_phases_add_up_to_what_the_client_saw() {
 }
 
 #[test]
-fn one_trace_is_enough_for_a_fault_of_the_node_itself_and_not_for_one_elsewhere() {
+fn one_trace_shows_a_fault_of_the_node_itself_and_a_slow_producer() {
     let alone = |run: &Run, node: usize| Traces::new([run.traces[node].clone()]).unwrap();
     let slow = run(SLOW_DISK);
     let explanation = alone(&slow, 5).explain(HEIGHT, None).unwrap();
@@ -90,9 +92,22 @@ fn one_trace_is_enough_for_a_fault_of_the_node_itself_and_not_for_one_elsewhere(
     // The producer keeps to its ceiling, so the receiver sees neither loss nor a queue.
     let explanation = alone(&run(r#"group = [{ name = "x", among = "node:0", told = 40 }]"#), 4);
     let explanation = explanation.explain(HEIGHT, None).unwrap();
-    assert!(explanation.late && explanation.cannot_tell, "{explanation}");
+    assert!(explanation.late && explanation.causes[0].node == Some(0), "{explanation}");
     let uplink = explanation.phases.iter().find(|it| it.phase == Phase::Uplink).unwrap();
     assert!(uplink.ms > 1500.0, "{explanation}");
+}
+
+#[test]
+fn a_delay_that_nothing_in_the_trace_accounts_for_is_not_blamed_on_anything() {
+    let recorder = Recorder::new(1 << 20);
+    recorder.introduce(Member { id: 1, key: [1; 32], address: String::new() });
+    let live =
+        Stage::Live { producer: 0, bytes: 8 << 20, generations: 200, seeding_ms: 300, age_ms: 50 };
+    for (ms, stage) in [(1000, live), (4000, Stage::Storing), (4005, Stage::Stored)] {
+        recorder.stage(Time::from_nanos(ms * 1_000_000), 1, stage);
+    }
+    let explanation = Traces::new([recorder.snapshot(0)]).unwrap().explain(1, None).unwrap();
+    assert!(explanation.cannot_tell && explanation.causes.is_empty(), "{explanation}");
 }
 
 #[test]
