@@ -48,3 +48,6 @@ can have its watermark pushed far ahead. It has no blocks to lose then, but need
 
 A client learns of a lost block a window later, about four minutes at the target, and not after 20 s. Until then it gets 404. Among several producers a turn that
 nobody took is now a gap. Both are what the node really knows.
+
+We missed one use of the deleted doubt: it also ended the belief in a neighbour's offer. In the audit a `poisoner` went on offering 23 heights that everyone
+else had pruned. As the oldest they took every fetch for 36 s, and a wiped node caught up in 72 s on one machine. Old blocks are now fetched in the order of their failures.

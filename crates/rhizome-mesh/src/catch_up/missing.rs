@@ -91,7 +91,8 @@ impl<B: Backend> Missing<'_, B> {
     }
 
     /// The next height to fetch. The producer whose blocks have failed least goes first, so that
-    /// one that signs blocks and never sends them cannot use up the others' turns.
+    /// one that signs blocks and never sends them cannot use up the others' turns. Old blocks go by
+    /// their own failures, because a liar may offer those that everyone else has pruned.
     fn next_height(&self) -> Option<u64> {
         let mut failures = BTreeMap::new();
         for entry in
@@ -102,7 +103,10 @@ impl<B: Backend> Missing<'_, B> {
         }
         let order = self.order();
         let next = self.fetchable().min_by_key(|header| {
-            (failures.get(&header.fields().producer), order.turn(header.height()))
+            let height = header.height();
+            let old = self.window.get(height).filter(|_| height < order.newest_from);
+            let tries = old.map_or(0, |entry| entry.failures);
+            (failures.get(&header.fields().producer), tries, order.turn(height))
         });
         next.map(SignedHeader::height)
     }
@@ -139,5 +143,39 @@ impl<B: Backend> Missing<'_, B> {
     fn trickles(&self, block: &Assembly<B>) -> bool {
         let pieces: u64 = block.reports().iter().map(|report| report.rank() as u64).sum();
         self.is_overdue(block) && pieces < TRICKLE * (self.now - block.opened_at()).as_secs()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::backend::Ristretto;
+    use crate::event::Recovered;
+    use crate::fixtures::{ME, at, config, header};
+    use crate::wire::Inventory;
+
+    #[test]
+    fn an_old_block_that_did_not_come_goes_behind_those_that_are_untried() {
+        let (config, now) = (config(ME), at(60_000));
+        let mut window = Window::new(at(0), &Recovered::default(), &config);
+        (1..=70).for_each(|height| window.insert_missed(at(0), header(height, 1000)));
+        let next = |window: &Window, offered: &[u64]| {
+            let mut inventories = Inventories::new(at(0), &config);
+            let heights = offered.iter().map(|&height| (height, true)).collect();
+            inventories.handle_inventory(
+                now,
+                0,
+                Inventory { synced: true, position: None, heights },
+            );
+            let (config, transfers) = (&config, &Transfers::<Ristretto>::new(300_000_000));
+            Missing { now, config, window, inventories: &inventories, transfers }.next_step()
+        };
+        assert_eq!(next(&window, &[3, 2, 1]), Some(Step::Fetch(1)));
+        window.fail(at(0), 1);
+        assert_eq!(next(&window, &[3, 2, 1]), Some(Step::Fetch(2)));
+        assert_eq!(next(&window, &[1]), Some(Step::Fetch(1)));
+        // The newest blocks keep their place.
+        window.fail(at(0), 70);
+        assert_eq!(next(&window, &[70, 69, 2]), Some(Step::Fetch(70)));
     }
 }
