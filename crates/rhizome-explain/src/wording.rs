@@ -238,8 +238,11 @@ pub(crate) fn pace(life: &Life, window: Window) -> Option<String> {
     let sampled = life.samples(None, window).first()?.get(Quantity::UplinkLimit)?;
     let rate = all.last().map_or(sampled, |(_, decision)| decision.to.into());
     let is_step = |(_, it): &Decided| it.from != it.to && (0.85..1.15).contains(&(it.to / it.from));
-    let last = all.iter().rfind(|it| !is_step(it)).or(all.last());
-    let set_by = last.map_or(NO_DECISION.into(), |last| cite(last, " Mbit/s", window));
+    let last = all.iter().rposition(|it| !is_step(it)).or(all.len().checked_sub(1));
+    let set_by = last.map_or(NO_DECISION.into(), |last| match all.len() - 1 - last {
+        0 => cite(&all[last], " Mbit/s", window),
+        steps => format!("{}. Small steps since: {steps}", cite(&all[last], " Mbit/s", window)),
+    });
     Some(format!("began at {rate:.0} Mbit/s, set by: {set_by}"))
 }
 
