@@ -9,7 +9,7 @@ members who can dial everyone.
 
 All figures are simulated: the real overlay in virtual time at 30 % loss unless stated, on a made-up map of
 five continents (50, 30, 15, 3 and 2 % of the nodes), with no rate caps and no blocks.
-`cargo test -p rhizome-mesh --test overlay -- --nocapture --include-ignored` prints most of them; the
+`cargo test -p rhizome-overlay --test overlay -- --nocapture --include-ignored` prints most of them; the
 comparisons came from one-off variations of those tests, one seed each. They describe the graph. They do
 not say which graph delivers a block soonest.
 

@@ -27,7 +27,7 @@ case $part-$pass in
   codec-quick) targets=(--lib --test=codec) tests=(verify:: forgeries:: bad_input::) ;;
   codec-slow) targets=(--lib --test=codec) tests=() ;;
   link-quick) targets=(--lib --test=link) tests=() ;;
-  link-slow) package=rhizome-mesh targets=(--test=overlay) tests=() ;;
+  link-slow) package=rhizome-overlay targets=(--test=overlay) tests=() ;;
   search-quick) package=rhizome-mesh targets=(--lib) tests=(search::) ;;
   search-slow) targets=(--test=fuzz) tests=(by_hash::) ;;
   store-quick) targets=(--lib) tests=(store:: --skip=at_any_point) ;;

@@ -4,12 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rhizome_link::{Offer, PeerId};
+use rhizome_overlay::{
+    Identity, MAX_NEIGHBOURS, MemberAddress, OverlayTuning, Pin, PublicKey, Roster, Standing,
+};
 use serde::{Deserialize, Serialize};
-
-use crate::identity::Identity;
-use crate::names::PublicKey;
-use crate::overlay::{MAX_NEIGHBOURS, OverlayTuning, Pin};
-use crate::roster::{MemberAddress, Roster, Standing};
 
 /// The most blocks that are kept above the position, besides one of each producer.
 pub(crate) const EARLY_BLOCKS: usize = 64;

@@ -1,10 +1,11 @@
 //! What the mesh asks of the disk and tells the rest of the node.
 
 use bytes::{Buf, BufMut, Bytes};
+use rhizome_overlay::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use crate::header::SignedHeader;
-use crate::names::{BlockHash, BlockName, PublicKey};
+use crate::names::{BlockHash, BlockName};
 
 /// A whole block, with all that is needed to serve it to another node.
 #[derive(Clone, Debug)]

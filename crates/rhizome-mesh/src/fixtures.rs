@@ -6,15 +6,13 @@ use std::time::Duration;
 
 use rhizome_codec::Geometry;
 use rhizome_link::{LinkStats, Offer, PathStats, PeerId, Protocol, Time};
+use rhizome_overlay::{Identity, Member, Role, Roster, Schedule};
 
 use crate::backend::Ristretto;
 use crate::config::{Config, Tuning};
 use crate::congestion::Congestion;
 use crate::header::{Header, SignedHeader};
-use crate::identity::Identity;
 use crate::neighbourhood::Neighbourhood;
-use crate::overlay::Role;
-use crate::roster::{Member, Roster, Schedule};
 use crate::score::Scores;
 use crate::wire::{Advert, Advertised, STRIPES};
 

@@ -6,10 +6,9 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes};
 use rhizome_codec::Geometry;
 use rhizome_link::PeerId;
+use rhizome_overlay::{Identity, PublicKey, Roster, Signatures};
 
-use crate::identity::{Identity, Signatures};
-use crate::names::{BlockHash, BlockName, PublicKey};
-use crate::roster::Roster;
+use crate::names::{BlockHash, BlockName};
 use crate::wire::{Malformed, Tag, take};
 
 /// The bytes of a header's fixed fields. Any hub's key and the note follow them, and then the

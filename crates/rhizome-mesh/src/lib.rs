@@ -3,7 +3,7 @@
 //! It is striped multi-tree multicast, with random linear network coding inside each generation of a
 //! block, Reed-Solomon parity across generations, homomorphic hashes and rank feedback.
 //!
-//! 1. The [`overlay`] gives each node up to 12 neighbours, most of them near.
+//! 1. The [overlay](rhizome_overlay) gives each node up to 12 neighbours, most of them near.
 //! 2. Before any block exists, neighbours build a tree for each of 32 stripes, rooted at the producer.
 //! 3. The producer floods a signed [`Header`], and pushes each generation down its stripe's tree: a
 //!    signed [`Manifest`], then random linear combinations of its pieces.
@@ -23,12 +23,10 @@ pub mod backend;
 mod config;
 mod event;
 mod header;
-mod identity;
 mod judge;
 mod manifest;
 mod names;
 mod report;
-mod roster;
 mod time;
 pub mod wire;
 
@@ -36,11 +34,10 @@ pub mod wire;
 mod allowance;
 mod job;
 
-// Who the neighbours are, what they are worth, and the trees through them.
+// What the neighbours are worth, and the trees through them.
 mod congestion;
 mod neighbourhood;
 mod neighbours;
-pub mod overlay;
 mod score;
 mod slot;
 mod trees;
@@ -77,19 +74,17 @@ pub use backend::{Backend, Ristretto};
 pub use config::{Config, ConfigError, Tuning};
 pub use event::{Block, CutOff, Event, Fetched, Rates, Recovered};
 pub use header::{Header, Hub, SignedHeader};
-pub use identity::{Identity, KeyFileError};
 pub use job::{Done, Job, Work};
 pub use judge::{Admission, Judge};
 pub use manifest::Manifest;
 pub use mesh::Mesh;
-pub use names::{BlockHash, BlockName, PublicKey};
-pub use overlay::Pin;
+pub use names::{BlockHash, BlockName};
 pub use report::{Counters, NotReady, PeerStatus, PublishError, Status};
 pub use rhizome_codec::prepare_parity;
 pub use rhizome_link::{Offer, PeerId, Time};
-pub use roster::{
-    AddressError, Member, MemberAddress, MemberFault, Place, Roster, RosterError, Schedule,
-    SlotClock, Standing, SuccessionError,
+pub use rhizome_overlay::{
+    AddressError, Identity, KeyFileError, Member, MemberAddress, MemberFault, Pin, Place,
+    PublicKey, Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError,
 };
 pub use uplink::{Outgoing, Transmit};
 pub use window::Hold;

@@ -1,9 +1,9 @@
 //! What a producer signs about one generation: its commitments, bound to the header.
 
 use bytes::Bytes;
+use rhizome_overlay::{Identity, Signatures};
 
 use crate::header::SignedHeader;
-use crate::identity::{Identity, Signatures};
 use crate::wire::Binding;
 
 const SIGNATURE_BYTES: usize = 64;

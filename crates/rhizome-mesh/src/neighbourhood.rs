@@ -2,14 +2,13 @@
 //! reads it, and none changes it.
 
 use rhizome_link::{Grant, LinkStats, PeerId, Time};
+use rhizome_overlay::{Role, Roster};
 use rhizome_trace::Recorder;
 
 use crate::config::Tuning;
 use crate::congestion::Congestion;
 use crate::neighbours::Neighbours;
-use crate::overlay::Role;
 use crate::report::{PeerStatus, in_mbit};
-use crate::roster::Roster;
 use crate::score::Scores;
 use crate::slot::{PerSlot, Slot};
 use crate::time::in_ms;

@@ -9,9 +9,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rhizome_link::{Budget, LinkStats, PeerId, Time};
+use rhizome_overlay::Role;
 
 use crate::congestion::{LinkRates, Reordering};
-use crate::overlay::Role;
 use crate::slot::{Slot, Slots};
 use crate::time::LIVE_FOR;
 use crate::wire::Frame;

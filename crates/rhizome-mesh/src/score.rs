@@ -12,10 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::{Budget, PeerId, Time};
+use rhizome_overlay::{PublicKey, Roster};
 use rhizome_trace::{Decision, Quantity, Recorder};
-
-use crate::names::PublicKey;
-use crate::roster::Roster;
 
 /// From this penalty on a peer is a *suspect*: the distances and ranks that it claims are not
 /// trusted.

@@ -1,6 +1,6 @@
 //! Small tables and sets with one place for each neighbour.
 
-use crate::overlay::MAX_NEIGHBOURS;
+use rhizome_overlay::MAX_NEIGHBOURS;
 
 /// A neighbour's index in every per-neighbour table, below [`MAX_NEIGHBOURS`]. It is fixed while
 /// the link lasts and is then given to another peer, so whatever outlives a link uses a `PeerId`.

@@ -6,9 +6,9 @@ use std::net::SocketAddr;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rhizome_link::{Class, Config, Contact, Endpoint, Event, Offer, PeerId};
-use rhizome_mesh::overlay::{Beacon, DialReason, eligible};
 use rhizome_mesh::wire::{Advertised, Frame, Inventory};
 use rhizome_mesh::{Roster, Transmit};
+use rhizome_overlay::{Beacon, DialReason, eligible};
 
 use super::lie::adverts;
 use super::scene::{Beat, Scene};

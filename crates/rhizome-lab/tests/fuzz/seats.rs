@@ -8,11 +8,11 @@ use std::time::Duration;
 use rhizome_lab::hostile::LabBackend;
 use rhizome_lab::{plan::BlockPlan, sim::Hollow};
 use rhizome_link::Class;
-use rhizome_mesh::overlay::Overlay;
 use rhizome_mesh::wire::{Feedback, Frame, Inventory, RankReport};
 use rhizome_mesh::{
     Block, Config, Event, Identity, Member, Mesh, PeerId, Recovered, SignedHeader, Time,
 };
+use rhizome_overlay::Overlay;
 
 use crate::frames::{self, Part};
 use crate::world::{IDENTITIES, ROSTER, draft, roster_of};

@@ -12,13 +12,13 @@ use bytes::Bytes;
 use rhizome_codec::Geometry;
 use rhizome_lab::{hostile::LabBackend, plan::BlockPlan};
 use rhizome_link::Class;
-use rhizome_mesh::overlay::Overlay;
 use rhizome_mesh::{
     Block, BlockName, Config, CutOff, Event, Header, Identity, Job, Member, Mesh, PeerId,
     Recovered, Roster, Schedule, SignedHeader, Time, Tuning,
 };
 use rhizome_node::PublishError;
 use rhizome_node::sans_io::{Receipts, check_signing};
+use rhizome_overlay::Overlay;
 
 pub const HONEST: usize = 2;
 const MTU: usize = 1280;

@@ -13,8 +13,8 @@ use rhizome_codec::{Coefficients, Combination, Geometry};
 pub use ristretto::Ristretto;
 
 use crate::header::SignedHeader;
-pub use crate::identity::Signatures;
 use crate::names::BlockHash;
+pub use rhizome_overlay::Signatures;
 
 /// A generation's decoded bytes, with its manifest as the `note` that parity covers too.
 pub type Share = rhizome_codec::Share<Bytes>;

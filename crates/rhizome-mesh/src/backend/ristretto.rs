@@ -5,10 +5,11 @@ use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use rand::{CryptoRng, Rng};
 use rhizome_codec as codec;
 use rhizome_codec::{Coefficients, Combination, DecodeError, Geometry, POINT_BYTES, Source};
+use rhizome_overlay::PublicKey;
 
 use super::{Backend, Claim, Shape, Share, Signatures, Undecodable, Verdict};
 use crate::header::SignedHeader;
-use crate::names::{BlockHash, PublicKey};
+use crate::names::BlockHash;
 
 /// The backend that nodes run.
 #[derive(Clone, Copy, Debug)]

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rhizome_codec::Geometry;
 use rhizome_link::{PeerId, Time};
+use rhizome_overlay::Identity;
 
 pub(crate) use self::restore::{Restore, Restored};
 pub use self::types::Work;
@@ -20,7 +21,6 @@ pub(crate) use self::types::{
 use crate::backend::Backend;
 use crate::backend::{Shape, Share, Undecodable, Verdict};
 use crate::header::{Header, SignedHeader};
-use crate::identity::Identity;
 use crate::manifest::Manifest;
 
 /// Something to [`run`](Job::run) on a worker thread, or on the spot if an [`Allowance`](crate::Allowance) admits it.

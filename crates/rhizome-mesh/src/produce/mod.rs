@@ -16,13 +16,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use rhizome_codec::Geometry;
 use rhizome_link::Time;
+use rhizome_overlay::Identity;
 
 use self::queue::Queue;
 use crate::backend::Backend;
 use crate::catch_up::{Inventories, Missing};
 use crate::config::Config;
 use crate::header::{Header, SignedHeader};
-use crate::identity::Identity;
 use crate::job::{BlockId, Commit, Task};
 use crate::names::BlockName;
 use crate::neighbourhood::Neighbourhood;

@@ -31,6 +31,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{Rng, RngExt};
 use rhizome_link::{PeerId, Time};
+use rhizome_overlay::MAX_NEIGHBOURS;
 use rhizome_trace as trace;
 
 use self::assembly::{Arrival, Change};
@@ -51,7 +52,6 @@ use crate::job::{Challenge, Opened, Restored, Task, Ticket};
 use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbour;
 use crate::output::Output;
-use crate::overlay::MAX_NEIGHBOURS;
 use crate::score::Observation;
 use crate::slot::{Slot, SlotSet};
 use crate::time::ms;

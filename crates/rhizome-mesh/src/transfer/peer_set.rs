@@ -7,8 +7,7 @@
 use std::collections::BTreeMap;
 
 use rhizome_link::PeerId;
-
-use crate::overlay::MAX_NEIGHBOURS;
+use rhizome_overlay::MAX_NEIGHBOURS;
 
 #[derive(Default)]
 pub(super) struct PeerSet {

@@ -4,6 +4,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rhizome_codec::{Combination, payload_len};
 use rhizome_link::Pacer;
+use rhizome_overlay::Role;
 
 use super::*;
 use crate::backend::Ristretto;
@@ -12,7 +13,6 @@ use crate::fixtures::{
 };
 use crate::header::{Header, SignedHeader};
 use crate::job::BlockId;
-use crate::overlay::Role;
 use crate::report::Counters;
 use crate::wire::Advertised;
 

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use rand::Rng;
 use rhizome_link::Time;
+use rhizome_overlay::PublicKey;
 
 use super::first_hops::FirstHops;
 use super::link_cost::LinkCost;
 use super::parents::{Inputs, Parents, Route, Subtree};
 use super::plausibility::{Bounds, discount_subtrees};
-use crate::names::PublicKey;
 use crate::slot::{Slot, Slots, median};
 use crate::time::{Timer, in_ms};
 use crate::wire::{Advert, Advertised, STRIPES};

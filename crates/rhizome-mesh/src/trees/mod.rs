@@ -31,6 +31,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rhizome_link::{PeerId, Time};
+use rhizome_overlay::Roster;
 
 use self::forest::Care;
 pub(crate) use self::forest::{Forest, USUAL_TREE_DELAY_MS, subtree_weight};
@@ -38,7 +39,6 @@ use self::link_cost::LinkCost;
 use crate::config::Config;
 use crate::header::{Header, Hub};
 use crate::neighbours::Neighbours;
-use crate::roster::Roster;
 use crate::score::Scores;
 use crate::slot::{PerSlot, Slot, Slots};
 use crate::time::LIVE_FOR;

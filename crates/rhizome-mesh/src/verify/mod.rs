@@ -22,6 +22,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rhizome_link::{PeerId, Time};
+use rhizome_overlay::Roster;
 
 use self::inbox::Inbox;
 pub(crate) use self::inbox::Unverified;
@@ -31,7 +32,6 @@ use crate::header::SignedHeader;
 use crate::job::{BlockId, Challenge, Commitments, LazyGenerators, Origin, Suspect, Task};
 use crate::manifest::Manifest;
 use crate::neighbourhood::Neighbourhood;
-use crate::roster::Roster;
 use crate::slot::{Slot, Slots};
 use crate::transfer::{Assembly, Transfer};
 use crate::transfers::Transfers;

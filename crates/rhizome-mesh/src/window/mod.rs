@@ -30,6 +30,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
+use rhizome_overlay::PublicKey;
 
 pub use self::entry::Hold;
 pub(crate) use self::entry::{Entry, State};
@@ -39,7 +40,6 @@ use crate::config::{Config, EARLY_BLOCKS, SPREADING_BLOCKS};
 use crate::event::{Event, Recovered};
 use crate::header::SignedHeader;
 use crate::judge::Admission;
-use crate::names::PublicKey;
 use crate::slot::Slot;
 
 /// The longest wait before another try at a block that could not be fetched.

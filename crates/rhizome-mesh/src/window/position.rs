@@ -10,8 +10,7 @@
 use std::time::Duration;
 
 use rhizome_link::Time;
-
-use crate::roster::Roster;
+use rhizome_overlay::Roster;
 
 /// Stands for no position: every height counts as reached.
 const NONE: u64 = u64::MAX;

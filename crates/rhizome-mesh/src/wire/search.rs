@@ -1,9 +1,10 @@
 //! The frames with which a node finds a block by its name.
 
 use bytes::{Buf, BufMut};
+use rhizome_overlay::PublicKey;
 
 use super::{Malformed, take, take_name};
-use crate::names::{BlockName, PublicKey};
+use crate::names::BlockName;
 
 /// Asks who can supply a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -21,7 +21,7 @@ pub enum Place {
     /// An IP address and a port.
     Ip(SocketAddr),
     /// A host name and a port. The mesh does no I/O, so its driver must look the name up and call
-    /// [`Mesh::set_addresses`](crate::Mesh::set_addresses).
+    /// [`Overlay::set_addresses`](crate::Overlay::set_addresses).
     Name(String, u16),
 }
 

@@ -123,7 +123,8 @@ impl Overlay {
         Self::offering(Offer::CURRENT, now, identity, me, roster, remembered, seed)
     }
 
-    pub(crate) fn offering(
+    /// Like [`new`](Self::new), for a node that offers these versions of the protocol.
+    pub fn offering(
         offer: Offer,
         now: Time,
         identity: &Identity,
@@ -166,7 +167,7 @@ impl Overlay {
     }
 
     /// Gives pins to an overlay that has not started yet. Call [`with_tuning`](Self::with_tuning) next.
-    pub(crate) fn with_pins(mut self, pins: &[Pin]) -> Self {
+    pub fn with_pins(mut self, pins: &[Pin]) -> Self {
         self.pins = Pins::new(self.pool.roster(), pins);
         self.pool.leave_out(|peer| self.pins.contains(peer));
         self.pins.peers().for_each(|peer| _ = self.reconnect.forget(peer));
@@ -206,7 +207,7 @@ impl Overlay {
 
     /// What a former neighbour sent before it heard that its link was closed.
     #[inline]
-    pub(crate) fn poll_stray(&mut self) -> Option<Stray> {
+    pub fn poll_stray(&mut self) -> Option<Stray> {
         self.endpoint.poll_stray()
     }
 
@@ -265,7 +266,7 @@ impl Overlay {
     }
 
     /// Whether a former neighbour was given up for its silence.
-    pub(crate) fn has_lost(&self, peer: PeerId) -> bool {
+    pub fn has_lost(&self, peer: PeerId) -> bool {
         self.reconnect.contains(peer)
     }
 
@@ -375,13 +376,15 @@ impl Overlay {
         self.ranging.delay(producer)
     }
 
+    /// For the lab's hostile peers: makes every neighbour measure about this round trip.
     #[cfg(feature = "hostile")]
-    pub(crate) fn feign_rtt(&mut self, rtt: Duration) {
+    pub fn feign_rtt(&mut self, rtt: Duration) {
         self.endpoint.feign_rtt(rtt);
     }
 
+    /// For the lab's hostile peers: falsifies one link's reports.
     #[cfg(feature = "hostile")]
-    pub(crate) fn lie(&mut self, peer: PeerId, lies: rhizome_link::Lies) {
+    pub fn lie(&mut self, peer: PeerId, lies: rhizome_link::Lies) {
         self.endpoint.lie(peer, lies);
     }
 
@@ -664,7 +667,7 @@ impl Overlay {
     }
 
     /// Has the overlay record its decisions.
-    pub(crate) fn with_trace(mut self, trace: Recorder) -> Self {
+    pub fn with_trace(mut self, trace: Recorder) -> Self {
         self.trace = trace;
         self.introduce(self.me);
         self

@@ -1,7 +1,8 @@
 //! Reading, checking and asking a roster.
 #![cfg(test)]
 
-use rhizome_mesh::{Identity, Member, MemberFault, PeerId, Roster, RosterError, Schedule};
+use rhizome_link::PeerId;
+use rhizome_overlay::{Identity, Member, MemberFault, Roster, RosterError, Schedule};
 
 /// Four members, of which all but the second produce.
 fn members(mtu: usize) -> Vec<Member> {

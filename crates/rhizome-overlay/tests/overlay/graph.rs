@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rhizome_mesh::overlay::lot;
+use rhizome_overlay::lot;
 
 use crate::world::{World, id};
 

@@ -1,7 +1,7 @@
 //! A network that starts from nothing.
 
 use rhizome_link::Class;
-use rhizome_mesh::overlay::{OverlayTuning, lot};
+use rhizome_overlay::{OverlayTuning, lot};
 
 use crate::graph::mean;
 use crate::world::{CONTINENTS, World, id, ms};

@@ -333,7 +333,7 @@ impl Roster {
 
     /// How many heights above the position a header may be: the horizon, plus the heights by which
     /// clocks may differ if the roster has a clock.
-    pub(crate) fn reach(&self) -> u64 {
+    pub fn reach(&self) -> u64 {
         self.horizon.get().saturating_add(self.clock.map_or(0, |clock| clock.heights_in_doubt()))
     }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_link::{Config, Contact, Endpoint, Event, Offer, PeerId, Time};
-use rhizome_mesh::overlay::{Beacon, Change, DialReason, MAX_NEIGHBOURS, Overlay, OverlayTuning};
-use rhizome_mesh::{Identity, Member, Roster, Schedule};
+use rhizome_overlay::{Beacon, Change, DialReason, MAX_NEIGHBOURS, Overlay, OverlayTuning};
+use rhizome_overlay::{Identity, Member, Roster, Schedule};
 
 /// Europe, North America, Asia, South America and Oceania.
 pub const CONTINENTS: usize = 5;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rhizome_mesh::overlay::{DialReason, OverlayTuning, eligible, lot};
+use rhizome_overlay::{DialReason, OverlayTuning, eligible, lot};
 
 use crate::graph::mean;
 use crate::world::{World, id, ms};

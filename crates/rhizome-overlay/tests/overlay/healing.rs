@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rhizome_link::PeerId;
-use rhizome_mesh::overlay::{DialReason, OverlayTuning};
+use rhizome_overlay::{DialReason, OverlayTuning};
 
 use crate::world::{World, id, ms};
 

@@ -1,0 +1,22 @@
+//! Who is in a Rhizome network, and who a node's neighbours are. Nothing here knows of blocks, does
+//! I/O or reads a clock.
+//!
+//! - An [`Identity`] is a node's secret, from which all its keys follow.
+//! - A [`Roster`] lists the members, where they are, and which of them produce.
+//! - An [`Overlay`] keeps a node linked to up to [`MAX_NEIGHBOURS`] members, most of them near, and
+//!   seals and opens the datagrams that pass between them.
+
+mod identity;
+mod names;
+mod overlay;
+mod roster;
+
+pub use identity::{Identity, KeyFileError, Signatures};
+pub use names::PublicKey;
+pub use overlay::{
+    Beacon, Change, DialReason, MAX_NEIGHBOURS, Overlay, OverlayTuning, Pin, Role, eligible, lot,
+};
+pub use roster::{
+    AddressError, Member, MemberAddress, MemberFault, Place, Roster, RosterError, Schedule,
+    SlotClock, Standing, SuccessionError,
+};
