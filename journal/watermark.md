@@ -51,3 +51,4 @@ nobody took is now a gap. Both are what the node really knows.
 
 We missed one use of the deleted doubt: it also ended the belief in a neighbour's offer. In the audit a `poisoner` went on offering 23 heights that everyone
 else had pruned. As the oldest they took every fetch for 36 s, and a wiped node caught up in 72 s on one machine. Old blocks are now fetched in the order of their failures.
+That gave 35 s, but the liar's offers still held the watermark back, so those heights got no gap. After one try, only the offers of most neighbours now keep such a block.

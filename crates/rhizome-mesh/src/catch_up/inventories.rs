@@ -144,7 +144,9 @@ impl Inventories {
         match entry.state {
             State::Held => self.heard.values().any(|(it, _)| it.heights.contains(&lacked)),
             State::Cancelled => false,
-            _ => self.is_on_offer(entry.header.height()),
+            _ if entry.failures == 0 => self.is_on_offer(entry.header.height()),
+            // A few liars could offer a pruned block for ever, and so hold the watermark back.
+            _ => self.holders(entry.header.height()).count() * 2 > self.heard.len(),
         }
     }
 
@@ -313,5 +315,23 @@ mod tests {
         assert!(round(&mut inventories, &window, 200).is_empty());
         assert!(inventories.synced(at(200)).is_ok() && inventories.is_on_offer(1));
         assert!(inventories.synced(at(60_000)).is_err());
+    }
+
+    #[test]
+    fn after_a_try_in_vain_only_the_offers_of_most_neighbours_keep_a_block_listed() {
+        let mut window = Window::new(at(0), &Recovered::default(), &config(ME));
+        window.insert_missed(at(0), header(1, 1000));
+        let is_kept = |window: &Window, offers| {
+            let mut inventories = Inventories::new(at(0), &config(ME));
+            for slot in 0..3 {
+                let heights = vec![(1, slot < offers)];
+                let inventory = Inventory { synced: true, position: None, heights };
+                inventories.handle_inventory(at(60_000), slot, inventory);
+            }
+            inventories.is_owed(window.get(1).unwrap())
+        };
+        assert!(is_kept(&window, 1));
+        window.fail(at(0), 1);
+        assert!(!is_kept(&window, 1) && is_kept(&window, 2));
     }
 }
