@@ -71,3 +71,51 @@ One new test was too weak at first: it changed the generators and changed them b
 | The fields of `Work` | 15 | What the simulator charges for a job. The script's filter cannot exclude them. |
 | The caches of generators and bindings, `is_parsed`, `hurry` | 7 | They cost time and change no verdict. |
 | The bound on pieces left behind | 1 | 2,049 in place of 2,048. |
+
+## What 0.2.0 added to the link, the search and the store
+
+A second review found five more changes that passed every test. We applied each by hand, and saw its new test fail.
+
+| Change | Test | How it sees it |
+|---|---|---|
+| A packet's fragments share one AES-GCM nonce | `no_two_packets_or_fragments_share_a_key_stream` | It seals zeros, so equal cipher texts mean equal nonces. |
+| An offered header's signature is not checked | `an_offered_block_is_refused_unless_its_producer_signed…` | A neighbour offers and sends the block, and the host must not get it. |
+| An offered header need not fit the roster | `an_offered_block_is_refused_unless_its_header_fits…` | The same, for another network and for a block over the size limit. |
+| A header for other bytes replaces the listed one | `other_bytes_of_the_same_length_are_not_delivered_unasked…` | The older test's two blocks differed in length too, which hid the hash. |
+| A rival's file is not synced | `a_rival_that_was_delivered_is_served_after_a_power_loss…` | The power fails at each disk operation in turn. |
+
+Then we ran the script with `--in-diff` over the lines added since `b20fbf1`: first at 0.2.0, and again with the new tests, by when the search and
+the store had changed a little. The link and the store each take about 15 minutes on 8 cores, and the search half an hour. No survivor showed a bug.
+
+| Part | Mutants at 0.2.0 | Survived | Mutants now | Left |
+|---|--:|--:|--:|--:|
+| `link`, its own tests | 590 | 124 | 604 | 64 |
+| `search`, its unit tests, and now `by_hash.rs` too | 204 | 125 | 230 | 47 |
+| `store`, quick tests | 265 | 30 | 275 | 20 |
+
+We ran no slow pass for the link or the store, and no simulation for any part, so some survivors may fail those.
+
+### What mattered
+
+The link's tests did not notice a cookie that was the same for every address and for ever, unlimited echoes or path replies, a limit on links
+that was never enforced, an absurd round trip, or padding that was dropped as malformed. The store's did not notice that a rival or a dispute was forgotten at a restart.
+The search's unit tests never saw a block come from a disk or through a relay. Its new tests drive whole nodes with frames, so that they can outlive its design.
+
+### What we left, and why
+
+| Where | How many | Why |
+|---|--:|---|
+| Link: `<` for `<=`, and `^` for `\|` | 23 | Equivalent, or different by one tick or one byte. |
+| Link: `Lies` | 14 | Only the lab's attackers use it. |
+| Link: counters and log lines | 9 | No decision rests on them. |
+| Link: when reports speed up, the smoothing of the round trip, the sizes and pace of MTU probes, copies of a last fragment | 12 | They cost a little time or a few bytes. |
+| Link: the bound on open challenges; an index that a live link has; the source of a packet that is no report; an old echo; the count of settled packets | 6 | Real gaps, and small ones: each needs a collision in 2^24, a peer with the keys, or an error of one packet. |
+| Search: when another path is tried (`pace`, `pulls`), and what puts off a query | 20 | They trade seconds against traffic. No quick test has a holder that trickles. |
+| Search: extra lookups and offers, and limits that are off by one or looser | 23 | They add traffic or reads, or delay an offer. No test fills `MAX_SEARCHES`. |
+| Search: a follower's flooded query | 3 | Only tests on real processes have followers that ask. |
+| Search: the age at which a query is stale | 1 | One millisecond. |
+| Store: `write_parts_at`, `write_direct` | 15 | They choose whether the page cache is used, as above. |
+| Store: `Log::open`, `Log::room`, `Ledger::recover`, a log line | 4 | As above. |
+| Store: `Pruned` is read back as an unknown record | 1 | Equivalent: every record carries the floor. |
+
+Five more of the search's, about generators, survive both passes and fail `rhizome-node`'s `transport` tests. They are not counted as left.

@@ -162,3 +162,13 @@ fn an_offered_header_with_a_false_signature_is_a_forgery() {
     let forged = SignedHeader::parse(&bytes).unwrap();
     assert!(node.searches.handle_offer::<Ristretto>(&node.config, 2, 0, forged).is_err());
 }
+
+/// A forgery shows whether a signature was checked.
+#[test]
+fn a_link_has_only_so_many_signatures_checked_that_no_member_pays_for() {
+    let mut node = Node::new();
+    let forged = Query { name: name(1000), ..node.flooded(peer(5), name(1)) };
+    (1..=200).for_each(|height| assert!(node.hear(0, node.flooded(peer(5), name(height)))));
+    assert!(node.hear(0, forged));
+    assert!(!node.hear(100, forged));
+}
