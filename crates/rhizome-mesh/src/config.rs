@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rhizome_link::{Offer, PeerId};
 use rhizome_overlay::{
     Identity, MAX_NEIGHBOURS, MemberAddress, OverlayTuning, Pin, PublicKey, Roster, Standing,
+    SuccessionError,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +39,7 @@ pub struct Config {
     pub tuning: Tuning,
 }
 
-/// Why a mesh cannot start.
+/// Why a mesh cannot start, or change its roster or pins.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConfigError {
     /// The node is not a member, and follows nobody.
@@ -58,6 +59,9 @@ pub enum ConfigError {
     /// A setting that must be positive is not.
     #[error("{0} must be at least 1")]
     Zero(&'static str),
+    /// A new roster cannot follow the one in force.
+    #[error(transparent)]
+    Succession(#[from] SuccessionError),
 }
 
 /// What the lab varies, to tune a mechanism or to show what it is worth. Times are in milliseconds.
@@ -164,13 +168,31 @@ impl Config {
         matches!(*self.roster.producers(), [only] if self.roster.member(only).key == self.identity.key())
     }
 
+    /// These settings with other members and pins. Only a new pin must agree with the roster, or a
+    /// pinned member could make this node refuse every roster by writing a bad entry of its own.
+    pub(crate) fn succeeded_by(
+        &self,
+        next: &Roster,
+        pins: Vec<Pin>,
+    ) -> Result<Config, ConfigError> {
+        let roster = Arc::new(self.roster.succeeded_by(next)?);
+        let mut config = Config { roster, pins, ..self.clone() };
+        config.validate_trusting(&self.pins)?;
+        Ok(config)
+    }
+
     /// Checks the settings, and has the roster give an id to each follower among this node and its
     /// pins. Returns this node's.
     pub fn validate(&mut self) -> Result<PeerId, ConfigError> {
+        self.validate_trusting(&[])
+    }
+
+    fn validate_trusting(&mut self, trusted: &[Pin]) -> Result<PeerId, ConfigError> {
         let own = self.identity.key();
         let mut keys = BTreeMap::from([(own, self.identity.link_key())]);
-        for &Pin { key, link_key, .. } in &self.pins {
-            let agrees = self.roster.find(&key) == self.roster.find_link_key(&link_key);
+        for pin @ &Pin { key, link_key, .. } in &self.pins {
+            let listed = self.roster.find(&key).map(|id| self.roster.member(id).link_key);
+            let agrees = listed.is_none_or(|listed| listed == link_key) || trusted.contains(pin);
             if !agrees || keys.insert(key, link_key).is_some() {
                 return Err(ConfigError::Pin(key));
             }
@@ -194,7 +216,8 @@ impl Config {
                 return Err(ConfigError::Zero(name));
             }
         }
-        if keys.keys().any(|key| self.roster.id(key).is_none()) {
+        let known = |key| self.roster.id(key).map(|id| self.roster.member(id).link_key);
+        if keys.iter().any(|(key, &link_key)| known(key) != Some(link_key)) {
             self.roster = Arc::new(Roster::clone(&self.roster).with_followers(keys));
         }
         self.roster.id(&own).ok_or(ConfigError::NotInRoster(own))

@@ -50,6 +50,9 @@ pub struct Settings {
     /// See [`Config::pins`]. In the file each is a `[[pin]]`.
     #[serde(default, rename = "pin", skip_serializing_if = "Vec::is_empty")]
     pub pins: Vec<Pin>,
+    /// The file that these settings were read from.
+    #[serde(skip)]
+    pub file: Option<PathBuf>,
 }
 
 /// Everything that a node needs to start.
@@ -62,8 +65,10 @@ pub struct Config {
     /// The peers that it keeps a link with, whatever else happens. They are the only neighbours of a
     /// follower, or of a member that has no address in the roster.
     pub pins: Vec<Pin>,
-    /// The file that [`Node::reload_roster`](crate::Node::reload_roster) reads.
+    /// The file that [`Node::reload`](crate::Node::reload) reads.
     pub roster_file: Option<PathBuf>,
+    /// The settings file whose pins it reads too.
+    pub pins_file: Option<PathBuf>,
     /// Where blocks and the delivery log are kept. It is created if it is missing.
     pub data_dir: PathBuf,
     /// The UDP address to bind; `[::]` is every address of both IP versions.
@@ -143,7 +148,7 @@ impl Settings {
         for relative in [key, roster, data_dir].into_iter().chain(api_token_file) {
             *relative = path.parent().unwrap_or(path).join(&*relative);
         }
-        Ok(settings)
+        Ok(Self { file: Some(path.into()), ..settings })
     }
 
     /// Reads the key, the roster and the token, fills in the defaults and checks the whole.
@@ -165,6 +170,7 @@ impl Settings {
         };
         let config = Config {
             roster_file: Some(self.roster),
+            pins_file: self.file,
             listen,
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
@@ -233,6 +239,7 @@ impl Config {
         usual.check()?;
         Ok(Self {
             roster_file: None,
+            pins_file: None,
             data_dir: data_dir.into(),
             listen: usual.listen_address(),
             uplink_mbit: None,

@@ -55,7 +55,7 @@ pub use node::{Deliveries, Node};
 pub use prometheus_client;
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, Header, Identity, Judge, Member, MemberAddress,
-    PeerStatus, Pin, PublicKey, Roster, Schedule, SlotClock, Standing,
+    MemberFault, PeerStatus, Pin, PublicKey, Roster, RosterError, Schedule, SlotClock, Standing,
 };
 pub use rhizome_trace::Trace;
 pub use rhizome_transport::{

@@ -1,14 +1,16 @@
-//! Changing the roster of a running node.
+//! Changing the roster and the pins of a running node.
 
 use std::sync::Arc;
 use std::thread;
 
-use rhizome_mesh::Roster;
+use rhizome_mesh::{Pin, Roster};
 use tokio::sync::oneshot;
 use tracing::error;
 
 use crate::config::read_roster;
-use crate::{ConfigError, Node, ReloadError, Reloaded, Stopped};
+use crate::{ConfigError, Node, ReloadError, Reloaded, Settings, Stopped};
+
+type Change = (Option<Roster>, Option<Vec<Pin>>);
 
 impl Node {
     /// The roster in force.
@@ -16,34 +18,45 @@ impl Node {
         self.0.transport.roster()
     }
 
-    /// Reads the roster file again, and goes on as [`Self::set_roster`] does.
-    pub async fn reload_roster(&self) -> Result<Reloaded, ReloadError> {
+    /// Reads the roster file and the pins of the settings file again, and changes to both or neither.
+    pub async fn reload(&self) -> Result<Reloaded, ReloadError> {
         let file = self.0.roster_file.lock().await;
         let path = file.clone().ok_or(ReloadError::NoFile)?;
+        let (roster_file, pins_file) = (path.clone(), self.0.pins_file.clone());
+        let read = move || {
+            let pins = pins_file.map(Settings::read).transpose()?.map(|settings| settings.pins);
+            Ok((Some(read_roster(&roster_file)?), pins))
+        };
         // Thousands of keys take a while to check, and the caller's executor has deliveries to pass on.
         let (reply, answer) = oneshot::channel();
-        let read = thread::Builder::new().name("roster".into()).spawn({
-            let path = path.clone();
-            move || drop(reply.send(read_roster(&path)))
-        });
-        let roster = match read {
+        let reader = thread::Builder::new().name("roster".into());
+        let change = match reader.spawn(move || drop(reply.send(read()))) {
             Ok(_) => answer.await.map_err(|_| rhizome_transport::ReloadError::from(Stopped))?,
             Err(error) => Err(ConfigError::Read(path, error)),
         };
-        self.install(roster).await
+        self.install(change).await
     }
 
     /// Changes to another roster of the same network. Blocks go on flowing, and cut-offs stay with
     /// their keys. Other nodes need not change at the same moment.
     pub async fn set_roster(&self, roster: Roster) -> Result<Reloaded, ReloadError> {
-        self.install(Ok(roster)).await
+        self.install(Ok((Some(roster), None))).await
     }
 
-    async fn install(&self, roster: Result<Roster, ConfigError>) -> Result<Reloaded, ReloadError> {
-        let outcome =
-            async { Ok::<_, ReloadError>(self.0.transport.set_roster(roster?).await?) }.await;
+    /// Replaces the [pins](crate::Config::pins). Links whose pins are the same stay up.
+    pub async fn set_pins(&self, pins: Vec<Pin>) -> Result<Reloaded, ReloadError> {
+        self.install(Ok((None, Some(pins)))).await
+    }
+
+    async fn install(&self, change: Result<Change, ConfigError>) -> Result<Reloaded, ReloadError> {
+        let outcome = match change {
+            Ok((roster, pins)) => {
+                self.0.transport.set_peers(roster, pins).await.map_err(Into::into)
+            }
+            Err(error) => Err(ReloadError::from(error)),
+        };
         let error = outcome.as_ref().err().map(ToString::to_string);
         self.0.shared.packets.tell(|driver| driver.host.roster_error = error);
-        outcome.inspect_err(|error| error!(%error, "refused a roster; the old one stays"))
+        outcome.inspect_err(|error| error!(%error, "refused a roster or pins; the old ones stay"))
     }
 }

@@ -27,6 +27,7 @@ pub(crate) struct Inner {
     pub shared: Arc<Shared>,
     /// Locked for a whole reload, so that the file read last is the one in force.
     pub roster_file: tokio::sync::Mutex<Option<PathBuf>>,
+    pub pins_file: Option<PathBuf>,
     /// Bounds the reads apart from the rest, so that a slow disk holds up nothing but them.
     reads: Semaphore,
 }
@@ -56,8 +57,9 @@ impl Node {
     ) -> Result<Self, StartError> {
         config.check()?;
         let (roster_file, reads) = (config.roster_file.clone().into(), Semaphore::new(MAX_READS));
+        let pins_file = config.pins_file.clone();
         let (transport, shared) = runtime::start(config, wrap)?;
-        Ok(Self(Arc::new(Inner { transport, shared, roster_file, reads })))
+        Ok(Self(Arc::new(Inner { transport, shared, roster_file, pins_file, reads })))
     }
 
     /// Signs a block, syncs it, sends it, and waits up to 10 s until [`Config::publish_copies`] other

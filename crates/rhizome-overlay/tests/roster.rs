@@ -126,3 +126,40 @@ fn a_term_changes_no_turn_outside_it_and_is_expected_before_it_begins() {
     assert_eq!((1..=9).map(producer_of).collect::<Vec<_>>(), [0, 2, 0, 2, 2, 2, 2, 3, 2]);
     assert_eq!(roster.upcoming(4, 9), [PeerId(2), PeerId(3)]);
 }
+
+#[test]
+fn an_entry_is_judged_alike_alone_and_in_a_roster() {
+    let good = members(1500);
+    let mut weak_key = [0; 32];
+    weak_key[0] = 1;
+    let no_points = vec![0xff; good[0].generators.len()];
+    for (bad, fault) in [
+        (Member { key: weak_key.into(), ..good[0].clone() }, MemberFault::Key),
+        (Member { generators: no_points, ..good[0].clone() }, MemberFault::Generators),
+    ] {
+        assert_eq!(bad.check(1500).as_ref(), Err(&fault));
+        let refusal = Roster::new("test", 1500, 1, Schedule::Any, vec![good[2].clone(), bad]);
+        assert_eq!(refusal, Err(RosterError::Member { index: 1, line: None, fault }));
+    }
+    assert_eq!(good[0].check(1500), Ok(()));
+}
+
+#[test]
+fn a_bad_entry_costs_only_its_writer() {
+    let good = members(1500);
+    let stranger = |seed: u8| {
+        let address = std::net::SocketAddr::from(([192, 0, 2, seed], 1));
+        Member::relay(&Identity::from_secret([seed; 32]), address)
+    };
+    let mut entries = vec![
+        good[0].clone(),
+        Member { address: good[0].address.clone(), ..stranger(100) },
+        // These two fail, so the values that they took from later entries stay free.
+        Member { link_key: good[0].link_key, address: good[1].address.clone(), ..stranger(101) },
+        Member { producer: true, link_key: good[2].link_key, ..stranger(102) },
+    ];
+    entries.extend_from_slice(&good[1..]);
+    let faults = Roster::sift(&mut entries, 1500);
+    assert_eq!(faults.iter().map(|(index, _)| *index).collect::<Vec<_>>(), [1, 2, 3]);
+    assert_eq!(entries, good);
+}

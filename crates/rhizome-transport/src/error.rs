@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
-use rhizome_mesh::{BlockHash, PublicKey, SuccessionError};
+use rhizome_mesh::{BlockHash, PublicKey};
 
 /// Why the settings cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -138,15 +138,15 @@ pub enum FetchError {
     Stopped(#[from] Stopped),
 }
 
-/// Why a roster was not taken. The transport goes on with the one that it had.
+/// Why a roster or pins were not taken. The transport goes on with those that it had.
 #[derive(Debug, thiserror::Error)]
 pub enum ReloadError {
     /// Its entry for this node is wrong.
     #[error(transparent)]
     Config(#[from] ConfigError),
-    /// It cannot follow the roster in force.
-    #[error("the roster cannot replace the present one: {0}")]
-    Succession(#[from] SuccessionError),
+    /// It cannot follow the roster in force, or does not go with the pins.
+    #[error("the present roster and pins stay: {0}")]
+    Succession(#[from] rhizome_mesh::ConfigError),
     /// The transport stopped.
     #[error(transparent)]
     Stopped(#[from] Stopped),

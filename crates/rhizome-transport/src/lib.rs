@@ -32,7 +32,8 @@ pub use host::{Host, Mesh};
 pub use memory::{Archive, Event, Events, Memory};
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, Header, Identity, Judge, Member, MemberAddress,
-    PeerStatus, Pin, PublicKey, Roster, RosterError, Schedule, SignedHeader, SlotClock, Standing,
+    MemberFault, PeerStatus, Pin, PublicKey, Roster, RosterError, Schedule, SignedHeader,
+    SlotClock, Standing,
 };
 pub use rhizome_trace::Trace;
 pub use runtime::{

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rhizome_mesh::{Block, BlockHash, BlockName, PeerStatus, PublicKey, Roster};
+use rhizome_mesh::{Block, BlockHash, BlockName, PeerStatus, Pin, PublicKey, Roster};
 
 use crate::runtime::Engine;
 use crate::sans_io::{Outcome, Repeat};
@@ -136,8 +136,24 @@ impl<H: Host> Transport<H> {
     /// Changes to another roster of the same network. Blocks go on flowing, and cut-offs stay with
     /// their keys. Other nodes need not change at the same moment.
     pub async fn set_roster(&self, roster: Roster) -> Result<Reloaded, ReloadError> {
-        crate::own_entry(&self.engine().identity, &roster)?;
-        self.ask(move |driver| driver.set_roster(&roster)).await?
+        self.set_peers(Some(roster), None).await
+    }
+
+    /// Replaces the [pins](TransportConfig::pins). Links whose pins are the same stay up.
+    pub async fn set_pins(&self, pins: Vec<Pin>) -> Result<Reloaded, ReloadError> {
+        self.set_peers(None, Some(pins)).await
+    }
+
+    /// Changes the roster, the pins or both in one step, as a node does that joins or leaves the members.
+    pub async fn set_peers(
+        &self,
+        roster: Option<Roster>,
+        pins: Option<Vec<Pin>>,
+    ) -> Result<Reloaded, ReloadError> {
+        if let Some(roster) = &roster {
+            crate::own_entry(&self.engine().identity, roster)?;
+        }
+        self.ask(move |driver| driver.set_peers(roster, pins)).await?
     }
 
     /// Waits until it has neighbours and has caught up, and its host is ready.

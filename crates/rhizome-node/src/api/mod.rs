@@ -231,7 +231,7 @@ async fn lift_cut_off(State(context): Ctx, Path(key): Path<String>) -> Result<St
 }
 
 async fn reload_roster(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {
-    Ok(Json(context.node.reload_roster().await?))
+    Ok(Json(context.node.reload().await?))
 }
 
 /// The answer comes from the packet thread, so that a node whose packet thread is stuck does not look alive.

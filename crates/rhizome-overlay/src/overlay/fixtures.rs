@@ -41,7 +41,7 @@ pub fn pool(members: u8) -> Pool {
 
 /// A table with so many neighbours, numbered from 2.
 pub fn neighbours(count: u32) -> Neighbours {
-    let mut neighbours = Neighbours::with_pins(0);
+    let mut neighbours = Neighbours::new();
     (2..2 + count).for_each(|peer| neighbours.add(PeerId(peer), Role::Matched));
     neighbours
 }

@@ -97,8 +97,7 @@ pub struct Overlay {
     pins: Pins,
     pool: Pool,
     neighbours: Neighbours,
-    /// How many slots go by lot alone.
-    random_slots: usize,
+    tuning: OverlayTuning,
     discovery: Discovery,
     reconnect: Reconnect,
     eclipse: EclipseDetector,
@@ -152,8 +151,8 @@ impl Overlay {
             me,
             pins: Pins::default(),
             pool,
-            neighbours: Neighbours::with_pins(0),
-            random_slots: 0,
+            neighbours: Neighbours::new(),
+            tuning: OverlayTuning::default(),
             discovery: Discovery::new(first_survey, 0),
             reconnect,
             eclipse: EclipseDetector::new(now),
@@ -168,7 +167,7 @@ impl Overlay {
 
     /// Gives pins to an overlay that has not started yet. Call [`with_tuning`](Self::with_tuning) next.
     pub fn with_pins(mut self, pins: &[Pin]) -> Self {
-        self.pins = Pins::new(self.pool.roster(), pins);
+        self.pins.replace(self.pool.roster(), pins);
         self.pool.leave_out(|peer| self.pins.contains(peer));
         self.pins.peers().for_each(|peer| _ = self.reconnect.forget(peer));
         self
@@ -176,12 +175,17 @@ impl Overlay {
 
     /// Replaces the tuning of an overlay that has not started yet.
     pub fn with_tuning(mut self, tuning: OverlayTuning) -> Self {
-        let pins = self.pins.peers().count();
-        self.discovery.set_target(tuning.target.clamp(1, MAX_NEIGHBOURS).saturating_sub(pins));
-        self.neighbours = Neighbours::with_pins(pins);
-        self.random_slots = tuning.random;
+        self.tuning = tuning;
+        self.reserve_slots();
         self.update_beacon(false);
         self
+    }
+
+    /// Sets a slot aside for each pin. Returns the neighbours that no longer fit.
+    fn reserve_slots(&mut self) -> Vec<PeerId> {
+        let pins = self.pins.peers().count();
+        self.discovery.set_target(self.tuning.target.clamp(1, MAX_NEIGHBOURS).saturating_sub(pins));
+        self.neighbours.set_pins(pins)
     }
 
     /// Decrypts in place. Returns only a neighbour's payload whose first byte is 0x10 or more.
@@ -304,15 +308,20 @@ impl Overlay {
         }
     }
 
-    /// Changes to a roster made by [`Roster::succeeded_by`]. Links to members whose entries are the
-    /// same stay up. A ban lasts only while its peer is eligible, so the caller repeats its bans.
-    pub fn set_roster(&mut self, now: Time, roster: Arc<Roster>) {
+    /// Changes to a roster made by [`Roster::succeeded_by`], and to other pins. Links to peers whose
+    /// entries and pins are the same stay up. A ban lasts only while its peer is eligible or pinned, so
+    /// the caller repeats its bans.
+    pub fn set_peers(&mut self, now: Time, roster: Arc<Roster>, pins: &[Pin]) {
         let terms =
             |roster, peer| (Pins::role(roster, self.me, peer), roster.member(peer).link_key);
         let is_changed = |&peer: &_| terms(self.pool.roster(), peer) != terms(&roster, peer);
-        let changed: Vec<_> = self.pins.peers().filter(is_changed).collect();
+        let mut changed: Vec<_> = self.pins.peers().filter(is_changed).collect();
+        changed.extend(self.pins.replace(&roster, pins));
         for peer in self.pool.set_roster(roster).into_iter().chain(changed) {
-            self.disconnect(now, peer, "the roster changed");
+            self.disconnect(now, peer, "the roster or the pins changed");
+        }
+        for peer in self.reserve_slots() {
+            self.close(now, peer, "a pin needs its slot");
         }
         self.pool.leave_out(|peer| self.pins.contains(peer));
         self.discovery.start_by(now);
@@ -454,7 +463,8 @@ impl Overlay {
             let is_needy = ours.or(greeting.map(DialReason::parse)) == Some(DialReason::Urgent)
                 || self.pool.has_priority(peer);
             let newcomer = Bid { peer, price: self.pool.price(peer), is_needy };
-            let victim = displaced(&self.bids(self.neighbours.iter()), newcomer, self.random_slots);
+            let victim =
+                displaced(&self.bids(self.neighbours.iter()), newcomer, self.tuning.random);
             let Some(victim) = victim.filter(|_| self.pool.may_evict_for(now, peer)) else {
                 return false;
             };
@@ -498,7 +508,7 @@ impl Overlay {
         let mut held = self.bids(self.neighbours.iter());
         for bid in self.bids(self.neighbours.dialling()) {
             if held.len() == self.neighbours.slots() {
-                let Some(victim) = displaced(&held, bid, self.random_slots) else { continue };
+                let Some(victim) = displaced(&held, bid, self.tuning.random) else { continue };
                 held.retain(|it| it.peer != victim);
             }
             held.push(bid);
@@ -552,7 +562,7 @@ impl Overlay {
         self.pool.record_rtt(peer, rtt);
         if self.reconnect.forget(peer) && self.pool.is_eligible(peer) {
             let has_room = self.neighbours.taken() < self.neighbours.slots();
-            if has_room || is_better(now, &self.pool, &self.prospects(), self.random_slots)(peer) {
+            if has_room || is_better(now, &self.pool, &self.prospects(), self.tuning.random)(peer) {
                 self.dial(now, peer, DialReason::Plain);
             }
         }
@@ -583,12 +593,12 @@ impl Overlay {
     fn survey(&mut self, now: Time) {
         let held = self.prospects();
         let Overlay { discovery, neighbours, pool, rng, .. } = self;
-        let better = is_better(now, pool, &held, self.random_slots);
+        let better = is_better(now, pool, &held, self.tuning.random);
         let sample = discovery.poll_survey(now, neighbours, pool, better, rng);
         self.probe(now, &sample, SAMPLE_PROBES);
         loop {
             let held = self.prospects();
-            let better = is_better(now, &self.pool, &held, self.random_slots);
+            let better = is_better(now, &self.pool, &held, self.tuning.random);
             let dial = self.discovery.poll_dial(now, &self.neighbours, &self.pool, better);
             let Some((peer, reason)) = dial else { return };
             self.dial(now, peer, reason);

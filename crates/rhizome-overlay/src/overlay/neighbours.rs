@@ -59,10 +59,15 @@ pub(super) struct Neighbours {
 }
 
 impl Neighbours {
-    /// A table with a slot set aside for each pin.
-    pub fn with_pins(pins: usize) -> Neighbours {
-        let (slots, changes) = (MAX_NEIGHBOURS - pins, VecDeque::new());
+    pub fn new() -> Neighbours {
+        let (slots, changes) = (MAX_NEIGHBOURS, VecDeque::new());
         Neighbours { list: Vec::new(), missing: Vec::new(), dials: Vec::new(), slots, changes }
+    }
+
+    /// Sets a slot aside for each pin. Returns the newest neighbours if they no longer fit.
+    pub fn set_pins(&mut self, pins: usize) -> Vec<PeerId> {
+        self.slots = MAX_NEIGHBOURS - pins;
+        self.matched().skip(self.slots).collect()
     }
 
     pub fn slots(&self) -> usize {
@@ -171,7 +176,7 @@ mod tests {
 
     #[test]
     fn changes_that_cancel_out_are_not_reported() {
-        let (mut neighbours, peer) = (Neighbours::with_pins(0), PeerId(1));
+        let (mut neighbours, peer) = (Neighbours::new(), PeerId(1));
         neighbours.add(peer, Role::Matched);
         neighbours.remove(peer);
         assert_eq!(neighbours.poll_change(), None);

@@ -1,7 +1,7 @@
 //! Links that the operator has asked for by key, like Tendermint's persistent and unconditional peers.
 //!
 //! They are all that a hidden member or a follower has. A pin has a slot of its own, which is kept
-//! while the link is down, and it is dialled for as long as the node runs.
+//! while the link is down, and it is dialled for as long as it is pinned.
 //!
 //! Invariant: a pinned peer is not in the pool, so nothing that chooses, evicts or shuns neighbours
 //! ever sees it. Only a cut-off ends its link.
@@ -39,6 +39,7 @@ impl Pin {
 
 struct Pinned {
     peer: PeerId,
+    pin: Pin,
     /// `None` if the roster's address is used.
     addresses: Option<Addresses>,
     is_banned: bool,
@@ -51,18 +52,24 @@ struct Pinned {
 pub(super) struct Pins(Vec<Pinned>);
 
 impl Pins {
-    /// The roster must [know](Roster::with_followers) every pin's key.
-    pub fn new(roster: &Roster, pins: &[Pin]) -> Pins {
-        let pinned = |pin: &Pin| {
-            Some(Pinned {
-                peer: roster.id(&pin.key)?,
+    /// Changes to these pins, whose keys the roster must [know](Roster::with_followers). Returns the
+    /// peers whose pins are new, altered or gone.
+    pub fn replace(&mut self, roster: &Roster, pins: &[Pin]) -> Vec<PeerId> {
+        let gone = self.0.extract_if(.., |pinned| !pins.contains(&pinned.pin));
+        let mut changed: Vec<_> = gone.map(|pinned| pinned.peer).collect();
+        for pin in pins {
+            let Some(peer) = roster.id(&pin.key).filter(|&it| !self.contains(it)) else { continue };
+            changed.push(peer);
+            self.0.push(Pinned {
+                peer,
+                pin: pin.clone(),
                 addresses: (!pin.address.is_none()).then(|| pin.address.literal()),
                 is_banned: false,
                 next_probe: Time::ZERO,
                 sessions: session_budget(),
-            })
-        };
-        Pins(pins.iter().filter_map(pinned).collect())
+            });
+        }
+        changed
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> {

@@ -143,8 +143,9 @@ impl Member {
         self.first_height.or(self.last_height).is_some()
     }
 
-    /// Cuts the generators to `width`. Those for a wider piece start with those for a narrower one.
-    pub(super) fn fit(&mut self, width: usize) -> Result<(), MemberFault> {
+    /// Whether this entry, taken alone, may stand in a roster of this MTU. A chain can ask when the
+    /// entry is submitted. [`Roster::sift`](super::Roster::sift) also looks for clashes between entries.
+    pub fn check(&self, mtu: usize) -> Result<(), MemberFault> {
         for address in self.address.literal().iter() {
             if address.ip().is_unspecified() || address.ip().is_multicast() || address.port() == 0 {
                 return Err(MemberFault::Address(address));
@@ -153,22 +154,25 @@ impl Member {
         if self.has_term() && !self.is_in_office(self.first_height.unwrap_or(1)) {
             return Err(MemberFault::Term);
         }
-        let needed = if self.producer { width } else { 0 };
-        let found = self.generators.len() / POINT_BYTES;
-        if found < needed {
-            return Err(MemberFault::TooFewGenerators { found, needed });
-        }
-        self.generators.truncate(needed * POINT_BYTES);
-        Ok(())
-    }
-
-    pub(super) fn check_points(&self) -> Result<(), MemberFault> {
         if !VerifyingKey::from_bytes(&self.key).is_ok_and(|key| !key.is_weak()) {
             return Err(MemberFault::Key);
         }
-        if self.producer && Generators::parse(&self.generators).is_err() {
+        let (found, needed) = (self.generators.len() / POINT_BYTES, self.generators_needed(mtu));
+        if found < needed {
+            return Err(MemberFault::TooFewGenerators { found, needed });
+        }
+        if self.producer && Generators::parse(&self.generators[..needed * POINT_BYTES]).is_err() {
             return Err(MemberFault::Generators);
         }
         Ok(())
+    }
+
+    /// Drops the generators that only a larger MTU needs. Those for a smaller one come first.
+    pub(super) fn fit(&mut self, mtu: usize) {
+        self.generators.truncate(self.generators_needed(mtu) * POINT_BYTES);
+    }
+
+    fn generators_needed(&self, mtu: usize) -> usize {
+        if self.producer { width_at(mtu).unwrap_or(usize::MAX) } else { 0 }
     }
 }

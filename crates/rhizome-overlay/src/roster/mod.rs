@@ -92,9 +92,6 @@ pub enum SuccessionError {
     /// Links, signatures and the data directory are bound to these two settings.
     #[error("it has another `network` or `mtu`, which makes it the roster of another network")]
     OtherNetwork,
-    /// The node itself would no longer be a member, and has no pins to follow.
-    #[error("this node's key is not in the roster")]
-    NotInRoster,
     /// The table of keys is full.
     #[error("this node has known {MAX_IDS} keys since it started; restart it")]
     TooManyKeys,
@@ -128,8 +125,7 @@ impl Roster {
     /// The most members that a network can have.
     pub const MAX_MEMBERS: usize = 1 << 16;
 
-    /// Builds a roster from keys that the caller made itself: unlike [`Self::parse`] it does not
-    /// check that they are points of the curve.
+    /// Builds and checks a roster. One bad entry fails it, so [sift](Self::sift) those that strangers wrote.
     pub fn new(
         network: &str,
         mtu: usize,
@@ -141,7 +137,7 @@ impl Roster {
         if !(1..=64).contains(&network.len()) || !network.bytes().all(plain) {
             return Err(RosterError::Network);
         }
-        let width = width_at(mtu)?;
+        width_at(mtu)?;
         if !Self::BLOCK_SIZES.contains(&max_block_size) {
             return Err(RosterError::MaxBlockSize(max_block_size));
         }
@@ -152,23 +148,12 @@ impl Roster {
             return Err(RosterError::TooManyMembers(members.len()));
         }
 
-        let (mut by_key, mut by_link_key, mut by_address) =
-            (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        let mut producers = Vec::new();
+        let (mut claims, mut producers) = (Claims::default(), Vec::new());
         for (index, member) in members.iter_mut().enumerate() {
             let id = PeerId(index as u32);
-            member
-                .fit(width)
-                .and_then(|()| claim(&mut by_key, member.key, id, "key"))
-                .and_then(|()| claim(&mut by_link_key, member.link_key, id, "link_key"))
-                .and_then(|()| {
-                    member
-                        .address
-                        .places()
-                        .iter()
-                        .try_for_each(|place| claim(&mut by_address, place.clone(), id, "address"))
-                })
-                .map_err(|fault| RosterError::Member { index, line: None, fault })?;
+            let refusal = |fault| RosterError::Member { index, line: None, fault };
+            claims.admit(id, member, mtu).map_err(refusal)?;
+            member.fit(mtu);
             if member.producer {
                 producers.push(id);
             }
@@ -190,10 +175,25 @@ impl Roster {
             digest: [0; 8],
             members,
             producers,
-            by_key,
-            by_link_key,
+            by_key: claims.keys,
+            by_link_key: claims.link_keys,
         };
         Ok(roster.digested())
+    }
+
+    /// Removes the entries that [`Self::new`] would refuse, and returns their former positions and faults.
+    ///
+    /// Of two entries with the same key, link key or address, the earlier stays. List them in the order
+    /// in which they were last written, and nobody can displace a member by copying its entry.
+    pub fn sift(members: &mut Vec<Member>, mtu: usize) -> Vec<(usize, MemberFault)> {
+        let (mut claims, mut faults) = (Claims::default(), Vec::new());
+        for (index, member) in std::mem::take(members).into_iter().enumerate() {
+            match claims.admit(PeerId(index as u32), &member, mtu) {
+                Ok(()) => members.push(member),
+                Err(fault) => faults.push((index, fault)),
+            }
+        }
+        faults
     }
 
     fn digested(mut self) -> Self {
@@ -220,10 +220,14 @@ impl Roster {
     /// local to one node: the text and the digest stay as they are.
     pub fn with_followers(mut self, keys: impl IntoIterator<Item = (PublicKey, [u8; 32])>) -> Self {
         for (key, link_key) in keys {
-            if self.id(&key).is_none() {
-                self.by_key.insert(key, PeerId(self.members.len() as u32));
-                self.members.push(Member::of_keys(key, link_key));
-                self.present.push(false);
+            match self.id(&key) {
+                Some(id) if self.present[id.0 as usize] => {}
+                Some(id) => self.members[id.0 as usize].link_key = link_key,
+                None => {
+                    self.by_key.insert(key, PeerId(self.members.len() as u32));
+                    self.members.push(Member::of_keys(key, link_key));
+                    self.present.push(false);
+                }
             }
         }
         self
@@ -255,9 +259,6 @@ impl Roster {
             RosterError::Member { index, fault, .. } => at_line(index, fault),
             other => other,
         })?;
-        for (index, member) in roster.members.iter().enumerate() {
-            member.check_points().map_err(|fault| at_line(index, fault))?;
-        }
         let horizon = file.horizon.unwrap_or(Self::DEFAULT_HORIZON);
         Ok(Self { horizon, clock: file.clock, ..roster }.digested())
     }
@@ -519,15 +520,31 @@ fn width_at(mtu: usize) -> Result<usize, RosterError> {
     Ok(Geometry::width_for(mtu - PIECE_OVERHEAD))
 }
 
-/// Records that `id` has `value`, unless another member has it already.
-fn claim<T: Ord>(
-    taken: &mut BTreeMap<T, PeerId>,
-    value: T,
-    id: PeerId,
-    field: &'static str,
-) -> Result<(), MemberFault> {
-    match taken.insert(value, id) {
-        Some(PeerId(other)) => Err(MemberFault::Duplicate { field, other }),
-        None => Ok(()),
+/// The values that only one member may have, and who has them.
+#[derive(Default)]
+struct Claims {
+    keys: BTreeMap<PublicKey, PeerId>,
+    link_keys: BTreeMap<[u8; 32], PeerId>,
+    places: BTreeMap<Place, PeerId>,
+}
+
+impl Claims {
+    /// Checks an entry and records its values. An entry that fails claims nothing.
+    fn admit(&mut self, id: PeerId, member: &Member, mtu: usize) -> Result<(), MemberFault> {
+        member.check(mtu)?;
+        let places = member.address.places();
+        for (field, owner) in [
+            ("key", self.keys.get(&member.key)),
+            ("link_key", self.link_keys.get(&member.link_key)),
+            ("address", places.iter().find_map(|place| self.places.get(place))),
+        ] {
+            if let Some(&PeerId(other)) = owner {
+                return Err(MemberFault::Duplicate { field, other });
+            }
+        }
+        self.keys.insert(member.key, id);
+        self.link_keys.insert(member.link_key, id);
+        self.places.extend(places.iter().map(|place| (place.clone(), id)));
+        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rhizome_link::PeerId;
-use rhizome_overlay::{DialReason, OverlayTuning};
+use rhizome_overlay::{DialReason, MAX_NEIGHBOURS, OverlayTuning, Pin, Role};
 
 use crate::world::{World, id, ms};
 
@@ -191,4 +191,33 @@ fn a_node_without_a_route_finds_members_that_have_one() {
         (1..60).filter(|&n| n % 2 == 1 && fed(world, n)).count() >= 15
     });
     println!("half of the starved had a fed neighbour after {took:?}");
+}
+
+#[test]
+fn new_pins_take_slots_from_a_full_node_and_give_them_back() {
+    let mut world = World::formed(60, 0.1, 5);
+    let node = (1..60).find(|&it| world.degree(it) == MAX_NEIGHBOURS).expect("a full node");
+    let is_stranger = |&it: &usize| it != node && world.overlay(node).role(id(it)).is_none();
+    let strangers: Vec<_> = (1..60).filter(is_stranger).take(4).collect();
+    let repin = |world: &mut World, node: usize, pinned: &[usize]| {
+        let pin = |&it: &usize| {
+            let member = world.roster.member(id(it));
+            Pin { address: Default::default(), key: member.key, link_key: member.link_key }
+        };
+        let (roster, pins) = (world.roster.clone(), Vec::from_iter(pinned.iter().map(pin)));
+        world.act(node, |overlay, now| overlay.set_peers(now, roster, &pins));
+    };
+    let count = |world: &World, role| {
+        let overlay = world.overlay(node);
+        overlay.neighbours().filter(|&peer| overlay.role(peer) == Some(role)).count()
+    };
+
+    repin(&mut world, node, &strangers);
+    assert_eq!(count(&world, Role::Matched), MAX_NEIGHBOURS - strangers.len());
+    strangers.iter().for_each(|&other| repin(&mut world, other, &[node]));
+    world.run_until(ms(5000), |world| count(world, Role::Pinned) == strangers.len());
+
+    repin(&mut world, node, &[]);
+    assert_eq!(count(&world, Role::Pinned), 0);
+    world.run_until(ms(10_000), |world| count(world, Role::Matched) >= MAX_NEIGHBOURS - 2);
 }

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_mesh::{Allowance, Block, BlockName, Done, Event, Fetched, Job, Ristretto, Roster};
+use rhizome_mesh::{
+    Allowance, Block, BlockName, Done, Event, Fetched, Job, Pin, Ristretto, Roster, Standing,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tracing::{info, warn};
@@ -38,7 +40,7 @@ pub struct Driver<H: Host> {
     out: Vec<u8>,
 }
 
-/// What a new roster changed.
+/// What a new roster or new pins changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reloaded {
     /// Its [digest](Roster::digest).
@@ -54,6 +56,10 @@ pub struct Reloaded {
     /// How many of the blocks that the node knows it would not admit. Nodes that missed those can no
     /// longer fetch them; a producer's `last_height` avoids this.
     pub disowned: usize,
+    /// How many pins the node has now.
+    pub pins: usize,
+    /// What the roster makes of the node itself.
+    pub standing: Standing,
 }
 
 impl<H: Host> Driver<H> {
@@ -136,9 +142,14 @@ impl<H: Host> Driver<H> {
         self.fetching.begin(self.now(), &mut self.mesh, name)
     }
 
-    pub(crate) fn set_roster(&mut self, next: &Roster) -> Result<Reloaded, ReloadError> {
+    pub(crate) fn set_peers(
+        &mut self,
+        next: Option<Roster>,
+        pins: Option<Vec<Pin>>,
+    ) -> Result<Reloaded, ReloadError> {
         let old = self.mesh.roster().clone();
-        let disowned = self.mesh.set_roster(self.now(), next)?;
+        let pins = pins.unwrap_or_else(|| self.mesh.config().pins.clone());
+        let disowned = self.mesh.set_peers(self.now(), next.as_ref().unwrap_or(&old), pins)?;
         let new = self.mesh.roster();
         *self.engine.roster.lock() = new.clone();
         self.resolver.set_contacts(self.mesh.config().contacts());
@@ -154,9 +165,11 @@ impl<H: Host> Driver<H> {
             left: old.len() - stayed.len(),
             moved: stayed.iter().filter(|&&id| has_moved(id)).count(),
             disowned,
+            pins: self.mesh.config().pins.len(),
+            standing: new.standing_of(&self.engine.identity.key()),
         };
-        let Reloaded { ref roster, members, joined, left, moved, .. } = change;
-        info!(roster, members, joined, left, moved, "took a roster");
+        let Reloaded { ref roster, members, joined, left, moved, pins, standing, .. } = change;
+        info!(roster, members, joined, left, moved, pins, ?standing, "took a roster");
         if disowned > 0 {
             warn!(
                 disowned,

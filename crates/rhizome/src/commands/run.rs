@@ -20,7 +20,7 @@ const STOP_PATIENCE: Duration = Duration::from_secs(5);
 /// for each.
 const KEEP_MEMORY_MS: std::ffi::c_long = 10_000;
 
-/// Run a node until SIGTERM or Ctrl-C. SIGHUP reloads the roster.
+/// Run a node until SIGTERM or Ctrl-C. SIGHUP reloads the roster and the pins.
 ///
 /// Flags beat variables, which beat the file.
 #[derive(clap::Args)]
@@ -112,6 +112,6 @@ async fn serve(args: Args) -> anyhow::Result<ExitCode> {
 async fn reload_on(mut hangup: Signal, node: Node) {
     while hangup.recv().await.is_some() {
         // The node logs the outcome, and shows a refusal in its status.
-        let _ = node.reload_roster().await;
+        let _ = node.reload().await;
     }
 }

@@ -4,9 +4,10 @@ use std::fs;
 use std::net::UdpSocket;
 use std::time::Duration;
 
-use rhizome_node::{BlockHash, Config, Layout, Standing};
+use rhizome_node::{BlockHash, Config, Layout, Member, Pin, Roster, Schedule, Settings, Standing};
 use serde_json::Value;
 
+use crate::membership::{laid_out, reload, roster, start_with};
 use crate::network::{Network, Node, block, eventually, rhizome};
 
 /// Takes a node's address, or the node itself, out of the roster, and pins it to others.
@@ -185,4 +186,41 @@ fn the_entry_that_keygen_prints_makes_a_follower_and_mistakes_are_named() {
     let [_, member, follower] = &network.nodes[..] else { unreachable!() };
     pin(member, follower, "--hidden");
     assert!(check(member).contains("is there twice"), "{}", check(member));
+}
+
+/// Rewrites a node's pins, and has it reload them together with this roster.
+fn repin(node: &Node, pinned: &[&Member], roster: &Roster) -> String {
+    let pin = |member: &&Member| {
+        let Member { address, key, link_key, .. } = (*member).clone();
+        Pin { address, key, link_key }
+    };
+    let mut settings = Settings::read(&node.files.config).unwrap();
+    settings.pins = pinned.iter().map(pin).collect();
+    fs::write(&node.files.config, toml::to_string(&settings).unwrap()).unwrap();
+    reload(node, roster)
+}
+
+#[test]
+fn a_member_leaves_follows_and_returns_without_a_restart() {
+    let (mut network, members) = laid_out(3, |_| {});
+    let [all, rest] = [&[0, 1, 2][..], &[0, 1]].map(|it| roster(Schedule::Any, &members, it));
+    network.nodes.iter_mut().for_each(|node| start_with(node, &all));
+    network.spread([1]);
+    let [producer, sentry, leaver] = &network.nodes[..] else { unreachable!() };
+
+    reload(producer, &rest);
+    repin(sentry, &[&members[2]], &rest);
+    assert!(repin(leaver, &[&members[1]], &rest).contains("follows through 1 pins"));
+    eventually("it follows", || peer(sentry, leaver).filter(|it| it["standing"] == "follower"));
+    network.spread([2]);
+
+    repin(sentry, &[], &rest);
+    assert!(peer(sentry, leaver).is_none());
+
+    for node in [leaver, producer, sentry] {
+        repin(node, &[], &all);
+    }
+    eventually("it is a member", || peer(sentry, leaver).filter(|it| it["pinned"] == false));
+    network.spread([3]);
+    leaver.assert_delivered_once([1, 2, 3]);
 }
