@@ -30,10 +30,12 @@ const fn pair(i: usize, j: usize) -> usize {
 }
 
 pub(super) fn is_detected() -> bool {
-    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2")
+    is_x86_feature_detected!("avx2")
+        && is_x86_feature_detected!("bmi2")
+        && is_x86_feature_detected!("fma")
 }
 
-#[target_feature(enable = "avx2,bmi2")]
+#[target_feature(enable = "avx2,bmi2,fma")]
 pub(super) fn vectorise<T>(work: impl FnOnce(Kernel) -> T) -> T {
     work(Kernel(Instructions::Avx2))
 }

@@ -1,5 +1,7 @@
-//! Four lanes of AVX2, which multiplies only 32 bits. For a product, each limb is cut in halves of 26
-//! and 25 bits, as in Bernstein's radix 2^25.5.
+//! Four lanes of AVX2. Its integer multiplier takes only 32 bits, so limbs are multiplied as floats:
+//! two fused multiply-adds give the high and the low part of a product exactly (Emmart, Zheng and
+//! Weems, "Faster Modular Exponentiation Using Double Precision Floating Point Arithmetic on the GPU").
+//! All the floats are whole numbers, never subnormal ones, so the time does not depend on them.
 
 use std::arch::x86_64::{_mm256_add_epi64 as add, _mm256_mul_epu32 as times, *};
 use std::mem::transmute;
@@ -99,73 +101,87 @@ impl Lanes for Avx2 {
     }
 }
 
-/// Half `i` has the weight 2^⌈25.5 i⌉, so a product of two odd halves counts twice. What passes the
-/// tenth column comes round times 19. Every operand stays below 2^31, and every column below 2^60.
-#[inline(never)]
-#[target_feature(enable = "avx2")]
+/// With this added, a product of two limbs is rounded to a multiple of 2^51.
+const HIGH_BIAS: f64 = (1_u128 << 103) as f64;
+/// With this added, the signed rest of that product is a whole number in the mantissa.
+const LOW_BIAS: f64 = (3_u64 << 51) as f64;
+
+#[inline]
+#[target_feature(enable = "avx2,fma")]
 fn product(a: &[Avx2; 5], b: &[Avx2; 5]) -> [Avx2; 5] {
-    let (a, b, mut columns) = (halves(a), halves(b), [splat(0); 10]);
-    let b_times_19 = times_19(&b);
-    unroll!(i in halves {
-        let twice = add(a[i], a[i]);
-        unroll!(j in halves {
-            let left = if i % 2 == 1 && j % 2 == 1 { twice } else { a[i] };
-            let right = if i + j < 10 { b[j] } else { b_times_19[j] };
-            columns[(i + j) % 10] = opaque(add(columns[(i + j) % 10], times(left, right)));
-        });
-    });
-    join(columns)
+    let (a, b) = (a.map(|limb| to_float(limb.0)), b.map(|limb| to_float(limb.0)));
+    let mut columns = Columns::new();
+    unroll!(i in limbs { unroll!(j in limbs { columns.add_product(i + j, a[i], b[j]) }); });
+    columns.fold()
 }
 
-/// Each product of two different halves is made once and doubled.
-#[inline(never)]
-#[target_feature(enable = "avx2")]
+/// Each product of two different limbs is made once and doubled.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
 fn square(a: &[Avx2; 5]) -> [Avx2; 5] {
-    let (a, mut columns) = (halves(a), [splat(0); 10]);
-    let a_times_19 = times_19(&a);
-    unroll!(i in halves {
-        let twice = add(a[i], a[i]);
-        let multiples = [a[i], twice, add(twice, twice)];
-        unroll!(j in halves { if i <= j {
-            let left = multiples[usize::from(i < j) + i * j % 2];
-            let right = if i + j < 10 { a[j] } else { a_times_19[j] };
-            columns[(i + j) % 10] = opaque(add(columns[(i + j) % 10], times(left, right)));
-        } });
-    });
-    join(columns)
+    let (a, mut columns) = (a.map(|limb| to_float(limb.0)), Columns::new());
+    unroll!(i in limbs { unroll!(j in limbs { if i < j { columns.add_product(i + j, a[i], a[j]) } }); });
+    columns.double();
+    unroll!(i in limbs { columns.add_product(2 * i, a[i], a[i]) });
+    columns.fold()
 }
 
-#[inline]
-#[target_feature(enable = "avx2")]
-fn halves(limbs: &[Avx2; 5]) -> [__m256i; 10] {
-    let mut halves = [splat(0); 10];
-    unroll!(i in limbs {
-        halves[2 * i] = opaque(_mm256_and_si256(limbs[i].0, splat((1 << 26) - 1)));
-        halves[2 * i + 1] = opaque(_mm256_srli_epi64::<26>(limbs[i].0));
-    });
-    halves
+/// Signed sums, 51 bits apart. The sums take in the bits of floats as they are, and `biases` keeps
+/// count of what that adds. The compiler works the biases out.
+struct Columns {
+    sums: [__m256i; 10],
+    biases: [u64; 10],
 }
 
-#[inline]
-#[target_feature(enable = "avx2")]
-fn times_19(halves: &[__m256i; 10]) -> [__m256i; 10] {
-    let mut multiples = *halves;
-    unroll!(i in halves { multiples[i] = opaque(times(halves[i], splat(19))) });
-    multiples
+impl Columns {
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn new() -> Self {
+        Self { sums: [splat(0); 10], biases: [0; 10] }
+    }
+
+    /// Exact for products below 2^103. The low part is within ±2^50.
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    fn add_product(&mut self, column: usize, a: __m256d, b: __m256d) {
+        let high = _mm256_fmadd_pd(a, b, _mm256_set1_pd(HIGH_BIAS));
+        let low = _mm256_fmadd_pd(a, b, _mm256_sub_pd(_mm256_set1_pd(HIGH_BIAS + LOW_BIAS), high));
+        for (column, part, bias) in [(column, low, LOW_BIAS), (column + 1, high, HIGH_BIAS)] {
+            self.sums[column] = add(self.sums[column], _mm256_castpd_si256(part));
+            self.biases[column] = self.biases[column].wrapping_add(bias.to_bits());
+        }
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn double(&mut self) {
+        unroll!(i in halves {
+            self.sums[i] = add(self.sums[i], self.sums[i]);
+            self.biases[i] = self.biases[i].wrapping_mul(2);
+        });
+    }
+
+    /// Reduces by 2^255 = 19. A limb is then above −2^57, so adding 128 p makes it positive.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn fold(self) -> [Avx2; 5] {
+        let mut limbs = [Avx2(splat(0)); 5];
+        unroll!(i in limbs {
+            let upper = self.sums[i + 5];
+            let times_18 = add(opaque(_mm256_slli_epi64::<4>(upper)), opaque(add(upper, upper)));
+            let bias = self.biases[i + 5].wrapping_mul(19).wrapping_add(self.biases[i]);
+            let p = (1_u64 << LIMB_BITS) - if i == 0 { 19 } else { 1 };
+            let constant = splat((128 * p).wrapping_sub(bias));
+            limbs[i].0 = add(add(add(self.sums[i], constant), upper), times_18);
+        });
+        limbs
+    }
 }
 
-/// Each odd column ends one limb with its low 25 bits, and gives the rest to the next.
+/// For a number below 2^52.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn join(columns: [__m256i; 10]) -> [Avx2; 5] {
-    let top = _mm256_srli_epi64::<25>(columns[9]);
-    // It can have 35 bits, which is too many for the multiplier.
-    let wrapped = add(add(opaque(_mm256_slli_epi64::<4>(top)), top), opaque(add(top, top)));
-    let mut limbs = [Avx2(splat(0)); 5];
-    unroll!(i in limbs {
-        let odd = _mm256_and_si256(columns[2 * i + 1], splat((1 << 25) - 1));
-        let carry = (2 * i).checked_sub(1).map_or(wrapped, |odd| _mm256_srli_epi64::<25>(columns[odd]));
-        limbs[i].0 = add(add(columns[2 * i], _mm256_slli_epi64::<26>(odd)), carry);
-    });
-    limbs
+fn to_float(number: __m256i) -> __m256d {
+    let exponent = _mm256_set1_pd((1_u64 << 52) as f64);
+    _mm256_sub_pd(_mm256_or_pd(_mm256_castsi256_pd(number), exponent), exponent)
 }
