@@ -112,8 +112,10 @@ impl Shaper {
         });
 
         let cores = thread::available_parallelism()?.get();
-        let threads =
-            addresses.len().div_ceil(NODES_PER_THREAD).min(cores.div_ceil(CORES_PER_THREAD));
+        // A call for each datagram is about three times the work.
+        let work = if plan.single_datagrams { 3 } else { 1 };
+        let wanted = (work * addresses.len()).div_ceil(NODES_PER_THREAD);
+        let threads = wanted.min((work * cores).div_ceil(CORES_PER_THREAD));
         let mut shaper = Self { shared, threads: Vec::new() };
         for first in 0..threads {
             let shared = Arc::clone(&shaper.shared);
