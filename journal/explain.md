@@ -25,7 +25,7 @@ None of the last three was measured against its alternative.
 ## What it says of 0.2.0's failures
 
 The traces are of 0.2.0's behaviour with the recorder added; three simulated runs had the same hashes with and without it. Some outputs are cut to their first causes.
-The analysis was written knowing these failures, and was adjusted on their traces, as the next section says. Three of its 23 measures are there because of them:
+The analysis was written knowing these failures, and was adjusted on their traces, as the next section says. Three of its 24 measures are there because of them:
 the number of first hops, the distance of the producer's neighbours, and feedback for each generation. Each is compared like any other.
 
 **Short of cores.** Twelve real nodes on one machine share a slowed core, and are offered a block every 0.75 s. All three loops show: downlinks cut for 6 % of loss,
@@ -136,6 +136,9 @@ In each the first cause names the node and the kind of fault, and two calm runs 
 | found a paused node's block on time | a header does not age in the socket | the pause counts, for saving the trace too |
 | missed the window in the collapse | the state was averaged over the 34 s that the block was stuck | only the first 6 s count |
 | could not tell why a large block was late | nothing measured the load | it compares the bytes published in 2 s |
+| could not tell why a node that was cut off earlier was late | a link that has ended is not silent | it counts the neighbours |
+| refused a devnet with two followers | each follower gives itself the same number | traces are renumbered by key |
+| corrected 24 true clocks among 3,000 simulated nodes | the ages in headers are capped, and may be false | only a skew of over 500 ms is corrected |
 | showed two of the three loops | nothing measured feedback | samples have the control bytes |
 
 It still misleads in these cases, all simulated:
@@ -159,3 +162,5 @@ That shows no cost, but its noise is above 2 %, and the runs are too short to fi
 
 - In a profile of six real nodes, 67 of their 25,095 samples were in the recorder, the sampler or the encoder: 0.3 %. That leaves out code inlined into callers, and the allocator.
 - Filling one node's ring twice over raised its resident size by 4.6 MiB, and serving it ten times by 8.7 MiB in all.
+
+At 3,000 simulated nodes, eight blocks leave 129 MiB of traces, and explaining one takes 0.8 s.

@@ -69,6 +69,7 @@ impl<'a> Comparison<'a> {
                 | Measure::InFlight
                 | Measure::Control
                 | Measure::Offered
+                | Measure::Neighbours
         );
         let others = median(readings.iter().map(|&(.., value)| value)).filter(|_| is_alike);
 

@@ -72,7 +72,7 @@ pub struct Explanation {
     pub pace: Option<String>,
     /// What was unusual, the likeliest cause first.
     pub causes: Vec<Cause>,
-    /// Whether the block was slow and the first cause does not account for that.
+    /// Whether the block was slow, used half of its time or more, and the first cause does not account for that.
     pub cannot_tell: bool,
     /// Other facts, and what the traces do not show.
     pub notes: Vec<String>,
@@ -189,7 +189,7 @@ pub(crate) fn explain(delivery: &Delivery) -> Explanation {
         spans: delivery.spans.clone(),
         pace,
         causes: shown.iter().map(|&(case, most)| cause(block, case, most, window)).collect(),
-        cannot_tell: is_slow && !is_explained,
+        cannot_tell: is_slow && !is_explained && delivery.took() > DEADLINE_MS / 2.0,
         notes: [notes(delivery), lost_neighbours(&comparison)].concat(),
     }
 }

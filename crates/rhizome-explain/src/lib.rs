@@ -22,6 +22,7 @@ mod delivery;
 mod explanation;
 mod life;
 mod measure;
+mod numbers;
 mod perfetto;
 mod picture;
 mod render;

@@ -159,7 +159,7 @@ impl Life {
     }
 
     /// Every peer that the node has had a link with.
-    pub fn acquaintances(&self) -> impl Iterator<Item = u32> {
+    pub fn acquaintances(&self) -> impl Iterator<Item = u32> + Clone {
         self.trace.members.iter().skip(1).map(|member| member.id)
     }
 

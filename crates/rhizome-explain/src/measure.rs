@@ -19,6 +19,7 @@ pub(crate) enum Measure {
     Stalled,
     Sync,
     Silence,
+    Neighbours,
     JobTime,
     Offered,
     Downlink,
@@ -79,12 +80,13 @@ pub(crate) struct Load {
 }
 
 impl Measure {
-    pub const ALL: [Measure; 23] = {
+    pub const ALL: [Measure; 24] = {
         use Measure::*;
         [
             Stalled,
             Sync,
             Silence,
+            Neighbours,
             JobTime,
             Offered,
             Downlink,
@@ -115,6 +117,7 @@ impl Measure {
             Stalled          => ("time lost to late timers",      " %",      Node,     10.0,  Some(2.0),   None),
             Sync             => ("the block's sync",              " ms",     Node,     40.0,  Some(20.0),  None),
             Silence          => ("silence",                       " ms",     Peer,     350.0, Some(250.0), Some(Q::Linked)),
+            Neighbours       => ("the number of neighbours",      "",        Node,     1.0,   Some(1.0),   None),
             JobTime          => ("the longest wait for a worker", " ms",     Node,     60.0,  Some(30.0),  None),
             Offered          => ("data published within 2 s",     " MiB",    Producer, 4.0,   Some(8.0),   None),
             Downlink         => ("the downlink's limit",          " Mbit/s", Node,     0.0,   Some(200.0), Some(Q::DownlinkLimit)),
@@ -151,7 +154,7 @@ impl Measure {
     }
 
     pub fn is_higher_worse(self) -> bool {
-        !self.is_rate() && self != Measure::FirstHops
+        !self.is_rate() && !matches!(self, Measure::FirstHops | Measure::Neighbours)
     }
 
     /// Whether a `value` is clearly worse than the `usual` one.
@@ -187,6 +190,12 @@ impl Measure {
                 }
             }
             Measure::Silence => quantile(values(Quantity::Silence), 1.0),
+            Measure::Neighbours => {
+                let last = |peer| life.decisions(Quantity::Linked, Some(peer), window.from).last();
+                let links = life.acquaintances().filter_map(last);
+                let count = links.clone().filter(|(_, decision)| decision.to > 0.0).count();
+                (links.count() > 0 || life.from > window.from).then_some(count as f64)
+            }
             Measure::JobTime => quantile(values(Quantity::JobTime), 0.75),
             Measure::Offered => {
                 let recent = life.blocks.values().filter_map(|stages| {
@@ -239,6 +248,8 @@ impl Measure {
         match self {
             Measure::Stalled => more / 100.0 * load.window,
             Measure::Sync | Measure::Silence | Measure::JobTime | Measure::Distance => more,
+            // A few neighbours are enough, so only the loss of nearly all counts.
+            Measure::Neighbours => load.window * (1.0 - value / usual).powi(8),
             Measure::Offered => load.window * more / value,
             Measure::InFlight => more * load.seeding,
             Measure::Uplink | Measure::Downlink => {

@@ -11,8 +11,11 @@ impl Explanation {
         let Explanation { height, node, nodes, .. } = self;
         let mut text = format!("Block {height}");
         if let (Some(bytes), Some(producer)) = (self.bytes, self.producer) {
-            text +=
-                &format!(" ({:.1} MiB, from node {producer})", bytes as f64 / f64::from(1 << 20));
+            let size = match bytes {
+                ..100_000 => format!("{bytes} bytes"),
+                _ => format!("{:.1} MiB", bytes as f64 / f64::from(1 << 20)),
+            };
+            text += &format!(" ({size}, from node {producer})");
         }
         if self.refused {
             return format!(

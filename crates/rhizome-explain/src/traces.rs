@@ -9,9 +9,13 @@ use rhizome_trace::{Quantity, Trace, TraceError};
 use crate::delivery::Block;
 use crate::explanation::{self, Cause, Explanation};
 use crate::life::Life;
+use crate::numbers;
 
-/// A clock that disagrees by more than this with the ages in headers is taken to be wrong.
-const MAX_SKEW_MS: f64 = 100.0;
+/// A clock that disagrees by more than this with the ages in headers is taken to be wrong. Nodes cap
+/// the ages that they believe and neighbours may lie, so far nodes disagree by less with true clocks.
+const MAX_SKEW_MS: f64 = 500.0;
+/// Blocks agree on a skew if they show it to within this.
+const AGREE_MS: f64 = 25.0;
 /// A run that has more bytes of traces saves only some.
 const SAVED_BYTES: usize = 128 << 20;
 
@@ -37,9 +41,6 @@ pub enum ExplainError {
     /// The directory has no trace files.
     #[error("there are no .trace files in {0}")]
     NoTraces(PathBuf),
-    /// Two traces give one position in the roster to different keys.
-    #[error("the traces disagree on who node {0} is: they are of different networks or rosters")]
-    MixedRosters(u32),
     /// No trace mentions the height.
     #[error("no trace has block {height}; {}", match .known {
         Some((first, last)) => format!("they have blocks from {first} to {last}"),
@@ -55,14 +56,9 @@ pub enum ExplainError {
 impl Traces {
     /// Lines the traces up by their clocks, corrected by the ages that headers carried.
     pub fn new(traces: impl IntoIterator<Item = Trace>) -> Result<Traces, ExplainError> {
+        let traces = numbers::unify(traces.into_iter().collect())?;
         let mut lives = traces.into_iter().map(Life::new).collect::<Result<Vec<_>, _>>()?;
         lives.sort_by(|a, b| a.node.cmp(&b.node).then(a.to.total_cmp(&b.to)));
-        let mut keys = BTreeMap::new();
-        for member in lives.iter().flat_map(|life| &life.trace.members) {
-            if *keys.entry(member.id).or_insert(member.key) != member.key {
-                return Err(ExplainError::MixedRosters(member.id));
-            }
-        }
         let notes = correct_clocks(&mut lives)?;
         Ok(Traces { lives, notes })
     }
@@ -71,6 +67,7 @@ impl Traces {
     pub fn load(path: &Path) -> Result<Traces, ExplainError> {
         let mut files = Vec::new();
         find_files(path, &mut files)?;
+        files.sort();
         if files.is_empty() {
             return Err(ExplainError::NoTraces(path.into()));
         }
@@ -177,8 +174,8 @@ fn correct_clocks(lives: &mut [Life]) -> Result<Vec<String>, TraceError> {
             Some(stages.live?.born - at)
         });
         let least = ahead.clone().fold(f64::INFINITY, f64::min);
-        let agreeing = ahead.filter(|ahead| ahead - least < MAX_SKEW_MS / 4.0).count();
-        if least < -2.0 * MAX_SKEW_MS || (least.abs() > MAX_SKEW_MS && agreeing >= 3) {
+        let agreeing = ahead.filter(|ahead| ahead - least < AGREE_MS).count();
+        if least < -MAX_SKEW_MS || (least > MAX_SKEW_MS && agreeing >= 3) {
             life.shift(least)?;
             notes.push(format!(
                 "The clock of node {} was corrected by {:.0} ms.",

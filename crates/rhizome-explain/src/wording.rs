@@ -52,6 +52,9 @@ pub(crate) fn headline(traces: &Traces, finding: &Finding, window: Window) -> St
         }
         Measure::PathLimit => format!("a low limit on the path{}", bottleneck(worst, window)),
         Measure::Pace => "the producer sends slowly, and its own trace would say why".into(),
+        Measure::Neighbours => {
+            "had lost its links: it was cut off, paused or down just before".into()
+        }
         Measure::Grant => "lets little be sent to it: a narrow downlink or path".into(),
         Measure::LossIn | Measure::LossOut if finding.suspect == Suspect::Mesh || !is_line => {
             "heavy packet loss".into()
@@ -172,6 +175,7 @@ pub(crate) fn evidence(finding: &Finding, producer: Option<&Life>, window: Windo
     let set_by = match finding.measure {
         Measure::FirstHopDistance => lost_links(worst, window),
         Measure::Silence => ended_link(worst, window),
+        Measure::Neighbours => last_lost_link(worst, window),
         Measure::Gathering if finding.suspect == Suspect::Mesh => {
             producer.and_then(|life| admission(life, window))
         }
@@ -278,6 +282,13 @@ fn ended_link(it: &Difference, window: Window) -> Option<String> {
     let mut ends = unlinkings(it.life, it.peer, window.to + HINDSIGHT_MS);
     let (at, decision) = ends.find(|(at, _)| *at >= window.from)?;
     Some(format!("the link ended {}: {}", when(*at, window), decision.reason))
+}
+
+fn last_lost_link(it: &Difference, window: Window) -> Option<String> {
+    let ends =
+        it.life.acquaintances().flat_map(|peer| unlinkings(it.life, Some(peer), window.from));
+    let (at, decision) = ends.max_by(|a, b| a.0.total_cmp(&b.0))?;
+    Some(format!("the last link ended {}: {}", when(*at, window), decision.reason))
 }
 
 /// How a node came to lose its links to nearer members than it now has.

@@ -50,6 +50,11 @@ fn the_first_cause_names_the_node_and_the_kind_of_fault() {
             5,
             "downlink, set for drops without a queue",
         ),
+        (
+            r#"fault = [{ do = "partition", sides = ["node:7", "all"], at_s = 5, for_s = 5 }]"#,
+            7,
+            "had lost its links",
+        ),
         ("block_intervals_s = [0.15]", 0, "more to publish than usual"),
     ];
     assert_none_breaks(cases, |&(fault, node, words)| {
@@ -101,6 +106,7 @@ fn one_trace_shows_a_fault_of_the_node_itself_and_a_slow_producer() {
 fn a_delay_that_nothing_in_the_trace_accounts_for_is_not_blamed_on_anything() {
     let recorder = Recorder::new(1 << 20);
     recorder.introduce(Member { id: 1, key: [1; 32], address: String::new() });
+    recorder.state(Time::from_nanos(1000), None, &[]);
     let live =
         Stage::Live { producer: 0, bytes: 8 << 20, generations: 200, seeding_ms: 300, age_ms: 50 };
     for (ms, stage) in [(1000, live), (4000, Stage::Storing), (4005, Stage::Stored)] {
