@@ -9,10 +9,11 @@ use rhizome_lab::map::Map;
 use rhizome_lab::scenario::Scenario;
 use rhizome_lab::shaper::{Addresses, Shaper};
 
-fn two_sockets() -> ([UdpSocket; 2], [Addresses; 2]) {
+/// Tests run side by side, so each has a `subnet` of its own.
+fn two_sockets(subnet: u8) -> ([UdpSocket; 2], [Addresses; 2]) {
     let corner = rand::random_range(1..255);
     let sockets = [1, 2].map(|host| {
-        UdpSocket::bind((Ipv4Addr::new(127, corner, 255, host), 0)).expect("a free port")
+        UdpSocket::bind((Ipv4Addr::new(127, corner, subnet, host), 0)).expect("a free port")
     });
     let addresses = sockets.each_ref().map(|socket| {
         let listen = socket.local_addr().expect("a bound socket");
@@ -25,7 +26,7 @@ fn two_sockets() -> ([UdpSocket; 2], [Addresses; 2]) {
 fn datagrams_arrive_whole_in_order_thinned_delayed_and_from_the_roster_address() {
     let text = "nodes = 2\nproducer_city = 'London'\n[[group]]\ncity = 'Sydney'";
     let plan = Scenario::parse(text).unwrap().resolve(Map::built_in()).unwrap();
-    let (sockets, addresses) = two_sockets();
+    let (sockets, addresses) = two_sockets(255);
     let shaper = Shaper::start(&plan, &addresses, Instant::now()).unwrap();
 
     // Few enough for the smallest socket buffers, in sizes that make runs of every shape.
@@ -55,7 +56,7 @@ fn single_datagrams_reach_a_socket_that_takes_runs_one_by_one() {
     let longest_receive = |single_datagrams: bool| {
         let text = format!("nodes = 2\nlinks.loss = 0\nsingle_datagrams = {single_datagrams}");
         let plan = Scenario::parse(&text).unwrap().resolve(Map::built_in()).unwrap();
-        let (sockets, addresses) = two_sockets();
+        let (sockets, addresses) = two_sockets(254);
         // This turns on receive offload, as a node does.
         UdpSocketState::new((&sockets[1]).into()).unwrap();
         sockets[1].set_nonblocking(false).unwrap();
