@@ -119,7 +119,7 @@ mod tests {
     use rhizome_mesh::CutOff;
 
     use super::*;
-    use crate::{Config, Layout, Node};
+    use crate::{Config, Entry, Layout, Node};
 
     #[tokio::test]
     async fn what_the_mesh_reports_while_the_disk_hangs_is_recorded_once_it_answers() {
@@ -142,6 +142,11 @@ mod tests {
         let ledger = shared.store.ledger();
         assert_eq!(Vec::from_iter(ledger.cut_offs()), [&cut_off]);
         assert_eq!(ledger.floor(), 50_000);
-        assert!(shared.store.gaps() > 0);
+        let (mut position, mut reported) = (ledger.position(None).unwrap(), 0);
+        while let Some(Entry::Gap(gap)) = ledger.advance(&mut position).unwrap() {
+            assert_eq!(gap.from, reported + 1);
+            reported = gap.to;
+        }
+        assert_eq!(reported, 50_000);
     }
 }
