@@ -56,6 +56,8 @@ impl Writer {
     pub fn push(&self, shared: &Shared, write: Write) {
         let limit = match write {
             Write::Note(note) => return shared.notes.push(note),
+            // The mesh reports it once in a life, and it guards every stored block.
+            Write::GivenPosition => usize::MAX,
             Write::Ahead(_) => MAX_WAITING_BYTES_FOR_AHEAD,
             _ => MAX_WAITING_BYTES,
         };
@@ -200,5 +202,30 @@ fn note_health(shared: &Shared, header: &SignedHeader, error: Option<&io::Error>
     // A refusal to replace one block with another says nothing about the disk.
     if error.is_none_or(|error| error.kind() != io::ErrorKind::AlreadyExists) {
         *shared.disk_error.lock() = error.map(io::Error::to_string);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, Layout, Node};
+
+    #[tokio::test]
+    async fn the_first_position_is_noted_on_disk_although_old_blocks_fill_the_queue() {
+        let dir = tempfile::tempdir().unwrap();
+        let address = ([127, 123, rand::random(), 1], rand::random_range(20_000..30_000));
+        let files =
+            Layout::new([std::net::SocketAddr::from(address)], 1).write(dir.path()).unwrap();
+        let config = Config::load(&files[0].config).unwrap();
+        let note = config.data_dir.join("given-position");
+        let node = Node::start(config).unwrap();
+        node.0.shared.catch_up.waiting_bytes.fetch_add(MAX_WAITING_BYTES, Ordering::Relaxed);
+        node.set_position(0).await.unwrap();
+        let noted = async {
+            while !note.exists() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(10), noted).await.unwrap();
     }
 }
