@@ -4,8 +4,9 @@ const WORDS: u64 = 32;
 /// How far a packet may fall behind: 80 ms of full-sized packets at 300 Mbit/s.
 const REACH: u64 = (WORDS - 1) * 64;
 
+/// Tells fresh numbers from repeated ones, among the last two thousand or so.
 #[derive(Default)]
-pub(crate) struct ReplayWindow {
+pub struct ReplayWindow {
     /// One more than the highest number seen.
     end: u64,
     bits: [u64; WORDS as usize],
@@ -14,12 +15,12 @@ pub(crate) struct ReplayWindow {
 impl ReplayWindow {
     /// The lowest number that is still remembered.
     #[inline]
-    pub fn start(&self) -> u64 {
+    pub(crate) fn start(&self) -> u64 {
         self.end.saturating_sub(REACH)
     }
 
     #[inline]
-    pub fn end(&self) -> u64 {
+    pub(crate) fn end(&self) -> u64 {
         self.end
     }
 
@@ -33,9 +34,9 @@ impl ReplayWindow {
         fresh.then_some(number)
     }
 
-    /// Meaningful only from [`start`](Self::start) up to [`end`](Self::end).
+    /// Meaningful only from `start` up to `end`.
     #[inline]
-    pub fn contains(&self, number: u64) -> bool {
+    pub(crate) fn contains(&self, number: u64) -> bool {
         self.bits[word(number)] & bit(number) != 0
     }
 
