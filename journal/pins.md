@@ -19,7 +19,7 @@ a handshake of its own.
 
 **Not built: followers that nobody has agreed to.** Spare slots for strangers need a table of keys that grows, a way to find
 those slots, and a rule for who gets them. With free keys the rule gives them all to one attacker, and each then pulls 50 Mbit/s.
-An operator who wants a public service can run followers and pin whoever signs up. The price is a restart for each change of pins.
+An operator who wants a public service can run followers and pin whoever signs up. The price was a restart for each change of pins, [until they could be reloaded](votes.md).
 
 **Not built: sentries outside the roster.** Members would have to depend on followers, and the one rule above would be gone.
 

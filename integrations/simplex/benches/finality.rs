@@ -1,17 +1,18 @@
-//! The time between finalised blocks behind delay and loss, with Rhizome or the engine's own broadcast.
+//! The time between finalised blocks behind delay and loss, with Rhizome and with the engine's own network.
 //!
 //! Each validator runs in a network namespace of its own, behind a tunnel device that this program
-//! serves, so TCP and UDP cross the very same links. It needs Linux, root and `ip`.
+//! serves, so TCP and UDP cross the very same links. It needs Linux and `ip`, and root or user namespaces.
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
-use std::process::{Child, Command, Stdio};
+use std::os::unix::fs::MetadataExt;
+use std::process::{Child, Command, ExitCode, Stdio};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use parking_lot::Mutex;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
@@ -20,19 +21,28 @@ const QUEUE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Parser)]
 struct Args {
-    #[arg(long, default_value_t = 16)]
+    /// What carries the blocks and votes. Each gets a run of its own.
+    #[arg(long, value_delimiter = ',', default_value = "rhizome,engine")]
+    networks: Vec<Network>,
+    #[arg(long, default_value_t = 7)]
     validators: usize,
+    #[arg(long, default_value_t = 8 << 20)]
+    block_size: usize,
     /// Each validator's line, in each direction.
     #[arg(long, default_value_t = 300.0)]
     mbit: f64,
     #[arg(long, default_value_t = 75)]
     one_way_ms: u64,
     /// The share of packets that are lost, of votes and blocks alike.
-    #[arg(long, default_value_t = 0.0)]
+    #[arg(long, default_value_t = 0.3)]
     loss: f64,
     /// TCP's congestion control.
     #[arg(long, default_value = "bbr")]
     tcp: String,
+    /// A run ends when most validators have executed so many blocks,
+    #[arg(long, default_value_t = 20)]
+    blocks: usize,
+    /// or after so many seconds.
     #[arg(long, default_value_t = 60)]
     seconds: u64,
     /// The validator's program.
@@ -44,6 +54,27 @@ struct Args {
     /// Options for every validator, after `--`.
     #[arg(last = true)]
     options: Vec<String>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Network {
+    /// Rhizome for blocks and votes.
+    Rhizome,
+    /// Rhizome for blocks, and the engine's TCP for votes.
+    TcpVotes,
+    /// The engine's TCP for both: the leader sends its block to everyone.
+    Engine,
+}
+
+impl Network {
+    /// The name in the output, and the validators' options. Slow blocks get time to arrive.
+    fn describe(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Rhizome => ("Rhizome", "--timeout-ms 5000"),
+            Self::TcpVotes => ("Rhizome, with votes by TCP", "--timeout-ms 5000 --tcp-votes"),
+            Self::Engine => ("The engine's own network", "--timeout-ms 60000 --without-rhizome"),
+        }
+    }
 }
 
 /// One direction of a validator's line: a queue, a rate, and then a delay.
@@ -119,13 +150,42 @@ fn connect(devices: Vec<Arc<SyncDevice>>, args: &Args) {
     }
 }
 
-fn main() -> Result<()> {
-    let (args, dir) = (Args::parse(), tempfile::tempdir()?);
+fn main() -> Result<ExitCode> {
+    let args = Args::parse();
+    if std::fs::metadata("/proc/self")?.uid() != 0 {
+        // As root of a user namespace it may make devices, and `ip netns` needs a /run of its own.
+        let script = r#"mount -t tmpfs none /run && PATH="$PATH:/sbin:/usr/sbin" exec "$@""#;
+        let mut again = Command::new("unshare");
+        again.args(["--map-root-user", "--net", "--mount", "sh", "-c", script, "sh"]);
+        let status = again.args(std::env::args_os()).status()?;
+        return Ok(if status.success() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+    }
+    println!(
+        "{} validators, blocks of {} bytes, {:.0} % loss, round trips of {} ms, lines of {} Mbit/s",
+        args.validators,
+        args.block_size,
+        args.loss * 100.0,
+        2 * args.one_way_ms,
+        args.mbit
+    );
+    let mut summary = String::new();
+    for (index, network) in args.networks.iter().enumerate() {
+        let (name, options) = network.describe();
+        println!("\n{name}:");
+        summary += &format!("\n{name:<28}{}", run(&args, index, options)?);
+    }
+    println!("{summary}");
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Runs one chain, prints each block as it comes, and says how the chain did.
+fn run(args: &Args, run: usize, options: &str) -> Result<String> {
+    let dir = tempfile::tempdir()?;
     let addresses: Vec<_> =
         (1..=args.validators).map(|host| format!("192.0.2.{host}:7400")).collect();
     let (mut hosts, mut devices) = (Vec::new(), Vec::new());
     for host in 1..=args.validators {
-        let name = format!("rz{}-{host}", std::process::id());
+        let name = format!("rz{}-{run}-{host}", std::process::id());
         devices.push(Arc::new(DeviceBuilder::new().name(&name).mtu(1500).build_sync()?));
         ip(&format!("netns add {name}"))?;
         hosts.push(Host(name.clone(), None));
@@ -134,44 +194,55 @@ fn main() -> Result<()> {
         ip(&format!("-n {name} address add 192.0.2.{host}/32 dev {name}"))?;
         ip(&format!("-n {name} route add default dev {name} congctl {}", args.tcp))?;
     }
-    connect(devices, &args);
+    connect(devices, args);
 
-    // When each validator executed each block, by the line that it printed.
-    let executed = Arc::new(Mutex::new(BTreeMap::<String, Vec<Instant>>::new()));
+    let (printed, lines) = mpsc::channel();
     for (index, Host(name, process)) in hosts.iter_mut().enumerate() {
         let mut child = Command::new("ip")
             .args(["netns", "exec", name, &args.chain, "validator", "--me", &index.to_string()])
             .args(["--addresses", &addresses.join(","), "--dir"])
             .arg(dir.path().join(index.to_string()))
+            .args(["--block-size", &args.block_size.to_string(), "--retain-blocks", "8"])
+            .args(options.split(' '))
             .args(&args.options)
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()?;
-        let (output, executed) = (child.stdout.take().expect("it is piped"), executed.clone());
+        let (output, printed) = (child.stdout.take().expect("it is piped"), printed.clone());
         thread::spawn(move || {
-            for line in BufReader::new(output).lines().map_while(Result::ok) {
-                executed.lock().entry(line).or_default().push(Instant::now());
-            }
+            BufReader::new(output).lines().map_while(Result::ok).try_for_each(|it| printed.send(it))
         });
         *process = Some(child);
     }
-    let began = Instant::now();
-    thread::sleep(Duration::from_secs(args.seconds));
 
-    // A block counts when most validators have executed it.
-    let mut times: Vec<_> =
-        executed.lock().values().filter_map(|it| it.get(args.validators / 2).copied()).collect();
-    times.sort();
-    match times[..] {
-        [first, .., last] => {
-            let mean = (last - first) / (times.len() as u32 - 1);
-            let (count, first, last) = (times.len(), first - began, last - began);
-            println!(
-                "{count} blocks from {first:.0?} to {last:.0?} of {} s, one every {mean:.2?}",
-                args.seconds
-            );
+    // A block counts when most validators have printed the same line for it.
+    let (began, limit) = (Instant::now(), Duration::from_secs(args.seconds));
+    let (mut copies, mut times) = (BTreeMap::<String, usize>::new(), Vec::new());
+    while times.len() < args.blocks
+        && let Ok(line) = lines.recv_timeout(limit.saturating_sub(began.elapsed()))
+    {
+        let count = copies.entry(line.clone()).or_default();
+        *count += 1;
+        if *count == args.validators / 2 + 1 && line.starts_with("block ") {
+            times.push(began.elapsed());
+            println!("{:7.1} s  {line}", began.elapsed().as_secs_f64());
         }
-        _ => println!("{} blocks in {} s", times.len(), args.seconds),
     }
-    Ok(())
+    let by_all = copies
+        .iter()
+        .filter(|(line, count)| line.starts_with("block ") && **count == args.validators);
+    let outcome = format!(
+        "{} blocks in {:.0?} ({} at every node)",
+        times.len(),
+        began.elapsed(),
+        by_all.count()
+    );
+    let mut gaps: Vec<_> = times.windows(2).map(|pair| pair[1] - pair[0]).collect();
+    gaps.sort();
+    let Some(longest) = gaps.last() else { return Ok(outcome) };
+    let mean = gaps.iter().sum::<Duration>() / gaps.len() as u32;
+    Ok(format!(
+        "{outcome}: the first at {:.1?}, then one every {mean:.2?}, {longest:.1?} at worst",
+        times[0]
+    ))
 }

@@ -1,4 +1,4 @@
-//! Rhizome as the block relay of [Commonware's simplex](commonware_consensus::simplex).
+//! Rhizome as the network of [Commonware's simplex](commonware_consensus::simplex).
 //!
 //! Simplex votes on digests, and leaves it to the application to move the blocks. A [`BlockRelay`] does
 //! that, and needs no other way to get blocks beside it. It plugs into the engine in four places:
@@ -11,7 +11,10 @@
 //! | `Reporter::report` | [`BlockRelay::nullified`], to drop a dead proposal |
 //!
 //! A block's digest is its BLAKE3, and its height is [made of](height) its epoch and view.
+//! [`Votes`] can stand in for the engine's own network, which heavy loss brings almost to a halt.
 //! `src/bin/chain` is a whole validator.
+
+mod votes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -35,6 +38,8 @@ use rhizome_transport::{
 use tokio::runtime::Handle;
 use tracing::warn;
 
+pub use self::votes::{Addressed, VoteReceiver, VoteSender, Votes};
+
 /// For how many coming views trees are kept ready, if their leaders can be known.
 const VIEWS_AHEAD: u64 = 5;
 /// How many views' leaders are remembered. The blocks of older ones come only by hash.
@@ -50,8 +55,6 @@ pub fn height(round: Round) -> u64 {
 #[derive(Clone)]
 pub struct BlockRelay {
     transport: Transport,
-    /// Each validator's Rhizome key, in the engine's order.
-    validators: Arc<[PublicKey]>,
     views: Arc<Mutex<Views>>,
     runtime: Handle,
 }
@@ -95,23 +98,17 @@ impl Views {
 impl BlockRelay {
     /// Starts a transport, with a judge that admits only each view's leader. Call it within a Tokio runtime.
     ///
-    /// `validators` are the Rhizome keys of the engine's participants, in the engine's order. The roster
-    /// should make each a producer, under [`Schedule::Any`](rhizome_transport::Schedule::Any). Give the
-    /// configuration an [archive](rhizome_transport::Archive), or a validator that has been away for longer
-    /// than the window cannot catch up.
-    pub fn start(
-        mut config: TransportConfig,
-        validators: Vec<PublicKey>,
-    ) -> Result<(Self, Events), StartError> {
+    /// The roster should make each validator a producer, under [`Schedule::Any`](rhizome_transport::Schedule::Any).
+    /// Give the configuration an [archive](rhizome_transport::Archive), or a validator that has been away
+    /// for longer than the window cannot catch up. Start the engine once the transport is
+    /// [ready](Transport::ready), since a proposal is signed even if there is no neighbour to take it.
+    pub fn start(mut config: TransportConfig) -> Result<(Self, Events), StartError> {
         let views = Arc::new(Mutex::new(Views::default()));
         let judged = Arc::clone(&views);
         config.judge = Some(Arc::new(move |header: &Header| judged.lock().judge(header)));
         let (transport, events) = Transport::start(config)?;
         transport.set_position(0);
-        Ok((
-            Self { transport, validators: validators.into(), views, runtime: Handle::current() },
-            events,
-        ))
+        Ok((Self { transport, views, runtime: Handle::current() }, events))
     }
 
     /// The transport underneath.
@@ -119,9 +116,10 @@ impl BlockRelay {
         &self.transport
     }
 
-    /// Wraps the chain's elector, to be given to the engine in its place.
-    pub fn follow<E>(&self, elector: E) -> Followed<E> {
-        Followed { elector, relay: self.clone() }
+    /// Wraps the elector of one epoch, to be given to the engine in its place. `validators` are the
+    /// Rhizome keys of that epoch's participants, in the engine's order.
+    pub fn follow<E>(&self, elector: E, validators: Vec<PublicKey>) -> Followed<E> {
+        Followed { elector, validators: validators.into(), relay: self.clone() }
     }
 
     /// Keeps a block that this validator proposes until the engine has it sent, and gives its digest.
@@ -161,9 +159,7 @@ impl BlockRelay {
                     self.views.lock().proposals.insert(height, name.hash);
                     return;
                 }
-                Err(PublishError::Busy) => {
-                    tokio::time::sleep(RETRY_EVERY).await
-                }
+                Err(PublishError::Busy) => tokio::time::sleep(RETRY_EVERY).await,
                 Err(error) => return warn!(height, %error, "cannot send a proposal"),
             }
         }
@@ -192,6 +188,7 @@ impl Relay for BlockRelay {
 #[derive(Clone)]
 pub struct Followed<E> {
     elector: E,
+    validators: Arc<[PublicKey]>,
     relay: BlockRelay,
 }
 
@@ -199,12 +196,9 @@ impl<S: Scheme, E: elector::Config<S>> elector::Config<S> for Followed<E> {
     type Elector = Followed<E::Elector>;
 
     fn build(self, participants: &Set<S::PublicKey>) -> Self::Elector {
-        assert_eq!(
-            participants.len(),
-            self.relay.validators.len(),
-            "each validator needs a Rhizome key"
-        );
-        Followed { elector: self.elector.build(participants), relay: self.relay }
+        let Self { elector, validators, relay } = self;
+        assert_eq!(participants.len(), validators.len(), "each validator needs a Rhizome key");
+        Followed { elector: elector.build(participants), validators, relay }
     }
 }
 
@@ -217,7 +211,7 @@ impl<S: Scheme, E: Elector<S>> Elector<S> for Followed<E> {
 
     /// The engine elects a view's leader as it enters the view, so this is the position too.
     fn elect(&self, round: Round, input: Input<'_, S, Self>) -> Participant {
-        let BlockRelay { transport, validators, views, .. } = &self.relay;
+        let BlockRelay { transport, views, .. } = &self.relay;
         let leader = self.elector.elect(round, input);
         let coming = (1..VIEWS_AHEAD).map_while(|ahead| {
             let round = Round::new(round.epoch(), View::new(round.view().get() + ahead));
@@ -226,7 +220,7 @@ impl<S: Scheme, E: Elector<S>> Elector<S> for Followed<E> {
         let leaders: Vec<_> = [(round, leader)]
             .into_iter()
             .chain(coming)
-            .map(|(round, leader)| (height(round), validators[usize::from(leader)]))
+            .map(|(round, leader)| (height(round), self.validators[usize::from(leader)]))
             .collect();
         views.lock().enter(height(round), leaders.iter().copied());
         transport.set_position(height(round));

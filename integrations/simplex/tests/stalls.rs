@@ -1,5 +1,5 @@
 //! Ways in which a block relay can halt a chain. Four validator processes bear one fault, and Rhizome
-//! is their only way to get blocks.
+//! is their only network.
 
 #[path = "../src/bin/chain/network.rs"]
 mod network;
@@ -106,4 +106,34 @@ fn a_validator_that_cannot_know_who_led_while_it_was_away_catches_up_and_leads_a
 #[test]
 fn a_validator_that_was_away_for_many_windows_catches_up_from_the_others_stores() -> Result<()> {
     return_after("--retain-blocks 8", 150)
+}
+
+/// Nodes 0 to 3 found the chain. Node 4 joins, and node 0 leaves. Node 5 knows only the founders' roster.
+#[test]
+fn a_new_node_syncs_from_genesis_after_one_validator_has_joined_and_another_has_left() -> Result<()>
+{
+    let options = "--block-size 262144 --retain-blocks 8 --founders 4".split(' ').map(Into::into);
+    let mut network = Network::new(env!("CARGO_BIN_EXE_chain").into(), 6, options.collect())?;
+    (0..5).try_for_each(|index| network.start(index, &["--changes", "4,0"]))?;
+    let led = |log: &Log, epoch: u64, leader: usize| {
+        let marks = [format!("epoch {epoch},"), format!("validator {leader},")];
+        log.executed.iter().filter(|block| marks.iter().all(|mark| block.contains(mark))).count()
+    };
+    network
+        .wait("the one that left to follow the one that joined", |logs| led(&logs[0], 2, 4) >= 5)?;
+    {
+        let leaver = &network.logs()[0];
+        ensure!(led(leaver, 0, 0) > 0 && led(leaver, 0, 4) == 0 && led(leaver, 2, 0) == 0);
+        ensure!(leaver.others.contains(&"epoch 2 begins, and this node is Follower".into()));
+    }
+
+    // The leaver's blocks can now come only from the others' stores, and the joiner's votes are needed.
+    network.kill(0);
+    network.kill(1);
+    network.start(5, &[])?;
+    advance(&network, &[2, 3, 4, 5], 20)?;
+
+    // A founder returns from its disk to the last epoch's roster.
+    network.start(1, &[])?;
+    advance(&network, &[1, 2, 3, 4, 5], 20)
 }

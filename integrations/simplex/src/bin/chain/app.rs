@@ -1,71 +1,91 @@
 //! The application. A block names its parent and its proposer, and is otherwise noise. Like any chain
 //! with state, it needs a block's ancestors before it votes.
+//!
+//! The first final block that changes the validators ends its epoch. Whatever was built on it is
+//! dropped, and the next epoch starts from it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use commonware_actor::Feedback;
+use commonware_codec::Encode;
 use commonware_consensus::simplex::Plan;
-use commonware_consensus::simplex::types::{Activity, Context};
+use commonware_consensus::simplex::types::{Activity, Context, Finalization};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter, Viewable};
 use commonware_cryptography::blake3::Digest;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::channel::oneshot;
 use parking_lot::Mutex;
-use rhizome_transport::BlockHash;
 use rhizome_simplex::BlockRelay;
+use rhizome_transport::BlockHash;
 use tokio::sync::{OnceCell, mpsc, watch};
 
 use crate::attacks::Attacker;
-use crate::store::Store;
-use crate::validator::Scheme;
+use crate::committee::Scheme;
+use crate::store::{Progress, Store};
 
 /// A view, and the digest that the consensus has for it.
 type Name = (u64, Digest);
-pub const GENESIS: Digest = Digest([0; 32]);
+pub type Certificate = Finalization<Scheme, Digest>;
+/// Stands in a block for no change of the validators.
+const NO_CHANGE: u8 = u8::MAX;
 
 /// The start of a block.
 #[derive(Clone, Copy)]
-struct Head {
+pub struct Head {
     parent: Name,
     proposer: u8,
+    /// The node that joins or leaves the validators after this block.
+    change: Option<u8>,
 }
 
+#[derive(Clone)]
 pub enum Carrier {
     Rhizome(BlockRelay),
     /// For comparison: the leader sends its block to everyone over the engine's network.
     Engine(mpsc::UnboundedSender<Bytes>),
 }
 
+/// What a node's application keeps from one epoch to the next.
+#[derive(Clone)]
+pub struct Setup {
+    pub me: u8,
+    pub block_size: usize,
+    /// The change that validators vote for at the end of each epoch, and the view from which they do.
+    pub changes: (Vec<u8>, u64),
+    pub carrier: Carrier,
+    pub attacker: Option<Attacker>,
+    pub store: Arc<Store>,
+}
+
+/// The application during one epoch.
 #[derive(Clone)]
 pub struct App(Arc<State>);
 
 struct State {
-    me: u8,
-    block_size: usize,
-    carrier: Carrier,
-    attacker: Option<Attacker>,
-    store: Arc<Store>,
+    setup: Setup,
+    progress: Mutex<Progress>,
     /// The blocks that are not yet executed. Each is fetched once, however many wait for it.
     heads: Mutex<BTreeMap<Digest, Arc<OnceCell<Head>>>>,
     /// Rung when a block has come over the engine's network.
     arrived: watch::Sender<()>,
-    finalised: watch::Sender<Name>,
-    executed: Mutex<u64>,
+    finalised: watch::Sender<Option<Certificate>>,
 }
 
 impl Head {
     fn parse(mut block: &[u8]) -> Option<Head> {
         let (view, proposer) = (block.try_get_u64().ok()?, block.try_get_u8().ok()?);
-        Some(Head { parent: (view, Digest(*block.first_chunk()?)), proposer })
+        let change = Some(block.try_get_u8().ok()?).filter(|&node| node != NO_CHANGE);
+        Some(Head { parent: (view, Digest(*block.first_chunk()?)), proposer, change })
     }
 
     fn build(self, size: usize) -> Bytes {
         let mut block = Vec::with_capacity(size);
         block.put_u64(self.parent.0);
         block.put_u8(self.proposer);
+        block.put_u8(self.change.unwrap_or(NO_CHANGE));
         block.put_slice(&self.parent.1.0);
         let start = block.len();
         block.resize(size.max(start + 32), 0);
@@ -78,24 +98,40 @@ impl Head {
 }
 
 impl App {
-    pub fn new(
-        me: u8,
-        block_size: usize,
-        carrier: Carrier,
-        attacker: Option<Attacker>,
-        store: Arc<Store>,
-    ) -> Self {
+    pub fn new(setup: Setup, progress: Progress) -> Self {
         Self(Arc::new(State {
-            me,
-            block_size,
-            carrier,
-            attacker,
-            executed: Mutex::new(store.progress().0),
-            store,
+            setup,
+            progress: Mutex::new(progress),
             heads: Mutex::default(),
             arrived: watch::Sender::new(()),
-            finalised: watch::Sender::new((0, GENESIS)),
+            finalised: watch::Sender::new(None),
         }))
+    }
+
+    pub fn progress(&self) -> Progress {
+        *self.0.progress.lock()
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.progress().epoch
+    }
+
+    /// The newest certificate of this epoch.
+    pub fn finalised(&self) -> Option<Certificate> {
+        self.0.finalised.borrow().clone()
+    }
+
+    /// Takes a certificate that has been verified.
+    pub fn finalise(&self, certificate: Certificate) {
+        if let Carrier::Rhizome(relay) = &self.0.setup.carrier {
+            // A follower has no engine to give the position.
+            relay.transport().set_position(rhizome_simplex::height(certificate.round()));
+        }
+        self.0.finalised.send_modify(|newest| {
+            if newest.as_ref().is_none_or(|newest| newest.view() < certificate.view()) {
+                *newest = Some(certificate);
+            }
+        });
     }
 
     /// Takes in a block that did not come by Rhizome.
@@ -106,44 +142,58 @@ impl App {
         digest
     }
 
-    /// Executes finalised blocks in order, until the relay stops or the disk fails.
-    pub async fn execute(self) -> anyhow::Result<()> {
-        let (mut finalised, mut count) = (self.0.finalised.subscribe(), self.0.store.progress().1);
+    /// Executes finalised blocks in order, until the epoch ends. Returns the start of the next.
+    pub async fn execute(&self) -> anyhow::Result<Progress> {
+        let (mut finalised, store) = (self.0.finalised.subscribe(), &self.0.setup.store);
         finalised.mark_changed();
         loop {
             finalised.changed().await?;
-            let tip = *finalised.borrow_and_update();
-            let chain = self
-                .ancestry(tip)
-                .await
-                .ok_or(anyhow::anyhow!("a finalised block is unreadable"))?;
-            for ((view, digest), Head { proposer, .. }) in chain {
-                count += 1;
+            let Some(certificate) = finalised.borrow_and_update().clone() else { continue };
+            let tip = (certificate.view().get(), certificate.proposal.payload);
+            let chain = self.ancestry(tip).await;
+            let chain = chain.ok_or(anyhow::anyhow!("a finalised block is unreadable"))?;
+            for ((view, digest), Head { proposer, change, .. }) in chain {
+                let before = self.progress();
+                let (epoch, count, hash) = (before.epoch, before.count + 1, BlockHash(digest.0));
                 println!(
-                    "block {count}, view {view}, by validator {proposer}, {:.16}",
-                    BlockHash(digest.0)
+                    "block {count}, epoch {epoch}, view {view}, by validator {proposer}, {hash:.16}"
                 );
-                self.0.store.set_progress(view, count)?;
-                *self.0.executed.lock() = view;
+                if let Some(node) = change {
+                    let committee = before.committee.changed_by(node);
+                    let next =
+                        Progress { epoch: epoch + 1, committee, origin: digest, view: 0, count };
+                    store.keep_certificate(epoch, &certificate.encode())?;
+                    store.set_progress(next)?;
+                    return Ok(next);
+                }
+                let after = Progress { view, count, ..before };
+                store.set_progress(after)?;
+                *self.0.progress.lock() = after;
                 self.0.heads.lock().remove(&digest);
             }
         }
+    }
+
+    /// The change of validators that a block of this view must make.
+    fn change_due(&self, view: View) -> Option<u8> {
+        let (changes, from_view) = &self.0.setup.changes;
+        changes.get(self.epoch() as usize).copied().filter(|_| view.get() >= *from_view)
     }
 
     /// Gets a block, and keeps it. `None` if it is not one of this chain's.
     async fn head(&self, (view, digest): Name) -> Option<Head> {
         let mut arrived = self.0.arrived.subscribe();
         let cell = || Arc::clone(self.0.heads.lock().entry(digest).or_default());
-        let Carrier::Rhizome(relay) = &self.0.carrier else {
+        let Carrier::Rhizome(relay) = &self.0.setup.carrier else {
             arrived.wait_for(|()| cell().initialized()).await.ok()?;
             return cell().get().copied();
         };
         let fetch = async || {
             let block = relay
-                .get(Round::new(Epoch::zero(), View::new(view)), digest)
+                .get(Round::new(Epoch::new(self.epoch()), View::new(view)), digest)
                 .await
                 .map_err(drop)?;
-            let (head, store) = (Head::parse(&block.bytes()), Arc::clone(&self.0.store));
+            let (head, store) = (Head::parse(&block.bytes()), Arc::clone(&self.0.setup.store));
             tokio::task::spawn_blocking(move || store.keep(&block).expect("the disk works"));
             head.ok_or(())
         };
@@ -151,9 +201,9 @@ impl App {
     }
 
     /// Gets a block and its ancestors back to the last that was executed. Oldest first.
-    async fn ancestry(&self, mut name: Name) -> Option<Vec<(Name, Head)>> {
+    pub async fn ancestry(&self, mut name: Name) -> Option<Vec<(Name, Head)>> {
         let mut chain = Vec::new();
-        while name.0 > *self.0.executed.lock() {
+        while name.0 > self.progress().view {
             let head = self.head(name).await?;
             chain.push((name, head));
             name = head.parent;
@@ -185,12 +235,14 @@ impl Automaton for App {
         let (app, parent) = (self.clone(), (context.parent.0.get(), context.parent.1));
         answer(async move {
             app.ancestry(parent).await?;
-            let build = || Head { parent, proposer: app.0.me }.build(app.0.block_size);
+            let change = app.change_due(context.round.view());
+            let build =
+                || Head { parent, proposer: app.0.setup.me, change }.build(app.0.setup.block_size);
             let block = build();
-            if let Some(attacker) = &app.0.attacker {
+            if let Some(attacker) = &app.0.setup.attacker {
                 attacker.before_proposing(context.round, block.clone(), build()).await;
             }
-            Some(match &app.0.carrier {
+            Some(match &app.0.setup.carrier {
                 Carrier::Rhizome(relay) => relay.stage(context.round, block),
                 Carrier::Engine(outgoing) => {
                     outgoing.send(block.clone()).ok()?;
@@ -205,7 +257,8 @@ impl Automaton for App {
         answer(async move {
             let head = app.head((context.round.view().get(), digest)).await;
             app.ancestry(parent).await?;
-            Some(head.is_some_and(|head| head.parent == parent))
+            let change = app.change_due(context.round.view());
+            Some(head.is_some_and(|head| head.parent == parent && head.change == change))
         })
     }
 }
@@ -218,7 +271,7 @@ impl Relay for App {
     type Plan = Plan<PublicKey>;
 
     fn broadcast(&mut self, digest: Digest, plan: Self::Plan) -> Feedback {
-        match &self.0.carrier {
+        match &self.0.setup.carrier {
             Carrier::Rhizome(relay) => relay.clone().broadcast(digest, plan),
             Carrier::Engine(_) => Feedback::Ok,
         }
@@ -229,12 +282,9 @@ impl Reporter for App {
     type Activity = Activity<Scheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        match (activity, &self.0.carrier) {
+        match (activity, &self.0.setup.carrier) {
             (Activity::Nullification(it), Carrier::Rhizome(relay)) => relay.nullified(it.round),
-            (Activity::Finalization(it), _) => {
-                let name = (it.view().get(), it.proposal.payload);
-                self.0.finalised.send_modify(|newest| *newest = name.max(*newest));
-            }
+            (Activity::Finalization(certificate), _) => self.finalise(certificate),
             _ => {}
         }
         Feedback::Ok

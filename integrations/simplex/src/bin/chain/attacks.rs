@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_consensus::types::Round;
-use rhizome_transport::{PublishError, Transport};
 use rhizome_simplex::height;
+use rhizome_transport::{PublishError, Transport};
 
 /// In this time a block gets to a neighbour first.
 const HEAD_START: Duration = Duration::from_millis(50);
 const SQUATTED_HEIGHTS: u64 = 100;
 
+#[derive(Clone)]
 pub enum Attacker {
     /// Sends each proposal through the first transport, and at the same moment another through the second.
     Twin(Transport, Transport),

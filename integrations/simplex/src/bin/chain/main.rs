@@ -1,11 +1,13 @@
-//! A small chain: simplex votes on Commonware's network, and blocks travel by Rhizome alone.
+//! A small chain: Commonware's simplex, with its blocks and votes carried by Rhizome alone.
 //!
 //! Its keys are fixed, so it is for trying things out and nothing else.
 
 mod app;
 mod attacks;
+mod committee;
 mod network;
 mod store;
+mod sync;
 mod validator;
 
 use std::time::{Duration, Instant};
@@ -53,9 +55,10 @@ fn main() -> anyhow::Result<()> {
         println!("{}: executed by all", network.logs()[0].executed[count - 1]);
     }
     network.check_agreement()?;
-    let mut gaps: Vec<Duration> = times.windows(2).map(|pair| pair[1] - pair[0]).collect();
-    gaps.sort();
-    let median = gaps.get(gaps.len() / 2).copied().unwrap_or_default();
-    println!("All executed the same {} blocks, one every {median:.0?} at the median.", args.blocks);
+    let mean = match times[..] {
+        [first, .., last] => (last - first) / (times.len() as u32 - 1),
+        _ => Duration::ZERO,
+    };
+    println!("All executed the same {} blocks, one every {mean:.0?} on average.", args.blocks);
     Ok(())
 }

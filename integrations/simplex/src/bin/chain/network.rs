@@ -115,11 +115,16 @@ impl Drop for Network {
     }
 }
 
-/// A port that is free for both the engine's TCP and Rhizome's UDP, below those that the system hands out.
+/// An even port that is free for the engine's TCP and Rhizome's blocks, with the next one free for votes.
+/// It is below those that the system hands out.
 pub fn free_address() -> SocketAddr {
     loop {
-        let address = SocketAddr::from(([127, 0, 0, 1], rand::random_range(10_000..30_000)));
-        if TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok() {
+        let port = 2 * rand::random_range(5_000..15_000);
+        let [address, votes] =
+            [port, port + 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        if TcpListener::bind(address).is_ok()
+            && UdpSocket::bind(address).and(UdpSocket::bind(votes)).is_ok()
+        {
             return address;
         }
     }

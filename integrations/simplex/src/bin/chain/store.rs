@@ -3,7 +3,24 @@
 use std::path::PathBuf;
 use std::{fs, io};
 
+use bytes::Buf;
+use commonware_cryptography::blake3::Digest;
 use rhizome_transport::{Archive, Block, BlockName};
+
+use crate::committee::Committee;
+
+/// The chain's whole state.
+#[derive(Clone, Copy)]
+pub struct Progress {
+    pub epoch: u64,
+    pub committee: Committee,
+    /// The block that ended the previous epoch.
+    pub origin: Digest,
+    /// The view of this epoch's last executed block, or 0.
+    pub view: u64,
+    /// How many blocks have been executed since genesis.
+    pub count: u64,
+}
 
 /// It survives a killed process. A real chain's would sync, and take each block before it is certified.
 pub struct Store(PathBuf);
@@ -18,16 +35,27 @@ impl Store {
         fs::write(self.path(block.name(), "proof"), block.proof())
     }
 
-    /// The view of the last block that was executed, and how many there have been.
-    pub fn progress(&self) -> (u64, u64) {
-        let text = fs::read_to_string(self.0.join("progress")).unwrap_or_default();
-        let parse = |(view, count): (&str, &str)| Some((view.parse().ok()?, count.parse().ok()?));
-        text.split_once(' ').and_then(parse).unwrap_or_default()
+    pub fn progress(&self) -> Option<Progress> {
+        let mut bytes = &fs::read(self.0.join("progress")).ok()?[..];
+        let [epoch, committee, view, count] = [(); 4].map(|()| bytes.get_u64());
+        let (committee, origin) = (Committee(committee), Digest(*bytes.first_chunk()?));
+        Some(Progress { epoch, committee, origin, view, count })
     }
 
-    pub fn set_progress(&self, view: u64, count: u64) -> io::Result<()> {
-        fs::write(self.0.join("next"), format!("{view} {count}"))?;
+    pub fn set_progress(&self, progress: Progress) -> io::Result<()> {
+        let Progress { epoch, committee, origin, view, count } = progress;
+        let numbers = [epoch, committee.0, view, count].map(u64::to_be_bytes);
+        fs::write(self.0.join("next"), [numbers.as_flattened(), &origin.0].concat())?;
         fs::rename(self.0.join("next"), self.0.join("progress"))
+    }
+
+    /// A certificate that makes a past epoch's last block final.
+    pub fn certificate(&self, epoch: u64) -> Option<Vec<u8>> {
+        fs::read(self.0.join(format!("{epoch}.certificate"))).ok()
+    }
+
+    pub fn keep_certificate(&self, epoch: u64, certificate: &[u8]) -> io::Result<()> {
+        fs::write(self.0.join(format!("{epoch}.certificate")), certificate)
     }
 
     fn path(&self, BlockName { height, hash }: BlockName, kind: &str) -> PathBuf {

@@ -1,39 +1,41 @@
-//! One validator: an engine, its network for votes, and a relay for blocks.
+//! One node: an engine for each epoch in which it is a validator, and the networks under that.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, process, thread};
+use std::{future, io, process, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use commonware_consensus::simplex::elector::{Random, RandomVersion, RoundRobin};
-use commonware_consensus::simplex::scheme::bls12381_threshold::vrf;
+use commonware_consensus::simplex::elector::{self, Random, RandomVersion, RoundRobin};
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
-use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
-use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinSig};
-use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use commonware_cryptography::blake3::Digest;
+use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::{ChaCha20Poly1305, Signer};
-use commonware_p2p::{
-    CheckedSender, Manager, Receiver, Recipients, Sender, authenticated::discovery,
-};
-use commonware_runtime::{Quota, Runner, Supervisor, buffer::paged::CacheRef};
+use commonware_p2p::authenticated::discovery;
+use commonware_p2p::{Blocker, CheckedSender, Manager, Receiver, Recipients, Sender};
+use commonware_runtime::tokio::Context;
+use commonware_runtime::{Handle, Quota, Runner, Supervisor, buffer::paged::CacheRef};
 use commonware_stream::{cups, sake};
-use commonware_utils::{Faults, N3f1, NZDuration, NZU16, NZU32, NZUsize, ordered::Set};
-use rand::SeedableRng;
-use rhizome_transport::{Event, Events, Identity, Member, Roster, Schedule, Transport, TransportConfig};
-use rhizome_simplex::BlockRelay;
+use commonware_utils::{Faults, N3f1, NZDuration, NZU16, NZU32, NZUsize};
+use rhizome_messages::{Messenger, Peer};
+use rhizome_simplex::{BlockRelay, Votes};
+use rhizome_transport::{Event, Events, Transport, TransportConfig};
 
-use crate::app::{App, Carrier, GENESIS};
+use crate::app::{App, Carrier, Setup};
 use crate::attacks::Attacker;
+use crate::committee::{Committee, NAMESPACE, Nodes, Scheme, identity};
 use crate::network::free_address;
-use crate::store::Store;
+use crate::store::{Progress, Store};
+use crate::sync;
 
-pub type Scheme = vrf::Scheme<PublicKey, MinSig>;
-
-const NAMESPACE: &str = "rhizome-simplex-example";
+/// Each node's quota of votes and certificates at each other. On one machine a view takes 10 ms.
+const MESSAGES_PER_SECOND: NonZeroU16 = NZU16!(2000);
+/// The channel of [`sync`]. Each epoch's engine has three of the low ones.
+const SYNC_CHANNEL: u64 = u64::MAX;
 /// The engine's network dials one peer at a time. At its own pace sixteen take 8 s to meet.
 const DIAL_EVERY: Duration = Duration::from_millis(100);
 /// The victim of `--attack twin`.
@@ -41,12 +43,22 @@ const VICTIM: usize = 1;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// This validator's place among the addresses.
+    /// This node's place among the addresses.
     #[arg(long)]
     me: u8,
-    /// Every validator's address: TCP for votes, and UDP for blocks.
+    /// Every node's UDP address for blocks. Votes use the next port, or this one over TCP.
     #[arg(long, value_delimiter = ',', required = true)]
     addresses: Vec<SocketAddr>,
+    /// So many nodes, from the first, are the validators at genesis, and the rest follow. By default all.
+    #[arg(long)]
+    founders: Option<usize>,
+    /// Vote for the first of these nodes to join or leave after the first epoch, and so on.
+    /// A follower needs none: it reads the changes in the blocks.
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["tcp_votes", "without_rhizome"])]
+    changes: Vec<u8>,
+    /// The view in which an epoch's change is first proposed.
+    #[arg(long, default_value_t = 20)]
+    epoch_views: u64,
     /// Where the engine's journal and the chain's blocks are kept.
     #[arg(long)]
     dir: PathBuf,
@@ -65,7 +77,10 @@ pub struct Args {
     /// How long a leader has for its proposal, in milliseconds. Its block has twice as long.
     #[arg(long, default_value_t = 1000)]
     timeout_ms: u64,
-    /// For comparison: send blocks over the engine's own network, and do not start Rhizome.
+    /// For comparison: send votes over the engine's own network.
+    #[arg(long)]
+    tcp_votes: bool,
+    /// For comparison: send blocks over it too, and do not start Rhizome.
     #[arg(long)]
     without_rhizome: bool,
     /// Misbehave.
@@ -100,87 +115,110 @@ pub fn run(args: Args) -> Result<()> {
         .start(async |context| validate(context, args).await)
 }
 
-async fn validate(context: commonware_runtime::tokio::Context, args: Args) -> Result<()> {
-    let (me, count) = (usize::from(args.me), args.addresses.len());
-    // The engine numbers validators in the order of their keys.
-    let mut signers: Vec<_> = (0..count as u64).map(PrivateKey::from_seed).collect();
-    signers.sort_by_key(Signer::public_key);
-    let validators = Set::from_iter_dedup(signers.iter().map(Signer::public_key));
-    let dealer = rand::rngs::StdRng::seed_from_u64(1);
-    let (sharing, shares) =
-        deal_anonymous::<MinSig, N3f1>(dealer, Mode::NonZeroCounter, NZU32!(count as u32));
-    let share = shares.get(me).context("`--me` is not among the addresses")?.clone();
-    let scheme = Scheme::signer(NAMESPACE.as_bytes(), validators.clone(), sharing, share)
-        .context("the share is not of this sharing")?;
+async fn validate(context: Context, args: Args) -> Result<()> {
+    let count = args.addresses.len();
+    let founders = args.founders.unwrap_or(count);
+    ensure!(count <= 64 && (1..=count).contains(&founders), "too many nodes or founders");
+    let is_node = |node: &u8| usize::from(*node) < count;
+    ensure!(args.changes.iter().chain([&args.me]).all(is_node), "a node has no address");
 
-    let handshake = sake::Sake {
-        signer: signers[me].clone(),
-        synchrony_bound: Duration::from_secs(5),
-        max_handshake_age: Duration::from_secs(10),
-        version: sake::Version::V1,
-    };
-    let others = (0..count).filter(|&other| other != me);
-    let mut p2p = discovery::Config::local(
-        cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
-        NAMESPACE.as_bytes(),
-        args.addresses[me],
-        args.addresses[me],
-        others.map(|other| (signers[other].public_key(), args.addresses[other].into())).collect(),
-        NZUsize!(count),
-        (1 << 20) + if args.without_rhizome { args.block_size as u32 } else { 0 },
-        NZUsize!(1024),
-    );
-    p2p.dial_frequency = DIAL_EVERY;
-    let (mut network, mut oracle) = discovery::Network::new(context.child("network"), p2p);
-    oracle.track(0, validators);
-    let [mut votes, certificates, resolver, (mut send_block, mut next_block)] =
-        [0, 1, 2, 3].map(|channel| network.register(channel, Quota::per_second(NZU32!(2000))));
-    network.start();
-
+    let nodes = Nodes::new(args.me.into(), args.addresses.clone());
     let store = Arc::new(Store::open(args.dir.join("blocks"))?);
-    let timeout = Duration::from_millis(args.timeout_ms);
-    // The engine's type depends on its elector's.
-    macro_rules! start_engine {
-        ($app:expr, $elector:expr) => {{
-            let config = simplex::Config {
-                scheme,
-                elector: $elector,
-                blocker: oracle,
-                automaton: $app.clone(),
-                relay: $app.clone(),
-                reporter: $app.clone(),
-                track_historical_votes: false,
-                strategy: commonware_parallel::Sequential,
-                partition: "simplex".into(),
-                mailbox_size: NZUsize!(1024),
-                epoch: Epoch::zero(),
-                floor: Floor::Genesis(GENESIS),
-                replay_buffer: NZUsize!(1 << 20),
-                write_buffer: NZUsize!(1 << 20),
-                page_cache: CacheRef::new(NZU16!(16_384), NZUsize!(1000)),
-                leader_timeout: timeout,
-                certification_timeout: timeout * 2,
-                timeout_retry: Duration::from_secs(1),
-                view_retention: ViewDelta::new(10),
-                skip: SkipPolicy::Enabled { timeout: timeout * 3, budget: Default::default() },
-                fetch_timeout: NZDuration!(Duration::from_secs(1)),
-                fetch_retry_delay: Duration::from_millis(100),
-                forward: ForwardPolicy::Disabled,
-            };
-            simplex::Engine::new(context.child("engine"), config).start(
-                votes,
-                certificates,
-                resolver,
-            );
-            $app.execute().await
-        }};
+    let committee = Committee::of_first(founders);
+    let genesis = Progress { epoch: 0, committee, origin: Digest([0; 32]), view: 0, count: 0 };
+    let progress = store.progress().unwrap_or(genesis);
+    let node = Node { context, args, nodes, store };
+    if node.args.tcp_votes || node.args.without_rhizome {
+        node.run_on_tcp(progress).await
+    } else {
+        node.run(progress).await
     }
-    let (turns, random): (RoundRobin, Random) =
-        (RoundRobin::default(), Random::new(RandomVersion::V1));
+}
 
-    if args.without_rhizome {
+struct Node {
+    context: Context,
+    args: Args,
+    nodes: Nodes,
+    store: Arc<Store>,
+}
+
+impl Node {
+    /// Follows the chain from epoch to epoch, and votes in those in which this node is a validator.
+    async fn run(&self, mut progress: Progress) -> Result<()> {
+        let Self { nodes, store, .. } = self;
+        let (relay, setup) = self.start_relay(progress.committee)?;
+        let votes = self.start_votes().await?;
+        let everyone = nodes.peers(Committee::of_first(nodes.addresses.len()));
+        let (mut sync_channel, first_epoch) =
+            (votes.register(SYNC_CHANNEL, everyone), progress.epoch);
+        loop {
+            let Progress { epoch, committee, .. } = progress;
+            let (app, scheme) =
+                (App::new(setup.clone(), progress), nodes.scheme(epoch, committee)?);
+            let mut engine = None;
+            let vote = async {
+                if committee.contains(nodes.me) {
+                    let mut channels = [0, 1, 2]
+                        .map(|kind| votes.register(3 * epoch + kind, nodes.peers(committee)));
+                    if epoch == first_epoch {
+                        await_quorum(&relay, &mut channels[0].0, committee).await?;
+                    }
+                    engine = Some(self.start_on_relay(&app, &relay, votes.clone(), channels)?);
+                }
+                future::pending::<Result<()>>().await
+            };
+            progress = tokio::select! {
+                next = app.execute() => next?,
+                failed = sync::run(&app, &scheme, store, &mut sync_channel) => return failed,
+                failed = vote => return failed,
+            };
+            engine.inspect(Handle::abort);
+            let (roster, pins) =
+                (nodes.roster(progress.committee)?, nodes.pins(progress.committee));
+            let standing = relay.transport().set_peers(Some(roster), Some(pins)).await?.standing;
+            println!("epoch {} begins, and this node is {standing:?}", progress.epoch);
+        }
+    }
+
+    /// Runs the first epoch on the engine's own network, for comparison.
+    async fn run_on_tcp(&self, progress: Progress) -> Result<()> {
+        let Self { context, args, nodes, .. } = self;
+        let handshake = sake::Sake {
+            signer: nodes.signers[nodes.me].clone(),
+            synchrony_bound: Duration::from_secs(5),
+            max_handshake_age: Duration::from_secs(10),
+            version: sake::Version::V1,
+        };
+        let contact =
+            |other: usize| (nodes.signers[other].public_key(), args.addresses[other].into());
+        let mut p2p = discovery::Config::local(
+            cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
+            NAMESPACE.as_bytes(),
+            args.addresses[nodes.me],
+            args.addresses[nodes.me],
+            nodes.others().map(contact).collect(),
+            NZUsize!(args.addresses.len()),
+            (1 << 20) + if args.without_rhizome { args.block_size as u32 } else { 0 },
+            NZUsize!(1024),
+        );
+        p2p.dial_frequency = DIAL_EVERY;
+        let (mut network, mut oracle) = discovery::Network::new(context.child("network"), p2p);
+        oracle.track(0, nodes.participants(progress.committee));
+        let mut register = |channel| network.register(channel, Quota::per_second(NZU32!(2000)));
+        let (mut channels, (mut send_block, mut next_block)) =
+            ([0, 1, 2].map(&mut register), register(3));
+        network.start();
+
+        if !args.without_rhizome {
+            let (relay, setup) = self.start_relay(progress.committee)?;
+            await_quorum(&relay, &mut channels[0].0, progress.committee).await?;
+            let app = App::new(setup, progress);
+            self.start_on_relay(&app, &relay, oracle, channels)?;
+            return app.execute().await.map(drop);
+        }
+
         let (outgoing, mut proposed) = tokio::sync::mpsc::unbounded_channel();
-        let app = App::new(args.me, args.block_size, Carrier::Engine(outgoing), None, store);
+        let app = App::new(self.setup(Carrier::Engine(outgoing), None), progress);
         let receiver = app.clone();
         tokio::spawn(async move {
             while let Ok((_, block)) = next_block.recv().await {
@@ -193,46 +231,128 @@ async fn validate(context: commonware_runtime::tokio::Context, args: Args) -> Re
             }
         });
         // Nothing repeats such a block, so the first must not be sent before the links are up.
-        await_peers(&mut votes.0, count - 1).await;
-        return start_engine!(app, turns);
+        await_peers(&mut channels[0].0, nodes.others().count()).await;
+        self.start_engine(&app, <RoundRobin>::default(), oracle, channels)?;
+        app.execute().await.map(drop)
     }
 
-    let mut config = transport_config(&args, false)?;
-    config.archive = Some(store.clone());
-    let (relay, events) =
-        BlockRelay::start(config, (0..count).map(|it| identity(it).key()).collect())?;
-    tokio::spawn(print_disputes(events));
-    let attacker = match args.attack {
-        Some(Attack::Twin) => Some(Attacker::Twin(
-            relay.transport().clone(),
-            Transport::start(transport_config(&args, true)?)?.0,
-        )),
-        Some(Attack::Decoy) => Some(Attacker::Decoy(relay.transport().clone())),
-        Some(Attack::Squat) => Some(Attacker::Squatter(relay.transport().clone())),
-        None => None,
-    };
-    // A proposal before both networks are up would be lost, and its view with it.
-    relay.transport().ready().await?;
-    await_peers(&mut votes.0, N3f1::quorum(count) as usize - 1).await;
-    let app = App::new(args.me, args.block_size, Carrier::Rhizome(relay.clone()), attacker, store);
-    match args.random_leaders {
-        true => start_engine!(app, relay.follow(random)),
-        false => start_engine!(app, relay.follow(turns)),
+    async fn start_votes(&self) -> Result<Votes> {
+        let address = |node: usize| {
+            let blocks = self.args.addresses[node];
+            SocketAddr::new(blocks.ip(), blocks.port().wrapping_add(1))
+        };
+        let config = rhizome_messages::Config {
+            link_secret: identity(self.nodes.me).link_secret(),
+            network_id: blake3::hash(NAMESPACE.as_bytes()).into(),
+            messages_per_second: MESSAGES_PER_SECOND,
+        };
+        let (messenger, inbox) = Messenger::bind(address(self.nodes.me), config).await?;
+        let peer =
+            |node| Peer { link_key: identity(node).link_key(), addresses: address(node).into() };
+        messenger.set_peers(&Vec::from_iter(self.nodes.others().map(peer)));
+        Ok(Votes::new(messenger, inbox))
+    }
+
+    fn start_relay(&self, committee: Committee) -> Result<(BlockRelay, Setup)> {
+        let mut config = transport_config(&self.args, committee, false)?;
+        config.archive = Some(self.store.clone());
+        let (relay, events) = BlockRelay::start(config)?;
+        tokio::spawn(print_disputes(events));
+        let transport = relay.transport().clone();
+        let attacker = match self.args.attack {
+            Some(Attack::Twin) => {
+                let (twin, _) = Transport::start(transport_config(&self.args, committee, true)?)?;
+                Some(Attacker::Twin(transport, twin))
+            }
+            Some(Attack::Decoy) => Some(Attacker::Decoy(transport)),
+            Some(Attack::Squat) => Some(Attacker::Squatter(transport)),
+            None => None,
+        };
+        Ok((relay.clone(), self.setup(Carrier::Rhizome(relay), attacker)))
+    }
+
+    fn setup(&self, carrier: Carrier, attacker: Option<Attacker>) -> Setup {
+        let Args { me, block_size, ref changes, epoch_views, .. } = self.args;
+        let (changes, store) = ((changes.clone(), epoch_views), Arc::clone(&self.store));
+        Setup { me, block_size, changes, carrier, attacker, store }
+    }
+
+    /// Starts an engine whose elections the relay follows.
+    fn start_on_relay(
+        &self,
+        app: &App,
+        relay: &BlockRelay,
+        blocker: impl Blocker<PublicKey = PublicKey>,
+        channels: [(impl Sender<PublicKey = PublicKey>, impl Receiver<PublicKey = PublicKey>); 3],
+    ) -> Result<Handle<()>> {
+        let keys = app.progress().committee.iter().map(|node| identity(node).key()).collect();
+        if self.args.random_leaders {
+            let elector = relay.follow(<Random>::new(RandomVersion::V1), keys);
+            self.start_engine(app, elector, blocker, channels)
+        } else {
+            self.start_engine(app, relay.follow(<RoundRobin>::default(), keys), blocker, channels)
+        }
+    }
+
+    fn start_engine(
+        &self,
+        app: &App,
+        elector: impl elector::Config<Scheme>,
+        blocker: impl Blocker<PublicKey = PublicKey>,
+        channels: [(impl Sender<PublicKey = PublicKey>, impl Receiver<PublicKey = PublicKey>); 3],
+    ) -> Result<Handle<()>> {
+        let Progress { epoch, committee, origin, .. } = app.progress();
+        let timeout = Duration::from_millis(self.args.timeout_ms);
+        let config = simplex::Config {
+            scheme: self.nodes.scheme(epoch, committee)?,
+            elector,
+            blocker,
+            automaton: app.clone(),
+            relay: app.clone(),
+            reporter: app.clone(),
+            track_historical_votes: false,
+            strategy: commonware_parallel::Sequential,
+            partition: format!("simplex-{epoch}"),
+            mailbox_size: NZUsize!(1024),
+            epoch: Epoch::new(epoch),
+            floor: Floor::Genesis(origin),
+            replay_buffer: NZUsize!(1 << 20),
+            write_buffer: NZUsize!(1 << 20),
+            page_cache: CacheRef::new(NZU16!(16_384), NZUsize!(1000)),
+            leader_timeout: timeout,
+            certification_timeout: timeout * 2,
+            timeout_retry: Duration::from_secs(1),
+            view_retention: ViewDelta::new(10),
+            skip: SkipPolicy::Enabled { timeout: timeout * 3, budget: Default::default() },
+            fetch_timeout: NZDuration!(Duration::from_secs(1)),
+            fetch_retry_delay: Duration::from_millis(100),
+            forward: ForwardPolicy::Disabled,
+        };
+        let context = self.context.child("engine").with_attribute("epoch", epoch);
+        let [votes, certificates, resolver] = channels;
+        Ok(simplex::Engine::new(context, config).start(votes, certificates, resolver))
     }
 }
 
-/// Waits until the engine's network reaches so many others.
+/// Waits for both networks. A proposal before then would be lost, and its view with it.
+async fn await_quorum(
+    relay: &BlockRelay,
+    votes: &mut impl Sender,
+    committee: Committee,
+) -> Result<()> {
+    relay.transport().ready().await?;
+    await_peers(votes, N3f1::quorum(committee.iter().count()) as usize - 1).await;
+    Ok(())
+}
+
+/// Waits until a channel reaches so many others.
 async fn await_peers(sender: &mut impl Sender, peers: usize) {
     while sender.check(Recipients::All).map_or(0, |all| all.recipients().len()) < peers {
         tokio::time::sleep(DIAL_EVERY).await;
     }
 }
 
-fn identity(validator: usize) -> Identity {
-    Identity::from_secret([validator as u8; 32])
-}
-
-fn transport_config(args: &Args, is_twin: bool) -> Result<TransportConfig> {
+fn transport_config(args: &Args, committee: Committee, is_twin: bool) -> Result<TransportConfig> {
     let me = usize::from(args.me);
     let address = |other: usize| match (args.twin, me, other) {
         (Some(twin), VICTIM, 0) => twin,
@@ -241,10 +361,9 @@ fn transport_config(args: &Args, is_twin: bool) -> Result<TransportConfig> {
         (Some(_), 0, 1..) if is_twin != (other == VICTIM) => free_address(),
         _ => args.addresses[other],
     };
-    let member = |other| Member::producer(&identity(other), address(other), Roster::DEFAULT_MTU);
-    let members = (0..args.addresses.len()).map(member).collect::<Result<_, _>>()?;
-    let roster = Roster::new(NAMESPACE, Roster::DEFAULT_MTU, 16 << 20, Schedule::Any, members)?;
-    let mut config = TransportConfig::new(identity(me), roster);
+    let nodes = Nodes::new(me, (0..args.addresses.len()).map(address).collect());
+    let mut config = TransportConfig::new(identity(me), nodes.roster(committee)?);
+    (config.pins, config.listen) = (nodes.pins(committee), Some(nodes.addresses[me]));
     config.retain_blocks = args.retain_blocks;
     (config.uplink_mbit, config.downlink_mbit) = (args.mbit, args.mbit);
     config.publish_quorum = is_twin.then_some(1);

@@ -1,0 +1,110 @@
+//! Every node's keys, and what follows from who the validators are.
+//!
+//! The keys are fixed, and each node deals an epoch's threshold key for itself. A real chain would
+//! read the entries from its state, and run a distributed key generation.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result};
+use commonware_consensus::simplex::scheme::bls12381_threshold::vrf;
+use commonware_cryptography::Signer;
+use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
+use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinSig};
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use commonware_utils::{N3f1, NZU32, ordered::Set};
+use rand::SeedableRng;
+use rhizome_messages::LinkKey;
+use rhizome_transport::{Identity, Member, Pin, Roster, Schedule};
+
+pub type Scheme = vrf::Scheme<PublicKey, MinSig>;
+
+pub const NAMESPACE: &str = "rhizome-simplex-example";
+
+/// The validators of an epoch, as one bit for each node.
+#[derive(Clone, Copy)]
+pub struct Committee(pub u64);
+
+impl Committee {
+    pub fn of_first(count: usize) -> Self {
+        Self((0..count).map(|node| 1 << node).sum())
+    }
+
+    /// The committee after this node has joined or left.
+    pub fn changed_by(self, node: u8) -> Self {
+        Self(self.0 ^ 1 << node)
+    }
+
+    pub fn contains(self, node: usize) -> bool {
+        self.0 >> node & 1 == 1
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = usize> {
+        (0..u64::BITS as usize).filter(move |&node| self.contains(node))
+    }
+}
+
+/// All the nodes, validators or not, as one of them knows them.
+pub struct Nodes {
+    pub me: usize,
+    /// Where each takes blocks.
+    pub addresses: Vec<SocketAddr>,
+    /// In the order of their public keys, which is how the engine numbers validators.
+    pub signers: Vec<PrivateKey>,
+}
+
+pub fn identity(node: usize) -> Identity {
+    Identity::from_secret([node as u8; 32])
+}
+
+impl Nodes {
+    pub fn new(me: usize, addresses: Vec<SocketAddr>) -> Self {
+        let mut signers: Vec<_> = (0..addresses.len() as u64).map(PrivateKey::from_seed).collect();
+        signers.sort_by_key(Signer::public_key);
+        Self { me, addresses, signers }
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = usize> {
+        (0..self.addresses.len()).filter(|&node| node != self.me)
+    }
+
+    pub fn participants(&self, committee: Committee) -> Set<PublicKey> {
+        Set::from_iter_dedup(committee.iter().map(|node| self.signers[node].public_key()))
+    }
+
+    /// The engine's keys and the link keys of the others among `nodes`.
+    pub fn peers(&self, nodes: Committee) -> BTreeMap<PublicKey, LinkKey> {
+        let keys = |node: usize| (self.signers[node].public_key(), identity(node).link_key());
+        self.others().filter(|&node| nodes.contains(node)).map(keys).collect()
+    }
+
+    /// Signs and verifies for a validator, and only verifies for a follower.
+    pub fn scheme(&self, epoch: u64, committee: Committee) -> Result<Scheme> {
+        let (participants, namespace) = (self.participants(committee), NAMESPACE.as_bytes());
+        let dealer = rand::rngs::StdRng::seed_from_u64(epoch + 1);
+        let count = NZU32!(participants.len() as u32);
+        let (sharing, shares) = deal_anonymous::<MinSig, N3f1>(dealer, Mode::NonZeroCounter, count);
+        match committee.iter().position(|node| node == self.me) {
+            Some(seat) => Scheme::signer(namespace, participants, sharing, shares[seat].clone())
+                .context("the share is not of this sharing"),
+            None => Ok(Scheme::verifier(namespace, participants, sharing)),
+        }
+    }
+
+    pub fn roster(&self, committee: Committee) -> Result<Roster> {
+        let mtu = Roster::DEFAULT_MTU;
+        let entry = |node| Member::producer(&identity(node), self.addresses[node], mtu);
+        let mut entries = committee.iter().map(entry).collect::<Result<_, _>>()?;
+        for (seat, fault) in Roster::sift(&mut entries, mtu) {
+            tracing::warn!(seat, %fault, "a validator with a bad entry gets no blocks");
+        }
+        Ok(Roster::new(NAMESPACE, mtu, 16 << 20, Schedule::Any, entries)?)
+    }
+
+    /// Two nodes pin each other unless both are validators, who find each other by the roster.
+    pub fn pins(&self, committee: Committee) -> Vec<Pin> {
+        let needs_pin = |&node: &usize| !(committee.contains(node) && committee.contains(self.me));
+        let pin = |node| Pin::of(&identity(node), self.addresses[node]);
+        self.others().filter(needs_pin).map(pin).collect()
+    }
+}
