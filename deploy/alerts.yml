@@ -38,7 +38,7 @@ groups:
           summary: "{{ $labels.instance }} has given up heights that it never delivered"
 
       - alert: RhizomeFewNeighbours
-        expr: rhizome_neighbours < clamp_max(rhizome_roster_members - 1, 4) and rhizome_public == 1
+        expr: rhizome_neighbours < clamp_max(rhizome_roster_public_members - 1, 4) and rhizome_public == 1
         for: 5m
         labels: { severity: warning }
         annotations:

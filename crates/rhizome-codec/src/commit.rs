@@ -24,6 +24,12 @@ pub struct Trapdoor {
     halved: Vec<Limbs>,
 }
 
+impl Drop for Trapdoor {
+    fn drop(&mut self) {
+        zeroize::Zeroize::zeroize(&mut self.halved);
+    }
+}
+
 impl Trapdoor {
     /// Derives `width` logarithms from a secret. A narrower width gives a prefix of them.
     ///

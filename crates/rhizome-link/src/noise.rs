@@ -34,7 +34,7 @@ pub(crate) struct Session {
 
 /// A node's side of every handshake.
 pub(crate) struct Noise {
-    secret: [u8; 32],
+    secret: zeroize::Zeroizing<[u8; 32]>,
     prologue: Vec<u8>,
     offer: Offer,
 }
@@ -44,7 +44,11 @@ pub(crate) struct Call(Box<HandshakeState>);
 
 impl Noise {
     pub fn new(secret: [u8; 32], network_id: &[u8; 32], offer: Offer) -> Noise {
-        Noise { secret, offer, prologue: [&b"rhizome link"[..], &[VERSION], network_id].concat() }
+        Noise {
+            secret: secret.into(),
+            offer,
+            prologue: [&b"rhizome link"[..], &[VERSION], network_id].concat(),
+        }
     }
 
     pub fn call(
@@ -81,7 +85,7 @@ impl Noise {
     fn builder<'a>(&'a self, peer: &'a Key, ephemeral: [u8; 32]) -> Option<Builder<'a>> {
         Builder::with_resolver(PROTOCOL.parse().ok()?, Box::new(Ephemeral(ephemeral)))
             .prologue(&self.prologue)
-            .and_then(|builder| builder.local_private_key(&self.secret))
+            .and_then(|builder| builder.local_private_key(&*self.secret))
             .and_then(|builder| builder.remote_public_key(peer))
             .ok()
     }

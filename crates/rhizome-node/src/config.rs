@@ -10,6 +10,7 @@ use rhizome_mesh::{
 };
 use rhizome_transport::{DEFAULT_PORT, TransportConfig, own_entry};
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 use crate::store::{Directory, Label, OpenError, Opening};
 
@@ -47,6 +48,9 @@ pub struct Settings {
     pub publish_copies: Option<usize>,
     /// See [`Config::workers`]. By default 2, and up to 6 on a producer with cores to spare.
     pub workers: Option<usize>,
+    /// See [`Config::client_judges`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub client_judges: bool,
     /// See [`Config::pins`]. In the file each is a `[[pin]]`.
     #[serde(default, rename = "pin", skip_serializing_if = "Vec::is_empty")]
     pub pins: Vec<Pin>,
@@ -91,6 +95,9 @@ pub struct Config {
     pub workers: usize,
     /// Decides which headers' blocks are carried. Without one, all that the roster allows are.
     pub judge: Option<Arc<dyn Judge>>,
+    /// Whether a header that the `judge` lets pass also waits for the client to
+    /// [answer](crate::Node::answer) a question about it.
+    pub client_judges: bool,
     /// What only the lab has reason to change.
     #[doc(hidden)]
     pub tuning: Tuning,
@@ -153,7 +160,7 @@ impl Settings {
 
     /// Reads the key, the roster and the token, fills in the defaults and checks the whole.
     pub fn resolve(self) -> Result<Config, ConfigError> {
-        let identity = Identity::parse(&read(&self.key)?)
+        let identity = Identity::parse(&Zeroizing::new(read(&self.key)?))
             .map_err(|error| ConfigError::Key(self.key, error))?;
         let roster = read_roster(&self.roster)?;
         let token = self
@@ -178,6 +185,7 @@ impl Settings {
             publish_quorum: self.publish_quorum.unwrap_or(default.publish_quorum),
             publish_copies: self.publish_copies.unwrap_or(default.publish_copies),
             workers: self.workers.unwrap_or(default.workers),
+            client_judges: self.client_judges,
             api: ApiConfig { address: self.api.unwrap_or(api), token },
             ..default
         };
@@ -197,6 +205,18 @@ impl Config {
     pub fn opening(&self) -> Result<Opening, OpenError> {
         let label = Label::new(self.roster.network_id(), self.identity.key());
         Opening::of(&Directory::unlocked(&self.data_dir), label)
+    }
+
+    /// Says so if nothing in these settings keeps one producer from taking another's heights.
+    pub fn trusted_producers(&self) -> Option<String> {
+        let (roster, is_judged) = (&self.roster, self.judge.is_some() || self.client_judges);
+        let ids = roster.producers().iter();
+        let signers = ids.filter(|&&id| roster.may_produce(id, u64::MAX)).count();
+        (signers > 1 && !is_judged).then(|| {
+            format!(
+                "each of {signers} producers may sign any height, so they must trust each other; give them turns or a judge, and give every node the position"
+            )
+        })
     }
 
     /// What the transport is told of these settings.
@@ -249,6 +269,7 @@ impl Config {
             publish_copies: usual.publish_copies,
             workers: usual.worker_count(),
             judge: None,
+            client_judges: false,
             tuning: usual.tuning,
             api: ApiConfig { address: default_api_address(&address), token: None },
             identity: usual.identity,

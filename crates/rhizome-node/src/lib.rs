@@ -32,22 +32,22 @@
 mod api;
 mod chain;
 mod config;
+mod docket;
 mod entry;
 mod error;
 mod layout;
 mod membership;
-mod metrics;
 mod node;
 mod runtime;
 #[doc(hidden)]
 pub mod sans_io;
-mod status;
 #[allow(missing_docs, reason = "parts of it are public only through the hidden `sans_io`")]
 mod store;
 
 #[cfg(feature = "http")]
 pub use api::{Api, RETRY_AFTER};
 pub use config::{ApiConfig, Config, ConfigError, Settings};
+pub use docket::{Question, QuestionId, Questions};
 pub use entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 pub use error::{BlockError, LiftError, ReloadError, StartError};
 pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
@@ -55,14 +55,14 @@ pub use node::{Deliveries, Node};
 pub use prometheus_client;
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, Header, Identity, Judge, Member, MemberAddress,
-    MemberFault, PeerStatus, Pin, PublicKey, Roster, RosterError, Schedule, SlotClock, Standing,
+    MemberFault, PeerStatus, Pin, PublicKey, Roster, RosterError, Schedule, SignedHeader,
+    SlotClock, Standing,
 };
 pub use rhizome_trace::Trace;
 pub use rhizome_transport::{
-    FetchError, NotReady, PublishError, Published, Reloaded, SmallBuffers, Stopped,
-    UnreachableMembers,
+    CutOffPeer, DEFAULT_PORT, FetchError, NotReady, Peers, PublishError, Published, Reloaded,
+    SmallBuffers, Status, Stopped, UnreachableMembers,
 };
-pub use status::{CutOffPeer, Peers, Status};
 #[cfg(all(fuzzing, not(test)))]
 pub use store::tests::fuzz::check as fuzz_store;
 pub use store::{Directory, Disk, OpenError, Opening, Writable, Written};

@@ -56,7 +56,7 @@ impl Node {
             Err(error) => Err(ReloadError::from(error)),
         };
         let error = outcome.as_ref().err().map(ToString::to_string);
-        self.0.shared.packets.tell(|driver| driver.host.roster_error = error);
+        self.0.shared.packets.tell(|driver| driver.roster_error = error);
         outcome.inspect_err(|error| error!(%error, "refused a roster or pins; the old ones stay"))
     }
 }

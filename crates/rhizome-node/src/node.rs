@@ -4,10 +4,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rhizome_mesh::{BlockName, PublicKey};
+use prometheus_client::registry::Registry;
+use rhizome_mesh::{Admission, BlockName, PublicKey};
 use rhizome_transport::{Publish, Transport};
 use tokio::sync::{Semaphore, oneshot, watch};
 
+use crate::docket::{Docket, QuestionId, Questions};
 use crate::runtime::{self, Driver, NodeHost, Read, Shared};
 use crate::store::{Directory, Disk, ReadError};
 use crate::{
@@ -28,6 +30,7 @@ pub(crate) struct Inner {
     /// Locked for a whole reload, so that the file read last is the one in force.
     pub roster_file: tokio::sync::Mutex<Option<PathBuf>>,
     pub pins_file: Option<PathBuf>,
+    docket: Option<Arc<Docket>>,
     /// Bounds the reads apart from the rest, so that a slow disk holds up nothing but them.
     reads: Semaphore,
 }
@@ -40,9 +43,8 @@ pub struct Deliveries {
 }
 
 impl Node {
-    /// How far above the last known height [`publish`](Self::publish) signs. That leaves room for
-    /// rounds or authors in a height's low bits, and catches a time or a hash that is taken for one.
-    pub const MAX_STEP: u64 = 1 << 20;
+    /// How far above the last known height [`publish`](Self::publish) signs.
+    pub const MAX_STEP: u64 = Publish::MAX_STEP;
 
     /// Opens the data directory, binds the UDP socket and starts looking for neighbours.
     pub fn start(config: Config) -> Result<Self, StartError> {
@@ -52,14 +54,18 @@ impl Node {
     /// As [`start`](Self::start), with the data directory behind a wrapper that may measure its
     /// operations, slow them or make them fail.
     pub fn start_on<D: Disk + 'static>(
-        config: Config,
+        mut config: Config,
         wrap: impl FnOnce(Directory) -> D,
     ) -> Result<Self, StartError> {
         config.check()?;
         let (roster_file, reads) = (config.roster_file.clone().into(), Semaphore::new(MAX_READS));
         let pins_file = config.pins_file.clone();
+        let docket = config.client_judges.then(|| Arc::new(Docket::new(config.judge.take())));
+        if let Some(docket) = &docket {
+            config.judge = Some(docket.clone());
+        }
         let (transport, shared) = runtime::start(config, wrap)?;
-        Ok(Self(Arc::new(Inner { transport, shared, roster_file, pins_file, reads })))
+        Ok(Self(Arc::new(Inner { transport, shared, roster_file, pins_file, docket, reads })))
     }
 
     /// Signs a block, syncs it, sends it, and waits up to 10 s until [`Config::publish_copies`] other
@@ -133,6 +139,17 @@ impl Node {
     /// never a permission. The [judge](Config::judge) is asked again about the headers that it put off.
     pub async fn expect(&self, producers: Vec<PublicKey>) -> Result<(), Stopped> {
         self.ask(move |driver| driver.mesh.expect(driver.now(), &producers)).await
+    }
+
+    /// The headers that wait for the client's verdict, or `None` without [`Config::client_judges`].
+    pub fn questions(&self) -> Option<Questions> {
+        self.0.docket.clone().map(Questions::new)
+    }
+
+    /// Gives the verdict on a [question](Self::questions). Returns whether that was still known.
+    pub async fn answer(&self, id: QuestionId, verdict: Admission) -> Result<bool, Stopped> {
+        let is_known = self.0.docket.as_ref().is_some_and(|docket| docket.answer(id, verdict));
+        self.ask(|driver| driver.mesh.reconsider_headers(driver.now())).await.map(|()| is_known)
     }
 
     /// The entries after `cursor`, or from the oldest that the log still has.
@@ -218,12 +235,17 @@ impl Node {
 
     /// What the node holds, and how it is doing.
     pub async fn status(&self) -> Result<Status, Stopped> {
-        self.ask(|driver| Status::of(driver)).await
+        self.0.transport.status().await
     }
 
     /// The neighbours, and the peers that are cut off.
     pub async fn peers(&self) -> Result<Peers, Stopped> {
-        self.ask(|driver| Peers::of(driver)).await
+        self.0.transport.peers().await
+    }
+
+    /// Adds the metrics that `/metrics` serves to a registry, as [`Transport::register_metrics`] does.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.0.transport.register_metrics(registry);
     }
 
     /// What the flight recorder holds: the last twenty minutes or so, for `rhizome explain` or the

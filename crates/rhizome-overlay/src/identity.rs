@@ -2,18 +2,20 @@
 
 use std::fmt;
 
-use crate::names::PublicKey;
 use curve25519_dalek::MontgomeryPoint;
 use ed25519_dalek::SigningKey;
 use serde::Deserialize;
+use zeroize::Zeroizing;
+
+use crate::names::PublicKey;
 
 /// Everything secret about one node.
 ///
 /// Signing, links and commitments each get a key of their own, so that a flaw in one of them says
-/// nothing about the others.
+/// nothing about the others. Its secrets are wiped when it is dropped.
 #[derive(Clone)]
 pub struct Identity {
-    secret: [u8; 32],
+    secret: Zeroizing<[u8; 32]>,
     signing_key: SigningKey,
     link_key: [u8; 32],
 }
@@ -44,7 +46,7 @@ impl Identity {
         let signing_key =
             SigningKey::from_bytes(&blake3::derive_key("rhizome v1 signing key", &secret));
         let link_key = MontgomeryPoint::mul_base_clamped(link_secret(&secret)).to_bytes();
-        Self { secret, signing_key, link_key }
+        Self { secret: secret.into(), signing_key, link_key }
     }
 
     /// Reads the text of a key file.
@@ -54,12 +56,12 @@ impl Identity {
     }
 
     /// The text of this identity's key file. It holds the secret.
-    pub fn to_toml(&self) -> String {
-        format!(
-            "# The secret of the Rhizome node {}\nsecret = \"{}\"\n",
-            hex::encode(self.key()),
-            hex::encode(self.secret)
-        )
+    pub fn to_toml(&self) -> Zeroizing<String> {
+        let (key, secret) = (self.key().to_string(), Zeroizing::new(hex::encode(&self.secret)));
+        // `concat` allocates once, so no outgrown buffer keeps a copy.
+        ["# The secret of the Rhizome node ", &key, "\nsecret = \"", &secret, "\"\n"]
+            .concat()
+            .into()
     }
 
     /// Signs headers and manifests.
@@ -83,8 +85,8 @@ impl Identity {
     }
 
     /// The seed of the logarithms behind a producer's generators.
-    pub fn trapdoor_seed(&self) -> [u8; 32] {
-        blake3::derive_key("rhizome v1 trapdoor seed", &self.secret)
+    pub fn trapdoor_seed(&self) -> Zeroizing<[u8; 32]> {
+        blake3::derive_key("rhizome v1 trapdoor seed", &*self.secret).into()
     }
 }
 

@@ -1,12 +1,33 @@
 //! The part of a program that runs beside the mesh.
 
 use bytes::Bytes;
-use rhizome_mesh::{Event, Ristretto, Time};
+use rhizome_mesh::{CutOff, Event, Ristretto, Time};
 
 use crate::{NotReady, Publish, PublishError};
 
 /// The protocol's state machine, with real arithmetic.
 pub type Mesh = rhizome_mesh::Mesh<Ristretto>;
+
+/// What a [`Host`] has, for the status and the metrics.
+#[derive(Clone, Debug, Default)]
+pub struct Holdings {
+    /// How many blocks it has delivered.
+    pub delivered: u64,
+    /// The heights whose blocks it can serve, in rising order.
+    pub heights: Vec<u64>,
+    /// The delivered heights whose blocks await repair.
+    pub damaged: Vec<u64>,
+    /// How many runs of heights the watermark has passed undelivered since the start.
+    pub gaps: u64,
+    /// The peers that are cut off.
+    pub cut_offs: Vec<CutOff>,
+    /// How many blocks wait to be read.
+    pub reads_waiting: usize,
+    /// How many bytes of live blocks wait to be written.
+    pub live_bytes_waiting: usize,
+    /// The same for blocks that were missed.
+    pub catch_up_bytes_waiting: usize,
+}
 
 /// Keeps a transport's blocks, and has the last word on what is signed.
 ///
@@ -16,6 +37,9 @@ pub trait Host: Send + 'static {
     /// Acts on an event. Each event says what answer it needs. Those for blocks that are signed or
     /// complete go through the [`Driver`](crate::Driver).
     fn handle_event(&mut self, now: Time, mesh: &mut Mesh, event: Event);
+
+    /// What the host has just now.
+    fn holdings(&self) -> Holdings;
 
     /// Whether a valid block may be signed at a height that has none.
     fn check_signing(

@@ -19,17 +19,20 @@ mod config;
 mod error;
 mod host;
 mod memory;
+mod metrics;
 mod runtime;
 #[doc(hidden)]
 pub mod sans_io;
+mod status;
 mod transport;
 
 pub use config::{DEFAULT_PORT, TransportConfig, own_entry};
 pub use error::{
     ConfigError, FetchError, NotReady, PublishError, ReloadError, StartError, Stopped,
 };
-pub use host::{Host, Mesh};
+pub use host::{Holdings, Host, Mesh};
 pub use memory::{Archive, Event, Events, Memory};
+pub use prometheus_client;
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, Header, Identity, Judge, Member, MemberAddress,
     MemberFault, PeerStatus, Pin, PublicKey, Roster, RosterError, Schedule, SignedHeader,
@@ -37,8 +40,8 @@ pub use rhizome_mesh::{
 };
 pub use rhizome_trace::Trace;
 pub use runtime::{
-    Bound, Closed, Driver, Queue, Reloaded, Remote, SmallBuffers, SocketCounters,
-    UnreachableMembers, kernel_drops,
+    Bound, Closed, Driver, Queue, Reloaded, Remote, SmallBuffers, UnreachableMembers,
 };
-pub use sans_io::{Publish, Published, Vitals};
+pub use sans_io::{Publish, Published};
+pub use status::{CutOffPeer, Peers, Status};
 pub use transport::Transport;

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::mpsc;
 
 use bytes::Bytes;
-use rhizome_mesh::{Block, BlockHash, BlockName, PublicKey, Recovered, Time};
+use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, PublicKey, Recovered, Time};
 use tokio::sync::broadcast::{self, error::RecvError};
 
 use crate::config::DEFAULT_RETAIN_BLOCKS;
-use crate::{Bound, Host, Mesh, Remote, StartError, Transport, TransportConfig};
+use crate::{Bound, Holdings, Host, Mesh, Remote, StartError, Stopped, Transport, TransportConfig};
 
 /// The most blocks that are kept beside their heights' own. More are handed to the caller alone.
 const MAX_RIVALS: usize = 16;
@@ -18,6 +18,11 @@ pub struct Memory {
     remote: Remote<Memory>,
     /// Each with whether it is a rival.
     blocks: BTreeMap<BlockName, (Block, bool)>,
+    /// The highest height that has been pruned.
+    floor: u64,
+    delivered: u64,
+    gaps: u64,
+    cut_offs: Vec<CutOff>,
     /// To the thread that waits for the archive. The mesh bounds its loads.
     loads: mpsc::Sender<BlockName>,
     events: broadcast::Sender<Event>,
@@ -77,7 +82,16 @@ impl Memory {
                 });
             }
         })?;
-        let memory = Memory { remote: bound.remote(), blocks: BTreeMap::new(), loads, events };
+        let memory = Memory {
+            remote: bound.remote(),
+            blocks: BTreeMap::new(),
+            floor: 0,
+            delivered: 0,
+            gaps: 0,
+            cut_offs: Vec::new(),
+            loads,
+            events,
+        };
         Ok((bound.start(memory)?, Events(receiver)))
     }
 
@@ -91,8 +105,19 @@ impl Memory {
             return;
         }
         if self.blocks.insert(block.name(), (block.clone(), is_rival)).is_none() {
+            self.delivered += 1;
             self.emit(Event::Delivered(block));
         }
+    }
+
+    /// Drops the blocks up to `height`, and counts the gaps among them up to `last_block`.
+    fn prune(&mut self, height: u64, last_block: u64) {
+        let pruned = self.blocks.extract_if(.., |name, _| name.height <= height);
+        for held in pruned.map(|(name, _)| name.height).chain([last_block.saturating_add(1)]) {
+            self.gaps += u64::from(held.saturating_sub(self.floor) > 1);
+            self.floor = self.floor.max(held);
+        }
+        self.floor = height;
     }
 
     fn emit(&self, event: Event) {
@@ -101,7 +126,25 @@ impl Memory {
     }
 }
 
+impl Transport {
+    /// Lets a peer that was cut off be a neighbour again. Returns whether it was cut off.
+    pub async fn lift_cut_off(&self, key: PublicKey) -> Result<bool, Stopped> {
+        self.ask(move |driver| {
+            driver.mesh.lift_cut_off(key);
+            driver.host.cut_offs.extract_if(.., |cut_off| cut_off.key == key).count() > 0
+        })
+        .await
+    }
+}
+
 impl Host for Memory {
+    fn holdings(&self) -> Holdings {
+        let mut heights: Vec<_> = self.blocks.keys().map(|name| name.height).collect();
+        heights.dedup();
+        let (delivered, gaps, cut_offs) = (self.delivered, self.gaps, self.cut_offs.clone());
+        Holdings { delivered, heights, gaps, cut_offs, ..Holdings::default() }
+    }
+
     fn handle_event(&mut self, now: Time, mesh: &mut Mesh, event: rhizome_mesh::Event) {
         use rhizome_mesh::Event as FromMesh;
         match event {
@@ -118,12 +161,15 @@ impl Host for Memory {
                 self.deliver(block, false);
             }
             FromMesh::Rival(block) => self.deliver(block, true),
-            FromMesh::Prune { height, .. } => self.blocks.retain(|name, _| name.height > height),
+            FromMesh::Prune { height, last_block } => self.prune(height, last_block),
             FromMesh::Disputed { height, hashes } => self.emit(Event::Disputed { height, hashes }),
             FromMesh::Evidence { producer, first, second, .. } => {
                 self.emit(Event::Evidence { producer, signed: [first, second] });
             }
-            FromMesh::CutOff(cut_off) => self.emit(Event::CutOff(cut_off.key)),
+            FromMesh::CutOff(cut_off) => {
+                self.emit(Event::CutOff(cut_off.key));
+                self.cut_offs.push(cut_off);
+            }
             // There is no disk to prepare, and so no receipt to give.
             FromMesh::Chunk { .. }
             | FromMesh::Discard { .. }

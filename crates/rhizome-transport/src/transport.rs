@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rhizome_mesh::{Block, BlockHash, BlockName, PeerStatus, Pin, PublicKey, Roster};
+use prometheus_client::registry::Registry;
+use rhizome_mesh::{Block, BlockHash, BlockName, Pin, PublicKey, Roster};
 
 use crate::runtime::Engine;
 use crate::sans_io::{Outcome, Repeat};
 use crate::{
-    Driver, Events, FetchError, Host, Memory, Publish, PublishError, Published, ReloadError,
-    Reloaded, Remote, StartError, Stopped, Trace, TransportConfig,
+    Driver, Events, FetchError, Host, Memory, Peers, Publish, PublishError, Published, ReloadError,
+    Reloaded, Remote, StartError, Status, Stopped, Trace, TransportConfig,
 };
 
 /// Moves blocks, and leaves to its host which of them matter and how long they are kept. It writes
@@ -150,10 +151,15 @@ impl<H: Host> Transport<H> {
         roster: Option<Roster>,
         pins: Option<Vec<Pin>>,
     ) -> Result<Reloaded, ReloadError> {
-        if let Some(roster) = &roster {
-            crate::own_entry(&self.engine().identity, roster)?;
-        }
-        self.ask(move |driver| driver.set_peers(roster, pins)).await?
+        let entry = roster
+            .iter()
+            .try_for_each(|it| crate::own_entry(&self.engine().identity, it).map(drop));
+        self.ask(move |driver| {
+            let outcome = entry.map_err(Into::into).and_then(|()| driver.set_peers(roster, pins));
+            driver.roster_error = outcome.as_ref().err().map(ToString::to_string);
+            outcome
+        })
+        .await?
     }
 
     /// Waits until it has neighbours and has caught up, and its host is ready.
@@ -165,9 +171,22 @@ impl<H: Host> Transport<H> {
         }
     }
 
-    /// The neighbours.
-    pub async fn peers(&self) -> Result<Vec<PeerStatus>, Stopped> {
-        self.ask(|driver| driver.mesh.peers()).await
+    /// What the host holds, and how the transport is doing.
+    pub async fn status(&self) -> Result<Status, Stopped> {
+        self.ask(|driver| Status::of(driver)).await
+    }
+
+    /// The neighbours, and the peers that are cut off.
+    pub async fn peers(&self) -> Result<Peers, Stopped> {
+        self.ask(|driver| Peers::of(driver)).await
+    }
+
+    /// Adds the metrics, all named `rhizome_*`, to a registry of the caller's.
+    ///
+    /// Encoding the registry then blocks for a moment, while the packet thread answers. The registry
+    /// does not keep the transport running, and one that has stopped adds nothing to it.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        crate::metrics::register(self.remote(), registry);
     }
 
     /// What the flight recorder holds: the last twenty minutes or so, for `rhizome explain` or the

@@ -7,6 +7,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use prometheus_client::encoding::prometheus_text;
+use prometheus_client::registry::Registry;
 use rhizome_transport::{
     Admission, Archive, Block, BlockHash, BlockName, Event, Events, FetchError, Header, Identity,
     Member, MemberAddress, Pin, PublishError, Roster, Schedule, Transport, TransportConfig,
@@ -36,7 +38,7 @@ async fn line<const N: usize>(
         Transport::start(config).unwrap()
     });
     for (index, (transport, _)) in members.iter().enumerate() {
-        while transport.peers().await.unwrap().len()
+        while transport.peers().await.unwrap().neighbours.len()
             < usize::from(index > 0) + usize::from(index < N - 1)
         {
             sleep(Duration::from_millis(20)).await;
@@ -150,7 +152,7 @@ async fn a_cancelled_block_leaves_the_uplink_to_the_next() {
         let dead = block(1, 10_000_000);
         producer.publish(1, "", dead.clone()).await.unwrap();
         producer.cancel(BlockName { height: 1, hash: BlockHash::of(&dead) });
-        let sent = async || producer.peers().await.unwrap()[0].bytes_out;
+        let sent = async || producer.peers().await.unwrap().neighbours[0].bytes_out;
         let before = sent().await;
         let next = producer.publish(2, "", block(2, 1000)).await.unwrap();
         assert_eq!(next_delivery(&mut events).await.name(), next);
@@ -218,11 +220,60 @@ async fn a_block_comes_by_hash_after_its_producer_has_left_the_roster() {
             tokio::join!(leaver.stop(), holder.stop());
 
             let [_holder, between, far] = [1, 2, 3].map(|me| start(me, &[1, 2, 3], me == 1).0);
-            while between.peers().await.unwrap().len() < 2 {
+            while between.peers().await.unwrap().neighbours.len() < 2 {
                 sleep(Duration::from_millis(20)).await;
             }
             assert_eq!(far.fetch(name).await.unwrap().bytes(), block(1, 300_000), "MTU {mtu}");
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn an_embedder_gets_the_status_and_every_metric_that_the_alerts_and_the_dashboard_use() {
+    patiently(async {
+        let [(producer, _), (relay, mut events)] = line(|_, _| {}).await;
+        for height in 1..=3 {
+            producer.publish(height, "", block(1, 100_000)).await.unwrap();
+            next_delivery(&mut events).await;
+        }
+        let status = relay.status().await.unwrap();
+        assert_eq!((status.seq, status.newest_height, status.ready), (3, Some(3), true));
+        let stranger = Roster::new(
+            "other",
+            1500,
+            1 << 20,
+            Schedule::Any,
+            vec![
+                Member::producer(
+                    &Identity::from_secret([9; 32]),
+                    SocketAddr::from(([127, 0, 0, 1], 9)),
+                    1500,
+                )
+                .unwrap(),
+            ],
+        );
+        assert!(relay.set_roster(stranger.unwrap()).await.is_err());
+        assert!(!relay.lift_cut_off(status.key).await.unwrap());
+
+        let (mut registry, mut page) = (Registry::default(), String::new());
+        relay.register_metrics(&mut registry);
+        prometheus_text::encode(&mut page, &registry).unwrap();
+        for line in
+            ["rhizome_deliveries_total 3", "rhizome_gaps_total 0", "rhizome_roster_refused 1"]
+        {
+            assert!(page.lines().any(|it| it == line), "{line} is not in {page}");
+        }
+        let shipped = [
+            include_str!("../../../deploy/alerts.yml"),
+            include_str!("../../../deploy/grafana.json"),
+        ];
+        let words =
+            shipped.iter().flat_map(|it| it.split(|c: char| !c.is_ascii_lowercase() && c != '_'));
+        for name in words.filter(|word| word.starts_with("rhizome_")) {
+            let is_linux_only = name == "rhizome_socket_drops_total" && !cfg!(target_os = "linux");
+            assert!(is_linux_only || page.lines().any(|it| it.starts_with(name)), "no {name}");
+        }
+    })
+    .await;
 }

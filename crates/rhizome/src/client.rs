@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rhizome_explain::Traces;
-use rhizome_node::{Peers, Status, Trace};
+use rhizome_node::{Config, DEFAULT_PORT, Peers, Status, Trace};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use ureq::{Agent, AsSendBody, Body, http};
@@ -14,9 +14,12 @@ use ureq::{Agent, AsSendBody, Body, http};
 /// Which node to talk to.
 #[derive(clap::Args)]
 pub struct Client {
-    /// The address of the node's HTTP API.
-    #[arg(long, env = "RHIZOME_API", value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
-    api: String,
+    /// The address of the node's HTTP API [default: that of --config, or 127.0.0.1:7400].
+    #[arg(long, env = "RHIZOME_API", value_name = "HOST:PORT")]
+    api: Option<String>,
+    /// The node's settings, from which the API's address and token are read.
+    #[arg(long, env = "RHIZOME_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
     /// A file with the API's bearer token.
     #[arg(long, env = "RHIZOME_API_TOKEN_FILE", value_name = "FILE")]
     api_token_file: Option<PathBuf>,
@@ -42,12 +45,11 @@ impl Client {
         path: &str,
         body: impl AsSendBody,
     ) -> anyhow::Result<Body> {
-        let address = self.api.trim_start_matches("http://").trim_end_matches('/');
+        let (address, token) = self.target()?;
+        let address = address.trim_start_matches("http://").trim_end_matches('/');
         let mut request =
             http::Request::builder().method(method).uri(format!("http://{address}{path}"));
-        if let Some(file) = &self.api_token_file {
-            let token = fs::read_to_string(file)
-                .with_context(|| format!("cannot read {}", file.display()))?;
+        if let Some(token) = token {
             request =
                 request.header(http::header::AUTHORIZATION, format!("Bearer {}", token.trim()));
         }
@@ -70,6 +72,19 @@ impl Client {
                 format!("{address} answered {status}, and not as a Rhizome node does")
             })?;
         Err(refusal.into())
+    }
+
+    /// The API's address and its token. Flags beat the settings.
+    fn target(&self) -> anyhow::Result<(String, Option<String>)> {
+        let config = self.config.as_ref().filter(|_| self.api.is_none());
+        let api = config.map(Config::load).transpose()?.map(|config| config.api);
+        let usual =
+            api.as_ref().map_or(format!("127.0.0.1:{DEFAULT_PORT}"), |it| it.address.to_string());
+        let read = |file: &PathBuf| {
+            fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))
+        };
+        let token = self.api_token_file.as_ref().map(read).transpose()?;
+        Ok((self.api.clone().unwrap_or(usual), token.or(api.and_then(|it| it.token))))
     }
 
     pub fn status(&self) -> anyhow::Result<Status> {

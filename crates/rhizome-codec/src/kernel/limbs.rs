@@ -32,6 +32,8 @@ pub(crate) type Weights = [i64; LINES];
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Limbs(pub(super) [u64; 5]);
 
+impl zeroize::DefaultIsZeroes for Limbs {}
+
 impl Limbs {
     /// R modulo ℓ: multiplying by it changes nothing.
     pub(crate) const ONE: Self = Self([

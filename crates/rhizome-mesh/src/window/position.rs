@@ -64,6 +64,7 @@ impl Position {
         if self.told.is_none() && self.borrowed == NONE {
             self.borrowed = 0;
         }
+        let height = height.min(NONE - 1);
         let is_news = Some(height) > self.told;
         self.told = self.told.max(Some(height));
         is_news

@@ -41,6 +41,8 @@ pub struct GetOptions {
 pub struct PutOptions {
     #[serde(default)]
     leap: bool,
+    #[serde(default, with = "hex")]
+    note: Vec<u8>,
 }
 
 /// Part of a block, which keeps the block's room until its last byte is sent.
@@ -123,9 +125,9 @@ pub async fn put(
     let bytes = timeout(UPLOAD_PATIENCE, receive(body, capacity)).await.map_err(too_slow)??;
 
     let height = parse_height(&height)?;
-    let options = options.map_err(bad_query)?;
+    let Query(options) = options.map_err(bad_query)?;
     let bytes = bytes.ok_or(PublishError::TooLarge { max })?;
-    let publishing = context.node.sign(height, Bytes::new(), bytes.into(), options.leap);
+    let publishing = context.node.sign(height, options.note.into(), bytes.into(), options.leap);
     let published = timeout(SYNC_PATIENCE, publishing).await.map_err(|_| undecided())??;
     drop(room);
     context.node.confirm(height).await?;
@@ -148,7 +150,7 @@ async fn receive(body: Body, capacity: usize) -> Result<Option<Vec<u8>>, Refusal
     Ok(bytes)
 }
 
-fn parse_height(text: &str) -> Result<u64, Refusal> {
+pub fn parse_height(text: &str) -> Result<u64, Refusal> {
     text.parse().ok().filter(|&height| height > 0).ok_or_else(|| PublishError::BadHeight.into())
 }
 

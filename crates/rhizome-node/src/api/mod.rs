@@ -2,6 +2,7 @@
 
 mod blocks;
 mod connections;
+mod consensus;
 mod deliveries;
 mod error;
 
@@ -9,7 +10,6 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use axum::extract::rejection::BytesRejection;
 use axum::extract::{Path, Request, State};
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
@@ -17,9 +17,8 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, delete, get, post, put};
 use axum::{Json, Router};
-use bytes::Bytes;
 use prometheus_client::encoding::prometheus_text;
-use serde::Deserialize;
+use prometheus_client::registry::Registry;
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
@@ -28,7 +27,6 @@ use tracing::info;
 use self::blocks::Room;
 pub use self::error::RETRY_AFTER;
 use self::error::Refusal;
-use crate::metrics::Snapshot;
 use crate::{ApiConfig, Node, PublishError, Stopped, Trace};
 
 const OPENAPI: &str = include_str!("openapi.json");
@@ -89,11 +87,15 @@ impl Api {
 }
 
 /// Every path, with its methods. `openapi.json` must agree, and a test sees to it.
-fn routes() -> [(&'static str, Access, MethodRouter<Arc<Context>>); 13] {
+fn routes() -> [(&'static str, Access, MethodRouter<Arc<Context>>); 17] {
     [
         ("/v1/blocks/{height}", Access::Token, get(blocks::get).put(blocks::put)),
         ("/v1/deliveries", Access::Token, get(deliveries::stream)),
-        ("/v1/position", Access::Token, put(set_position)),
+        ("/v1/position", Access::Token, put(consensus::set_position)),
+        ("/v1/producers", Access::Token, put(consensus::expect)),
+        ("/v1/headers", Access::Token, get(consensus::questions)),
+        ("/v1/headers/{id}", Access::Token, put(consensus::answer)),
+        ("/v1/blocks/{height}/cancel", Access::Token, post(consensus::cancel)),
         ("/v1/status", Access::Token, get(status)),
         ("/v1/peers", Access::Token, get(peers)),
         ("/v1/peers/{key}/cut-off", Access::Token, delete(lift_cut_off)),
@@ -164,23 +166,6 @@ async fn authorize(State(context): Ctx, request: Request, next: Next) -> Respons
     ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response()
 }
 
-/// The body is read as JSON whatever its content type, so that a plain `curl -d` will do.
-async fn set_position(
-    State(context): Ctx,
-    body: Result<Bytes, BytesRejection>,
-) -> Result<StatusCode, Refusal> {
-    #[derive(Deserialize)]
-    struct Position {
-        height: u64,
-    }
-    let bad_body = |error: String| Refusal::new(StatusCode::BAD_REQUEST, "bad_body", error);
-    let body = body.map_err(|error| bad_body(error.body_text()))?;
-    let Position { height } =
-        serde_json::from_slice(&body).map_err(|error| bad_body(error.to_string()))?;
-    context.node.set_position(height).await?;
-    Ok(StatusCode::NO_CONTENT)
-}
-
 async fn status(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {
     Ok(Json(context.node.status().await?))
 }
@@ -214,9 +199,15 @@ async fn send_trace(
 }
 
 async fn metrics(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {
-    let snapshot = context.node.ask(|driver| Snapshot::of(driver)).await?;
+    // A stopped node would give an empty page.
+    let _ = context.node.readiness().await?;
+    let encode = move || {
+        let (mut registry, mut text) = (Registry::default(), String::new());
+        context.node.register_metrics(&mut registry);
+        prometheus_text::encode(&mut text, &registry).map(|()| text)
+    };
     // Writing to a string cannot fail, so only a runtime that is shutting down ends here.
-    let Ok(Ok(text)) = tokio::task::spawn_blocking(|| snapshot.into_text()).await else {
+    let Ok(Ok(text)) = tokio::task::spawn_blocking(encode).await else {
         return Err(Stopped.into());
     };
     Ok(([(header::CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], text))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rhizome_mesh::{Block, BlockName, Event, Time};
-use rhizome_transport::{Host, Mesh, Publish};
+use rhizome_transport::{Holdings, Host, Mesh, Publish};
 use tokio::sync::watch;
 use tracing::warn;
 
@@ -21,8 +21,6 @@ pub type Verdict = watch::Receiver<Option<Confirmation>>;
 
 pub struct NodeHost {
     pub shared: Arc<Shared>,
-    /// Why the last roster was refused, if it was.
-    pub roster_error: Option<String>,
     requests: Requests,
     receipts: Receipts,
     /// The callers who wait for copies, of as many heights as `receipts` waits for.
@@ -32,7 +30,7 @@ pub struct NodeHost {
 impl NodeHost {
     pub fn new(shared: Arc<Shared>) -> Self {
         let (requests, receipts, confirming) = Default::default();
-        Self { shared, roster_error: None, requests, receipts, confirming }
+        Self { shared, requests, receipts, confirming }
     }
 
     pub fn store(&self) -> &Store {
@@ -108,6 +106,25 @@ impl Host for NodeHost {
             self.answer_callers();
         } else if let Some(request) = self.requests.for_event(event, Bytes::len) {
             self.submit(request);
+        }
+    }
+
+    fn holdings(&self) -> Holdings {
+        let Shared { store, reads, live, catch_up, .. } = &*self.shared;
+        // Each of these takes a lock of its own, so none is called while the ledger's is held.
+        let (damaged, reads_waiting) = (store.damaged(), reads.len());
+        let (live_bytes_waiting, catch_up_bytes_waiting) =
+            (live.waiting_bytes(), catch_up.waiting_bytes());
+        let ledger = store.ledger();
+        Holdings {
+            delivered: ledger.seq(),
+            heights: ledger.heights().filter(|height| !damaged.contains(height)).collect(),
+            damaged,
+            gaps: store.gaps(),
+            cut_offs: ledger.cut_offs().cloned().collect(),
+            reads_waiting,
+            live_bytes_waiting,
+            catch_up_bytes_waiting,
         }
     }
 

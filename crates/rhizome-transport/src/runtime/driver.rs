@@ -30,6 +30,8 @@ pub struct Driver<H: Host> {
     pub mesh: Mesh,
     /// The host.
     pub host: H,
+    /// Why the last roster was refused, if it was.
+    pub roster_error: Option<String>,
     engine: Arc<Engine<H>>,
     socket: Socket,
     resolver: Resolver,
@@ -86,17 +88,17 @@ impl<H: Host> Driver<H> {
     }
 
     /// How long blocks have taken.
-    pub fn vitals(&self) -> &Vitals {
+    pub(crate) fn vitals(&self) -> &Vitals {
         self.dispatcher.vitals()
     }
 
-    /// The socket's totals, and the inode for [`kernel_drops`](crate::kernel_drops).
-    pub fn socket(&self) -> (SocketCounters, Option<u64>) {
+    /// The socket's totals, and the inode for [`kernel_drops`](super::kernel_drops).
+    pub(crate) fn socket(&self) -> (SocketCounters, Option<u64>) {
         (self.socket.counters, self.socket.inode())
     }
 
     /// The time that the workers have spent on jobs, and how many jobs wait for one.
-    pub fn workers(&self) -> (Duration, usize) {
+    pub(crate) fn workers(&self) -> (Duration, usize) {
         (
             Duration::from_micros(self.engine.worked_us.load(Ordering::Relaxed)),
             self.engine.jobs.len(),
@@ -118,6 +120,7 @@ impl<H: Host> Driver<H> {
         Self {
             mesh,
             host,
+            roster_error: None,
             engine,
             socket,
             resolver,

@@ -28,6 +28,12 @@ pub struct Publish {
     pub may_leap: bool,
 }
 
+impl Publish {
+    /// A height further than this above the last known one is a *leap*. That leaves room for rounds or
+    /// authors in a height's low bits, and catches a time or a hash that is taken for one.
+    pub const MAX_STEP: u64 = 1 << 20;
+}
+
 /// A block that is signed and on its way.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Published {

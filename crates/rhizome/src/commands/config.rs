@@ -105,6 +105,7 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
     if [config.uplink_mbit, config.downlink_mbit].iter().flatten().any(|&mbit| mbit < ENOUGH_MBIT) {
         warnings.push(format!("below {ENOUGH_MBIT} Mbit/s, large blocks may be late"));
     }
+    warnings.extend(config.trusted_producers());
     if is_producer && config.publish_quorum == 0 && config.roster.len() > 1 {
         warnings.push(
             "with `publish_quorum = 0`, a lost disk could make this node sign a height twice"

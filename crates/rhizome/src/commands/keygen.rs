@@ -2,11 +2,14 @@
 
 use std::fs;
 use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use rhizome_mesh::{Identity, Member, MemberAddress, Pin, Roster};
+use rhizome_node::DEFAULT_PORT;
+use zeroize::Zeroizing;
 
 use crate::output::stdout;
 
@@ -23,8 +26,9 @@ pub struct Args {
     #[arg(long)]
     producer: bool,
     /// Where the other nodes will reach this one: `host:port`, or up to four with commas.
-    #[arg(long, default_value = "127.0.0.1:7400")]
-    address: MemberAddress,
+    /// [default: 127.0.0.1:7400, and none in a pin]
+    #[arg(long)]
+    address: Option<MemberAddress>,
     /// Leave the address out, for a node that dials its pins and is not dialled.
     #[arg(long, conflicts_with = "address")]
     hidden: bool,
@@ -39,18 +43,23 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let identity = match &args.existing {
         Some(path) => {
-            let read = || anyhow::Ok(Identity::parse(&fs::read_to_string(path)?)?);
+            let read = || anyhow::Ok(Identity::parse(&Zeroizing::new(fs::read_to_string(path)?))?);
             read().with_context(|| format!("cannot read {}", path.display()))?
         }
         None => Identity::from_secret(rand::random()),
     };
-    let address = if args.hidden { MemberAddress::default() } else { args.address };
-    let entry = if args.pin {
-        format!("[[pin]]\n{}", toml::to_string(&Pin::of(&identity, address))?)
-    } else if args.producer {
-        Member::producer(&identity, address, args.mtu)?.to_toml()
-    } else {
-        Member::relay(&identity, address).to_toml()
+    // A pin's address beats the roster's, so a pin has none unless it is given.
+    let usual = (!args.hidden && !args.pin)
+        .then(|| SocketAddr::from((Ipv4Addr::LOCALHOST, DEFAULT_PORT)).into());
+    let address = args.address.or(usual).unwrap_or_default();
+    let member = match args.producer {
+        true => Member::producer(&identity, address.clone(), args.mtu)?,
+        false => Member::relay(&identity, address.clone()),
+    };
+    member.check(args.mtu).context("no roster would take this entry")?;
+    let entry = match args.pin {
+        true => format!("[[pin]]\n{}", toml::to_string(&Pin::of(&identity, address))?),
+        false => member.to_toml(),
     };
     if let Some(path) = &args.out {
         rhizome_node::write_key_file(path, &identity)?;

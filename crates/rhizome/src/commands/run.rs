@@ -84,6 +84,7 @@ async fn serve(args: Args) -> anyhow::Result<ExitCode> {
     let _file_too_large = signal(SignalKind::from_raw(SIGXFSZ))?;
     let hangup = signal(SignalKind::hangup())?;
     let api = config.api.clone();
+    config.trusted_producers().inspect(|warning| warn!("{warning}"));
     let node = args.start(config)?;
     let api = Api::bind(&api)
         .await

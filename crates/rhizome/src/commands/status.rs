@@ -87,11 +87,14 @@ fn own_problems(status: &Status) -> Vec<String> {
     if late * 20 > all {
         problems.push(format!("{late} of the last {all} blocks took over {DEADLINE_MS} ms"));
     }
-    let (neighbours, others) = (status.neighbours, status.members.saturating_sub(1));
+    let (neighbours, others) = (status.neighbours, status.public_members.saturating_sub(1));
     if status.standing == Standing::Public && neighbours < FEW_NEIGHBOURS.min(others) {
-        problems.push(format!("it has links to only {neighbours} of the other {others} members"));
+        problems.push(format!(
+            "it has links to only {neighbours} of the other {others} public members"
+        ));
     }
     problems.extend(status.signing_error.clone());
+    problems.extend(status.position_warning.clone());
     if let Some(error) = &status.roster_error {
         problems.push(format!("its last roster was refused: {error}"));
     }
@@ -213,6 +216,7 @@ fn print_status(out: &mut impl Write, status: &Status, problems: &[String]) -> i
         status.missing,
         status.damaged.len()
     )?;
+    status.position.iter().try_for_each(|position| writeln!(out, "position {position}"))?;
     let downlink = status.downlink_mbit.map_or("no limit".into(), |it| format!("{it:.0} Mbit/s"));
     writeln!(out, "rates    {:.0} Mbit/s up, {downlink} down", status.uplink_mbit)?;
     let mut times = status.delivery_ms.clone();

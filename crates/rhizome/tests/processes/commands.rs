@@ -44,6 +44,12 @@ fn keygen_prints_a_roster_entry_and_guards_its_key() {
     assert_eq!(text(again.current_dir(&dir)), entry);
     assert_eq!(fs::read(dir.path().join("key")).unwrap(), secret);
     Roster::parse(&format!("network = \"mine\"\nmtu = 9000\n{entry}")).unwrap();
+
+    let pin = text(rhizome(["keygen", "--pin", "--existing", "key"]).current_dir(&dir));
+    assert!(!pin.contains("address"), "{pin}");
+    let mut nowhere = rhizome(["keygen", "--address", "0.0.0.0:7400", "--out", "other"]);
+    assert_refused(nowhere.current_dir(&dir), "no roster would take");
+    assert!(!dir.path().join("other").exists());
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod api;
 mod bad_input;
 mod by_hash;
 mod commands;
+mod consensus;
 mod copies;
 mod explain;
 mod fast_links;

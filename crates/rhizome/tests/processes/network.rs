@@ -208,6 +208,16 @@ impl Node {
         self.stream_with(&after.map(|cursor| format!("?after={cursor}")).unwrap_or_default(), &[])
     }
 
+    /// The headers that the node puts to its client.
+    pub fn questions(&self) -> impl Iterator<Item = Value> + use<> {
+        let body = self.send("GET", "/v1/headers", &[], &[]).unwrap().into_body();
+        BufReader::new(body.into_reader()).lines().map_while(Result::ok).filter_map(|line| {
+            let data = line.strip_prefix("data: ")?;
+            openapi::assert_event_described("header", data);
+            serde_json::from_str(data).ok()
+        })
+    }
+
     pub fn stream_with(&self, query: &str, headers: &[(&str, &str)]) -> Stream {
         let response = self.send("GET", &format!("/v1/deliveries{query}"), headers, &[]).unwrap();
         assert_eq!(response.status(), 200);

@@ -1,10 +1,10 @@
-//! The node's Prometheus metrics.
+//! Prometheus metrics.
 //!
 //! The mesh and the links count in plain integers that only the packet thread touches. A scrape asks
 //! that thread for a [`Snapshot`], so the path of a packet pays for no atomics.
 
 use std::fmt;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use prometheus_client::collector::Collector;
@@ -16,40 +16,33 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::{MetricType, TypedMetric};
 use prometheus_client::registry::Registry;
 use rhizome_mesh::{Counters, PeerStatus};
-use rhizome_transport::{SocketCounters, Vitals, kernel_drops};
 
-use crate::runtime::{Driver, Shared};
-use crate::{Node, Peers, Status};
+use crate::runtime::{SocketCounters, kernel_drops};
+use crate::sans_io::Vitals;
+use crate::{Driver, Holdings, Host, Peers, Remote, Status};
 
 const PREFIX: &str = "rhizome";
 /// The packet thread waits for nothing, so one that takes this long is stuck.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-impl Node {
-    /// Adds the metrics that `/metrics` serves, all named `rhizome_*`, to a registry of the caller's.
-    ///
-    /// Encoding the registry then blocks for a moment, while the node's packet thread answers. The
-    /// registry does not keep the node running, and a node that has stopped adds nothing to it.
-    pub fn register_metrics(&self, registry: &mut Registry) {
-        let live = Live(self.0.shared.clone());
-        registry.sub_registry_with_prefix(PREFIX).register_collector(Box::new(live));
-    }
+/// Takes a new snapshot for each scrape.
+struct Live<H: Host>(Remote<H>);
+
+pub(crate) fn register<H: Host>(remote: Remote<H>, registry: &mut Registry) {
+    registry.sub_registry_with_prefix(PREFIX).register_collector(Box::new(Live(remote)));
 }
 
-/// Takes a new snapshot for each scrape.
-struct Live(Arc<Shared>);
-
-impl Collector for Live {
+impl<H: Host> Collector for Live<H> {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (reply, answer) = mpsc::channel();
-        let ask = move |driver: &mut Driver| drop(reply.send(Snapshot::of(driver)));
-        self.0.packets.tell(ask);
+        let ask = move |driver: &mut Driver<H>| drop(reply.send(Snapshot::of(driver)));
+        self.0.tell(ask);
         // An error would cost the embedding program all its other metrics.
         answer.recv_timeout(PATIENCE).map_or(Ok(()), |snapshot| snapshot.encode(encoder))
     }
 }
 
-impl fmt::Debug for Live {
+impl<H: Host> fmt::Debug for Live<H> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Live").finish_non_exhaustive()
     }
@@ -57,7 +50,7 @@ impl fmt::Debug for Live {
 
 /// Everything that the metrics show, taken at one moment.
 #[derive(Debug)]
-pub(crate) struct Snapshot {
+struct Snapshot {
     status: Status,
     peers: Peers,
     mesh: Counters,
@@ -65,17 +58,13 @@ pub(crate) struct Snapshot {
     socket: SocketCounters,
     socket_inode: Option<u64>,
     vitals: Vitals,
-    gaps: u64,
+    holdings: Holdings,
     worked: Duration,
     jobs_waiting: usize,
-    reads_waiting: usize,
-    /// By writer.
-    bytes_waiting: [(&'static str, usize); 2],
 }
 
 impl Snapshot {
-    pub fn of(driver: &Driver) -> Self {
-        let shared = &driver.host.shared;
+    fn of<H: Host>(driver: &Driver<H>) -> Self {
         let ((socket, socket_inode), (worked, jobs_waiting)) = (driver.socket(), driver.workers());
         Self {
             status: Status::of(driver),
@@ -85,23 +74,10 @@ impl Snapshot {
             socket,
             socket_inode,
             vitals: driver.vitals().clone(),
-            gaps: shared.store.gaps(),
+            holdings: driver.host.holdings(),
             worked,
             jobs_waiting,
-            reads_waiting: shared.reads.len(),
-            bytes_waiting: [
-                ("live", shared.live.waiting_bytes()),
-                ("catch_up", shared.catch_up.waiting_bytes()),
-            ],
         }
-    }
-
-    /// The Prometheus text format. It blocks, because it reads the kernel's table of sockets.
-    #[cfg(feature = "http")]
-    pub fn into_text(self) -> Result<String, fmt::Error> {
-        let (mut registry, mut text) = (Registry::with_prefix(PREFIX), String::new());
-        registry.register_collector(Box::new(self));
-        prometheus_client::encoding::prometheus_text::encode(&mut text, &registry).map(|()| text)
     }
 }
 
@@ -138,6 +114,7 @@ impl Snapshot {
             u32::from(status.ready))?;
         page.gauge("uptime_seconds", "Time since the node started.", status.uptime_s)?;
         page.gauge("roster_members", "Members of the roster in force.", status.members)?;
+        page.gauge("roster_public_members", "Members that have an address.", status.public_members)?;
         page.gauge("public", "1 if the roster has an address for the node, so that it finds its own neighbours.",
             u32::from(status.standing == crate::Standing::Public))?;
         page.gauge("unlinked_pins", "Pinned peers that it has no link with.", peers.unlinked_pins.len())?;
@@ -154,12 +131,12 @@ impl Snapshot {
         let Self { status, vitals, .. } = self;
         page.gauge("newest_height", "The highest height that the node holds or has a signed header for.",
             status.newest_height.unwrap_or(0))?;
-        page.gauge("blocks_held", "Blocks on disk.",
+        page.gauge("blocks_held", "Blocks that the host keeps.",
             status.heights.iter().map(|(from, to)| to - from + 1).sum::<u64>())?;
         page.gauge("blocks_missing", "Blocks that the node knows of and does not hold.", status.missing)?;
         page.gauge("blocks_damaged", "Delivered blocks whose files await repair.", status.damaged.len())?;
-        page.counter("deliveries", "Blocks that this disk has delivered, across restarts.", status.seq)?;
-        page.counter("gaps", "Runs of heights that the watermark has passed undelivered.", self.gaps)?;
+        page.counter("deliveries", "Blocks that the host has delivered. A disk counts them across restarts.", status.seq)?;
+        page.counter("gaps", "Runs of heights that the watermark has passed undelivered.", self.holdings.gaps)?;
         page.counter("equivocations", "Times that a producer was seen to sign two conflicting things.",
             vitals.equivocations)?;
         page.metric("delivery_seconds",
@@ -229,9 +206,11 @@ impl Snapshot {
         page.counter("worker_busy_seconds", "Time that workers spent verifying, decoding, hashing and committing.",
             self.worked.as_secs_f64())?;
         page.gauge("queued_jobs", "Jobs waiting for a worker.", self.jobs_waiting)?;
-        page.gauge("queued_reads", "Blocks waiting to be read from disk.", self.reads_waiting)?;
+        page.gauge("queued_reads", "Blocks waiting to be read from disk.", self.holdings.reads_waiting)?;
         page.family("queued_write_bytes", "Bytes waiting to be written, by writer.",
-            "writer", self.bytes_waiting, ConstGauge::new)
+            "writer",
+            [("live", self.holdings.live_bytes_waiting), ("catch_up", self.holdings.catch_up_bytes_waiting)],
+            ConstGauge::new)
     }
 
     fn neighbours(&self, page: &mut Page) -> fmt::Result {

@@ -1,10 +1,9 @@
 //! What a node says about itself.
 
-use rhizome_mesh::{MemberAddress, PeerStatus, PublicKey, Standing, Time};
+use rhizome_mesh::{CutOff, MemberAddress, PeerStatus, PublicKey, Standing, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
-use crate::runtime::Driver;
+use crate::{Driver, Holdings, Host, Publish};
 
 /// What a node holds, and how it is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +20,8 @@ pub struct Status {
     pub roster_error: Option<String>,
     /// How many members its roster has.
     pub members: usize,
+    /// How many of those have an address, and so can be chosen as neighbours.
+    pub public_members: usize,
     /// What the roster makes of it.
     pub standing: Standing,
     /// Whether the roster lets it sign blocks.
@@ -39,7 +40,7 @@ pub struct Status {
     pub uplink_mbit: f32,
     /// The most that it lets arrive, if its downlink or its CPU has shown a limit or it has a ceiling.
     pub downlink_mbit: Option<f32>,
-    /// How many blocks this disk has delivered.
+    /// How many blocks its host has delivered.
     pub seq: u64,
     /// The heights that it holds, as runs with both ends included.
     pub heights: Vec<(u64, u64)>,
@@ -49,6 +50,8 @@ pub struct Status {
     pub newest_height: Option<u64>,
     /// The position that it goes by: its client's or clock's, or its neighbours' until that has caught up.
     pub position: Option<u64>,
+    /// What looks wrong with the position, or with having none.
+    pub position_warning: Option<String>,
     /// How many blocks it knows of and does not hold.
     pub missing: usize,
     /// The delivered heights whose files await repair.
@@ -69,7 +72,7 @@ pub struct Peers {
     /// The keys of the pinned peers that it has no link with.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unlinked_pins: Vec<PublicKey>,
-    /// The cut-offs that are on its disk.
+    /// The cut-offs that its host remembers.
     pub cut_off: Vec<CutOffPeer>,
 }
 
@@ -88,21 +91,20 @@ pub struct CutOffPeer {
 }
 
 impl Status {
-    pub(crate) fn of(driver: &Driver) -> Self {
+    pub(crate) fn of<H: Host>(driver: &Driver<H>) -> Self {
         let (mesh, roster, reason) =
             (driver.mesh.status(), driver.mesh.roster(), driver.readiness().err());
         let (vitals, key) = (driver.vitals(), driver.mesh.config().identity.key());
         let seconds_since = |then: Time| (driver.now() - then).as_secs();
-        let damaged = driver.host.store().damaged();
-        let ledger = driver.host.store().ledger();
-        let held: Vec<u64> = ledger.heights().filter(|height| !damaged.contains(height)).collect();
+        let Holdings { delivered, heights: held, damaged, .. } = driver.host.holdings();
         Self {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             key,
             network: roster.network().to_owned(),
             roster: roster.digest(),
-            roster_error: driver.host.roster_error.clone(),
+            roster_error: driver.roster_error.clone(),
             members: roster.len(),
+            public_members: roster.public_len(),
             standing: roster.standing_of(&key),
             producer: roster.find(&key).is_some_and(|id| roster.member(id).producer),
             signing_error: signing_error(driver),
@@ -112,7 +114,7 @@ impl Status {
             neighbours: mesh.neighbours,
             uplink_mbit: mesh.uplink_mbit,
             downlink_mbit: mesh.downlink_mbit,
-            seq: ledger.seq(),
+            seq: delivered,
             heights: held
                 .chunk_by(|low, high| high - low == 1)
                 .map(|run| (run[0], run[run.len() - 1]))
@@ -120,6 +122,7 @@ impl Status {
             oldest_height: held.first().copied(),
             newest_height: mesh.newest_known.max(held.last().copied()),
             position: mesh.position,
+            position_warning: position_warning(driver),
             missing: mesh.missing,
             damaged,
             delivery_ms: vitals.recent.iter().map(|took| took.as_millis() as u64).collect(),
@@ -129,9 +132,25 @@ impl Status {
     }
 }
 
-fn signing_error(driver: &Driver) -> Option<String> {
+/// Only a chain that has had blocks shows either fault.
+fn position_warning<H: Host>(driver: &Driver<H>) -> Option<String> {
+    let (status, producers) = (driver.mesh.status(), driver.mesh.roster().producers().len());
+    match (status.position, status.newest_known?) {
+        (None, _) if producers > 1 => Some(format!(
+            "it has {producers} producers and no position, so any of them can stop the rest"
+        )),
+        (Some(position), newest) if position.saturating_sub(newest) > Publish::MAX_STEP => {
+            Some(format!(
+                "its position is {position}, far above the newest block, {newest}; only a restart lowers it"
+            ))
+        }
+        _ => None,
+    }
+}
+
+fn signing_error<H: Host>(driver: &Driver<H>) -> Option<String> {
     match (driver.mesh.newest_signed(), driver.vitals().refused_height) {
-        (Some(signed), _) if u64::MAX - signed < Node::MAX_STEP => {
+        (Some(signed), _) if u64::MAX - signed < Publish::MAX_STEP => {
             Some(format!("it has signed height {signed}, and has next to no height left"))
         }
         (Some(signed), Some(refused)) if refused < signed => {
@@ -144,9 +163,9 @@ fn signing_error(driver: &Driver) -> Option<String> {
 }
 
 impl Peers {
-    pub(crate) fn of(driver: &Driver) -> Self {
+    pub(crate) fn of<H: Host>(driver: &Driver<H>) -> Self {
         let roster = driver.mesh.roster();
-        let describe = |cut_off: &rhizome_mesh::CutOff| CutOffPeer {
+        let describe = |cut_off: &CutOff| CutOffPeer {
             key: cut_off.key,
             address: roster
                 .find(&cut_off.key)
@@ -155,7 +174,7 @@ impl Peers {
             reason: cut_off.reason.clone(),
             bad_pieces: cut_off.bad_pieces,
         };
-        let cut_off = driver.host.store().ledger().cut_offs().map(describe).collect();
+        let cut_off = driver.host.holdings().cut_offs.iter().map(describe).collect();
         let neighbours = driver.mesh.peers();
         let is_unlinked = |key: &PublicKey| neighbours.iter().all(|it| it.key != key.to_string());
         let pins = driver.mesh.config().pins.iter().map(|pin| pin.key);

@@ -1,0 +1,92 @@
+//! What a consensus tells its node: the position, the coming producers, and which blocks matter.
+
+use axum::extract::rejection::BytesRejection;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::response::sse::{Event, KeepAlive};
+use axum::response::{IntoResponse, Sse};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use super::Ctx;
+use super::blocks::parse_height;
+use super::error::Refusal;
+use crate::{Admission, BlockHash, BlockName, PublicKey};
+
+type Body = Result<Bytes, BytesRejection>;
+
+/// `PUT /v1/position`
+pub async fn set_position(State(context): Ctx, body: Body) -> Result<StatusCode, Refusal> {
+    #[derive(Deserialize)]
+    struct Position {
+        height: u64,
+    }
+    context.node.set_position(parse::<Position>(body)?.height).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// `PUT /v1/producers`
+pub async fn expect(State(context): Ctx, body: Body) -> Result<StatusCode, Refusal> {
+    #[derive(Deserialize)]
+    struct Producers {
+        next: Vec<PublicKey>,
+    }
+    context.node.expect(parse::<Producers>(body)?.next).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// `POST /v1/blocks/{height}/cancel`
+pub async fn cancel(
+    State(context): Ctx,
+    Path(height): Path<String>,
+    body: Body,
+) -> Result<StatusCode, Refusal> {
+    #[derive(Deserialize)]
+    struct Cancel {
+        hash: BlockHash,
+    }
+    let name = BlockName { height: parse_height(&height)?, hash: parse::<Cancel>(body)?.hash };
+    context.node.cancel(name).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// `GET /v1/headers`
+pub async fn questions(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {
+    let questions = context.node.questions().ok_or_else(|| {
+        let message = "this node asks about no header; set `client_judges = true`";
+        Refusal::new(StatusCode::CONFLICT, "not_judging", message)
+    })?;
+    let events = stream::unfold(questions, async |mut questions| {
+        Some((Event::default().event("header").json_data(questions.next().await), questions))
+    });
+    // Some proxies and clients pass nothing on until the body has begun.
+    let opening = stream::iter([Ok(Event::default().comment("headers"))]);
+    let stopped = async move { context.node.stopped().await };
+    Ok(Sse::new(opening.chain(events).take_until(stopped)).keep_alive(KeepAlive::default()))
+}
+
+/// `PUT /v1/headers/{id}`
+pub async fn answer(
+    State(context): Ctx,
+    Path(id): Path<String>,
+    body: Body,
+) -> Result<StatusCode, Refusal> {
+    #[derive(Deserialize)]
+    struct Verdict {
+        relay: bool,
+    }
+    let verdict = if parse::<Verdict>(body)?.relay { Admission::Relay } else { Admission::Ignore };
+    match id.parse() {
+        Ok(id) if context.node.answer(id, verdict).await? => Ok(StatusCode::NO_CONTENT),
+        _ => Err(Refusal::new(StatusCode::NOT_FOUND, "not_asked", "no such header waits here")),
+    }
+}
+
+/// Reads the body as JSON whatever its content type, so that a plain `curl -d` will do.
+fn parse<T: DeserializeOwned>(body: Body) -> Result<T, Refusal> {
+    let bad_body = |error: String| Refusal::new(StatusCode::BAD_REQUEST, "bad_body", error);
+    let body = body.map_err(|error| bad_body(error.body_text()))?;
+    serde_json::from_slice(&body).map_err(|error| bad_body(error.to_string()))
+}
