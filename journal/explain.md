@@ -148,6 +148,23 @@ It still misleads in these cases, all simulated:
 - A bottleneck that an ocean or a site shares is put down to each node behind it, and once to a policer although it had a queue.
 - The ranking rests on rough costs, so an innocent link with a low limit often appears as a second or third cause.
 
+## A blind test
+
+One reviewer, who had not read the analysis, planted six faults in runs of 10 to 12 real processes on one machine, and took each run's slowest delivery. A second saw only
+what `explain` printed at `19793a3`. They named the node in all six, and the kind in all six, if the first counts:
+
+| Planted | Named | How sure |
+|---|---|--:|
+| somebody else's 270 Mbit/s on the producer's uplink | the producer's uplink cut to 30 to 40 Mbit/s, with a queue | 90 % |
+| syncs of 900 ms | a slow disk | 97 % |
+| one core, shared with 30 busy loops | a starved CPU | 85 % |
+| 85 % loss on every link to a node | 75 to 80 % loss inward, or else a policer | 65 % |
+| a pause of 2.3 s | a pause of 2.3 s | 93 % |
+| a policer of 50 Mbit/s on a downlink | a policer of 50 to 100 Mbit/s there, or else loss | 70 % |
+
+A node cannot see that another flow has taken its line, only that the line is narrower. The reader also found that a stalled process's time is booked as repair from an innocent
+peer, and that the evidence which tells a policer from random loss is hard to see.
+
 ## What it costs
 
 Release builds before and after, run alternately eight times each on a quiet machine: a devnet of 20 nodes, 12 blocks of 8 MiB, 30 % loss. Medians, with their ranges:

@@ -257,3 +257,14 @@ fn after_an_equivocation_clients_get_both_blocks_by_hash() {
     assert!(requests.len() >= 2, "{report:#}");
     assert!(requests.iter().all(|it| it["answer"]["bytes"] == it["hash"]), "{requests:#?}");
 }
+
+#[test]
+fn given_nothing_it_catches_a_polluter_and_brings_a_killed_node_back() {
+    let output =
+        rhizome().arg("devnet").stderr(Stdio::inherit()).output().expect("the binary runs");
+    let report = String::from_utf8(output.stdout).expect("text");
+    for promise in ["cut-off", "catch-up"] {
+        let line = report.lines().find(|line| line.starts_with(promise)).expect("a verdict");
+        assert!(!line.contains("not exercised"), "{report}");
+    }
+}

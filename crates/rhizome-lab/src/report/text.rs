@@ -15,6 +15,8 @@ impl Display for Report {
         let setting = self.setting.map_or(String::new(), |setting| format!(", {setting}"));
         writeln!(f, "{} nodes{hostile}, {} blocks{setting}\n", self.nodes, self.blocks)?;
 
+        self.write_feats(f)?;
+
         let latency = &self.latency_ms;
         writeln!(f, "{:<28}{:>9}{:>9}{:>9}", "", "p50", "p99", "max")?;
         row(f, "publish to delivery, ms", latency.overall, 0)?;
@@ -84,6 +86,23 @@ impl Display for Report {
 }
 
 impl Report {
+    /// Opens with what the nodes withstood, which no figure shows.
+    fn write_feats(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let feats = [
+            ("cut-off", "Whoever sent bad pieces was caught"),
+            ("catch-up", "Whoever was away caught up"),
+        ];
+        let held = self.findings().filter(|(_, finding)| finding.verdict == Verdict::Held);
+        let lines = held.filter_map(|(name, finding)| {
+            let (_, feat) = feats.iter().find(|(promise, _)| promise == name)?;
+            Some(format!("{feat}: {}.\n", finding.reasons.first()?))
+        });
+        match lines.collect::<String>().as_str() {
+            "" => Ok(()),
+            lines => writeln!(f, "{lines}"),
+        }
+    }
+
     fn write_queues(&self, f: &mut Formatter<'_>) -> fmt::Result {
         if self.notable_queues().next().is_some() {
             writeln!(

@@ -7,7 +7,7 @@ use crate::map::Map;
 use crate::plan::Plan;
 
 /// A scenario file and what overrides it.
-#[derive(Clone, Debug, Default, clap::Args)]
+#[derive(Clone, Debug, Default, PartialEq, clap::Args)]
 pub struct Options {
     /// A scenario file. Without one: an 8 MiB block every 2 s, at 300 Mbit/s and 30 % loss
     pub scenario: Option<PathBuf>,
@@ -65,12 +65,25 @@ pub struct Options {
 }
 
 impl Options {
+    /// Whether the options say nothing of the run, but at most where its report goes.
+    pub fn is_bare(&self) -> bool {
+        Options { out: None, html: None, json: false, ..self.clone() } == Options::default()
+    }
+
+    /// A run that shows what Rhizome is for, with a polluter and a node that is killed.
+    pub fn plan_first_minute(&self) -> Result<Plan, ScenarioError> {
+        self.resolve(Scenario::parse(include_str!("first-minute.toml"))?)
+    }
+
     /// Reads the files, applies the overrides and resolves the scenario.
     pub fn plan(&self) -> Result<Plan, ScenarioError> {
-        let mut scenario = match &self.scenario {
+        self.resolve(match &self.scenario {
             Some(path) => Scenario::parse(&read(path)?)?,
             None => Scenario::default(),
-        };
+        })
+    }
+
+    fn resolve(&self, mut scenario: Scenario) -> Result<Plan, ScenarioError> {
         scenario.nodes = self.nodes.unwrap_or(scenario.nodes);
         scenario.blocks = self.blocks.unwrap_or(scenario.blocks);
         scenario.block_sizes = self.block_size.map_or(scenario.block_sizes, |size| vec![size]);

@@ -16,6 +16,8 @@ const DEFAULT_BLOCKS: usize = 15;
 const INTERRUPTED: u8 = 130;
 
 /// Run real nodes on this machine behind lossy links, publish blocks and judge the promises.
+///
+/// With no scenario and no overrides, the run has a polluter and a node that is killed.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -33,11 +35,17 @@ pub fn run(Args { mut options, keep, disks }: Args) -> anyhow::Result<ExitCode> 
         cfg!(target_os = "linux"),
         "the devnet needs Linux; `rhizome sim` runs anywhere"
     );
+    let is_bare = options.is_bare();
     if options.scenario.is_none() {
         options.nodes.get_or_insert_with(comfortable_size);
         options.blocks.get_or_insert(DEFAULT_BLOCKS);
     }
-    let plan = options.plan()?;
+    let plan = if is_bare { options.plan_first_minute()? } else { options.plan()? };
+    if is_bare {
+        eprintln!(
+            "A polluter sits beside the producer, and one node will be killed and lose its disk."
+        );
+    }
     let interrupted = super::interruption()?;
     let mut devnet =
         Devnet::start(&plan, &std::env::current_exe()?, &disks.unwrap_or_else(std::env::temp_dir))?;
