@@ -186,8 +186,9 @@ impl Node {
         let _turn = self.0.reads.acquire().await;
         let (reply, answer) = oneshot::channel();
         self.0.shared.reads.push(Read::ForClient { name, reply });
-        let is_coming =
-            move |driver: &mut Driver| driver.mesh.is_coming(height) || driver.readiness().is_err();
+        let is_coming = move |driver: &mut Driver| {
+            driver.mesh.is_coming(driver.now(), height) || driver.readiness().is_err()
+        };
         match answer.await.map_err(|_| Stopped)? {
             Ok(bytes) => Ok(vec![bytes]),
             Err(ReadError::Damaged) if self.ask(is_coming).await? => Err(BlockError::Fetching),

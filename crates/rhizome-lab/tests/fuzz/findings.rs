@@ -319,7 +319,7 @@ fn a_lost_block_is_no_gap_until_the_watermark_passes_it() {
     world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
     (2..=8).for_each(|height| world.publish(0, height, 1000));
     world.run(120_000);
-    assert!(!world.nodes[1].mesh.is_coming(1));
+    assert!(!world.nodes[1].mesh.is_coming(world.now, 1));
     assert_eq!(world.nodes[1].gaps, []);
     world.publish(0, 9, 1000);
     world.run(3000);
@@ -357,7 +357,7 @@ fn a_block_is_not_given_up_on_soon_if_its_holder_has_sent_some_nor_ever_if_most_
         }
         for _ in 0..for_s {
             world.run(1000);
-            assert!(world.nodes[1].mesh.is_coming(1), "{holders} holders");
+            assert!(world.nodes[1].mesh.is_coming(world.now, 1), "{holders} holders");
         }
     }
 }
@@ -398,7 +398,7 @@ fn a_node_that_has_just_lost_its_links_does_not_conclude_that_nobody_has_a_block
     let mesh = &mut world.nodes[1].mesh;
     mesh.handle_timeout(world.now);
     assert_eq!(mesh.status().neighbours, 0);
-    assert!(mesh.is_coming(1) || mesh.readiness(world.now).is_err());
+    assert!(mesh.is_coming(world.now, 1) || mesh.readiness(world.now).is_err());
 }
 
 #[test]
@@ -408,9 +408,9 @@ fn a_cancelled_block_is_not_said_to_be_on_its_way() {
     world.send(0, 1, &frames::live_header(&header));
     world.run(100);
     let mesh = &mut world.nodes[1].mesh;
-    assert!(mesh.is_fetching(1) && mesh.is_coming(1));
+    assert!(mesh.is_fetching(1) && mesh.is_coming(world.now, 1));
     mesh.cancel(world.now, header.name());
-    assert!(!mesh.is_fetching(1) && !mesh.is_coming(1));
+    assert!(!mesh.is_fetching(1) && !mesh.is_coming(world.now, 1));
 }
 
 #[test]

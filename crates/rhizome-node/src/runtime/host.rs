@@ -69,7 +69,7 @@ impl NodeHost {
             _ if height <= ledger.floor() => BlockError::TooOld { oldest },
             // A 410 is final, so it waits until the disk has recorded that the height is closed.
             _ if driver.mesh.is_closed(height) => BlockError::Fetching,
-            _ if ledger.signed(height).is_some() || driver.mesh.is_coming(height) => {
+            _ if ledger.signed(height).is_some() || driver.mesh.is_coming(driver.now(), height) => {
                 BlockError::Fetching
             }
             Err(reason) => BlockError::NotReady(reason),
