@@ -386,10 +386,7 @@ impl<B: Backend> Transfer<B> {
         let arrival = Arrival { at: now, mid_run: head.left > 2, last_run: head.last_run };
         let counted = self.assembly.count_piece(generation, B::coefficients(piece), arrival);
         if let Some((_, change)) = counted {
-            if self.assembly.is_borrowing()
-                && self.assembly.is_live(now)
-                && self.download.accept_unasked(now, slot, generation)
-            {
+            if self.assembly.is_live(now) && self.download.accept_unasked(now, slot, generation) {
                 self.availability.record_climbed_from(slot, generation);
                 self.climb(now, generation, around);
             }
@@ -594,6 +591,8 @@ impl<B: Backend> Transfer<B> {
         let (lags, mut observations) = (self.download.understatements(), Vec::new());
         for (slot, neighbour) in view.neighbours.iter().filter(|it| self.peers().contains(it.0)) {
             let conduct = match as_first_hop.as_ref().and_then(|conduct| conduct.get(slot)) {
+                // A silent neighbour has most likely crashed, and its link will time out.
+                _ if neighbour.is_silent(now) => Observation::Late(1.0),
                 _ if !view.peers.has_answered(slot) && now - neighbour.joined_at > MARK_BY * 2 => {
                     Observation::Deaf
                 }
@@ -744,6 +743,9 @@ impl<B: Backend> Transfer<B> {
         let view = View::new(now, &self.assembly, &self.availability, around);
         let Some(seeding) = self.seeding.as_mut().filter(|_| view.is_live()) else { return false };
         let released = seeding.review(&view);
+        for (generation, stand_in) in seeding.stand_ins(&view) {
+            self.availability.record_climbs_to(stand_in, generation);
+        }
         uplink.forget(self.assembly.id());
         self.upload.record_all_dequeued();
         self.offer_everything(now, around, uplink);

@@ -2,7 +2,8 @@
 //!
 //! The producer's uplink sets the pace for everyone, so it sends each generation once, to the first
 //! hop of its stripe, and a second time only if the first copy went nowhere. This is BitTorrent's
-//! super-seeding (BEP 16).
+//! super-seeding (BEP 16). While a first hop is silent, another *stands in* for it: the generation is
+//! pushed to that one, and climbs from there as it would in borrowed trees.
 //!
 //! The producer receives no pieces, so it never has proof against anyone. But its neighbours report
 //! their ranks, and a generation that several of them have without being sent it has got into the
@@ -20,6 +21,7 @@ use crate::neighbours::Neighbour;
 use crate::score::Observation;
 use crate::slot::{PerSlot, Slot, SlotSet, Slots, median};
 use crate::time::in_ms;
+use crate::wire::STRIPES;
 
 /// A generation has spread once one in this many of the producer's neighbours has it from others.
 const WITNESS_SHARE: usize = 3;
@@ -34,9 +36,6 @@ const DEEP_FROM: usize = 100;
 /// The score penalty, in milliseconds, at which a neighbour's [reliability](Seeding::reliability)
 /// is a half.
 const HALF_RELIABLE_MS: f32 = 60.0;
-/// A first hop whose reliability is below this is queued behind other neighbours that ask for its
-/// stripe.
-const UNRELIABLE: f32 = 0.3;
 /// The most that one generation adds to a first hop's spreading time, in milliseconds.
 const MAX_SPREAD_MS: f32 = 800.0;
 /// A first hop is scored only if it was sent at least this many generations.
@@ -55,6 +54,8 @@ const EACH_HOLDER_MS: f32 = 300.0;
 /// Added to a second copy's offset if the requester's reliability is 0, and in proportion above
 /// that.
 const UNRELIABLE_MS: f32 = 900.0;
+/// The offset of anything for a silent neighbour, which is behind all else.
+const SILENT_MS: f32 = 3000.0;
 /// Added for each second copy that the requester has had, so that they are shared out evenly.
 const EACH_COPY_TAKEN_MS: f32 = 3.0;
 
@@ -176,7 +177,7 @@ impl Seeding {
         }
     }
 
-    /// Finds the first hops whose generations mostly go nowhere, and releases parity for their stripes.
+    /// Finds the first hops that are silent or whose generations mostly go nowhere, and releases parity for their stripes.
     /// Returns whether there is more to send.
     pub fn review<B: Backend>(&mut self, view: &View<'_, B>) -> bool {
         let usual_rtt_ms = usual_rtt_ms(view);
@@ -187,10 +188,23 @@ impl Seeding {
                 true => -1,
                 false => i32::from(copy.is_written_off(view) || in_ms(view.now - copy.at) > limit),
             };
-            let stuck: i32 = self.first_copies_to(slot).map(verdict).sum();
-            self.failing.set(slot, stuck >= 2);
+            let stuck: i32 = self.first_copies_to(view, slot).map(verdict).sum();
+            self.failing.set(slot, stuck >= 2 || view.is_out(slot));
         }
         view.forest.is_some() && self.release_parity(view)
+    }
+
+    /// The source generations that a silent first hop has not passed on, each with a stand-in.
+    pub fn stand_ins<B: Backend>(&self, view: &View<'_, B>) -> Vec<(usize, Slot)> {
+        let first_hops = (0..STRIPES).filter_map(|stripe| view.first_hop(stripe));
+        let sound: Vec<_> = first_hops.filter(|&slot| !self.failing.contains(slot)).collect();
+        let stranded = (0..self.sources).filter(|&generation| {
+            is_stranded(view, generation)
+                && self.first_copies[generation].is_none_or(|copy| !copy.escaped)
+        });
+        let stand_in =
+            |generation: usize| Some(sound[(generation % STRIPES).checked_rem(sound.len())?]);
+        stranded.filter_map(|generation| Some((generation, stand_in(generation)?))).collect()
     }
 
     /// How far back in the producer's queue a neighbour's request goes, in milliseconds.
@@ -203,8 +217,12 @@ impl Seeding {
             Some(copy) => copy.to == Some(slot),
             None => view.is_first_hop(slot, generation),
         };
-        if is_first_copy {
-            return if reliability >= UNRELIABLE { 0.0 } else { SECOND_COPY_MS };
+        let stands_in =
+            view.peers.climbs_to(generation) == Some(slot) && is_stranded(view, generation);
+        if view.is_out(slot) {
+            return SILENT_MS;
+        } else if is_first_copy || stands_in {
+            return if self.failing.contains(slot) { SECOND_COPY_MS } else { 0.0 };
         }
         let for_peer = (1.0 - reliability) * UNRELIABLE_MS;
         if sent_to.is_empty() {
@@ -225,7 +243,7 @@ impl Seeding {
     /// the best first hop's.
     pub fn conduct<B: Backend>(&self, view: &View<'_, B>) -> Slots<Observation> {
         let took = view.neighbours.iter().filter_map(|(slot, neighbour)| {
-            Some((slot, self.mean_spread_ms(view.now, slot)? - in_ms(neighbour.one_way())))
+            Some((slot, self.mean_spread_ms(view, slot)? - in_ms(neighbour.one_way())))
         });
         let took: Slots<f32> = took.collect();
         // When the whole mesh is slow, no first hop is to blame.
@@ -277,17 +295,30 @@ impl Seeding {
             .map_or(0.0, |it| HALF_RELIABLE_MS / (HALF_RELIABLE_MS + view.scores.penalty(it.id)))
     }
 
-    fn first_copies_to(&self, slot: Slot) -> impl Iterator<Item = &FirstCopy> {
-        self.first_copies[..self.sources].iter().flatten().filter(move |it| it.to == Some(slot))
+    /// The first copies of a first hop's own stripes. Any others have no tree to spread by.
+    fn first_copies_to<B: Backend>(
+        &self,
+        view: &View<'_, B>,
+        slot: Slot,
+    ) -> impl Iterator<Item = &FirstCopy> {
+        let own = (0..self.sources)
+            .filter(move |&generation| view.first_hop(generation).is_none_or(|it| it == slot));
+        let copies = own.filter_map(|generation| self.first_copies[generation].as_ref());
+        copies.filter(move |copy| copy.to == Some(slot))
     }
 
     /// How long a first hop's generations took to spread, if it had enough to be judged on.
-    fn mean_spread_ms(&self, now: Time, slot: Slot) -> Option<f32> {
-        let took = |it: &FirstCopy| in_ms(it.spread_at.unwrap_or(now) - it.at).min(MAX_SPREAD_MS);
-        let count = self.first_copies_to(slot).count();
-        let sum: f32 = self.first_copies_to(slot).map(took).sum();
+    fn mean_spread_ms<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> Option<f32> {
+        let took =
+            |it: &FirstCopy| in_ms(it.spread_at.unwrap_or(view.now) - it.at).min(MAX_SPREAD_MS);
+        let count = self.first_copies_to(view, slot).count();
+        let sum: f32 = self.first_copies_to(view, slot).map(took).sum();
         (count >= FEWEST_JUDGED).then(|| sum / count as f32)
     }
+}
+
+fn is_stranded<B: Backend>(view: &View<'_, B>, generation: usize) -> bool {
+    view.first_hop(generation).is_some_and(|slot| view.is_out(slot))
 }
 
 /// The neighbours whose reports are believed: all that are not suspects.

@@ -388,3 +388,32 @@ fn a_subscriber_whose_link_is_brand_new_is_sent_nothing_unasked() {
     };
     assert_eq!([400, 500].map(is_pushed), [false, true]);
 }
+
+#[test]
+fn another_first_hop_stands_in_for_one_that_does_not_answer() {
+    let stand_ins = |age_ms| {
+        let mut node = Node::new(PRODUCER);
+        node.transfer.begin_own(0, true);
+        node.transfer.go_live(node.now(), node.now(), true, &node.around);
+        node.now_ms += age_ms;
+        let now = node.now();
+        node.around.refresh(now, |id| (id == peer(NEAR)).then(|| link(now, RTTS_MS[NEAR])));
+        node.transfer.review_seeding(now, &node.around, &mut node.out.uplink);
+        let view = node.transfer.view(now, &node.around);
+        let stranded = (0..GENERATIONS).filter(|&it| view.is_first_hop(PARENT, it));
+        let taken_over = stranded.clone().filter(|&it| view.peers.requested_by(it).contains(NEAR));
+        (taken_over.count(), stranded.count())
+    };
+    let (taken_over, stranded) = stand_ins(900);
+    assert!(stranded > 0 && taken_over == stranded, "{taken_over} of {stranded}");
+    assert_eq!(stand_ins(150).0, 0);
+}
+
+#[test]
+fn a_peer_that_ignores_a_block_is_deaf_only_if_its_link_is_alive() {
+    let mut node = Node::live();
+    let later = at(BORN_MS) + MARK_BY * 2;
+    node.around.refresh(later, |id| (id == peer(NEAR)).then(|| link(later, RTTS_MS[NEAR])));
+    let conduct = node.transfer.poll_conduct(later, &node.around).unwrap();
+    assert_eq!(conduct, [(peer(PARENT), Observation::Late(1.0)), (peer(NEAR), Observation::Deaf)]);
+}

@@ -23,6 +23,8 @@ const DEADLINE: Duration = Duration::from_millis(1250);
 const TRIES: f32 = 3.0;
 /// The longest way to or from the root that is allowed for, whatever a header or a route says.
 pub(super) const MAX_DISTANCE: Duration = Duration::from_millis(350);
+/// Time for a few rounds of feedback, so that the loss of one or two causes no timeout.
+pub(super) const SHORT: Duration = Duration::from_millis(60);
 /// A node that lacks no more generations than this has only the block's tail to wait for.
 pub(super) const TAIL: usize = 8;
 
@@ -67,6 +69,15 @@ impl<'a, B: Backend> View<'a, B> {
     pub fn slowdown(&self) -> Duration {
         let is_moving = self.block.stalled_for(self.now) < DEADLINE;
         if is_moving { self.block.starved_for() * 2 } else { Duration::ZERO }
+    }
+
+    /// Whether a neighbour has gone quiet, when feedback on the block should be streaming from it.
+    pub fn is_out(&self, slot: Slot) -> bool {
+        let (Some(neighbour), Some(born)) = (self.neighbours.get(slot), self.block.born()) else {
+            return false;
+        };
+        let due = neighbour.link.last_heard.max(born + neighbour.link.rtt);
+        self.is_live() && self.now > due + SHORT + self.slowdown()
     }
 
     pub fn is_live(&self) -> bool {

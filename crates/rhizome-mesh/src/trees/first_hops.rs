@@ -1,7 +1,9 @@
 //! How the producer picks the one neighbour that it sends each stripe to: the stripe's first hop.
 //!
 //! It is a greedy assignment. Each stripe goes to the neighbour for which
-//! `delay + handicap + n × STEP_MS` is least, `n` being the stripes that it would then have.
+//! `delay + handicap + n × STEP_MS` is least, `n` being the stripes that it would then have. The
+//! handicap does not count against a neighbour's first stripe. So a penalty shifts load, but leaves the
+//! traffic by which an honest neighbour clears it, and a hostile one earns its replacement.
 
 use std::time::Duration;
 
@@ -25,9 +27,6 @@ const CROWDED_MS: f32 = 100.0;
 const ECHO_WITHIN: Duration = Duration::from_secs(2);
 /// Added to the cost of a silent first hop, and of a neighbour that has sent no advert.
 const SILENT_MS: f32 = 300.0;
-/// Added to the cost of a suspect. It is so much that a suspect gets no stripe, however near it is
-/// and however many the others have.
-const LAST_RESORT_MS: f32 = 1000.0;
 
 #[derive(Default)]
 pub(super) struct FirstHops {
@@ -72,12 +71,11 @@ impl FirstHops {
             let is_silent = silent.contains(slot) || link.stripe_time.is_none();
             let silence = if is_silent { SILENT_MS } else { 0.0 };
             let crowding = if stripes > MOST_STRIPES { CROWDED_MS } else { 0.0 };
-            let doubt = if link.is_suspect { LAST_RESORT_MS } else { 0.0 };
+            let handicap = if stripes > 1.0 { link.handicap } else { 0.0 };
             f32::from(link.delay)
                 + crowding
-                + link.handicap
+                + handicap
                 + silence
-                + doubt
                 + stripes * STEP_MS * slowness.max(1.0)
         };
         let mut moved = 0;

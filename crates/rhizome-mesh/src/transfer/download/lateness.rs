@@ -28,12 +28,10 @@ use super::request::{Kind, Pending, Request, Sender};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::time::ms;
-use crate::transfer::view::{MAX_DISTANCE, TAIL, View};
+use crate::transfer::view::{MAX_DISTANCE, SHORT, TAIL, View};
 use crate::trees::subtree_weight;
 use crate::wire::STRIPES;
 
-/// Time for a few rounds of feedback, so that the loss of one or two causes no timeout.
-const SHORT: Duration = Duration::from_millis(60);
 /// Honest relays' queues seldom hold a generation up for more than this share of the time that the
 /// block takes through an uplink.
 const QUEUE_SHARE: f32 = 1.0 / 3.0;
@@ -200,9 +198,4 @@ fn patience<B: Backend>(view: &View<'_, B>) -> Duration {
 fn distance<B: Backend>(view: &View<'_, B>, generation: usize) -> Duration {
     let distance = view.forest.and_then(|forest| forest.distance(generation % STRIPES));
     Duration::from_millis(distance.unwrap_or(0).into()).min(MAX_DISTANCE)
-}
-
-/// Whether a link has gone quiet, when feedback should be streaming over it.
-pub(super) fn is_out(now: Time, neighbour: &Neighbour) -> bool {
-    now - neighbour.link.last_heard > SHORT
 }

@@ -1,6 +1,5 @@
 //! Choosing the peer to pull a generation from: the one whose pieces should be here soonest.
 
-use super::lateness::is_out;
 use super::request::{Pending, Sender};
 use crate::backend::Backend;
 use crate::slot::{PerSlot, Slot};
@@ -64,7 +63,7 @@ fn source<B: Backend>(
     if !helps
         || !neighbour.is_source()
         || sender.pulls >= most_pulls
-        || (view.is_live() && is_out(view.now, neighbour))
+        || view.is_out(slot)
         || pending.is_requested_from(slot)
     {
         return None;
