@@ -1,5 +1,7 @@
 # Congestion: full speed through random loss, and manners at a bottleneck
 
+[Limits](limits.md) supersedes this entry's rule for moving a limit, its baseline and its probe.
+
 Until this work every operator had to give the true rate of a line that nobody shared. A node that was told too much took
 its own drops for random loss and sent more. [The description](../docs/congestion.md) says how it works now, and the code is
 `mesh/congestion/`. Figures are simulated unless they say otherwise, with 8 MiB blocks, the first one counted, and mostly one

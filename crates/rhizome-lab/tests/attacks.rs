@@ -667,3 +667,11 @@ fn whoever_takes_far_more_than_its_share_is_shed() {
     let (_, glutton_got) = late_blocks("glutton");
     assert!(glutton_got < 4.5, "the glutton got {glutton_got} times the block");
 }
+
+#[test]
+fn nodes_that_lose_more_than_half_their_packets_still_get_every_block() {
+    let scenario = Scenario { nodes: 30, blocks: 16, ..from_file("very-lossy", 1) };
+    let played = play(&scenario, Hollow);
+    assert!(played.report.held(), "{}", played.report);
+    assert_eq!(played.report.missing, 0, "{}", played.report);
+}

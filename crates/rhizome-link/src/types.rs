@@ -148,6 +148,8 @@ pub struct Inward {
     pub losses: Losses,
     /// How long the newest control packet waited in queues.
     pub queue: Duration,
+    /// The peer says that its own uplink is congested, so the path is not to blame.
+    pub is_sender_congested: bool,
 }
 
 /// A count of packets and of the losses among them.

@@ -160,6 +160,8 @@ pub(crate) struct Report {
     pub grant: u16,
     /// The grant is for a bottleneck that the sender knows of.
     pub narrow: bool,
+    /// The sender's own uplink is congested.
+    pub congested: bool,
 }
 
 impl Report {
@@ -185,6 +187,7 @@ impl Report {
                 flags & 1 != 0
             },
             narrow: flags & 2 != 0,
+            congested: flags & 4 != 0,
             beacon: reader.byte()?,
             unsettled: u16::from_le_bytes(reader.take()?),
             lost: u16::from_le_bytes(reader.take()?),
@@ -202,7 +205,8 @@ impl Report {
         bytes[4..8].copy_from_slice(&self.clock.to_le_bytes());
         bytes[8..12].copy_from_slice(&self.echo.to_le_bytes());
         bytes[12..14].copy_from_slice(&self.held.to_le_bytes());
-        let flags = u8::from(self.doubt) | u8::from(self.narrow) << 1;
+        let flags =
+            u8::from(self.doubt) | u8::from(self.narrow) << 1 | u8::from(self.congested) << 2;
         bytes[14..18].copy_from_slice(&[self.loss, self.samples, flags, self.beacon]);
         bytes[18..20].copy_from_slice(&self.unsettled.to_le_bytes());
         bytes[20..22].copy_from_slice(&self.lost.to_le_bytes());

@@ -123,9 +123,7 @@ fn lines_that_become_faster_and_lossier_at_once_are_on_time_two_blocks_later() {
     assert!([7, 8].iter().all(|it| report.latency_ms.by_block[it].p99 < 1500.0), "{report}");
 }
 
-/// A known miss, kept with its first limits: limits rise too slowly, and it takes one block more.
 #[test]
-#[should_panic(expected = "the faster lines are not in use")]
 fn lines_that_become_three_times_as_fast_are_in_full_use_two_blocks_later() {
     let widen =
         "[[fault]]\ndo = 'caps'\nnodes = 'all'\nuplink_mbit = 300\ndownlink_mbit = 300\nat_s = 3.7";

@@ -1,160 +1,185 @@
-//! The controller: one rate limit, and the rule that moves it.
+//! The rule that moves a rate limit. The uplink, the downlink and each path have one [`Limit`].
 //!
-//! - **Cut.** A [`Sample`] that shows drops beyond random loss, or a growing queue, also says what
-//!   the capacity is. Such samples add up their shortfalls `1 - capacity / offered rate`, as in
-//!   Page's CUSUM test (1954), so a large overload is cut at once and a slight one only if it
-//!   lasts. The limit then goes straight to the mean of their capacities, because a block
-//!   is over within a few round trips and there is no time to halve one's way there.
-//! - **Wait.** Moderate drops with no queue may be a policer, or random loss that has just set in.
-//!   They count only once they have outlasted a pause between blocks, in which the baseline would have
-//!   caught up with random loss.
-//! - **Trial.** Sending less into a bottleneck gets as much through as before. If clearly less gets
-//!   through after a cut, with the same losses and no queue, then the loss is random: the cut is
-//!   taken back. This is the experiment on which PCC is built (Dong et al., 2015).
-//! - **Raise.** After some clean samples at the limit it rises by a step, and each step is twice
-//!   the last. An unused limit is never raised by this rule.
+//! A sample is *congested* if it shows drops beyond random loss, or a queue. Otherwise it is *clean*.
+//!
+//! - **Probe.** The limit stands one step above the rate that is known to pass. A clean sample that
+//!   fills the limit makes the limit the known rate, and quadruples the step. A congested sample
+//!   takes the step back.
+//! - **Cut.** Once congestion has outlasted a burst of loss, the rate becomes the best throughput of
+//!   that time, as in BBR. So no cut goes below what the bottleneck has just carried.
+//! - **Undo.** A bottleneck drops less when it is offered less. If a lower rate loses the same share,
+//!   the loss is random: the cuts are undone, and that much loss is excused for a while. PCC is built
+//!   on this experiment (Dong et al., 2015).
+//! - **Lapse.** A rate that no bottleneck has confirmed for a few seconds rises, used or not.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_trace::Decision;
 
-use super::sample::{SLIGHT_QUEUE, Sample};
+use super::INTERVAL;
+use super::sample::{Evidence, SLIGHT_QUEUE, Sample};
+use crate::slot::median;
 
-/// The share of packets that a bottleneck may drop before that counts as congestion.
+/// Drops count if they exceed this share of the packets, and [`SIGNIFICANCE`] standard errors.
 pub(super) const DROPS: f64 = 0.03;
-/// The most that one sample adds to the sum of shortfalls.
-const MAX_SHORTFALL: f64 = 0.21;
-/// What a sample takes off the sum if it got through faster than the suspected capacity.
-const REFUTATION: f64 = 0.1;
-/// Samples further apart than this do not add up.
-const SUSPICION_LASTS: Duration = Duration::from_millis(2500);
-/// A queue that grows by less than this share of the time is taken to be level.
-const LEVEL: f64 = 0.02;
-/// A cut leaves room to drain the queue within a second, but no more than this share of the capacity.
-const MAX_DRAIN: f64 = 0.1;
-/// How long drops that may be random must go on before the limit is cut.
-const DOUBT_LASTS: Duration = Duration::from_millis(1200);
-/// A throughput below this share of another is lower by more than noise or a policer's bucket.
-pub(super) const CLEARLY_LESS: f64 = 0.85;
-/// More loss than this is put down to chance only if it is there while the node is idle.
-pub(super) const MAX_SUDDEN_LOSS: f64 = 0.42;
-/// A trial ends after so many clean samples in a row. Fewer come by chance if the baseline is a little
-/// too low, and cut would then follow cut with none of them ever tried.
-const CLEAN_TO_END_TRIAL: u32 = 4;
-/// The first step up from a rate that is no more than a guess.
-const LARGE_STEP: f64 = 0.125;
-
-/// How much congestion it takes to cut a limit.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Bar {
-    /// The sum of shortfalls.
-    pub shortfall: f64,
-    /// The queue that may build up before its growth counts, in seconds.
-    pub queue: f64,
-}
+const SIGNIFICANCE: f64 = 2.5;
+/// Congestion cuts a rate once it has lasted this long. Bursts of loss last up to 150 ms.
+pub(super) const HOLD: Duration = Duration::from_millis(250);
+/// Two rates are about the same if the lower is at least this share of the higher.
+pub(super) const ALIKE: f64 = 0.87;
+/// The smallest step. Each of the others is four times the last, up to twice [`SEARCH_STEP`].
+pub(super) const FIRST_STEP: f64 = 1.0 / 64.0;
+/// A limit whose step is at least this large has lost sight of its bottleneck.
+pub(super) const SEARCH_STEP: f64 = 0.25;
+/// How long a confirmation holds, and how long cuts can be undone. It spans the pause between blocks.
+pub(super) const LAPSE: Duration = Duration::from_secs(3);
+/// How long loss stays excused. Each new experiment slows one block a little.
+const EXCUSE: Duration = Duration::from_secs(16);
+/// Loss that leaves fewer packets than this share is never excused.
+const LEAST_SURVIVAL: f64 = 0.3;
+/// The lowest rate, in bit/s.
+pub(super) const FLOOR: f64 = 4e6;
+/// The most congested samples that a limit remembers.
+const MAX_STRAINS: usize = 32;
 
 /// What differs between the places where a [`Limit`] is used.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Policy {
-    /// What it takes to cut a limit that is at its ceiling.
-    pub first_cut: Bar,
-    /// What it takes below the ceiling, where a bottleneck is known to be.
-    pub later_cuts: Bar,
-    /// By how many standard errors drops must stand out from random loss.
-    pub significance: f64,
-    /// The limit is in use if this share of it was offered.
-    pub in_use: f64,
-    /// A limit that was far from in use is cut as if it had been this many times the offered rate.
-    pub headroom: f64,
-    /// However little was offered, a cut starts from at least this share of the real limit.
-    pub inertia: f64,
-    /// The share by which the limit first rises after a cut.
-    pub first_step: f64,
-    /// How many clean samples in a row the first step needs.
-    pub streak: u32,
-    /// The largest step upwards.
-    pub last_step: f64,
-    /// Whether other traffic probably shares the bottleneck. If so, a cut is taken back only while
-    /// the limit is in use, since a lower throughput at a light load may only mean that others took
-    /// more.
-    pub is_shared: bool,
-    /// The lowest limit, in bit/s.
-    pub floor: f64,
+    /// A sample *fills* the limit if it offered this share of it.
+    pub fill: f64,
+    /// One pacer enforces the limit, so even a light load leaves at the limit's rate, in bursts.
+    pub is_paced: bool,
+    /// The seconds of queueing delay that are no congestion at the ceiling, and below it.
+    pub slack: [f64; 2],
+    /// How many samples with both drops and a queue make a cut. No burst of loss looks like that.
+    pub certain_after: u32,
+    /// Loss counts as random if it persists at this share of the rate: without a queue, and with one.
+    pub undo_below: [f64; 2],
 }
 
 /// What a sample did to a [`Limit`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Change {
-    None,
-    Raised,
+pub(super) enum Verdict {
+    /// The sample did not fill the limit.
+    Unclear,
+    /// Some links were clean, but so few that they could all be lying.
+    Disputed,
+    Clean,
+    Congested,
     Cut,
-    /// The loss has turned out to be random, and the cuts were taken back. The caller must restart
-    /// its baselines.
-    Restored,
+    Undone,
 }
 
-/// Samples that showed congestion, and have not led to a cut yet.
-#[derive(Clone, Copy, Debug, Default)]
-struct Suspicion {
-    first: Time,
-    last: Time,
-    /// The mean of the capacities that they showed, weighted by their shortfalls.
-    capacity: f64,
-    shortfall: f64,
-    throughput: f64,
-    /// There was a queue, or more loss than is ever taken for random.
-    is_certain: bool,
+/// How the bottleneck behaved when it last set the rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Bottleneck {
+    /// It queued packets and dropped none, or has not been met.
+    Queue,
+    FullQueue,
+    /// It dropped packets and queued none.
+    Policer,
 }
 
-/// The limit and the throughput before a series of cuts that may yet be taken back.
+/// What a congested sample showed.
 #[derive(Clone, Copy, Debug)]
-struct Trial {
-    rate: f64,
-    throughput: f64,
-    /// The clean samples in a row since the last cut.
-    clean: u32,
+struct Strain {
+    at: Time,
+    /// How much the sample counts towards [`HOLD`].
+    weight: Duration,
+    /// The rate at which packets met the bottleneck.
+    load: f64,
+    /// The sample's survival, with nothing excused.
+    survival: f64,
+    has_queue: bool,
+    /// The limit that would have passed.
+    capacity: f64,
 }
 
 /// A rate limit in bit/s, which never exceeds its ceiling.
 #[derive(Clone, Debug)]
 pub(super) struct Limit {
     policy: Policy,
-    rate: f64,
     ceiling: f64,
-    /// The rate just after the last cut, before samples of packets sent earlier lowered it further.
-    cut_to: f64,
-    /// The share by which the rate rises next.
+    /// The rate that is believed to pass.
+    rate: f64,
+    /// A train cannot lower `rate` below this, which earlier samples have shown to pass.
+    proven: f64,
+    /// The share by which the limit exceeds `rate`. It is negative while a queue drains.
     step: f64,
-    streak: u32,
-    suspicion: Option<Suspicion>,
-    trial: Option<Trial>,
+    /// When traffic last met congestion close to `rate`.
+    confirmed_at: Time,
+    lapses_at: Time,
+    /// The congested samples of the last [`LAPSE`], newest first. The first `streak` came in a row.
+    strains: VecDeque<Strain>,
+    streak: usize,
+    /// The rate before the cuts that can still be undone, or 0, and until when they can.
+    uncut: (f64, Time),
+    /// The survival that is excused as random loss, or 1, and until when.
+    excused: (f64, Time),
+    bottleneck: Bottleneck,
     /// The last change, until the trace takes it.
     pub decision: Option<Decision>,
 }
 
 impl Limit {
-    pub fn new(policy: Policy, rate: f64, ceiling: f64) -> Limit {
-        let rate = rate.min(ceiling);
+    pub fn new(now: Time, policy: Policy, rate: f64, ceiling: f64) -> Limit {
         Limit {
             policy,
-            rate,
             ceiling,
-            cut_to: 0.0,
-            step: LARGE_STEP,
+            rate: rate.max(FLOOR).min(ceiling),
+            proven: 0.0,
+            step: 0.0,
+            confirmed_at: Time::ZERO,
+            lapses_at: now + LAPSE,
+            strains: VecDeque::new(),
             streak: 0,
-            suspicion: None,
-            trial: None,
+            uncut: (0.0, now),
+            excused: (1.0, now),
+            bottleneck: Bottleneck::Queue,
             decision: None,
         }
     }
 
+    /// The rate that is believed to pass.
     pub fn rate(&self) -> f64 {
         self.rate
     }
 
+    /// The rate to send at, which is one step away.
+    pub fn limit(&self) -> f64 {
+        (self.rate * (1.0 + self.step)).min(self.ceiling)
+    }
+
+    /// The rate before the recent cuts.
+    pub fn uncut(&self) -> f64 {
+        self.uncut.0.max(self.rate).min(self.ceiling)
+    }
+
+    /// The survival that an experiment has shown to be random loss beyond the baseline.
+    pub fn excused(&self) -> f64 {
+        self.excused.0
+    }
+
+    pub fn confirmed_at(&self) -> Time {
+        self.confirmed_at
+    }
+
+    pub fn bottleneck(&self) -> Bottleneck {
+        self.bottleneck
+    }
+
     pub fn is_below_ceiling(&self) -> bool {
         self.rate < self.ceiling
+    }
+
+    pub fn is_searching(&self) -> bool {
+        self.step >= SEARCH_STEP
+    }
+
+    pub fn ceiling(&self) -> f64 {
+        self.ceiling
     }
 
     /// Moves the ceiling, and with it a rate that is at the ceiling.
@@ -163,284 +188,377 @@ impl Limit {
         self.ceiling = ceiling;
     }
 
-    /// Random loss has changed, so takes back all that rests on loss alone.
-    pub fn acquit(&mut self) {
-        self.suspicion = None;
-        if let Some(trial) = self.trial {
-            let (from, reason) = (self.rate / 1e6, "the idle loss has changed");
-            self.restart(trial.rate, false);
-            self.decision = Some(Decision::new(from, self.rate / 1e6, reason, &[]));
+    /// Sets the rate for a `reason` other than a sample.
+    pub fn set_rate(&mut self, rate: f64, reason: &'static str) {
+        let (from, to) = (self.rate, rate.max(FLOOR).min(self.ceiling));
+        if to != from {
+            self.decision = Some(Decision::new(from / 1e6, to / 1e6, reason, &[]));
+            (self.rate, self.streak) = (to, 0);
         }
     }
 
-    /// Multiplies the rate, without evidence.
-    pub fn raise(&mut self, factor: f64) {
-        self.rate = (self.rate * factor).min(self.ceiling);
+    /// Forgets whatever is too old. A rate that lapses rises to the `usual` one, or a little.
+    pub fn expire(&mut self, now: Time, usual: f64) {
+        while self.strains.pop_back_if(|strain| now - strain.at > LAPSE).is_some() {}
+        if now > self.excused.1 {
+            self.excused.0 = 1.0;
+        }
+        if now > self.uncut.1 {
+            self.uncut.0 = 0.0;
+        }
+        if now > self.lapses_at {
+            self.lapses_at = now + LAPSE;
+            // Trains test a paced limit, so that one need not creep up.
+            let rate = usual.max(if self.policy.is_paced { self.rate } else { self.rate / ALIKE });
+            self.set_rate(rate, "nothing had confirmed it for some seconds");
+        }
     }
 
-    /// Forgets all that has been learnt, and starts from `rate`. If that is a mere `guess`, the limit
-    /// rises in large steps until it meets congestion.
-    pub fn restart(&mut self, rate: f64, is_guess: bool) {
-        let step = if is_guess { LARGE_STEP } else { self.policy.first_step };
-        *self =
-            Limit { step, ..Limit::new(self.policy, rate.max(self.policy.floor), self.ceiling) };
-    }
-
-    pub fn update(&mut self, now: Time, sample: &Sample) -> Change {
-        let Sample { evidence, stretch, .. } = *sample;
-        self.suspicion.take_if(|suspicion| now - suspicion.last > SUSPICION_LASTS);
-        let is_dropping =
-            1.0 - evidence.survival > DROPS.max(self.policy.significance * evidence.error);
-        let is_queueing = evidence.queue_exceeds(self.bar().queue) && stretch < 1.0 - LEVEL;
-        let before = self.rate;
-        let change = if is_dropping || is_queueing {
-            (self.step, self.streak) = (self.policy.first_step, 0);
-            self.handle_congested(now, sample, is_dropping)
-        } else {
-            self.handle_uncongested(sample)
+    pub fn update(&mut self, now: Time, sample: &Sample) -> Verdict {
+        let (before, evidence) = (self.rate, sample.common.at_best);
+        // An excuse reaches no further than the latest samples bear out.
+        if self.is_filled(sample) {
+            let least = evidence.survival - SIGNIFICANCE * evidence.error;
+            self.excused.0 = self.excused.0.max(least).min(1.0);
+        }
+        let is_dropping = self.is_dropping(&evidence);
+        let verdict = match self.passed(&evidence, sample.stretch) {
+            None => self.handle_uncongested(sample),
+            Some(passed) => self.handle_congested(now, sample, passed),
         };
         if self.rate != before {
-            let reason = match change {
-                Change::Raised => "it was in use with no sign of congestion",
-                Change::Restored => "sending less did not cure the loss",
-                _ if is_dropping => "packets were dropped under load",
-                _ => "a queue grew under load",
+            let reason = match verdict {
+                Verdict::Undone => "sending less did not cure the loss",
+                Verdict::Clean if sample.is_train => "a probe got through",
+                _ if sample.is_train => "a probe found this rate",
+                Verdict::Cut if is_dropping => "packets were dropped under load",
+                Verdict::Cut => "a queue grew under load",
+                _ => "this much got through",
             };
             self.decision = Some(sample.decision(before, self.rate, reason));
         }
-        change
+        verdict
     }
 
-    fn bar(&self) -> Bar {
-        if self.is_below_ceiling() { self.policy.later_cuts } else { self.policy.first_cut }
+    fn is_filled(&self, sample: &Sample) -> bool {
+        sample.offered >= self.policy.fill * sample.limit
     }
 
-    fn handle_uncongested(&mut self, sample: &Sample) -> Change {
-        let (evidence, policy) = (sample.evidence, self.policy);
-        // A lighter load than the suspected capacity refutes nothing.
-        self.suspicion.take_if(|suspicion| {
-            if sample.throughput() > suspicion.capacity {
-                suspicion.shortfall -= REFUTATION;
-            }
-            suspicion.shortfall <= 0.0
-        });
-        if sample.limit > self.rate {
-            return Change::None;
+    fn is_dropping(&self, evidence: &Evidence) -> bool {
+        self.excused() - evidence.survival > DROPS.max(SIGNIFICANCE * evidence.error)
+    }
+
+    /// The share of the offered rate that the bottleneck passed, or `None` if nothing was congested.
+    fn passed(&self, evidence: &Evidence, stretch: f64) -> Option<f64> {
+        let slack = self.policy.slack[usize::from(self.is_below_ceiling())];
+        let survival = self.is_dropping(evidence).then(|| evidence.survival / self.excused());
+        let stretch = evidence.queue_exceeds(slack).then_some(stretch);
+        survival.or(stretch).map(|_| survival.unwrap_or(1.0) * stretch.unwrap_or(1.0))
+    }
+
+    /// The highest limit that the sample's load would have filled, up to the one that was in force.
+    fn tested(&self, sample: &Sample) -> f64 {
+        sample.limit.min(sample.offered / self.policy.fill)
+    }
+
+    fn handle_uncongested(&mut self, sample: &Sample) -> Verdict {
+        if self.passed(&sample.common.at_worst, sample.stretch).is_some() {
+            return Verdict::Disputed;
         }
-        let may_be_dropping = 1.0 - evidence.survival > (DROPS / 2.0).max(evidence.error);
-        self.trial.take_if(|trial| {
-            trial.clean = if may_be_dropping { 0 } else { trial.clean + 1 };
-            trial.clean == CLEAN_TO_END_TRIAL
-        });
-        let is_queueing = evidence.queue_exceeds(SLIGHT_QUEUE.max(self.bar().queue / 4.0));
-        if self.suspicion.is_some() || is_queueing || may_be_dropping {
+        // A lighter load than the streak's capacity says nothing against the streak.
+        if self.tested(sample) >= ALIKE * self.capacity() {
             self.streak = 0;
-            return Change::None;
         }
-        if sample.limit < self.rate || sample.offered < policy.in_use * sample.limit {
-            return Change::None;
+        if !self.is_filled(sample) || !(sample.is_train || sample.limit == self.limit()) {
+            return Verdict::Unclear;
         }
-        self.streak += 1;
-        // One clean sample is too few where a queue takes time to show.
-        if self.streak
-            < if self.step > policy.first_step { policy.streak.min(2) } else { policy.streak }
-        {
-            return Change::None;
-        }
-        self.raise(1.0 + self.step);
-        (self.step, self.streak) = ((2.0 * self.step).min(policy.last_step), 0);
-        Change::Raised
+        // A queue that is still short may already be growing.
+        let stretch = if self.policy.is_paced { sample.stretch.min(1.0) } else { 1.0 };
+        self.rate = self.rate.max(sample.limit * stretch);
+        self.proven = ALIKE * sample.limit * stretch;
+        self.step = if sample.is_train {
+            0.0
+        } else {
+            (4.0 * self.step).clamp(FIRST_STEP, 2.0 * SEARCH_STEP)
+        };
+        Verdict::Clean
     }
 
-    fn handle_congested(&mut self, now: Time, sample: &Sample, is_dropping: bool) -> Change {
-        let (&Sample { evidence, limit, offered, .. }, policy) = (sample, self.policy);
-        let is_in_use = offered >= policy.in_use * limit;
-        let passed = sample.passed(is_dropping, SLIGHT_QUEUE);
-        let effective = limit.min((policy.headroom * offered).max(policy.inertia * limit));
-        let capacity = effective * passed * (1.0 - evidence.queue.clamp(0.0, MAX_DRAIN));
-        let capacity = capacity.max(sample.least).max(policy.floor);
-        if limit > self.rate.max(self.cut_to) {
-            // These packets left before the last cut, so they call for no new one. They only move
-            // the rate halfway down to the capacity that they show.
-            if is_in_use {
-                self.rate = self.rate.min(self.rate.midpoint(capacity));
+    fn handle_congested(&mut self, now: Time, sample: &Sample, passed: f64) -> Verdict {
+        let evidence = sample.common.at_best;
+        let (is_filled, is_dropping) = (self.is_filled(sample), self.is_dropping(&evidence));
+        let strain = self.record(now, sample, passed);
+        let at_worst = self.passed(&sample.common.at_worst, sample.stretch).unwrap_or(passed);
+        let vouched = (strain.capacity * (at_worst / passed).min(1.0)).min(sample.limit);
+        let bottleneck = match (is_dropping, strain.has_queue) {
+            (false, _) => Bottleneck::Queue,
+            (true, true) => Bottleneck::FullQueue,
+            (true, false) => Bottleneck::Policer,
+        };
+        if is_filled && is_dropping && self.is_random(&strain) {
+            self.excused = (strain.survival, now + EXCUSE);
+            (self.rate, self.streak) = (self.uncut(), 0);
+            self.step = 0.0;
+            self.bottleneck = if strain.has_queue { bottleneck } else { Bottleneck::Queue };
+            return Verdict::Undone;
+        }
+        if sample.is_train {
+            // A train overloads the line on purpose, so one is enough to set the rate.
+            let rate =
+                strain.capacity.min(self.rate).max(vouched).max(self.proven).min(self.ceiling);
+            if self.proven == 0.0 {
+                (self.uncut, self.proven) = ((self.uncut(), now + LAPSE), FLOOR);
             }
-            return Change::None;
+            (self.rate, self.step, self.streak) = (rate, 0.0, 0);
+            (self.bottleneck, self.lapses_at) = (bottleneck, now + LAPSE);
+            return Verdict::Congested;
         }
+        // Drops that are far more than the step explains are a burst of loss, or the start of a cut.
+        let is_near = self.recent().all(|strain| strain.capacity >= ALIKE * self.rate);
+        if is_filled && is_near && (strain.has_queue || self.streak > 1) {
+            (self.confirmed_at, self.lapses_at) = (now, now + LAPSE);
+        }
+        if (is_near || strain.has_queue) && (is_filled || !self.is_searching()) {
+            // The step was too far, but a part of it may have got through.
+            if sample.limit == self.limit() {
+                self.rate = self.rate.max(vouched.min(sample.offered));
+            }
+            self.step = self.step.min(0.0);
+        }
+        if self.recent().map(|strain| strain.weight).sum::<Duration>() < HOLD {
+            return Verdict::Congested;
+        }
+        // Leave room to drain the queue within a second.
+        let drain = -evidence.queue.clamp(0.0, 1.0 - ALIKE);
+        self.step = if is_filled { drain } else { self.step.min(0.0) };
+        let capacity = self.capacity();
+        if capacity >= (1.0 - FIRST_STEP) * self.rate.min(sample.limit) {
+            return Verdict::Congested;
+        }
+        (self.uncut, self.lapses_at) = ((self.uncut(), now + LAPSE), now + LAPSE);
+        (self.rate, self.proven, self.bottleneck) = (capacity, capacity, bottleneck);
+        Verdict::Cut
+    }
 
-        if is_in_use {
-            // A raise that came before this sample did was a mistake, and needs no more proof.
-            self.rate = self.rate.min(limit);
-        }
-        let mut suspicion =
-            self.suspicion.take().unwrap_or(Suspicion { first: now, ..Default::default() });
-        suspicion.last = now;
-        let shortfall = (1.0 - passed).clamp(LEVEL, MAX_SHORTFALL);
-        suspicion.shortfall += shortfall;
-        suspicion.capacity += (capacity - suspicion.capacity) * shortfall / suspicion.shortfall;
-        suspicion.throughput = suspicion.throughput.max(sample.throughput());
-        suspicion.is_certain |=
-            evidence.queue_exceeds(2.0 * SLIGHT_QUEUE) || evidence.loss > MAX_SUDDEN_LOSS;
-        let is_doubtful =
-            !suspicion.is_certain && self.trial.is_none() && now - suspicion.first < DOUBT_LASTS;
-        if suspicion.shortfall < self.bar().shortfall || is_doubtful {
-            self.suspicion = Some(suspicion);
-            return Change::None;
-        }
+    fn record(&mut self, now: Time, sample: &Sample, passed: f64) -> Strain {
+        let (evidence, is_paced) = (sample.common.at_best, self.policy.is_paced);
+        let has_queue = evidence.queue_exceeds(SLIGHT_QUEUE);
+        let is_certain = has_queue && self.is_dropping(&evidence);
+        // Bursts at the pacer's rate test the whole limit, unless the line is never idle between them.
+        let tested = match (is_paced, is_certain) {
+            (true, false) => sample.limit,
+            (true, true) => self.tested(sample).max(sample.limit * 0.5),
+            (false, _) => self.tested(sample),
+        };
+        let strain = Strain {
+            at: now,
+            weight: if is_certain {
+                HOLD / self.policy.certain_after
+            } else {
+                sample.length.clamp(INTERVAL, HOLD / 2)
+            },
+            load: if is_paced { sample.limit } else { sample.offered },
+            survival: evidence.survival.min(1.0),
+            has_queue,
+            capacity: FLOOR.max(passed * tested),
+        };
+        self.strains.truncate(MAX_STRAINS - 1);
+        self.strains.push_front(strain);
+        self.streak = (self.streak + 1).min(self.strains.len());
+        strain
+    }
 
-        let Suspicion { throughput, is_certain, .. } = suspicion;
-        let trial = self.trial.take().filter(|_| !is_certain);
-        if let Some(trial) = trial.filter(|_| is_in_use || !policy.is_shared)
-            && throughput < CLEARLY_LESS * trial.throughput
-        {
-            self.restart(trial.rate, true);
-            return Change::Restored;
-        }
-        let before = trial.map_or((self.rate, throughput), |it| (it.rate, it.throughput));
-        self.trial =
-            (!is_certain).then_some(Trial { rate: before.0, throughput: before.1, clean: 0 });
-        // Earlier samples may be from a lighter load, which says little about the capacity.
-        self.rate = self.rate.min(suspicion.capacity.max(sample.least));
-        self.cut_to = self.rate;
-        Change::Cut
+    /// Whether `latest` lost about the same share as the samples at a clearly higher rate.
+    fn is_random(&self, latest: &Strain) -> bool {
+        let is_faster = |strain: &&Strain| {
+            let has_queue = strain.has_queue || latest.has_queue;
+            latest.load < strain.load * self.policy.undo_below[usize::from(has_queue)]
+        };
+        let faster = self.strains.iter().filter(is_faster).take(5);
+        let Some((survival, load)) = median(faster.map(|strain| (strain.survival, strain.load)))
+        else {
+            return false;
+        };
+        // A bottleneck would pass a share that is larger in proportion. Split the difference.
+        let at_bottleneck = (survival * load / latest.load).min(1.0);
+        self.uncut.0 > latest.load
+            && latest.survival > LEAST_SURVIVAL
+            && latest.survival < survival.midpoint(at_bottleneck)
+    }
+
+    /// The streak's samples of the last [`HOLD`].
+    fn recent(&self) -> impl Iterator<Item = &Strain> {
+        let mut weight = Duration::ZERO;
+        self.strains.iter().take(self.streak).take_while(move |strain| {
+            let is_recent = weight < HOLD;
+            weight += strain.weight;
+            is_recent
+        })
+    }
+
+    /// The highest rate that any recent sample of the streak showed would pass.
+    fn capacity(&self) -> f64 {
+        self.recent().map(|strain| strain.capacity).fold(0.0, f64::max)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
-    use crate::congestion::sample::Evidence;
+    use crate::congestion::sample::Common;
+    use crate::congestion::{downlink, uplink};
     use crate::fixtures::at;
 
-    const POLICY: Policy = Policy {
-        first_cut: Bar { shortfall: 0.3, queue: 0.004 },
-        later_cuts: Bar { shortfall: 0.3, queue: 0.004 },
-        significance: 2.0,
-        in_use: 0.9,
-        headroom: 1.1,
-        inertia: 0.0,
-        first_step: 0.02,
-        streak: 4,
-        last_step: 1.0,
-        is_shared: false,
-        floor: 1.0,
-    };
+    const MBIT: f64 = 1e6;
 
-    /// A limit that is in full use, and the time in milliseconds.
-    struct Loop(Limit, u64);
+    /// A bottleneck, and behind it random loss that the baseline does not know of.
+    #[derive(Clone, Copy, Debug)]
+    struct Line {
+        capacity: f64,
+        /// The seconds of queue that fit. A policer has none.
+        depth: f64,
+        random_survival: f64,
+    }
+
+    const WIDE: Line = Line { capacity: f64::INFINITY, depth: 0.0, random_survival: 1.0 };
+
+    /// A limit in full use. Its samples come back two intervals late.
+    struct Loop {
+        limit: Limit,
+        ms: u64,
+        queue: f64,
+        in_flight: VecDeque<Sample>,
+    }
 
     impl Loop {
-        fn at_rate(rate: f64) -> Loop {
-            let mut limit = Limit::new(POLICY, rate, 1000.0);
-            limit.restart(rate, false);
-            Loop(limit, 0)
+        fn new(limit: Limit) -> Loop {
+            Loop { limit, ms: 0, queue: 0.0, in_flight: VecDeque::new() }
         }
 
-        /// Plays intervals of 60 ms. `line` gives the survival, the queue and the stretch at a rate.
-        fn play(&mut self, intervals: usize, line: impl Fn(f64) -> (f64, f64, f64)) -> Vec<Change> {
-            let changes = (0..intervals).map(|_| {
-                let rate = self.0.rate();
-                let (survival, queue, stretch) = line(rate);
-                let loss = 1.0 - survival;
-                let evidence = Evidence { survival, error: 0.01, loss, queue, jitter: 0.0 };
-                self.1 += 60;
-                let sample = Sample { evidence, limit: rate, offered: rate, stretch, least: 0.0 };
-                self.0.update(at(self.1), &sample)
-            });
-            changes.filter(|&change| change != Change::None).collect()
+        /// An uplink at its ceiling of 300 Mbit/s.
+        fn uplink() -> Loop {
+            Loop::new(Limit::new(at(0), uplink::POLICY, 300.0 * MBIT, 300.0 * MBIT))
+        }
+
+        /// Gives the lowest and the mean rate at which the loop sent, in Mbit/s.
+        fn play(&mut self, ms: u64, line: Line) -> (f64, f64) {
+            let seconds = INTERVAL.as_secs_f64();
+            let rates = Vec::from_iter((0..ms / 50).map(|_| {
+                self.ms += 50;
+                self.limit.expire(at(self.ms), 0.0);
+                let (limit, before) = (self.limit.limit(), self.queue);
+                let wanted = before + seconds * (limit / line.capacity - 1.0);
+                self.queue = wanted.clamp(0.0, line.depth);
+                let dropped = ((wanted - self.queue) / (seconds + wanted - before)).max(0.0);
+                let survival = (1.0 - dropped) * line.random_survival;
+                let (loss, queue) = (1.0 - survival, self.queue);
+                let link = Evidence { survival, error: 0.01, loss, queue, jitter: 0.0 };
+                self.in_flight.push_back(Sample {
+                    common: Common::of_one(link),
+                    length: INTERVAL,
+                    limit,
+                    offered: limit,
+                    stretch: seconds / (seconds + queue - before).max(seconds / 2.0),
+                    is_train: false,
+                });
+                if self.in_flight.len() > 2 {
+                    self.limit.update(at(self.ms), &self.in_flight.pop_front().unwrap());
+                }
+                limit / MBIT
+            }));
+            let mean = rates.iter().sum::<f64>() / rates.len() as f64;
+            (rates.into_iter().fold(f64::INFINITY, f64::min), mean)
         }
     }
 
-    fn policer(capacity: f64) -> impl Fn(f64) -> (f64, f64, f64) {
-        move |rate| ((capacity / rate).min(1.0), 0.0, 1.0)
-    }
-
-    #[test]
-    fn two_samples_take_it_straight_to_the_capacity_of_a_policer_or_a_queue() {
-        let (mut policed, mut queued) = (Loop::at_rate(300.0), Loop::at_rate(300.0));
-        assert_eq!(policed.play(2, policer(100.0)), [Change::Cut]);
-        assert_eq!(queued.play(2, |rate| (1.0, 0.03, 100.0 / rate)), [Change::Cut]);
-        assert_eq!((policed.0.rate().round(), queued.0.rate().round()), (100.0, 97.0));
-    }
-
-    #[test]
-    fn one_bad_interval_cuts_nothing() {
-        let mut it = Loop::at_rate(300.0);
-        for _ in 0..10 {
-            it.play(1, policer(10.0));
-            it.play(3, policer(1000.0));
+    /// Any values at all, whether or not samples could have led to them.
+    fn any_limit(rng: &mut SmallRng, policy: Policy) -> Limit {
+        let ceiling = 10_000.0 * MBIT;
+        let rate = |rng: &mut SmallRng| FLOOR * (ceiling / FLOOR).powf(rng.random());
+        let strains = VecDeque::from_iter((0..rng.random_range(0..MAX_STRAINS)).map(|_| Strain {
+            at: at(0),
+            weight: HOLD.mul_f64(rng.random()),
+            load: rate(rng),
+            survival: rng.random(),
+            has_queue: rng.random(),
+            capacity: rate(rng),
+        }));
+        Limit {
+            proven: rate(rng),
+            step: rng.random_range(ALIKE - 1.0..2.0 * SEARCH_STEP),
+            streak: rng.random_range(0..=strains.len()),
+            strains,
+            uncut: (rate(rng), at(0) + LAPSE.mul_f64(rng.random())),
+            excused: (rng.random_range(LEAST_SURVIVAL..1.0), at(0) + EXCUSE.mul_f64(rng.random())),
+            ..Limit::new(at(0), policy, rate(rng), ceiling)
         }
-        assert_eq!(it.0.rate(), 300.0);
     }
 
     #[test]
-    fn loss_that_a_lower_rate_does_not_cure_is_waited_out_and_then_found_random() {
-        let mut it = Loop::at_rate(300.0);
-        assert_eq!(it.play(15, |_| (0.7, 0.0, 1.0)), []);
-        assert_eq!(it.play(8, |_| (0.7, 0.0, 1.0)), [Change::Cut, Change::Restored]);
-        assert_eq!(it.0.rate(), 300.0);
-    }
-
-    #[test]
-    fn a_baseline_that_is_a_little_too_low_does_not_ratchet_the_limit_down() {
-        let mut it = Loop::at_rate(300.0);
-        for _ in 0..200 {
-            it.play(1, |_| (1.0, 0.0, 1.0));
-            if it.play(2, |_| (0.85, 0.0, 1.0)).contains(&Change::Restored) {
-                return assert_eq!(it.0.rate(), 300.0);
-            }
+    fn from_any_state_a_limit_fills_the_line_within_six_seconds_and_then_fits_it() {
+        for seed in 0..3000 {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            let policy = [uplink::POLICY, downlink::DOWNLINK, downlink::PATH][seed as usize % 3];
+            let mbit = 20.0 * 100.0_f64.powf(rng.random());
+            let depth = [0.0, 0.005, 0.025, 0.25][rng.random_range(0..4)];
+            let line = Line { capacity: mbit * MBIT, depth, ..WIDE };
+            let mut sender = Loop::new(any_limit(rng, policy));
+            sender.play(5000, line);
+            let (_, mean) = sender.play(1000, line);
+            assert!(mean > 0.85 * mbit, "seed {seed}: {mean} Mbit/s into {line:?}");
+            // A wrong excuse lets a limit overload the line until the excuse expires.
+            sender.play(EXCUSE.as_millis() as u64, line);
+            let (_, mean) = sender.play(4000, line);
+            assert!((0.85..1.15).contains(&(mean / mbit)), "seed {seed}: {mean} into {line:?}");
         }
-        panic!("it sank to {}", it.0.rate());
     }
 
     #[test]
-    fn feedback_that_lags_does_not_sharpen_a_cut_for_ever() {
-        let mut it = Loop::at_rate(300.0);
-        let mut limits = vec![300.0; 3];
-        for interval in 0..60 {
-            let limit = limits[interval];
-            let evidence =
-                Evidence { survival: 0.8, error: 0.01, loss: 0.3, queue: 0.0, jitter: 0.0 };
-            let sample = Sample { evidence, limit, offered: limit, stretch: 1.0, least: 0.0 };
-            if it.0.update(at(60 * interval as u64), &sample) == Change::Restored {
-                return assert!(limits.iter().all(|&limit| limit > 150.0), "{limits:?}");
-            }
-            limits.push(it.0.rate());
+    fn one_cut_finds_a_policer_or_a_queue() {
+        for depth in [0.0, 0.025] {
+            let mut sender = Loop::uplink();
+            sender.play(400, Line { capacity: 100.0 * MBIT, depth, ..WIDE });
+            assert_eq!((sender.limit.rate() / MBIT).round(), 100.0);
         }
-        panic!("{limits:?}");
     }
 
     #[test]
-    fn it_stays_close_to_a_capacity_and_finds_a_higher_one() {
-        let mut it = Loop::at_rate(100.0);
-        for _ in 0..500 {
-            it.play(1, policer(100.0));
-            assert!((95.0..110.0).contains(&it.0.rate()), "{}", it.0.rate());
+    fn a_burst_of_loss_cuts_nothing() {
+        let mut sender = Loop::uplink();
+        for _ in 0..20 {
+            assert_eq!(sender.play(150, Line { random_survival: 0.1, ..WIDE }).0, 300.0);
+            assert_eq!(sender.play(350, WIDE).0, 300.0);
         }
-        it.play(60, policer(5000.0));
-        assert_eq!(it.0.rate(), 1000.0, "the ceiling");
-    }
-
-    /// A queue shows only in the second sample after the rate has passed the capacity.
-    #[test]
-    fn a_guess_is_not_raised_again_before_the_last_raise_can_have_shown_a_queue() {
-        let mut it = Loop::at_rate(200.0);
-        it.0.restart(200.0, true);
-        while it.play(1, policer(1000.0)).is_empty() {}
-        assert_eq!(it.play(1, policer(1000.0)), []);
-        assert_eq!(it.play(1, policer(1000.0)), [Change::Raised]);
     }
 
     #[test]
-    fn earlier_samples_at_a_light_load_do_not_cut_it_below_what_has_just_got_through() {
-        let mut limit = Limit::new(POLICY, f64::INFINITY, f64::INFINITY);
-        let evidence = Evidence { survival: 0.88, error: 0.0, loss: 0.3, queue: 0.0, jitter: 0.0 };
-        let changes = [(0, 10.0), (100, 10.0), (2000, 100.0)].map(|(ms, offered)| {
-            let (stretch, least) = (1.0, 0.7 * offered);
-            limit
-                .update(at(ms), &Sample { evidence, limit: f64::INFINITY, offered, stretch, least })
-        });
-        assert_eq!(changes, [Change::None, Change::None, Change::Cut]);
-        assert!(limit.rate() >= 70.0, "{}", limit.rate());
+    fn loss_that_a_lower_rate_does_not_cure_costs_one_short_cut() {
+        for random_survival in [0.85, 0.7, 0.45] {
+            let (lowest, mean) = Loop::uplink().play(10_000, Line { random_survival, ..WIDE });
+            assert!(lowest > 0.99 * random_survival * 300.0 && mean > 290.0, "{lowest} {mean}");
+        }
+    }
+
+    #[test]
+    fn cuts_for_long_bursts_of_loss_do_not_multiply() {
+        let mut sender = Loop::uplink();
+        for _ in 0..30 {
+            assert!(sender.play(350, Line { random_survival: 0.4, ..WIDE }).0 > 110.0);
+            sender.play(350, WIDE);
+        }
+    }
+
+    #[test]
+    fn an_unused_limit_lapses_and_a_confirmed_one_does_not() {
+        let mut sender = Loop::uplink();
+        sender.play(10_000, Line { capacity: 20.0 * MBIT, depth: 0.025, ..WIDE });
+        let now = at(sender.ms);
+        sender.limit.expire(now + LAPSE / 2, 200.0 * MBIT);
+        assert!(sender.limit.rate() < 22.0 * MBIT);
+        sender.limit.expire(now + LAPSE + INTERVAL, 200.0 * MBIT);
+        assert_eq!(sender.limit.rate(), 200.0 * MBIT);
     }
 }

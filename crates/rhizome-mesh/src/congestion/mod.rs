@@ -11,13 +11,13 @@
 //!                         └────── a grant to each neighbour ──────┘
 //! ```
 //!
-//! All three are the same controller, [`limit`], fed with the same kind of [`sample`]: the loss and
-//! the queueing delay under load, less what they are while the node is idle: the [`baseline`].
+//! All three follow one rule, [`limit`], fed with one kind of [`sample`]: the loss and the queueing
+//! delay under load, less the [`baseline`] that the links show while the node is idle.
 //!
-//! Invariant: a neighbour's grant slows only its own link, and its reports or its packets move a
-//! limit of the whole node only together with more than two thirds of the links in use.
+//! Invariants: everything that is remembered expires or is tested again. A third of the neighbours
+//! can move only their own links' limits, up or down.
 //!
-//! `journal/congestion.md` has the designs that lost, and the measurements behind the constants.
+//! `journal/limits.md` has the designs that lost, and the measurements behind the constants.
 
 mod baseline;
 mod downlink;
@@ -37,7 +37,7 @@ use rhizome_link::{Class, Grant, LinkStats, Time};
 use rhizome_trace::{Decision, Quantity};
 
 use self::downlink::Downlink;
-use self::limit::MAX_SUDDEN_LOSS;
+use self::limit::DROPS;
 pub(crate) use self::probe::PADDING_LEN;
 pub(crate) use self::reorder::Reordering;
 use self::stall::Stalls;
@@ -45,20 +45,17 @@ use self::uplink::Uplink;
 use crate::event::Rates;
 use crate::slot::{Slot, Slots};
 
-/// The uplink's rate until something is known, in bit/s: the least at which blocks are on time.
+/// The rate of a line until something is known, or once that has lapsed, in bit/s.
 const FIRST_GUESS: f64 = 200e6;
-/// An operator's ceiling up to this rate is probably the line's real rate, and replaces
-/// [`FIRST_GUESS`].
-const LIKELY_CEILING: f64 = 400e6;
-/// The ceiling in bit/s where the operator has set none.
-const HIGHEST_RATE: f64 = 100e9;
+/// The shortest interval over which a limit is judged.
+const INTERVAL: Duration = Duration::from_millis(50);
+/// A link says nothing about an interval in which it carried fewer packets.
+const MIN_LINK_PACKETS: u64 = 5;
 /// The node is idle once it has sent no block data or padding, and received no useful piece, for
 /// this long.
 const IDLE_AFTER: Duration = Duration::from_millis(120);
 /// How often the links' statistics are polled while an interval of our sending is still to be judged.
 const READ_EVERY: Duration = Duration::from_millis(20);
-/// For this long after a cut, a link's measured loss is taken to include drops that have now ended.
-const DROPS_LINGER: Duration = Duration::from_secs(5);
 /// A rate is written to the disk again once it has changed by one part in this many.
 const REMEMBER_PART: u32 = 16;
 
@@ -71,6 +68,14 @@ pub(crate) struct LinkRates {
     pub is_held_back: bool,
     /// The loss that redundancy on this link should cover.
     pub loss_to_cover: f32,
+}
+
+/// What the node itself is doing, which colours what its links show.
+#[derive(Clone, Copy, Debug)]
+struct Host {
+    is_idle: bool,
+    /// The seconds of queueing delay that the node's own late timers could explain.
+    excused: f64,
 }
 
 pub(crate) struct Congestion {
@@ -89,12 +94,10 @@ impl Congestion {
     pub fn new(uplink_mbit: Option<u32>, downlink_mbit: Option<u32>, known: Rates) -> Congestion {
         let in_bits = |mbit: u32| f64::from(mbit) * 1e6;
         let (uplink, downlink) = (uplink_mbit.map(in_bits), downlink_mbit.map(in_bits));
-        let guess = uplink.filter(|&ceiling| ceiling <= LIKELY_CEILING).unwrap_or(FIRST_GUESS);
-        let uplink =
-            Uplink::new(guess, known.uplink_mbit.map(in_bits), uplink.unwrap_or(HIGHEST_RATE));
-        let (most, found) = (downlink.unwrap_or(HIGHEST_RATE), known.downlink_mbit.map(in_bits));
+        let uplink = Uplink::new(known.uplink_mbit.map(in_bits), uplink.unwrap_or(f64::INFINITY));
+        let (most, found) = (downlink.unwrap_or(f64::INFINITY), known.downlink_mbit.map(in_bits));
         Congestion {
-            downlink: Downlink::new(most, uplink.rate().max(FIRST_GUESS), found),
+            downlink: Downlink::new(most, uplink.rate(), found),
             uplink,
             remembered: known,
             stalls: Stalls::default(),
@@ -105,7 +108,7 @@ impl Congestion {
 
     pub fn join(&mut self, now: Time, slot: Slot, stats: &LinkStats) {
         self.uplink.join(now, slot);
-        self.downlink.join(slot, stats.inward.losses);
+        self.downlink.join(now, slot, stats.inward.losses);
     }
 
     /// Keeps a neighbour's reports from ever moving the uplink's limit.
@@ -130,9 +133,6 @@ impl Congestion {
     #[inline]
     pub fn received(&mut self, now: Time, slot: Slot, bytes: usize, is_useful: bool) {
         self.downlink.received(now, slot, bytes, is_useful);
-        if is_useful {
-            self.uplink.count_block_bytes(bytes);
-        }
     }
 
     /// Counts a timer that has gone off so `late`.
@@ -146,23 +146,21 @@ impl Congestion {
     /// Takes in what the links have measured. Returns how many limits were cut.
     pub fn update(&mut self, now: Time, stats: &Slots<LinkStats>) -> u64 {
         self.updated_at = now;
-        let excused = self.stalls.excused(now);
-        self.uplink.excuse(excused);
-        self.downlink.excuse(excused);
-        // Most lines are as fast down as up, and few are slower.
-        self.downlink.set_guess(self.uplink.rate().max(FIRST_GUESS));
         let busy_at = self.uplink.last_sent().max(self.downlink.last_received());
-        let cuts = self.uplink.update(now, stats, busy_at);
+        let host = Host { is_idle: now - busy_at >= IDLE_AFTER, excused: self.stalls.excused(now) };
+        let cuts = self.uplink.update(now, stats, host);
         for (slot, &rate) in self.uplink.take_narrow_paths().iter() {
-            self.downlink.presume_narrow(slot, rate);
+            self.downlink.presume_narrow(now, slot, rate);
         }
-        cuts + self.downlink.update(now, stats, is_idle(now, busy_at))
+        cuts + self.downlink.update(now, stats, host, self.uplink.rate())
     }
 
     /// For the trace: how limits have changed since the last call, and why.
     pub fn take_decisions(&mut self) -> impl Iterator<Item = (Quantity, Option<Slot>, Decision)> {
-        let uplink = self.uplink.take_decision().map(|it| (Quantity::UplinkLimit, None, it));
-        self.downlink.take_decisions().chain(uplink)
+        let uplink = self.uplink.take_decision();
+        self.downlink
+            .take_decisions()
+            .chain(uplink.map(|decision| (Quantity::UplinkLimit, None, decision)))
     }
 
     /// The rates to start from after a restart, if they have changed much since the last call.
@@ -188,7 +186,7 @@ impl Congestion {
         if self.uplink.awaits_feedback() { self.updated_at + READ_EVERY } else { Time::MAX }
     }
 
-    /// Whether the uplink should be filled with padding, as far as nothing else needs it.
+    /// Whether the uplink should be filled with padding.
     pub fn wants_padding(&self) -> bool {
         self.uplink.wants_padding()
     }
@@ -198,7 +196,7 @@ impl Congestion {
         self.uplink.poll_padding()
     }
 
-    /// The rate to pace the uplink at now, which is higher during a round of padding.
+    /// The rate to pace the uplink at now, which is higher during a train of padding.
     pub fn pacing_rate(&self) -> u64 {
         self.uplink.pacing_rate() as u64
     }
@@ -208,11 +206,22 @@ impl Congestion {
         self.uplink.rate() as u64
     }
 
+    /// Whether to tell the neighbours that the uplink is congested, so that they blame no path.
+    pub fn is_uplink_congested(&self, now: Time) -> bool {
+        self.uplink.is_congested(now)
+    }
+
+    /// The rate for which runs of pieces are sized. A small bucket or a full queue drops most of a long
+    /// run at any mean rate, so an uplink that has dropped packets gets short runs.
+    pub fn run_rate(&self) -> u64 {
+        self.uplink_rate() / if self.uplink.has_dropped() { 16 } else { 1 }
+    }
+
     /// The rate at which the node offers to relay. While the uplink's is only a guess it offers a
     /// quarter, so that a node which has just restarted on a slow line draws few children.
     pub fn relay_rate(&self) -> u64 {
         let rate = self.uplink_rate().min(self.downlink_rate());
-        if self.uplink.is_measured() { rate } else { rate / 4 }
+        if self.uplink.found().is_some() { rate } else { rate / 4 }
     }
 
     /// The limit on all arrivals together, if there is one.
@@ -239,25 +248,17 @@ impl Congestion {
 
     /// The shares of a link's packets that are lost while the node is idle, inward and outward.
     pub fn random_loss(&self, slot: Slot) -> (f32, f32) {
-        (self.downlink.random_loss(slot) as f32, self.uplink.random_loss(slot) as f32)
+        (self.downlink.random_loss(slot) as f32, self.uplink.idle_loss(slot) as f32)
     }
 
     pub fn link(&self, now: Time, slot: Slot, stats: &LinkStats) -> LinkRates {
-        // The link's own estimate is precise and follows a change at once, so it is the better one
-        // unless congestion has gone into it. Then the idle loss bounds it, give or take its error.
-        let was_congested = stats.grant.is_some_and(|grant| grant.is_narrow)
-            || self.uplink.last_cut().is_some_and(|at| now - at < DROPS_LINGER);
-        let random = self.uplink.random_loss(slot);
-        let most = random + 0.01 + 2.0 * (random * (1.0 - random) / 200.0).sqrt();
-        let most = if was_congested { most } else { most.max(MAX_SUDDEN_LOSS) };
+        // Redundancy for a bottleneck's drops would only cause more of them.
+        let is_narrow = stats.grant.is_some_and(|grant| grant.is_narrow);
+        let most = if is_narrow { self.uplink.random_loss(slot) + DROPS } else { 1.0 };
         LinkRates {
             path_limit: self.downlink.path_limit(slot).map(|rate| rate as u64),
             is_held_back: self.downlink.is_holding_back(now, slot),
             loss_to_cover: stats.loss_out.min(most as f32),
         }
     }
-}
-
-fn is_idle(now: Time, busy_at: Time) -> bool {
-    now - busy_at >= IDLE_AFTER
 }

@@ -1,245 +1,191 @@
-//! Finding the uplink's rate with padding, so that it is known before a block needs it.
+//! Trains of padding, which test the uplink's limit when no block does.
 //!
-//! A *search* is a series of *rounds*. Each round is a packet train that is spread over all
-//! neighbours, so that none of their lines is the limit. The rate doubles until a round is clearly too
-//! fast, and so gives an estimate. One more round, just far enough above the estimate for the
-//! shortfall to stand out, confirms and sharpens it. At 300 Mbit/s that takes four rounds and 5 to 7 MB.
+//! A block is over within a few round trips, so the uplink's rate has to be known beforehand. A *train*
+//! fills the limit for a moment, spread over all neighbours so that none of their lines is the
+//! bottleneck, and the [`Limit`] judges it as a sample. WebRTC probes in the same way. A train leaves
 //!
-//! There is a search at the first start, and one after blocks have driven the rate well down, because
-//! their traffic is too uneven to be sure that the uplink was to blame. WebRTC probes on the same two
-//! occasions. Rounds run only while the node is idle, and a block ends one at once.
+//! - in a *search*, which doubles the rate until a train is congested, as at the first start;
+//! - every few seconds while the rate is *slow*, below the first guess, and sooner after a deep cut;
+//! - otherwise when blocks have earned one, and none has confirmed the rate.
 //!
-//! Invariants: no round is faster than the ceiling, and a search has at most [`MAX_ROUNDS`].
+//! Invariant: no train is faster than the ceiling, and trains that show nothing become ever rarer.
 
 use std::time::Duration;
 
 use rhizome_link::{BULK_OVERHEAD, Time};
 
-use super::sample::{SLIGHT_QUEUE, Sample};
+use super::limit::{ALIKE, Bottleneck, FIRST_STEP, LAPSE, Limit, SEARCH_STEP, Verdict};
+use super::{FIRST_GUESS, IDLE_AFTER, INTERVAL};
 
 /// The payload of a packet of padding in bytes, which fits the smallest MTU.
 pub(crate) const PADDING_LEN: usize = 1200;
-/// The bits of a whole packet of padding over IPv4.
-const PADDING_BITS: f64 = ((PADDING_LEN + BULK_OVERHEAD + 28) * 8) as f64;
-/// How long a round lasts, in seconds, unless it reaches [`ROUND_PACKETS`] first.
-const ROUND: f64 = 0.05;
-/// The most packets in a round; a confirming round has twice as many. At 30 % loss they give the
+/// The IP bytes of a packet of padding over IPv4.
+const PADDING_BYTES: usize = PADDING_LEN + BULK_OVERHEAD + 28;
+/// The fewest and the most packets in a train that doubles the rate. At 30 % loss the most give the
 /// share that survives to within 2 %.
-const ROUND_PACKETS: f64 = 900.0;
-/// How long a *run*, the packets sent back to back to one neighbour, holds the uplink, in seconds.
-/// It is short so that a full queue hits all links alike.
-const RUN: f64 = 0.0003;
-/// The most packets in a run.
-const MAX_RUN: usize = 24;
-
-/// A round waits until the node has been idle for this long.
-const IDLE_FOR: Duration = Duration::from_millis(200);
-/// The first round waits this long after the first link came up, so that random loss is known.
+const TRAIN_PACKETS: (usize, usize) = (100, 900);
+/// Such a train has about this many *runs*, which go to one neighbour each. Runs are short so that a
+/// full queue hits all links alike.
+const RUNS: usize = 200;
+/// The most trains in one search, which is enough to go from the lowest rate to the highest.
+const MAX_TRAINS: u8 = 10;
+/// So many bytes of blocks earn a train, which then adds about 2 % to them.
+const EARNED_BY: usize = 100 << 20;
+/// The first train waits this long after the first link came up, so that random loss is known.
 const BASELINE_TIME: Duration = Duration::from_millis(1200);
-/// Once blocks flow, each bit of them that is sent or received earns this many bits of padding.
-/// Otherwise traffic would be mostly padding where blocks are small or restarts frequent.
-const EARNED: f64 = 0.025;
-/// The most bits of padding that can be saved up: about one search's worth.
-const MAX_CREDIT: f64 = 64e6;
-const MAX_ROUNDS: u8 = 12;
-/// No search goes beyond this rate, at which a block of 8 MiB leaves in about 25 ms.
-const ENOUGH: f64 = 3e9;
-const LOWEST: f64 = 2e6;
-/// A rate that falls below this share of the last one found is searched for again.
-const SUSPICIOUS: f64 = 0.8;
+/// No train is faster than this many bit/s, at which a block of 8 MiB leaves in about 30 ms.
+const FASTEST: f64 = 2.4e9;
 
-/// By how many standard errors drops must stand out from random loss. It is high because the
-/// baseline rests on few packets yet, and a false cut would slow the first block.
-const SIGNIFICANCE: f64 = 3.0;
-/// The doubling stops once less than this share of a round gets through in time. A milder shortfall
-/// may be an error in the baseline, and a real bottleneck shows far more clearly at twice the rate.
-const OVERLOADED: f64 = 0.8;
-/// A round counts as sent at its intended rate if it reached this share of it.
-const IN_FULL: f64 = 0.9;
-/// A confirming round agrees with the estimate if the share that gets through is in this range.
-const AGREES: std::ops::Range<f64> = 0.6..0.96;
-
-/// What a run of padding is for.
+/// What a train is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Purpose {
-    /// To empty a policer's bucket, which lets a burst through at any rate.
-    LeadIn,
-    Measure,
+enum Purpose {
+    /// To try the first guess at the rate.
+    Guess,
+    /// To see whether the first train's loss persists below the rate that it found.
+    Control,
+    Double,
+    /// To try a rate a quarter higher. A congested check ends a search.
+    Check,
+    /// To try the rate from before a deep cut.
+    Return,
 }
 
-/// A capacity that one round has shown.
 #[derive(Clone, Copy, Debug)]
-struct Estimate {
+struct Train {
+    purpose: Purpose,
     rate: f64,
-    by_drops: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-struct Search {
-    not_before: Time,
-    /// The rate of the next round, or of the one that is under way.
-    rate: f64,
-    /// The estimate that the round at `rate` is to confirm, if any.
-    estimate: Option<Estimate>,
-    /// An earlier estimate was not confirmed.
-    has_failed: bool,
-    /// An earlier round left more slowly than it should have.
-    was_stalled: bool,
-    /// The best survival of a round that passed. If that is below 1, the baseline is too low by as much.
-    best_survival: Option<f64>,
-    rounds: u8,
-    /// The round's [`Purpose::LeadIn`] packets that are still to be sent.
-    lead_in: usize,
-    /// The round's [`Purpose::Measure`] packets that are still to be sent.
-    packets: usize,
-}
-
-impl Search {
-    fn new(not_before: Time, rate: f64) -> Search {
-        Search { not_before, rate, ..Search::default() }
-    }
+    packets_left: usize,
+    run: usize,
 }
 
 pub(super) struct Probe {
-    search: Option<Search>,
-    ceiling: f64,
-    /// The rate at which the last search ended.
-    found: Option<f64>,
-    /// The bits of padding that may be sent. None until the first block, before which there is no limit.
-    credit: Option<f64>,
+    /// The latest train.
+    train: Option<Train>,
+    /// The next train of the search, if one is under way.
+    next: Option<Purpose>,
+    /// How many trains the latest search has had.
+    searched: u8,
+    /// When the next train may leave an idle node, and when a slow node sends it even if busy.
+    due_at: Time,
+    overdue_at: Time,
+    /// The wait after the next train, unless that continues a search. It doubles each time.
+    backoff: Duration,
+    /// The bytes of blocks sent since the last train, or `None` before the first block.
+    earned: Option<usize>,
 }
 
 impl Probe {
-    pub fn new(guess: f64, found: Option<f64>, ceiling: f64) -> Probe {
-        let search = found.is_none().then(|| Search::new(Time::MAX, guess / 2.0));
-        Probe { search, ceiling, found, credit: None }
+    pub fn new(is_rate_known: bool) -> Probe {
+        let next = (!is_rate_known).then_some(Purpose::Guess);
+        let (due_at, overdue_at) = (Time::MAX, Time::MAX);
+        Probe {
+            train: None,
+            next,
+            searched: 0,
+            due_at,
+            overdue_at,
+            backoff: IDLE_AFTER,
+            earned: None,
+        }
     }
 
-    /// Whether any search has come to an end.
-    pub fn has_found(&self) -> bool {
-        self.found.is_some()
-    }
-
-    /// The rate of the latest round, or of the next.
+    /// The rate of the latest train.
     pub fn rate(&self) -> Option<f64> {
-        self.search.map(|search| search.rate)
+        self.train.map(|train| train.rate)
     }
 
-    /// The rate of the round that is being sent, if one is.
-    pub fn sending_at(&self) -> Option<f64> {
-        self.search.filter(|search| search.packets > 0).map(|search| search.rate)
+    pub fn is_sending(&self) -> bool {
+        self.train.is_some_and(|train| train.packets_left > 0)
     }
 
     pub fn link_came_up(&mut self, now: Time) {
-        if let Some(search) = self.search.as_mut().filter(|it| it.not_before == Time::MAX) {
-            search.not_before = now + BASELINE_TIME;
+        if self.due_at == Time::MAX {
+            self.wait(now, BASELINE_TIME);
         }
     }
 
-    /// Starts a round if one is due. Call it while no feedback is awaited, with the `rate` in use
-    /// and the time at which the node was last busy.
-    pub fn handle_idle(&mut self, now: Time, rate: f64, busy_at: Time) {
-        match (self.found, self.search) {
-            (Some(found), None) if rate < SUSPICIOUS * found => {
-                // If the fall was a mistake, one round at the old rate undoes it.
-                self.search = Some(Search::new(now, found.min(2.0 * rate)));
-            }
-            (Some(found), Some(Search { rounds: 0, .. })) if rate >= SUSPICIOUS * found => {
-                self.search = None;
-            }
-            (_, Some(Search { rounds: MAX_ROUNDS, packets: 0, .. })) => self.finish(rate),
-            _ => {}
-        }
-        let is_due =
-            |it: &&mut Search| it.packets == 0 && now >= it.not_before.max(busy_at + IDLE_FOR);
-        let Some(search) = self.search.as_mut().filter(is_due) else { return };
-        if search.estimate.is_none() {
-            // Blocks may have raised the rate meanwhile.
-            search.rate = search.rate.max(rate / 2.0);
-        }
-        let packets = (search.rate * ROUND / PADDING_BITS).min(ROUND_PACKETS) as usize;
-        let (lead_in, packets) = match search.estimate {
-            None => (0, packets),
-            Some(estimate) => (if estimate.by_drops { packets } else { 0 }, packets * 2),
-        };
-        let bits = (lead_in + packets) as f64 * PADDING_BITS;
-        if self.credit.is_none_or(|credit| credit >= bits) {
-            self.credit = self.credit.map(|credit| credit - bits);
-            (search.lead_in, search.packets, search.rounds) = (lead_in, packets, search.rounds + 1);
-        }
-    }
-
-    /// Counts bytes of blocks, sent or received.
-    #[inline]
     pub fn earn(&mut self, bytes: usize) {
-        let credit = self.credit.unwrap_or(0.0) + EARNED * 8.0 * bytes as f64;
-        self.credit = Some(credit.min(MAX_CREDIT));
+        self.earned = Some(self.earned.unwrap_or(0).saturating_add(bytes));
     }
 
-    /// The number of packets in the round's next run, and their purpose.
-    pub fn poll_run(&mut self) -> Option<(usize, Purpose)> {
-        let search = self.search.as_mut().filter(|search| search.packets > 0)?;
-        let (left, purpose) = match search.lead_in {
-            0 => (&mut search.packets, Purpose::Measure),
-            _ => (&mut search.lead_in, Purpose::LeadIn),
-        };
-        let run = ((search.rate * RUN / PADDING_BITS) as usize).clamp(1, MAX_RUN).min(*left);
-        *left -= run;
-        Some((run, purpose))
-    }
-
-    /// Ends the round that is being sent. It is repeated later.
-    pub fn interrupt(&mut self) {
-        if let Some(search) = &mut self.search {
-            search.packets = 0;
+    /// Blocks have cut the rate, which ends a search. Most deep falls soon end, so look again soon.
+    pub fn handle_cut(&mut self, now: Time, limit: &Limit) {
+        self.next = None;
+        if limit.rate() < limit.uncut() / 2.0 {
+            self.backoff = 4 * IDLE_AFTER;
+            self.wait(now, self.backoff);
         }
     }
 
-    /// Takes in what a round has shown. Gives the rate to use in place of the `current` one, and why.
-    pub fn handle_sample(&mut self, sample: &Sample, current: f64) -> (f64, &'static str) {
-        let Some(search) = &mut self.search else { return (current, "a probe had ended") };
-        let Sample { mut evidence, offered, .. } = *sample;
-        evidence.survival /= search.best_survival.map_or(1.0, |best| best.clamp(OVERLOADED, 1.0));
-        let by_drops = 1.0 - evidence.survival > SIGNIFICANCE * evidence.error;
-        let passed = Sample { evidence, ..*sample }.passed(by_drops, SLIGHT_QUEUE / 2.0);
-        let is_sent_in_full = offered > IN_FULL * search.rate;
-        let shown = passed * if is_sent_in_full { search.rate } else { offered };
-        let goal = self.found.unwrap_or(ENOUGH).min(self.ceiling);
-
-        let found = match search.estimate.take() {
-            // The host was stalled or, if it happens again, cannot send any faster.
-            estimate if !is_sent_in_full && passed >= AGREES.end => {
-                search.estimate = estimate;
-                if !std::mem::replace(&mut search.was_stalled, true) {
-                    return (current.max(shown), "a probe left more slowly than planned");
-                }
-                self.finish(current.max(shown));
-                return (current.max(shown), "a probe gave up, having twice left too slowly");
+    /// Takes in the verdict on the latest train. One that showed nothing is repeated later.
+    pub fn handle_verdict(&mut self, now: Time, verdict: Verdict, limit: &Limit) {
+        let Some(Train { purpose, .. }) = self.train else { return };
+        self.next = match (verdict, purpose) {
+            (Verdict::Unclear, _) => return,
+            (Verdict::Clean, Purpose::Return | Purpose::Control) => Some(Purpose::Check),
+            _ if self.searched >= MAX_TRAINS => None,
+            (Verdict::Disputed, Purpose::Check) => None,
+            (Verdict::Clean | Verdict::Disputed | Verdict::Undone, _) => Some(Purpose::Double),
+            (_, Purpose::Guess) if limit.bottleneck() == Bottleneck::Policer => {
+                Some(Purpose::Control)
             }
-            Some(_) if AGREES.contains(&passed) => shown,
-            Some(estimate) if passed >= AGREES.end && search.has_failed => estimate.rate,
-            _ if passed < OVERLOADED => {
-                search.estimate = Some(Estimate { rate: shown, by_drops });
-                search.rate = (shown / OVERLOADED).max(LOWEST).min(self.ceiling);
-                return (current.min(shown.max(current / 2.0)), "a probe overloaded the line");
-            }
-            _ if search.rate >= goal => shown,
-            estimate => {
-                search.has_failed |= estimate.is_some();
-                // A round above an estimate may have lost a little to the bottleneck.
-                if !search.has_failed {
-                    let survival = sample.evidence.survival;
-                    search.best_survival = Some(search.best_survival.unwrap_or(0.0).max(survival));
-                }
-                search.rate = (2.0 * search.rate).min(self.ceiling);
-                return (current.max(shown), "a probe got through");
-            }
+            (_, Purpose::Guess | Purpose::Control | Purpose::Double) => Some(Purpose::Check),
+            (_, Purpose::Check | Purpose::Return) => None,
         };
-        self.finish(found);
-        (found, "a probe found this rate")
+        if self.next.is_some() {
+            self.wait(now, Duration::ZERO);
+        }
     }
 
-    fn finish(&mut self, rate: f64) {
-        (self.search, self.found) = (None, Some(rate));
+    /// Starts a train if one is due. Call it while no other is under way or awaits its verdict.
+    pub fn start_if_due(&mut self, now: Time, limit: &Limit, is_idle: bool) {
+        let is_slow = limit.rate() < ALIKE * FIRST_GUESS;
+        let is_time = now >= self.due_at && (is_idle || (is_slow && now >= self.overdue_at));
+        // A policer's bucket passes a short train at any rate. Once blocks have met a policer, trains
+        // make sure only that the rate is not slow.
+        let is_policed = limit.bottleneck() == Bottleneck::Policer && self.earned.is_some();
+        let most = limit.ceiling().min(if is_policed { FIRST_GUESS } else { FASTEST });
+        let is_stale = now - limit.confirmed_at() > LAPSE;
+        let is_earned = is_slow || self.earned.is_some_and(|bytes| bytes > EARNED_BY);
+        let purpose = match self.next {
+            Some(Purpose::Guess) => Purpose::Guess,
+            _ if limit.rate() >= (1.0 - FIRST_STEP) * most || (is_policed && !is_slow) => return,
+            Some(purpose) => purpose,
+            None if is_slow && limit.rate() < limit.uncut() / 2.0 => Purpose::Return,
+            None if (is_stale && is_earned) || (is_idle && limit.is_searching()) => Purpose::Check,
+            None => return,
+        };
+        if !is_time {
+            return;
+        }
+        let rate = most.min(match purpose {
+            Purpose::Guess => limit.rate(),
+            Purpose::Control => limit.rate() * ALIKE,
+            Purpose::Double => limit.rate().max(self.rate().unwrap_or(0.0)) * 2.0,
+            Purpose::Check => limit.rate() * (1.0 + SEARCH_STEP),
+            Purpose::Return => limit.uncut().min(2.0 * FIRST_GUESS),
+        });
+        let packets = (rate * INTERVAL.as_secs_f64() / 8.0) as usize / PADDING_BYTES;
+        let packets = packets.clamp(TRAIN_PACKETS.0, TRAIN_PACKETS.1);
+        // A smaller step needs a longer train to build a queue or to empty a policer's bucket.
+        let packets_left = if purpose == Purpose::Check { 2 * packets } else { packets };
+        self.train = Some(Train { purpose, rate, packets_left, run: packets.div_ceil(RUNS) });
+        self.searched = if self.next.is_some() { self.searched.saturating_add(1) } else { 1 };
+        self.earned = self.earned.map(|_| 0);
+        self.backoff = self.backoff.min(if is_slow { LAPSE } else { 16 * LAPSE });
+        self.wait(now, self.backoff);
+        self.backoff *= 2;
+    }
+
+    /// The number of packets in the train's next run.
+    pub fn poll_run(&mut self) -> Option<usize> {
+        let train = self.train.as_mut().filter(|train| train.packets_left > 0)?;
+        let run = train.run.min(train.packets_left);
+        train.packets_left -= run;
+        Some(run)
+    }
+
+    fn wait(&mut self, now: Time, wait: Duration) {
+        (self.due_at, self.overdue_at) = (now + wait, now + wait + wait / 4);
     }
 }

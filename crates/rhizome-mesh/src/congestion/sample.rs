@@ -1,41 +1,36 @@
-//! Turning loss and delay into evidence about one bottleneck.
+//! What an interval of traffic shows about one bottleneck.
 //!
 //! A packet that is offered to a bottleneck of capacity `C` at a rate `r > C` either waits or is
 //! dropped, and may also be lost at random with probability `p`. Over an interval `T` in which the
 //! queue grows by `dq`,
 //!
 //! ```text
-//! C / r = survival * stretch      survival = (1 - loss) / (1 - p)      stretch = T / (T + dq)
+//! C = r * survival * stretch      survival = (1 - loss) / (1 - p)      stretch = T / (T + dq)
 //! ```
 //!
-//! This holds for deep queues (all stretch), policers (all survival) and everything between. It is
-//! the loss model of WebRTC's second loss-based estimator, joined with the dispersion of a packet
-//! train (Dovrolis et al., 2001). `p` is measured while the node is idle: see [`baseline`](super::baseline).
+//! The formula holds for deep queues (all stretch), policers (all survival) and everything between.
+//! It joins the loss model of WebRTC's second loss-based estimator with the dispersion of a packet
+//! train (Dovrolis et al., 2001). The [`baseline`](super::baseline) supplies a first guess at `p`.
+
+use std::time::Duration;
 
 use rhizome_trace::Decision;
 
 /// A shorter queue than this, in seconds, may be a single run of packets or a late timer.
 pub(super) const SLIGHT_QUEUE: f64 = 0.004;
-/// The link that [`Evidence::common`] picks is better than the mean by about this many standard errors.
-const PICK_BIAS: f64 = 0.55;
-/// Runs of random loss make links differ by up to this many times what single losses would. Where
-/// there is little random loss, a wider spread is congestion that hits them unevenly.
-const MAX_SPREAD: f64 = 3.0;
-/// A quantile is this much noisier than the mean of the same values.
-const QUANTILE_NOISE: f64 = 1.3;
 
-/// What one link, or all of them together, showed over one interval. Times are in seconds.
+/// What one link, or several in common, showed over one interval.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Evidence {
-    /// The packets that arrived, over those that random loss would have let through.
+    /// The packets that arrived, over those that the link's idle loss would have let through.
     pub survival: f64,
     /// The standard error of `survival`.
     pub error: f64,
-    /// The share of packets lost for any reason.
+    /// The share of the packets that were lost, for any reason.
     pub loss: f64,
-    /// The queueing delay at the end of the interval, less the usual. It may be negative.
+    /// The queueing delay at the end of the interval, in seconds, less the link's idle delay.
     pub queue: f64,
-    /// The usual queueing delay, which is also about how much it varies.
+    /// The seconds of `queue` that jitter or a starved host could explain.
     pub jitter: f64,
 }
 
@@ -44,63 +39,81 @@ impl Evidence {
     pub fn queue_exceeds(&self, seconds: f64) -> bool {
         self.queue > seconds + self.jitter
     }
+}
 
-    /// What the links have in common, and so comes from the node's own line.
-    ///
-    /// Its own line hurts all links alike, while a narrow path, a slow neighbour or a liar hurts
-    /// only some. So this takes the link that is a third of the way from the best to the worst. To
-    /// lower it, more than two thirds of the links must be bad; to raise it, a third must lie.
-    /// During a block most neighbours' own lines have a queue, so unless the packets were padding
-    /// (`is_probe`), the queueing delay is taken only a sixth of the way.
-    pub fn common(links: &[Evidence], is_probe: bool) -> Option<Evidence> {
-        let place = links.len().checked_sub(1)? / 3;
-        let lowest = |place: usize, value: fn(&Evidence) -> f64| {
-            let mut values: Vec<f64> = links.iter().map(value).collect();
-            *values.select_nth_unstable_by(place, f64::total_cmp).1
+/// What several links have in common, and so comes from the node's own line.
+///
+/// The node's own line hurts all links alike, while a narrow path, a slow neighbour or a liar hurts
+/// only some. So the line is judged by the link that ranks a third of the way from best to worst.
+/// Liars could hold that rank, so there are two bounds.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Common {
+    /// Some honest link fared at least this badly. Only this bound can lower a limit.
+    pub at_best: Evidence,
+    /// Some honest link fared at least this well. Only this bound can raise a limit.
+    pub at_worst: Evidence,
+}
+
+impl Common {
+    /// How many of a node's `links` must speak for its line: more than the third that may lie.
+    pub fn quorum(links: usize) -> usize {
+        (links.div_ceil(3) + 1).min(links).max(1)
+    }
+
+    /// `used` are the links that carried traffic, out of all the node's `links`. Gives `None`
+    /// without a [quorum](Self::quorum).
+    pub fn of(used: &[Evidence], links: usize) -> Option<Common> {
+        let quorum = Common::quorum(links);
+        let worst_honest = used.len().checked_sub(quorum)?;
+        let ranked = |rank: usize, value: fn(&Evidence) -> f64| {
+            let mut values: Vec<f64> = used.iter().map(value).collect();
+            *values.select_nth_unstable_by(rank, f64::total_cmp).1
         };
-        let mean_error = links.iter().map(|link| link.error).sum::<f64>() / links.len() as f64;
-        // Where losses come in runs, the links differ by more than their counts explain. The quartiles
-        // of a normal distribution are 1.35 standard deviations apart.
-        let quartile = links.len() / 4;
-        let spread =
-            -lowest(quartile, |link| -link.survival) - lowest(quartile, |link| link.survival);
-        let mean_error = (spread / 1.35).min(MAX_SPREAD * mean_error).max(mean_error);
-        Some(Evidence {
-            survival: -lowest(place, |link| PICK_BIAS * link.error - link.survival),
-            error: QUANTILE_NOISE * mean_error / (links.len() as f64).sqrt(),
-            loss: lowest(place, |link| link.loss),
-            queue: lowest(if is_probe { place } else { place / 2 }, |link| link.queue),
-            jitter: lowest(place, |link| link.jitter),
+        let (count, error) = (used.len() as f64, ranked(used.len() / 2, |link| link.error));
+        let at = |rank: usize, queue_rank: usize| {
+            // Among equal links, luck alone puts a rank about this far above the mean.
+            let luck = error * 3.0 * (0.5 - (rank as f64 + 0.5) / count);
+            Evidence {
+                survival: (-ranked(rank, |link| -link.survival) - luck).max(0.0),
+                // A quantile is about 1.3 times as noisy as a mean.
+                error: 1.3 * error / count.sqrt(),
+                loss: ranked(rank, |link| link.loss),
+                queue: ranked(queue_rank, |link| link.queue),
+                jitter: ranked(rank, |link| link.jitter),
+            }
+        };
+        // During a block most neighbours' own lines have a queue, so a queue needs more links.
+        let (rank, queue_rank) = ((used.len() - 1) / 3, used.len() / 6);
+        Some(Common {
+            at_best: at(rank.min(worst_honest), queue_rank.min(worst_honest)),
+            at_worst: at(rank.max(quorum - 1), rank.max(quorum - 1)),
         })
+    }
+
+    pub fn of_one(link: Evidence) -> Common {
+        Common { at_best: link, at_worst: link }
     }
 }
 
-/// One interval of traffic through a bottleneck.
+/// One interval of traffic through a bottleneck. Rates are in bit/s.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Sample {
-    pub evidence: Evidence,
-    /// The rate limit under which the packets were sent, in bit/s.
+    pub common: Common,
+    pub length: Duration,
+    /// The limit under which the packets were sent.
     pub limit: f64,
-    /// The rate at which they were offered to the bottleneck.
+    /// The rate at which the packets were offered to the bottleneck.
     pub offered: f64,
-    /// The length of the interval over the time that its packets took to come out.
+    /// The time that the packets took to go in, over the time that they took to come out.
     pub stretch: f64,
-    /// The least that this sample may put the capacity at.
-    pub least: f64,
+    /// The packets were a train of padding, which has the line to itself.
+    pub is_train: bool,
 }
 
 impl Sample {
-    /// The capacity over the offered rate, `survival * stretch`. Either factor is left out if it is
-    /// no more than noise.
-    pub fn passed(&self, is_dropping: bool, least_queue: f64) -> f64 {
-        let survival = if is_dropping { self.evidence.survival } else { 1.0 };
-        survival
-            * if self.evidence.queue_exceeds(least_queue) { self.stretch.min(1.0) } else { 1.0 }
-    }
-
     /// For the trace: this sample moved a limit `from` one rate `to` another.
     pub fn decision(&self, from: f64, to: f64, reason: &'static str) -> Decision {
-        let Evidence { survival, loss, queue, .. } = self.evidence;
+        let Evidence { survival, loss, queue, .. } = self.common.at_best;
         let inputs = [
             ("limit_mbit", self.limit / 1e6),
             ("offered_mbit", self.offered / 1e6),
@@ -109,11 +122,6 @@ impl Sample {
             ("queue_ms", queue.max(0.0) * 1e3),
         ];
         Decision::new(from / 1e6, to / 1e6, reason, &inputs)
-    }
-
-    /// The rate at which packets came out of the bottleneck, before any random loss.
-    pub fn throughput(&self) -> f64 {
-        self.offered * self.evidence.survival.min(1.0) * self.stretch.min(1.0)
     }
 }
 
@@ -125,29 +133,22 @@ mod tests {
         Evidence { survival: 1.0, error: 0.0, loss: 0.0, queue: 0.0, jitter: 0.0 };
     const BAD: Evidence = Evidence { survival: 0.2, loss: 0.8, queue: 0.1, ..CLEAN };
 
-    fn common_with_bad(count: usize) -> Evidence {
-        let links: Vec<_> = (0..12).map(|link| if link < count { BAD } else { CLEAN }).collect();
-        Evidence::common(&links, true).unwrap()
+    /// The survival at best and at worst, for a node with twelve links.
+    fn bounds(clean: usize, bad: usize) -> Option<(f64, f64)> {
+        let common = Common::of(&[vec![CLEAN; clean], vec![BAD; bad]].concat(), 12)?;
+        Some((common.at_best.survival, common.at_worst.survival))
     }
 
     #[test]
-    fn two_thirds_of_the_links_cannot_make_the_line_look_bad() {
-        let common = common_with_bad(8);
-        assert_eq!((common.survival, common.queue), (1.0, 0.0));
+    fn a_third_of_the_links_cannot_make_the_line_look_bad_however_few_others_are_in_use() {
+        assert!((0..=8).all(|clean| bounds(clean, 4).is_none_or(|(at_best, _)| at_best == 1.0)));
+        assert_eq!(bounds(4, 8).unwrap().0, 1.0);
+        assert_eq!(bounds(0, 5).unwrap().0, 0.2);
     }
 
     #[test]
-    fn a_quarter_of_the_links_cannot_make_it_look_good() {
-        let common = common_with_bad(9);
-        assert_eq!((common.survival, common.queue), (0.2, 0.1));
-    }
-
-    #[test]
-    fn drops_and_a_growing_queue_multiply_unless_they_are_noise() {
-        let evidence = Evidence { survival: 0.8, queue: 0.02, ..CLEAN };
-        let sample = Sample { evidence, limit: 100.0, offered: 100.0, stretch: 0.5, least: 0.0 };
-        assert_eq!(sample.passed(true, 0.004), 0.4);
-        assert_eq!(sample.passed(false, 0.004), 0.5);
-        assert_eq!(sample.passed(true, 0.03), 0.8);
+    fn a_third_of_the_links_cannot_make_the_line_look_good_however_few_others_are_in_use() {
+        assert!((0..=8).all(|bad| bounds(4, bad).is_none_or(|(_, at_worst)| at_worst == 0.2)));
+        assert_eq!(bounds(5, 7).unwrap().1, 1.0);
     }
 }

@@ -12,8 +12,6 @@ use rhizome_link::Time;
 const USUAL: Duration = Duration::from_millis(3);
 /// A longer stall is a pause, and says nothing about the next one.
 const LONGEST: Duration = Duration::from_millis(200);
-/// After a stall of this many seconds the host is starved, and no delay says anything about the network.
-const STARVED: f64 = 0.015;
 /// A packet may wait for a core at both ends and in between.
 const WAITS: f64 = 4.0;
 /// A stall is remembered over the pause between two blocks.
@@ -36,8 +34,7 @@ impl Stalls {
 
     /// The queueing delay in seconds that is no evidence of congestion.
     pub fn excused(&self, now: Time) -> f64 {
-        let stall = self.faded(now);
-        if stall < STARVED { WAITS * stall } else { f64::INFINITY }
+        WAITS * self.faded(now)
     }
 
     fn faded(&self, now: Time) -> f64 {

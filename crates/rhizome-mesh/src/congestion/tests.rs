@@ -27,10 +27,13 @@ impl Node {
     }
 
     fn restarted(uplink_mbit: f64, ceiling: Option<u32>, known: Rates) -> Node {
-        let stats: Slots<_> = (0..12).map(|slot| (slot, link(Time::ZERO, 20))).collect();
+        let lossy = LinkStats { loss_in: 0.3, loss_out: 0.3, ..link(Time::ZERO, 20) };
+        let stats: Slots<_> = (0..12).map(|slot| (slot, lossy)).collect();
         let mut congestion = Congestion::new(ceiling, None, known);
         stats.iter().for_each(|(slot, stats)| congestion.join(Time::ZERO, slot, stats));
-        let (uplink, carried) = (uplink_mbit * MBIT, Default::default());
+        // The links do not lose their packets in step.
+        let carried = std::array::from_fn(|slot| [slot as f64 / 12.0; 2]);
+        let uplink = uplink_mbit * MBIT;
         Node { congestion, stats, ms: 0, uplink, liars: 0, carried, padding_bytes: 0 }
     }
 
@@ -127,14 +130,20 @@ fn assert_near(value: f64, expected: f64) {
 }
 
 #[test]
-fn padding_finds_the_uplink_through_random_loss_and_then_stops() {
+fn padding_finds_the_uplink_through_random_loss_and_goes_on_testing_only_a_slow_one() {
     for mbit in [30.0, 150.0, 300.0, 1000.0] {
         let mut node = Node::new(mbit, None);
         node.run(5000, |_| {});
         assert_near(node.uplink_mbit(), mbit);
         let sent = node.padding_bytes;
         node.run(20_000, |_| {});
-        assert!(node.padding_bytes == sent && sent < 12_000_000, "{sent}");
+        let later_share = (node.padding_bytes - sent) as f64 * 8.0 / 20.0 / (mbit * MBIT);
+        assert!(sent < 12_000_000, "{sent}");
+        assert!(
+            if mbit < 200.0 { later_share < 0.07 } else { later_share == 0.0 },
+            "{later_share}"
+        );
+        assert_near(node.uplink_mbit(), mbit);
     }
 }
 
@@ -159,10 +168,61 @@ fn a_halved_uplink_is_followed_within_a_block() {
 #[test]
 fn two_thirds_of_the_neighbours_cannot_talk_the_uplink_down() {
     let mut node = Node::new(300.0, None);
-    node.liars = 8;
     node.run(5000, |_| {});
+    node.liars = 8;
     node.run(3000, Node::flood);
     assert!(node.uplink_mbit() > 270.0, "{}", node.uplink_mbit());
+}
+
+#[test]
+fn liars_cannot_lower_the_first_guess_and_a_third_cannot_spoil_the_search() {
+    for (liars, mbit) in [(8, 200.0), (4, 300.0)] {
+        let mut node = Node::new(300.0, None);
+        node.liars = liars;
+        node.run(5000, |_| {});
+        node.run(3000, Node::flood);
+        assert_near(node.uplink_mbit(), mbit);
+    }
+}
+
+#[test]
+fn an_idle_uplink_is_found_again_within_six_seconds_of_any_dip() {
+    for (mbit, ms) in [(2.0, 500), (2.0, 20_000), (20.0, 1000), (20.0, 7000), (100.0, 12_000)] {
+        let mut node = Node::new(300.0, None);
+        node.run(5000, |_| {});
+        node.uplink = mbit * MBIT;
+        node.run(ms, Node::flood);
+        node.uplink = 300.0 * MBIT;
+        node.run(6000, |_| {});
+        assert!(node.uplink_mbit() > 170.0, "{} after {ms} ms at {mbit}", node.uplink_mbit());
+    }
+}
+
+#[test]
+fn a_path_is_not_blamed_for_its_senders_uplink() {
+    let mut node = Node::new(300.0, None);
+    node.run(5000, |_| {});
+    node.receive_over_path(600, 20.0);
+    assert!(node.congestion.downlink.path_limit(0).is_some());
+    node.stats.get_mut(0).unwrap().inward.is_sender_congested = true;
+    node.receive_over_path(600, 20.0);
+    assert_eq!(node.congestion.downlink.path_limit(0), None);
+}
+
+#[test]
+fn a_ceiling_on_the_downlink_narrows_the_grants_only_once_arrivals_reach_it() {
+    let mut node = Node::new(300.0, None);
+    node.congestion.downlink = Downlink::new(300.0 * MBIT, 300.0 * MBIT, None);
+    (0..12).for_each(|slot| node.congestion.downlink.join(Time::ZERO, slot, Default::default()));
+    node.run(5000, |_| {});
+    assert!(!node.congestion.grant(0, 0.1).unwrap().is_narrow);
+    let mut arrived = 0.0;
+    node.run(2000, |node| {
+        let rate = node.grant(0, 1.0 / 12.0);
+        (0..12).for_each(|slot| node.receive(slot, Class::Bulk, packets_in_a_step(rate), 1.0));
+        arrived += 12.0 * 0.7 * rate / 400.0;
+    });
+    assert_near(arrived / MBIT, 300.0);
 }
 
 #[test]

@@ -12,68 +12,52 @@ use rhizome_link::{LinkStats, Outward, Time};
 use rhizome_trace::Decision;
 
 use super::baseline::Baselines;
-use super::limit::{Bar, CLEARLY_LESS, Change, Limit, Policy};
-use super::probe::{Probe, Purpose};
-use super::sample::{Evidence, SLIGHT_QUEUE, Sample};
+use super::limit::{ALIKE, Bottleneck, HOLD, Limit, Policy, Verdict};
+use super::probe::Probe;
+use super::sample::{Common, Evidence, SLIGHT_QUEUE, Sample};
+use super::{FIRST_GUESS, Host, INTERVAL, MIN_LINK_PACKETS};
 use crate::slot::{PerSlot, Slot, Slots};
 
-/// The node paces its own uplink, so any queue there is a mistake. Neighbours' downlinks often fill
-/// all at once, though, so a sample at a light load counts for little.
-const POLICY: Policy = Policy {
-    first_cut: Bar { shortfall: 0.3, queue: SLIGHT_QUEUE },
-    later_cuts: Bar { shortfall: 0.3, queue: SLIGHT_QUEUE },
-    significance: 2.0,
-    in_use: 0.93,
-    headroom: 1.1,
-    inertia: 0.75,
-    first_step: 0.02,
-    streak: 4,
-    last_step: 0.5,
-    is_shared: false,
-    floor: 2e6,
+/// The node paces its own uplink, so any queue there is a mistake.
+pub(super) const POLICY: Policy = Policy {
+    fill: 0.9,
+    is_paced: true,
+    slack: [SLIGHT_QUEUE / 2.0; 2],
+    certain_after: 2,
+    undo_below: [ALIKE, 0.5],
 };
 
-/// The longest interval of block traffic.
-const INTERVAL: Duration = Duration::from_millis(60);
-/// An interval of block traffic ends early once it has this many packets.
-const INTERVAL_PACKETS: u64 = 1200;
 /// An interval is judged by the links that have answered within this time.
 const ANSWER_WITHIN: Duration = Duration::from_millis(800);
 /// The most intervals that await their feedback.
 const MAX_INTERVALS: usize = 64;
-/// A link says nothing about an interval in which it carried fewer packets.
-const MIN_PACKETS: u64 = 4;
-/// An interval says nothing about the uplink if it used fewer links, unless there are no more.
-const QUORUM: usize = 4;
-/// A path is narrow if it passes less than this share of the padding that the others do.
-const NARROW: f64 = 0.5;
 
 /// What one link carried in one interval.
 #[derive(Clone, Debug, Default)]
 struct Share {
     numbers: Range<u64>,
     lost: f64,
-    /// How long the last of them waited in queues. None if none has arrived, as in an outage.
+    /// How long the last of the packets waited in queues. `None` until one has arrived.
     queue: Option<Duration>,
+    /// The queue that control packets met when the interval began.
+    queue_before: Duration,
 }
 
-/// A stretch of sending under one rate limit.
+impl Share {
+    fn packets(&self) -> u64 {
+        self.numbers.end - self.numbers.start
+    }
+}
+
+/// A stretch of sending under one limit.
 struct Interval {
     start: Time,
-    /// When the pacer lets the packet after its last one go.
+    /// When the pacer lets the packet after the interval's last one go.
     end: Time,
     limit: f64,
-    /// What its padding was for, or `None` if it carried blocks.
-    padding: Option<Purpose>,
-    packets: u64,
+    is_train: bool,
     bytes: usize,
     shares: PerSlot<Share>,
-}
-
-impl Interval {
-    fn is_over(&self, now: Time) -> bool {
-        now - self.start >= INTERVAL || self.packets >= INTERVAL_PACKETS
-    }
 }
 
 #[derive(Default)]
@@ -81,47 +65,45 @@ struct Link {
     feedback: Outward,
     /// The packets from this number on were sent while the node was idle.
     idle_from: u64,
-    /// Its feedback moves nothing but its own baseline.
+    /// The link's feedback moves nothing but its own baseline.
     is_disregarded: bool,
 }
 
 pub(super) struct Uplink {
     limit: Limit,
+    /// A train or a block has measured the rate, before a restart perhaps.
+    is_measured: bool,
+    /// Until when the neighbours are told that the uplink is congested.
+    congested_until: Time,
     probe: Probe,
     links: Slots<Link>,
     baselines: Baselines,
     /// Oldest first. Only the last may still grow.
     intervals: VecDeque<Interval>,
-    /// The end of the last interval that was judged, and the queue then, in seconds. While the node is
-    /// idle it is the queue now, which is not expected to drain.
+    /// The end of the last interval that was judged, and the queue then, in seconds.
     queue: (Time, f64),
-    /// The rate as of the last probe, or the last congestion that most links had a part in.
-    confirmed: f64,
     narrow_paths: Slots<f64>,
     last_sent: Time,
-    last_cut: Option<Time>,
-    /// The neighbour that was last sent padding, and for what.
-    padded: (Slot, Purpose),
+    last_padded: Slot,
 }
 
 impl Uplink {
-    /// Starts from the rate that was `known` before a restart, or else from a `guess`.
-    pub fn new(guess: f64, known: Option<f64>, ceiling: f64) -> Uplink {
-        let mut limit = Limit::new(POLICY, guess, ceiling);
-        known.into_iter().for_each(|rate| limit.restart(rate, false));
-        let known = known.map(|_| limit.rate());
+    /// Starts from the rate that was `known` before a restart, or else with a search.
+    pub fn new(known: Option<f64>, ceiling: f64) -> Uplink {
+        // A ceiling near the usual rates is probably the line's real rate.
+        let guess = if ceiling <= 2.0 * FIRST_GUESS { ceiling } else { FIRST_GUESS };
         Uplink {
-            limit,
-            probe: Probe::new(guess, known, ceiling),
+            limit: Limit::new(Time::ZERO, POLICY, known.unwrap_or(guess), ceiling),
+            is_measured: known.is_some(),
+            congested_until: Time::ZERO,
+            probe: Probe::new(known.is_some()),
             links: Slots::default(),
             baselines: Baselines::default(),
             intervals: VecDeque::new(),
             queue: (Time::ZERO, 0.0),
-            confirmed: known.unwrap_or(0.0),
             narrow_paths: Slots::default(),
             last_sent: Time::ZERO,
-            last_cut: None,
-            padded: (0, Purpose::Measure),
+            last_padded: 0,
         }
     }
 
@@ -129,44 +111,47 @@ impl Uplink {
         self.limit.rate()
     }
 
-    pub fn take_decision(&mut self) -> Option<Decision> {
-        self.limit.decision.take()
-    }
-
     /// The rate, unless it is still a guess.
     pub fn found(&self) -> Option<f64> {
-        self.probe.has_found().then_some(self.rate())
+        self.is_measured.then_some(self.rate())
     }
 
     pub fn pacing_rate(&self) -> f64 {
-        self.probe.sending_at().unwrap_or(self.rate())
+        self.probe.rate().filter(|_| self.probe.is_sending()).unwrap_or(self.limit.limit())
     }
 
-    /// Whether the rate rests on anything that was measured.
-    pub fn is_measured(&self) -> bool {
-        self.confirmed > 0.0 || self.last_cut.is_some()
+    pub fn has_dropped(&self) -> bool {
+        self.limit.bottleneck() != Bottleneck::Queue
+    }
+
+    /// Whether all links have just shown heavy loss or a long queue, or led to a deep cut.
+    pub fn is_congested(&self, now: Time) -> bool {
+        now < self.congested_until || self.rate() < self.limit.uncut().min(FIRST_GUESS) / 2.0
+    }
+
+    pub fn take_decision(&mut self) -> Option<Decision> {
+        self.limit.decision.take()
     }
 
     pub fn last_sent(&self) -> Time {
         self.last_sent
     }
 
-    pub fn last_cut(&self) -> Option<Time> {
-        self.last_cut
+    fn awaits_train(&self) -> bool {
+        self.probe.is_sending() || self.intervals.iter().any(|interval| interval.is_train)
     }
 
     pub fn awaits_feedback(&self) -> bool {
         !self.intervals.is_empty()
     }
 
-    /// The share of this link's packets that are lost while the node is idle.
+    /// The share of this link's packets that sending less would not save.
     pub fn random_loss(&self, slot: Slot) -> f64 {
-        self.baselines.loss(slot)
+        1.0 - (1.0 - self.idle_loss(slot)) * self.limit.excused()
     }
 
-    /// Puts so many seconds of queueing delay down to the host.
-    pub fn excuse(&mut self, seconds: f64) {
-        self.baselines.excuse(seconds);
+    pub fn idle_loss(&self, slot: Slot) -> f64 {
+        self.baselines.loss(slot)
     }
 
     pub fn join(&mut self, now: Time, slot: Slot) {
@@ -176,12 +161,9 @@ impl Uplink {
     }
 
     pub fn disregard(&mut self, slot: Slot) {
-        self.links.get_mut(slot).into_iter().for_each(|link| link.is_disregarded = true);
-    }
-
-    /// The links whose feedback speaks for the uplink.
-    fn witnesses(&self) -> impl Iterator<Item = (Slot, &Link)> + Clone {
-        self.links.iter().filter(|(_, link)| !link.is_disregarded)
+        if let Some(link) = self.links.get_mut(slot) {
+            link.is_disregarded = true;
+        }
     }
 
     pub fn leave(&mut self, slot: Slot) {
@@ -190,14 +172,13 @@ impl Uplink {
         self.intervals.iter_mut().for_each(|interval| interval.shares[slot] = Share::default());
     }
 
-    /// Counts bytes of blocks, sent or received. They end a round of padding, and pay for later ones.
-    #[inline]
-    pub fn count_block_bytes(&mut self, bytes: usize) {
-        self.probe.earn(bytes);
-        if self.probe.sending_at().is_some() {
-            self.probe.interrupt();
-            self.intervals.clear();
-        }
+    /// The links whose feedback speaks for the uplink.
+    fn witnesses(&self) -> impl Iterator<Item = (Slot, &Link)> + Clone {
+        self.links.iter().filter(|(_, link)| !link.is_disregarded)
+    }
+
+    fn are_most(&self, links: usize) -> bool {
+        links * 3 >= self.witnesses().count() * 2
     }
 
     /// Counts a run of bulk or padding packets, with their IP bytes.
@@ -207,80 +188,90 @@ impl Uplink {
         slot: Slot,
         numbers: Range<u64>,
         bytes: usize,
-        is_padding: bool,
+        is_train: bool,
     ) {
         self.last_sent = now;
-        let padding = is_padding.then_some(self.padded.1);
-        if !is_padding {
-            self.count_block_bytes(bytes);
+        if !is_train {
+            self.probe.earn(bytes);
         }
-        let limit = self.probe.rate().filter(|_| is_padding).unwrap_or(self.rate());
-        let fits = |it: &Interval| {
-            (it.limit, it.padding) == (limit, padding) && (is_padding || !it.is_over(now))
+        let limit = self.probe.rate().filter(|_| is_train).unwrap_or(self.limit.limit());
+        let is_open = |last: &Interval| {
+            (last.limit, last.is_train) == (limit, is_train)
+                && (is_train || !self.is_over(now, last))
         };
-        if !self.intervals.back().is_some_and(fits) {
+        if !self.intervals.back().is_some_and(is_open) {
             if self.intervals.len() == MAX_INTERVALS {
                 self.intervals.pop_front();
             }
             let (start, end, shares) = (now, now, PerSlot::default());
-            let interval = Interval { start, end, limit, padding, packets: 0, bytes: 0, shares };
-            self.intervals.push_back(interval);
+            self.intervals.push_back(Interval { start, end, limit, is_train, bytes: 0, shares });
         }
         let Some(interval) = self.intervals.back_mut() else { return };
         interval.end = now.max(interval.end) + Duration::from_secs_f64(bytes as f64 * 8.0 / limit);
-        interval.packets += numbers.end - numbers.start;
         interval.bytes += bytes;
-        let share = &mut interval.shares[slot].numbers;
-        *share = if share.is_empty() { numbers } else { share.start..numbers.end };
+        let share = &mut interval.shares[slot];
+        if share.numbers.is_empty() {
+            share.numbers.start = numbers.start;
+            share.queue_before =
+                self.links.get(slot).map_or(Duration::ZERO, |link| link.feedback.queue);
+        }
+        share.numbers.end = numbers.end;
+    }
+
+    /// An interval of blocks lasts until it has used enough links for a sample, or sending pauses.
+    fn is_over(&self, now: Time, interval: &Interval) -> bool {
+        if interval.is_train {
+            return !self.probe.is_sending();
+        }
+        let has_quorum = || {
+            let used = interval.shares.iter().filter(|share| share.packets() >= MIN_LINK_PACKETS);
+            used.count() >= Common::quorum(self.witnesses().count())
+        };
+        let age = now - interval.start;
+        age >= INTERVAL && (now - interval.end >= INTERVAL || has_quorum() || age >= 5 * INTERVAL)
     }
 
     pub fn wants_padding(&self) -> bool {
-        self.probe.sending_at().is_some() && self.witnesses().count() > 0
+        self.probe.is_sending() && self.witnesses().count() > 0
     }
 
     /// The next run of padding: for which neighbour, and how many packets.
     pub fn poll_padding(&mut self) -> Option<(Slot, usize)> {
         let slots = self.witnesses().map(|(slot, _)| slot);
-        let slot = slots.min_by_key(|&slot| (slot <= self.padded.0, slot))?;
-        let (packets, purpose) = self.probe.poll_run()?;
-        self.padded = (slot, purpose);
+        let slot = slots.min_by_key(|&slot| (slot <= self.last_padded, slot))?;
+        let packets = self.probe.poll_run()?;
+        self.last_padded = slot;
         Some((slot, packets))
     }
 
-    /// Takes in the links' feedback. The node last sent or received bulk at `busy_at`. Returns how
-    /// many times the rate was cut.
-    pub fn update(&mut self, now: Time, stats: &Slots<LinkStats>, busy_at: Time) -> u64 {
+    /// Takes in the links' feedback. Returns how many times the rate was cut.
+    pub fn update(&mut self, now: Time, stats: &Slots<LinkStats>, host: Host) -> u64 {
         for (slot, stats) in stats.iter() {
-            self.read(slot, stats.outward, super::is_idle(now, busy_at));
-        }
-        if self.baselines.take_jump() {
-            self.limit.acquit();
+            self.baselines.set_overall_loss(slot, stats.loss_out);
+            self.read(slot, stats.outward, host.is_idle);
         }
         let mut cuts = 0;
-        while let Some((interval, evidence)) = self.poll_answered(now) {
-            let Some(sample) = self.sample(&interval, &evidence) else { continue };
-            match interval.padding {
-                Some(Purpose::LeadIn) => {}
-                Some(Purpose::Measure) => {
-                    self.note_narrow_paths(&interval, &evidence, &sample);
-                    let before = self.rate();
-                    let (rate, reason) = self.probe.handle_sample(&sample, before);
-                    self.confirmed = rate;
-                    self.limit.restart(rate, !self.probe.has_found());
-                    self.limit.decision = Some(sample.decision(before, self.rate(), reason));
-                }
-                None => cuts += u64::from(self.judge(now, sample, stats) == Change::Cut),
+        while let Some((interval, links)) = self.poll_answered(now, host) {
+            let Some(sample) = self.sample(&interval, &links) else { continue };
+            let (verdict, common) = (self.limit.update(now, &sample), sample.common.at_best);
+            let is_heavy = common.survival < ALIKE || common.queue_exceeds(2.0 * SLIGHT_QUEUE);
+            if sample.is_train {
+                self.note_narrow_paths(&interval, &links, &sample);
+                self.probe.handle_verdict(now, verdict, &self.limit);
+                self.is_measured |= verdict != Verdict::Unclear;
+            } else if is_heavy && self.are_most(links.len()) {
+                self.congested_until = now + HOLD;
+            }
+            if verdict == Verdict::Cut {
+                self.probe.handle_cut(now, &self.limit);
+                (self.is_measured, cuts) = (true, cuts + 1);
             }
         }
-        if !self.awaits_feedback() && self.witnesses().count() > 0 {
-            if super::is_idle(now, busy_at) {
-                // A queue that others keep standing must not be taken for the next interval's doing.
-                let latest: Vec<_> = self.latest().collect();
-                let standing =
-                    Evidence::common(&latest, true).filter(|it| it.queue_exceeds(SLIGHT_QUEUE));
-                self.queue = (Time::MAX, standing.map_or(0.0, |it| it.queue));
-            }
-            self.probe.handle_idle(now, self.rate(), busy_at);
+        if !self.awaits_train() && self.witnesses().count() > 0 {
+            // Trains test a rate that has lapsed, so the lapse need only save their first doublings.
+            self.limit.expire(now, FIRST_GUESS / 8.0);
+            let is_idle = host.is_idle && !self.awaits_feedback();
+            self.probe.start_if_due(now, &self.limit, is_idle);
         }
         cuts
     }
@@ -292,11 +283,8 @@ impl Uplink {
         let lost = feedback.lost.saturating_sub(before.lost).min(packets);
         if !is_idle {
             link.idle_from = feedback.sent;
-        }
-        if is_idle && before.settled >= link.idle_from {
+        } else if before.settled >= link.idle_from {
             self.baselines.record_idle(slot, packets, lost, feedback.queue);
-        } else {
-            self.baselines.record_busy(slot, packets, lost);
         }
         for share in self.intervals.iter_mut().map(|interval| &mut interval.shares[slot]) {
             // A report does not say which packets were lost, so they are spread evenly.
@@ -313,91 +301,77 @@ impl Uplink {
     }
 
     /// Takes the oldest interval and what each link says of it, once four links in five have answered.
-    fn poll_answered(&mut self, now: Time) -> Option<(Interval, Slots<Evidence>)> {
-        let is_over = |it: &&Interval| match it.padding {
-            Some(_) => self.probe.sending_at().is_none(),
-            None => it.is_over(now),
-        };
-        let interval = self.intervals.front().filter(is_over)?;
+    fn poll_answered(&mut self, now: Time, host: Host) -> Option<(Interval, Slots<Evidence>)> {
+        let interval = self.intervals.front().filter(|interval| self.is_over(now, interval))?;
         let shares = self.witnesses().map(|(slot, link)| (slot, link, &interval.shares[slot]));
-        let used = shares.filter(|(.., it)| it.numbers.end >= it.numbers.start + MIN_PACKETS);
-        let answered = used.clone().filter(|(_, link, it)| link.feedback.settled >= it.numbers.end);
-        if answered.clone().count() * 5 < used.count() * 4 && now - interval.end < ANSWER_WITHIN {
+        let used = shares.filter(|(.., share)| share.packets() >= MIN_LINK_PACKETS);
+        let answered =
+            used.clone().filter(|(_, link, share)| link.feedback.settled >= share.numbers.end);
+        let (count, used_count) = (answered.clone().count(), used.count());
+        let is_enough = count == used_count
+            || (count * 5 >= used_count * 4 && count >= Common::quorum(self.witnesses().count()));
+        if !is_enough && now - interval.end < ANSWER_WITHIN {
             return None;
         }
-        let evidence = answered.filter_map(|(slot, _, share)| {
-            let packets = (share.numbers.end - share.numbers.start) as f64;
-            Some((slot, self.baselines.compare(slot, packets, share.lost, share.queue?)))
+        let links = answered.filter_map(|(slot, _, share)| {
+            let mut link =
+                self.baselines.compare(slot, share.packets() as f64, share.lost, share.queue?);
+            if interval.is_train {
+                // A queue that was there before the train is other traffic's.
+                link.queue =
+                    link.queue.min(share.queue?.as_secs_f64() - share.queue_before.as_secs_f64());
+            } else {
+                // A run of pieces queues behind itself. A train's runs are too short for that.
+                link.jitter += host.excused + SLIGHT_QUEUE / 2.0;
+            }
+            Some((slot, link))
         });
-        let evidence = evidence.collect();
-        Some((self.intervals.pop_front()?, evidence))
+        let links = links.collect();
+        Some((self.intervals.pop_front()?, links))
     }
 
-    /// What an interval says about the uplink, if it was long enough and used enough links.
+    /// What an interval says about the uplink, if it used enough links.
     fn sample(&mut self, interval: &Interval, links: &Slots<Evidence>) -> Option<Sample> {
-        let links: &Vec<_> = &links.values().copied().collect();
-        let &Interval { start, end, limit, padding, packets, bytes, .. } = interval;
-        let has_quorum = links.len() >= QUORUM.min((self.witnesses().count() * 4).div_ceil(5));
-        let evidence = Evidence::common(links, padding.is_some()).filter(|_| has_quorum)?;
-        let (judged_until, queue) = std::mem::replace(&mut self.queue, (end, evidence.queue));
-        let length = (end - start).as_secs_f64();
-        let queue_at_start = (queue - (start - judged_until).as_secs_f64()).max(0.0);
-        let growth = evidence.queue.max(0.0) - queue_at_start;
-        // A short interval with few packets shows nothing, since any line's buffer absorbs it.
-        (end - start >= INTERVAL / 2 || packets >= INTERVAL_PACKETS / 2).then(|| Sample {
-            evidence,
+        let &Interval { start, end, limit, is_train, bytes, .. } = interval;
+        let links: Vec<_> = links.values().copied().collect();
+        let common = Common::of(&links, self.witnesses().count())?;
+        let queue = common.at_best.queue.max(0.0);
+        let (judged_until, queue_then) = std::mem::replace(&mut self.queue, (end, queue));
+        let growth = queue - (queue_then - (start - judged_until).as_secs_f64()).max(0.0);
+        let (length, seconds) = (end - start, (end - start).as_secs_f64());
+        let offered = bytes as f64 * 8.0 / seconds;
+        // Any line's buffer absorbs a short interval with few packets. A light load on a few links says
+        // more about their paths than about the uplink.
+        let is_brief = length < INTERVAL / 2 && bytes < 1 << 20;
+        let is_partial = offered < limit / 2.0 && !self.are_most(links.len());
+        (is_train || !(is_brief || is_partial)).then(|| Sample {
+            common,
+            length,
             limit,
-            offered: bytes as f64 * 8.0 / length,
-            stretch: length / (length + growth).max(length / 2.0),
-            least: 0.0,
+            offered,
+            stretch: seconds / (seconds + growth).max(seconds / 2.0),
+            is_train,
         })
     }
 
-    /// Finds the links on which a round of padding met a bottleneck that the others did not. It takes
-    /// a queue as well as drops, since an outage may swallow most of a round too.
-    fn note_narrow_paths(&mut self, round: &Interval, links: &Slots<Evidence>, all: &Sample) {
+    /// Finds the links on which a train met a bottleneck that the others did not. It takes a queue as
+    /// well as drops, since an outage may swallow most of a train too.
+    fn note_narrow_paths(&mut self, train: &Interval, links: &Slots<Evidence>, sample: &Sample) {
+        let common = sample.common.at_best;
+        let packets: u64 = train.shares.iter().map(Share::packets).sum();
+        let throughput = sample.offered * (common.survival * sample.stretch).min(1.0);
         for (slot, link) in links.iter() {
-            let passed = link.survival / all.evidence.survival;
-            if passed < NARROW && link.queue_exceeds(all.evidence.queue + SLIGHT_QUEUE) {
-                let Range { start, end } = round.shares[slot].numbers;
-                let share = (end - start) as f64 / round.packets as f64;
-                self.narrow_paths.insert(slot, all.throughput() * share * passed);
+            let passed = link.survival / common.survival;
+            let queue = train.shares[slot].queue.unwrap_or_default().as_secs_f64();
+            if passed < ALIKE * ALIKE && queue > common.queue + 2.0 * link.jitter + SLIGHT_QUEUE {
+                let share = train.shares[slot].packets() as f64 / packets as f64;
+                self.narrow_paths.insert(slot, throughput * share * passed);
             }
         }
     }
 
-    /// The paths that padding has found narrow since the last call, with the rate that got through.
+    /// The paths that trains have found narrow since the last call, with the rate that got through.
     pub fn take_narrow_paths(&mut self) -> Slots<f64> {
         std::mem::take(&mut self.narrow_paths)
-    }
-
-    /// What each link's latest packets show, whatever they carried.
-    fn latest(&self) -> impl Iterator<Item = Evidence> {
-        self.witnesses().map(|(slot, it)| self.baselines.compare_latest(slot, it.feedback.queue))
-    }
-
-    /// Moves the limit by a sample of blocks.
-    fn judge(&mut self, now: Time, sample: Sample, stats: &Slots<LinkStats>) -> Change {
-        // The links that an interval happened to use may have a narrow path in common. They can halve
-        // the rate, but to go lower takes two thirds of all links, or a search.
-        let suffering = self.latest().filter(|latest| {
-            latest.survival < CLEARLY_LESS || latest.queue_exceeds(2.0 * SLIGHT_QUEUE)
-        });
-        let is_broad = suffering.count() * 3 >= self.witnesses().count() * 2;
-        let least = if is_broad { 0.0 } else { self.confirmed / 2.0 };
-        let change = self.limit.update(now, &Sample { least, ..sample });
-        if is_broad {
-            self.confirmed = self.confirmed.min(self.rate());
-        }
-        match change {
-            Change::Cut => self.last_cut = Some(now),
-            Change::Restored => {
-                self.last_cut = None;
-                stats.iter().for_each(|(slot, it)| self.baselines.restart(slot, it.loss_out));
-            }
-            Change::Raised => self.confirmed = self.confirmed.max(sample.limit),
-            Change::None => {}
-        }
-        change
     }
 }

@@ -82,6 +82,7 @@ pub(crate) struct Link {
     pub slot: Slot,
     /// The packet number that its next datagram will get.
     pub next_number: u64,
+    /// The rate for which runs are sized.
     pub uplink_bits_per_s: u64,
 }
 

@@ -181,10 +181,10 @@ impl Uplink {
         Some((slot, self.links.get_mut(slot)?.queue.pop()?))
     }
 
-    /// When padding, which probes for a higher rate, may go next. It is `Time::MAX` while any burst
-    /// is queued.
+    /// When padding, which probes for a higher rate, may go next. A train of padding is brief, and goes
+    /// before any burst.
     pub fn padding_at(&self) -> Time {
-        if self.fronts().next().is_none() { self.pacer.ready_at(0) } else { Time::MAX }
+        self.pacer.ready_at(0)
     }
 
     /// Call this before sending: it drops the credit that the pacer saved up while the uplink was

@@ -291,6 +291,11 @@ impl Overlay {
         self.endpoint.set_grant(peer, grant);
     }
 
+    /// Tells a neighbour whether this node's uplink is congested.
+    pub fn set_congested(&mut self, peer: PeerId, is_congested: bool) {
+        self.endpoint.set_congested(peer, is_congested);
+    }
+
     /// A secret that only the two ends of the link share.
     pub fn binding_key(&self, peer: PeerId) -> Option<[u8; 32]> {
         self.endpoint.binding_key(peer)
