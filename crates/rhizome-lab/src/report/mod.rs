@@ -240,7 +240,11 @@ impl Report {
         });
         match explained {
             Ok(explained) => self.explained = Some(explained),
-            Err(why) => self.warnings.push(format!("block {height} has no explanation: {why}")),
+            Err(why) if self.was_late() => {
+                self.warnings.push(format!("block {height} has no explanation: {why}"));
+            }
+            // A node that was killed has left no trace, and a run that was on time needs none.
+            Err(_) => {}
         }
     }
 
