@@ -16,22 +16,18 @@
 //! - `pool`: who is eligible at all, and who is banned, shunned or avoided.
 //! - `neighbours`: who has a slot, and how many are free.
 //! - `admission`: how links rank, and who is displaced for a new one.
-//! - `discovery`: whom to probe and dial.
-//! - `reconnect`: getting back neighbours that timed out.
-//! - `eclipse`: noticing that others receive blocks and this node does not.
+//! - `survey`: whom to probe and dial, and whether others receive blocks while this node does not.
 //! - `ranging`: the delay to each producer.
 
 mod admission;
-mod discovery;
-mod eclipse;
 #[cfg(test)]
 mod fixtures;
 mod neighbours;
 mod pins;
 mod pool;
 mod ranging;
-mod reconnect;
 mod signals;
+mod survey;
 mod tuning;
 
 use std::net::SocketAddr;
@@ -48,17 +44,15 @@ use rhizome_trace::{Decision, Member, Quantity, Recorder};
 use tracing::{debug, info, warn};
 
 use self::admission::{Bid, displaced};
-use self::discovery::Discovery;
-use self::eclipse::{Action, EclipseDetector};
 pub use self::neighbours::{Change, MAX_NEIGHBOURS, Role};
 use self::neighbours::{HEALTHY_DEGREE, LOW_DEGREE, Neighbours};
 pub use self::pins::Pin;
-use self::pins::Pins;
+use self::pins::{PROBE_INTERVAL, Pins};
 use self::pool::Pool;
 pub use self::pool::{eligible, lot};
 use self::ranging::Ranging;
-use self::reconnect::{HEAD_START, PROBE_INTERVAL, Reconnect};
 pub use self::signals::{Beacon, DialReason};
+use self::survey::Survey;
 pub use self::tuning::OverlayTuning;
 use crate::identity::Identity;
 use crate::roster::Roster;
@@ -68,9 +62,9 @@ const FIRST_PAYLOAD_BYTE: u8 = 0x10;
 /// Copies of a probe for a member of a sample. At 30 % loss each way, one of `n` returns with
 /// probability `1 - 0.51^n`, which is 74 % here.
 const SAMPLE_PROBES: u8 = 2;
-/// Copies of a probe for a lost neighbour, which no other peer can stand in for. At 30 % loss each
+/// Copies of a probe for a pin, which no other peer can stand in for. At 30 % loss each
 /// way, one returns 87 % of the time.
-const RECONNECT_PROBES: u8 = 3;
+const PIN_PROBES: u8 = 3;
 /// How long we do not dial a peer that refused or dropped us, or that makes too many sessions.
 const AVOID_REFUSED: Duration = Duration::from_secs(5);
 /// The same after a plain dial. It is shorter, because that peer may well accept an urgent one, and
@@ -98,9 +92,7 @@ pub struct Overlay {
     pool: Pool,
     neighbours: Neighbours,
     tuning: OverlayTuning,
-    discovery: Discovery,
-    reconnect: Reconnect,
-    eclipse: EclipseDetector,
+    survey: Survey,
     ranging: Ranging,
     next_review: Time,
     next_roll_call: Time,
@@ -142,10 +134,8 @@ impl Overlay {
             max_links: 2 * MAX_NEIGHBOURS,
             seed: rng.random(),
         };
-        let pool = Pool::new(roster, me);
-        let remembered = remembered.iter().copied().filter(|&peer| pool.allows(peer));
-        let reconnect = Reconnect::new(now, remembered);
-        let first_survey = if reconnect.is_empty() { now } else { now + HEAD_START };
+        let mut pool = Pool::new(roster, me);
+        remembered.iter().for_each(|&peer| pool.set_lost(now, peer, true));
         Overlay {
             endpoint: Endpoint::new(now, config),
             me,
@@ -153,9 +143,7 @@ impl Overlay {
             pool,
             neighbours: Neighbours::new(),
             tuning: OverlayTuning::default(),
-            discovery: Discovery::new(first_survey, 0),
-            reconnect,
-            eclipse: EclipseDetector::new(now),
+            survey: Survey::new(now, 0),
             ranging: Ranging::default(),
             next_review: now,
             next_roll_call: now,
@@ -169,7 +157,6 @@ impl Overlay {
     pub fn with_pins(mut self, pins: &[Pin]) -> Self {
         self.pins.replace(self.pool.roster(), pins);
         self.pool.leave_out(|peer| self.pins.contains(peer));
-        self.pins.peers().for_each(|peer| _ = self.reconnect.forget(peer));
         self
     }
 
@@ -184,7 +171,7 @@ impl Overlay {
     /// Sets a slot aside for each pin. Returns the neighbours that no longer fit.
     fn reserve_slots(&mut self) -> Vec<PeerId> {
         let pins = self.pins.peers().count();
-        self.discovery.set_target(self.tuning.target.clamp(1, MAX_NEIGHBOURS).saturating_sub(pins));
+        self.survey.set_target(self.tuning.target.clamp(1, MAX_NEIGHBOURS).saturating_sub(pins));
         self.neighbours.set_pins(pins)
     }
 
@@ -270,8 +257,8 @@ impl Overlay {
     }
 
     /// Whether a former neighbour was given up for its silence.
-    pub fn has_lost(&self, peer: PeerId) -> bool {
-        self.reconnect.contains(peer)
+    pub fn has_lost(&self, now: Time, peer: PeerId) -> bool {
+        self.pool.is_lost(now, peer)
     }
 
     /// The number that the next packet sealed for this neighbour will have.
@@ -329,7 +316,7 @@ impl Overlay {
             self.close(now, peer, "a pin needs its slot");
         }
         self.pool.leave_out(|peer| self.pins.contains(peer));
-        self.discovery.start_by(now);
+        self.survey.widen(now);
         self.next_review = now;
     }
 
@@ -364,22 +351,22 @@ impl Overlay {
     /// Says whether the node lacks a route to a producer. While it does, it swaps about one neighbour
     /// a second for a member that claims to have one. When nobody has, nothing is swapped.
     pub fn set_needs_route(&mut self, now: Time, needs_route: bool) {
-        if self.discovery.needs_route() != needs_route {
+        if self.survey.needs_route() != needs_route {
             debug!(needs_route, "the search for a route to a producer starts or ends");
-            self.discovery.set_needs_route(now, needs_route);
+            self.survey.set_needs_route(now, needs_route);
             self.next_review = now;
         }
     }
 
     /// Says that a live block has arrived in full, so the node is not eclipsed.
     pub fn record_live_block(&mut self, now: Time) {
-        self.eclipse.record_block(now);
+        self.survey.record_block(now);
         self.next_review = now;
     }
 
     /// Says that useful pieces fill the downlink, so other neighbours would not bring blocks sooner.
     pub fn record_full_downlink(&mut self, now: Time) {
-        self.eclipse.reset(now);
+        self.survey.excuse_neighbours(now);
     }
 
     /// The one-way delay to a producer, if it has answered. Calling this is what sends the probes.
@@ -427,8 +414,8 @@ impl Overlay {
     }
 
     fn handle_up(&mut self, now: Time, peer: PeerId, greeting: Option<u8>) {
-        self.discovery.forget(peer);
-        self.reconnect.forget(peer);
+        self.survey.forget(peer);
+        self.pool.set_lost(now, peer, false);
         if !self.pins.take_session(now, peer) && !self.pool.take_session(now, peer) {
             self.pool.avoid(peer, now + AVOID_REFUSED);
             return self.disconnect(now, peer, "it starts new sessions too often");
@@ -457,13 +444,13 @@ impl Overlay {
     fn make_room(&mut self, now: Time, peer: PeerId, greeting: Option<u8>) -> bool {
         // If two dials crossed, theirs may be the one that came up. It counts as ours all the same.
         let ours = self.neighbours.end_dial(peer);
-        let leniency = self.discovery.leniency(now, &self.neighbours);
+        let leniency = self.survey.leniency(&self.neighbours);
         if ours.is_none() && !self.pool.is_acceptable(now, peer, leniency) {
             return false;
         }
         if let Some(silent) = self.neighbours.in_the_way() {
             self.close(now, silent, "it is silent, and another needs its slot");
-            self.reconnect.add(now, silent, |peer| self.pool.price(peer).lot);
+            self.pool.set_lost(now, silent, true);
         } else if !self.neighbours.has_vacancy() {
             let is_needy = ours.or(greeting.map(DialReason::parse)) == Some(DialReason::Urgent)
                 || self.pool.has_priority(peer);
@@ -477,7 +464,7 @@ impl Overlay {
             self.close(now, victim, "displaced by a better link");
         }
         if ours.is_some() {
-            self.discovery.record_success();
+            self.survey.record_success();
         }
         true
     }
@@ -492,7 +479,7 @@ impl Overlay {
         self.neighbours.call_roll(|peer| is_silent(&self.endpoint, now, peer));
         if self.neighbours.degree() < before {
             debug!(heard = self.neighbours.degree(), "most neighbours are silent");
-            self.discovery.start_by(now);
+            self.survey.widen(now);
         }
         if self.neighbours.degree() != before {
             self.next_review = now;
@@ -531,15 +518,15 @@ impl Overlay {
             }
             CloseReason::TimedOut => {
                 if self.remove(now, peer, "the link timed out") {
-                    self.reconnect.add(now, peer, |peer| self.pool.price(peer).lot);
-                    self.discovery.start_by(now + HEAD_START);
+                    self.pool.set_lost(now, peer, true);
+                    self.survey.widen(now);
                 }
             }
             CloseReason::Closed => {
                 self.remove(now, peer, "it closed the link");
                 self.pool.set_refused(peer, true);
                 self.pool.avoid(peer, now + AVOID_REFUSED);
-                self.discovery.start_by(now);
+                self.survey.widen(now);
             }
         }
     }
@@ -565,74 +552,50 @@ impl Overlay {
             self.endpoint.dial(now, &contact, DialReason::Plain as u8);
         }
         self.pool.record_rtt(peer, rtt);
-        if self.reconnect.forget(peer) && self.pool.is_eligible(peer) {
-            let has_room = self.neighbours.taken() < self.neighbours.slots();
-            if has_room || is_better(now, &self.pool, &self.prospects(), self.tuning.random)(peer) {
-                self.dial(now, peer, DialReason::Plain);
-            }
-        }
-        self.discovery.handle_echo(peer, beacon);
-        self.eclipse.handle_echo(peer, beacon);
+        self.survey.handle_echo(peer, beacon);
         self.ranging.handle_echo(peer, rtt);
     }
 
-    /// Sends the probes and dials that the parts want. The eclipse detector goes first, so that a
-    /// slot which it frees is seen by discovery at once.
+    /// Sends the probes and dials that the parts want.
     fn review(&mut self, now: Time) {
-        self.check_for_eclipse(now);
+        let unlinked = self.pins.poll_probes(now);
+        self.probe(now, &unlinked, PIN_PROBES);
 
-        let lost = [self.pins.poll_probes(now), self.reconnect.poll_probes(now)].concat();
-        self.probe(now, &lost, RECONNECT_PROBES);
-
-        self.survey(now);
-        let silent = self.discovery.poll_retries(now);
-        self.probe(now, &silent, SAMPLE_PROBES);
-
-        self.next_review = (self.discovery.poll_timeout(now, &self.neighbours))
-            .min(self.pins.poll_timeout())
-            .min(self.reconnect.poll_timeout())
-            .min(self.eclipse.poll_timeout(now));
-        self.update_beacon(self.eclipse.is_receiving(now));
-    }
-
-    fn survey(&mut self, now: Time) {
+        if self.survey.needs_route() || self.neighbours.degree() < LOW_DEGREE {
+            // The node knows why it gets no blocks, and is looking for neighbours already.
+            self.survey.excuse_neighbours(now);
+        }
         let held = self.prospects();
-        let Overlay { discovery, neighbours, pool, rng, .. } = self;
+        let Overlay { survey, neighbours, pool, rng, .. } = self;
         let better = is_better(now, pool, &held, self.tuning.random);
-        let sample = discovery.poll_survey(now, neighbours, pool, better, rng);
+        let sample = survey.poll_probes(now, neighbours, pool, better, rng);
         self.probe(now, &sample, SAMPLE_PROBES);
-        loop {
-            let held = self.prospects();
-            let better = is_better(now, &self.pool, &held, self.tuning.random);
-            let dial = self.discovery.poll_dial(now, &self.neighbours, &self.pool, better);
-            let Some((peer, reason)) = dial else { return };
+
+        if self.survey.poll_eclipsed() {
+            // One honest neighbour is enough: it brings the blocks that expose the others.
+            warn!("other members receive blocks and this node does not: replacing a neighbour");
+            let lot = |&peer: &PeerId| self.pool.price(peer).lot.to_bits();
+            let random = self.neighbours.iter().min_by_key(lot);
+            random.into_iter().for_each(|peer| self.shun(now, peer));
+        }
+        while let Some((peer, reason)) = self.poll_dial(now) {
             self.dial(now, peer, reason);
         }
+        self.next_review = self.survey.poll_timeout(now).min(self.pins.poll_timeout());
+        self.update_beacon(self.survey.is_receiving(now));
     }
 
-    fn check_for_eclipse(&mut self, now: Time) {
-        if self.discovery.needs_route() || self.neighbours.degree() < LOW_DEGREE {
-            // The node knows why it gets no blocks, and is looking for neighbours already.
-            return self.eclipse.reset(now);
-        }
-        let others = self.pool.allowed().filter(|&peer| !self.neighbours.contains(peer));
-        match self.eclipse.poll_action(now, others, &mut self.rng) {
-            None => {}
-            Some(Action::Probe(sample)) => self.probe(now, &sample, SAMPLE_PROBES),
-            Some(Action::ReplaceRandomNeighbour) => {
-                warn!("other members receive blocks and this node does not: replacing a neighbour");
-                let lot = |&peer: &PeerId| self.pool.price(peer).lot.to_bits();
-                let random = self.neighbours.iter().min_by_key(lot);
-                random.into_iter().for_each(|peer| self.shun(now, peer));
-            }
-        }
+    fn poll_dial(&mut self, now: Time) -> Option<(PeerId, DialReason)> {
+        let held = self.prospects();
+        let better = is_better(now, &self.pool, &held, self.tuning.random);
+        self.survey.poll_dial(now, &self.neighbours, &self.pool, better)
     }
 
     fn update_beacon(&mut self, receiving: bool) {
         let beacon = Beacon {
             degree: self.neighbours.degree() as u8,
             has_vacancy: self.neighbours.has_vacancy(),
-            needs_route: self.discovery.needs_route(),
+            needs_route: self.survey.needs_route(),
             receiving,
         };
         self.endpoint.set_beacon(beacon.into());
@@ -647,7 +610,8 @@ impl Overlay {
     }
 
     fn dial(&mut self, now: Time, peer: PeerId, reason: DialReason) {
-        self.discovery.forget(peer);
+        self.survey.forget(peer);
+        self.pool.set_lost(now, peer, false);
         if self.endpoint.dial(now, &self.pool.contact(peer), reason as u8) {
             self.neighbours.start_dial(peer, reason);
         }
@@ -656,7 +620,7 @@ impl Overlay {
     /// Ends any link, dial or probing that we have with this peer, and looks for another.
     fn disconnect(&mut self, now: Time, peer: PeerId, why: &'static str) {
         if self.close(now, peer, why) {
-            self.discovery.start_by(now);
+            self.survey.widen(now);
         }
     }
 
@@ -664,8 +628,8 @@ impl Overlay {
     fn close(&mut self, now: Time, peer: PeerId, why: &'static str) -> bool {
         self.endpoint.close(now, peer);
         self.neighbours.end_dial(peer);
-        self.discovery.forget(peer);
-        self.reconnect.forget(peer);
+        self.survey.forget(peer);
+        self.pool.set_lost(now, peer, false);
         self.pins.probe_from(peer, now + PROBE_INTERVAL);
         self.remove(now, peer, why)
     }

@@ -6,15 +6,19 @@
 //! Invariant: a pinned peer is not in the pool, so nothing that chooses, evicts or shuns neighbours
 //! ever sees it. Only a cut-off ends its link.
 
+use std::time::Duration;
+
 use rhizome_link::{Addresses, Budget, PeerId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::neighbours::Role;
 use super::pool::session_budget;
-use super::reconnect::PROBE_INTERVAL;
 use crate::identity::Identity;
 use crate::names::PublicKey;
 use crate::roster::{MemberAddress, Roster, Standing};
+
+/// How often a pin that has no link is probed.
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A peer to keep a link with. It need not be in the roster, and should pin this node in turn.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -33,6 +33,9 @@ const EVICTION_BACKOFF: Duration = Duration::from_secs(10);
 /// The longest such wait. A peer that causes no eviction for this much longer starts afresh.
 const MAX_EVICTION_BACKOFF: Duration = Duration::from_secs(640);
 
+/// How long a lost neighbour is tried before strangers.
+const LOST_FOR: Duration = Duration::from_secs(600);
+
 /// Whether these two members may link without pins. Both ends get the same answer.
 pub fn eligible(roster: &Roster, a: PeerId, b: PeerId) -> bool {
     [a, b].map(|id| roster.standing(id)) == [Standing::Public; 2]
@@ -82,6 +85,8 @@ struct History {
     avoided_until: Time,
     /// It has turned us down, and has not called since. If it comes to want us, it will.
     has_refused: bool,
+    /// It was a neighbour until its link timed out or this node restarted, so it is tried first.
+    lost_until: Time,
     /// It was useless, so we neither dial it nor accept it.
     shunned_until: Time,
     shuns: u8,
@@ -97,6 +102,7 @@ impl Default for History {
             rtt: None,
             has_refused: false,
             avoided_until: Time::ZERO,
+            lost_until: Time::ZERO,
             shunned_until: Time::ZERO,
             shuns: 0,
             sessions: session_budget(),
@@ -212,11 +218,6 @@ impl Pool {
         self.get(peer).is_some_and(|(_, history)| !history.banned)
     }
 
-    /// The members that are eligible and not banned.
-    pub fn allowed(&self) -> impl Iterator<Item = PeerId> {
-        self.unbanned().map(|(member, _)| member.peer)
-    }
-
     /// The members that are eligible and neither banned nor shunned.
     pub fn unshunned(&self, now: Time) -> impl Iterator<Item = PeerId> {
         self.unbanned().filter(move |it| now >= it.1.shunned_until).map(|it| it.0.peer)
@@ -258,6 +259,16 @@ impl Pool {
     pub fn set_refused(&mut self, peer: PeerId, has_refused: bool) {
         if let Some(history) = self.history_mut(peer) {
             history.has_refused = has_refused;
+        }
+    }
+
+    pub fn is_lost(&self, now: Time, peer: PeerId) -> bool {
+        self.get(peer).is_some_and(|(_, history)| now < history.lost_until)
+    }
+
+    pub fn set_lost(&mut self, now: Time, peer: PeerId, is_lost: bool) {
+        if let Some(history) = self.history_mut(peer) {
+            history.lost_until = if is_lost { now + LOST_FOR } else { now };
         }
     }
 
