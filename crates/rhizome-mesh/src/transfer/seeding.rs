@@ -197,7 +197,9 @@ impl Seeding {
     /// The source generations that a silent first hop has not passed on, each with a stand-in.
     pub fn stand_ins<B: Backend>(&self, view: &View<'_, B>) -> Vec<(usize, Slot)> {
         let first_hops = (0..STRIPES).filter_map(|stripe| view.first_hop(stripe));
-        let sound: Vec<_> = first_hops.filter(|&slot| !self.failing.contains(slot)).collect();
+        let is_sound =
+            |&slot: &Slot| view.peers.peers().contains(slot) && !self.failing.contains(slot);
+        let sound: Vec<_> = first_hops.filter(is_sound).collect();
         let stranded = (0..self.sources).filter(|&generation| {
             is_stranded(view, generation)
                 && self.first_copies[generation].is_none_or(|copy| !copy.escaped)
