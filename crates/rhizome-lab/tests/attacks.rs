@@ -329,6 +329,15 @@ fn a_pin_that_forges_queries_is_cut_off_at_its_first() {
     assert_eq!(played.count("forgeries"), 1);
 }
 
+#[test]
+fn a_window_full_of_duds_and_their_manifests_delays_no_honest_block() {
+    let mut scenario = Scenario { nodes: 14, blocks: 5, ..from_file("herald", 1) };
+    scenario.groups[0].hostile = Some("herald@4".into());
+    let played = survive(&scenario, Hollow);
+    played.assert_held(&["isolated"]);
+    assert!(played.facts().filter(|fact| matches!(fact, Fact::DudAnnounced { .. })).count() > 40);
+}
+
 /// The attacker's own frames add a third. If nodes passed them on, that would be nearly two more.
 #[test]
 #[ignore = "takes a minute; .ci/run includes it"]

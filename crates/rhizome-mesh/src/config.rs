@@ -83,7 +83,7 @@ pub struct Tuning {
     pub recode_early: bool,
     /// Whether a burst that falls short is reported and repaired at once.
     pub fast_repair: bool,
-    /// How often neighbours get feedback while a block is live.
+    /// The shortest period of feedback, which a block has while it streams in.
     pub feedback_ms: f32,
     /// The most that a generation may be late before it is requested elsewhere, however slow the links.
     pub patience_ms: f32,

@@ -319,6 +319,15 @@ impl<B: Backend> Transfers<B> {
         self.order = order;
     }
 
+    /// Tells each block whether any unfinished live one is nearer to the position.
+    fn mark_nearest(&mut self, now: Time) {
+        let arriving = self.blocks().filter(|block| block.is_live(now) && block.lacking() > 0);
+        let least = arriving.map(Assembly::distance).min().unwrap_or(u64::MAX);
+        for transfer in self.iter_mut() {
+            transfer.set_nearest(transfer.block().distance() <= least);
+        }
+    }
+
     /// Reviews the requests of each unfinished block, and returns whether there is any.
     /// Live blocks go first, then those that are sought by hash, and then catch-up, if it `yields`.
     pub fn review_requests(
@@ -335,6 +344,7 @@ impl<B: Backend> Transfers<B> {
             .filter_map(|(_, neighbour)| neighbour.outage_ended);
         let has_outages = outages.filter(|&at| now - at < OUTAGE_MEMORY).count() >= OUTAGE_LINKS;
         let is_live_arriving = self.is_live_arriving(now);
+        self.mark_nearest(now);
         let mut review = Review { has_outages, downlink: &mut self.downlink, counters };
         let unfinished = self.by_height.values_mut().rev().filter(|it| it.block().lacking() > 0);
         let mut unfinished: Vec<_> = unfinished.collect();

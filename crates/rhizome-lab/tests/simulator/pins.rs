@@ -9,10 +9,16 @@ use crate::{assert_held, play, scenario};
 
 const MEMBERS: u32 = 20;
 
-/// The longest that a member waits for a block, if the producer has four followers of this sort.
+/// The longest that a member waits for a block, if the producer has followers of this sort. One run's
+/// figure moves by a tenth with any change, so this is the mean of four.
 fn slowest_member(followers: &str) -> Duration {
+    (1..=4).map(|seed| slowest_member_at(seed, followers) / 4).sum()
+}
+
+fn slowest_member_at(seed: u64, followers: &str) -> Duration {
     let text = format!(
-        r#"nodes = {MEMBERS}
+        r#"seed = {seed}
+        nodes = {MEMBERS}
         blocks = 4
         [[group]]
         standing = "follower"
@@ -32,7 +38,7 @@ fn a_producers_followers_cost_the_members_little_whatever_they_are_like() {
     let alone = slowest_member("count = 0");
     for sort in ["", "downlink_mbit = 20", "hostile = 'loss-liar'", "hostile = 'glutton'"] {
         let slowest = slowest_member(&format!("count = 4\n{sort}"));
-        assert!(slowest < alone.mul_f32(1.2), "{sort}: {slowest:?}, and {alone:?} without them");
+        assert!(slowest < alone.mul_f32(1.15), "{sort}: {slowest:?}, and {alone:?} without them");
     }
 }
 

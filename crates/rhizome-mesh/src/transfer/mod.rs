@@ -58,11 +58,6 @@ use crate::time::ms;
 use crate::uplink::{Outgoing, Priority, Queued, Uplink};
 use crate::wire::{Feedback, Frame, PieceHead, RankReport, STRIPES};
 
-/// The mean period of feedback that is not urgent, such as to a peer that nothing is requested
-/// from.
-const SLOW_FEEDBACK: Duration = Duration::from_millis(200);
-/// After this long without progress, feedback on a block slows to [`SLOW_FEEDBACK`].
-const QUIET_AFTER: Duration = Duration::from_millis(800);
 /// After this long without progress, peers exchange what they have of incomplete generations.
 const STANDSTILL: Duration = Duration::from_millis(500);
 /// A live block's peers are scored no sooner than this after it became known here, even if it is
@@ -100,6 +95,9 @@ pub(crate) struct Transfer<B: Backend> {
     is_rival: bool,
     /// Somebody has asked for it by hash, and is waiting.
     is_sought: bool,
+    /// No unfinished live block is nearer to the position. Only then do its manifests go ahead of all
+    /// pieces, or a crowd of blocks that never come would fill the uplink with theirs.
+    is_nearest: bool,
     is_ending: bool,
     /// Pieces have come that name another manifest, which may be the one that most peers have.
     has_refused_pieces: bool,
@@ -125,6 +123,7 @@ impl<B: Backend> Transfer<B> {
             is_resumed: false,
             is_rival: false,
             is_sought: false,
+            is_nearest: true,
             is_ending: false,
             has_refused_pieces: false,
             is_marked: false,
@@ -149,6 +148,10 @@ impl<B: Backend> Transfer<B> {
     /// Whether somebody is waiting for it now, so that it goes before catch-up.
     pub fn is_awaited(&self, now: Time) -> bool {
         self.is_sought || self.assembly.is_live(now)
+    }
+
+    pub fn set_nearest(&mut self, is_nearest: bool) {
+        self.is_nearest = is_nearest;
     }
 
     /// Pulls it from a neighbour that has offered it to a search.
@@ -661,8 +664,8 @@ impl<B: Backend> Transfer<B> {
         if let Some(spread) = &mut self.spread {
             spread.record(&View::new(now, &self.assembly, &self.availability, around), slot);
         }
-        // A peer keeps sending feedback until it has enough, and is answered for as long.
-        if !self.availability.has_enough(slot) {
+        // A node sends feedback of its own accord until it has enough, and then only in answer.
+        if !self.availability.has_enough(slot) && self.assembly.lacking() == 0 {
             self.download.feedback().answer(now, slot, ms(around.tuning.feedback_ms));
         }
         Some(awaits_verification)
@@ -700,8 +703,7 @@ impl<B: Backend> Transfer<B> {
                     *report = report.requesting(true);
                 }
             }
-            let has_answered = view.peers.has_answered(slot);
-            let needs_header = !has_answered && view.is_live();
+            let needs_header = !view.peers.has_answered(slot) && view.is_live();
             if needs_header {
                 let (age, header) = (block.announced_age(now), block.header().as_bytes());
                 uplink.queue_control(neighbour.id, &Frame::Header { age, header });
@@ -709,16 +711,8 @@ impl<B: Backend> Transfer<B> {
             let (header, is_recovering) = (block.header(), self.is_recovering(now));
             queue_feedback(now, uplink, neighbour, header, backlog, is_recovering, &reports);
 
-            let has_use = self.download.has_requests_with(slot) || view.is_live() || !has_answered;
-            // A peer that has pieces sends them only in answer to feedback.
-            let is_awaited = self.download.has_requests_with(slot)
-                && view.peers.complete(slot) > 0
-                && view.is_live();
-            let period = match is_awaited || (has_use && now - block.progress_at() <= QUIET_AFTER) {
-                true => ms(around.tuning.feedback_ms),
-                // At a fixed period, every request could meet the same periodic outage.
-                false => SLOW_FEEDBACK.mul_f32(rng.random_range(0.5..1.5)),
-            };
+            // At a fixed period, every request could meet the same periodic outage.
+            let period = view.feedback_period().mul_f32(rng.random_range(0.75..1.25));
             let goes_on = block.lacking() > 0 || needs_header;
             self.download.feedback().record_sent(now, slot, goes_on.then_some(period));
         }
@@ -868,8 +862,9 @@ impl<B: Backend> Transfer<B> {
         }
         let priority = match self.priority(&view, generation, slot, neighbour) {
             Priority::Live(_)
-                if burst.pieces == 0
-                    || self.upload.sends_manifest_ahead(&view, generation, slot) =>
+                if self.is_nearest
+                    && (burst.pieces == 0
+                        || self.upload.sends_manifest_ahead(&view, generation, slot)) =>
             {
                 Priority::Manifest
             }

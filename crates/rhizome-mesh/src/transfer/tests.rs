@@ -417,3 +417,27 @@ fn a_peer_that_ignores_a_block_is_deaf_only_if_its_link_is_alive() {
     let conduct = node.transfer.poll_conduct(later, &node.around).unwrap();
     assert_eq!(conduct, [(peer(PARENT), Observation::Late(1.0)), (peer(NEAR), Observation::Deaf)]);
 }
+
+#[test]
+fn a_block_that_comes_ten_times_as_slowly_costs_little_more_feedback() {
+    let frames = |ms_per_generation: u64| {
+        let (mut node, mut frames) = (Node::live(), 0);
+        node.hear_has(NEAR, 0);
+        for elapsed in 0..GENERATIONS as u64 * ms_per_generation {
+            node.now_ms += 1;
+            if elapsed % ms_per_generation == 0 {
+                node.receive(PARENT, (elapsed / ms_per_generation) as usize, 32, false);
+            }
+            if elapsed % 10 == 0 {
+                node.hear_has(NEAR, 0);
+            }
+            let (now, uplink) = (node.now(), &mut node.out.uplink);
+            node.transfer.queue_feedback(now, Duration::ZERO, &node.around, uplink, &mut node.rng);
+            let sent = std::iter::from_fn(|| uplink.poll_control());
+            frames += sent.filter(|frame| frame.peer == peer(NEAR)).count();
+        }
+        frames
+    };
+    let (fast, slow) = (frames(4), frames(40));
+    assert!(fast >= 20 && slow < 2 * fast, "{fast} and {slow} frames");
+}

@@ -14,6 +14,7 @@ use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbours;
 use crate::score::Scores;
 use crate::slot::Slot;
+use crate::time::ms;
 use crate::trees::{Forest, USUAL_TREE_DELAY_MS};
 use crate::wire::{Advertised, STRIPES};
 
@@ -23,8 +24,14 @@ const DEADLINE: Duration = Duration::from_millis(1250);
 const TRIES: f32 = 3.0;
 /// The longest way to or from the root that is allowed for, whatever a header or a route says.
 pub(super) const MAX_DISTANCE: Duration = Duration::from_millis(350);
-/// Time for a few rounds of feedback, so that the loss of one or two causes no timeout.
-pub(super) const SHORT: Duration = Duration::from_millis(60);
+/// A node has *news* each time that it completes one in this many of a block's generations.
+const NEWS_SHARE: usize = 6;
+/// How many feedback frames tell each piece of news. At 30 % loss all are lost once in 120 times.
+const FRAMES_PER_NEWS: u32 = 4;
+/// The longest period of feedback on an unfinished block.
+const SLOWEST_FEEDBACK: Duration = Duration::from_millis(200);
+/// A peer from which nothing has come in this many periods of feedback is [out](View::is_out).
+const OUT_AFTER_PERIODS: f32 = 3.5;
 /// A node that lacks no more generations than this has only the block's tail to wait for.
 pub(super) const TAIL: usize = 8;
 
@@ -71,13 +78,30 @@ impl<'a, B: Backend> View<'a, B> {
         if is_moving { self.block.starved_for() * 2 } else { Duration::ZERO }
     }
 
+    /// The time between feedback frames to a peer. It follows the news, so a block costs as many frames
+    /// however slowly it comes, and one that stands still costs ever fewer.
+    ///
+    /// Only the tail cannot wait for news: while a peer has the whole block and the deadline can be met,
+    /// each frame is another try at the last few generations.
+    pub fn feedback_period(&self) -> Duration {
+        let is_at_hand = || self.peers.peers().iter().any(|slot| self.peers.has_enough(slot));
+        if self.block.lacking() <= TAIL && self.is_before_deadline() && is_at_hand() {
+            return ms(self.tuning.feedback_ms);
+        }
+        let since = self.block.completed_since(self.block.sources().div_ceil(NEWS_SHARE));
+        ((self.now - since) / FRAMES_PER_NEWS)
+            .min(SLOWEST_FEEDBACK)
+            .max(ms(self.tuning.feedback_ms))
+    }
+
     /// Whether a neighbour has gone quiet, when feedback on the block should be streaming from it.
     pub fn is_out(&self, slot: Slot) -> bool {
         let (Some(neighbour), Some(born)) = (self.neighbours.get(slot), self.block.born()) else {
             return false;
         };
         let due = neighbour.link.last_heard.max(born + neighbour.link.rtt);
-        self.is_live() && self.now > due + SHORT + self.slowdown()
+        self.is_live()
+            && self.now > due + self.feedback_period().mul_f32(OUT_AFTER_PERIODS) + self.slowdown()
     }
 
     pub fn is_live(&self) -> bool {

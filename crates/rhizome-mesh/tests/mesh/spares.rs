@@ -26,6 +26,7 @@ struct Net {
     absent: usize,
     /// The relay gets no piece or manifest of the stripes below this.
     dead_lanes: usize,
+    loss: f64,
 }
 
 impl Net {
@@ -44,6 +45,7 @@ impl Net {
             loads: 0,
             absent: LATECOMER,
             dead_lanes,
+            loss: 0.1,
         };
         net.meshes = (0..3).map(|node| net.start(node, Recovered::default())).collect();
         net.run(5000);
@@ -96,7 +98,7 @@ impl Net {
     }
 
     fn carry(&mut self, from: usize, to: usize, datagram: &mut [u8]) {
-        if [from, to].contains(&self.absent) || self.rng.random_bool(0.1) {
+        if [from, to].contains(&self.absent) || self.rng.random_bool(self.loss) {
             return;
         }
         let mesh = &mut self.meshes[to];
@@ -155,7 +157,14 @@ fn the_smallest_block_with_a_spare_can_do_without_a_generation_at_any_mtu() {
 #[test]
 fn a_last_generation_of_any_length_is_restored() {
     for last in [1, 1323, 1324, 31 * 1323] {
-        assert_eq!(relay_then_serve(1500, 32 * 31 * 1323 + last, 1), 2);
+        let len = 32 * 31 * 1323 + last;
+        // Under loss, parity may overtake the repair of one more generation.
+        assert!((2..=3).contains(&relay_then_serve(1500, len, 1)));
+        let (mut net, block) = Net::publishing(1500, len, 1);
+        net.loss = 0.0;
+        net.run(1500);
+        net.assert_stored(RELAY, &block);
+        assert_eq!(net.meshes[RELAY].counters().restored_generations, 2);
     }
 }
 

@@ -97,13 +97,13 @@ pub(crate) struct Assembly<B: Backend> {
     generations: Vec<Generation<B>>,
     /// What feedback says of each generation, kept together because it is sent so often.
     reports: Vec<RankReport>,
-    complete: usize,
     decoded: usize,
     /// How often a generation has decoded to malformed bytes.
     faults: usize,
     opened_at: Time,
     progress_at: Time,
-    completed_at: Time,
+    /// When each complete generation became so, in that order.
+    completions: Vec<Time>,
     starved_for: Duration,
 }
 
@@ -125,12 +125,11 @@ impl<B: Backend> Assembly<B> {
             sources: geometry.sources(),
             generations: (0..count).map(|g| Generation::new(Shape::of(geometry, g))).collect(),
             reports: vec![RankReport::default(); count],
-            complete: 0,
             decoded: 0,
             faults: 0,
             opened_at: now,
             progress_at: now,
-            completed_at: now,
+            completions: Vec::new(),
             starved_for: Duration::ZERO,
         }
     }
@@ -219,9 +218,9 @@ impl<B: Backend> Assembly<B> {
         self.progress_at
     }
 
-    /// When a generation last became complete, or else when the attempt began.
-    pub fn completed_at(&self) -> Time {
-        self.completed_at
+    /// Since when the last `count` generations have become complete, or else when the attempt began.
+    pub fn completed_since(&self, count: usize) -> Time {
+        self.completions.iter().nth_back(count - 1).copied().unwrap_or(self.opened_at)
     }
 
     /// How long it has waited for its peers without progress. This is zero for a block that lacks
@@ -283,14 +282,14 @@ impl<B: Backend> Assembly<B> {
 
     /// How many generations are complete.
     pub fn complete(&self) -> usize {
-        self.complete
+        self.completions.len()
     }
 
     /// How many more generations must be completed before the block can be restored.
     pub fn lacking(&self) -> usize {
         match self.parity {
             Parity::False => (0..self.sources).filter(|&source| !self.is_complete(source)).count(),
-            _ => self.sources.saturating_sub(self.complete),
+            _ => self.sources.saturating_sub(self.complete()),
         }
     }
 
@@ -506,12 +505,11 @@ impl<B: Backend> Assembly<B> {
         self.progress_at = now;
         match (was_complete, self.is_complete(generation)) {
             (false, true) => {
-                self.complete += 1;
-                self.completed_at = now;
+                self.completions.push(now);
                 Change::Completed { is_last: lacked > 0 && self.lacking() == 0 }
             }
             (true, false) => {
-                self.complete -= 1;
+                self.completions.pop();
                 Change::Undone
             }
             _ => Change::Same,

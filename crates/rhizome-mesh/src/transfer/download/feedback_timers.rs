@@ -1,7 +1,7 @@
 //! When each peer next gets feedback on one block.
 //!
-//! Feedback is never acknowledged. It is periodic while it matters, and news that a peer must not
-//! miss goes at once and is repeated.
+//! Feedback is never acknowledged. It is periodic, at the pace at which the block comes, and what a peer
+//! must not miss goes at once and is repeated.
 
 use std::time::Duration;
 

@@ -28,10 +28,12 @@ use super::request::{Kind, Pending, Request, Sender};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::time::ms;
-use crate::transfer::view::{MAX_DISTANCE, SHORT, TAIL, View};
+use crate::transfer::view::{MAX_DISTANCE, TAIL, View};
 use crate::trees::subtree_weight;
 use crate::wire::STRIPES;
 
+/// Time for a few rounds of feedback, so that the loss of one or two causes no timeout.
+const SHORT: Duration = Duration::from_millis(60);
 /// Honest relays' queues seldom hold a generation up for more than this share of the time that the
 /// block takes through an uplink.
 const QUEUE_SHARE: f32 = 1.0 / 3.0;
@@ -91,7 +93,7 @@ impl<B: Backend> Lateness<'_, B> {
         let is_at_fault = view.is_live() && has_run_out(self.at_fault_since());
         let is_late = view.now > expected + self.long_patience()
             || is_at_fault
-            || (view.is_live() && has_run_out(link.last_heard));
+            || (view.now > expected + SHORT && view.is_out(self.request.sender));
         let is_idle = view.is_live() && has_run_out(view.block.progress_at());
         let is_out_of_time = self.is_out_of_time();
         if !is_late && !is_idle && !is_out_of_time {
@@ -114,7 +116,7 @@ impl<B: Backend> Lateness<'_, B> {
     /// timing out until the block is late.
     fn is_out_of_time(&self) -> bool {
         let &Lateness { view, request, neighbour, .. } = self;
-        let waited = view.now - request.at.max(view.block.completed_at());
+        let waited = view.now - request.at.max(view.block.completed_since(1));
         view.block.lacking() <= TAIL
             && view.is_before_deadline()
             && waited > view.time_for_a_try(neighbour.link.rtt).max(SHORT * 2) + view.slowdown()
