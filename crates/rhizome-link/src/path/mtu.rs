@@ -24,6 +24,9 @@ const CONFIRM_EVERY: Duration = Duration::from_secs(15);
 const CONFIRM_EVERY_PACKETS: u32 = 1024;
 /// The pause between searches doubles from the first of these to the second.
 const SEARCH_PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(128)];
+/// Between searches, a link that carries bulk tries the network's MTU alone this often. Below that size
+/// every piece is fragmented, and heavy loss of large packets may have been taken for a narrow path.
+const RETRY_CEILING_EVERY: Duration = Duration::from_millis(100);
 
 pub(super) struct MtuDiscovery {
     /// The network's MTU.
@@ -37,6 +40,9 @@ pub(super) struct MtuDiscovery {
     rounds: u8,
     search_at: Time,
     search_pause: Duration,
+    /// Whether bulk has been sent since the ceiling was last retried, and when it may be again.
+    is_busy: bool,
+    retry_ceiling_at: Time,
 }
 
 impl MtuDiscovery {
@@ -50,6 +56,8 @@ impl MtuDiscovery {
             rounds: 0,
             search_at: Time::ZERO,
             search_pause: SEARCH_PAUSES[0],
+            is_busy: false,
+            retry_ceiling_at: Time::ZERO,
         }
     }
 
@@ -66,6 +74,7 @@ impl MtuDiscovery {
     #[inline]
     pub fn record_bulk_packet(&mut self) {
         self.packets_since_confirmed = self.packets_since_confirmed.saturating_add(1);
+        self.is_busy = true;
     }
 
     /// Whether so many probes are unanswered that the next should follow quickly.
@@ -98,8 +107,14 @@ impl MtuDiscovery {
         if confirming {
             *self = MtuDiscovery { mtu: BASE, ..MtuDiscovery::new(self.ceiling) };
         }
-        if self.mtu == self.ceiling || now < self.search_at {
+        if self.mtu == self.ceiling {
             return Vec::new();
+        } else if now < self.search_at {
+            if now < self.retry_ceiling_at || !std::mem::take(&mut self.is_busy) {
+                return Vec::new();
+            }
+            self.retry_ceiling_at = now + RETRY_CEILING_EVERY;
+            return vec![self.ceiling];
         }
         self.rounds = (self.rounds + 1) % SEARCH_ROUNDS;
         if self.rounds == 0 {

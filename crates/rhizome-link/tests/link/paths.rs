@@ -67,6 +67,17 @@ fn a_busy_path_that_narrows_is_noticed_at_once_and_later_found_wide_again() {
 }
 
 #[test]
+fn a_path_that_was_narrow_for_minutes_is_found_wide_again_once_it_is_used() {
+    let mut net = Net::star(2, ms(40), 0.0, 1);
+    net.nodes[0].mtu = 1280;
+    net.run(ms(150_000));
+    assert_eq!(net.stats(0, 1).path.mtu, 1280);
+    net.nodes[0].mtu = 1500;
+    delivered(&mut net);
+    assert_eq!(net.stats(0, 1).path.mtu, 1500);
+}
+
+#[test]
 fn neither_loss_nor_an_outage_is_taken_for_a_narrow_path() {
     let mut net = Net::new(13, ms(100), 0.3, 1);
     (1..13).for_each(|node| net.dial(0, node));

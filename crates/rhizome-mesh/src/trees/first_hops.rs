@@ -10,7 +10,7 @@ use std::time::Duration;
 use rhizome_link::Time;
 
 use super::link_cost::LinkCost;
-use crate::slot::{PerSlot, Slot, SlotSet, Slots};
+use crate::slot::{PerSlot, Slot, Slots};
 use crate::wire::{Advert, Advertised, STRIPES};
 
 /// What each stripe that a neighbour has counts against giving it another, in milliseconds.
@@ -25,6 +25,8 @@ const CROWDED_MS: f32 = 100.0;
 /// A first hop has this long to pass its stripe on, which shows when another neighbour of the
 /// producer offers that stripe. If none does, the first hop is *silent*.
 const ECHO_WITHIN: Duration = Duration::from_secs(2);
+/// A first hop that was silent is tried again after this long.
+const SILENT_FOR: Duration = Duration::from_secs(30);
 /// Added to the cost of a silent first hop, and of a neighbour that has sent no advert.
 const SILENT_MS: f32 = 300.0;
 
@@ -32,7 +34,7 @@ const SILENT_MS: f32 = 300.0;
 pub(super) struct FirstHops {
     /// Each stripe's first hop, and when the stripe was last seen to get beyond it.
     stripes: [Option<(Slot, Time)>; STRIPES],
-    silent: SlotSet,
+    silent_until: PerSlot<Time>,
 }
 
 impl FirstHops {
@@ -41,7 +43,7 @@ impl FirstHops {
     }
 
     pub fn forget(&mut self, slot: Slot) {
-        self.silent.remove(slot);
+        self.silent_until[slot] = Time::ZERO;
         for first_hop in &mut self.stripes {
             first_hop.take_if(|(holder, _)| *holder == slot);
         }
@@ -61,14 +63,14 @@ impl FirstHops {
             if taken && (echoed || links.len() < 2) {
                 *echoed_at = now;
             } else if now - *echoed_at > ECHO_WITHIN {
-                self.silent.insert(*holder);
+                self.silent_until[*holder] = now + SILENT_FOR;
             }
         }
 
-        let silent = self.silent;
+        let silent_until = self.silent_until;
         let cost = |slot: Slot, link: &LinkCost, stripes: f32| {
             let slowness = link.stripe_time.map_or(1.0, |it| it as f32 / USUAL_STRIPE_TIME);
-            let is_silent = silent.contains(slot) || link.stripe_time.is_none();
+            let is_silent = now < silent_until[slot] || link.stripe_time.is_none();
             let silence = if is_silent { SILENT_MS } else { 0.0 };
             let crowding = if stripes > MOST_STRIPES { CROWDED_MS } else { 0.0 };
             let handicap = if stripes > 1.0 { link.handicap } else { 0.0 };

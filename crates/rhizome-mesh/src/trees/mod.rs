@@ -397,6 +397,31 @@ mod tests {
     }
 
     #[test]
+    fn a_first_hop_that_did_not_take_up_its_stripes_is_tried_again_later() {
+        let mut node = Node::new(PRODUCER, &[20; 12]);
+        let stripes_of_first = |node: &Node| {
+            let forest = node.around.trees.forest(PRODUCER).unwrap();
+            (0..STRIPES).filter(|&it| forest.first_hop(it) == Some(0)).count()
+        };
+        let mut history = Vec::new();
+        for _ in 0..800 {
+            node.hear(0, Advertised::Nothing);
+            for slot in 1..12 {
+                let (mut advert, trees) = (advert(offer(30)), &mut node.around.trees);
+                let forest = trees.forest(PRODUCER).unwrap();
+                for stripe in (0..STRIPES).filter(|&it| forest.first_hop(it) == Some(slot)) {
+                    advert.stripes[stripe] = Advertised::Subscription { delay: 0, size: 1 };
+                }
+                trees.handle_advert(slot, advert);
+            }
+            node.review();
+            history.push(stripes_of_first(&node) > 0);
+        }
+        history.dedup();
+        assert!(history.ends_with(&[true, false, true, false]), "{history:?}");
+    }
+
+    #[test]
     fn a_new_forest_waits_a_while_for_a_better_offer_than_a_suspects() {
         let mut node = Node::new(ME, &[20]);
         let Neighbourhood { trees, neighbours, scores, .. } = &mut node.around;

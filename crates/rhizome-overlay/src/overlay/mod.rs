@@ -426,7 +426,7 @@ impl Overlay {
             return self.neighbours.rejoin(peer);
         }
         self.pool.set_refused(peer, false);
-        self.pool.record_rtt(peer, self.endpoint.handshake_rtt(peer).unwrap_or(Duration::MAX));
+        self.pool.record_rtt(now, peer, self.endpoint.handshake_rtt(peer).unwrap_or(Duration::MAX));
         let is_pinned = self.pins.contains(peer);
         if !is_pinned && !self.make_room(now, peer, greeting) {
             debug!(%address, "refused a link");
@@ -551,7 +551,7 @@ impl Overlay {
             let contact = contact(&self.pins, &self.pool, peer);
             self.endpoint.dial(now, &contact, DialReason::Plain as u8);
         }
-        self.pool.record_rtt(peer, rtt);
+        self.pool.record_rtt(now, peer, rtt);
         self.survey.handle_echo(peer, beacon);
         self.ranging.handle_echo(peer, rtt);
     }

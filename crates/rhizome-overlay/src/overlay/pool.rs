@@ -32,6 +32,8 @@ const PRODUCER_POOL_SIZE: f32 = 64.0;
 const EVICTION_BACKOFF: Duration = Duration::from_secs(10);
 /// The longest such wait. A peer that causes no eviction for this much longer starts afresh.
 const MAX_EVICTION_BACKOFF: Duration = Duration::from_secs(640);
+/// A round trip stands for this long unless a shorter one is measured. Then the next replaces it.
+const RTT_KEPT_FOR: Duration = Duration::from_secs(600);
 
 /// How long a lost neighbour is tried before strangers.
 const LOST_FOR: Duration = Duration::from_secs(600);
@@ -79,8 +81,9 @@ pub(super) struct Eligible {
 
 struct History {
     banned: bool,
-    /// The least round trip of a probe or a handshake. A peer cannot shorten either.
-    rtt: Option<Duration>,
+    /// The least round trip of a probe or a handshake, and when it was measured. A peer cannot shorten
+    /// either.
+    rtt: Option<(Duration, Time)>,
     /// It refused us or did not answer, so we do not dial it.
     avoided_until: Time,
     /// It has turned us down, and has not called since. If it comes to want us, it will.
@@ -243,12 +246,14 @@ impl Pool {
     /// What a link to the peer is ranked by. Until it is measured, the peer may be next door.
     pub fn price(&self, peer: PeerId) -> Price {
         let (lot, rtt) = self.get(peer).map_or((1.0, None), |it| (it.0.lot, it.1.rtt));
-        Price { lot, rtt: rtt.unwrap_or_default() }
+        Price { lot, rtt: rtt.map_or(Duration::ZERO, |(rtt, _)| rtt) }
     }
 
-    pub fn record_rtt(&mut self, peer: PeerId, rtt: Duration) {
-        if let Some(history) = self.history_mut(peer) {
-            history.rtt = Some(history.rtt.map_or(rtt, |least| least.min(rtt)));
+    pub fn record_rtt(&mut self, now: Time, peer: PeerId, rtt: Duration) {
+        if let Some(history) = self.history_mut(peer)
+            && history.rtt.is_none_or(|(least, at)| rtt <= least || now - at > RTT_KEPT_FOR)
+        {
+            history.rtt = Some((rtt, now));
         }
     }
 
@@ -286,9 +291,13 @@ impl Pool {
     }
 
     /// Stops us from dialling or accepting the peer for a while, which doubles each time up to 32 times `time`.
+    /// A peer that has given no cause for as long as it would now be shunned starts afresh.
     pub fn shun(&mut self, now: Time, peer: PeerId, time: Duration) {
         // Several blocks can find the same fault at once, and that is one offence.
         if let Some(history) = self.history_mut(peer).filter(|it| now >= it.shunned_until) {
+            if now - history.shunned_until > time * (1 << history.shuns) {
+                history.shuns = 0;
+            }
             history.shunned_until = now + time * (1 << history.shuns);
             history.shuns = (history.shuns + 1).min(5);
         }
@@ -354,6 +363,27 @@ mod tests {
         let (mut pool, peer) = (pool(5), PeerId(2));
         [2, 60].into_iter().for_each(|s| pool.shun(at_ms(0), peer, Duration::from_secs(s)));
         assert!(pool.is_acceptable(at_ms(2000), peer, Leniency::default()));
+    }
+
+    #[test]
+    fn a_shunning_doubles_only_for_a_peer_that_offends_again_soon() {
+        let (mut pool, peer, time) = (pool(5), PeerId(2), Duration::from_secs(1));
+        for (at_s, for_s) in [(10, 1), (12, 2), (15, 4), (30, 1)] {
+            pool.shun(at_ms(at_s * 1000), peer, time);
+            let is_acceptable = |ms| pool.is_acceptable(at_ms(ms), peer, Leniency::default());
+            let end = (at_s + for_s) * 1000;
+            assert!(!is_acceptable(end - 1) && is_acceptable(end), "at {at_s} s");
+        }
+    }
+
+    #[test]
+    fn a_short_round_trip_is_not_believed_for_ever() {
+        let (mut pool, peer) = (pool(5), PeerId(2));
+        let believed = [(0, 10), (500_000, 90), (700_000, 90)].map(|(at, rtt_ms)| {
+            pool.record_rtt(at_ms(at), peer, Duration::from_millis(rtt_ms));
+            pool.price(peer).rtt.as_millis()
+        });
+        assert_eq!(believed, [10, 10, 90]);
     }
 
     #[test]

@@ -356,7 +356,7 @@ mod tests {
         let (neighbours, mut pool) = (neighbours(6), pool(30));
         let (mut survey, probed) = begun(&neighbours, &pool);
         for (at, rtt, beacon) in [(0, 900, VACANT), (1, 1, Beacon::default()), (2, 20, VACANT)] {
-            pool.record_rtt(probed[at], ms(rtt));
+            pool.record_rtt(Time::ZERO, probed[at], ms(rtt));
             survey.handle_echo(probed[at], beacon);
         }
         let dial = survey.poll_dial(at_ms(30), &neighbours, &pool, |_| true);
