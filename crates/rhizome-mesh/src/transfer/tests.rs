@@ -123,9 +123,9 @@ impl Node {
         last_run: bool,
     ) -> (<Ristretto as Backend>::Piece, PieceHead) {
         let shape = self.transfer.block().generation(generation).shape();
-        let coefficients = Combination::of_source(32, &mut self.rng).coefficients;
+        let coefficients = Combination::of_source(shape.pieces, &mut self.rng).coefficients;
         let mut bytes = Vec::new();
-        coefficients.write(32, coefficients.bits(), &mut bytes);
+        coefficients.write(shape.pieces, coefficients.bits(), &mut bytes);
         bytes.resize(bytes.len() + payload_len(shape.width), 0);
         let piece = Ristretto::parse(&bytes, shape).unwrap();
         let (generation, binding) = (generation as u16, [0; 6]);
@@ -440,4 +440,22 @@ fn a_block_that_comes_ten_times_as_slowly_costs_little_more_feedback() {
     };
     let (fast, slow) = (frames(4), frames(40));
     assert!(fast >= 20 && slow < 2 * fast, "{fast} and {slow} frames");
+}
+
+#[test]
+fn a_node_that_lacks_a_few_generations_does_not_pull_all_that_are_late() {
+    const PARITY: usize = 30;
+    let fields = header(1, BLOCK_LEN).fields().clone();
+    let header = Header { geometry: fields.geometry.with_parity(PARITY).unwrap(), ..fields };
+    let mut node = Node::with_header(ME, header.sign::<Ristretto>(&identity(PRODUCER)));
+    node.transfer.go_live(node.now(), node.now(), true, &node.around);
+    let geometry = node.transfer.block().geometry();
+    let whole =
+        (0..geometry.generations()).map(|it| RankReport::new(geometry.pieces(it), true, false));
+    node.hear(NEAR, &node.feedback(whole.collect()));
+    (2..geometry.sources()).for_each(|it| node.receive(PARENT, it, geometry.pieces(it), false));
+    node.now_ms += 700;
+    node.review();
+    let pulled = (0..geometry.generations()).filter(|&it| node.requests(NEAR, it)).count();
+    assert!((2..=10).contains(&pulled), "{pulled}");
 }

@@ -5,6 +5,9 @@
 //! whoever can send it soonest. This is push-pull dissemination as in Plumtree (Leitão et al., 2007),
 //! with hedged requests when time is short (Dean and Barroso, "The Tail at Scale", 2013).
 //!
+//! A node asks for what it lacks, not for all that is late: no further generation is pulled while
+//! as many pulls and hedges are open as the block lacks generations, and [`TAIL`] more.
+//!
 //! Requests travel as one bit of the feedback, so they need no acknowledgement or cancellation.
 //! [`lateness`] says when to stop waiting, [`source`] where else to go, and this file acts on both.
 //!
@@ -29,7 +32,7 @@ use self::lateness::{Delay, Lateness};
 use self::request::{Kind, Pending, Request, Sender};
 use self::source::{Source, best_source};
 use super::assembly::Change;
-use super::view::{MAX_DISTANCE, View};
+use super::view::{MAX_DISTANCE, TAIL, View};
 use crate::backend::Backend;
 use crate::report::Counters;
 use crate::score::Observation;
@@ -222,15 +225,32 @@ impl Download {
         // Catch-up requests no parity: it only saves time, and peers do not store it.
         let with_parity = view.is_live() && !view.block.has_false_parity();
         let count = if with_parity { self.generations.len() } else { view.block.sources() };
+        // Any generation will do, so with parity about, far more can be late than the block lacks.
+        let enough = view.block.lacking() + TAIL;
+        let mut pulls: usize = (0..count).map(|generation| self.pulls(generation)).sum();
         for generation in (0..count).filter(|&generation| !view.block.is_complete(generation)) {
             let is_unseen = self.generations[generation].due == Time::MAX
                 && view.block.generation(generation).rank() == 0;
             if is_unseen {
                 self.follow_parent(view, generation);
             } else if review.downlink.available(view.now) >= 0 {
-                self.review_generation(view, generation, review);
+                let before = self.pulls(generation);
+                let request = self.generations[generation].request;
+                if pulls < enough || request.is_some_and(|request| request.kind.is_pull()) {
+                    self.review_generation(view, generation, review);
+                    pulls = pulls + self.pulls(generation) - before;
+                }
             }
         }
+    }
+
+    /// A generation's open pulls and hedges. Only those count whose senders have delivered more often than
+    /// not, or false claims could keep this node from asking anyone else.
+    fn pulls(&self, generation: usize) -> usize {
+        let Pending { request, hedges, .. } = self.generations[generation];
+        let pulled_from = request.filter(|it| it.kind.is_pull()).map(|it| it.sender);
+        let senders = hedges.iter().chain(pulled_from).map(|slot| &self.senders[slot]);
+        senders.filter(|sender| sender.served > sender.stalls).count()
     }
 
     fn review_generation<B: Backend>(
