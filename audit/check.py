@@ -9,6 +9,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
+from faults import POISONER
 from history import PRODUCER, History, load
 from producers import LAB, owner
 
@@ -340,7 +341,11 @@ def copies(h):
 
 
 def unconfirmed(h):
-    """A block whose producer died under it reaches all or none. If none, all answer 404 while it is in the window."""
+    """A block whose producer died under it reaches all or none.
+
+    If none, a node answers 404 while it is in the window, or `fetching` beside the poisoner, which offers every height.
+    A height that was never signed is a 404 even there.
+    """
     running, fates = [node for node in h.honest if h.is_up(node, h.end, h.end + 1)], {}
     for height in sorted(set(h.first_put) - set(h.confirmed)):
         exists = h.first_put[height].get("survives") or any(height in heights for heights in h.delivered.values())
@@ -349,8 +354,13 @@ def unconfirmed(h):
             if exists and height not in h.delivered[h.disk(node, h.end)]:
                 yield f"node {node} never delivered {height}"
         for get in h.of["get"]:
-            if (get["height"], get["why"]) == (height, "sweep") and get["status"] != (200 if exists else 404):
+            if (get["height"], get["why"]) == (height, "sweep") and get["status"] != (200 if exists else 404) \
+                    and (exists or get["answer"].get("error") != "fetching" or not h.has_listed(get, [POISONER])):
                 yield f"{h.when(get)} answered {get['status']} for {height}, which was {fates[height]}"
+    for get in h.of["get"]:
+        if get["height"] not in h.blocks and get["height"] >= h.oldest_kept(get["t"]) \
+                and (get["answer"].get("error") == "fetching" or get["why"] == "sweep" and get["status"] != 404):
+            yield f"{h.when(get)} answered {get['status']} for {get['height']}, which was never signed"
     return f"{fates}"
 
 
@@ -374,7 +384,10 @@ def files(h):
 
 
 def answers(h):
-    """A node may only deny a block that was published while it ran, and has not reached it yet."""
+    """A node may only deny a block that was published while it ran, and has not reached it yet.
+
+    One that is cut off stops fetching within 5 s of dropping the neighbours that it has lost, and 8 s after the cut at the latest.
+    """
     for get in h.of["get"]:
         node, height, began = get["node"], get["height"], get["began"]
         if not h.is_up(node, began - 1, get["t"]) and get["status"] == 0:
@@ -388,9 +401,9 @@ def answers(h):
         if get["status"] == 404 and (had_it or since < h.starts(node, get["t"])[-1]["t"]
                                      or since < began - 6 and h.is_up(node, began - 6, get["t"])):
             yield f"{h.when(get)} denied {height}, confirmed {began - since:.1f} s earlier"
-        is_cut_off = lambda t: node in [links for links in h.of["links"] if links["t"] < t][-1]["cut"]
-        if get["answer"].get("error") == "fetching" and is_cut_off(began - 5) and is_cut_off(get["t"]):
-            yield f"{h.when(get)} is still fetching {height}, 5 s after it was cut off"
+        if get["answer"].get("error") == "fetching" and (side := h.cut_off_with(node, began - 5, get["t"])) \
+                and (not h.has_listed(get, set(range(len(h.keys))) - side) or h.cut_off_with(node, began - 8, get["t"])):
+            yield f"{h.when(get)} is still fetching {height}, 5 s after it lost every neighbour that could offer it"
         if get["status"] == 503 and get["why"] == "sweep":
             yield f"{h.when(get)} still cannot serve {height}"
     return f"{dict(sorted(Counter(get['status'] for get in h.of['get']).items()))}"

@@ -12,7 +12,8 @@ NODES, PRODUCER, HONEST, UNPROMPTED = 16, 0, range(13), 12
 SMALL = [1, 2, 31, 32, 1322, 1323, 1324, 42335, 42336, 42337, MIB] + [random.randrange(1, 99999) for _ in range(48)]
 FIRST, BLOCKS, INTERVAL = 63, 74, 2
 WARM_UP = 22
-HOSTILE = {13: ["--kind", f"polluter@{FIRST + 9}", "--target=0"], 14: ["--kind", "poisoner", "--target=12"]}
+POISONER = 14
+HOSTILE = {13: ["--kind", f"polluter@{FIRST + 9}", "--target=0"], POISONER: ["--kind", "poisoner", "--target=12"]}
 OBSERVER = {15: ["--kind", "observer"]}
 # The seconds of the blocks whose confirmation the producer dies at, its disk afterwards, and whether it gets the bytes again.
 PRODUCER_DEATHS = {48: ("intact", False), 76: ("old", False), 96: ("empty", True)}

@@ -101,6 +101,15 @@ class History:
         lists = [peers for peers in lists if peers["t"] < start][-1:] + [peers for peers in lists if peers["t"] >= start]
         return [[self.keys.index(key) for key in peers["neighbours"]] for peers in lists]
 
+    def has_listed(self, get, nodes):
+        """Whether the node that answered a request had one of these as a neighbour in the 5 s before."""
+        return any(set(nodes) & set(listed) for listed in self.neighbours(get["node"], get["began"] - 5, get["t"]))
+
+    def cut_off_with(self, node, start, end):
+        """The nodes on the far side of a partition, if this one was among them throughout."""
+        sides = [[links for links in self.of["links"] if links["t"] < t][-1]["cut"] for t in (start, end)]
+        return set(sides[1]) if all(node in side for side in sides) else set()
+
     def marks(self, name):
         return {usage["node"]: usage for usage in self.of["usage"] if usage.get("mark") == name}
 

@@ -48,6 +48,8 @@ def about_faults(h):
     victim = next(peers["node"] for peers in reversed(h.of["peers"]) if polluter in peers["cut_off"])
     last_fed = {"witness": h.hostile[0], "from": victim, "pieces": 1, "t": h.end}
     lost = max(set(h.first_put) - set(h.confirmed))
+    unlied = next(get["node"] for get in h.of["get"]
+                  if (get["why"], get["height"]) == ("sweep", lost) and not h.has_listed(get, h.hostile[1:]))
     return [
         (check.right_bytes, "a wrong body", change("get", {"status": 200}, to(answer={"hash": "0", "size": 1}))),
         (check.right_bytes, "a wrong hash", change("event", delivery, to(hash="0"))),
@@ -71,6 +73,9 @@ def about_faults(h):
         (check.copies, "confirmed with one copy", change("put", {"status": 201}, to(holders=[0, 4]))),
         (check.copies, "confirmed while cut off", change("put", {"alone": True}, to(status=201, answer={}))),
         (check.unconfirmed, "503 for ever", change("get", {"why": "sweep", "height": lost}, to(status=503, answer={}))),
+        (check.unconfirmed, "fetching with no liar about", change("get", {"why": "sweep", "height": lost, "node": unlied},
+                                                                  to(status=503, answer={"error": "fetching"}))),
+        (check.unconfirmed, "fetching a skipped height", change("get", {"height": 61}, to(status=503, answer={"error": "fetching"}))),
         (check.unconfirmed, "one node alone has it", add(height=lost)),
         (check.answers, "fetching while cut off", change("get", {"node": 8, "height": 92}, lambda r: [
             r, {**r, "began": h.zero + 66, "t": h.zero + 66, "status": 503, "answer": {"error": "fetching"}}])),
