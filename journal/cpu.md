@@ -1,5 +1,7 @@
 # Where a relay's CPU goes
 
+[A later account](stand-in.md) is of nodes that get their datagrams one by one.
+
 ## The problem
 
 A relay's whole process may use 200 ms of CPU for a block of 8 MiB at 30 % loss. In a devnet of 40 nodes it used 290

@@ -52,6 +52,8 @@ about 0.1 for one point in dalek. The commitments gain least, because Straus's m
 
 ## The same code on AVX2
 
+AVX2 has since come to [multiply limbs as floats](stand-in.md#what-helped).
+
 Processors without IFMA had gained nothing, and forty nodes on an AMD EPYC broke the footprint. AVX2 multiplies only 32
 bits, for which the usual form is ten limbs. But that would have meant second versions of addition, carrying, comparing
 and reading, with bounds of their own. So AVX2 keeps the five limbs and cuts them in halves only inside a product. An
