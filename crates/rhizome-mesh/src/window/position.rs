@@ -121,8 +121,8 @@ impl Position {
     pub(super) fn settled(&self) -> u64 {
         match self.told {
             Some(told) => told,
-            None if self.is_trusted => NONE,
             None if self.was_told => 0,
+            None if self.is_trusted => NONE,
             None => self.lasting.min(self.borrowed),
         }
     }
@@ -203,6 +203,14 @@ mod tests {
             position.follow(at(second * 1000), &[Some(1 << 41); 12], true);
         }
         assert_eq!((position.reached(), position.settled()), (1 << 41, 0));
+    }
+
+    #[test]
+    fn a_restart_does_not_let_a_sole_producer_push_blocks_past_the_hosts_position() {
+        let mut position = Position { is_trusted: true, was_told: true, ..among_several() };
+        assert_eq!(position.settled(), 0);
+        position.tell(7);
+        assert_eq!(position.settled(), 7);
     }
 
     #[test]
