@@ -114,3 +114,17 @@ Seed 17 is over the limit in every row, with the same 763 ms when nobody asks at
 
 The asker's wait only hides the cause: a near node that has finished still outranks a far one that has not.
 We did not demote every block that is past its deadline, because under overload all are, and the oldest would then starve.
+
+## A query has no hop count
+
+**A flooded query ends by going stale, and a node always floods a query of its own.** A review of the search found three ways for one hostile neighbour to
+stop a flood, each shown by a scripted test. All rested on the count of hops, which nobody signed.
+
+| The neighbour sends | What happened |
+|---|---|
+| Its own query for the same block, with 15 hops, within the asker's first 200 ms | The asker repeated that query in place of its own, and none of its neighbours passed it on. A block two hops away was not found. |
+| A copy of the asker's query with 15 hops, ahead of the true one | The true one counted as a duplicate for 1.5 s. |
+| Copies with 16 hops | Each was charged to the signer and none was remembered, so 16 copies used up its budget. |
+
+Taking a copy with fewer hops as news would have charged an honest asker again for each shorter path. Since queries are dated, the count did nothing else
+that was needed: a duplicate is ignored for 1.5 s, and the query is stale after 5 s.

@@ -122,8 +122,7 @@ fn send_about<B: LabBackend>(scene: &mut Scene<B>, peer: PeerId, header: &Signed
         1 => {
             let digest = Query::digest(&roster.network_id(), name, 0);
             let signature = B::sign(identity.signing_key(), &digest);
-            let hops = edge(scene, 5) as u8;
-            let flood = Some(Flood { hops, asker: identity.key(), asked_ms: 0, signature });
+            let flood = Some(Flood { asker: identity.key(), asked_ms: 0, signature });
             scene.send(peer, &Frame::Query(Query { name, flood }));
         }
         2 => {

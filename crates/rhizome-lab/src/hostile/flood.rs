@@ -196,7 +196,7 @@ impl<B: LabBackend> Tactic<B> for Pester {
             let asked_ms = scene.now.as_nanos() / 1_000_000;
             let signature =
                 B::sign(identity.signing_key(), &Query::digest(&network, name, asked_ms));
-            let flood = Some(wire::Flood { hops: 0, asker: identity.key(), asked_ms, signature });
+            let flood = Some(wire::Flood { asker: identity.key(), asked_ms, signature });
             for peer in scene.neighbours() {
                 scene.send(peer, &Frame::Query(Query { name, flood }));
             }

@@ -23,7 +23,7 @@ impl<B: LabBackend> Tactic<B> for AskFalsely {
         let asker = scene.config.roster.member(PeerId(0)).key;
         let signature = B::sign(scene.config.identity.signing_key(), &[0; 32]);
         let name = BlockName { height: 1, hash: [1; 32].into() };
-        let flood = Some(Flood { hops: 0, asker, asked_ms: u64::MAX, signature });
+        let flood = Some(Flood { asker, asked_ms: u64::MAX, signature });
         let frame = Frame::Query(Query { name, flood }).to_vec();
         for peer in scene.neighbours().repeat(Self::RUNS_EACH_TICK) {
             let (frames, frame_len) = (frame.repeat(Self::RUN), frame.len());
@@ -51,7 +51,7 @@ impl<B: LabBackend> Tactic<B> for AskAgain {
         if let Frame::Query(Query { name, flood: Some(flood) }) = *frame
             && self.recorded.len() < Self::MAX_RECORDED
         {
-            self.recorded.entry(name).or_insert(Flood { hops: 0, ..flood });
+            self.recorded.entry(name).or_insert(flood);
         }
     }
 

@@ -101,10 +101,10 @@ fn queries(world: &World<Hollow>, node: usize) -> Vec<Query> {
     sent.filter_map(query).collect()
 }
 
-fn flooded_query(asker: &Identity, name: BlockName, hops: u8) -> Vec<u8> {
+fn flooded_query(asker: &Identity, name: BlockName) -> Vec<u8> {
     let digest = Query::digest(&ROSTER.network_id(), name, 0);
     let signature = Hollow::<true>::sign(asker.signing_key(), &digest);
-    let flood = Some(Flood { hops, asker: asker.key(), asked_ms: 0, signature });
+    let flood = Some(Flood { asker: asker.key(), asked_ms: 0, signature });
     Frame::Query(Query { name, flood }).to_vec()
 }
 
@@ -210,16 +210,28 @@ fn an_answered_query_draws_a_few_offers_and_then_none() {
 }
 
 #[test]
-fn a_flooded_query_goes_on_only_if_a_member_signed_it_and_only_for_so_many_hops() {
-    let passed_on = |asker: &Identity, hops| {
+fn a_flooded_query_goes_on_only_if_a_member_signed_it() {
+    let passed_on = |asker: &Identity| {
         let mut world = holding([1000, 1000], 128);
-        world.send(1, 0, &flooded_query(asker, unknown(5), hops));
+        world.send(1, 0, &flooded_query(asker, unknown(5)));
         world.run(50);
-        queries(&world, 0).first().and_then(|query| query.flood).map(|flood| flood.hops)
+        queries(&world, 0).first().and_then(|query| query.flood).map(|flood| flood.asker)
     };
-    let (member, stranger) = (&IDENTITIES[4], &Identity::from_secret([9; 32]));
-    assert_eq!([3, 16].map(|hops| passed_on(member, hops)), [Some(4), None]);
-    assert_eq!(passed_on(stranger, 3), None);
+    assert_eq!(passed_on(&IDENTITIES[4]), Some(IDENTITIES[4].key()));
+    assert_eq!(passed_on(&Identity::from_secret([9; 32])), None);
+}
+
+#[test]
+fn a_flooded_query_does_not_go_round_in_a_circle() {
+    let mut world = holding([1000, 1000], 128);
+    let query = flooded_query(&IDENTITIES[4], unknown(5));
+    let passed_on = [2000; 5].map(|ms| {
+        world.overheard = Some(Vec::new());
+        world.send(1, 0, &query);
+        world.run(ms);
+        !queries(&world, 0).is_empty()
+    });
+    assert_eq!(passed_on, [true, true, true, false, false]);
 }
 
 #[test]
@@ -270,7 +282,7 @@ fn a_neighbours_offers_of_one_block_under_many_headers_open_one_transfer() {
 /// The first hostile node has asked node 0 for a block, which the second has offered from afar.
 fn between_asker_and_holder() -> (World<Hollow>, SignedHeader) {
     let (mut world, (header, _)) = (holding([1000, 1000], 128), block(2000));
-    world.send(0, 0, &flooded_query(&IDENTITIES[HONEST], header.name(), 0));
+    world.send(0, 0, &flooded_query(&IDENTITIES[HONEST], header.name()));
     world.send(1, 0, &offer(2, &header));
     world.run(10);
     (world, header)
@@ -281,7 +293,7 @@ fn an_offer_is_passed_back_with_one_more_hop_until_its_sender_leaves() {
     let (mut world, header) = between_asker_and_holder();
     let is_offered = |world: &mut World<Hollow>| {
         world.overheard = Some(Vec::new());
-        world.send(0, 0, &flooded_query(&IDENTITIES[HONEST], header.name(), 0));
+        world.send(0, 0, &flooded_query(&IDENTITIES[HONEST], header.name()));
         world.run(10);
         world.overheard.iter().flatten().any(|heard| *heard == (0, offer(3, &header)))
     };

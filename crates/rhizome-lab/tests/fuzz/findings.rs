@@ -678,7 +678,7 @@ fn a_wiped_producer_learns_of_a_block_that_it_signed_far_beyond_its_position() {
 #[test]
 fn a_neighbour_that_passes_on_a_query_with_a_false_signature_is_cut_off() {
     let mut world = World::<Hollow>::new(128);
-    let flood = Flood { hops: 0, asker: IDENTITIES[4].key(), asked_ms: 0, signature: [7; 64] };
+    let flood = Flood { asker: IDENTITIES[4].key(), asked_ms: 0, signature: [7; 64] };
     let name = hostile_block::<Hollow>(1, 1000).0.name();
     world.guilty[0] = true;
     world.send(0, 1, &Frame::Query(Query { name, flood: Some(flood) }).to_vec());

@@ -65,7 +65,7 @@ impl Floods {
         let asked_ms = self.own_clock.ms_at(now);
         let digest = Query::digest(&config.roster.network_id(), name, asked_ms);
         let signature = B::sign(config.identity.signing_key(), &digest);
-        Flood { hops: 0, asker: config.identity.key(), asked_ms, signature }
+        Flood { asker: config.identity.key(), asked_ms, signature }
     }
 
     /// Charges a neighbour's flooded query, and returns what to pass on. That is nothing if the

@@ -21,8 +21,8 @@ const REPEATS: u8 = 3;
 /// How long a node asks only its store and its neighbours, before it floods the query to the whole
 /// mesh.
 const FLOOD_AFTER: Duration = Duration::from_millis(200);
-/// The most hops that a query or an offer travels. It is several times the diameter of any mesh,
-/// and stops one that goes round in a circle.
+/// The most hops that an offer travels. It is several times the diameter of any mesh, and stops one
+/// that goes round in a circle. A query needs no count, which anyone could falsify: it goes stale.
 const MAX_HOPS: u8 = 16;
 /// How long a search is kept after it was last of use. A flooded query that comes meanwhile is a
 /// duplicate, and is not passed on again.
@@ -75,6 +75,8 @@ pub(super) struct Search {
     held: Option<SignedHeader>,
 
     flood: Option<Flood>,
+    /// This node has signed `flood` for its host. Another's may be one that goes no further.
+    has_signed: bool,
     query_at: Time,
     queries_left: u8,
 
@@ -105,6 +107,7 @@ impl Search {
             lookup: Lookup::NotYet,
             held: None,
             flood: None,
+            has_signed: false,
             query_at: now,
             queries_left: 0,
             askers: SlotSet::default(),
@@ -140,6 +143,7 @@ impl Search {
         if self.own_since.is_none() {
             (self.own_since, self.flood, self.lookup) = (Some(now), None, Lookup::Due(None));
             (self.offers, self.upstream, self.pulling_since, self.widened_at) = Default::default();
+            self.has_signed = false;
         }
     }
 
@@ -201,9 +205,8 @@ impl Search {
         if may_look {
             self.lookup = Lookup::Due(Some(slot));
         }
-        if let Some(flood) = flood.filter(|it| it.hops < MAX_HOPS) {
-            self.flood = Some(Flood { hops: flood.hops + 1, ..flood });
-            (self.queries_left, self.used_at) = (REPEATS, now);
+        if flood.is_some() {
+            (self.flood, self.queries_left, self.used_at) = (flood, REPEATS, now);
         }
     }
 
@@ -217,7 +220,10 @@ impl Search {
     ) {
         match self.own_since {
             _ if now < self.query_at => return,
-            Some(since) if now - since >= FLOOD_AFTER => _ = self.flood.get_or_insert_with(sign),
+            Some(_) if self.has_signed => {}
+            Some(since) if now - since >= FLOOD_AFTER => {
+                (self.flood, self.has_signed) = (Some(sign()), true)
+            }
             Some(_) if self.lookup != Lookup::Done => return,
             Some(_) => {}
             None if self.queries_left == 0 || self.is_held() => return,

@@ -39,7 +39,7 @@ impl Node {
         let digest = Query::digest(&self.config.roster.network_id(), name, asked_ms);
         let asker = identity(asker);
         let signature = Ristretto::sign(asker.signing_key(), &digest);
-        Query { name, flood: Some(Flood { hops: 0, asker: asker.key(), asked_ms, signature }) }
+        Query { name, flood: Some(Flood { asker: asker.key(), asked_ms, signature }) }
     }
 
     fn hear(&mut self, ms: u64, query: Query) -> bool {
@@ -48,6 +48,11 @@ impl Node {
 
     /// Gives the heights in the queries that it sends, and whom it pulls from.
     fn run(&mut self, ms: u64) -> (Vec<u64>, Vec<Slot>) {
+        let (queries, pulls) = self.advance(ms);
+        (queries.iter().map(|query| query.name.height).collect(), pulls)
+    }
+
+    fn advance(&mut self, ms: u64) -> (Vec<Query>, Vec<Slot>) {
         let Node { searches, config, window, around, out } = self;
         let transfers = &Transfers::new(1_000_000);
         let context =
@@ -59,7 +64,7 @@ impl Node {
             .collect();
         let sent = std::iter::from_fn(|| out.uplink.poll_control());
         let asked = sent.filter_map(|it| match Frame::parse(&it.frames) {
-            Ok(Frame::Query(query)) => Some(query.name.height),
+            Ok(Frame::Query(query)) => Some(query),
             _ => None,
         });
         (asked.collect(), pulls)
@@ -171,4 +176,23 @@ fn a_link_has_only_so_many_signatures_checked_that_no_member_pays_for() {
     (1..=200).for_each(|height| assert!(node.hear(0, node.flooded(peer(5), name(height)))));
     assert!(node.hear(0, forged));
     assert!(!node.hear(100, forged));
+}
+
+/// The other's query may be one that no further node takes.
+#[test]
+fn a_node_floods_its_own_query_although_another_asks_for_the_same_block() {
+    let mut node = Node::new();
+    node.searches.begin(at(0), name(1));
+    node.hear(10, node.flooded(peer(5), name(1)));
+    let askers: Vec<_> = node.advance(200).0.iter().map(|it| it.flood.unwrap().asker).collect();
+    assert_eq!(askers, [identity(ME).key(); 3]);
+}
+
+#[test]
+fn a_fresh_query_that_is_replayed_at_once_costs_its_signer_one_flood() {
+    let mut node = Node::new();
+    let replayed = node.flooded(peer(5), name(1));
+    (0..100).for_each(|_| assert!(node.hear(0, replayed)));
+    node.hear(0, node.flooded(peer(5), name(2)));
+    assert!(node.run(0).0.contains(&2));
 }

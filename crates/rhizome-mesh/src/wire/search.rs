@@ -18,8 +18,6 @@ pub struct Query {
 /// What lets a query be passed on. That costs every node something, so it is charged to a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Flood {
-    /// How many nodes have passed it on.
-    pub hops: u8,
     /// The member that wants the block.
     pub asker: PublicKey,
     /// When it asked, in milliseconds by its own clock. This is compared only with its other queries.
@@ -39,17 +37,18 @@ impl Query {
 
     pub(super) fn parse(rest: &mut &[u8]) -> Result<Query, Malformed> {
         let name = take_name(rest)?;
-        let Ok(hops) = rest.try_get_u8() else { return Ok(Query { name, flood: None }) };
+        if rest.is_empty() {
+            return Ok(Query { name, flood: None });
+        }
         let (asker, asked_ms) = (take(rest)?.into(), rest.try_get_u64()?);
-        let flood = Flood { hops, asker, asked_ms, signature: take(rest)? };
+        let flood = Flood { asker, asked_ms, signature: take(rest)? };
         Ok(Query { name, flood: Some(flood) })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.name.height);
         out.put_slice(&self.name.hash.0);
-        if let Some(Flood { hops, asker, asked_ms, signature }) = &self.flood {
-            out.put_u8(*hops);
+        if let Some(Flood { asker, asked_ms, signature }) = &self.flood {
             out.put_slice(&asker.0);
             out.put_u64(*asked_ms);
             out.put_slice(signature);
