@@ -41,8 +41,12 @@ Such a node cannot tell a runaway from a later time, and cannot keep everything.
 | **Go by the lowest median of the last whole ten seconds, and remember on disk that the host gives positions** | Chosen. |
 
 A node that has once been given a position therefore never prunes on anybody's word. One that never has trusts the producers, as it always did, and its
-neighbours can only delay that. What remains: a node with an *empty* disk, whose host is silent for ten seconds while most of its neighbours lie throughout,
-can have its watermark pushed far ahead. It has no blocks to lose then, but needs a new directory.
+neighbours can only delay that. What remains: among several producers, a node that has *never* been given a position can have its watermark pushed far ahead, by a hostile producer and
+most of its neighbours lying for ten seconds. That is a wiped node whose host is slow to speak, but also a plain relay, or one on its first start after 0.2.0, and those two lose the blocks
+that they hold. Give every node the position, or put a clock in the roster.
+
+A review then found two more ways in, each now with a test. After a restart, a sole producer's headers pruned past the position that the host had given before. And the note that a position
+had been given was dropped when 96 MiB waited for the disk.
 
 ## The price
 
