@@ -315,7 +315,11 @@ fn a_neighbour_that_orders_many_stored_blocks_does_not_push_anothers_out_of_memo
     let mut star = Star::new();
     for height in 1..=30 {
         star.hub.publish(star.now, height, draft::<Hollow>(0, height, 16 << 20).1).unwrap();
-        star.run(1500);
+        star.run(500);
+        // Neighbours that never acknowledged a header would be replaced.
+        let status = frames::status(star.hub.header(height).unwrap(), RankReport::default());
+        (1..=11).for_each(|node| star.send(node, &Frame::Feedback(status.clone()).to_vec()));
+        star.run(1000);
     }
     star.run(5000);
     let order = |star: &mut Star, node: u8, height: u64| {
