@@ -57,5 +57,6 @@ the new neighbours settle, are 60 to 100 slower, and so they are with a fifth of
 | 300 nodes, drawn at random | | 799 |
 | 300 nodes, the busiest | | 866 |
 | 3,000 nodes, the busiest, four seeds, with [feedback on news](feedback.md) | | 805 |
+| The same, drawn at random | | 831 |
 
-These are means. The slowest of the four at 3,000 nodes took 913. In meshes of up to 300, a producer in Sydney or Tokyo that loses all its near neighbours still needs 1,020 to 1,240.
+These are means. The slowest of the eight at 3,000 nodes took 980. In meshes of up to 300, a producer in Sydney or Tokyo that loses all its near neighbours still needs 1,020 to 1,240.

@@ -24,6 +24,11 @@ A discount on a producer's links would have kept the matching stable, but every 
 claim it already, and it wins two slots at most. For the same reason it must not go to many: where more than one member in twelve produces, producers
 would fill the slots that a node with few neighbours depends on, so none is favoured.
 
+## At 3,000 nodes
+
+With six blocks and three seeds each, and the rules that followed this one, the p99 is 691 from Tokyo, 728 from Sao Paulo and 780 from Sydney. The aim was 750, so Sydney misses it.
+Its median is 695, which is 47 more than Sao Paulo's. We have not found why.
+
 ## A refusal was remembered for too long
 
 With this change one small mesh of the tests was still swapping links after 10 s. The producer had no part in that. Two remote relays had been refused by everybody in
