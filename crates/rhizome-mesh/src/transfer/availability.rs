@@ -125,9 +125,9 @@ impl Availability {
         is_newest
     }
 
-    /// The peer that a generation climbs to from here.
+    /// The peer that a generation climbs to from here. A small block lacks those of the later stripes.
     pub fn climbs_to(&self, generation: usize) -> Option<Slot> {
-        self.generations[generation].climbs_to
+        self.generations.get(generation)?.climbs_to
     }
 
     /// A generation is to climb to this peer, unless it climbs to another already.

@@ -381,4 +381,16 @@ mod tests {
         assert!(!is_failing(false, 1000, PRODUCER) && !is_failing(true, 12, PRODUCER));
         assert!(!is_failing(true, 1000, ME), "the trees are borrowed");
     }
+
+    #[test]
+    fn a_borrowing_producer_can_look_for_stand_ins_with_fewer_generations_than_stripes() {
+        let around = neighbourhood(PRODUCER, &[10, 10, 10]);
+        let id = BlockId { height: 1, attempt: 1 };
+        let mut block = Assembly::<Ristretto>::new(at(0), id, header(1, 1 << 18), PRODUCER);
+        block.begin_own();
+        block.set_root(ME);
+        let peers = Availability::new(block.geometry());
+        let seeding = Seeding::new(block.geometry(), 0, true);
+        assert_eq!(seeding.stand_ins(&View::new(at(20), &block, &peers, &around)), []);
+    }
 }
