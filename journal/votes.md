@@ -19,7 +19,8 @@ waits for a timeout and holds up those behind it, and the connections themselves
 
 The copies aim at one message in a thousand lost. In virtual time, 5,000 messages took 1.04, 2.98, 6.02 and 10.27 copies each at 0, 5, 30 and 50 % loss,
 and 0, 1, 3 and 4 were lost. The gaps between copies grow by 10 ms each, so the second comes soon and the sixth outlasts a burst of 150 ms.
-[The example's page](../integrations/simplex/README.md#against-the-engines-own-network) has the chain's figures.
+Seven validators on one machine, at 30 % loss and 150 ms round trips, then finalised 8 MiB every 0.74 s. With votes by TCP it was 1.7 to 2.2 s in
+three runs, with a wait of 12 s in each and a start of 21 to 42 s. [The example's page](../integrations/simplex/README.md#against-the-engines-own-network) has the chain's figures.
 
 The price is a second UDP port, a link for each peer, and traffic that the mesh's pacer does not see.
 

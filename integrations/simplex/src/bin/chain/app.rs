@@ -150,8 +150,9 @@ impl App {
             finalised.changed().await?;
             let Some(certificate) = finalised.borrow_and_update().clone() else { continue };
             let tip = (certificate.view().get(), certificate.proposal.payload);
-            let chain = self.ancestry(tip).await;
-            let chain = chain.ok_or(anyhow::anyhow!("a finalised block is unreadable"))?;
+            let Some(chain) = self.ancestry(tip).await else {
+                anyhow::bail!("the transport has stopped, or a finalised block is unreadable");
+            };
             for ((view, digest), Head { proposer, change, .. }) in chain {
                 let before = self.progress();
                 let (epoch, count, hash) = (before.epoch, before.count + 1, BlockHash(digest.0));
