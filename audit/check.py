@@ -9,6 +9,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
+from erasers import ERASERS, VICTIM
 from faults import POISONER
 from history import PRODUCER, History, load
 from producers import LAB, owner
@@ -296,14 +297,14 @@ def watermark(h):
     for disk, events in h.streamed.items():
         told = set()
         for event in (event for event in events if event["event"] == "gap"):
-            gaps, heights = gaps + 1, set(range(event["from"], event["to"] + 1))
+            gaps, heights = gaps + 1, h.heights_of(event)
             if event["to"] >= h.oldest_kept(event["t"]):
                 yield f"{h.when(event)} gave up on {event['from']}-{event['to']}, which it had to fetch"
             if both := heights & set(h.delivered[disk]):
                 yield f"{h.when(event)} has both a delivery and a gap for {sorted(both)}"
             if twice := heights & told:
                 yield f"{h.when(event)} reported a second gap for {sorted(twice)}"
-            if h.programme != "producers" and not heights & set(h.first_put):
+            if h.programme not in ("producers", "erasers") and not heights & set(h.first_put):
                 yield f"{h.when(event)} reported {event['from']}-{event['to']}, which the sole producer skipped"
             told |= heights
     gone = {}
@@ -317,6 +318,25 @@ def watermark(h):
                 and disk == h.disk(get["node"], get["t"]):
             yield f"{h.when(get)} answered {get['status']} for {get['height']} after a 410"
     return f"{gaps} gap events and {len(gone)} closed heights"
+
+
+def retained(h):
+    """A node among liars serves all that it kept before. In the end, each height below the watermark is delivered or a gap."""
+    reads = [get for get in h.of["get"] if get["why"] == "besieged"]
+    start, delivered = h.starts(VICTIM, h.end)[-1]["t"], h.delivered[h.disk(VICTIM, h.end)]
+    kept = [get for get in reads if get["height"] in delivered and h.oldest_kept(start) <= get["height"]
+            and delivered[get["height"]]["t"] < start]
+    for get in kept:
+        if get["status"] != 200:
+            yield f"{h.when(get)} answered {get['status']} for {get['height']}, which it kept before its restart"
+    if not kept or set(ERASERS) != set(h.neighbours(VICTIM, reads[0]["t"], reads[0]["t"])[0]):
+        yield "the liars were not the node's only neighbours, or it had kept nothing"
+    passed = set(range(1, h.oldest_kept(h.end)))
+    for node in h.honest:
+        disk = h.disk(node, h.end)
+        if silent := passed - set(h.delivered[disk]) - set(h.gaps(disk)):
+            yield f"node {node} says nothing of {sorted(silent)}"
+    return f"{len(kept)} blocks read among the liars, and {len(passed)} heights passed at every node"
 
 
 def copies(h):
@@ -576,6 +596,7 @@ CHECKS = {
     "faults": ALWAYS + [cursors, on_time, lost_roots, catch_up, mended, copies, unconfirmed, ready, one_block,
                         cut_off, clean, neighbours, lean, footprint, api],
     "producers": ALWAYS + [cursors, isolated, by_hash, disputes, catch_up, one_block, under_attack],
+    "erasers": ALWAYS + [cursors, on_time, catch_up, retained],
     "lines": ALWAYS + [on_time, stable, lean, footprint],
     "upgrade": ALWAYS + [cursors, upgraded, on_time, catch_up, ready],
 }

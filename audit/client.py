@@ -49,6 +49,7 @@ class Client:
         self.seen = set()
         self.to_fetch = queue.Queue()
         self.position = None  # A shared number, where the node is to be given the position.
+        self.gives_position = None  # A shared flag, where that stops for a while.
 
     def note(self, what, **fields):
         self.journal.note(what, node=self.node, **fields)
@@ -89,7 +90,8 @@ class Client:
 
     def give_position(self):
         while True:
-            self.ask("PUT", "/v1/position", json.dumps({"height": self.position.value}))
+            if self.gives_position is None or self.gives_position.value:
+                self.ask("PUT", "/v1/position", json.dumps({"height": self.position.value}))
             time.sleep(0.2)
 
     def count_restored(self, **labels):

@@ -93,7 +93,11 @@ class History:
     def gaps(self, disk):
         """When a disk reported each height as missed."""
         events = [event for event in self.streamed[disk] if event["event"] == "gap"]
-        return {height: event["t"] for event in reversed(events) for height in range(event["from"], event["to"] + 1)}
+        return {height: event["t"] for event in reversed(events) for height in self.heights_of(event)}
+
+    def heights_of(self, gap):
+        """A false gap can span 2^40 heights, so those far above the last block are left out."""
+        return set(range(gap["from"], min(gap["to"], 2 * max(self.first_put)) + 1))
 
     def neighbours(self, node, start, end):
         """Each list of neighbours that a node had in a span of time."""

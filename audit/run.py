@@ -6,13 +6,14 @@ import tempfile
 from pathlib import Path
 
 from client import Journal
+from erasers import Erasers
 from faults import Faults
 from lines import Lines
 from producers import Producers
 from testbed import Testbed
 from upgrade import Upgrade
 
-PROGRAMMES = {"faults": Faults, "producers": Producers, "lines": Lines, "upgrade": Upgrade}
+PROGRAMMES = {"faults": Faults, "producers": Producers, "erasers": Erasers, "lines": Lines, "upgrade": Upgrade}
 
 
 def main():

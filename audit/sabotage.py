@@ -163,7 +163,15 @@ def about_upgrade(h):
     ]
 
 
-LIES = {"faults": about_faults, "producers": about_producers, "lines": about_lines, "upgrade": about_upgrade}
+def about_erasers(h):
+    return [
+        (check.retained, "a kept block is gone", change("get", {"why": "besieged", "height": 150}, to(status=404)), "kept before"),
+        (check.retained, "an empty turn is no gap", change("event", {"event": "gap", "node": 5}, drop), "says nothing"),
+        (check.watermark, "the liars move the watermark", change("get", {"why": "besieged", "height": 250}, to(status=410))),
+    ]
+
+
+LIES = {"faults": about_faults, "producers": about_producers, "erasers": about_erasers, "lines": about_lines, "upgrade": about_upgrade}
 
 
 def main():
