@@ -147,3 +147,18 @@ fn a_node_whose_own_line_is_too_slow_keeps_its_neighbours() {
     let peers = BTreeSet::from_iter(peers.flatten());
     assert!(peers.len() <= 12, "{peers:?}");
 }
+
+/// By catch-up alone each neighbour takes a whole copy of each block from the producer.
+#[test]
+fn blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards() {
+    let outage = |way| {
+        format!(
+            "{{ do = 'links', at_s = 2.3, for_s = 9, {way} = 'producers', set = {{ loss = 1.0 }} }}"
+        )
+    };
+    let mesh = format!("nodes = 16\nblocks = 10\nfault = [{}, {}]", outage("from"), outage("to"));
+    let report = rhizome_lab::check::judge(play(&scenario(&mesh), Arithmetic::Hollow, 2).records);
+    assert_eq!(report.verdict("recovers"), Some(Verdict::Held), "{report}");
+    assert!(p99(&report) < 9000.0 + 8000.0, "{report}");
+    assert!(report.sent_ratio.expect("traffic").max < 3.0, "{report}");
+}

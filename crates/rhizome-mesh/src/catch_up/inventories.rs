@@ -159,9 +159,11 @@ impl Inventories {
         self.first_heard_at = self.first_heard_at.min(now);
     }
 
-    /// Whether most of the neighbours that have sent an inventory lack a block.
+    /// Whether a quorum of neighbours has sent inventories, and most of them have yet to get a block.
     pub fn do_most_lack(&self, height: u64) -> bool {
-        self.holders(height).count() * 2 < self.heard.len()
+        self.heard.len() >= self.quorum
+            && self.holders(height).count() * 2 < self.heard.len()
+            && !self.have_moved_past(height)
     }
 
     /// Sends this node's inventory if it is time, and asks for the headers that it lacks.

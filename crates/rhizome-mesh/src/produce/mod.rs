@@ -20,7 +20,7 @@ use rhizome_overlay::Identity;
 
 use self::queue::Queue;
 use crate::backend::Backend;
-use crate::catch_up::{Inventories, Missing};
+use crate::catch_up::Missing;
 use crate::config::Config;
 use crate::header::{Header, SignedHeader};
 use crate::job::{BlockId, Commit, Task};
@@ -74,6 +74,8 @@ pub(crate) struct Producer<B: Backend> {
     sources: BTreeMap<BlockId, Source>,
     /// The stored block that is being read from disk to be sent again.
     resending: Option<u64>,
+    /// When the oldest link came up, and the lowest height that has been sent again since.
+    resent: Option<(Time, u64)>,
     trapdoor: Option<Arc<B::Trapdoor>>,
 }
 
@@ -85,6 +87,7 @@ impl<B: Backend> Producer<B> {
             queue: Queue::default(),
             sources: BTreeMap::new(),
             resending: None,
+            resent: None,
             trapdoor: None,
         }
     }
@@ -259,20 +262,37 @@ impl<B: Backend> Producer<B> {
         known.find(|header| header.producer == key).map(|header| header.height)
     }
 
-    /// Once the node has synced, gives the name of a block to read from disk and send live again.
+    /// The name of a block to read from disk and send live again.
     ///
-    /// A producer stores its block before it has sent all of it, so a crash can leave it the only
-    /// holder. Catch-up would take a whole copy from it for each neighbour, and a whole block's time
-    /// at each further hop.
-    pub fn begin_resend(
+    /// A crash or an outage can leave a producer the only holder of the blocks that it signed before
+    /// its present links came up. Catch-up would take a whole copy from it for each neighbour, and a
+    /// whole block's time at each further hop. So it sends those that most neighbours lack once more,
+    /// newest first, whenever no other block is on its way.
+    pub fn poll_resend(
         &mut self,
-        window: &Window,
-        inventories: &Inventories,
+        missing: &Missing<'_, B>,
+        around: &Neighbourhood,
     ) -> Option<BlockName> {
-        self.resending = self.newest_signed(window).filter(|&height| {
-            window.state(height) == Some(State::Held) && inventories.do_most_lack(height)
-        });
-        self.resending.and_then(|height| window.header(height)).map(SignedHeader::name)
+        let &Missing { now, window, inventories, transfers, .. } = missing;
+        let linked_at = around.neighbours.sources().map(|(_, it)| it.joined_at).min()?;
+        let below = self.resent.filter(|it| it.0 == linked_at).map_or(u64::MAX, |it| it.1);
+        let entry = window.newest_first().find(|entry| {
+            let header = entry.header.fields();
+            header.height < below
+                && entry.listed_at <= linked_at
+                && header.producer == self.identity.key()
+        })?;
+        let height = entry.header.height();
+        let is_due = entry.state == State::Held
+            && inventories.synced(now).is_ok()
+            && inventories.do_most_lack(height)
+            && self.signing.is_empty()
+            && self.resending.is_none()
+            && transfers.in_flight(now, around).all(|it| it.lacking == 0);
+        is_due.then(|| {
+            (self.resending, self.resent) = (Some(height), Some((linked_at, height)));
+            entry.header.name()
+        })
     }
 
     /// The disk has answered for a height. Returns whether that block is to be sent again.

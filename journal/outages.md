@@ -1,0 +1,32 @@
+# A producer sends again what it signed during an outage
+
+When a producer's links come back, it sends each block that most neighbours lack down the trees once more, newest first, in the pauses between new blocks. This widens the
+rule that did so for one block after a restart. All figures are simulated, at the target.
+
+## The problem
+
+One random draw in about 200 left blocks undelivered 40 s after the disturbance had ended. In draw 150 every link lost everything for 18 s. A sole producer goes on signing then, and answers
+`unconfirmed`, so it became the only holder of nine blocks. Its neighbours learnt of them from its inventory, and fetched them by catch-up. That pulls only from those who hold a *whole*
+block, so all twelve took their own copy of each from one uplink: 108 copies, at 0.35 s each. The load made its queue drop a third, and new blocks waited for up to 8 s.
+
+## The options
+
+| | Why not |
+|---|---|
+| Refuse to sign with no neighbours | Links take 1.5 s to end, so a block or two is signed all the same. And `unconfirmed` is the documented answer. Not built. |
+| Let catch-up pull from those who hold part of a block | All would still ask the producer for the same generations first. It would need rarest-first, which the trees and seeding already are. Not built. |
+| **Send them live again** | |
+
+The rule needs no notion of an outage. It applies to a block that was listed before the oldest present link came up, which covers a restart too. It stops at the first such block that most neighbours hold.
+
+## What it measures
+
+24 nodes, and the producer's line loses everything for 15 s. Three seeds:
+
+| | Before | After |
+|---|---|---|
+| From the end of the outage until every node has every block | 37 s, 39 s, and not by the end of the run | 8 s each |
+| Sent by the busiest node, over the blocks' size | 6.9 to 7.7 | 2.4 to 2.5 |
+| The slowest new block from 6 s after the outage, ms | 699, 698, 681 | 683, 1,124, 903 |
+
+A new block can find an old one on the uplink, and waits for it. A majority of new neighbours that lie about lacking blocks can make a producer send its window once, with the same effect.
