@@ -105,7 +105,7 @@ neighbour a root, and with 2 % of hostile nodes placed at random among 1,000 the
 Neighbours that claim a route and pass nothing on look like a producer with nothing to say, and no block ever
 comes to judge them by. Treating silence as starvation would have every node swap neighbours whenever the chain is
 idle, and towards whoever claims to be fed. So each echo says whether its sender has just had a live block, a node
-that has had none asks twelve strangers a second, and it believes half of them (`overlay/eclipse.rs`). It then
+that has had none asks twelve strangers a second, and it believes half of them, as [the survey](survey.md) now does. It then
 draws one random neighbour afresh.
 
 With 16 diallers among 100 nodes every node now got every block in three runs of three. The slowest took 7.8 to
