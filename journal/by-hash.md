@@ -128,3 +128,27 @@ stop a flood, each shown by a scripted test. All rested on the count of hops, wh
 
 Taking a copy with fewer hops as news would have charged an honest asker again for each shorter path. Since queries are dated, the count did nothing else
 that was needed: a duplicate is ignored for 1.5 s, and the query is stale after 5 s.
+
+## Askers share
+
+**A node pulls from every neighbour that wants the same block, and each member begins at a generation of its own.** The slowest request is a tenth faster.
+
+The test of giving way broke `by-hash` on seed 4, with 3.1 s. Twenty nodes asked for a rival that only its producer had. An asker pulled from holders or along one path,
+so askers that were neighbours ignored each other, and a slow one held up all behind it. Two observers took 84 % and 76 % of their pieces from one asker that itself needed 3.7 s.
+Their pause of 600 ms began as the hostile producer published its next block, to which sought blocks give way.
+
+Simulated, `hostile-producer.toml` with 24 nodes and 8 blocks, seeds 1 to 40, in ms:
+
+| | Slowest request: mean | Highest | Honest p99: mean | Highest |
+|---|--:|--:|--:|--:|
+| Before | 1,971 | 3,099 | 670 | 780 |
+| Pull from the askers that have made an offer | 1,892 | 2,452 | 668 | 743 |
+| Pull from all askers | 1,891 | 2,269 | 662 | 744 |
+| **All askers, and each begins elsewhere** | 1,790 | 2,424 | 666 | 740 |
+| Before, after other changes to feedback and queries | 2,102 | 2,949 | 663 | 717 |
+| **As chosen, after those changes** | 1,915 | 2,625 | 668 | 752 |
+
+Sharing alone does half as much, presumably because askers that all begin at generation 0 lack the same ones. Nobody new is made to fetch:
+a neighbour that only passes a query on is not pulled from, unless it is on the path.
+
+A request that meets no live block takes 0.35 to 0.5 s. Those that still take over a second overlap a live block, and give way to it at the asker and at the holder.

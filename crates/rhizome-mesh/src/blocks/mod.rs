@@ -230,7 +230,7 @@ impl<B: Backend> Blocks<B> {
         id
     }
 
-    /// Fetches a block that is wanted by hash from a neighbour that has offered it.
+    /// Fetches a block that is wanted by hash from the neighbours that its search has chosen.
     pub fn pull(&mut self, cx: &mut Context<'_, B>, Pull { header, generators, from }: Pull) {
         let (height, tag) = (header.height(), header.tag());
         match self.window.get(height).filter(|it| it.header == header).map(|it| it.state) {

@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rhizome_link::{Pacer, Time};
+use rhizome_link::{Pacer, PeerId, Time};
 
 use self::floods::Floods;
 pub(crate) use self::one::Pull;
@@ -142,9 +142,10 @@ impl Searches {
         &mut self,
         now: Time,
         config: &Config,
-        slot: Slot,
+        (slot, sender): (Slot, PeerId),
         Query { name, flood }: Query,
     ) -> Result<(), Forged> {
+        let is_seeker = flood.is_none_or(|it| config.roster.id(&it.asker) == Some(sender));
         let flood = flood.filter(|_| self.by_name.get(&name).is_none_or(|it| !it.is_flooded()));
         let flood = match flood {
             Some(flood) => self.floods.charge::<B>(now, config, slot, (name, flood))?,
@@ -158,6 +159,9 @@ impl Searches {
         {
             let search = self.by_name.entry(name).or_insert_with(|| Search::new(now));
             search.handle_query(now, slot, flood, may_look);
+            if is_seeker {
+                search.add_seeker(slot);
+            }
         }
         Ok(())
     }

@@ -49,11 +49,11 @@ pub(super) struct Offer {
     pub generators: Option<Bytes>,
 }
 
-/// Pull the block with this header from this neighbour.
+/// Pull the block with this header from these neighbours.
 pub(crate) struct Pull {
     pub header: SignedHeader,
     pub generators: Bytes,
-    pub from: Slot,
+    pub from: SlotSet,
 }
 
 /// Whether the host's store has been asked, and for which neighbour if not for the host.
@@ -81,6 +81,9 @@ pub(super) struct Search {
     queries_left: u8,
 
     askers: SlotSet,
+    /// The askers that want the block for their own hosts, and so fetch it whether or not this node
+    /// pulls from them.
+    seekers: SlotSet,
     /// The askers whose last query has had no answer.
     unanswered: SlotSet,
     offer_at: Time,
@@ -111,6 +114,7 @@ impl Search {
             query_at: now,
             queries_left: 0,
             askers: SlotSet::default(),
+            seekers: SlotSet::default(),
             unanswered: SlotSet::default(),
             offer_at: now,
             offers_left: REPEATS,
@@ -123,7 +127,7 @@ impl Search {
     }
 
     pub fn leave(&mut self, slot: Slot) {
-        for set in [&mut self.askers, &mut self.unanswered, &mut self.upstream] {
+        for set in [&mut self.askers, &mut self.seekers, &mut self.unanswered, &mut self.upstream] {
             set.remove(slot);
         }
         self.offers.remove(slot);
@@ -197,6 +201,10 @@ impl Search {
 
     pub fn has_askers(&self) -> bool {
         !self.askers.is_empty()
+    }
+
+    pub fn add_seeker(&mut self, slot: Slot) {
+        self.seekers.insert(slot);
     }
 
     pub fn handle_query(&mut self, now: Time, slot: Slot, flood: Option<Flood>, may_look: bool) {
@@ -320,6 +328,9 @@ impl Search {
     /// Whenever the block is late, the nearest of those that is not yet in use is added. None is
     /// dropped, since an offer is only a neighbour's word and finding the one at fault would cost
     /// time.
+    ///
+    /// Every pull includes the seekers, which pass on what they have so far. Otherwise each of them
+    /// would take the whole block through the uplink of the same holder.
     pub fn pulls(&mut self, now: Time, pace: Pace) -> Vec<Pull> {
         let is_own = self.own_since.is_some();
         if self.is_held() || !(is_own || self.relaying_for(now).is_some()) {
@@ -343,7 +354,8 @@ impl Search {
         }
         let chosen =
             self.offers.iter().filter(|&(slot, it)| it.hops == 0 || self.upstream.contains(slot));
-        let pull = |(from, offer): (Slot, &Offer)| {
+        let pull = |(slot, offer): (Slot, &Offer)| {
+            let from = self.seekers.iter().chain([slot]).collect();
             Some(Pull { header: offer.header.clone(), generators: offer.generators.clone()?, from })
         };
         let pulls = chosen.filter_map(pull).collect();

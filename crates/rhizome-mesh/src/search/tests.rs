@@ -43,7 +43,7 @@ impl Node {
     }
 
     fn hear(&mut self, ms: u64, query: Query) -> bool {
-        self.searches.handle_query::<Ristretto>(at(ms), &self.config, 0, query).is_ok()
+        self.searches.handle_query::<Ristretto>(at(ms), &self.config, (0, peer(0)), query).is_ok()
     }
 
     /// Gives the heights in the queries that it sends, and whom it pulls from.
@@ -60,7 +60,7 @@ impl Node {
         let names = searches.handle_upkeep(at(ms), &around.neighbours, &mut out.uplink).into_iter();
         let pulls = names
             .flat_map(|name| searches.advance(name, &context, out))
-            .map(|it| it.from)
+            .flat_map(|it| it.from.iter())
             .collect();
         let sent = std::iter::from_fn(|| out.uplink.poll_control());
         let asked = sent.filter_map(|it| match Frame::parse(&it.frames) {
@@ -117,6 +117,24 @@ fn a_node_pulls_for_a_neighbour_only_while_it_is_pulled_from_and_only_a_few_bloc
     assert_eq!(node.run(700).1, [0; 0]);
 }
 
+/// The neighbour in slot 2 holds the block. The one in slot 0 sends a query, and then an offer.
+#[test]
+fn a_node_pulls_from_a_neighbour_that_seeks_the_block_too_but_not_from_one_that_passes_a_query_on()
+{
+    let pulled = [None, Some(peer(0)), Some(peer(5))].map(|signer| {
+        let (mut node, header) = (Node::new(), header(1, 1000));
+        node.searches.begin(at(0), header.name());
+        let flood = signer.and_then(|signer| node.flooded(signer, header.name()).flood);
+        assert!(node.hear(0, Query { name: header.name(), flood }));
+        for (slot, hops) in [(2, 0), (0, 1)] {
+            let (config, header) = (&node.config, header.clone());
+            assert!(node.searches.handle_offer::<Ristretto>(config, slot, hops, header).is_ok());
+        }
+        node.run(10).1
+    });
+    assert_eq!(pulled, [vec![0, 2], vec![0, 2], vec![2]]);
+}
+
 #[test]
 fn the_host_is_answered_once_even_if_nobody_has_the_block() {
     let mut node = Node::new();
@@ -140,7 +158,10 @@ fn replayed_queries_do_not_use_up_their_signers_share() {
     for ms in (0..2600).step_by(100) {
         recorded.iter().for_each(|&query| _ = node.hear(ms, query));
         if ms >= 2200 {
-            node.searches.handle_query::<Ristretto>(at(ms), &node.config, 1, fresh).ok().unwrap();
+            node.searches
+                .handle_query::<Ristretto>(at(ms), &node.config, (1, peer(1)), fresh)
+                .ok()
+                .unwrap();
         }
         asked.extend(node.run(ms).0);
     }

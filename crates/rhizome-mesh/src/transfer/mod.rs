@@ -154,10 +154,14 @@ impl<B: Backend> Transfer<B> {
         self.is_nearest = is_nearest;
     }
 
-    /// Pulls it from a neighbour that has offered it to a search.
-    pub fn seek(&mut self, now: Time, slot: Slot, around: &Neighbourhood) {
+    /// Pulls it from the neighbours that a search has chosen.
+    ///
+    /// Each member begins at a generation of its own. Those that pull from one holder at once then
+    /// take different parts from it, and the rest from each other, as with BitTorrent's rarest first.
+    pub fn seek(&mut self, now: Time, from: SlotSet, around: &Neighbourhood) {
         self.is_sought = true;
-        self.invite(now, slot, around);
+        self.download.begin_at(around.me.0 as usize * self.assembly.sources() / around.members);
+        from.iter().for_each(|slot| self.invite(now, slot, around));
     }
 
     /// The neighbours that take part.

@@ -63,6 +63,8 @@ pub(crate) struct Review<'a> {
 
 pub(super) struct Download {
     generations: Vec<Pending>,
+    /// The generation that is pulled first, unless the block is live.
+    first: usize,
     senders: PerSlot<Sender>,
     lags: Lags,
     feedback: FeedbackTimers,
@@ -72,10 +74,15 @@ impl Download {
     pub fn new(generations: usize) -> Download {
         Download {
             generations: vec![Pending::default(); generations],
+            first: 0,
             senders: PerSlot::default(),
             lags: Lags::default(),
             feedback: FeedbackTimers::default(),
         }
+    }
+
+    pub fn begin_at(&mut self, generation: usize) {
+        self.first = generation;
     }
 
     pub fn is_requested_from(&self, slot: Slot, generation: usize) -> bool {
@@ -228,7 +235,9 @@ impl Download {
         // Any generation will do, so with parity about, far more can be late than the block lacks.
         let enough = view.block.lacking() + TAIL;
         let mut pulls: usize = (0..count).map(|generation| self.pulls(generation)).sum();
-        for generation in (0..count).filter(|&generation| !view.block.is_complete(generation)) {
+        let first = if view.is_live() { 0 } else { self.first };
+        let in_turn = (first..first + count).map(|it| it % count);
+        for generation in in_turn.filter(|&generation| !view.block.is_complete(generation)) {
             let is_unseen = self.generations[generation].due == Time::MAX
                 && view.block.generation(generation).rank() == 0;
             if is_unseen {
