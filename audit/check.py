@@ -611,8 +611,18 @@ def judge(check, history):
         return breaches, done.value
 
 
+def machine(h):
+    """How idle the cores were in each phase, and how much of their time a hypervisor took. It excuses nothing."""
+    shares = []
+    for before, after in zip(h.of["phase"], h.of["phase"][1:]):
+        ticks = [now - then for now, then in zip(after["ticks"], before["ticks"])]
+        shares.append(f"{before['name']} {ticks[3] / sum(ticks):.0%}/{ticks[7] / sum(ticks):.1%}")
+    return "cores idle/stolen: " + ", ".join(shares)
+
+
 def main():
     history, broken = History(load(Path(sys.argv[1]))), False
+    print(machine(history))
     for check in CHECKS[history.programme]:
         breaches, summary = judge(check, history)
         broken |= bool(breaches)

@@ -36,7 +36,9 @@ class Programme:
         time.sleep(max(0, second - self.now()))
 
     def phase(self, name, **facts):
-        self.journal.note("phase", name=name, **facts)
+        with open("/proc/stat") as stat:
+            ticks = [int(count) for count in stat.readline().split()[1:9]]
+        self.journal.note("phase", name=name, ticks=ticks, **facts)
         self.bed.note_queues(phase=name)
         self.bed.mark(name)
 
