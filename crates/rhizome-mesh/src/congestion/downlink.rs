@@ -27,16 +27,18 @@ pub(super) const DOWNLINK: Policy = Policy {
     fill: 0.8,
     is_paced: false,
     slack: [0.020, 0.015],
-    certain_after: 2,
+    is_shared: false,
     undo_below: [ALIKE, 0.33],
+    least_survival: 0.3,
 };
 /// Many links often share a path's bottleneck. One of them alone cannot cure the loss there, so a cut
 /// comes early and is undone late.
 pub(super) const PATH: Policy = Policy {
     fill: 0.7,
-    slack: [0.040, 0.008],
-    certain_after: 1,
+    slack: [0.020, 0.004],
+    is_shared: true,
     undo_below: [0.33, 0.0],
+    least_survival: 0.6,
     ..DOWNLINK
 };
 /// The limits' ceiling, in multiples of the guess at the downlink's rate.
@@ -358,6 +360,9 @@ impl Downlink {
             return None;
         }
         let verdict = self.gate.judge(now, common, rtt);
+        for link in self.links.values_mut().filter(|_| verdict == Verdict::Cut) {
+            link.path.limit.set_rate(link.path.limit.uncut(), "the downlink was congested");
+        }
         let Evidence { survival, error, queue, .. } = common.at_best;
         self.common = ((survival + error).clamp(0.02, 1.0), queue.max(0.0));
         Some(verdict)

@@ -37,8 +37,6 @@ pub(super) const SEARCH_STEP: f64 = 0.25;
 pub(super) const LAPSE: Duration = Duration::from_secs(3);
 /// How long loss stays excused. Each new experiment slows one block a little.
 const EXCUSE: Duration = Duration::from_secs(16);
-/// Loss that leaves fewer packets than this share is never excused.
-const LEAST_SURVIVAL: f64 = 0.3;
 /// The lowest rate, in bit/s.
 pub(super) const FLOOR: f64 = 4e6;
 /// The most congested samples that a limit remembers.
@@ -53,16 +51,18 @@ pub(super) struct Policy {
     pub is_paced: bool,
     /// The seconds of queueing delay that are no congestion at the ceiling, and below it.
     pub slack: [f64; 2],
-    /// How many samples with both drops and a queue make a cut. No burst of loss looks like that.
-    pub certain_after: u32,
+    /// Other links probably share the bottleneck, so one sample with a queue may cut the rate.
+    pub is_shared: bool,
     /// Loss counts as random if it persists at this share of the rate: without a queue, and with one.
     pub undo_below: [f64; 2],
+    /// Loss that leaves fewer packets than this share never counts as random.
+    pub least_survival: f64,
 }
 
 /// What a sample did to a [`Limit`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
-    /// The sample did not fill the limit.
+    /// The sample did not fill the limit, or was nearly congested.
     Unclear,
     /// Some links were clean, but so few that they could all be lying.
     Disputed,
@@ -101,7 +101,7 @@ struct Strain {
 #[derive(Clone, Debug)]
 pub(super) struct Limit {
     policy: Policy,
-    ceiling: f64,
+    pub ceiling: f64,
     /// The rate that is believed to pass.
     rate: f64,
     /// A train cannot lower `rate` below this, which earlier samples have shown to pass.
@@ -111,6 +111,8 @@ pub(super) struct Limit {
     /// When traffic last met congestion close to `rate`.
     confirmed_at: Time,
     lapses_at: Time,
+    /// Some sample has shown no congestion since the last lapse.
+    has_carried: bool,
     /// The congested samples of the last [`LAPSE`], newest first. The first `streak` came in a row.
     strains: VecDeque<Strain>,
     streak: usize,
@@ -133,6 +135,7 @@ impl Limit {
             step: 0.0,
             confirmed_at: Time::ZERO,
             lapses_at: now + LAPSE,
+            has_carried: false,
             strains: VecDeque::new(),
             streak: 0,
             uncut: (0.0, now),
@@ -178,10 +181,6 @@ impl Limit {
         self.step >= SEARCH_STEP
     }
 
-    pub fn ceiling(&self) -> f64 {
-        self.ceiling
-    }
-
     /// Moves the ceiling, and with it a rate that is at the ceiling.
     pub fn set_ceiling(&mut self, ceiling: f64) {
         self.rate = if self.is_below_ceiling() { self.rate.min(ceiling) } else { ceiling };
@@ -197,7 +196,7 @@ impl Limit {
         }
     }
 
-    /// Forgets whatever is too old. A rate that lapses rises to the `usual` one, or a little.
+    /// Forgets whatever is too old. A rate that lapses rises, at least to the `usual` one.
     pub fn expire(&mut self, now: Time, usual: f64) {
         while self.strains.pop_back_if(|strain| now - strain.at > LAPSE).is_some() {}
         if now > self.excused.1 {
@@ -208,16 +207,21 @@ impl Limit {
         }
         if now > self.lapses_at {
             self.lapses_at = now + LAPSE;
-            // Trains test a paced limit, so that one need not creep up.
-            let rate = usual.max(if self.policy.is_paced { self.rate } else { self.rate / ALIKE });
+            let has_only_carried = std::mem::take(&mut self.has_carried) && self.strains.is_empty();
+            let rate = usual.max(match (self.policy.is_paced, has_only_carried) {
+                // Trains test a paced limit.
+                (true, _) => self.rate,
+                (false, true) => 2.0 * self.rate,
+                (false, false) => self.rate / ALIKE,
+            });
             self.set_rate(rate, "nothing had confirmed it for some seconds");
         }
     }
 
     pub fn update(&mut self, now: Time, sample: &Sample) -> Verdict {
         let (before, evidence) = (self.rate, sample.common.at_best);
-        // An excuse reaches no further than the latest samples bear out.
-        if self.is_filled(sample) {
+        // An excuse reaches no further than the latest samples under load bear out.
+        if sample.offered >= sample.limit / 4.0 {
             let least = evidence.survival - SIGNIFICANCE * evidence.error;
             self.excused.0 = self.excused.0.max(least).min(1.0);
         }
@@ -265,6 +269,7 @@ impl Limit {
         if self.passed(&sample.common.at_worst, sample.stretch).is_some() {
             return Verdict::Disputed;
         }
+        self.has_carried = true;
         // A lighter load than the streak's capacity says nothing against the streak.
         if self.tested(sample) >= ALIKE * self.capacity() {
             self.streak = 0;
@@ -272,15 +277,17 @@ impl Limit {
         if !self.is_filled(sample) || !(sample.is_train || sample.limit == self.limit()) {
             return Verdict::Unclear;
         }
+        // Drops that are too few to cut a rate still keep it from rising.
+        let Evidence { survival, error, .. } = sample.common.at_worst;
+        if !sample.is_train && self.excused() - survival > DROPS + error {
+            return Verdict::Unclear;
+        }
         // A queue that is still short may already be growing.
         let stretch = if self.policy.is_paced { sample.stretch.min(1.0) } else { 1.0 };
         self.rate = self.rate.max(sample.limit * stretch);
         self.proven = ALIKE * sample.limit * stretch;
-        self.step = if sample.is_train {
-            0.0
-        } else {
-            (4.0 * self.step).clamp(FIRST_STEP, 2.0 * SEARCH_STEP)
-        };
+        let next_step = (4.0 * self.step).clamp(FIRST_STEP, 2.0 * SEARCH_STEP);
+        self.step = if sample.is_train { 0.0 } else { next_step };
         Verdict::Clean
     }
 
@@ -288,6 +295,7 @@ impl Limit {
         let evidence = sample.common.at_best;
         let (is_filled, is_dropping) = (self.is_filled(sample), self.is_dropping(&evidence));
         let strain = self.record(now, sample, passed);
+        // Liars may have inflated the capacity, so only this much of it can raise the rate.
         let at_worst = self.passed(&sample.common.at_worst, sample.stretch).unwrap_or(passed);
         let vouched = (strain.capacity * (at_worst / passed).min(1.0)).min(sample.limit);
         let bottleneck = match (is_dropping, strain.has_queue) {
@@ -295,10 +303,9 @@ impl Limit {
             (true, true) => Bottleneck::FullQueue,
             (true, false) => Bottleneck::Policer,
         };
-        if is_filled && is_dropping && self.is_random(&strain) {
+        if is_filled && is_dropping && self.is_random(&strain, evidence.error) {
             self.excused = (strain.survival, now + EXCUSE);
-            (self.rate, self.streak) = (self.uncut(), 0);
-            self.step = 0.0;
+            (self.rate, self.step, self.streak) = (self.uncut(), 0.0, 0);
             self.bottleneck = if strain.has_queue { bottleneck } else { Bottleneck::Queue };
             return Verdict::Undone;
         }
@@ -315,7 +322,8 @@ impl Limit {
         }
         // Drops that are far more than the step explains are a burst of loss, or the start of a cut.
         let is_near = self.recent().all(|strain| strain.capacity >= ALIKE * self.rate);
-        if is_filled && is_near && (strain.has_queue || self.streak > 1) {
+        let has_overshot = is_near && sample.limit > (1.0 + DROPS) * self.rate;
+        if is_filled && (strain.has_queue || !is_dropping || has_overshot) {
             (self.confirmed_at, self.lapses_at) = (now, now + LAPSE);
         }
         if (is_near || strain.has_queue) && (is_filled || !self.is_searching()) {
@@ -343,21 +351,24 @@ impl Limit {
     fn record(&mut self, now: Time, sample: &Sample, passed: f64) -> Strain {
         let (evidence, is_paced) = (sample.common.at_best, self.policy.is_paced);
         let has_queue = evidence.queue_exceeds(SLIGHT_QUEUE);
-        let is_certain = has_queue && self.is_dropping(&evidence);
+        // No burst of random loss comes with a queue, and a light load builds none at a true rate.
+        let is_growing = is_paced && sample.stretch < ALIKE && !self.is_filled(sample);
+        let is_certain = has_queue && (is_growing || self.is_dropping(&evidence));
         // Bursts at the pacer's rate test the whole limit, unless the line is never idle between them.
         let tested = match (is_paced, is_certain) {
+            _ if sample.is_train => sample.offered,
             (true, false) => sample.limit,
             (true, true) => self.tested(sample).max(sample.limit * 0.5),
             (false, _) => self.tested(sample),
         };
         let strain = Strain {
             at: now,
-            weight: if is_certain {
-                HOLD / self.policy.certain_after
-            } else {
-                sample.length.clamp(INTERVAL, HOLD / 2)
+            weight: match self.policy.is_shared {
+                true if is_certain || (has_queue && self.is_below_ceiling()) => HOLD,
+                false if is_certain => HOLD / 2,
+                _ => sample.length.clamp(INTERVAL, HOLD / 2),
             },
-            load: if is_paced { sample.limit } else { sample.offered },
+            load: if is_paced && !is_certain { sample.limit } else { sample.offered },
             survival: evidence.survival.min(1.0),
             has_queue,
             capacity: FLOOR.max(passed * tested),
@@ -369,7 +380,7 @@ impl Limit {
     }
 
     /// Whether `latest` lost about the same share as the samples at a clearly higher rate.
-    fn is_random(&self, latest: &Strain) -> bool {
+    fn is_random(&self, latest: &Strain, error: f64) -> bool {
         let is_faster = |strain: &&Strain| {
             let has_queue = strain.has_queue || latest.has_queue;
             latest.load < strain.load * self.policy.undo_below[usize::from(has_queue)]
@@ -382,8 +393,8 @@ impl Limit {
         // A bottleneck would pass a share that is larger in proportion. Split the difference.
         let at_bottleneck = (survival * load / latest.load).min(1.0);
         self.uncut.0 > latest.load
-            && latest.survival > LEAST_SURVIVAL
-            && latest.survival < survival.midpoint(at_bottleneck)
+            && latest.survival > self.policy.least_survival
+            && latest.survival + error < survival.midpoint(at_bottleneck)
     }
 
     /// The streak's samples of the last [`HOLD`].
@@ -492,7 +503,10 @@ mod tests {
             streak: rng.random_range(0..=strains.len()),
             strains,
             uncut: (rate(rng), at(0) + LAPSE.mul_f64(rng.random())),
-            excused: (rng.random_range(LEAST_SURVIVAL..1.0), at(0) + EXCUSE.mul_f64(rng.random())),
+            excused: (
+                rng.random_range(policy.least_survival..1.0),
+                at(0) + EXCUSE.mul_f64(rng.random()),
+            ),
             ..Limit::new(at(0), policy, rate(rng), ceiling)
         }
     }

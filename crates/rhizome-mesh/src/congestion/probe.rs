@@ -29,8 +29,8 @@ const TRAIN_PACKETS: (usize, usize) = (100, 900);
 const RUNS: usize = 200;
 /// The most trains in one search, which is enough to go from the lowest rate to the highest.
 const MAX_TRAINS: u8 = 10;
-/// So many bytes of blocks earn a train, which then adds about 2 % to them.
-const EARNED_BY: usize = 100 << 20;
+/// So many bytes of blocks earn a train, which then adds under 1 % to them.
+const EARNED_BY: usize = 256 << 20;
 /// The first train waits this long after the first link came up, so that random loss is known.
 const BASELINE_TIME: Duration = Duration::from_millis(1200);
 /// No train is faster than this many bit/s, at which a block of 8 MiB leaves in about 30 ms.
@@ -46,7 +46,7 @@ enum Purpose {
     Double,
     /// To try a rate a quarter higher. A congested check ends a search.
     Check,
-    /// To try the rate from before a deep cut.
+    /// To try the rate from before a deep cut, or at least the first guess.
     Return,
 }
 
@@ -120,15 +120,20 @@ impl Probe {
     /// Takes in the verdict on the latest train. One that showed nothing is repeated later.
     pub fn handle_verdict(&mut self, now: Time, verdict: Verdict, limit: &Limit) {
         let Some(Train { purpose, .. }) = self.train else { return };
+        let is_policed = limit.bottleneck() == Bottleneck::Policer;
         self.next = match (verdict, purpose) {
+            // Only a queue proves a slow rate. Drops may be random, so try a far higher rate as well.
+            (Verdict::Unclear | Verdict::Congested, Purpose::Check)
+                if is_slow(limit) && (verdict == Verdict::Unclear || is_policed) =>
+            {
+                Some(Purpose::Return)
+            }
             (Verdict::Unclear, _) => return,
             (Verdict::Clean, Purpose::Return | Purpose::Control) => Some(Purpose::Check),
             _ if self.searched >= MAX_TRAINS => None,
             (Verdict::Disputed, Purpose::Check) => None,
             (Verdict::Clean | Verdict::Disputed | Verdict::Undone, _) => Some(Purpose::Double),
-            (_, Purpose::Guess) if limit.bottleneck() == Bottleneck::Policer => {
-                Some(Purpose::Control)
-            }
+            (_, Purpose::Guess) if is_policed => Some(Purpose::Control),
             (_, Purpose::Guess | Purpose::Control | Purpose::Double) => Some(Purpose::Check),
             (_, Purpose::Check | Purpose::Return) => None,
         };
@@ -139,12 +144,12 @@ impl Probe {
 
     /// Starts a train if one is due. Call it while no other is under way or awaits its verdict.
     pub fn start_if_due(&mut self, now: Time, limit: &Limit, is_idle: bool) {
-        let is_slow = limit.rate() < ALIKE * FIRST_GUESS;
+        let is_slow = is_slow(limit);
         let is_time = now >= self.due_at && (is_idle || (is_slow && now >= self.overdue_at));
         // A policer's bucket passes a short train at any rate. Once blocks have met a policer, trains
         // make sure only that the rate is not slow.
         let is_policed = limit.bottleneck() == Bottleneck::Policer && self.earned.is_some();
-        let most = limit.ceiling().min(if is_policed { FIRST_GUESS } else { FASTEST });
+        let most = limit.ceiling.min(if is_policed { FIRST_GUESS } else { FASTEST });
         let is_stale = now - limit.confirmed_at() > LAPSE;
         let is_earned = is_slow || self.earned.is_some_and(|bytes| bytes > EARNED_BY);
         let purpose = match self.next {
@@ -152,7 +157,9 @@ impl Probe {
             _ if limit.rate() >= (1.0 - FIRST_STEP) * most || (is_policed && !is_slow) => return,
             Some(purpose) => purpose,
             None if is_slow && limit.rate() < limit.uncut() / 2.0 => Purpose::Return,
-            None if (is_stale && is_earned) || (is_idle && limit.is_searching()) => Purpose::Check,
+            None if (is_stale && is_earned) || (is_slow && is_idle && limit.is_searching()) => {
+                Purpose::Check
+            }
             None => return,
         };
         if !is_time {
@@ -163,7 +170,7 @@ impl Probe {
             Purpose::Control => limit.rate() * ALIKE,
             Purpose::Double => limit.rate().max(self.rate().unwrap_or(0.0)) * 2.0,
             Purpose::Check => limit.rate() * (1.0 + SEARCH_STEP),
-            Purpose::Return => limit.uncut().min(2.0 * FIRST_GUESS),
+            Purpose::Return => limit.uncut().clamp(FIRST_GUESS, 2.0 * FIRST_GUESS),
         });
         let packets = (rate * INTERVAL.as_secs_f64() / 8.0) as usize / PADDING_BYTES;
         let packets = packets.clamp(TRAIN_PACKETS.0, TRAIN_PACKETS.1);
@@ -188,4 +195,8 @@ impl Probe {
     fn wait(&mut self, now: Time, wait: Duration) {
         (self.due_at, self.overdue_at) = (now + wait, now + wait + wait / 4);
     }
+}
+
+fn is_slow(limit: &Limit) -> bool {
+    limit.rate() < ALIKE * FIRST_GUESS
 }

@@ -140,7 +140,7 @@ fn padding_finds_the_uplink_through_random_loss_and_goes_on_testing_only_a_slow_
         let later_share = (node.padding_bytes - sent) as f64 * 8.0 / 20.0 / (mbit * MBIT);
         assert!(sent < 12_000_000, "{sent}");
         assert!(
-            if mbit < 200.0 { later_share < 0.07 } else { later_share == 0.0 },
+            if mbit < 200.0 { later_share < 0.15 } else { later_share == 0.0 },
             "{later_share}"
         );
         assert_near(node.uplink_mbit(), mbit);

@@ -23,8 +23,9 @@ pub(super) const POLICY: Policy = Policy {
     fill: 0.9,
     is_paced: true,
     slack: [SLIGHT_QUEUE / 2.0; 2],
-    certain_after: 2,
+    is_shared: false,
     undo_below: [ALIKE, 0.5],
+    least_survival: 0.3,
 };
 
 /// An interval is judged by the links that have answered within this time.
@@ -124,9 +125,9 @@ impl Uplink {
         self.limit.bottleneck() != Bottleneck::Queue
     }
 
-    /// Whether all links have just shown heavy loss or a long queue, or led to a deep cut.
+    /// Whether all links have just shown heavy loss or a long queue, or the uplink is very slow.
     pub fn is_congested(&self, now: Time) -> bool {
-        now < self.congested_until || self.rate() < self.limit.uncut().min(FIRST_GUESS) / 2.0
+        now < self.congested_until || self.rate() < FIRST_GUESS / 2.0
     }
 
     pub fn take_decision(&mut self) -> Option<Decision> {
@@ -318,8 +319,9 @@ impl Uplink {
                 self.baselines.compare(slot, share.packets() as f64, share.lost, share.queue?);
             if interval.is_train {
                 // A queue that was there before the train is other traffic's.
-                link.queue =
-                    link.queue.min(share.queue?.as_secs_f64() - share.queue_before.as_secs_f64());
+                let before = share.queue_before.as_secs_f64();
+                (link.queue, link.jitter) =
+                    (share.queue?.as_secs_f64() - before, link.jitter.min(before));
             } else {
                 // A run of pieces queues behind itself. A train's runs are too short for that.
                 link.jitter += host.excused + SLIGHT_QUEUE / 2.0;
@@ -363,7 +365,10 @@ impl Uplink {
         for (slot, link) in links.iter() {
             let passed = link.survival / common.survival;
             let queue = train.shares[slot].queue.unwrap_or_default().as_secs_f64();
-            if passed < ALIKE * ALIKE && queue > common.queue + 2.0 * link.jitter + SLIGHT_QUEUE {
+            if passed < ALIKE * ALIKE
+                && common.survival > ALIKE
+                && queue > common.queue + 2.0 * link.jitter + SLIGHT_QUEUE
+            {
                 let share = train.shares[slot].packets() as f64 / packets as f64;
                 self.narrow_paths.insert(slot, throughput * share * passed);
             }

@@ -200,6 +200,10 @@ impl<B: Backend> Producer<B> {
         self.queue.poll_timeout()
     }
 
+    pub fn set_uplink_rate(&mut self, now: Time, bits_per_s: u64) {
+        self.queue.set_rate(now, bits_per_s);
+    }
+
     /// Gives the job that signs a [draft](Self::draft) for a height that has a block already.
     pub fn sign_rival(
         &self,

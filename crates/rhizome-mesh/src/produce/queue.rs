@@ -38,12 +38,14 @@ pub(super) struct Queue<T> {
     busy_since: Time,
     /// The next block's time has come, but the window is full.
     is_held: bool,
+    /// The uplink's rate in bit/s, for which the times are right.
+    rate: Option<u64>,
 }
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
         let (free_at, busy_since) = (Time::ZERO, Time::ZERO);
-        Queue { waiting: VecDeque::new(), free_at, busy_since, is_held: false }
+        Queue { waiting: VecDeque::new(), free_at, busy_since, is_held: false, rate: None }
     }
 }
 
@@ -65,6 +67,17 @@ impl<T> Queue<T> {
             self.busy_since = now;
         }
         self.waiting.push_back((block, sending_time, now));
+    }
+
+    /// Rescales the sending times to a new rate of the uplink. Otherwise a block that came during a dip
+    /// would keep the next waiting long after it had left.
+    pub fn set_rate(&mut self, now: Time, rate: u64) {
+        let Some(old) = self.rate.replace(rate).filter(|&old| old != rate) else { return };
+        let factor = old as f64 / rate.max(1) as f64;
+        self.free_at = now + (self.free_at - now).mul_f64(factor);
+        for (_, sending_time, _) in &mut self.waiting {
+            *sending_time = sending_time.mul_f64(factor);
+        }
     }
 
     /// The block that was popped last will not be sent after all, so the waiting ones move up.
@@ -108,6 +121,17 @@ mod tests {
 
     fn nothing() -> InFlight {
         InFlight::default()
+    }
+
+    #[test]
+    fn a_block_that_came_during_a_dip_holds_up_no_other_once_the_rate_is_back() {
+        let mut queue = Queue::default();
+        queue.set_rate(at(0), 10_000_000);
+        queue.push(at(0), 1, 30 * SENDING);
+        assert_eq!(queue.pop(at(0), nothing), Some(1));
+        assert!(queue.is_full(at(300)));
+        queue.set_rate(at(300), 300_000_000);
+        assert!(!queue.is_full(at(300)) && queue.free_at < at(700));
     }
 
     #[test]
