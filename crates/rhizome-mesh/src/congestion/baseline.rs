@@ -28,6 +28,8 @@ struct Link {
 #[derive(Default)]
 pub(super) struct Baselines {
     links: Slots<Link>,
+    /// The baseline of the last link that ended, for when no present link has one.
+    former: Option<f64>,
 }
 
 impl Baselines {
@@ -36,6 +38,9 @@ impl Baselines {
     }
 
     pub fn leave(&mut self, slot: Slot) {
+        if self.links.get(slot).is_some_and(|link| link.packets > 0.0) {
+            self.former = Some(self.loss(slot));
+        }
         self.links.remove(slot);
     }
 
@@ -55,11 +60,12 @@ impl Baselines {
         link.queue += (queue.as_secs_f64() - link.queue) / link.packets.min(MEMORY / 4.0);
     }
 
-    /// A link's random loss. A link that has never been idle has only its overall loss to go by.
+    /// A link's random loss. A link that has never been idle goes by the others, since its overall loss
+    /// includes the drops of a bottleneck.
     pub fn loss(&self, slot: Slot) -> f64 {
         let Some(link) = self.links.get(slot) else { return 0.0 };
         let known = self.links.values().filter(|link| link.packets > 0.0);
-        let usual = median(known.map(|link| link.loss)).unwrap_or(link.overall);
+        let usual = median(known.map(|link| link.loss)).or(self.former).unwrap_or(link.overall);
         // Draw the link towards the others, by no more than chance could have moved it away.
         let error = (usual * (1.0 - usual) / (link.packets + 1.0)).sqrt();
         let loss = if link.packets > 0.0 {

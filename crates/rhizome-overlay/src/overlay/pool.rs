@@ -89,7 +89,7 @@ struct History {
     /// It has turned us down, and has not called since. If it comes to want us, it will.
     has_refused: bool,
     /// It was a neighbour until its link timed out or this node restarted, so it is tried first.
-    lost_until: Time,
+    lost_at: Option<Time>,
     /// It was useless, so we neither dial it nor accept it.
     shunned_until: Time,
     shuns: u8,
@@ -105,7 +105,7 @@ impl Default for History {
             rtt: None,
             has_refused: false,
             avoided_until: Time::ZERO,
-            lost_until: Time::ZERO,
+            lost_at: None,
             shunned_until: Time::ZERO,
             shuns: 0,
             sessions: session_budget(),
@@ -268,12 +268,16 @@ impl Pool {
     }
 
     pub fn is_lost(&self, now: Time, peer: PeerId) -> bool {
-        self.get(peer).is_some_and(|(_, history)| now < history.lost_until)
+        self.lost_at(peer).is_some_and(|at| now - at < LOST_FOR)
+    }
+
+    pub fn lost_at(&self, peer: PeerId) -> Option<Time> {
+        self.get(peer)?.1.lost_at
     }
 
     pub fn set_lost(&mut self, now: Time, peer: PeerId, is_lost: bool) {
         if let Some(history) = self.history_mut(peer) {
-            history.lost_until = if is_lost { now + LOST_FOR } else { now };
+            history.lost_at = is_lost.then_some(now);
         }
     }
 

@@ -235,9 +235,11 @@ impl Survey {
         {
             return Some((peer, DialReason::Plain));
         }
-        // Lost neighbours have a head start. After a pause of this node's they all answer, and the
-        // graph stays as it was.
-        if age < RETRY_AT && round.candidates.iter().any(|it| pool.is_lost(now, it.peer)) {
+        // Neighbours that were just lost have a head start. After a pause of this node's they all
+        // answer, and the graph stays as it was.
+        let is_just_lost =
+            |it: &Candidate| pool.lost_at(it.peer).is_some_and(|at| now - at < RETRY_AT);
+        if round.candidates.iter().any(is_just_lost) {
             return None;
         }
         if taken < self.target {
