@@ -17,7 +17,8 @@ block, so all twelve took their own copy of each from one uplink: 108 copies, at
 | Let catch-up pull from those who hold part of a block | All would still ask the producer for the same generations first. It would need rarest-first, which the trees and seeding already are. Not built. |
 | **Send them live again** | |
 
-The rule needs no notion of an outage. It applies to a block that was listed before the oldest present link came up, which covers a restart too. It stops at the first such block that most neighbours hold.
+The rule needs no notion of an outage. It applies to a block that was listed before the oldest present link came up, which covers a restart too. Our first version stopped at the first such block that most neighbours held, and so did nothing
+when the last one was still live at the end of the outage.
 
 ## What it measures
 

@@ -159,11 +159,18 @@ impl Inventories {
         self.first_heard_at = self.first_heard_at.min(now);
     }
 
+    /// Whether a quorum of neighbours has sent inventories, and at least half of them hold a block.
+    pub fn do_most_hold(&self, height: u64) -> bool {
+        self.has_quorum() && self.holders(height).count() * 2 >= self.heard.len()
+    }
+
     /// Whether a quorum of neighbours has sent inventories, and most of them have yet to get a block.
     pub fn do_most_lack(&self, height: u64) -> bool {
-        self.heard.len() >= self.quorum
-            && self.holders(height).count() * 2 < self.heard.len()
-            && !self.have_moved_past(height)
+        self.has_quorum() && !self.do_most_hold(height) && !self.have_moved_past(height)
+    }
+
+    fn has_quorum(&self) -> bool {
+        self.heard.len() >= self.quorum.max(1)
     }
 
     /// Sends this node's inventory if it is time, and asks for the headers that it lacks.

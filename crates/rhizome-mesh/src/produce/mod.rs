@@ -74,7 +74,8 @@ pub(crate) struct Producer<B: Backend> {
     sources: BTreeMap<BlockId, Source>,
     /// The stored block that is being read from disk to be sent again.
     resending: Option<u64>,
-    /// When the oldest link came up, and the lowest height that has been sent again since.
+    /// When the oldest link came up, and the lowest height that has been sent again since, or
+    /// did not need to be.
     resent: Option<(Time, u64)>,
     trapdoor: Option<Arc<B::Trapdoor>>,
 }
@@ -287,6 +288,9 @@ impl<B: Backend> Producer<B> {
                 && header.producer == self.identity.key()
         })?;
         let height = entry.header.height();
+        if inventories.do_most_hold(height) {
+            self.resent = Some((linked_at, height));
+        }
         let is_due = entry.state == State::Held
             && inventories.synced(now).is_ok()
             && inventories.do_most_lack(height)

@@ -33,7 +33,7 @@ use crate::trees::subtree_weight;
 use crate::wire::STRIPES;
 
 /// Time for a few rounds of feedback, so that the loss of one or two causes no timeout.
-const SHORT: Duration = Duration::from_millis(60);
+pub(super) const SHORT: Duration = Duration::from_millis(60);
 /// Honest relays' queues seldom hold a generation up for more than this share of the time that the
 /// block takes through an uplink.
 const QUEUE_SHARE: f32 = 1.0 / 3.0;

@@ -233,7 +233,9 @@ impl Download {
         let with_parity = view.is_live() && !view.block.has_false_parity();
         let count = if with_parity { self.generations.len() } else { view.block.sources() };
         // Any generation will do, so with parity about, far more can be late than the block lacks.
-        let enough = view.block.lacking() + TAIL;
+        // But pulls that complete nothing are no reason to wait: they may all be for parity that never comes.
+        let is_moving = view.now - view.block.completed_since(1) < lateness::SHORT * 2;
+        let enough = if is_moving { view.block.lacking() + TAIL } else { usize::MAX };
         let mut pulls: usize = (0..count).map(|generation| self.pulls(generation)).sum();
         let first = if view.is_live() { 0 } else { self.first };
         let in_turn = (first..first + count).map(|it| it % count);
