@@ -28,3 +28,9 @@ Counting every sender cost a victim that hostile nodes surround 150 ± 29 ms, ap
 only those that have delivered more often than not brought that back.
 
 So most of the waste remains. It comes in mid-block, from hedges that both deliver, and every way of cutting those cost time.
+
+## A stall that this caused
+
+As first built, the bound held however long the pulls had been open. With hostile first hops, pulls of parity that nobody had could use it all up, and the one
+generation that a node lacked stayed with a withholding parent until the block was no longer live. One delivery took 4 s in four of six long runs of `hostile-around-victim`,
+which only the long tests showed. It was the mistake of this whole round again: a belief that was never tested. The bound now holds only while generations are being completed.

@@ -248,6 +248,12 @@ impl Limit {
         sample.offered >= self.policy.fill * sample.limit
     }
 
+    /// Grants count as filled before senders use all of them. So if even that makes a queue, however
+    /// short, the limit is above the line's rate already and must not rise.
+    fn is_overcommitted(&self, evidence: &Evidence) -> bool {
+        !self.policy.is_paced && evidence.queue_exceeds(SLIGHT_QUEUE)
+    }
+
     fn is_dropping(&self, evidence: &Evidence) -> bool {
         self.excused() - evidence.survival > DROPS.max(SIGNIFICANCE * evidence.error)
     }
@@ -279,7 +285,9 @@ impl Limit {
         }
         // Drops that are too few to cut a rate still keep it from rising.
         let Evidence { survival, error, .. } = sample.common.at_worst;
-        if !sample.is_train && self.excused() - survival > DROPS + error {
+        if !sample.is_train && self.excused() - survival > DROPS + error
+            || self.is_overcommitted(&sample.common.at_best)
+        {
             return Verdict::Unclear;
         }
         // A queue that is still short may already be growing.
@@ -328,7 +336,7 @@ impl Limit {
         }
         if (is_near || strain.has_queue) && (is_filled || !self.is_searching()) {
             // The step was too far, but a part of it may have got through.
-            if sample.limit == self.limit() {
+            if sample.limit == self.limit() && !self.is_overcommitted(&evidence) {
                 self.rate = self.rate.max(vouched.min(sample.offered));
             }
             self.step = self.step.min(0.0);
