@@ -36,8 +36,9 @@ clipped at about a quarter. The standard error is 0.5 for the p99 and 0.2 for th
 - With the last four gone, the block of a producer that was killed came 2.06 s after the restart, where its test allows 2. With the quick adverts back it passed.
   Each of these two is one seed, and any change reshuffles a seed, so they are reasons for caution and no more.
 - The last three together, which are four numbers, moved the p99 by −2 ± 3 ms and the bytes by 0.2 % in 144 of the suite's runs at `be7607f`. But in one,
-  `partitions-and-pauses` with 24 nodes and seed 3, a node exchanged pieces of block 20 with 13 peers. None of those numbers bears on that limit,
-  so they probably only uncovered a fault. We have not traced it, and ten lines were not worth a run that breaks a promise.
+  `partitions-and-pauses` with 24 nodes and seed 3, a node exchanged pieces of block 20 with 13 peers. With nothing switched off, one of seeds 9 to 128 of that
+  case broke the limit too: seed 11. So the fault is older, and **we have not traced it**. At `6d0754d` seed 11 passes, with no change that was aimed at it.
+  Ten lines were not worth a run of the suite that breaks a promise.
 
 ## What we got wrong
 
