@@ -233,7 +233,9 @@ impl Congestion {
     /// full is taken to be as fast as the uplink, and somewhat faster than anything seen.
     pub fn downlink_rate(&self) -> u64 {
         let guess = self.uplink.rate().max(1.15 * self.downlink.peak());
-        self.downlink_limit().map_or(guess as u64, |limit| limit.min(2 * guess as u64))
+        // A limit that congestion has set may stand above the line's rate, since grants overcommit.
+        let most = if self.downlink.found().is_some() { guess } else { 2.0 * guess };
+        self.downlink_limit().map_or(guess as u64, |limit| limit.min(most as u64))
     }
 
     /// The rate at which a neighbour may send, if it is to have this share of the downlink.

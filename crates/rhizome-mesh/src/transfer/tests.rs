@@ -458,4 +458,9 @@ fn a_node_that_lacks_a_few_generations_does_not_pull_all_that_are_late() {
     node.review();
     let pulled = (0..geometry.generations()).filter(|&it| node.requests(NEAR, it)).count();
     assert!((2..=10).contains(&pulled), "{pulled}");
+
+    // Those pulls bring nothing, so they must not keep the node from asking for the others.
+    node.now_ms += 130;
+    node.review();
+    assert!((0..geometry.generations()).filter(|&it| node.requests(NEAR, it)).count() > pulled);
 }

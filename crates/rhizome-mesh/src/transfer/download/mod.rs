@@ -65,6 +65,8 @@ pub(super) struct Download {
     generations: Vec<Pending>,
     /// The generation that is pulled first, unless the block is live.
     first: usize,
+    /// When a generation first had to wait because enough others were being pulled.
+    pulled_enough_at: Option<Time>,
     senders: PerSlot<Sender>,
     lags: Lags,
     feedback: FeedbackTimers,
@@ -75,6 +77,7 @@ impl Download {
         Download {
             generations: vec![Pending::default(); generations],
             first: 0,
+            pulled_enough_at: None,
             senders: PerSlot::default(),
             lags: Lags::default(),
             feedback: FeedbackTimers::default(),
@@ -234,7 +237,8 @@ impl Download {
         let count = if with_parity { self.generations.len() } else { view.block.sources() };
         // Any generation will do, so with parity about, far more can be late than the block lacks.
         // But pulls that complete nothing are no reason to wait: they may all be for parity that never comes.
-        let is_moving = view.now - view.block.completed_since(1) < lateness::SHORT * 2;
+        let since = view.block.completed_since(1).max(self.pulled_enough_at.unwrap_or(view.now));
+        let is_moving = view.now - since < lateness::SHORT * 2;
         let enough = if is_moving { view.block.lacking() + TAIL } else { usize::MAX };
         let mut pulls: usize = (0..count).map(|generation| self.pulls(generation)).sum();
         let first = if view.is_live() { 0 } else { self.first };
@@ -250,6 +254,8 @@ impl Download {
                 if pulls < enough || request.is_some_and(|request| request.kind.is_pull()) {
                     self.review_generation(view, generation, review);
                     pulls = pulls + self.pulls(generation) - before;
+                } else {
+                    self.pulled_enough_at.get_or_insert(view.now);
                 }
             }
         }
