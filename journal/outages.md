@@ -31,3 +31,6 @@ when the last one was still live at the end of the outage.
 | The slowest new block from 6 s after the outage, ms | 699, 698, 681 | 683, 1,124, 903 |
 
 A new block can find an old one on the uplink, and waits for it. A majority of new neighbours that lie about lacking blocks can make a producer send its window once, with the same effect.
+
+Neighbours still fetch by catch-up the blocks whose turn has not come. We tried not serving those meanwhile. It brought one test's seed under a bound on bytes that had been set from a single run,
+and gained nothing over 15 other seeds, so we replaced the bound and left the rule out. Of those 15 seeds, 14 have every block within 9.4 s of the outage's end, and one takes 14 s.

@@ -157,8 +157,13 @@ fn blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards() {
         )
     };
     let mesh = format!("nodes = 16\nblocks = 10\nfault = [{}, {}]", outage("from"), outage("to"));
-    let report = rhizome_lab::check::judge(play(&scenario(&mesh), Arithmetic::Hollow, 2).records);
-    assert_eq!(report.verdict("recovers"), Some(Verdict::Held), "{report}");
-    assert!(p99(&report) < 9000.0 + 8000.0, "{report}");
-    assert!(report.sent_ratio.expect("traffic").max < 3.0, "{report}");
+    for seed in 1..=4 {
+        let run = play(&scenario(&format!("seed = {seed}\n{mesh}")), Arithmetic::Hollow, 2);
+        let report = rhizome_lab::check::judge(run.records);
+        assert_eq!(report.verdict("recovers"), Some(Verdict::Held), "{report}");
+        assert!(p99(&report) < 9000.0 + 8000.0, "{report}");
+        // By catch-up the producer sent five times as much as a relay.
+        let sent = report.sent_ratio.expect("traffic");
+        assert!(sent.max < 1.5 * sent.p50, "{report}");
+    }
 }
