@@ -104,6 +104,11 @@ impl Inventories {
         })
     }
 
+    /// Whether no present neighbour has sent an inventory.
+    pub fn is_empty(&self) -> bool {
+        self.heard.len() == 0
+    }
+
     pub fn synced_at(&self) -> Option<Time> {
         self.synced_at
     }

@@ -66,6 +66,10 @@ impl<B: Backend> Missing<'_, B> {
             return Err(NotReady::NoNeighbours);
         }
         self.inventories.synced(self.now)?;
+        // Until a neighbour has said what it holds, no block would count as missing.
+        if neighbours > 0 && self.inventories.is_empty() {
+            return Err(NotReady::Syncing { answered: 0, needed: 1 });
+        }
         let wanted = self.window.newest_first().filter(|it| it.state != State::Cancelled);
         let to_be_had = wanted.filter(|entry| {
             let height = entry.header.height();
@@ -153,6 +157,17 @@ mod tests {
     use crate::event::Recovered;
     use crate::fixtures::{ME, at, config, header};
     use crate::wire::Inventory;
+
+    #[test]
+    fn a_node_with_only_new_neighbours_is_not_ready_before_one_has_listed_its_blocks() {
+        let config = Config { publish_quorum: 0, ..config(ME) };
+        let mut window = Window::new(at(0), &Recovered::default(), &config);
+        window.insert_missed(at(0), header(1, 1000));
+        let (now, inventories) = (at(9000), &Inventories::new(at(0), &config));
+        let transfers = &Transfers::<Ristretto>::new(300_000_000);
+        let missing = Missing { now, config: &config, window: &window, inventories, transfers };
+        assert!(matches!(missing.readiness(1), Err(NotReady::Syncing { .. })));
+    }
 
     #[test]
     fn an_old_block_that_did_not_come_goes_behind_those_that_are_untried() {
