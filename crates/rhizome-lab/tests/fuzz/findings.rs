@@ -399,6 +399,13 @@ fn a_node_that_has_just_lost_its_links_does_not_conclude_that_nobody_has_a_block
     mesh.handle_timeout(world.now);
     assert_eq!(mesh.status().neighbours, 0);
     assert!(mesh.is_coming(world.now, 1) || mesh.readiness(world.now).is_err());
+
+    // A new link does not tell it either, until the neighbour has listed its heights.
+    world.nodes[0].deaf = true;
+    assert!(world.run_until(1500, |world| world.nodes[1].mesh.status().neighbours > 0));
+    assert!(world.nodes[1].mesh.readiness(world.now).is_err());
+    (0..2).for_each(|holder| world.send(holder, 1, &offer));
+    assert!(world.nodes[1].mesh.is_coming(world.now, 1));
 }
 
 #[test]
