@@ -345,7 +345,9 @@ impl<B: Backend> Transfers<B> {
         let has_outages = outages.filter(|&at| now - at < OUTAGE_MEMORY).count() >= OUTAGE_LINKS;
         let is_live_arriving = self.is_live_arriving(now);
         self.mark_nearest(now);
-        let mut review = Review { has_outages, downlink: &mut self.downlink, counters };
+        let overcommitment = around.congestion.overcommitment();
+        let mut review =
+            Review { has_outages, overcommitment, downlink: &mut self.downlink, counters };
         let unfinished = self.by_height.values_mut().rev().filter(|it| it.block().lacking() > 0);
         let mut unfinished: Vec<_> = unfinished.collect();
         // The downlink goes first to blocks that are live or sought by hash, nearest to the

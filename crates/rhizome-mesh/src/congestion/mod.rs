@@ -232,10 +232,21 @@ impl Congestion {
     /// The best guess at the rate at which the node can receive. A downlink that has never been
     /// full is taken to be as fast as the uplink, and somewhat faster than anything seen.
     pub fn downlink_rate(&self) -> u64 {
-        let guess = self.uplink.rate().max(1.15 * self.downlink.peak());
-        // A limit that congestion has set may stand above the line's rate, since grants overcommit.
-        let most = if self.downlink.found().is_some() { guess } else { 2.0 * guess };
-        self.downlink_limit().map_or(guess as u64, |limit| limit.min(most as u64))
+        let guess = self.downlink_guess();
+        self.downlink_limit().map_or(guess as u64, |limit| limit.min(2 * guess as u64))
+    }
+
+    /// How many times the [`downlink_rate`](Self::downlink_rate) exceeds what a congested downlink has
+    /// shown that it carries. Grants overcommit, so its limit may stand above the line's rate.
+    pub fn overcommitment(&self) -> f32 {
+        let carried = self.downlink_guess();
+        self.downlink
+            .found()
+            .map_or(1.0, |_| (self.downlink_rate() as f64 / carried).max(1.0) as f32)
+    }
+
+    fn downlink_guess(&self) -> f64 {
+        self.uplink.rate().max(1.15 * self.downlink.peak())
     }
 
     /// The rate at which a neighbour may send, if it is to have this share of the downlink.
