@@ -2,6 +2,33 @@
 
 [docs/audit.md](../docs/audit.md) has the result for today's code. This is how it got there, newest first.
 
+## The sixth audit
+
+It added `erasers`, and the checks of the watermark and of `recovers`. With the note of a position deleted at the restart, `erasers` lost all 122 blocks
+that it read back, so the programme does attack.
+
+**We first blamed the code for the machine.** A rehearsal at `64e4f7d` had 181 of 496 deliveries late in `lines` and 354 of 432 in `producers`. On the same
+two machines 0.2.0 then had 165 and 365, while their hosts took 38 and 13 % of the cores. On two others `64e4f7d` had 12 and 9. The audit now prints what was
+stolen, and each programme ran on two machines, chosen beforehand. `polite` broke in `lines` on all of them.
+
+Two rules were changed after they failed, and a second reader accepted both. They came from the verdicts that [the watermark](watermark.md) replaced.
+
+| Rule | Why it was wrong | What it is now |
+|---|---|---|
+| A lost block is a 404 at every node | A liar offers it, and a block on offer is a 503. | `fetching` is allowed only beside the poisoner. Heights that were never signed are judged too. |
+| No `fetching` 5 s after a partition | A node learns of the partition 1.5 s later. | The 5 s count from when it drops those neighbours, and end 8 s after the cut at the latest. It still broke in two runs of three, and was left so. |
+
+Reading the cures found [three ways to stop a query](by-hash.md#a-query-has-no-hop-count), and [two to move the watermark](watermark.md#a-node-that-has-no-position).
+
+Every test that changed since 0.2.0 was compared with its old text. Most that went tested `skipped`, the timed gap or the old rate controller. These are not as strict as they were:
+
+| Test | Change | Since |
+|---|---|---|
+| What the mesh reports while the disk hangs | It asked for one gap, and not for all 50,000 heights. | Restored. |
+| Padding stops once the uplink is found | Below 200 Mbit/s it goes on. The bound went from nothing to 7 %, and then to 15 %. | Left: the controller is meant to do so. |
+| Two thirds of the neighbours cannot talk the uplink down | The liars now begin after the search. From the start they hold an uplink of 300 Mbit/s at 200, where it reached 270. | Left, and pinned by a new test. |
+| Blocks that were signed during an outage | The busiest sender's bound went from 3 times the block on one seed to 1.5 times the median relay on four, which is about 3.8. | Left: it is 9.7 without the cure. |
+
 ## The fifth audit
 
 It added three programmes, and checks for `isolated`, `by-hash`, `stable` and `polite`. All runs were on one otherwise idle
