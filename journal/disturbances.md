@@ -49,3 +49,31 @@ The seven cases of the review are files in `scenarios/internet`. With 0.2.0's co
 - Loss counts by the worst link, so a brownout of one relay takes every node out of `on-time` while it lasts. Rates and cores count for each node.
 - No draw has policers, shared lines, cross traffic or hostile nodes. The third edition of the fault mixes has those.
 - The devnet starves a node by whole cores, which is far milder than the simulator's hundredth of one.
+
+## After the round's cures
+
+[The limits of recovery](../docs/recovery.md#limits) have the tally of draws 100001 to 105000 at `6d0754d`. `recovers` broke on 100540, 100806, 101376, 101681, 102476 and 102483.
+`on-time` broke inside the envelope on 100036, 101449, 102333 and 103211, among others. The limit of twelve broke on the target's seeds 903 from Singapore and 904 from Sydney.
+
+Real processes on one machine, three runs each, p99 in ms. 0.2.0's runs were on another machine of the same kind and not in turns, so a tenth means nothing.
+
+| Case | 0.2.0 | `6d0754d` |
+|---|---|---|
+| The producer has 20 Mbit/s for 1 s | stalls | 2,332; 2,446; 2,452, all from one block |
+| It loses half for 150 ms in every 500 | | 846; 877; 668 |
+| 50 % loss for 4 s | | 1,368; 1,469; 1,628, all from one block |
+| Large packets lose 30 % | | 934; 941; 927 |
+| A bucket of 16 kB | stalls; 1,781; stalls | 1,072; 1,382; 1,312 |
+| A bucket of 4 MB | 691; 674; 746 | **982; 817; 760** |
+| All lines policed to 100 Mbit/s | 1,311; 1,224; 1,270 | **1,502; 1,375; 1,419** |
+| Eight nodes share a line | 1,171; 1,306; 1,254 | 1,235; 1,098; 1,202 |
+| An ocean of 100 Mbit/s | 1,826; 1,709; 1,843 | 1,814; 1,745; 1,776 |
+| The same, policed | 2,680; 2,649; 2,393 | 2,724; 2,626; 2,549 |
+| BBR on the producer's uplink | 1,379; 1,417; 1,583 | 1,151; 895; 1,111 |
+| BBR on an ocean of 100 Mbit/s | 2,944; 2,784; 2,274 | 2,358; 2,566; 2,478 |
+| BBR on an ocean of 500 Mbit/s | 868; 919; 873 | 786; 818; **1,481** |
+
+No block went missing. The queues and policers of these cases dropped 11 to 59 %, where 0.2.0's dropped 5 to 32 %.
+
+Simulated, the target at 3,000 nodes on three fresh seeds: 780, 760 and 730 from Sydney; 774, 718 and 803 from Sao Paulo; 722, 676 and 704 from Tokyo.
+Of 4,800 fresh fault mixes 27 broke a promise: `by-hash` twice, by 18 and 112 ms; `catch-up` once, at the first read of a damaged block (99000446 of the second edition); and otherwise `polite`.

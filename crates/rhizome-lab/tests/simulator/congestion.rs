@@ -164,6 +164,6 @@ fn blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards() {
         assert!(p99(&report) < 9000.0 + 8000.0, "{report}");
         // By catch-up the producer sent five times as much as a relay.
         let sent = report.sent_ratio.expect("traffic");
-        assert!(sent.max < 1.5 * sent.p50, "{report}");
+        assert!(sent.max < (1.5 * sent.p50).min(4.0), "{report}");
     }
 }
