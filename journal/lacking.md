@@ -33,4 +33,4 @@ So most of the waste remains. It comes in mid-block, from hedges that both deliv
 
 As first built, the bound held however long the pulls had been open. With hostile first hops, pulls of parity that nobody had could use it all up, and the one
 generation that a node lacked stayed with a withholding parent until the block was no longer live. One delivery took 4 s in four of six long runs of `hostile-around-victim`,
-which only the long tests showed. It was the mistake of this whole round again: a belief that was never tested. The bound now holds only while generations are being completed.
+which only the long tests showed. We inferred this mechanism from the code and from the cure, which ended the stall on all four seeds; no trace showed the pulls. It was the mistake of this whole round again: a belief that was never tested. The bound now holds only while generations are being completed.

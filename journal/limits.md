@@ -82,7 +82,7 @@ Twelve real processes on one machine, one run each, p99 in ms:
 | At the uplink, hold a fast-growing queue for 250 ms | Lightly loaded relays missed a halving, which broke `polite` in 4 of 8 seeds | Two samples, but only at a light load. At any load, neighbours' queues took an overloaded producer from 99 to 67 Mbit/s |
 | Let a receiver's limit rise through a short queue | A node that was catching up granted 250 on a line of 200, and dropped 15 % | It stays while there is a queue: 7 % |
 | Pace pulls by a limit that congestion has set | Over a long catch-up the same downlink still dropped 19 % | Catch-up goes by no more than it has carried: 7 %. Slowing live pulls too moved two marginal cases of `polite` over the line |
-| Judge a new link by its overall loss | After an outage all links are new, and a busy producer took its own drops for random | By the idle loss of the last link that ended |
+| Judge a new link by its overall loss | After an outage all links are new, so a busy producer could take its own drops for random. That was a guess: the failing seed had another cause | By the idle loss of the last link that ended, until a present link has been idle. No gain was measured, and it has no test |
 | Steps that grow by 2.5 times, not 4 | A trebled line: 920 against 800 | 4 |
 
 ## Wrong guesses
