@@ -137,7 +137,7 @@ impl fmt::Debug for Generators {
 #[derive(Clone)]
 pub struct Commitments {
     encoded: Vec<[u8; POINT_BYTES]>,
-    pub(crate) lanes: Option<curve::Points>,
+    pub(crate) lanes: Option<curve::Commitments>,
     /// Beside `lanes`, these are needed only to confirm a bad piece.
     points: OnceLock<Option<Vec<RistrettoPoint>>>,
 }
@@ -146,8 +146,8 @@ impl Commitments {
     /// Reads what [`Trapdoor::commit`] wrote. Each point costs a square root.
     pub fn parse(bytes: &[u8]) -> Result<Self, ParseError> {
         let encoded = split(bytes, GENERATION_PIECES)?.to_vec();
-        let parsed =
-            Self { lanes: curve::Points::decode(&encoded), encoded, points: OnceLock::new() };
+        let lanes = curve::Points::decode(&encoded).as_ref().and_then(curve::Commitments::new);
+        let parsed = Self { lanes, encoded, points: OnceLock::new() };
         let is_valid = parsed.lanes.is_some() || parsed.points().is_some();
         is_valid.then_some(parsed).ok_or(ParseError::InvalidPoint)
     }

@@ -248,15 +248,14 @@ pub(super) fn splat(value: u64) -> __m256i {
     _mm256_set1_epi64x(value as i64)
 }
 
-/// The same value, but the compiler does not know it. Otherwise it reorders long sums until they
-/// overflow the registers, and joins 32-bit multiplications into 64-bit ones, which AVX2 lacks.
+/// The same value, but the compiler does not know it, and keeps these calls in order. Otherwise it
+/// reorders long sums until they overflow the registers, and joins 32-bit multiplications into 64-bit
+/// ones, which AVX2 lacks.
 #[inline]
 #[target_feature(enable = "avx2")]
 pub(super) fn opaque(mut value: __m256i) -> __m256i {
     // SAFETY: there is no instruction in it.
-    unsafe {
-        asm!("/* {} */", inout(ymm_reg) value, options(pure, nomem, nostack, preserves_flags))
-    };
+    unsafe { asm!("/* {} */", inout(ymm_reg) value, options(nomem, nostack, preserves_flags)) };
     value
 }
 

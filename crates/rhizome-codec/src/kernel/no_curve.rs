@@ -5,12 +5,20 @@ use curve25519_dalek::Scalar;
 use crate::field::Element;
 use crate::{GENERATION_PIECES, POINT_BYTES};
 
-#[derive(Clone)]
 pub(crate) enum Points {}
 
 impl Points {
     pub(crate) fn decode(_: &[[u8; POINT_BYTES]]) -> Option<Self> {
         None
+    }
+}
+
+#[derive(Clone)]
+pub(crate) enum Commitments {}
+
+impl Commitments {
+    pub(crate) fn new(points: &Points) -> Option<Self> {
+        match *points {}
     }
 }
 
@@ -24,7 +32,7 @@ impl Generators {
     pub(crate) fn vartime_equals(
         &self,
         _: &[Element],
-        _: &[(&Points, &[i128; GENERATION_PIECES])],
+        _: &[(&Commitments, &[i128; GENERATION_PIECES])],
     ) -> Option<bool> {
         match *self {}
     }

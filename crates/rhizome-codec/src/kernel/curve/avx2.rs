@@ -109,9 +109,11 @@ const LOW_BIAS: f64 = (3_u64 << 51) as f64;
 #[inline]
 #[target_feature(enable = "avx2,fma")]
 fn product(a: &[Avx2; 5], b: &[Avx2; 5]) -> [Avx2; 5] {
-    let (a, b) = (a.map(|limb| to_float(limb.0)), b.map(|limb| to_float(limb.0)));
-    let mut columns = Columns::new();
-    unroll!(i in limbs { unroll!(j in limbs { columns.add_product(i + j, a[i], b[j]) }); });
+    let (b, mut columns) = (b.map(|limb| to_float(limb.0)), Columns::new());
+    unroll!(i in limbs {
+        let a = to_float(opaque(a[i].0));
+        unroll!(j in limbs { columns.add_product(i + j, a, b[j]) });
+    });
     columns.fold()
 }
 
@@ -147,7 +149,7 @@ impl Columns {
         let high = _mm256_fmadd_pd(a, b, _mm256_set1_pd(HIGH_BIAS));
         let low = _mm256_fmadd_pd(a, b, _mm256_sub_pd(_mm256_set1_pd(HIGH_BIAS + LOW_BIAS), high));
         for (column, part, bias) in [(column, low, LOW_BIAS), (column + 1, high, HIGH_BIAS)] {
-            self.sums[column] = add(self.sums[column], _mm256_castpd_si256(part));
+            self.sums[column] = opaque(add(self.sums[column], _mm256_castpd_si256(part)));
             self.biases[column] = self.biases[column].wrapping_add(bias.to_bits());
         }
     }

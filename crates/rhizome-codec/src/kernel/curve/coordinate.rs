@@ -81,31 +81,38 @@ impl<V: Lanes> Coordinate<V> {
         Self::carry(V::square(&self.0))
     }
 
-    /// The power (p − 5) / 8 = 2^252 − 3, from which come both roots and inverses.
-    pub(super) fn root_power(self) -> Self {
-        // `onesN` has an exponent of N one bits.
-        let ones2 = self.append(1, self);
-        let ones5 = ones2.append(2, ones2).append(1, self);
-        let ones10 = ones5.append(5, ones5);
-        let ones25 = ones10.append(10, ones10).append(5, ones5);
-        let ones50 = ones25.append(25, ones25);
-        let ones125 = ones50.append(50, ones50).append(25, ones25);
-        ones125.append(125, ones125).append(2, self)
-    }
-
     /// The power p − 2.
     pub(super) fn invert(self) -> Self {
-        self.root_power().append(2, self).append(1, self)
+        let [root_power] = Self::root_powers([self]);
+        Self::append(Self::append([root_power], 2, &[self]), 1, &[self])[0]
     }
 
-    /// Shifts an exponent up, and appends another.
-    fn append(self, bits: u32, low: Self) -> Self {
+    /// The power (p − 5) / 8 = 2^252 − 3 of each number, from which come both roots and inverses.
+    /// One chain of squares leaves the multipliers idle half of the time, so several take turns.
+    pub(super) fn root_powers<const N: usize>(numbers: [Self; N]) -> [Self; N] {
+        // `onesN` has an exponent of N one bits.
+        let append = Self::append::<N>;
+        let ones2 = append(numbers, 1, &numbers);
+        let ones5 = append(append(ones2, 2, &ones2), 1, &numbers);
+        let ones10 = append(ones5, 5, &ones5);
+        let ones25 = append(append(ones10, 10, &ones10), 5, &ones5);
+        let ones50 = append(ones25, 25, &ones25);
+        let ones125 = append(append(ones50, 50, &ones50), 25, &ones25);
+        append(append(ones125, 125, &ones125), 2, &numbers)
+    }
+
+    /// Shifts each exponent up, and appends another.
+    fn append<const N: usize>(mut high: [Self; N], bits: u32, low: &[Self; N]) -> [Self; N] {
         compiled_for!(V, {
-            let mut high = self;
             for _ in 0..bits {
-                high = high.square();
+                for high in &mut high {
+                    *high = high.square();
+                }
             }
-            high.mul(low)
+            for (high, &low) in high.iter_mut().zip(low) {
+                *high = high.mul(low);
+            }
+            high
         })
     }
 

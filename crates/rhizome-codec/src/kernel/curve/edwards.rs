@@ -41,9 +41,40 @@ pub(super) struct Affine(pub(super) Triple);
 impl Affine {
     pub(super) const IDENTITY: Self = Self(Triple::small(0, 1, 0));
 
-    /// RFC 9496, section 4.3.1, for as many encodings as there are lanes. Nothing unless all are
-    /// valid. Missing ones count as zeros, which mean the identity.
-    pub(super) fn decode<V: Lanes>(encoded: &[[u8; POINT_BYTES]]) -> Option<[Self; MAX_LANES]> {
+    /// RFC 9496, section 4.3.1. Nothing unless all encodings are valid.
+    pub(super) fn decode<V: Lanes>(encoded: &[[u8; POINT_BYTES]]) -> Option<Vec<Self>> {
+        let mut points = Vec::with_capacity(encoded.len().next_multiple_of(V::COUNT));
+        for encoded in encoded.chunks(ROOTS_AT_ONCE * V::COUNT) {
+            let mut vectors = encoded.chunks(V::COUNT);
+            let begun =
+                [(); ROOTS_AT_ONCE].map(|()| Decoding::<V>::new(vectors.next().unwrap_or(&[])));
+            let powers = Coordinate::root_powers(begun.each_ref().map(|decoding| decoding.w));
+            for (decoding, power) in begun.iter().zip(powers).take(encoded.len().div_ceil(V::COUNT))
+            {
+                points.extend(&decoding.finish(power)?[..V::COUNT]);
+            }
+        }
+        points.truncate(encoded.len());
+        Some(points)
+    }
+}
+
+/// How many vectors of encodings take their square roots in turns.
+const ROOTS_AT_ONCE: usize = 4;
+
+/// An encoding in each lane, decoded up to the inverse square root of `w`.
+struct Decoding<V> {
+    s: Coordinate<V>,
+    is_canonical: Mask,
+    u1: Coordinate<V>,
+    u2: Coordinate<V>,
+    v: Coordinate<V>,
+    w: Coordinate<V>,
+}
+
+impl<V: Lanes> Decoding<V> {
+    /// Missing encodings count as zeros, which mean the identity.
+    fn new(encoded: &[[u8; POINT_BYTES]]) -> Self {
         compiled_for!(V, {
             let (zero, one) = (Coordinate::<V>::zero(), Coordinate::one());
             let (s, is_canonical) = Coordinate::from_bytes(encoded);
@@ -51,10 +82,16 @@ impl Affine {
             let (u1, u2) = (one.sub(s_squared), one.add(s_squared));
             let u2_squared = u2.square();
             let v = zero.sub(Coordinate::constant(D).mul(u1.square())).sub(u2_squared);
+            Self { s, is_canonical, u1, u2, v, w: v.mul(u2_squared) }
+        })
+    }
 
+    /// Takes the root power `r` of `w`.
+    fn finish(&self, r: Coordinate<V>) -> Option<[Affine; MAX_LANES]> {
+        compiled_for!(V, {
+            let (zero, one) = (Coordinate::<V>::zero(), Coordinate::one());
+            let &Self { s, is_canonical, u1, u2, v, w } = self;
             // If w is a square other than zero, w r² is ±1. The sign of r cancels below.
-            let w = v.mul(u2_squared);
-            let r = w.root_power();
             let unit = w.mul(r.square());
             let (is_root, is_turned) = (unit.equals(one), unit.equals(zero.sub(one)));
             let inverse_root = r.replace(is_turned, r.mul(Coordinate::constant(ROOT_OF_MINUS_ONE)));
@@ -66,7 +103,7 @@ impl Affine {
             let t = x.mul(y);
             let refused = s.is_negative() | t.is_negative() | y.equals(zero);
             let valid = is_canonical & (is_root | is_turned) & !refused;
-            (valid == V::ALL).then_some(Triple::split([x, y, t]).map(Self))
+            (valid == V::ALL).then_some(Triple::split([x, y, t]).map(Affine))
         })
     }
 }
@@ -147,8 +184,8 @@ impl<V: Lanes> Point<V> {
             self = self.add(&Self { x, y, z, t });
         }
         let is_zero = |coordinate: Coordinate<V>| coordinate.equals(Coordinate::zero());
-        // No point has z = 0. But all zeros is what a fault would decay to, and it must not pass.
-        (is_zero(self.x) | is_zero(self.y)) & !is_zero(self.z) == V::ALL
+        // No point has z = 0, or x = y = 0. But zeros are what a fault would decay to.
+        (is_zero(self.x) ^ is_zero(self.y)) & !is_zero(self.z) == V::ALL
     }
 }
 

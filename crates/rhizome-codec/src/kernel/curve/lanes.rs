@@ -45,9 +45,3 @@ pub(super) trait Lanes: Copy {
     /// As `product`.
     fn square(a: &[Self; 5]) -> [Self; 5];
 }
-
-/// The lanes that `includes` picks.
-#[inline(always)]
-pub(super) fn mask<V: Lanes>(includes: impl Fn(usize) -> bool) -> Mask {
-    (0..V::COUNT).fold(0, |mask, lane| mask | Mask::from(includes(lane)) << lane)
-}

@@ -63,33 +63,36 @@ use super::{Instructions, Kernel};
 use crate::field::Element;
 use crate::{GENERATION_PIECES, POINT_BYTES};
 use edwards::Affine;
-use lanes::Lanes;
-use sums::Comb;
+use sums::{CommitmentCombs, GeneratorCombs};
 
 /// Decoded ristretto255 points.
-#[derive(Clone)]
 pub(crate) struct Points(Vec<Affine>);
 
 impl Points {
     /// Nothing if an encoding is invalid, or if this thread uses the portable kernel.
     pub(crate) fn decode(encoded: &[[u8; POINT_BYTES]]) -> Option<Self> {
-        let mut points = Vec::with_capacity(encoded.len());
-        with_lanes!(V => for group in encoded.chunks(V::COUNT) {
-            points.extend(&Affine::decode::<V>(group)?[..group.len()]);
-        })?;
-        Some(Self(points))
+        with_lanes!(V => Affine::decode::<V>(encoded))?.map(Self)
+    }
+}
+
+/// Tables of the sums of a generation's commitments, 256 bytes for each.
+#[derive(Clone)]
+pub(crate) struct Commitments(CommitmentCombs);
+
+impl Commitments {
+    /// Nothing if this thread uses the portable kernel.
+    pub(crate) fn new(points: &Points) -> Option<Self> {
+        with_lanes!(V => Self(CommitmentCombs::of_commitments::<V>(&points.0)))
     }
 }
 
 /// Tables of the multiples of fixed points, 16 KB for each.
-pub(crate) struct Generators(Vec<Comb>);
+pub(crate) struct Generators(GeneratorCombs);
 
 impl Generators {
     /// Nothing if this thread uses the portable kernel.
     pub(crate) fn new(points: &Points) -> Option<Self> {
-        let mut combs = Vec::with_capacity(points.0.len());
-        with_lanes!(V => combs.extend(points.0.chunks(V::COUNT).flat_map(Comb::for_each::<V>)))?;
-        Some(Self(combs))
+        with_lanes!(V => Self(GeneratorCombs::of_generators::<V>(&points.0)))
     }
 
     /// Whether `<row, G> = Σ multiplier · point`, for a row no wider than the generators and
@@ -97,10 +100,10 @@ impl Generators {
     pub(crate) fn vartime_equals(
         &self,
         row: &[Element],
-        terms: &[(&Points, &[i128; GENERATION_PIECES])],
+        terms: &[(&Commitments, &[i128; GENERATION_PIECES])],
     ) -> Option<bool> {
-        let terms = terms.iter().flat_map(|(points, by)| points.0.iter().zip(by.iter().copied()));
-        with_lanes!(V => sums::are_equal::<V>(&self.0, row, &terms.collect::<Vec<_>>()))
+        let terms: Vec<_> = terms.iter().map(|(points, by)| (&points.0, &by[..])).collect();
+        with_lanes!(V => sums::are_equal::<V>(&self.0, row, &terms))
     }
 }
 

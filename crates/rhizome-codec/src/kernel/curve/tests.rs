@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::coordinate::{Coordinate, Triple};
 use super::edwards::Point;
-use super::lanes::MAX_LANES as LANES;
+use super::lanes::{Lanes, MAX_LANES as LANES};
 use super::*;
 use crate::{MAX_WIDTH, field};
 
@@ -65,6 +65,10 @@ fn with_each_kernel(test: fn(&mut StdRng)) {
 
 fn tables(points: &Points) -> Generators {
     Generators::new(points).expect("a kernel with lanes")
+}
+
+fn sums_of(points: &Points) -> Commitments {
+    Commitments::new(points).expect("a kernel with lanes")
 }
 
 fn random_scalar(rng: &mut StdRng) -> Scalar {
@@ -181,7 +185,7 @@ fn the_fixed_side_matches_dalek_at_any_width() {
                 let row: Vec<_> = scalars.iter().map(field::from_scalar).collect();
                 let sum: RistrettoPoint = scalars.iter().zip(&points).map(|(s, p)| s * p).sum();
                 for (claimed, holds) in [(sum, true), (sum + BASE, false), (-sum, sum == -sum)] {
-                    let terms = [(&decoded(&[claimed]), &[1; GENERATION_PIECES])];
+                    let terms = [(&sums_of(&decoded(&[claimed])), &[1; GENERATION_PIECES])];
                     assert_eq!(generators.vartime_equals(&row, &terms), Some(holds));
                 }
             }
@@ -194,7 +198,6 @@ fn the_short_side_matches_dalek_at_any_length() {
     with_each_kernel(|rng| {
         for bits in 0..=95 {
             let (mut sum, mut generations) = (RistrettoPoint::identity(), Vec::new());
-            // Twenty generations take more than one pass.
             for _ in 0..if bits % 16 == 0 { 20 } else { 2 } {
                 let points = awkward_points(rng.random_range(1..=GENERATION_PIECES), rng);
                 let most = (1_i128 << bits) - 1;
@@ -202,7 +205,7 @@ fn the_short_side_matches_dalek_at_any_length() {
                     [0, most, -most, rng.random_range(-most..=most)][rng.random_range(0..4)]
                 });
                 sum += by.iter().zip(&points).map(|(&by, p)| times(by, p)).sum::<RistrettoPoint>();
-                generations.push((decoded(&points), by));
+                generations.push((sums_of(&decoded(&points)), by));
             }
             let terms: Vec<_> = generations.iter().map(|(points, by)| (points, by)).collect();
             let generators = tables(&decoded(&[sum, BASE]));
@@ -237,7 +240,7 @@ fn all_four_representatives_of_an_element_are_equal() {
             let generators = tables(&in_lane(lane, left));
             let small = [(); GENERATION_PIECES].map(|()| rng.random::<i16>());
             let (row, by) = (small.map(i64::from).map(field::from_integer), small.map(i128::from));
-            let terms = [(&in_lane(lane, right), &by)];
+            let terms = [(&sums_of(&in_lane(lane, right)), &by)];
             assert_eq!(generators.vartime_equals(&row[..V::COUNT], &terms), Some(true));
             assert_eq!(generators.vartime_equals(&row[1..=V::COUNT], &terms), Some(false));
         }
@@ -250,7 +253,7 @@ fn a_sum_that_is_no_point_never_passes() {
     with_each_kernel(|_| {
         // Doubling (0, 0), which is not on the curve, gives all zeros for ever.
         let broken = Points(vec![Affine(Triple::small(0, 0, 0))]);
-        let terms = [(&broken, &[1 << 40; GENERATION_PIECES])];
+        let terms = [(&sums_of(&broken), &[1 << 40; GENERATION_PIECES])];
         assert_eq!(tables(&decoded(&[BASE])).vartime_equals(&[], &terms), Some(false));
     });
 }
