@@ -76,7 +76,7 @@ pub(crate) fn is_canonical(words: &Element) -> bool {
 
 /// `Σ columns[i] · 2^(64 i)` modulo ℓ. The sum must be below 2^314 in magnitude.
 #[inline(always)]
-fn reduce(columns: [i128; 4]) -> Element {
+pub(crate) fn reduce(columns: [i128; 4]) -> Element {
     // The top column alone gives the quotient nearly always, and then one pass of carries will do.
     let quotient = i128::from((columns[3] >> 60) as i64);
     let (words, top) = subtract_orders(columns, quotient);
@@ -105,25 +105,6 @@ fn settle(words: Element, top: i128) -> Element {
     } else {
         subtract_orders(columns(words, top), 1).0
     }
-}
-
-/// `Σ weight · row`. The weights' magnitudes must add up to less than 2^61.
-/// A row shorter than `width` counts as padded with zeros.
-pub(crate) fn weighted_sum<'a>(
-    width: usize,
-    terms: impl Iterator<Item = (i64, &'a [Element])>,
-) -> Vec<Element> {
-    let mut columns = vec![[0_i128; 4]; width];
-    for (weight, row) in terms {
-        let product = |word| (u128::from(weight.unsigned_abs()) * u128::from(word)) as i128;
-        let pairs = columns.as_flattened_mut().iter_mut().zip(row.as_flattened());
-        match weight {
-            1.. => pairs.for_each(|(column, &word)| *column += product(word)),
-            0 => {}
-            ..0 => pairs.for_each(|(column, &word)| *column -= product(word)),
-        }
-    }
-    columns.into_iter().map(reduce).collect()
 }
 
 /// `Σ weight · row`, for at most 2^16 rows that lie one after another.

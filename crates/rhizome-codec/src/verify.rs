@@ -7,7 +7,8 @@ use std::ptr;
 
 use rand::CryptoRng;
 
-use crate::field::{self, Element};
+use crate::field::Element;
+use crate::kernel::weighted_sum;
 use crate::{Coefficients, Commitments, GENERATION_PIECES, Generators, Piece, multiscalar};
 
 /// A batch with an invalid piece passes with probability at most 2^-40. A sender gets one try: it
@@ -157,11 +158,7 @@ impl<'a> Equation<'a> {
                 *sum += i128::from(weight * i64::from(value));
             }
         }
-        Some(Self {
-            generators,
-            payload: field::weighted_sum(width, payloads.into_iter()),
-            generations,
-        })
+        Some(Self { generators, payload: weighted_sum(width, &payloads), generations })
     }
 
     fn holds(&self) -> bool {

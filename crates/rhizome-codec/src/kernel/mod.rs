@@ -23,6 +23,7 @@ pub(crate) mod residues;
 mod rows;
 #[cfg(test)]
 mod tests;
+mod weighted;
 mod words;
 
 use std::cell::Cell;
@@ -32,6 +33,7 @@ use limbs::LINES;
 pub(crate) use limbs::{Factors, Limbs, Lines, MAX_WEIGHT_BITS, Weights};
 pub(crate) use portable::inner_product;
 use residues::Residues;
+pub(crate) use weighted::weighted_sum;
 
 thread_local! {
     static CURRENT: Cell<Kernel> = Cell::new(Kernel::available().last().unwrap_or(Kernel::PORTABLE));

@@ -233,9 +233,25 @@ fn weighted_sums_match_dalek() {
             let column = |j| weights.iter().zip(values.chunks(WIDTH)).map(|t| term(t, j)).sum();
             let expected: Vec<Scalar> = (0..WIDTH).map(column).collect();
             let all = elements(&values);
-            let sum = field::weighted_sum(WIDTH, weights.into_iter().zip(all.chunks(WIDTH)));
-            assert_eq!(sum, elements(&expected));
+            let terms: Vec<_> = weights.into_iter().zip(all.chunks(WIDTH)).collect();
+            for kernel in Kernel::available() {
+                kernel.select();
+                assert_eq!(weighted_sum(WIDTH, &terms), elements(&expected), "{kernel:?}");
+            }
         }
+    }
+}
+
+#[test]
+fn a_weighted_sum_has_room_for_the_most_terms_and_pads_short_rows() {
+    const TERMS: usize = 1 << 16;
+    let full = [[u64::MAX, u64::MAX, u64::MAX, (1 << 60) - 1]; 3];
+    for (kernel, weight) in Kernel::available().flat_map(|k| [(k, (1 << 40) - 1), (k, -1)]) {
+        kernel.select();
+        let times = field::to_scalar(&field::from_integer(weight * TERMS as i64));
+        let sum = field::from_scalar(&(times * field::to_scalar(&full[0])));
+        let terms = vec![(weight, &full[..]); TERMS];
+        assert_eq!(weighted_sum(6, &terms), [[sum; 3], [[0; 4]; 3]].concat(), "{kernel:?}");
     }
 }
 
@@ -248,7 +264,7 @@ fn small_sums_match_weighted_ones() {
         for weights in [[i16::MAX; ROWS], [i16::MIN; ROWS], rng.random()] {
             let all = elements(&values);
             let terms = weights.map(i64::from).into_iter().zip(all.chunks(WIDTH));
-            let expected = field::weighted_sum(WIDTH, terms);
+            let expected = weighted_sum(WIDTH, &terms.collect::<Vec<_>>());
             for kernel in Kernel::available() {
                 kernel.select();
                 assert_eq!(field::small_sum(&weights, &all, WIDTH), expected);
