@@ -42,23 +42,26 @@ mod score;
 mod slot;
 mod trees;
 
-// Which blocks exist, and what goes out next.
+// What goes out next.
 mod output;
 mod uplink;
-mod window;
 
-// Blocks in memory: pushed down the trees, and pulled when late.
+// One block in memory: pushed down the trees, and pulled when late.
 mod transfer;
-mod transfers;
 
-// Where they come from.
-mod catch_up;
+// The table of blocks, and what the neighbours say that they hold.
+mod inventories;
+mod table;
+
+// What puts blocks into the table, and fills them.
+mod answers;
+mod fetcher;
+mod gate;
+mod intake;
+mod loads;
 mod produce;
 mod search;
 mod verify;
-
-// A block's life, from its header to the disk.
-mod blocks;
 
 // What the trace samples of all these.
 mod sampler;
@@ -86,6 +89,6 @@ pub use rhizome_overlay::{
     AddressError, Identity, KeyFileError, Member, MemberAddress, MemberFault, Pin, Place,
     PublicKey, Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError,
 };
+pub use table::Hold;
 pub use uplink::{Outgoing, Transmit};
-pub use window::Hold;
 pub use wire::{Binding, Tag};

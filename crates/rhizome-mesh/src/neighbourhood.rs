@@ -1,6 +1,8 @@
 //! All that a node knows of its neighbours regardless of any block. Every decision about a block
 //! reads it, and none changes it.
 
+use std::time::Duration;
+
 use rhizome_link::{Grant, LinkStats, PeerId, Time};
 use rhizome_overlay::{Role, Roster};
 use rhizome_trace::Recorder;
@@ -13,6 +15,7 @@ use crate::score::Scores;
 use crate::slot::{PerSlot, Slot};
 use crate::time::in_ms;
 use crate::trees::Trees;
+use crate::wire::piece_wire_bytes;
 
 /// How many bytes of events the flight recorder keeps: about twenty minutes of large blocks.
 const TRACE_BYTES: usize = 4 << 20;
@@ -70,6 +73,13 @@ impl Neighbourhood {
         self.congestion.leave(slot);
         self.trees.reset(slot);
         failed
+    }
+
+    /// The time between the pieces of a run. Other neighbours share the downlink, so each piece is
+    /// taken to need 1.5 times its own time on it.
+    pub fn piece_spacing(&self, width: usize) -> Duration {
+        let bits = piece_wire_bytes(width) as u64 * 8 * 3 / 2;
+        Duration::from_nanos(bits * 1_000_000_000 / self.congestion.downlink_rate())
     }
 
     /// Each neighbour, as an operator sees it.

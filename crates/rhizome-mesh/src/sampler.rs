@@ -8,8 +8,8 @@ use rhizome_trace::Quantity::*;
 use crate::backend::Backend;
 use crate::neighbourhood::Neighbourhood;
 use crate::report::in_mbit;
-use crate::time::in_ms;
-use crate::transfers::{TIMER_SLACK, Transfers};
+use crate::table::Table;
+use crate::time::{TIMER_SLACK, in_ms};
 
 /// The time between samples while a block is in memory. An idle node takes a quarter as many.
 const PERIOD: Duration = Duration::from_millis(240);
@@ -38,18 +38,18 @@ impl Sampler {
         &mut self,
         now: Time,
         around: &Neighbourhood,
-        transfers: &Transfers<B>,
+        table: &Table<B>,
         backlog: Duration,
         control_bytes: u64,
     ) {
-        if now - self.sampled_at < PERIOD * if transfers.len() > 0 { 1 } else { 4 } {
+        if now - self.sampled_at < PERIOD * if table.open_len() > 0 { 1 } else { 4 } {
             return;
         }
         let next = Sampler { sampled_at: now, control_bytes, ..Sampler::default() };
         let past = std::mem::replace(self, next);
         let Neighbourhood { congestion, scores, trees, trace, .. } = around;
-        let gathering = transfers.blocks().filter(|block| !block.is_own() && block.lacking() > 0);
-        let in_flight = transfers.in_flight(now, around).filter(|block| block.lacking > 0);
+        let gathering = table.blocks().filter(|block| !block.is_own() && block.lacking() > 0);
+        let in_flight = table.in_flight(now, around).filter(|block| block.lacking > 0);
         let node = [
             (UplinkLimit, Some(in_mbit(congestion.uplink_rate()))),
             (DownlinkLimit, congestion.downlink_limit().map(in_mbit)),

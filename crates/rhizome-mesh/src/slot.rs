@@ -1,10 +1,18 @@
 //! Small tables and sets with one place for each neighbour.
 
+use rhizome_link::PeerId;
 use rhizome_overlay::MAX_NEIGHBOURS;
 
 /// A neighbour's index in every per-neighbour table, below [`MAX_NEIGHBOURS`]. It is fixed while
 /// the link lasts and is then given to another peer, so whatever outlives a link uses a `PeerId`.
 pub(crate) type Slot = usize;
+
+/// The neighbour that a frame came from.
+#[derive(Clone, Copy)]
+pub(crate) struct Sender {
+    pub slot: Slot,
+    pub id: PeerId,
+}
 
 /// A value for every slot, occupied or not.
 pub(crate) type PerSlot<T> = [T; MAX_NEIGHBOURS];

@@ -8,6 +8,9 @@ use rhizome_link::Time;
 /// uplink before any older block.
 pub(crate) const LIVE_FOR: Duration = Duration::from_secs(4);
 
+/// Timers are this late on a host with cores to spare.
+pub(crate) const TIMER_SLACK: Duration = Duration::from_millis(2);
+
 /// The mesh's two periodic tasks. Feedback, verification and pacing have deadlines of their own.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Timer {

@@ -20,17 +20,16 @@ use rhizome_overlay::Identity;
 
 use self::queue::Queue;
 use crate::backend::Backend;
-use crate::catch_up::Missing;
 use crate::config::Config;
 use crate::header::{Header, SignedHeader};
+use crate::inventories::Inventories;
 use crate::job::{BlockId, Commit, Task};
 use crate::names::BlockName;
 use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbours;
 use crate::report::PublishError;
+use crate::table::{Hold, State, Table, retention};
 use crate::transfer::{InFlight, Stage, Transfer};
-use crate::transfers::Transfers;
-use crate::window::{Hold, State, Window};
 
 /// The most blocks of its own that a node has in hand and not yet stored.
 const MAX_IN_HAND: usize = 16;
@@ -73,7 +72,7 @@ pub(crate) struct Producer<B: Backend> {
     queue: Queue<Task<B>>,
     sources: BTreeMap<BlockId, Source>,
     /// The stored block that is being read from disk to be sent again.
-    resending: Option<u64>,
+    resending: Option<BlockName>,
     /// When the oldest link came up, and the lowest height that has been sent again since, or
     /// did not need to be.
     resent: Option<(Time, u64)>,
@@ -138,31 +137,33 @@ impl<B: Backend> Producer<B> {
     /// for the block.
     pub fn sign(
         &mut self,
-        draft: Header,
-        bytes: Bytes,
-        missing: &Missing<'_, B>,
+        now: Time,
+        (draft, bytes): (Header, Bytes),
+        config: &Config,
+        table: &Table<B>,
+        inventories: &Inventories,
         neighbours: &Neighbours,
     ) -> Result<(), PublishError> {
-        let (height, &Missing { now, window, transfers, .. }) = (draft.height, missing);
-        if let Some(entry) = window.get(height) {
+        let height = draft.height;
+        if let Some(entry) = table.listed(height) {
             return Err(PublishError::Taken { hash: entry.header.hash() });
         } else if self.is_signing(height) {
             return Err(PublishError::InProgress);
         }
         let signing = self.signing.keys().last().copied().unwrap_or(0);
-        if height <= signing || !window.lacks(height) {
+        if height <= signing || !table.lacks(height) {
             return Err(PublishError::BadHeight);
         }
-        self.check_room(transfers)?;
-        if !window.has_room_for(height, self.identity.key())
+        self.check_room(table)?;
+        if !retention::has_room_for(table, height, self.identity.key())
             || self.queue.is_full(now)
-            || self.would_evict_unspread(height, missing, neighbours)
+            || self.would_evict_unspread(now, height, config, table, inventories, neighbours)
         {
             return Err(PublishError::Busy);
         }
 
         self.signing.insert(height, draft.geometry.sources());
-        let mut header = Header { previous: window.before(height).max(signing), ..draft };
+        let mut header = Header { previous: table.before(height).max(signing), ..draft };
         if self.queue.has_backlog(now) {
             // Parity buys time with bytes, and in a backlog bytes are time.
             header.geometry = header.geometry.with_parity(0).unwrap_or(header.geometry);
@@ -170,8 +171,8 @@ impl<B: Backend> Producer<B> {
         let parity = plan::usual_parity(
             header.geometry,
             neighbours.mean_loss_out(),
-            window.block_interval(),
-            missing.config,
+            table.block_interval(),
+            config,
         )
         .min(header.geometry.parity_count());
         // One generation is left out of the count, so that a tiny block is not charged for a full one.
@@ -185,15 +186,17 @@ impl<B: Backend> Producer<B> {
     pub fn poll_signing(
         &mut self,
         now: Time,
-        transfers: &Transfers<B>,
+        table: &Table<B>,
         around: &Neighbourhood,
     ) -> Option<Task<B>> {
         let queued = self.queue.len();
         self.queue.pop(now, || {
             let let_go = self.signing.iter().take(self.signing.len().saturating_sub(queued));
-            let unsigned = let_go.filter(|&(&height, _)| transfers.block(height).is_none());
+            let unsigned = let_go.filter(|&(&height, _)| {
+                table.at(height).all(|transfer| !transfer.block().is_own())
+            });
             let unsigned = unsigned.map(|(_, &lacking)| InFlight { lacking, taken: 0.0 });
-            transfers.in_flight(now, around).chain(unsigned).sum()
+            table.in_flight(now, around).chain(unsigned).sum()
         })
     }
 
@@ -210,11 +213,10 @@ impl<B: Backend> Producer<B> {
         &self,
         draft: Header,
         bytes: Bytes,
-        window: &Window,
-        transfers: &Transfers<B>,
+        table: &Table<B>,
     ) -> Result<Task<B>, PublishError> {
-        let listed = window.get(draft.height).ok_or(PublishError::BadHeight)?;
-        self.check_room(transfers)?;
+        let listed = table.listed(draft.height).ok_or(PublishError::BadHeight)?;
+        self.check_room(table)?;
         let header = Header { previous: listed.header.fields().previous, ..draft };
         Ok(Task::Sign { identity: self.identity.clone(), header, bytes })
     }
@@ -224,22 +226,24 @@ impl<B: Backend> Producer<B> {
     /// time without any neighbour does not count.
     fn would_evict_unspread(
         &self,
+        now: Time,
         height: u64,
-        missing: &Missing<'_, B>,
+        config: &Config,
+        table: &Table<B>,
+        inventories: &Inventories,
         neighbours: &Neighbours,
     ) -> bool {
-        let &Missing { now, config, window, inventories, .. } = missing;
         let linked_at = neighbours.iter().map(|(_, it)| it.joined_at).min().unwrap_or(now);
         let is_spreading = |(beyond, older): (usize, u64)| {
             // Every window keeps its slack for longer than a block that is sent now needs to spread.
-            let is_new = window
-                .get(older)
+            let is_new = table
+                .listed(older)
                 .is_none_or(|it| !it.is_recovered && now - it.listed_at < SPREADS_WITHIN);
-            if is_new && beyond < window.slack() {
+            if is_new && beyond < retention::slack(table) {
                 return false;
             }
-            let Some(entry) = window.get(older) else { return older != height };
-            let patience = match inventories.holders(older).count() {
+            let Some(entry) = table.listed(older) else { return older != height };
+            let patience = match inventories.holders(older).len() {
                 0 if config.copies() == 0 => Duration::ZERO,
                 0 if entry.hold != Hold::Spread && !inventories.have_moved_past(older) => {
                     FIRST_COPY_WITHIN
@@ -252,19 +256,12 @@ impl<B: Backend> Producer<B> {
                 _ => Duration::ZERO,
             };
             let is_held = matches!(entry.hold, Hold::Until(until) if now < until);
-            entry.header.fields().producer == self.identity.key()
-                && !matches!(entry.state, State::Missing(_))
+            table.is_own(&entry.header)
+                && !matches!(entry.state, State::Missing { .. })
                 && (is_held || now - entry.listed_at.max(linked_at) < patience)
         };
         let added: Vec<_> = self.signing.keys().copied().chain([height]).collect();
-        window.pushed_out_by(&added).into_iter().enumerate().any(is_spreading)
-    }
-
-    /// The highest height in the window that this node has signed.
-    pub fn newest_signed(&self, window: &Window) -> Option<u64> {
-        let (key, mut known) =
-            (self.identity.key(), window.newest_first().map(|it| it.header.fields()));
-        known.find(|header| header.producer == key).map(|header| header.height)
+        retention::pushed_out_by(table, &added).into_iter().enumerate().any(is_spreading)
     }
 
     /// The name of a block to read from disk and send live again.
@@ -275,13 +272,14 @@ impl<B: Backend> Producer<B> {
     /// newest first, whenever no other block is on its way.
     pub fn poll_resend(
         &mut self,
-        missing: &Missing<'_, B>,
+        now: Time,
+        table: &Table<B>,
+        inventories: &Inventories,
         around: &Neighbourhood,
     ) -> Option<BlockName> {
-        let &Missing { now, window, inventories, transfers, .. } = missing;
         let linked_at = around.neighbours.sources().map(|(_, it)| it.joined_at).min()?;
         let below = self.resent.filter(|it| it.0 == linked_at).map_or(u64::MAX, |it| it.1);
-        let entry = window.newest_first().find(|entry| {
+        let entry = table.newest_first().find(|entry| {
             let header = entry.header.fields();
             header.height < below
                 && entry.listed_at <= linked_at
@@ -291,27 +289,27 @@ impl<B: Backend> Producer<B> {
         if inventories.do_most_hold(height) {
             self.resent = Some((linked_at, height));
         }
-        let is_due = entry.state == State::Held
+        let is_due = entry.is_held()
             && inventories.synced(now).is_ok()
             && inventories.do_most_lack(height)
             && self.signing.is_empty()
             && self.resending.is_none()
-            && transfers.in_flight(now, around).all(|it| it.lacking == 0);
+            && table.in_flight(now, around).all(|it| it.lacking == 0);
         is_due.then(|| {
-            (self.resending, self.resent) = (Some(height), Some((linked_at, height)));
+            (self.resending, self.resent) = (Some(entry.header.name()), Some((linked_at, height)));
             entry.header.name()
         })
     }
 
-    /// The disk has answered for a height. Returns whether that block is to be sent again.
-    pub fn handle_loaded(&mut self, height: u64) -> bool {
-        self.resending.take_if(|own| *own == height).is_some()
+    /// The disk has answered for a block. Returns whether that block is to be sent again.
+    pub fn handle_loaded(&mut self, name: BlockName) -> bool {
+        self.resending.take_if(|own| *own == name).is_some()
     }
 
     /// The highest height up to this one that is known, reached or being signed, or 0.
-    pub fn step_from(&self, window: &Window, height: u64) -> u64 {
-        let listed = window.get(height).map_or(window.before(height), |_| height);
-        let reached = window.position.get().unwrap_or(0).min(height);
+    pub fn step_from(&self, table: &Table<B>, height: u64) -> u64 {
+        let listed = table.listed(height).map_or(table.before(height), |_| height);
+        let reached = table.position().get().unwrap_or(0).min(height);
         self.signing.range(..=height).fold(listed.max(reached), |a, (&b, _)| a.max(b))
     }
 
@@ -320,17 +318,17 @@ impl<B: Backend> Producer<B> {
         &self,
         height: u64,
         len: usize,
-        window: &Window,
-        transfers: &Transfers<B>,
+        table: &Table<B>,
     ) -> Result<Option<SignedHeader>, PublishError> {
-        let lost = window.get(height).filter(|entry| {
-            entry.header.fields().producer == self.identity.key()
+        let lost = table.listed(height).filter(|entry| {
+            table.is_own(&entry.header)
                 && entry.header.block_len() == len
-                && matches!(entry.state, State::Missing(_) | State::Fetching)
-                && transfers.block(height).is_none_or(|block| !block.is_own())
+                && entry.is_lacking()
+                && entry.stage() != Some(Stage::Storing)
+                && table.block(height).is_none_or(|block| !block.is_own())
         });
         let Some(entry) = lost else { return Ok(None) };
-        self.check_room(transfers)?;
+        self.check_room(table)?;
         Ok(Some(entry.header.clone()))
     }
 
@@ -362,15 +360,15 @@ impl<B: Backend> Producer<B> {
     }
 
     /// The host has cancelled a block. If it is the one that has the uplink, the next need not wait.
-    pub fn handle_cancelled(&mut self, now: Time, height: u64, window: &Window) {
-        if self.newest_signed(window) == Some(height) && self.signing.len() == self.queue.len() {
+    pub fn handle_cancelled(&mut self, now: Time, height: u64, table: &Table<B>) {
+        if table.newest_signed() == Some(height) && self.signing.len() == self.queue.len() {
             self.queue.cancel_last(now);
         }
     }
 
-    /// Lets go of the bytes of blocks whose transfers have ended.
-    pub fn forget_ended(&mut self, transfers: &Transfers<B>) {
-        self.sources.retain(|&id, _| transfers.find(id).is_some());
+    /// Lets go of the bytes of a block whose transfer has ended.
+    pub fn handle_closed(&mut self, id: BlockId) {
+        self.sources.remove(&id);
     }
 
     pub fn chunk(&self, id: BlockId, generation: usize) -> Option<Bytes> {
@@ -382,13 +380,13 @@ impl<B: Backend> Producer<B> {
     pub fn commit_ahead(
         &mut self,
         now: Time,
-        transfers: &Transfers<B>,
+        table: &Table<B>,
         uplink_bits_per_s: u64,
         tasks: &mut VecDeque<Task<B>>,
     ) -> bool {
         let mut any_left = false;
         for (&id, source) in &mut self.sources {
-            let Some(transfer) = transfers.find(id) else { continue };
+            let Some(transfer) = table.find(id) else { continue };
             let (block, width) = (transfer.block(), source.geometry.width());
             let each = plan::generation_time(width, uplink_bits_per_s);
             let sent = block.born().map_or(0, |born| (now - born).div_duration_f32(each) as usize);
@@ -413,8 +411,8 @@ impl<B: Backend> Producer<B> {
         any_left
     }
 
-    fn check_room(&self, transfers: &Transfers<B>) -> Result<(), PublishError> {
-        let unstored = transfers.blocks().filter(|it| it.is_own() && it.stage() != Stage::Stored);
+    fn check_room(&self, table: &Table<B>) -> Result<(), PublishError> {
+        let unstored = table.blocks().filter(|it| it.is_own() && it.stage() != Stage::Stored);
         let has_room = unstored.count() + self.signing.len() < MAX_IN_HAND;
         has_room.then_some(()).ok_or(PublishError::Busy)
     }

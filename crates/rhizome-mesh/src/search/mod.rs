@@ -21,23 +21,23 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rhizome_link::{Pacer, PeerId, Time};
+use rhizome_link::{Pacer, Time};
 
 use self::floods::Floods;
-pub(crate) use self::one::Pull;
-use self::one::{Offer, Pace, Search};
+use self::one::{Offer, Pace, Pull, Search};
 use crate::backend::Backend;
 use crate::config::Config;
 use crate::event::{Block, Event, Fetched};
 use crate::header::SignedHeader;
+use crate::job::Task;
 use crate::names::{BlockHash, BlockName};
+use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbours;
 use crate::output::Output;
-use crate::slot::{Slot, Slots};
-use crate::transfer::{Assembly, Stage};
-use crate::transfers::Transfers;
+use crate::slot::{Sender, Slot, Slots};
+use crate::table::Table;
+use crate::transfer::Stage;
 use crate::uplink::Uplink;
-use crate::window::{State, Window};
 use crate::wire::{Query, Tag};
 
 /// How long a search for this node's host may take before it is reported as failed.
@@ -55,15 +55,6 @@ const LOOKUP_BYTES: usize = 512 << 10;
 
 /// A neighbour has passed on a false signature. No honest node does, so this is proof against it.
 pub(crate) struct Forged;
-
-/// What a search needs to know of the rest of the node.
-pub(crate) struct Context<'a, B: Backend> {
-    pub now: Time,
-    pub config: &'a Config,
-    pub window: &'a Window,
-    pub transfers: &'a Transfers<B>,
-    pub neighbours: &'a Neighbours,
-}
 
 #[derive(Default)]
 pub(crate) struct Searches {
@@ -98,17 +89,8 @@ impl Searches {
         self.ended.extend(is_own.then(|| Fetched { name, block: block.cloned() }));
     }
 
-    /// A rival is complete and has matched its hash. If this node signed it, the host is given it
-    /// now. Any other goes to the host only if it asks, in [`Self::advance`].
-    pub fn handle_rival<B: Backend>(&self, block: &Assembly<B>, out: &mut Output<B>) {
-        if block.is_own() {
-            out.events.push_back(Event::Rival(block.to_block()));
-        } else if !self.is_own(block.header().name()) {
-            out.counters.blocks_relayed_by_hash += 1;
-        }
-    }
-
-    fn is_own(&self, name: BlockName) -> bool {
+    /// Whether the host is waiting for a block.
+    pub fn is_own(&self, name: BlockName) -> bool {
         self.by_name.get(&name).is_some_and(|search| search.own_since().is_some())
     }
 
@@ -142,7 +124,7 @@ impl Searches {
         &mut self,
         now: Time,
         config: &Config,
-        (slot, sender): (Slot, PeerId),
+        Sender { slot, id: sender }: Sender,
         Query { name, flood }: Query,
     ) -> Result<(), Forged> {
         let is_seeker = flood.is_none_or(|it| config.roster.id(&it.asker) == Some(sender));
@@ -234,33 +216,67 @@ impl Searches {
         self.by_name.get(&name).is_some_and(Search::has_askers)
     }
 
-    /// Sends what is due for one search, and says whom to pull its block from.
+    /// Sends what is due for one search, and has its block pulled from the neighbours that offer it.
     pub fn advance<B: Backend>(
         &mut self,
+        now: Time,
         name: BlockName,
-        context: &Context<'_, B>,
+        config: &Config,
+        table: &mut Table<B>,
+        around: &Neighbourhood,
+        out: &mut Output<B>,
+    ) {
+        for Pull { header, generators, from } in
+            self.poll_pulls(now, name, config, table, &around.neighbours, out)
+        {
+            if self.is_own(name) {
+                table.resume(now, &header, around);
+            }
+            if table.tagged(name.height, header.tag()).is_none() {
+                out.review_at_once(now);
+                if table.wants(&header) {
+                    table.fetch(now, name.height, from, around);
+                } else if header.fields().fits(&config.roster) {
+                    // The header goes to the gate too, which lists it or finds a dispute.
+                    out.tasks.push_back(Task::Header {
+                        from: around.me,
+                        header: header.clone(),
+                        born: None,
+                    });
+                }
+            }
+            let id = table.open(now, header, generators, around);
+            if let Some(transfer) = table.find_mut(id) {
+                transfer.seek(now, from, around);
+            }
+        }
+    }
+
+    fn poll_pulls<B: Backend>(
+        &mut self,
+        now: Time,
+        name: BlockName,
+        config: &Config,
+        table: &Table<B>,
+        neighbours: &Neighbours,
         out: &mut Output<B>,
     ) -> Vec<Pull> {
-        let &Context { now, config, window, transfers, neighbours } = context;
-        let in_memory = transfers.named(name).map(|it| it.block());
+        let in_memory = table.named(name).map(|transfer| transfer.block());
         let is_whole = |stage| matches!(stage, Stage::Storing | Stage::Refused(_) | Stage::Stored);
-        let whole = transfers.named(name).find(|it| is_whole(it.block().stage()));
-        if let Some(transfer) = whole.filter(|_| self.is_own(name)) {
-            let block = transfer.block().to_block();
+        let whole = in_memory.clone().find(|block| is_whole(block.stage()));
+        if let Some(whole) = whole.filter(|_| self.is_own(name)) {
+            let block = whole.to_block();
             self.end(now, name, Some(&block));
-            // Below the window, the host's log could not tell whether it has delivered the block before.
+            // Below the floor, the host's log could not tell whether it has delivered the block before.
             // Nor is a block delivered that the roster does not admit. It is only handed over.
-            let is_open =
-                name.height > window.floor() && block.header.fields().fits(&config.roster);
-            out.events.extend((transfer.is_rival() && is_open).then_some(Event::Rival(block)));
+            let is_open = name.height > table.floor() && block.header.fields().fits(&config.roster);
+            if is_open && !table.wants(&block.header) {
+                out.events.push_back(Event::Rival(block));
+            }
         }
-        let whole = whole.map(|transfer| transfer.block());
         let Some(search) = self.by_name.get_mut(&name) else { return Vec::new() };
-        let own = in_memory.clone().find(|it| it.is_own() && it.stage() != Stage::Saving);
-        let on_disk = window
-            .get(name.height)
-            .filter(|it| it.state == State::Held && it.header.hash() == name.hash);
-        search.set_held(whole.or(own).map(|it| it.header()).or(on_disk.map(|it| &it.header)));
+        let own = in_memory.clone().find(|block| block.is_own() && block.stage() != Stage::Saving);
+        search.set_held(whole.or(own).map(|block| block.header()).or(table.held(name)));
 
         if search.begin_lookup() {
             out.events.push_back(Event::Load { name });

@@ -50,7 +50,7 @@ pub(super) struct Offer {
 }
 
 /// Pull the block with this header from these neighbours.
-pub(crate) struct Pull {
+pub(super) struct Pull {
     pub header: SignedHeader,
     pub generators: Bytes,
     pub from: SlotSet,

@@ -7,14 +7,13 @@ use super::*;
 use crate::backend::{Ristretto, Signatures};
 use crate::event::Recovered;
 use crate::fixtures::{ME, at, config, header, identity, neighbourhood, peer};
-use crate::neighbourhood::Neighbourhood;
 use crate::wire::{Flood, Frame};
 
 /// A node with three neighbours that holds no block.
 struct Node {
     searches: Searches,
     config: Config,
-    window: Window,
+    table: Table<Ristretto>,
     around: Neighbourhood,
     out: Output<Ristretto>,
 }
@@ -22,13 +21,13 @@ struct Node {
 impl Node {
     fn new() -> Node {
         let config = config(ME);
-        let window = Window::new(at(0), &Recovered::default(), &config);
+        let table = Table::new(at(0), &Recovered::default(), &config);
         let (mut searches, mut out) = (Searches::default(), Output::new(Uplink::new(1)));
         for slot in 0..3 {
             searches.join(slot);
             out.uplink.join(slot);
         }
-        Node { searches, config, window, around: neighbourhood(ME, &[20; 3]), out }
+        Node { searches, config, table, around: neighbourhood(ME, &[20; 3]), out }
     }
 
     fn flooded(&self, asker: PeerId, name: BlockName) -> Query {
@@ -43,7 +42,9 @@ impl Node {
     }
 
     fn hear(&mut self, ms: u64, query: Query) -> bool {
-        self.searches.handle_query::<Ristretto>(at(ms), &self.config, (0, peer(0)), query).is_ok()
+        self.searches
+            .handle_query::<Ristretto>(at(ms), &self.config, Sender { slot: 0, id: peer(0) }, query)
+            .is_ok()
     }
 
     /// Gives the heights in the queries that it sends, and whom it pulls from.
@@ -53,13 +54,12 @@ impl Node {
     }
 
     fn advance(&mut self, ms: u64) -> (Vec<Query>, Vec<Slot>) {
-        let Node { searches, config, window, around, out } = self;
-        let transfers = &Transfers::new(1_000_000);
-        let context =
-            Context { now: at(ms), config, window, transfers, neighbours: &around.neighbours };
+        let Node { searches, config, table, around, out } = self;
         let names = searches.handle_upkeep(at(ms), &around.neighbours, &mut out.uplink).into_iter();
         let pulls = names
-            .flat_map(|name| searches.advance(name, &context, out))
+            .flat_map(|name| {
+                searches.poll_pulls(at(ms), name, config, table, &around.neighbours, out)
+            })
             .flat_map(|it| it.from.iter())
             .collect();
         let sent = std::iter::from_fn(|| out.uplink.poll_control());
@@ -159,7 +159,12 @@ fn replayed_queries_do_not_use_up_their_signers_share() {
         recorded.iter().for_each(|&query| _ = node.hear(ms, query));
         if ms >= 2200 {
             node.searches
-                .handle_query::<Ristretto>(at(ms), &node.config, (1, peer(1)), fresh)
+                .handle_query::<Ristretto>(
+                    at(ms),
+                    &node.config,
+                    Sender { slot: 1, id: peer(1) },
+                    fresh,
+                )
                 .ok()
                 .unwrap();
         }

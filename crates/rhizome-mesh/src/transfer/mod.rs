@@ -47,7 +47,7 @@ use self::spread::Spread;
 use self::upload::{Destination, Upload};
 use self::view::View;
 use crate::backend::{Backend, Undecodable};
-use crate::event::{Block, Event};
+use crate::event::Block;
 use crate::job::{Challenge, Opened, Restored, Task, Ticket};
 use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbour;
@@ -91,8 +91,6 @@ pub(crate) struct Transfer<B: Backend> {
     spread: Option<Spread>,
     /// An earlier transfer of the block has exchanged pieces.
     is_resumed: bool,
-    /// It is not the block that the window lists for its height.
-    is_rival: bool,
     /// Somebody has asked for it by hash, and is waiting.
     is_sought: bool,
     /// No unfinished live block is nearer to the position. Only then do its manifests go ahead of all
@@ -121,7 +119,6 @@ impl<B: Backend> Transfer<B> {
             seeding: None,
             spread: None,
             is_resumed: false,
-            is_rival: false,
             is_sought: false,
             is_nearest: true,
             is_ending: false,
@@ -135,14 +132,6 @@ impl<B: Backend> Transfer<B> {
     /// What this node has of the block.
     pub fn block(&self) -> &Assembly<B> {
         &self.assembly
-    }
-
-    pub fn is_rival(&self) -> bool {
-        self.is_rival
-    }
-
-    pub fn set_rival(&mut self, is_rival: bool) {
-        self.is_rival = is_rival;
     }
 
     /// Whether somebody is waiting for it now, so that it goes before catch-up.
@@ -160,6 +149,7 @@ impl<B: Backend> Transfer<B> {
     /// take different parts from it, and the rest from each other, as with BitTorrent's rarest first.
     pub fn seek(&mut self, now: Time, from: SlotSet, around: &Neighbourhood) {
         self.is_sought = true;
+        self.assembly.record_sought();
         self.download.begin_at(around.me.0 as usize * self.assembly.sources() / around.members);
         from.iter().for_each(|slot| self.invite(now, slot, around));
     }
@@ -355,11 +345,11 @@ impl<B: Backend> Transfer<B> {
     }
 
     /// Ends the transfer. Returns the peers that count towards the limit in the block's next one.
-    pub fn into_peers(mut self, around: &Neighbourhood) -> Vec<PeerId> {
+    pub fn take_peers(&mut self, around: &Neighbourhood) -> Vec<PeerId> {
         for (slot, neighbour) in around.neighbours.iter() {
             self.record_requests(slot, neighbour.id);
         }
-        self.peer_set.into_exchanged()
+        std::mem::take(&mut self.peer_set).into_exchanged()
     }
 
     // ---- Receiving ----
@@ -493,26 +483,21 @@ impl<B: Backend> Transfer<B> {
         }
     }
 
-    /// Takes in a generation's decoded bytes, and passes them on to peers and the disk.
+    /// Takes in a generation's decoded bytes, and passes them on to peers. Returns whether they are new.
     pub fn add_chunk(
         &mut self,
         now: Time,
         generation: usize,
         bytes: Bytes,
         around: &Neighbourhood,
-        out: &mut Output<B>,
-    ) {
-        let Some(change) = self.assembly.add_chunk(now, generation, bytes.clone()) else { return };
+        uplink: &mut Uplink,
+    ) -> bool {
+        let Some(change) = self.assembly.add_chunk(now, generation, bytes) else { return false };
         self.apply(now, generation, change, around);
         if self.assembly.stage() != Stage::Saving {
-            self.offer_to_all(now, generation, around, &mut out.uplink);
+            self.offer_to_all(now, generation, around, uplink);
         }
-        let block = &self.assembly;
-        if !block.is_own() && !self.is_rival && generation < block.sources() {
-            let (height, offset) = (block.id().height, block.geometry().bytes(generation).start);
-            let (lacking, live) = (block.lacking(), block.born().is_some());
-            out.events.push_back(Event::Chunk { height, offset, bytes, lacking, live });
-        }
+        true
     }
 
     pub fn handle_undecodable(

@@ -373,7 +373,7 @@ fn a_peer_whose_pieces_were_of_no_use_still_counts_towards_the_limit() {
     node.receive(PARENT, 0, 32, false);
     let (piece, head) = node.piece(0, false);
     assert!(node.transfer.count_piece(node.now(), NEAR, head, &piece, &node.around).is_none());
-    assert_eq!(node.transfer.into_peers(&node.around).len(), 2);
+    assert_eq!(node.transfer.take_peers(&node.around).len(), 2);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! What has arrived and is not yet verified: headers, manifests and pieces.
+//! What has arrived and is not yet verified: manifests and pieces.
 //!
 //! Pieces are verified against a homomorphic hash (Krohn, Freedman and Mazières, 2004), many at once
 //! by a random linear combination (Bellare, Garay and Rabin, 1998). A batch has a high fixed cost, so
@@ -28,13 +28,12 @@ use self::inbox::Inbox;
 pub(crate) use self::inbox::Unverified;
 use crate::backend::{Backend, Shape};
 use crate::event::CutOff;
-use crate::header::SignedHeader;
 use crate::job::{BlockId, Challenge, Commitments, LazyGenerators, Origin, Suspect, Task};
 use crate::manifest::Manifest;
 use crate::neighbourhood::Neighbourhood;
 use crate::slot::{Slot, Slots};
+use crate::table::Table;
 use crate::transfer::{Assembly, Transfer};
-use crate::transfers::Transfers;
 use crate::wire::{Binding, PieceHead};
 
 /// The most pieces of one sender that may be in a batch.
@@ -45,8 +44,6 @@ const MAX_BATCHES: usize = 2;
 const MAX_STRAYS: usize = 2048;
 /// How many ended transfers' manifests are kept for strays: 5 MB, for blocks of 8 MiB.
 const MAX_ENDED: usize = 16;
-/// The most headers from one neighbour that workers verify at once.
-const MAX_HEADERS: usize = 32;
 /// The most manifests from one neighbour that workers verify at once.
 const MAX_MANIFESTS: usize = 512;
 /// The most producers whose generators are kept decompressed.
@@ -81,8 +78,6 @@ pub(crate) struct Verifier<B: Backend> {
     busy: BTreeMap<PeerId, u32>,
     /// How many manifests each sender has with the workers, also by roster id.
     manifests: BTreeMap<PeerId, usize>,
-    /// The headers that are being verified, and who sent them.
-    headers: Vec<(PeerId, SignedHeader)>,
     /// The most recently used first.
     generators: VecDeque<Arc<LazyGenerators<B>>>,
     /// For the weights of the linear combinations, which must stay secret.
@@ -100,7 +95,6 @@ impl<B: Backend> Verifier<B> {
             running: 0,
             busy: BTreeMap::new(),
             manifests: BTreeMap::new(),
-            headers: Vec::new(),
             generators: VecDeque::new(),
             secret_rng,
         }
@@ -147,10 +141,10 @@ impl<B: Backend> Verifier<B> {
         (sender, key): (PeerId, &[u8; 32]),
         head: PieceHead,
         bytes: &[u8],
-        transfers: &Transfers<B>,
+        table: &Table<B>,
     ) {
         let (generation, binding) = (usize::from(head.generation), head.binding);
-        let open = transfers.at(head.height).filter_map(|transfer| {
+        let open = table.at(head.height).filter_map(|transfer| {
             let state = transfer.block().generations().get(generation)?;
             Some((transfer.block().id(), state.manifest()?, state.shape()))
         });
@@ -178,20 +172,6 @@ impl<B: Backend> Verifier<B> {
     /// Drops what has waited too long for its header or manifest, and gives the pieces among that.
     pub fn expire(&mut self, now: Time) -> Vec<Origin> {
         self.senders.values_mut().flat_map(|sender| sender.inbox.expire(now)).collect()
-    }
-
-    /// Whether a header should go to a worker: none has it, and its sender has room.
-    pub fn begin_header(&mut self, from: PeerId, header: &SignedHeader) -> bool {
-        let is_taken = self.headers.iter().all(|(_, other)| other != header)
-            && self.headers.iter().filter(|(peer, _)| *peer == from).count() < MAX_HEADERS;
-        if is_taken {
-            self.headers.push((from, header.clone()));
-        }
-        is_taken
-    }
-
-    pub fn end_header(&mut self, header: &SignedHeader) {
-        self.headers.retain(|(_, other)| other != header);
     }
 
     /// The job that verifies a manifest from a neighbour, if it is new and the neighbour
@@ -256,18 +236,12 @@ impl<B: Backend> Verifier<B> {
         self.senders.get_mut(slot).map_or(Vec::new(), |it| it.inbox.take_early_frames(height))
     }
 
-    /// The transfer that a piece is for. A piece names only its height, so among rivals it goes to
+    /// The transfer that a piece is for. A piece names only its height, so among several it goes to
     /// the one whose manifest matches its binding, or else to one that lacks that manifest,
     /// preferably one on which this sender has answered. A wrong guess costs the piece, and never
     /// gets its sender cut off.
-    pub fn route(
-        &mut self,
-        slot: Slot,
-        head: PieceHead,
-        transfers: &Transfers<B>,
-    ) -> Option<BlockId> {
-        let (mut candidates, generation) =
-            (transfers.at(head.height), usize::from(head.generation));
+    pub fn route(&mut self, slot: Slot, head: PieceHead, table: &Table<B>) -> Option<BlockId> {
+        let (mut candidates, generation) = (table.at(head.height), usize::from(head.generation));
         if candidates.clone().nth(1).is_none() {
             return candidates.next().map(|only| only.block().id());
         }
@@ -348,11 +322,11 @@ impl<B: Backend> Verifier<B> {
     pub fn poll_batch(
         &mut self,
         now: Time,
-        transfers: &Transfers<B>,
+        table: &Table<B>,
         around: &Neighbourhood,
     ) -> Option<Task<B>> {
-        let (generators, suspects) = (self.batch_of_neighbours(now, transfers, around))
-            .or_else(|| self.batch_of_strays(transfers, around))?;
+        let (generators, suspects) = (self.batch_of_neighbours(now, table, around))
+            .or_else(|| self.batch_of_strays(table, around))?;
         self.running += 1;
         for suspect in &suspects {
             *self.busy.entry(suspect.origin.sender).or_default() += 1;
@@ -397,11 +371,11 @@ impl<B: Backend> Verifier<B> {
     fn batch_of_neighbours(
         &mut self,
         now: Time,
-        transfers: &Transfers<B>,
+        table: &Table<B>,
         around: &Neighbourhood,
     ) -> Option<(Bytes, Vec<Suspect<B>>)> {
         let (_, id) = self.most_pressing(around).filter(|&(at, _)| at <= now)?;
-        let first = transfers.find(id)?.block();
+        let first = table.find(id)?.block();
         let mut suspects = Vec::new();
         for (slot, Sender { inbox, .. }) in self.senders.iter_mut() {
             let Some(neighbour) = around.neighbours.get(slot) else { continue };
@@ -412,7 +386,7 @@ impl<B: Backend> Verifier<B> {
             }
             let before = suspects.len();
             while suspects.len() < before + self.batch
-                && let Some(block) = inbox.front().and_then(|it| Some(transfers.find(it.block)?.block()))
+                && let Some(block) = inbox.front().and_then(|it| Some(table.find(it.block)?.block()))
                 // One batch is against one producer's generators.
                 && block.header().fields().generators == first.header().fields().generators
                 && let Some(piece) = inbox.pop()
@@ -425,7 +399,7 @@ impl<B: Backend> Verifier<B> {
 
     fn batch_of_strays(
         &mut self,
-        transfers: &Transfers<B>,
+        table: &Table<B>,
         around: &Neighbourhood,
     ) -> Option<(Bytes, Vec<Suspect<B>>)> {
         loop {
@@ -440,7 +414,7 @@ impl<B: Backend> Verifier<B> {
             if around.scores.is_cut_off(sender) {
                 continue;
             }
-            if let Some(block) = transfers.find(id).map(Transfer::block) {
+            if let Some(block) = table.find(id).map(Transfer::block) {
                 let suspects = pieces.into_iter().filter_map(|piece| suspect(block, piece));
                 return Some((block.generators().clone(), suspects.collect()));
             }

@@ -151,6 +151,14 @@ impl<B: Backend> Assembly<B> {
         Assembly { distance, ..self }
     }
 
+    /// Somebody waits for this very block, so it counts as being at the position. A live block keeps its
+    /// distance, or a neighbour could put an early one first by asking for it.
+    pub fn record_sought(&mut self) {
+        if self.born.is_none() {
+            self.distance = 0;
+        }
+    }
+
     pub fn root(&self) -> PeerId {
         self.root
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rhizome_link::{Budget, PeerId, Time};
 
 use crate::names::BlockName;
-use crate::slot::{Slot, Slots};
+use crate::slot::{Sender, Slot, Slots};
 
 /// The most stored blocks that are being read at once.
 const MAX_LOADS: usize = 4;
@@ -20,17 +20,17 @@ pub(crate) struct Loads {
 }
 
 impl Loads {
-    pub(super) fn join(&mut self, slot: Slot) {
+    pub fn join(&mut self, slot: Slot) {
         self.budgets.insert(slot, Budget::per_second(LOADS_PER_SECOND, LOADS_PER_SECOND));
     }
 
     /// Whether the disk should be asked for a block now.
-    pub fn begin(&mut self, now: Time, name: BlockName, slot: Slot, asker: PeerId) -> bool {
+    pub fn begin(&mut self, now: Time, name: BlockName, asker: Sender) -> bool {
         let is_begun = self.running.len() < MAX_LOADS
             && !self.running.contains_key(&name)
-            && self.budgets.get_mut(slot).is_some_and(|budget| budget.take(now));
+            && self.budgets.get_mut(asker.slot).is_some_and(|budget| budget.take(now));
         if is_begun {
-            self.running.insert(name, asker);
+            self.running.insert(name, asker.id);
         }
         is_begun
     }

@@ -2,6 +2,9 @@
 //!
 //! A node is *synced* once a quorum of neighbours list no height whose header it lacks and could
 //! take.
+//!
+//! Invariant: an inventory is only a neighbour's word. It can make this node ask and wait, for a
+//! bounded time, but only a signed header makes a height exist.
 
 use std::time::Duration;
 
@@ -9,12 +12,11 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use rhizome_link::Time;
 
-use crate::config::{Config, EARLY_BLOCKS};
+use crate::config::Config;
 use crate::neighbours::Neighbours;
 use crate::report::NotReady;
-use crate::slot::{Slot, Slots};
+use crate::slot::{Slot, SlotSet, Slots};
 use crate::uplink::Uplink;
-use crate::window::{Entry, Position, State, Window};
 use crate::wire::{Frame, Inventory, MAX_ASKED};
 
 /// How often the inventory is sent when nothing has changed.
@@ -52,8 +54,8 @@ pub(crate) struct Inventories {
     quorum_at: Time,
     synced_at: Option<Time>,
     has_ever_synced: bool,
-    /// The window's version when this node last looked.
-    version: u64,
+    /// This node's own heights at the last upkeep.
+    own: Vec<(u64, bool)>,
     send_at: Time,
     repeats_left: u8,
 }
@@ -70,7 +72,7 @@ impl Inventories {
             quorum_at: Time::MAX,
             synced_at: None,
             has_ever_synced: false,
-            version: 0,
+            own: Vec::new(),
             send_at: now,
             repeats_left: 0,
         }
@@ -80,12 +82,12 @@ impl Inventories {
         (self.quorum, self.is_sole_producer) = (config.quorum(), config.is_sole_producer());
     }
 
-    pub(super) fn join(&mut self, slot: Slot) {
+    pub fn join(&mut self, slot: Slot) {
         self.heard.remove(slot);
         self.send_soon();
     }
 
-    pub(super) fn leave(&mut self, slot: Slot) {
+    pub fn leave(&mut self, slot: Slot) {
         self.heard.remove(slot);
     }
 
@@ -104,22 +106,29 @@ impl Inventories {
         })
     }
 
-    /// Whether no present neighbour has sent an inventory.
-    pub fn is_empty(&self) -> bool {
-        self.heard.len() == 0
+    /// Whether this node has so many neighbours to hear from, and knows what they hold.
+    pub fn is_informed(&self, now: Time, neighbours: usize) -> Result<(), NotReady> {
+        self.synced(now)?;
+        // Until a neighbour has said what it holds, no block would count as missing.
+        if neighbours > 0 && self.heard.len() == 0 {
+            return Err(NotReady::Syncing { answered: 0, needed: 1 });
+        }
+        Ok(())
     }
 
     pub fn synced_at(&self) -> Option<Time> {
         self.synced_at
     }
 
-    /// Gives `position` the neighbours' positions to borrow from, once enough have been heard.
-    /// Returns whether it moved.
-    pub fn lend_position(&self, now: Time, position: &mut Position) -> bool {
+    /// The positions that the neighbours' hosts gave them, once enough have been heard.
+    pub fn positions(&self, now: Time) -> Vec<Option<u64>> {
         let are_enough =
             self.heard.len() >= self.quorum || now - self.first_heard_at >= TRUST_UNSYNCED_AFTER;
-        let told = self.heard.values().filter(|_| are_enough).map(|(it, _)| it.position);
-        position.follow(now, &told.collect::<Vec<_>>(), self.synced(now).is_ok())
+        self.heard
+            .values()
+            .filter(|_| are_enough)
+            .map(|(inventory, _)| inventory.position)
+            .collect()
     }
 
     /// Whether any neighbour's host has given it a position, so that this node's probably will.
@@ -128,8 +137,12 @@ impl Inventories {
     }
 
     /// The neighbours that say that they hold a block.
-    pub fn holders(&self, height: u64) -> impl Iterator<Item = Slot> {
-        self.heard.iter().filter(move |(_, (it, _))| it.holds(height)).map(|(slot, _)| slot)
+    pub fn holders(&self, height: u64) -> SlotSet {
+        self.heard
+            .iter()
+            .filter(|(_, (inventory, _))| inventory.holds(height))
+            .map(|(slot, _)| slot)
+            .collect()
     }
 
     /// Whether neighbours have no more use for a block: some hold a higher one, and none lists it.
@@ -140,19 +153,16 @@ impl Inventories {
     }
 
     pub fn is_on_offer(&self, height: u64) -> bool {
-        self.holders(height).next().is_some()
+        !self.holders(height).is_empty()
     }
 
-    /// Whether this node or a neighbour has yet to get a block from the other.
-    pub fn is_owed(&self, entry: &Entry) -> bool {
-        let lacked = (entry.header.height(), false);
-        match entry.state {
-            State::Held => self.heard.values().any(|(it, _)| it.heights.contains(&lacked)),
-            State::Cancelled => false,
-            _ if entry.failures == 0 => self.is_on_offer(entry.header.height()),
-            // A few liars could offer a pruned block for ever, and so hold the watermark back.
-            _ => self.holders(entry.header.height()).count() * 2 > self.heard.len(),
-        }
+    pub fn do_most_offer(&self, height: u64) -> bool {
+        self.holders(height).len() * 2 > self.heard.len()
+    }
+
+    /// Whether a neighbour lists a block and does not hold it.
+    pub fn is_lacked(&self, height: u64) -> bool {
+        self.heard.values().any(|(inventory, _)| inventory.heights.contains(&(height, false)))
     }
 
     pub fn handle_inventory(&mut self, now: Time, slot: Slot, inventory: Inventory) {
@@ -166,7 +176,7 @@ impl Inventories {
 
     /// Whether a quorum of neighbours has sent inventories, and at least half of them hold a block.
     pub fn do_most_hold(&self, height: u64) -> bool {
-        self.has_quorum() && self.holders(height).count() * 2 >= self.heard.len()
+        self.has_quorum() && self.holders(height).len() * 2 >= self.heard.len()
     }
 
     /// Whether a quorum of neighbours has sent inventories, and most of them have yet to get a block.
@@ -178,42 +188,50 @@ impl Inventories {
         self.heard.len() >= self.quorum.max(1)
     }
 
-    /// Sends this node's inventory if it is time, and asks for the headers that it lacks.
-    pub fn handle_upkeep(
+    /// Sends the neighbours this node's position and heights, if it is time.
+    pub fn send(
         &mut self,
         now: Time,
-        config: &Config,
-        window: &Window,
+        position: Option<u64>,
+        heights: Vec<(u64, bool)>,
         neighbours: &Neighbours,
         uplink: &mut Uplink,
-        rng: &mut impl Rng,
     ) {
         // A link that has gone silent is dropped well within `OUT_OF_TOUCH_AFTER`.
         if neighbours.sources().next().is_some() {
             self.keep_in_touch(now);
         }
-        if let Some(frame) = self.poll_inventory(now, window).map(Frame::Inventory) {
+        if self.own != heights {
+            self.own.clone_from(&heights);
+            self.send_at = self.send_at.min(now + REPEAT_EVERY * REPEATS.into());
+        }
+        if now >= self.send_at {
+            self.send_at = now + if self.repeats_left > 0 { REPEAT_EVERY } else { SEND_EVERY };
+            self.repeats_left = self.repeats_left.saturating_sub(1);
+            let frame =
+                Frame::Inventory(Inventory { synced: self.synced_at.is_some(), position, heights });
             neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &frame));
         }
-        let me = config.roster.find(&config.identity.key());
+    }
+
+    /// Asks each neighbour for the headers that are `lacking` of its inventory. The node is synced once
+    /// enough neighbours leave none.
+    pub fn request_headers(
+        &mut self,
+        now: Time,
+        lacking: impl Fn(Slot, &Inventory) -> Vec<u64>,
+        neighbours: &Neighbours,
+        uplink: &mut Uplink,
+        rng: &mut impl Rng,
+    ) {
         let (mut answered, mut is_waiting) = (0, false);
         for (slot, neighbour) in neighbours.iter() {
             let Some((inventory, since)) = self.heard.get(slot) else { continue };
-            // Heights that this node may produce count even above the limit: it must learn of all
-            // that it has signed, wherever its position is.
-            let is_near = |&height: &u64| {
-                height <= window.position.limit()
-                    || me.is_some_and(|me| config.roster.may_produce(me, height))
-            };
-            let listed = inventory.heights.iter().map(|it| it.0).filter(is_near);
-            let lacking: Vec<_> = (listed.take(config.retain_blocks + EARLY_BLOCKS))
-                .filter(|&height| window.lacks(height) && !window.gate.has_shown(slot, height))
-                .collect();
+            let lacking = lacking(slot, inventory);
             if lacking.is_empty() {
                 let is_patient = now - self.first_heard_at >= TRUST_UNSYNCED_AFTER;
                 answered += usize::from(inventory.synced || is_patient);
-            }
-            if !lacking.is_empty() {
+            } else {
                 // A neighbour that links late gets a shorter wait, from the quorum at the latest, or
                 // it could keep a producer from signing by reconnecting.
                 is_waiting |= now - self.first_heard_at < BACK_UP_WITHIN
@@ -231,19 +249,6 @@ impl Inventories {
             (self.synced_at, self.has_ever_synced) = (Some(now), true);
             self.send_soon();
         }
-    }
-
-    fn poll_inventory(&mut self, now: Time, window: &Window) -> Option<Inventory> {
-        if std::mem::replace(&mut self.version, window.version()) != window.version() {
-            self.send_at = self.send_at.min(now + REPEAT_EVERY * REPEATS.into());
-        }
-        if now < self.send_at {
-            return None;
-        }
-        self.send_at = now + if self.repeats_left > 0 { REPEAT_EVERY } else { SEND_EVERY };
-        self.repeats_left = self.repeats_left.saturating_sub(1);
-        let (synced, position) = (self.synced_at.is_some(), window.position.told());
-        Some(Inventory { synced, position, heights: window.heights() })
     }
 
     /// How many neighbours must answer. The quorum guards against signing a height twice with an old
@@ -277,23 +282,25 @@ mod tests {
     use rand::rngs::SmallRng;
 
     use super::*;
-    use crate::event::Recovered;
-    use crate::fixtures::{ME, at, config, header, neighbourhood};
+    use crate::fixtures::{ME, at, config, neighbourhood};
 
-    /// Two neighbours list height 1 at this time. Gives the headers that the node then asks for.
-    fn round(inventories: &mut Inventories, window: &Window, ms: u64) -> Vec<u64> {
+    /// Gives the headers that a node with two neighbours asks for, if it has those of the `known` heights.
+    fn upkeep(inventories: &mut Inventories, known: &[u64], ms: u64) -> Vec<u64> {
         let (neighbours, mut uplink) = (neighbourhood(ME, &[20, 20]).neighbours, Uplink::new(1));
-        for slot in 0..2 {
-            inventories.handle_inventory(
-                at(ms),
-                slot,
-                Inventory { synced: true, position: None, heights: vec![(1, true)] },
-            );
-        }
-        let rng = &mut SmallRng::seed_from_u64(1);
-        inventories.handle_upkeep(at(ms), &config(ME), window, &neighbours, &mut uplink, rng);
+        let lacking = |_, inventory: &Inventory| {
+            let heights = inventory.heights.iter().map(|&(height, _)| height);
+            heights.filter(|height| !known.contains(height)).collect()
+        };
+        inventories.send(at(ms), None, Vec::new(), &neighbours, &mut uplink);
+        inventories.request_headers(
+            at(ms),
+            lacking,
+            &neighbours,
+            &mut uplink,
+            &mut SmallRng::seed_from_u64(1),
+        );
         let sent = std::iter::from_fn(|| uplink.poll_control());
-        let asked = sent.flat_map(|it| match Frame::parse(&it.frames) {
+        let asked = sent.flat_map(|sent| match Frame::parse(&sent.frames) {
             Ok(Frame::HeaderRequest(heights)) => heights,
             _ => Vec::new(),
         });
@@ -302,17 +309,13 @@ mod tests {
 
     #[test]
     fn a_liar_that_links_late_does_not_start_the_wait_afresh() {
-        let config = Config { publish_quorum: 1, ..config(ME) };
-        let window = Window::new(at(0), &Recovered::default(), &config);
-        let (neighbours, mut uplink) = (neighbourhood(ME, &[20, 20]).neighbours, Uplink::new(1));
-        let (mut inventories, mut rng) =
-            (Inventories::new(at(0), &config), SmallRng::seed_from_u64(1));
+        let mut inventories = Inventories::new(at(0), &Config { publish_quorum: 1, ..config(ME) });
         // The honest neighbour has only just started too, so it counts from 2 s.
         inventories.handle_inventory(at(0), 0, Inventory::default());
         let lie = Inventory { heights: vec![(1, true)], ..Inventory::default() };
         inventories.handle_inventory(at(1900), 1, lie);
         let is_synced = [2000, 2900, 3000].map(|ms| {
-            inventories.handle_upkeep(at(ms), &config, &window, &neighbours, &mut uplink, &mut rng);
+            upkeep(&mut inventories, &[], ms);
             inventories.synced(at(ms)).is_ok()
         });
         assert_eq!(is_synced, [false, false, true]);
@@ -320,32 +323,21 @@ mod tests {
 
     #[test]
     fn a_node_is_synced_once_it_has_the_headers_that_a_quorum_lists_and_until_it_loses_touch() {
-        let config = config(ME);
-        let mut window = Window::new(at(0), &Recovered::default(), &config);
-        let mut inventories = Inventories::new(at(0), &config);
-        assert_eq!(round(&mut inventories, &window, 100), [1, 1]);
+        let mut inventories = Inventories::new(at(0), &config(ME));
+        for slot in 0..2 {
+            let inventory = Inventory { synced: true, position: None, heights: vec![(1, true)] };
+            inventories.handle_inventory(at(100), slot, inventory);
+        }
+        assert_eq!(upkeep(&mut inventories, &[], 100), [1, 1]);
         assert!(inventories.synced(at(100)).is_err());
-        window.insert(at(150), header(1, 1000));
-        assert!(round(&mut inventories, &window, 200).is_empty());
+        assert!(upkeep(&mut inventories, &[1], 200).is_empty());
         assert!(inventories.synced(at(200)).is_ok() && inventories.is_on_offer(1));
         assert!(inventories.synced(at(60_000)).is_err());
     }
 
     #[test]
-    fn after_a_try_in_vain_only_the_offers_of_most_neighbours_keep_a_block_listed() {
-        let mut window = Window::new(at(0), &Recovered::default(), &config(ME));
-        window.insert_missed(at(0), header(1, 1000));
-        let is_kept = |window: &Window, offers| {
-            let mut inventories = Inventories::new(at(0), &config(ME));
-            for slot in 0..3 {
-                let heights = vec![(1, slot < offers)];
-                let inventory = Inventory { synced: true, position: None, heights };
-                inventories.handle_inventory(at(60_000), slot, inventory);
-            }
-            inventories.is_owed(window.get(1).unwrap())
-        };
-        assert!(is_kept(&window, 1));
-        window.fail(at(0), 1);
-        assert!(!is_kept(&window, 1) && is_kept(&window, 2));
+    fn a_node_with_only_new_neighbours_is_not_ready_before_one_has_listed_its_blocks() {
+        let inventories = Inventories::new(at(0), &Config { publish_quorum: 0, ..config(ME) });
+        assert!(matches!(inventories.is_informed(at(9000), 1), Err(NotReady::Syncing { .. })));
     }
 }

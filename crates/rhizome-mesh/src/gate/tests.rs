@@ -1,16 +1,29 @@
-//! The window and its gate, among producers of which some sign all their future turns.
+//! The gate and the window of listed heights, among producers of which some sign all their future turns.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 
 use super::*;
-use crate::fixtures::{ME, config, header};
-use crate::wire::{Frame, Inventory, MAX_HEIGHTS};
-use crate::{Admission, Header, Identity, Member, Ristretto, Roster, Schedule};
+use crate::fixtures::{ME, config, header, neighbourhood, peer};
+use crate::inventories::Inventories;
+use crate::table::Change;
+use crate::uplink::Uplink;
+use crate::wire::Frame;
+use crate::{Event, Header, Identity, Member, Recovered, Ristretto, Roster, Schedule};
+
+const SLOT_TIME: Duration = Duration::from_secs(2);
+
+/// How far a block gets.
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Fetching,
+    Storing,
+    Held,
+}
 
 fn identity(number: u64) -> Identity {
     Identity::from_secret(blake3::hash(&number.to_le_bytes()).into())
@@ -41,9 +54,13 @@ fn settings(producers: u64, retain_blocks: usize, horizon: u64) -> Config {
 }
 
 struct Node {
-    window: Window,
+    gate: Gate,
+    table: Table<Ristretto>,
+    inventories: Inventories,
+    around: Neighbourhood,
+    out: Output<Ristretto>,
     now: Time,
-    events: VecDeque<Event>,
+    events: Vec<Event>,
     delivered: BTreeSet<u64>,
 }
 
@@ -54,37 +71,73 @@ impl Node {
     }
 
     fn with(config: &Config, disk: &Recovered) -> Node {
-        let mut window = Window::new(Time::ZERO, disk, config);
-        window.position.tell(0);
-        let delivered = disk.held.iter().map(SignedHeader::height).collect();
-        Node { window, now: Time::ZERO, events: VecDeque::new(), delivered }
+        let mut node = Node::without_position(config, disk);
+        node.table.set_position(0);
+        node
+    }
+
+    fn without_position(config: &Config, disk: &Recovered) -> Node {
+        Node {
+            gate: Gate::default(),
+            table: Table::new(Time::ZERO, disk, config),
+            inventories: Inventories::new(Time::ZERO, config),
+            around: neighbourhood(ME, &[10]),
+            out: Output::new(Uplink::new(1)),
+            now: Time::ZERO,
+            events: Vec::new(),
+            delivered: disk.held.iter().map(SignedHeader::height).collect(),
+        }
+    }
+
+    fn admits(&mut self, header: &SignedHeader, is_signed: bool) -> bool {
+        let Node { gate, table, around, out, .. } = self;
+        gate.handle_verified(peer(0), (header, None), is_signed, table, around, out)
     }
 
     /// A neighbour sends a header, and the block follows if it is taken. Returns whether it was.
     fn hear(&mut self, header: SignedHeader, state: State) -> bool {
-        let height = header.height();
-        let is_taken = self.window.lacks(height) && self.window.admit(Some(0), &header, None);
+        let (height, now) = (header.height(), self.now);
+        let is_taken = self.table.lacks(height) && self.admits(&header, true);
         if is_taken {
-            self.window.insert(self.now, header);
-            self.window.set_state(height, state);
-            self.delivered.extend((state != State::Fetching).then_some(height));
-            self.window.trim(self.now, |_| false, &mut self.events);
+            self.table.list(now, header.clone(), None, &self.around);
+            let id = self.table.open(now, header, Bytes::new(), &self.around);
+            if state != State::Fetching {
+                self.table.handle_hashed(now, id, true, &self.around);
+                self.delivered.insert(height);
+            }
+            if state == State::Held {
+                self.table.handle_stored(now, height, true, &self.around);
+            }
+            self.trim();
         }
         is_taken
     }
 
     /// Two seconds pass, and the consensus reaches a height. Gives the heights that then enter.
     fn reach(&mut self, height: u64) -> Vec<u64> {
-        self.now += Duration::from_secs(2);
-        self.window.position.tell(height);
-        self.window.reconsider();
+        self.now += SLOT_TIME;
+        self.table.set_position(height);
+        self.gate.reconsider(self.table.floor());
         let mut entered = Vec::new();
-        while let Some((header, _)) = self.window.poll_admitted(self.now) {
+        while let Some((header, _)) = self.gate.poll_admitted(self.now, &self.table) {
             entered.push(header.height());
-            self.window.insert(self.now, header);
+            self.table.list(self.now, header, None, &self.around);
         }
-        self.window.trim(self.now, |_| false, &mut self.events);
+        self.trim();
         entered
+    }
+
+    fn trim(&mut self) {
+        self.table.trim(self.now, &self.inventories, &self.around);
+        while let Some(change) = self.table.poll_change() {
+            if let Change::Event(event @ Event::Prune { .. }) = change {
+                self.events.push(event);
+            }
+        }
+    }
+
+    fn is_left_behind(&self, height: u64) -> bool {
+        retention::is_left_behind(&self.table, height, self.gate.put_off())
     }
 
     fn publish(&mut self, height: u64) {
@@ -94,8 +147,8 @@ impl Node {
 
     /// Learns of a block that it missed.
     fn learn(&mut self, height: u64, previous: u64) {
-        self.window.insert_missed(self.now, after(previous, height));
-        self.window.trim(self.now, |_| false, &mut self.events);
+        self.table.list(self.now, after(previous, height), None, &self.around);
+        self.trim();
     }
 
     /// Whether the host would have reported a gap for this height.
@@ -112,9 +165,18 @@ impl Node {
             Event::Prune { height, .. } => Some(*height),
             _ => None,
         });
-        let held = self.window.newest_first().filter(|it| it.delivered).map(|it| it.header.clone());
+        let held =
+            self.table.newest_first().filter(|it| it.is_delivered).map(|it| it.header.clone());
         Recovered { held: held.collect(), floor: pruned.max().unwrap_or(0), ..Recovered::default() }
     }
+}
+
+#[test]
+fn a_header_with_a_false_signature_lists_nothing_and_counts_against_its_sender() {
+    let mut node = Node::new(8);
+    assert!(!node.admits(&signed(0, 1), false));
+    assert_eq!(node.out.observations, [(peer(0), Observation::Malformed)]);
+    assert!(node.admits(&signed(0, 1), true));
 }
 
 #[test]
@@ -123,7 +185,7 @@ fn a_runaway_neither_closes_nor_gaps_the_heights_of_a_producer_at_work() {
     for round in 0..50 {
         node.publish(2 * round + 1);
         (1..=3).for_each(|n| _ = node.hear(signed(1, 2 * (3 * round + n)), State::Fetching));
-        assert!(node.window.newest_first().count() <= 8 + 2 + 8);
+        assert!(node.table.newest_first().count() <= 8 + 2 + 8);
     }
     assert!((0..100).all(|round| !node.is_gap(2 * round + 1)));
     assert!((1..=45).all(|round| node.is_gap(2 * round)), "{:?}", node.events);
@@ -141,8 +203,8 @@ fn a_third_of_thousands_of_producers_push_out_nothing_by_signing_ahead() {
             for height in ahead.take(400) {
                 assert!(!node.hear(signed(producer_of(height), height), State::Held));
             }
-            node.publish(node.window.newest().unwrap() + 1);
-            let (told, newest) = (node.window.heights(), node.window.newest().unwrap());
+            node.publish(node.table.newest().unwrap() + 1);
+            let (told, newest) = (node.table.heights(), node.table.newest().unwrap());
             assert!((newest - 127..=newest).all(|height| told.contains(&(height, true))));
         }
     }
@@ -162,9 +224,9 @@ fn a_header_beyond_the_horizon_enters_when_the_position_comes_near() {
 fn however_many_headers_wait_the_nearest_are_kept() {
     let mut node = Node::new(8);
     (100..1000).rev().for_each(|height| _ = node.hear(signed(1, height), State::Held));
-    let shown = (100..1000).filter(|&height| node.window.gate.has_shown(0, height));
+    let shown = (100..1000).filter(|&height| node.gate.has_shown(0, height));
     assert!(shown.eq(100..100 + MAX_HEIGHTS as u64));
-    node.window.gate.leave(0);
+    node.gate.leave(0);
     assert_eq!(node.reach(100), [0; 0]);
 }
 
@@ -172,7 +234,7 @@ fn however_many_headers_wait_the_nearest_are_kept() {
 fn the_judge_is_asked_again_about_what_it_put_off_and_an_ignored_height_stays_open() {
     let (mut node, knows) = (Node::new(8), Arc::new(AtomicBool::new(false)));
     let knows_leader = Arc::clone(&knows);
-    node.window.gate.set_judge(Arc::new(move |header: &Header| match &header.note[..] {
+    node.gate.set_judge(Arc::new(move |header: &Header| match &header.note[..] {
         _ if !knows_leader.load(Ordering::Relaxed) => Admission::Later,
         b"elected" => Admission::Relay,
         _ => Admission::Ignore,
@@ -186,8 +248,11 @@ fn the_judge_is_asked_again_about_what_it_put_off_and_an_ignored_height_stays_op
     }
     assert_eq!(node.reach(0), [0; 0]);
     knows.store(true, Ordering::Relaxed);
-    assert_eq!((node.reach(0), node.window.header(1)), (vec![1], Some(&elected(1))));
-    assert!(node.window.gate.has_shown(0, 2) && node.hear(elected(2), State::Held));
+    assert_eq!(
+        (node.reach(0), node.table.listed(1).map(|entry| &entry.header)),
+        (vec![1], Some(&elected(1)))
+    );
+    assert!(node.gate.has_shown(0, 2) && node.hear(elected(2), State::Held));
 }
 
 #[test]
@@ -197,7 +262,7 @@ fn among_sparse_heights_one_producer_cannot_take_all_the_room_above_the_position
     assert_eq!(taken.count(), EARLY_BLOCKS);
     assert!(node.hear(signed(0, 256), State::Held));
 
-    let (heights, position) = (node.window.heights(), Some(u64::MAX));
+    let (heights, position) = (node.table.heights(), Some(u64::MAX));
     let frame = Frame::Inventory(Inventory { synced: true, position, heights }).to_vec();
     assert!(matches!(Frame::parse(&frame), Ok(Frame::Inventory(told)) if told.holds(256)));
 }
@@ -206,15 +271,15 @@ fn among_sparse_heights_one_producer_cannot_take_all_the_room_above_the_position
 fn lying_neighbours_close_no_height() {
     let mut node = Node::new(8);
     (1..=20).for_each(|height| node.publish(height));
-    node.window.position.follow(node.now, &[Some(5000); 3], false);
+    node.table.borrow_position(node.now, &[Some(5000); 3], false);
     let taken = (4000..5000).filter(|&height| node.hear(signed(1, height), State::Fetching));
     assert_eq!(taken.count(), 8 + EARLY_BLOCKS - 1);
     node.reach(19);
-    assert_eq!(node.window.floor(), 11, "the eight blocks up to the host's position stay");
+    assert_eq!(node.table.floor(), 11, "the eight blocks up to the host's position stay");
 
-    node.window.position.follow(node.now, &[Some(19); 3], true);
+    node.table.borrow_position(node.now, &[Some(19); 3], true);
     node.publish(21);
-    assert_eq!(node.window.newest(), Some(21));
+    assert_eq!(node.table.newest(), Some(21));
 }
 
 #[test]
@@ -223,13 +288,13 @@ fn a_pruned_height_stays_closed_after_a_restart_even_if_it_is_dealt_to_another()
     for height in 1..=72 {
         node.publish(height);
         for config in &rosters {
-            let mut restarted = Node::with(config, &node.disk()).window;
+            let mut restarted = Node::with(config, &node.disk()).table;
             assert!((1..=height).all(|height| !restarted.lacks(height)));
-            restarted.handle_roster(&rosters[1]);
+            restarted.set_roster(&rosters[1].roster);
             assert!((1..=height).all(|height| !restarted.lacks(height)));
         }
     }
-    assert!(node.window.floor() > 60 && (1..=72).all(|height| !node.is_gap(height)));
+    assert!(node.table.floor() > 60 && (1..=72).all(|height| !node.is_gap(height)));
 }
 
 #[test]
@@ -254,7 +319,7 @@ fn a_block_that_is_still_being_fetched_is_not_forgotten_by_a_restart() {
         node.reach(height - 1);
         node.hear(signed(0, height), if height == 3 { State::Fetching } else { State::Held });
     }
-    assert!(node.window.floor() > 0 && !node.is_gap(3));
+    assert!(node.table.floor() > 0 && !node.is_gap(3));
     let mut node = Node::with(&settings(2, 8, 16), &node.disk());
     (11..=14).for_each(|height| node.publish(height));
     assert!(node.is_gap(3));
@@ -265,10 +330,10 @@ fn the_floor_waits_for_a_block_that_the_disk_has_been_given() {
     let mut node = Node::new(8);
     node.hear(signed(0, 1), State::Storing);
     (2..=30).for_each(|height| node.publish(height));
-    assert_eq!(node.window.floor(), 0);
-    node.window.set_state(1, State::Held);
+    assert_eq!(node.table.floor(), 0);
+    node.table.handle_stored(node.now, 1, true, &node.around);
     node.publish(31);
-    assert!(node.window.floor() > 20 && !node.is_gap(1));
+    assert!(node.table.floor() > 20 && !node.is_gap(1));
 }
 
 #[test]
@@ -277,7 +342,7 @@ fn one_producers_backlog_closes_no_height_until_it_has_had_time_to_spread() {
     node.reach(40);
     assert!((11..=40).chain(1..=10).take(39).all(|it| node.hear(signed(it % 2, it), State::Held)));
     node.reach(40);
-    assert_eq!(node.window.floor(), 32);
+    assert_eq!(node.table.floor(), 32);
 }
 
 #[test]
@@ -286,17 +351,17 @@ fn a_height_that_the_window_has_left_behind_is_not_signed_on_an_empty_disk() {
     node.reach(120);
     (113..=120).for_each(|height| _ = node.hear(signed(1, height), State::Held));
     (121..=136).for_each(|height| _ = node.hear(signed(1, height), State::Held));
-    assert!(node.window.lacks(95) && node.window.is_left_behind(95));
-    assert!(!node.window.is_left_behind(121), "blocks that came early leave nobody behind");
+    assert!(node.table.lacks(95) && node.is_left_behind(95));
+    assert!(!node.is_left_behind(121), "blocks that came early leave nobody behind");
 }
 
 #[test]
 fn nor_is_it_while_the_judge_puts_the_later_headers_off() {
     let mut node = Node::new(8);
-    node.window.gate.set_judge(Arc::new(|_: &Header| Admission::Later));
+    node.gate.set_judge(Arc::new(|_: &Header| Admission::Later));
     node.reach(120);
     (113..=136).for_each(|height| assert!(!node.hear(signed(1, height), State::Held)));
-    assert!(node.window.is_left_behind(95) && !node.window.is_left_behind(121));
+    assert!(node.is_left_behind(95) && !node.is_left_behind(121));
 }
 
 #[test]
@@ -327,15 +392,16 @@ fn a_node_that_has_missed_a_whole_window_does_not_believe_that_nothing_came_befo
 }
 
 #[test]
-fn a_block_that_is_owed_stays_beyond_the_window_but_not_for_ever() {
+fn a_block_that_a_neighbour_lacks_stays_beyond_the_window_but_not_for_ever() {
     let mut node = Node::new(8);
     (1..=8).for_each(|height| node.publish(height));
+    let lacking = Inventory { heights: vec![(5, false)], ..Inventory::default() };
+    node.inventories.handle_inventory(node.now, 0, lacking);
     let mut floor_at = |newest: u64| {
-        (9..=newest).for_each(|height| node.window.insert(node.now, signed(0, height)));
-        node.window.position.tell(newest);
-        node.now += SPREADS_WITHIN;
-        node.window.trim(node.now, |entry| entry.header.height() == 5, &mut node.events);
-        node.window.floor()
+        (9..=newest)
+            .for_each(|height| node.table.list(node.now, signed(0, height), None, &node.around));
+        node.reach(newest);
+        node.table.floor()
     };
     assert_eq!([44, 45].map(&mut floor_at), [4, 37]);
 }
@@ -347,7 +413,7 @@ fn among_several_producers_no_header_excludes_a_height() {
         node.reach(height - 1);
         node.hear(after(height - 2, height), State::Held);
     }
-    let gaps = (1..=node.window.floor()).filter(|&height| node.is_gap(height));
+    let gaps = (1..=node.table.floor()).filter(|&height| node.is_gap(height));
     assert!(gaps.eq((1..=31).step_by(2)));
 }
 
@@ -357,13 +423,12 @@ fn a_borrowed_position_pushes_out_no_block_whether_or_not_the_host_has_spoken() 
     let held = (1..=6).map(|height| signed(0, height)).collect();
     let (config, disk) = (settings(2, 8, 16), Recovered { held, ..Recovered::default() });
     for told in [None, Some(0), Some(6)] {
-        let mut node = Node::with(&config, &disk);
-        node.window = Window::new(node.now, &disk, &config);
-        told.into_iter().for_each(|height| _ = node.window.position.tell(height));
-        node.window.position.follow(node.now, &[Some(6), Some(1 << 41), Some(1 << 41)], false);
+        let mut node = Node::without_position(&config, &disk);
+        told.into_iter().for_each(|height| _ = node.table.set_position(height));
+        node.table.borrow_position(node.now, &[Some(6), Some(1 << 41), Some(1 << 41)], false);
         (0..250).for_each(|step| _ = node.hear(signed(1, (1 << 40) + step), State::Fetching));
-        node.now += SPREADS_WITHIN;
-        node.window.trim(node.now, |_| false, &mut node.events);
-        assert_eq!(node.window.floor(), 0, "told {told:?}");
+        node.now += SLOT_TIME;
+        node.trim();
+        assert_eq!(node.table.floor(), 0, "told {told:?}");
     }
 }

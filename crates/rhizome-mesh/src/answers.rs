@@ -1,0 +1,84 @@
+//! What a node says of a block without a transfer's help, from the table alone.
+//!
+//! Invariant: each answer is charged to the neighbour that asked, so that questions cannot fill the uplink.
+
+use rhizome_link::Time;
+
+use crate::backend::Backend;
+use crate::header::SignedHeader;
+use crate::names::BlockName;
+use crate::neighbourhood::Neighbourhood;
+use crate::slot::{Sender, Slot};
+use crate::table::{Role, Table};
+use crate::transfer::{queue_feedback, ranks_at_rest};
+use crate::uplink::Uplink;
+use crate::wire::{Feedback, Frame};
+
+/// Sends a neighbour the headers that are listed for these heights.
+pub fn headers<B: Backend>(
+    now: Time,
+    to: Sender,
+    heights: &[u64],
+    table: &Table<B>,
+    uplink: &mut Uplink,
+) {
+    for entry in heights.iter().filter_map(|&height| table.listed(height)) {
+        if uplink.allow_reply(now, to.slot) {
+            let age = entry.transfer().and_then(|transfer| transfer.block().announced_age(now));
+            uplink.queue_control(to.id, &Frame::Header { age, header: entry.header.as_bytes() });
+        }
+    }
+}
+
+/// Answers feedback on a block that has no transfer. Returns the block's name if the neighbour
+/// requests any of it and the disk has it.
+pub fn feedback<B: Backend>(
+    now: Time,
+    from: Sender,
+    feedback: &Feedback,
+    table: &Table<B>,
+    around: &Neighbourhood,
+    uplink: &mut Uplink,
+) -> Option<BlockName> {
+    let entry = table.listed(feedback.height)?;
+    let (header, geometry) = (&entry.header, entry.header.fields().geometry);
+    if header.tag() != feedback.tag {
+        // The neighbour has another header for this height. Send it this node's, so that it has
+        // evidence of the conflict.
+        headers(now, from, &[feedback.height], table, uplink);
+    } else if entry.role == Role::Cancelled
+        && feedback.reports.iter().any(|report| report.is_requested())
+    {
+        ranks(now, from.slot, header, false, around, uplink);
+    } else if entry.is_held() && feedback.generations().end <= geometry.generations() {
+        let reports = feedback.generations().zip(&feedback.reports);
+        let mut sources = reports.filter(|&(generation, _)| generation < geometry.sources());
+        if sources
+            .clone()
+            .any(|(generation, report)| !report.is_complete(geometry.pieces(generation)))
+        {
+            ranks(now, from.slot, header, true, around, uplink);
+        }
+        return sources.any(|(_, report)| report.is_requested()).then(|| header.name());
+    }
+    None
+}
+
+/// Sends a neighbour full ranks if the block `is_held`, and otherwise zero ranks with no request,
+/// which stops the neighbour from pushing.
+pub fn ranks(
+    now: Time,
+    slot: Slot,
+    header: &SignedHeader,
+    is_held: bool,
+    around: &Neighbourhood,
+    uplink: &mut Uplink,
+) {
+    if let Some(to) = around.neighbours.get(slot)
+        && uplink.allow_reply(now, slot)
+    {
+        let backlog =
+            uplink.backlog(header.fields().geometry.width(), around.congestion.uplink_rate());
+        queue_feedback(now, uplink, to, header, backlog, false, &ranks_at_rest(header, is_held));
+    }
+}

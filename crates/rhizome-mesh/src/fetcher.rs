@@ -1,0 +1,367 @@
+//! Shares the downlink among the blocks that the table lacks, by one [`Priority`].
+//!
+//! A live block opens with its header, and a sought one with its search. The fetcher opens the missed
+//! ones, and pulls each like a live block that has no trees, from the neighbours whose
+//! [inventories](crate::inventories) offer it. That is anti-entropy (Demers et al., 1987).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rhizome_link::{Pacer, Time};
+
+use crate::backend::Backend;
+use crate::inventories::Inventories;
+use crate::neighbourhood::Neighbourhood;
+use crate::report::{Counters, NotReady};
+use crate::slot::PerSlot;
+use crate::table::{Entry, Role, Table};
+use crate::time::LIVE_FOR;
+use crate::transfer::{Assembly, Review, Stage, Transfer};
+
+/// The most missed blocks that are fetched at once.
+const MAX_FETCHES: usize = 12;
+/// No more fetches start while the blocks that are being fetched add up to this many bytes.
+const MAX_FETCH_BYTES: usize = 64 << 20;
+/// A fetch is overdue after this many times what [`MAX_FETCH_BYTES`] take at the downlink's rate.
+/// It may then be abandoned for another producer's block.
+const OVERDUE_FACTOR: u32 = 10;
+/// A node is ready once it has this many of the newest blocks.
+const READY_WINDOW: usize = 64;
+/// Other blocks give way to a live block only while the live one is younger than this.
+const URGENT_FOR: Duration = Duration::from_millis(1500);
+/// They resume once the live block lacks only one in this many generations, because those will be
+/// here before anything that is requested now.
+const LAST_PART: usize = 5;
+/// A sought block gives way only for this long after it opened. It is due within 3 s, and may need 2 s.
+const SOUGHT_YIELDS_FOR: Duration = Duration::from_secs(1);
+/// The longest that missed blocks give way at a stretch.
+const MISSED_YIELD_FOR: Duration = Duration::from_secs(3);
+/// Each second in which missed blocks do not give way earns this many seconds of giving way. Without
+/// that bound, a producer could stop catch-up for good just by signing headers.
+const YIELD_EARNED: u32 = 3;
+/// Outages count as common once this many links have had one within [`OUTAGE_MEMORY`].
+const OUTAGE_LINKS: usize = 2;
+/// How long a link's outage is remembered.
+const OUTAGE_MEMORY: Duration = Duration::from_secs(10);
+/// Pulls may run ahead of the downlink's rate by this many milliseconds.
+const PULL_BURST_MS: u64 = 15;
+
+/// A block's claim on the downlink. The least goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    /// Just published. These go by their [setback](Assembly::setback).
+    Live(Duration),
+    /// Asked for by hash. These go by their setback too.
+    Sought(Duration),
+    /// Among the newest missed blocks, which the node needs to be ready. These go from the position down.
+    Newest(u64),
+    /// Missed, and above the position. These go from the position up.
+    Early(u64),
+    /// Any other. These go from the oldest up, since neighbours prune the oldest first.
+    Old(u64),
+}
+
+pub(crate) struct Fetcher {
+    /// Paces pulls to the downlink's rate, because the pieces of each arrive all at once.
+    pacer: Pacer,
+    downlink_bits_per_s: u64,
+    /// The lowest height that is [`Priority::Newest`].
+    newest_from: u64,
+    /// Whether missed blocks gave way at the last review, and when that was.
+    reviewed: (bool, Time),
+    /// How much of [`MISSED_YIELD_FOR`] is used up.
+    yielded: Duration,
+}
+
+impl Fetcher {
+    pub fn new(downlink_bits_per_s: u64) -> Self {
+        let (pacer, reviewed) = (Pacer::new(downlink_bits_per_s, 0), (false, Time::ZERO));
+        Fetcher { pacer, downlink_bits_per_s, newest_from: 0, reviewed, yielded: Duration::ZERO }
+    }
+
+    pub fn set_downlink_rate(&mut self, now: Time, bits_per_s: u64) {
+        self.pacer.set(now, bits_per_s * 9 / 10, (bits_per_s * PULL_BURST_MS / 8000) as usize);
+        self.downlink_bits_per_s = bits_per_s;
+    }
+
+    /// Opens missed blocks while there is room, and has each unfinished block requested from the
+    /// neighbours that offer it.
+    pub fn handle_upkeep<B: Backend>(
+        &mut self,
+        now: Time,
+        table: &mut Table<B>,
+        inventories: &Inventories,
+        around: &Neighbourhood,
+    ) {
+        let oldest = table.reached().filter(|entry| entry.was_missed).nth(READY_WINDOW - 1);
+        self.newest_from = oldest.map_or(0, Entry::height);
+        while let Some(height) = self.next_missed(now, table, inventories) {
+            if has_room(now, table) {
+                table.fetch(now, height, inventories.holders(height), around);
+            } else if let Some(overdue) = self.to_abandon(now, table, inventories) {
+                table.close_listed(now, overdue, around);
+            } else {
+                break;
+            }
+        }
+        let lacking = table.blocks().filter(|block| !block.is_own() && block.lacking() > 0);
+        let wanted = lacking.filter(|block| table.wants(block.header())).map(Assembly::id);
+        for id in wanted.collect::<Vec<_>>() {
+            let Some(transfer) = table.find_mut(id) else { continue };
+            inventories
+                .holders(id.height)
+                .iter()
+                .for_each(|slot| transfer.invite(now, slot, around));
+        }
+    }
+
+    /// Reviews the requests of each unfinished block, in order of priority. Returns whether any block is unfinished.
+    pub fn review_requests<B: Backend>(
+        &mut self,
+        now: Time,
+        table: &mut Table<B>,
+        around: &Neighbourhood,
+        counters: &mut Counters,
+    ) -> bool {
+        let unfinished = table.transfers().rev().filter(|transfer| transfer.block().lacking() > 0);
+        let ranked =
+            unfinished.map(|transfer| (self.priority(now, table, transfer), transfer.block()));
+        let mut ranked: Vec<_> = ranked.collect();
+        ranked.sort_by_key(|&(priority, _)| priority);
+        let mut arriving = ranked.iter().filter(|(_, block)| !block.is_own());
+        let is_live_urgent = arriving.clone().any(|(_, block)| is_urgent(now, block));
+        let is_any_sought = arriving.any(|(priority, _)| matches!(priority, Priority::Sought(_)));
+        let missed_yield = self.take_yield(now, is_live_urgent || is_any_sought);
+        let live = ranked.iter().filter(|(priority, _)| matches!(priority, Priority::Live(_)));
+        let least = live.map(|(_, block)| block.distance()).min().unwrap_or(u64::MAX);
+        let ranked: Vec<_> =
+            ranked.iter().map(|&(priority, block)| (priority, block.id())).collect();
+        table.each_transfer(|transfer| transfer.set_nearest(transfer.block().distance() <= least));
+
+        let (has_outages, overcommitment) =
+            (has_outages(now, around), around.congestion.overcommitment());
+        let mut review =
+            Review { has_outages, overcommitment, downlink: &mut self.pacer, counters };
+        for &(priority, id) in &ranked {
+            let Some(transfer) = table.find_mut(id) else { continue };
+            let block = transfer.block();
+            let gives_way = match priority {
+                _ if block.is_own() || block.stage() != Stage::Gathering => continue,
+                Priority::Live(_) => false,
+                Priority::Sought(_) => {
+                    is_live_urgent && now - block.opened_at() < SOUGHT_YIELDS_FOR
+                }
+                Priority::Newest(_) | Priority::Early(_) | Priority::Old(_) => missed_yield,
+            };
+            if gives_way {
+                transfer.withdraw_requests(now);
+            } else {
+                transfer.review_requests(now, around, &mut review);
+            }
+        }
+        !ranked.is_empty()
+    }
+
+    /// Whether a synced node has the newest blocks that are to be had from so many neighbours.
+    pub fn has_caught_up<B: Backend>(
+        &self,
+        now: Time,
+        table: &Table<B>,
+        inventories: &Inventories,
+        neighbours: usize,
+    ) -> Result<(), NotReady> {
+        let wanted = table.newest_first().filter(|entry| entry.role == Role::Wanted);
+        let to_be_had = wanted.filter(|entry| {
+            let (holders, block) =
+                (inventories.holders(entry.height()), entry.transfer().map(Transfer::block));
+            let is_missed = match block.filter(|block| block.is_live(now)) {
+                // A live block counts as missed only if it was opened before this node had synced.
+                // Its age cannot tell, because the ages that neighbours give are not trusted that far.
+                Some(block) => Some(block.opened_at()) <= inventories.synced_at(),
+                None => !holders.is_empty(),
+            };
+            // A block that nobody can supply must not keep a node unready for ever, nor take the
+            // place of one that somebody can. But a hostile few cannot fake the offers of most
+            // neighbours: if such a block does not come, the trouble is this node's own.
+            let fails = entry.failures >= 2 || self.is_overdue(now, entry);
+            entry.is_delivered || (is_missed && (!fails || holders.len() * 2 > neighbours))
+        });
+        match to_be_had.take(READY_WINDOW).filter(|entry| !entry.is_delivered).count() {
+            0 => Ok(()),
+            missing => Err(NotReady::CatchingUp { missing }),
+        }
+    }
+
+    fn priority<B: Backend>(
+        &self,
+        now: Time,
+        table: &Table<B>,
+        transfer: &Transfer<B>,
+    ) -> Priority {
+        let block = transfer.block();
+        if block.is_live(now) {
+            Priority::Live(block.setback())
+        } else if transfer.is_awaited(now) {
+            Priority::Sought(block.setback())
+        } else {
+            self.priority_if_missed(table, block.id().height)
+        }
+    }
+
+    fn priority_if_missed<B: Backend>(&self, table: &Table<B>, height: u64) -> Priority {
+        match table.position().reached().checked_sub(height) {
+            _ if height < self.newest_from => Priority::Old(height),
+            Some(below) => Priority::Newest(below),
+            None => Priority::Early(height),
+        }
+    }
+
+    /// The height to fetch next. The producer whose blocks have failed least goes first, so that
+    /// one that signs blocks and never sends them cannot use up the others' turns. Old blocks go by
+    /// their own failures, because a liar may offer those that everyone else has pruned.
+    fn next_missed<B: Backend>(
+        &self,
+        now: Time,
+        table: &Table<B>,
+        inventories: &Inventories,
+    ) -> Option<u64> {
+        let mut failures = BTreeMap::new();
+        for entry in table.newest_first().filter(|entry| entry.failures > 0 && !entry.is_held()) {
+            *failures.entry(entry.header.fields().producer).or_insert(0) +=
+                u64::from(entry.failures);
+        }
+        let next = due(now, table, inventories).min_by_key(|entry| {
+            let priority = self.priority_if_missed(table, entry.height());
+            let tries = if matches!(priority, Priority::Old(_)) { entry.failures } else { 0 };
+            (failures.get(&entry.header.fields().producer), tries, priority)
+        });
+        next.map(Entry::height)
+    }
+
+    /// The height of an overdue attempt that keeps another producer's block waiting.
+    fn to_abandon<B: Backend>(
+        &self,
+        now: Time,
+        table: &Table<B>,
+        inventories: &Inventories,
+    ) -> Option<u64> {
+        let mut overdue = table.within(0..=u64::MAX).filter(|entry| self.is_overdue(now, entry));
+        let blocking = overdue.find(|entry| {
+            let producer = entry.header.fields().producer;
+            due(now, table, inventories).any(|waiting| waiting.header.fields().producer != producer)
+        });
+        blocking.map(Entry::height)
+    }
+
+    /// Whether an attempt has gone on for far longer than the downlink explains. A trickle of
+    /// pieces can keep an attempt open for ever. Each failure doubles the time, for links that are slow.
+    fn is_overdue<B: Backend>(&self, now: Time, entry: &Entry<B>) -> bool {
+        let micros = MAX_FETCH_BYTES as u64 * 8_000_000 / self.downlink_bits_per_s.max(1);
+        let allowed = Duration::from_micros(micros << entry.failures.min(8)) * OVERDUE_FACTOR;
+        entry.transfer().map(Transfer::block).is_some_and(|block| {
+            block.stage() == Stage::Gathering
+                && !block.is_own()
+                && now - block.opened_at() > allowed.max(LIVE_FOR * 2)
+        })
+    }
+
+    /// Whether missed blocks give way until the next review, if a more urgent block `is_arriving`.
+    fn take_yield(&mut self, now: Time, is_arriving: bool) -> bool {
+        self.yielded = match self.reviewed {
+            (true, at) => self.yielded + (now - at),
+            (false, at) => self.yielded.saturating_sub((now - at) * YIELD_EARNED),
+        };
+        self.reviewed = (is_arriving && self.yielded < MISSED_YIELD_FOR, now);
+        self.reviewed.0
+    }
+}
+
+/// Each neighbour's weight in the downlink, by the source generations that are requested from it.
+/// The live blocks nearest to the position weigh three times as much as all blocks together, so
+/// that a crowd of early ones cannot take the downlink from them.
+pub fn demand<B: Backend>(now: Time, table: &Table<B>) -> PerSlot<usize> {
+    let unfinished = table.transfers().filter(|transfer| transfer.block().lacking() > 0);
+    let distance =
+        |transfer: &Transfer<B>| transfer.is_awaited(now).then(|| transfer.block().distance());
+    let least = unfinished.clone().filter_map(distance).min();
+    let (mut all, mut nearest) = (PerSlot::<usize>::default(), PerSlot::<usize>::default());
+    for transfer in unfinished {
+        let is_nearest = usize::from(distance(transfer) == least);
+        for slot in transfer.requests() {
+            (all[slot], nearest[slot]) = (all[slot] + 1, nearest[slot] + is_nearest);
+        }
+    }
+    let [of_all, of_nearest] = [all, nearest].map(|counts| counts.iter().sum::<usize>().max(1));
+    std::array::from_fn(|slot| all[slot] * of_nearest + 3 * nearest[slot] * of_all)
+}
+
+/// The missing blocks that could be fetched now.
+fn due<'a, B: Backend>(
+    now: Time,
+    table: &'a Table<B>,
+    inventories: &Inventories,
+) -> impl Iterator<Item = &'a Entry<B>> {
+    let lacking = table.newest_first().filter(|entry| entry.is_lacking());
+    lacking.filter(move |entry| entry.is_due(now, inventories.holders(entry.height())))
+}
+
+/// Whether one more missed block may be fetched.
+fn has_room<B: Backend>(now: Time, table: &Table<B>) -> bool {
+    let unstored =
+        table.blocks().filter(|block| !block.is_live(now) && block.stage() != Stage::Stored);
+    let running = unstored.map(Assembly::header).filter(|header| table.wants(header));
+    running.clone().count() < MAX_FETCHES
+        && running.map(|header| header.block_len()).sum::<usize>() < MAX_FETCH_BYTES
+}
+
+/// Whether other blocks should give way to this one.
+fn is_urgent<B: Backend>(now: Time, block: &Assembly<B>) -> bool {
+    block.lacking() * LAST_PART > block.sources()
+        && block.age(now).is_some_and(|age| age < URGENT_FOR)
+}
+
+fn has_outages(now: Time, around: &Neighbourhood) -> bool {
+    let unlimited =
+        around.neighbours.iter().filter(|(_, neighbour)| neighbour.rates.path_limit.is_none());
+    let outages = unlimited.filter_map(|(_, neighbour)| neighbour.outage_ended);
+    outages.filter(|&at| now - at < OUTAGE_MEMORY).count() >= OUTAGE_LINKS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::backend::Ristretto;
+    use crate::event::Recovered;
+    use crate::fixtures::{ME, at, config, header, neighbourhood};
+    use crate::wire::Inventory;
+
+    #[test]
+    fn an_old_block_that_did_not_come_goes_behind_those_that_are_untried() {
+        let (config, around, now) = (config(ME), neighbourhood(ME, &[]), at(60_000));
+        let mut table = Table::<Ristretto>::new(at(0), &Recovered::default(), &config);
+        (1..=70).for_each(|height| table.list(at(0), header(height, 1000), None, &around));
+        let mut fetcher = Fetcher::new(300_000_000);
+        fetcher.handle_upkeep(at(0), &mut table, &Inventories::new(at(0), &config), &around);
+        let next = |table: &Table<_>, offered: &[u64]| {
+            let mut inventories = Inventories::new(at(0), &config);
+            let heights = offered.iter().map(|&height| (height, true)).collect();
+            inventories.handle_inventory(
+                now,
+                0,
+                Inventory { synced: true, position: None, heights },
+            );
+            fetcher.next_missed(now, table, &inventories)
+        };
+        let fail = |table: &mut Table<_>, height| {
+            table.fetch(at(0), height, Default::default(), &around);
+            table.close_listed(at(0), height, &around);
+        };
+        assert_eq!(next(&table, &[3, 2, 1]), Some(1));
+        fail(&mut table, 1);
+        assert_eq!(next(&table, &[3, 2, 1]), Some(2));
+        assert_eq!(next(&table, &[1]), Some(1));
+        // The newest blocks keep their place.
+        fail(&mut table, 70);
+        assert_eq!(next(&table, &[70, 69, 2]), Some(70));
+    }
+}

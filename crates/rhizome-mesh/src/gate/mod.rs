@@ -1,0 +1,263 @@
+//! A header's way into the table: its signature is verified, and it waits here until it may enter.
+//!
+//! A header enters once the position is near enough and the host's [`Judge`] agrees. Until then no
+//! piece of its block is taken and it is not passed on, so it costs a signature check and a place here.
+//!
+//! Invariant: at most [`MAX_WAITING`] headers wait for each neighbour. Losing one does no harm, since
+//! it is asked for again while the neighbour lists it.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{self, Excluded, Unbounded};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rhizome_link::{PeerId, Time};
+
+use crate::answers;
+use crate::backend::Backend;
+use crate::config::{Config, EARLY_BLOCKS};
+use crate::header::SignedHeader;
+use crate::job::Task;
+use crate::judge::{Admission, Judge};
+use crate::neighbourhood::Neighbourhood;
+use crate::output::Output;
+use crate::score::Observation;
+use crate::slot::{Sender, Slot, SlotSet};
+use crate::table::{Role, State, Table, retention};
+use crate::transfer::Stage;
+use crate::wire::{Inventory, MAX_HEIGHTS};
+
+/// The most headers from one neighbour that workers verify at once.
+const MAX_VERIFYING: usize = 32;
+/// The most headers that wait for one neighbour. It is as many as an inventory can list, so that a
+/// node can sync even if its judge lets none of them in.
+const MAX_WAITING: usize = MAX_HEIGHTS;
+/// A header that leaves the gate later than this after its block was published is not taken as
+/// live. The neighbours have finished with the block by then, so catch-up fetches it.
+const LIVE_IF_WITHIN: Duration = Duration::from_millis(1500);
+
+/// A height, and the digest of a header for it.
+type Key = (u64, [u8; 32]);
+
+struct Waiting {
+    header: SignedHeader,
+    /// When the block was published, if a neighbour announced it as live.
+    born: Option<Time>,
+    /// The neighbours that have sent this header.
+    shown_by: SlotSet,
+    /// It will never enter, and is kept so as not to be asked for and judged again.
+    is_ignored: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Gate {
+    judge: Option<Arc<dyn Judge>>,
+    /// The headers that workers are verifying, and who sent them.
+    verifying: Vec<(PeerId, SignedHeader)>,
+    waiting: BTreeMap<Key, Waiting>,
+    /// Where [`poll_admitted`](Self::poll_admitted) resumes. `None` once it has been through all the
+    /// headers.
+    cursor: Option<Bound<Key>>,
+}
+
+impl Gate {
+    pub fn set_judge(&mut self, judge: Arc<dyn Judge>) {
+        self.judge = Some(judge);
+    }
+
+    /// Takes in a neighbour's header, with its block's time of publication if that is live.
+    pub fn handle_header<B: Backend>(
+        &mut self,
+        now: Time,
+        from: Sender,
+        (header, born): (SignedHeader, Option<Time>),
+        table: &mut Table<B>,
+        around: &Neighbourhood,
+        out: &mut Output<B>,
+    ) {
+        match (table.listed(header.height()), born) {
+            (Some(entry), Some(born)) if entry.header == header => {
+                return acknowledge(now, from.slot, (&header, born), table, around, out);
+            }
+            (Some(entry), _) if entry.header == header => return,
+            (Some(entry), _) if entry.is_disputed && !entry.prefers(&header) => return,
+            (None, _) if header.height() <= table.floor() => return,
+            _ => {}
+        }
+        if self.record_shown(from.slot, &header, born) {
+            // Without empty ranks, the neighbour would go on pushing the block and take this node
+            // for unresponsive.
+            if born.is_some() {
+                answers::ranks(now, from.slot, &header, false, around, &mut out.uplink);
+            }
+        } else if !header.fields().fits(table.roster()) {
+            // The sender may hold another roster, so this is no proof of anything.
+            out.counters.foreign_headers += 1;
+            out.observe(from.id, Observation::Useless);
+        } else if self.verifying.iter().all(|(_, other)| *other != header)
+            && self.verifying.iter().filter(|(peer, _)| *peer == from.id).count() < MAX_VERIFYING
+        {
+            self.verifying.push((from.id, header.clone()));
+            out.tasks.push_back(Task::Header { from: from.id, header, born });
+        }
+    }
+
+    /// A worker has checked a header's signature. Returns whether the header may be listed now. If
+    /// not, and a neighbour sent a true one, it waits.
+    pub fn handle_verified<B: Backend>(
+        &mut self,
+        from: PeerId,
+        (header, born): (&SignedHeader, Option<Time>),
+        is_signed: bool,
+        table: &Table<B>,
+        around: &Neighbourhood,
+        out: &mut Output<B>,
+    ) -> bool {
+        self.verifying.retain(|(_, other)| other != header);
+        if !is_signed {
+            out.counters.forgeries += 1;
+            out.observe(from, Observation::Malformed);
+            return false;
+        }
+        let admission = self.admission(header, table);
+        if let Some(slot) =
+            around.neighbours.slot_of(from).filter(|_| admission != Admission::Relay)
+        {
+            let (shown_by, is_ignored) = (SlotSet::default(), admission == Admission::Ignore);
+            let waiting = Waiting { header: header.clone(), born, shown_by, is_ignored };
+            self.waiting.entry(key_of(header)).or_insert(waiting);
+            self.record_shown(slot, header, born);
+        }
+        admission == Admission::Relay
+    }
+
+    /// Makes [`Self::poll_admitted`] go through the waiting headers again, because the position has
+    /// moved or the judge may now answer differently.
+    pub fn reconsider(&mut self, floor: u64) {
+        self.waiting.retain(|&(height, _), _| height > floor);
+        self.cursor = Some(Unbounded);
+    }
+
+    /// The next header that may enter after all, and when its block was published if that is live.
+    pub fn poll_admitted<B: Backend>(
+        &mut self,
+        now: Time,
+        table: &Table<B>,
+    ) -> Option<(SignedHeader, Option<Time>)> {
+        loop {
+            let rest = self.waiting.range((self.cursor.take()?, Unbounded));
+            let mut near = rest.take_while(|(key, _)| key.0 <= table.position().limit());
+            let (&key, waiting) = near.find(|(_, waiting)| !waiting.is_ignored)?;
+            self.cursor = Some(Excluded(key));
+            match self.admission(&waiting.header, table) {
+                Admission::Later => {}
+                Admission::Ignore => self.waiting.get_mut(&key)?.is_ignored = true,
+                Admission::Relay => {
+                    let Waiting { header, born, .. } = self.waiting.remove(&key)?;
+                    return Some((header, born.filter(|&born| now - born < LIVE_IF_WITHIN)));
+                }
+            }
+        }
+    }
+
+    /// The heights in a neighbour's inventory whose headers this node lacks and could take.
+    pub fn lacking<B: Backend>(
+        &self,
+        slot: Slot,
+        inventory: &Inventory,
+        table: &Table<B>,
+        config: &Config,
+    ) -> Vec<u64> {
+        // Heights that this node may produce count even above the limit: it must learn of all
+        // that it has signed, wherever its position is.
+        let is_own = |height| {
+            let me = config.roster.find(&config.identity.key());
+            me.is_some_and(|me| config.roster.may_produce(me, height))
+        };
+        let heights = inventory.heights.iter().map(|&(height, _)| height);
+        let near = heights.filter(|&height| height <= table.position().limit() || is_own(height));
+        let kept = near.take(config.retain_blocks + EARLY_BLOCKS);
+        kept.filter(|&height| table.lacks(height) && !self.has_shown(slot, height)).collect()
+    }
+
+    /// The heights for which headers wait to be judged again.
+    pub fn put_off(&self) -> impl Iterator<Item = u64> {
+        self.waiting.iter().filter(|(_, waiting)| !waiting.is_ignored).map(|(key, _)| key.0)
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.waiting.values_mut().for_each(|waiting| waiting.shown_by.remove(slot));
+        self.waiting.retain(|_, waiting| !waiting.shown_by.is_empty());
+    }
+
+    fn admission<B: Backend>(&self, header: &SignedHeader, table: &Table<B>) -> Admission {
+        let (height, producer) = (header.height(), header.fields().producer);
+        let is_due =
+            height <= table.position().limit() && retention::has_room_for(table, height, producer);
+        // A producer must learn of all that it has signed, or it might sign a height again.
+        if table.is_own(header) {
+            Admission::Relay
+        } else if is_due || table.listed(height).is_some() {
+            self.judge.as_ref().map_or(Admission::Relay, |judge| judge.judge(header.fields()))
+        } else {
+            Admission::Later
+        }
+    }
+
+    /// Notes that a neighbour has sent a header. Returns whether that header is waiting here.
+    fn record_shown(&mut self, slot: Slot, header: &SignedHeader, born: Option<Time>) -> bool {
+        let Some(waiting) = self.waiting.get_mut(&key_of(header)) else { return false };
+        waiting.born = waiting.born.or(born);
+        if !waiting.shown_by.contains(slot) {
+            waiting.shown_by.insert(slot);
+            let mut shown = self.waiting.values_mut().filter(|other| other.shown_by.contains(slot));
+            if let Some(highest) = shown.nth(MAX_WAITING) {
+                highest.shown_by.remove(slot);
+                self.waiting.retain(|_, other| !other.shown_by.is_empty());
+            }
+        }
+        true
+    }
+
+    /// Whether a neighbour has sent a header for this height that is waiting here.
+    fn has_shown(&self, slot: Slot, height: u64) -> bool {
+        let mut headers = self.waiting.range((height, [0; 32])..=(height, [u8::MAX; 32]));
+        headers.any(|(_, waiting)| waiting.shown_by.contains(slot))
+    }
+}
+
+/// Answers a neighbour that sends a listed header as live, which it does until it gets feedback.
+fn acknowledge<B: Backend>(
+    now: Time,
+    slot: Slot,
+    (header, born): (&SignedHeader, Time),
+    table: &mut Table<B>,
+    around: &Neighbourhood,
+    out: &mut Output<B>,
+) {
+    let height = header.height();
+    if let Some(transfer) = table.tagged(height, header.tag()).and_then(|id| table.find_mut(id)) {
+        if !transfer.acknowledge_header(now, slot, around) {
+            answers::ranks(now, slot, header, false, around, &mut out.uplink);
+        } else if transfer.block().born().is_none() && transfer.block().stage() == Stage::Gathering
+        {
+            table.announce(now, height, born, around);
+        }
+    } else if let Some(entry) = table.listed(height) {
+        match entry.state {
+            State::Missing { retry_at } if entry.role == Role::Wanted => {
+                if retry_at <= now {
+                    table.announce(now, height, born, around);
+                }
+            }
+            _ => answers::ranks(now, slot, header, entry.is_held(), around, &mut out.uplink),
+        }
+    }
+}
+
+fn key_of(header: &SignedHeader) -> Key {
+    (header.height(), *header.digest())
+}

@@ -1,0 +1,146 @@
+//! What the table knows of one signed header.
+
+use std::time::Duration;
+
+use rhizome_link::{PeerId, Time};
+
+use crate::backend::Backend;
+use crate::header::SignedHeader;
+use crate::slot::SlotSet;
+use crate::transfer::{Stage, Transfer};
+
+/// The wait after a block's first failed attempt. Each further failure doubles the wait.
+const FIRST_BACKOFF: Duration = Duration::from_millis(250);
+const MAX_DOUBLINGS: u32 = 6;
+
+/// Where a block is.
+pub(crate) enum State<B: Backend> {
+    /// Neither in memory nor on disk. Only a new offer starts an attempt before `retry_at`.
+    Missing { retry_at: Time },
+    /// In memory. The transfer's [`Stage`] says how far the block has got.
+    Open(Box<Transfer<B>>),
+    /// Only on disk.
+    Held,
+}
+
+/// Why the table has an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// The first header of its height. The node fetches, stores and offers the block unasked.
+    Wanted,
+    /// The first header of its height, but the host has no use for the block.
+    Cancelled,
+    /// Any other header: somebody has asked for the block by hash, or this node has signed the
+    /// block and not yet saved it. The entry lasts as long as its transfer.
+    Unlisted,
+}
+
+/// How long a producer refuses to push one of its own blocks out of the window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hold {
+    /// While its neighbours' inventories show that the block has yet to spread, within bounds.
+    Usual,
+    /// The same, and in any case until this time.
+    Until(Time),
+    /// The host knows that other nodes have the block, even if no inventory shows that.
+    Spread,
+}
+
+/// One header and its block. The table lends entries only for reading.
+pub(crate) struct Entry<B: Backend> {
+    pub header: SignedHeader,
+    pub role: Role,
+    pub state: State<B>,
+    pub listed_at: Time,
+    /// The block is in the delivery log, even if its bytes have since been lost.
+    pub is_delivered: bool,
+    /// The block was listed before the node started.
+    pub is_recovered: bool,
+    /// This node never heard of the block as a live one.
+    pub was_missed: bool,
+    /// Something in conflict with the header has been signed.
+    pub is_disputed: bool,
+    /// The present roster would not admit the header.
+    pub(super) is_disowned: bool,
+    /// What the host has said about this node's own block keeping its place.
+    pub hold: Hold,
+    /// How many attempts have ended without the block.
+    pub failures: u32,
+    /// The neighbours that offered the block when an attempt began.
+    pub(super) tried: SlotSet,
+    /// The peers that earlier attempts exchanged pieces with. They count towards the limit on peers.
+    pub(super) former_peers: Vec<PeerId>,
+}
+
+impl<B: Backend> Entry<B> {
+    pub(super) fn new(now: Time, header: SignedHeader) -> Self {
+        Entry {
+            header,
+            role: Role::Unlisted,
+            state: State::Missing { retry_at: Time::ZERO },
+            listed_at: now,
+            is_delivered: false,
+            is_recovered: false,
+            was_missed: true,
+            is_disputed: false,
+            is_disowned: false,
+            hold: Hold::Usual,
+            failures: 0,
+            tried: SlotSet::default(),
+            former_peers: Vec::new(),
+        }
+    }
+
+    pub fn height(&self) -> u64 {
+        self.header.height()
+    }
+
+    pub fn transfer(&self) -> Option<&Transfer<B>> {
+        if let State::Open(transfer) = &self.state { Some(transfer) } else { None }
+    }
+
+    pub(super) fn transfer_mut(&mut self) -> Option<&mut Transfer<B>> {
+        if let State::Open(transfer) = &mut self.state { Some(transfer) } else { None }
+    }
+
+    pub fn stage(&self) -> Option<Stage> {
+        self.transfer().map(|transfer| transfer.block().stage())
+    }
+
+    /// Whether the block is wanted and the host has stored it.
+    pub fn is_held(&self) -> bool {
+        self.role == Role::Wanted
+            && (matches!(self.state, State::Held) || self.stage() == Some(Stage::Stored))
+    }
+
+    /// Whether the block is wanted and the host has yet to store it.
+    pub fn is_lacking(&self) -> bool {
+        self.role == Role::Wanted && !self.is_held()
+    }
+
+    /// Whether an attempt may begin now, given the neighbours that offer the block.
+    pub fn is_due(&self, now: Time, offers: SlotSet) -> bool {
+        let State::Missing { retry_at } = self.state else { return false };
+        self.role == Role::Wanted
+            && offers.iter().any(|slot| retry_at <= now || !self.tried.contains(slot))
+    }
+
+    /// Whether `other` should replace the header: it names the same bytes, and an attempt at those has
+    /// failed. A producer that loses its disk just after signing may sign a block again, and a node
+    /// that heard only the first header would otherwise never get the block.
+    pub fn prefers(&self, other: &SignedHeader) -> bool {
+        let block =
+            |header: &SignedHeader| (header.fields().producer, header.name(), header.block_len());
+        block(&self.header) == block(other)
+            && self.failures > 0
+            && !self.is_delivered
+            && self.stage() != Some(Stage::Storing)
+    }
+
+    /// Marks the block as missing after a failed attempt.
+    pub(super) fn fail(&mut self, now: Time) {
+        let wait = FIRST_BACKOFF * (1 << self.failures.min(MAX_DOUBLINGS));
+        self.state = State::Missing { retry_at: now + wait };
+        self.failures += 1;
+    }
+}

@@ -1,0 +1,96 @@
+//! Which blocks leave memory, when there is no room or no use for them.
+//!
+//! Invariant: there are at most [`MAX_BLOCKS`] whole blocks and [`MAX_BYTES`] of them, besides this
+//! node's own and those that the host is storing, which the host bounds. Bytes are counted at each
+//! upkeep, so they can be over by what arrives between two.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use super::{Entry, Role};
+use crate::backend::Backend;
+use crate::job::BlockId;
+use crate::names::BlockName;
+use crate::neighbourhood::Neighbourhood;
+use crate::slot::PerSlot;
+use crate::transfer::{Stage, Transfer};
+
+pub(super) const MAX_BLOCKS: usize = 48;
+/// A block of `n` generations, fewer than this, counts as only `n / WHOLE_BLOCK` towards
+/// [`MAX_BLOCKS`]. Otherwise, at a hundred small blocks a second, each would be evicted before its
+/// last repair.
+const WHOLE_BLOCK: usize = 4;
+const MAX_BYTES: usize = 160 << 20;
+/// How long a stored block stays in memory after a peer last requested any of it.
+const LINGER: Duration = Duration::from_millis(1500);
+/// How long an unfinished block waits for its peers after it last made progress.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
+/// The same for a block that [waits in line](Transfer::waits_in_line). The wait must end, because
+/// the peer may be lying.
+const WAIT_IN_LINE: Duration = Duration::from_secs(30);
+
+/// The attempt that must go next, if there is no room for so many `more` blocks. What counts is
+/// what has arrived, because the length that a header claims costs its producer nothing.
+///
+/// The producer with the most blocks makes room, so that its headers cannot oust another's
+/// block. Among its blocks, stored ones go first, beginning with those that are kept for the
+/// peer that keeps the most blocks in memory.
+pub(super) fn to_evict<'a, B: Backend>(
+    transfers: impl Iterator<Item = &'a Transfer<B>> + Clone,
+    more: usize,
+) -> Option<BlockId> {
+    let is_stored = |transfer: &Transfer<B>| transfer.block().stage() == Stage::Stored;
+    let counted = transfers.filter(|transfer| transfer.block().stage() != Stage::Storing);
+    let evictable =
+        counted.clone().filter(|transfer| !transfer.block().is_own() || is_stored(transfer));
+    let bytes: usize = evictable.clone().map(|transfer| transfer.block().memory()).sum();
+    let generations: usize =
+        counted.map(|transfer| transfer.block().sources().min(WHOLE_BLOCK)).sum();
+    if generations.div_ceil(WHOLE_BLOCK) + more <= MAX_BLOCKS && bytes <= MAX_BYTES {
+        return None;
+    }
+    let (mut shares, mut usage) = (BTreeMap::<_, usize>::new(), PerSlot::<usize>::default());
+    for transfer in evictable.clone() {
+        *shares.entry(transfer.block().producer()).or_default() += 1;
+        transfer.peers().iter().for_each(|slot| usage[slot] += usize::from(is_stored(transfer)));
+    }
+    let first = evictable.min_by_key(|transfer| {
+        let (block, is_stored) = (transfer.block(), is_stored(transfer));
+        let users = transfer.peers().iter().filter(|_| is_stored);
+        let least_usage = users.map(|slot| usage[slot]).min().unwrap_or(usize::MAX);
+        // A single piece makes an unfinished block look recently used, so unfinished blocks go
+        // farthest from the position first, and then oldest first.
+        let since = if is_stored { transfer.used_at() } else { block.opened_at() };
+        let share = shares[&block.producer()];
+        (Reverse(share), !is_stored, Reverse((least_usage, block.distance())), since)
+    });
+    first.map(|transfer| transfer.block().id())
+}
+
+/// Whether nobody has a use for an entry's attempt any more, or the attempt is getting nowhere.
+pub(super) fn has_expired<B: Backend>(
+    entry: &Entry<B>,
+    now: Time,
+    is_sought: impl Fn(BlockName) -> bool,
+    around: &Neighbourhood,
+) -> bool {
+    let Some(transfer) = entry.transfer() else { return false };
+    let block = transfer.block();
+    match block.stage() {
+        // A new neighbour may still ask for a live block, and the producer's window needs a block
+        // for as long as it is in flight.
+        Stage::Stored => {
+            now - transfer.used_at() >= LINGER
+                && !block.is_live(now)
+                && transfer.in_flight(now, around).lacking == 0
+        }
+        Stage::Gathering if block.is_own() => false,
+        Stage::Gathering if entry.role != Role::Wanted => !is_sought(entry.header.name()),
+        Stage::Gathering if transfer.waits_in_line() => block.stalled_for(now) >= WAIT_IN_LINE,
+        Stage::Gathering => block.stalled_for(now) >= GIVE_UP_AFTER,
+        _ => false,
+    }
+}

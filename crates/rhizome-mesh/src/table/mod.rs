@@ -1,0 +1,657 @@
+//! The table of blocks: one [`Entry`] for each signed header that this node has a use for.
+//!
+//! The first header of a height is *listed*: the node names it to neighbours, and fetches and stores
+//! its block unasked. Any other header is here only while somebody wants that block by hash. Every
+//! block takes the same way, whether it is live, missed, sought by hash or this node's own:
+//!
+//! ```text
+//!             open                        handle_hashed           handle_stored           close
+//!   Missing -------> Open: Gathering ---------------------> Storing -----------> Stored --------> Held
+//!      ^                     |                              ^     |                ^               |
+//!      +------ close --------+                              Refused                +----- load ----+
+//! ```
+//!
+//! The listed heights are a window between two watermarks, like PBFT's log (Castro and Liskov, 1999).
+//! [`retention`] moves the window, and [`memory`] decides which blocks stay open. What other components
+//! must do about a transition is a [`Change`].
+//!
+//! Invariants:
+//! - A height has at most one listed header. That header stands, unless its block cannot be had under it.
+//! - No height at or below the floor is listed again, so none is delivered twice.
+//! - No block goes to the host before its bytes have matched its header's hash.
+//! - Each attempt at a block has an id of its own, so a late result of an ended attempt finds nothing.
+
+mod entry;
+mod memory;
+mod position;
+pub mod retention;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rhizome_link::{PeerId, Time};
+use rhizome_overlay::{PublicKey, Roster};
+use rhizome_trace::Stage as Traced;
+
+pub use self::entry::Hold;
+pub(crate) use self::entry::{Entry, Role, State};
+pub(crate) use self::position::Position;
+use crate::backend::Backend;
+use crate::config::{Config, EARLY_BLOCKS};
+use crate::event::{Block, Event, Recovered};
+use crate::header::SignedHeader;
+use crate::inventories::Inventories;
+use crate::job::BlockId;
+use crate::names::BlockName;
+use crate::neighbourhood::Neighbourhood;
+use crate::slot::{Slot, SlotSet};
+use crate::transfer::{Assembly, InFlight, Stage, Transfer};
+use crate::wire::Tag;
+
+/// An inventory lists the newest `TOLD_BLOCKS + EARLY_BLOCKS` heights, so that it covers this many
+/// blocks up to the position even when it also has blocks above the position.
+const TOLD_BLOCKS: usize = 160;
+/// Stands for a producer that the roster has never had. Its blocks move only when asked for by hash.
+const STRANGER: PeerId = PeerId(u32::MAX);
+
+/// A header's height and tag.
+type Key = (u64, Tag);
+
+/// A transition that concerns other components.
+pub(crate) enum Change<B: Backend> {
+    /// A listed block has an attempt, for which frames may be waiting.
+    Opened(BlockId),
+    /// An open block has been announced as live, published at this time.
+    Live(BlockId, Time),
+    /// An attempt is over.
+    Closed(Box<Transfer<B>>),
+    /// A height's listed header, and the first other one that was signed for the height.
+    Conflict(SignedHeader, Box<SignedHeader>),
+    /// Work for the host.
+    Event(Event),
+}
+
+pub(crate) struct Table<B: Backend> {
+    entries: BTreeMap<Key, Entry<B>>,
+    /// The entries that are [`State::Open`], by the id of their attempt.
+    open: BTreeMap<BlockId, Key>,
+    attempts: u32,
+    floor: u64,
+    position: Position,
+    roster: Arc<Roster>,
+    me: PublicKey,
+    retain: usize,
+    changes: VecDeque<Change<B>>,
+}
+
+impl<B: Backend> Table<B> {
+    pub fn new(now: Time, recovered: &Recovered, config: &Config) -> Self {
+        let recover = |header: &SignedHeader, state| {
+            let (role, new) = (Role::Wanted, Entry::new(now, header.clone()));
+            (key_of(header), Entry { role, state, is_delivered: true, is_recovered: true, ..new })
+        };
+        let held = recovered.held.iter().map(|header| recover(header, State::Held));
+        let lost =
+            recovered.lost.iter().map(|header| recover(header, State::Missing { retry_at: now }));
+        Table {
+            entries: held.chain(lost).collect(),
+            open: BTreeMap::new(),
+            attempts: 0,
+            floor: recovered.floor,
+            position: Position::new(&config.roster, recovered.was_given_position),
+            roster: Arc::clone(&config.roster),
+            me: config.identity.key(),
+            retain: config.retain_blocks,
+            changes: VecDeque::new(),
+        }
+    }
+
+    /// Follows a change of the roster, and returns how many listed headers the new one would not
+    /// admit. [`Self::heights`] leaves those out, or a neighbour would ask for them for ever, refuse
+    /// them, and never be ready.
+    pub fn set_roster(&mut self, roster: &Arc<Roster>) -> usize {
+        self.roster = Arc::clone(roster);
+        self.position.handle_roster(roster);
+        for entry in self.entries.values_mut().filter(|entry| entry.role != Role::Unlisted) {
+            entry.is_disowned = !entry.header.fields().fits(roster);
+        }
+        self.newest_first().filter(|entry| entry.is_disowned).count()
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub fn poll_change(&mut self) -> Option<Change<B>> {
+        self.changes.pop_front()
+    }
+
+    // ---- Listed headers ----
+
+    /// Every height up to this one is closed for good.
+    pub fn floor(&self) -> u64 {
+        self.floor
+    }
+
+    pub fn position(&self) -> &Position {
+        &self.position
+    }
+
+    /// Takes a position from the host. Returns whether the position has moved.
+    pub fn set_position(&mut self, height: u64) -> bool {
+        if self.position.told().is_none() {
+            self.changes.push_back(Change::Event(Event::GivenPosition));
+        }
+        self.position.tell(height)
+    }
+
+    /// See [`Position::follow`].
+    pub fn borrow_position(
+        &mut self,
+        now: Time,
+        neighbours: &[Option<u64>],
+        is_synced: bool,
+    ) -> bool {
+        self.position.follow(now, neighbours, is_synced)
+    }
+
+    /// The entry whose header this node goes by for a height.
+    pub fn listed(&self, height: u64) -> Option<&Entry<B>> {
+        self.within(height..=height).next()
+    }
+
+    /// The listed entries of these heights, lowest first.
+    pub fn within(
+        &self,
+        heights: RangeInclusive<u64>,
+    ) -> impl DoubleEndedIterator<Item = &Entry<B>> + Clone {
+        let entries = self.entries.range(keys(heights)).map(|(_, entry)| entry);
+        entries.filter(|entry| entry.role != Role::Unlisted)
+    }
+
+    pub fn newest_first(&self) -> impl Iterator<Item = &Entry<B>> + Clone {
+        self.within(0..=u64::MAX).rev()
+    }
+
+    /// The listed entries up to the position, highest first.
+    pub fn reached(&self) -> impl Iterator<Item = &Entry<B>> {
+        self.within(0..=self.position.reached()).rev()
+    }
+
+    pub fn newest(&self) -> Option<u64> {
+        self.newest_first().next().map(Entry::height)
+    }
+
+    /// The highest listed height that this node has signed.
+    pub fn newest_signed(&self) -> Option<u64> {
+        self.newest_first().find(|entry| self.is_own(&entry.header)).map(Entry::height)
+    }
+
+    /// The highest height known below this one, or 0.
+    pub fn before(&self, height: u64) -> u64 {
+        let below = height.saturating_sub(1);
+        self.within(0..=below).next_back().map_or(self.floor.min(below), Entry::height)
+    }
+
+    /// Whether a header for this height would be news.
+    pub fn lacks(&self, height: u64) -> bool {
+        height > self.floor && self.listed(height).is_none()
+    }
+
+    /// Whether this node has signed a header.
+    pub fn is_own(&self, header: &SignedHeader) -> bool {
+        header.fields().producer == self.me
+    }
+
+    /// Whether this very header is listed, and its block is wanted.
+    pub fn wants(&self, header: &SignedHeader) -> bool {
+        self.entries.get(&key_of(header)).is_some_and(|entry| entry.role == Role::Wanted)
+    }
+
+    /// The header under which the host has stored a listed block.
+    pub fn held(&self, name: BlockName) -> Option<&SignedHeader> {
+        let held = self.listed(name.height).filter(|entry| entry.is_held());
+        held.map(|entry| &entry.header).filter(|header| header.hash() == name.hash)
+    }
+
+    /// The newest heights, and whether each is held.
+    pub fn heights(&self) -> Vec<(u64, bool)> {
+        let listed = self.newest_first().filter(|entry| !entry.is_disowned);
+        listed
+            .map(|entry| (entry.height(), entry.is_held()))
+            .take(TOLD_BLOCKS + EARLY_BLOCKS)
+            .collect()
+    }
+
+    /// The mean time between the newest few blocks, or the longest there is if there are not two.
+    pub fn block_interval(&self) -> Duration {
+        let times = || self.newest_first().take(8).map(|entry| entry.listed_at);
+        let span = times().max().zip(times().min()).map(|(last, first)| last - first);
+        span.and_then(|span| span.checked_div(times().count() as u32 - 1)).unwrap_or(Duration::MAX)
+    }
+
+    /// Takes in a signed header that has passed the gate. A header with a time of publication is
+    /// live, and its block is fetched at once.
+    pub fn list(
+        &mut self,
+        now: Time,
+        header: SignedHeader,
+        born: Option<Time>,
+        around: &Neighbourhood,
+    ) {
+        let (height, key) = (header.height(), key_of(&header));
+        let Some(first) = self.listed(height) else {
+            if height > self.floor {
+                self.entries.entry(key).or_insert_with(|| Entry::new(now, header));
+                self.want(now, key, around);
+                if let Some(born) = born {
+                    self.announce(now, height, born, around);
+                }
+            }
+            return;
+        };
+        let (is_preferred, first) = (first.prefers(&header), first.header.clone());
+        if first.digest() == header.digest() {
+            return;
+        }
+        if self.dispute(height) {
+            self.changes.push_back(Change::Conflict(first.clone(), Box::new(header.clone())));
+        }
+        if is_preferred && let Some(former) = self.remove(now, key_of(&first), around) {
+            let begun = self.entries.remove(&key).map(|entry| entry.state);
+            let state = begun.unwrap_or(State::Missing { retry_at: now });
+            self.entries.insert(key, Entry { header, state, failures: 0, ..former });
+            self.store_if_whole(now, key, around);
+        }
+    }
+
+    /// Records that something in conflict with a height's header was signed. Returns whether that is news.
+    pub fn dispute(&mut self, height: u64) -> bool {
+        self.listed_mut(height)
+            .is_some_and(|entry| !std::mem::replace(&mut entry.is_disputed, true))
+    }
+
+    pub fn set_hold(&mut self, height: u64, hold: Hold) {
+        if let Some(entry) = self.listed_mut(height) {
+            entry.hold = hold;
+        }
+    }
+
+    /// Ends every transfer of a block. Returns the block's header if it is listed.
+    pub fn cancel(
+        &mut self,
+        now: Time,
+        name: BlockName,
+        around: &Neighbourhood,
+    ) -> Option<SignedHeader> {
+        let begun =
+            self.named(name).map(Transfer::block).filter(|block| block.stage() != Stage::Saving);
+        for id in begun.map(Assembly::id).collect::<Vec<_>>() {
+            self.close(now, id, around);
+        }
+        let entry =
+            self.listed_mut(name.height).filter(|entry| entry.header.hash() == name.hash)?;
+        entry.role = Role::Cancelled;
+        if entry.transfer().is_none() {
+            entry.state = State::Missing { retry_at: now };
+        }
+        Some(entry.header.clone())
+    }
+
+    /// Undoes [`Self::cancel`], because the host has asked for the block by hash.
+    pub fn resume(&mut self, now: Time, header: &SignedHeader, around: &Neighbourhood) {
+        if self.entries.get(&key_of(header)).is_some_and(|entry| entry.role == Role::Cancelled) {
+            self.want(now, key_of(header), around);
+        }
+    }
+
+    fn listed_mut(&mut self, height: u64) -> Option<&mut Entry<B>> {
+        let mut entries = self.entries.range_mut(keys(height..=height)).map(|(_, entry)| entry);
+        entries.find(|entry| entry.role != Role::Unlisted)
+    }
+
+    /// Makes an entry a wanted one. Any transfer that was begun for an asker goes on.
+    fn want(&mut self, now: Time, key: Key, around: &Neighbourhood) {
+        debug_assert!(self.listed(key.0).is_none_or(|listed| key_of(&listed.header) == key));
+        if let Some(entry) = self.entries.get_mut(&key).filter(|entry| entry.role != Role::Wanted) {
+            (entry.role, entry.listed_at) = (Role::Wanted, now);
+            self.store_if_whole(now, key, around);
+        }
+    }
+
+    // ---- Open blocks ----
+
+    /// All transfers, lowest height first.
+    pub fn transfers(&self) -> impl DoubleEndedIterator<Item = &Transfer<B>> + Clone {
+        self.open.values().filter_map(|key| self.entries.get(key)?.transfer())
+    }
+
+    pub fn blocks(&self) -> impl DoubleEndedIterator<Item = &Assembly<B>> + Clone {
+        self.transfers().map(Transfer::block)
+    }
+
+    pub fn each_transfer(&mut self, mut act: impl FnMut(&mut Transfer<B>)) {
+        for key in self.open.values() {
+            if let Some(transfer) = self.entries.get_mut(key).and_then(Entry::transfer_mut) {
+                act(transfer);
+            }
+        }
+    }
+
+    /// How many blocks are in memory.
+    pub fn open_len(&self) -> usize {
+        self.open.len()
+    }
+
+    /// Finds an attempt, unless it is over.
+    pub fn find(&self, id: BlockId) -> Option<&Transfer<B>> {
+        self.entries.get(self.open.get(&id)?)?.transfer()
+    }
+
+    pub fn find_mut(&mut self, id: BlockId) -> Option<&mut Transfer<B>> {
+        self.entries.get_mut(self.open.get(&id)?)?.transfer_mut()
+    }
+
+    /// The attempts at a height.
+    pub fn at(&self, height: u64) -> impl Iterator<Item = &Transfer<B>> + Clone {
+        let open =
+            self.open.range(BlockId { height, attempt: 0 }..=BlockId { height, attempt: u32::MAX });
+        open.filter_map(|(_, key)| self.entries.get(key)?.transfer())
+    }
+
+    /// The attempts at a block, which its producer may have signed under several headers.
+    pub fn named(&self, name: BlockName) -> impl Iterator<Item = &Transfer<B>> + Clone {
+        self.at(name.height).filter(move |transfer| transfer.block().header().hash() == name.hash)
+    }
+
+    /// The attempt that a frame with this tag is about.
+    pub fn tagged(&self, height: u64, tag: Tag) -> Option<BlockId> {
+        Some(self.entries.get(&(height, tag))?.transfer()?.block().id())
+    }
+
+    /// What is in memory of the listed block at a height.
+    pub fn block(&self, height: u64) -> Option<&Assembly<B>> {
+        self.listed(height)?.transfer().map(Transfer::block)
+    }
+
+    /// Where the neighbours stand with each of this node's own blocks.
+    pub fn in_flight(&self, now: Time, around: &Neighbourhood) -> impl Iterator<Item = InFlight> {
+        self.transfers().map(move |transfer| transfer.in_flight(now, around))
+    }
+
+    /// Makes room for a block and begins an attempt at it, unless one is under way.
+    pub fn open(
+        &mut self,
+        now: Time,
+        header: SignedHeader,
+        generators: Bytes,
+        around: &Neighbourhood,
+    ) -> BlockId {
+        let key @ (height, tag) = key_of(&header);
+        if let Some(id) = self.tagged(height, tag) {
+            return id;
+        }
+        self.make_room(now, 1, around);
+        self.attempts = self.attempts.wrapping_add(1);
+        let id = BlockId { height, attempt: self.attempts };
+        let producer = self.roster.id(&header.fields().producer).unwrap_or(STRANGER);
+        let entry = self.entries.entry(key).or_insert_with(|| Entry::new(now, header));
+        let block = Assembly::new(now, id, entry.header.clone(), producer)
+            .with_generators(generators)
+            .at_distance(self.position.distance(height));
+        let mut transfer = Transfer::new(block);
+        transfer.resume(std::mem::take(&mut entry.former_peers));
+        entry.state = State::Open(Box::new(transfer));
+        self.open.insert(id, key);
+        id
+    }
+
+    /// Begins an attempt at a missed block, which these neighbours offer.
+    pub fn fetch(&mut self, now: Time, height: u64, offers: SlotSet, around: &Neighbourhood) {
+        if let Some(entry) = self.listed_mut(height) {
+            offers.iter().for_each(|slot| entry.tried.insert(slot));
+        }
+        if let Some(id) = self.open_listed(now, height, around) {
+            self.changes.push_back(Change::Opened(id));
+            around.trace.stage(now, height, Traced::Fetching);
+        }
+    }
+
+    /// Makes the listed block of a height live, and begins an attempt at it if there is none.
+    pub fn announce(&mut self, now: Time, height: u64, born: Time, around: &Neighbourhood) {
+        let Some(entry) = self.listed_mut(height) else { return };
+        entry.was_missed = false;
+        let begun = entry.transfer().map(|transfer| transfer.block().id());
+        if let Some(id) = begun.or_else(|| self.open_listed(now, height, around)) {
+            self.changes.extend([Change::Live(id, born), Change::Opened(id)]);
+        }
+    }
+
+    fn open_listed(&mut self, now: Time, height: u64, around: &Neighbourhood) -> Option<BlockId> {
+        let header = self.listed(height)?.header.clone();
+        let Some(generators) = header.fields().generators_in(&self.roster) else {
+            self.listed_mut(height)?.fail(now);
+            return None;
+        };
+        Some(self.open(now, header, Bytes::copy_from_slice(generators), around))
+    }
+
+    /// Lists and sends a block of this node's own once the disk has saved it, or drops it unseen.
+    pub fn handle_saved(&mut self, now: Time, height: u64, saved: bool, around: &Neighbourhood) {
+        let saving =
+            self.at(height).map(Transfer::block).find(|block| block.stage() == Stage::Saving);
+        let Some((id, key)) = saving.map(|block| (block.id(), key_of(block.header()))) else {
+            return;
+        };
+        if saved && self.listed(height).is_none_or(|listed| key_of(&listed.header) == key) {
+            self.want(now, key, around);
+            self.announce(now, height, now, around);
+        } else {
+            self.close(now, id, around);
+        }
+    }
+
+    /// Takes in the result of hashing a whole block. A wanted block that matches goes to the host.
+    pub fn handle_hashed(&mut self, now: Time, id: BlockId, matches: bool, around: &Neighbourhood) {
+        let Some(entry) = self.open.get(&id).and_then(|key| self.entries.get_mut(key)) else {
+            return;
+        };
+        if !matches {
+            self.close(now, id, around);
+        } else if entry.role == Role::Wanted {
+            self.store(now, id, around);
+        } else if let Some(transfer) = entry.transfer_mut() {
+            transfer.end_storing(now, true);
+        }
+    }
+
+    /// The host's answer to [`Event::Complete`]. A refused block is offered again later.
+    pub fn handle_stored(&mut self, now: Time, height: u64, stored: bool, around: &Neighbourhood) {
+        let storing = self.listed_mut(height).filter(|entry| entry.stage() == Some(Stage::Storing));
+        let Some(entry) = storing else { return };
+        entry.is_delivered |= stored;
+        if let Some(transfer) = entry.transfer_mut() {
+            transfer.end_storing(now, stored);
+        }
+        around.trace.stage(now, height, if stored { Traced::Stored } else { Traced::NotStored });
+    }
+
+    /// Takes in what the host `found` under a name. Returns whether that is a listed block which is
+    /// held. A held block that the host could not read is missing again.
+    pub fn check_held(
+        &mut self,
+        now: Time,
+        name: BlockName,
+        found: Option<&Block>,
+        around: &Neighbourhood,
+    ) -> bool {
+        let Some(header) = self.held(name) else { return false };
+        let is_intact = found.is_some_and(|block| block.header == *header);
+        if !is_intact {
+            self.close_listed(now, name.height, around);
+            if let Some(entry) = self.listed_mut(name.height) {
+                entry.state = State::Missing { retry_at: now };
+            }
+        }
+        is_intact
+    }
+
+    /// Opens a block that the host has read, unless it is in memory, for the neighbour that asked.
+    pub fn load(&mut self, now: Time, block: Block, asker: Option<Slot>, around: &Neighbourhood) {
+        let (bytes, Block { header, manifests, generators, .. }) = (block.bytes(), block);
+        let (key, was_held) = (key_of(&header), self.held(header.name()) == Some(&header));
+        if self.tagged(key.0, key.1).is_some() {
+            return;
+        }
+        // Pieces that arrive unasked are verified against the generators, which must be the right ones.
+        let known = header.fields().generators_in(&self.roster).map(Bytes::copy_from_slice);
+        let generators = known.or(header.fields().names(&generators).then_some(generators));
+        let id = self.open(now, header, generators.unwrap_or_default(), around);
+        let Some(transfer) = self.find_mut(id) else { return };
+        transfer.load(now, manifests, &bytes);
+        if let Some(slot) = asker {
+            transfer.admit(now, slot, false, around);
+        }
+        if !was_held {
+            self.store_if_whole(now, key, around);
+        }
+    }
+
+    /// Hands a wanted block to the host, if it became whole while only an asker wanted it.
+    fn store_if_whole(&mut self, now: Time, key: Key, around: &Neighbourhood) {
+        let whole =
+            self.entries.get(&key).filter(|entry| entry.is_held()).and_then(Entry::transfer);
+        if let Some(id) = whole.map(|transfer| transfer.block().id()) {
+            self.store(now, id, around);
+        }
+    }
+
+    fn store(&mut self, now: Time, id: BlockId, around: &Neighbourhood) {
+        let Some(transfer) = self.find_mut(id) else { return };
+        let (block, live) = (transfer.begin_storing(), transfer.block().born().is_some());
+        around.trace.stage(now, id.height, Traced::Storing);
+        self.changes.push_back(Change::Event(Event::Complete { block, live }));
+    }
+
+    /// Ends an attempt. A wanted block that the host has not stored is missing again.
+    pub fn close(&mut self, now: Time, id: BlockId, around: &Neighbourhood) {
+        let Some(key) = self.open.remove(&id) else { return };
+        let entry = self.entries.get_mut(&key).expect("an open block has an entry");
+        let (is_held, role) = (entry.is_held(), entry.role);
+        let State::Open(mut transfer) = std::mem::replace(&mut entry.state, State::Held) else {
+            unreachable!("an open block has a transfer");
+        };
+        entry.former_peers = transfer.take_peers(around);
+        if role == Role::Unlisted {
+            self.entries.remove(&key);
+        } else if !is_held {
+            entry.fail(now);
+        }
+        let stage = transfer.block().stage();
+        if role == Role::Wanted
+            && matches!(stage, Stage::Gathering | Stage::Hashing | Stage::Refused(_))
+        {
+            self.changes.push_back(Change::Event(Event::Discard { height: id.height }));
+            around.trace.stage(now, id.height, Traced::Discarded);
+        }
+        self.changes.push_back(Change::Closed(transfer));
+    }
+
+    /// Ends the attempt at the listed block of a height, if there is one.
+    pub fn close_listed(&mut self, now: Time, height: u64, around: &Neighbourhood) {
+        if let Some(id) = self.block(height).map(Assembly::id) {
+            self.close(now, id, around);
+        }
+    }
+
+    fn remove(&mut self, now: Time, key: Key, around: &Neighbourhood) -> Option<Entry<B>> {
+        if let Some(id) = self.tagged(key.0, key.1) {
+            self.close(now, id, around);
+        }
+        self.entries.remove(&key)
+    }
+
+    /// Forgets a neighbour. One that has `failed` may be replaced in every block's set of peers.
+    pub fn neighbour_left(&mut self, slot: Slot, peer: PeerId, failed: bool) {
+        self.each_transfer(|transfer| transfer.neighbour_left(slot, peer, failed));
+        for entry in self.entries.values_mut().filter(|_| failed) {
+            entry.former_peers.retain(|&former| former != peer);
+        }
+    }
+
+    // ---- Upkeep ----
+
+    /// Closes the blocks that are idle or stuck, and offers refused ones to the host again.
+    pub fn expire(
+        &mut self,
+        now: Time,
+        is_sought: impl Fn(BlockName) -> bool,
+        around: &Neighbourhood,
+    ) {
+        for (id, key) in self.open.clone() {
+            let entry = &self.entries[&key];
+            if memory::has_expired(entry, now, &is_sought, around) {
+                self.close(now, id, around);
+            } else if matches!(entry.stage(), Some(Stage::Refused(at)) if at <= now) {
+                self.store(now, id, around);
+            }
+        }
+        self.make_room(now, 0, around);
+    }
+
+    fn make_room(&mut self, now: Time, more: usize, around: &Neighbourhood) {
+        while let Some(id) = memory::to_evict(self.transfers(), more) {
+            self.close(now, id, around);
+        }
+    }
+
+    /// Raises the floor to the oldest block that [`retention`] keeps, and drops what is outside the window.
+    pub fn trim(&mut self, now: Time, inventories: &Inventories, around: &Neighbourhood) {
+        for key in retention::beyond_limit(self).map(key_of).collect::<Vec<_>>() {
+            self.remove(now, key, around);
+        }
+        let oldest_kept = retention::oldest_kept(self, now, inventories).unwrap_or(0);
+        while let Some(entry) = { self.within(0..=oldest_kept).next() } {
+            let key @ (height, _) = key_of(&entry.header);
+            // A block that is being stored stays until the host has answered.
+            let stays = height == oldest_kept || entry.stage() == Some(Stage::Storing);
+            // Only a sole producer knows of every block before its own.
+            let knows_previous = self.roster.producers().len() == 1 && !entry.is_disowned;
+            let last_block =
+                if knows_previous { entry.header.fields().previous } else { height - 1 };
+            self.raise_floor(height - 1, last_block);
+            if stays {
+                break;
+            }
+            self.remove(now, key, around);
+            self.raise_floor(height, height);
+        }
+    }
+
+    /// Closes the heights up to `height`. Those above `last_block` are known to have had no block.
+    fn raise_floor(&mut self, height: u64, last_block: u64) {
+        if height <= self.floor {
+            return;
+        }
+        let floor = std::mem::replace(&mut self.floor, height);
+        // A step that excluded no height merges into this one.
+        self.changes.pop_back_if(
+            |change| matches!(change, Change::Event(Event::Prune { last_block, .. }) if *last_block == floor),
+        );
+        self.changes
+            .push_back(Change::Event(Event::Prune { height, last_block: last_block.max(floor) }));
+    }
+}
+
+fn key_of(header: &SignedHeader) -> Key {
+    (header.height(), header.tag())
+}
+
+fn keys(heights: RangeInclusive<u64>) -> RangeInclusive<Key> {
+    (*heights.start(), [0; _])..=(*heights.end(), [u8::MAX; _])
+}

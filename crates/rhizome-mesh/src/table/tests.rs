@@ -1,0 +1,203 @@
+//! A block's way through the table. No job is run, so each test says how its jobs come out.
+
+use super::memory::{MAX_BLOCKS, to_evict};
+use super::*;
+use crate::backend::Ristretto;
+use crate::fixtures::{ME, at, config, header, identity, neighbourhood, peer};
+use crate::header::Header;
+use crate::wire::Inventory;
+
+struct Node {
+    table: Table<Ristretto>,
+    around: Neighbourhood,
+}
+
+impl Node {
+    fn new() -> Node {
+        let table = Table::new(at(0), &Recovered::default(), &config(ME));
+        Node { table, around: neighbourhood(ME, &[10]) }
+    }
+
+    /// With a live block at height 1, and its attempt.
+    fn fetching() -> (Node, BlockId) {
+        let mut node = Node::new();
+        node.table.list(at(0), header(1, 1000), Some(at(0)), &node.around);
+        let id = node.table.block(1).unwrap().id();
+        (node, id)
+    }
+
+    fn open(&mut self, ms: u64, header: SignedHeader) -> BlockId {
+        self.table.open(at(ms), header, Bytes::new(), &self.around)
+    }
+
+    fn entry(&self) -> &Entry<Ristretto> {
+        self.table.listed(1).unwrap()
+    }
+
+    /// The blocks that have gone to the host since the last call.
+    fn completed(&mut self) -> Vec<SignedHeader> {
+        let changes = self.table.changes.drain(..);
+        let completed = changes.filter_map(|change| match change {
+            Change::Event(Event::Complete { block, .. }) => Some(block.header),
+            _ => None,
+        });
+        completed.collect()
+    }
+
+    fn to_evict(&self, more: usize) -> Option<u64> {
+        to_evict(self.table.transfers(), more).map(|id| id.height)
+    }
+}
+
+fn signed_by(producer: PeerId, header: SignedHeader) -> SignedHeader {
+    let signer = identity(producer);
+    Header { producer: signer.key(), ..header.fields().clone() }.sign::<Ristretto>(&signer)
+}
+
+#[test]
+fn a_missed_header_is_listed_but_left_to_catch_up() {
+    let mut node = Node::new();
+    node.table.list(at(0), header(1, 1000), None, &node.around);
+    assert!(matches!(node.entry().state, State::Missing { .. }));
+    assert_eq!(node.table.open_len(), 0);
+}
+
+#[test]
+fn a_block_that_fails_its_hash_is_missing_again_and_never_reaches_the_disk() {
+    let (mut node, id) = Node::fetching();
+    node.table.handle_hashed(at(1000), id, false, &node.around);
+    assert!(matches!(node.entry().state, State::Missing { retry_at } if retry_at > at(1000)));
+    assert!(node.table.find(id).is_none() && node.completed().is_empty());
+}
+
+#[test]
+fn the_result_of_an_ended_attempt_does_not_count_for_the_next() {
+    let (mut node, old) = Node::fetching();
+    node.table.close(at(1000), old, &node.around);
+    node.table.fetch(at(1000), 1, SlotSet::default(), &node.around);
+    node.table.handle_hashed(at(1000), old, true, &node.around);
+    assert_eq!(node.entry().stage(), Some(Stage::Gathering));
+    assert!(node.table.find(old).is_none() && node.completed().is_empty());
+}
+
+#[test]
+fn an_attempt_that_makes_no_progress_is_given_up() {
+    let (mut node, id) = Node::fetching();
+    let is_open = [3000, 4000].map(|ms| {
+        node.table.expire(at(ms), |_| false, &node.around);
+        node.table.find(id).is_some()
+    });
+    assert_eq!(is_open, [true, false]);
+}
+
+#[test]
+fn only_a_block_with_the_cancelled_hash_is_cancelled() {
+    let (mut node, id) = Node::fetching();
+    let name = header(1, 1000).name();
+    let other = BlockName { hash: [1; 32].into(), ..name };
+    assert!(node.table.cancel(at(0), other, &node.around).is_none());
+    assert!(node.table.find(id).is_some());
+    assert!(node.table.cancel(at(0), name, &node.around).is_some());
+    assert_eq!((node.entry().role, node.table.open_len()), (Role::Cancelled, 0));
+}
+
+#[test]
+fn a_cancelled_block_that_is_relayed_reaches_the_disk_only_if_the_host_asks_for_it() {
+    let (mut node, _) = Node::fetching();
+    node.table.cancel(at(0), header(1, 1000).name(), &node.around);
+    let id = node.open(10, header(1, 1000));
+    node.table.handle_hashed(at(20), id, true, &node.around);
+    assert!(node.completed().is_empty() && node.table.heights() == [(1, false)]);
+    node.table.resume(at(30), &header(1, 1000), &node.around);
+    assert_eq!(node.completed(), [header(1, 1000)]);
+}
+
+#[test]
+fn a_block_that_became_whole_before_it_was_listed_is_held_only_once_the_host_has_stored_it() {
+    let mut node = Node::new();
+    let id = node.open(0, header(1, 1000));
+    node.table.handle_hashed(at(10), id, true, &node.around);
+    assert!(node.completed().is_empty() && node.table.lacks(1));
+    node.table.list(at(20), header(1, 1000), None, &node.around);
+    assert!(node.completed() == [header(1, 1000)] && !node.entry().is_held());
+    node.table.handle_stored(at(30), 1, true, &node.around);
+    assert!(node.entry().is_held());
+}
+
+#[test]
+fn a_second_block_for_a_height_never_reaches_the_disk_unasked() {
+    let (mut node, _) = Node::fetching();
+    let second = header(1, 2000);
+    let id = node.open(0, second.clone());
+    node.table.handle_hashed(at(10), id, true, &node.around);
+    node.table.list(at(20), second, None, &node.around);
+    assert!(node.completed().is_empty() && node.entry().is_disputed);
+    assert_eq!(node.entry().header, header(1, 1000));
+}
+
+#[test]
+fn after_a_try_in_vain_only_the_offers_of_most_neighbours_keep_a_block_listed() {
+    let (mut node, id) = Node::fetching();
+    let is_kept = |node: &Node, offers| {
+        let mut inventories = Inventories::new(at(0), &config(ME));
+        for slot in 0..3 {
+            let inventory =
+                Inventory { synced: true, position: None, heights: vec![(1, slot < offers)] };
+            inventories.handle_inventory(at(60_000), slot, inventory);
+        }
+        retention::is_on_its_way(node.entry(), &inventories)
+    };
+    assert!(is_kept(&node, 1));
+    node.table.close(at(0), id, &node.around);
+    assert!(!is_kept(&node, 1) && is_kept(&node, 2));
+}
+
+#[test]
+fn headers_take_room_by_number_and_their_producer_makes_room_first() {
+    let mut node = Node::new();
+    node.open(0, header(1, 8 << 20));
+    for height in 2..=MAX_BLOCKS as u64 {
+        assert_eq!(node.to_evict(1), None);
+        node.open(height, signed_by(peer(0), header(height, 16 << 20)));
+    }
+    assert_eq!(node.to_evict(1), Some(2));
+}
+
+#[test]
+fn four_times_as_many_small_blocks_fit() {
+    let transfers: Vec<_> = (1..1000)
+        .map(|height| {
+            let id = BlockId { height, attempt: 1 };
+            Transfer::<Ristretto>::new(Assembly::new(
+                at(height),
+                id,
+                header(height, 32 << 10),
+                peer(0),
+            ))
+        })
+        .collect();
+    let fitting = (1..).take_while(|&count| to_evict(transfers[..count].iter(), 0).is_none());
+    assert_eq!(fitting.count(), MAX_BLOCKS * 4);
+}
+
+#[test]
+fn of_two_producers_unfinished_blocks_the_one_farther_from_the_position_goes() {
+    let mut node = Node::new();
+    for height in 1..=MAX_BLOCKS as u64 {
+        node.table.set_position(if height == 7 { 1 } else { height });
+        let header = header(if height == 7 { 100 } else { height }, 8 << 20);
+        node.open(height, signed_by(peer(height as usize % 2), header));
+    }
+    assert_eq!(node.to_evict(1), Some(100));
+}
+
+#[test]
+fn a_block_that_the_host_is_storing_takes_no_room_and_is_not_evicted() {
+    let mut node = Node::new();
+    for height in 1..=2 * MAX_BLOCKS as u64 {
+        node.table.list(at(0), header(height, 1 << 20), Some(at(0)), &node.around);
+        let id = node.table.block(height).unwrap().id();
+        node.table.handle_hashed(at(0), id, true, &node.around);
+    }
+    assert_eq!(node.table.open_len(), 2 * MAX_BLOCKS);
+}
