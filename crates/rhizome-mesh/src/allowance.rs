@@ -94,10 +94,11 @@ mod tests {
     use crate::Ristretto;
     use crate::backend::Shape;
     use crate::job::BlockId;
+    use crate::names::Height;
 
     fn brief_job() -> Job<Ristretto> {
         let (block, shape) =
-            (BlockId { height: 1, attempt: 0 }, Shape { pieces: 1, width: 1, bytes: 1 });
+            (BlockId { height: Height(1), attempt: 0 }, Shape { pieces: 1, width: 1, bytes: 1 });
         Job(Task::Decode { block, generation: 0, shape, rows: Vec::new() }, Time::ZERO)
     }
 

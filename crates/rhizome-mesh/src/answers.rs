@@ -6,7 +6,7 @@ use rhizome_link::Time;
 
 use crate::backend::Backend;
 use crate::header::SignedHeader;
-use crate::names::BlockName;
+use crate::names::{BlockName, Height};
 use crate::neighbourhood::Neighbourhood;
 use crate::slot::{Sender, Slot};
 use crate::table::{Role, Table};
@@ -18,7 +18,7 @@ use crate::wire::{Feedback, Frame};
 pub fn headers<B: Backend>(
     now: Time,
     to: Sender,
-    heights: &[u64],
+    heights: &[Height],
     table: &Table<B>,
     uplink: &mut Uplink,
 ) {

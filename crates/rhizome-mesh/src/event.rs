@@ -5,7 +5,7 @@ use rhizome_overlay::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use crate::header::SignedHeader;
-use crate::names::{BlockHash, BlockName};
+use crate::names::{BlockHash, BlockName, Height};
 
 /// A whole block, with all that is needed to serve it to another node.
 #[derive(Clone, Debug)]
@@ -105,7 +105,7 @@ pub struct Recovered {
     /// Delivered blocks whose bytes are damaged or missing, to be fetched again.
     pub lost: Vec<SignedHeader>,
     /// The highest height that has been pruned, or 0.
-    pub floor: u64,
+    pub floor: Height,
     /// Its host has given it a position, so it prunes nothing until the host does so again.
     pub was_given_position: bool,
     /// Blocks that this node signed but has not delivered to itself.
@@ -142,7 +142,7 @@ pub enum Event {
     /// final sync short.
     Chunk {
         /// The block's height.
-        height: u64,
+        height: Height,
         /// Where in the block it belongs.
         offset: usize,
         /// The bytes.
@@ -155,7 +155,7 @@ pub enum Event {
     /// Forget the chunks of a block that was given up on.
     Discard {
         /// The block's height.
-        height: u64,
+        height: Height,
     },
     /// A block matches its signed hash. Sync it, record the delivery unless the height is already
     /// recorded, then call [`handle_stored`](crate::Mesh::handle_stored).
@@ -178,7 +178,7 @@ pub enum Event {
     /// Two different blocks have been signed for a height.
     Disputed {
         /// The height.
-        height: u64,
+        height: Height,
         /// The block that this node takes unasked, and the other.
         hashes: [BlockHash; 2],
     },
@@ -186,10 +186,10 @@ pub enum Event {
     /// durably, with a gap for each height that was not delivered, and then remove the blocks.
     Prune {
         /// The highest height that is no longer kept.
-        height: u64,
+        height: Height,
         /// A sole producer has signed that the heights above this one, up to `height`, have no
         /// block. They are no gap.
-        last_block: u64,
+        last_block: Height,
     },
     /// The host has given its first position since the start. Remember that as
     /// [`Recovered::was_given_position`].
@@ -208,7 +208,7 @@ pub enum Event {
         /// The producer's key.
         producer: PublicKey,
         /// The height concerned.
-        height: u64,
+        height: Height,
         /// The one that this node went with.
         first: Bytes,
         /// The other.

@@ -11,6 +11,7 @@ use rhizome_link::{Pacer, Time};
 
 use crate::backend::Backend;
 use crate::inventories::Inventories;
+use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::report::{Counters, NotReady};
 use crate::slot::PerSlot;
@@ -56,9 +57,9 @@ enum Priority {
     /// Among the newest missed blocks, which the node needs to be ready. These go from the position down.
     Newest(u64),
     /// Missed, and above the position. These go from the position up.
-    Early(u64),
+    Early(Height),
     /// Any other. These go from the oldest up, since neighbours prune the oldest first.
-    Old(u64),
+    Old(Height),
 }
 
 pub(crate) struct Fetcher {
@@ -66,7 +67,7 @@ pub(crate) struct Fetcher {
     pacer: Pacer,
     downlink_bits_per_s: u64,
     /// The lowest height that is [`Priority::Newest`].
-    newest_from: u64,
+    newest_from: Height,
     /// Whether missed blocks gave way at the last review, and when that was.
     reviewed: (bool, Time),
     /// How much of [`MISSED_YIELD_FOR`] is used up.
@@ -76,7 +77,13 @@ pub(crate) struct Fetcher {
 impl Fetcher {
     pub fn new(downlink_bits_per_s: u64) -> Self {
         let (pacer, reviewed) = (Pacer::new(downlink_bits_per_s, 0), (false, Time::ZERO));
-        Fetcher { pacer, downlink_bits_per_s, newest_from: 0, reviewed, yielded: Duration::ZERO }
+        Fetcher {
+            pacer,
+            downlink_bits_per_s,
+            newest_from: Height::ZERO,
+            reviewed,
+            yielded: Duration::ZERO,
+        }
     }
 
     pub fn set_downlink_rate(&mut self, now: Time, bits_per_s: u64) {
@@ -94,7 +101,7 @@ impl Fetcher {
         around: &Neighbourhood,
     ) {
         let oldest = table.reached().filter(|entry| entry.was_missed).nth(READY_WINDOW - 1);
-        self.newest_from = oldest.map_or(0, Entry::height);
+        self.newest_from = oldest.map_or(Height::ZERO, Entry::height);
         while let Some(height) = self.next_missed(now, table, inventories) {
             if has_room(now, table) {
                 table.fetch(now, height, inventories.holders(height), around);
@@ -208,8 +215,8 @@ impl Fetcher {
         }
     }
 
-    fn priority_if_missed<B: Backend>(&self, table: &Table<B>, height: u64) -> Priority {
-        match table.position().reached().checked_sub(height) {
+    fn priority_if_missed<B: Backend>(&self, table: &Table<B>, height: Height) -> Priority {
+        match table.position().reached().steps_from(height) {
             _ if height < self.newest_from => Priority::Old(height),
             Some(below) => Priority::Newest(below),
             None => Priority::Early(height),
@@ -224,7 +231,7 @@ impl Fetcher {
         now: Time,
         table: &Table<B>,
         inventories: &Inventories,
-    ) -> Option<u64> {
+    ) -> Option<Height> {
         let mut failures = BTreeMap::new();
         for entry in table.newest_first().filter(|entry| entry.failures > 0 && !entry.is_held()) {
             *failures.entry(entry.header.fields().producer).or_insert(0) +=
@@ -244,8 +251,9 @@ impl Fetcher {
         now: Time,
         table: &Table<B>,
         inventories: &Inventories,
-    ) -> Option<u64> {
-        let mut overdue = table.within(0..=u64::MAX).filter(|entry| self.is_overdue(now, entry));
+    ) -> Option<Height> {
+        let mut overdue =
+            table.within(Height::ZERO..=Height::MAX).filter(|entry| self.is_overdue(now, entry));
         let blocking = overdue.find(|entry| {
             let producer = entry.header.fields().producer;
             due(now, table, inventories).any(|waiting| waiting.header.fields().producer != producer)
@@ -344,24 +352,24 @@ mod tests {
         fetcher.handle_upkeep(at(0), &mut table, &Inventories::new(at(0), &config), &around);
         let next = |table: &Table<_>, offered: &[u64]| {
             let mut inventories = Inventories::new(at(0), &config);
-            let heights = offered.iter().map(|&height| (height, true)).collect();
+            let heights = offered.iter().map(|&height| (Height(height), true)).collect();
             inventories.handle_inventory(
                 now,
                 0,
                 Inventory { synced: true, position: None, heights },
             );
-            fetcher.next_missed(now, table, &inventories)
+            fetcher.next_missed(now, table, &inventories).map(|height| height.0)
         };
         let fail = |table: &mut Table<_>, height| {
             table.fetch(at(0), height, Default::default(), &around);
             table.close_listed(at(0), height, &around);
         };
         assert_eq!(next(&table, &[3, 2, 1]), Some(1));
-        fail(&mut table, 1);
+        fail(&mut table, Height(1));
         assert_eq!(next(&table, &[3, 2, 1]), Some(2));
         assert_eq!(next(&table, &[1]), Some(1));
         // The newest blocks keep their place.
-        fail(&mut table, 70);
+        fail(&mut table, Height(70));
         assert_eq!(next(&table, &[70, 69, 2]), Some(70));
     }
 }

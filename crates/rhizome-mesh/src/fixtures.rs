@@ -12,6 +12,7 @@ use crate::backend::Ristretto;
 use crate::config::{Config, Tuning};
 use crate::congestion::Congestion;
 use crate::header::{Header, SignedHeader};
+use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::score::Scores;
 use crate::wire::{Advert, Advertised, STRIPES};
@@ -59,8 +60,8 @@ pub fn header(height: u64, len: usize) -> SignedHeader {
     let header = Header {
         network: roster.network_id(),
         producer: identity(PRODUCER).key(),
-        height,
-        previous: height - 1,
+        height: Height(height),
+        previous: Height(height - 1),
         geometry: Geometry::new(len, roster.width()).unwrap(),
         pace: Duration::from_millis(2),
         generators: Header::name_generators(&roster, &roster.member(PRODUCER).generators),

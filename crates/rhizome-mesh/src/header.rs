@@ -8,7 +8,7 @@ use rhizome_codec::Geometry;
 use rhizome_link::PeerId;
 use rhizome_overlay::{Identity, PublicKey, Roster, Signatures};
 
-use crate::names::{BlockHash, BlockName};
+use crate::names::{BlockHash, BlockName, Height};
 use crate::wire::{Malformed, Tag, take};
 
 /// The bytes of a header's fixed fields. Any hub's key and the note follow them, and then the
@@ -23,10 +23,10 @@ pub struct Header {
     /// The producer's Ed25519 key.
     pub producer: PublicKey,
     /// The block's height.
-    pub height: u64,
+    pub height: Height,
     /// The highest height below this one that the producer knew of, or 0. A sole producer
     /// thereby says that the heights in between have no block.
-    pub previous: u64,
+    pub previous: Height,
     /// The block's length and how it is cut up.
     pub geometry: Geometry,
     /// How long the producer expects to take to send each generation. Lateness is judged by it.
@@ -82,7 +82,7 @@ impl Header {
     pub(crate) fn fits(&self, roster: &Roster) -> bool {
         roster
             .find(&self.producer)
-            .is_some_and(|producer| roster.may_produce(producer, self.height))
+            .is_some_and(|producer| roster.may_produce(producer, self.height.0))
             && self.generators_in(roster).is_some()
             && self.can_travel(roster)
     }
@@ -99,8 +99,8 @@ impl Header {
         let mut bytes = Vec::with_capacity(BODY_BYTES + self.note.len() + 64);
         bytes.put_slice(&self.network);
         bytes.put_slice(&self.producer.0);
-        bytes.put_u64(self.height);
-        bytes.put_u64(self.previous);
+        bytes.put_u64(self.height.0);
+        bytes.put_u64(self.previous.0);
         bytes.put_u32(self.geometry.block_len() as u32);
         bytes.put_u16(self.geometry.width() as u16);
         bytes.put_u8(self.geometry.parity_count() as u8);
@@ -147,8 +147,8 @@ impl SignedHeader {
         let fields = Header {
             network: take(&mut rest)?,
             producer: take(&mut rest)?.into(),
-            height: rest.try_get_u64()?,
-            previous: rest.try_get_u64()?,
+            height: Height(rest.try_get_u64()?),
+            previous: Height(rest.try_get_u64()?),
             geometry: parse_geometry(&mut rest)?,
             pace: Duration::from_micros(rest.try_get_u32()?.into()),
             generators: take(&mut rest)?,
@@ -176,7 +176,7 @@ impl SignedHeader {
     }
 
     /// The block's height.
-    pub fn height(&self) -> u64 {
+    pub fn height(&self) -> Height {
         self.fields.height
     }
 

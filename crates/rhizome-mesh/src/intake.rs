@@ -15,6 +15,7 @@ use rhizome_overlay::Roster;
 use crate::backend::{Backend, Undecodable, Verdict};
 use crate::event::{CutOff, Event};
 use crate::job::{BlockId, Opened, Origin, Restored, Task};
+use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::output::Output;
 use crate::score::Observation;
@@ -178,7 +179,7 @@ impl<B: Backend> Intake<B> {
     }
 
     /// The frames of a neighbour that have overtaken the header of this height.
-    pub fn take_early_frames(&mut self, slot: Slot, height: u64) -> Vec<Vec<u8>> {
+    pub fn take_early_frames(&mut self, slot: Slot, height: Height) -> Vec<Vec<u8>> {
         self.verifier.take_early_frames(slot, height)
     }
 

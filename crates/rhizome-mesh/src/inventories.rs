@@ -13,6 +13,7 @@ use rand::seq::IteratorRandom;
 use rhizome_link::Time;
 
 use crate::config::Config;
+use crate::names::Height;
 use crate::neighbours::Neighbours;
 use crate::report::NotReady;
 use crate::slot::{Slot, SlotSet, Slots};
@@ -55,7 +56,7 @@ pub(crate) struct Inventories {
     synced_at: Option<Time>,
     has_ever_synced: bool,
     /// This node's own heights at the last upkeep.
-    own: Vec<(u64, bool)>,
+    own: Vec<(Height, bool)>,
     send_at: Time,
     repeats_left: u8,
 }
@@ -121,7 +122,7 @@ impl Inventories {
     }
 
     /// The positions that the neighbours' hosts gave them, once enough have been heard.
-    pub fn positions(&self, now: Time) -> Vec<Option<u64>> {
+    pub fn positions(&self, now: Time) -> Vec<Option<Height>> {
         let are_enough =
             self.heard.len() >= self.quorum || now - self.first_heard_at >= TRUST_UNSYNCED_AFTER;
         self.heard
@@ -137,7 +138,7 @@ impl Inventories {
     }
 
     /// The neighbours that say that they hold a block.
-    pub fn holders(&self, height: u64) -> SlotSet {
+    pub fn holders(&self, height: Height) -> SlotSet {
         self.heard
             .iter()
             .filter(|(_, (inventory, _))| inventory.holds(height))
@@ -146,22 +147,22 @@ impl Inventories {
     }
 
     /// Whether neighbours have no more use for a block: some hold a higher one, and none lists it.
-    pub fn have_moved_past(&self, height: u64) -> bool {
+    pub fn have_moved_past(&self, height: Height) -> bool {
         let mut listed = self.heard.values().flat_map(|(inventory, _)| &inventory.heights);
         listed.clone().any(|&(other, is_held)| is_held && other > height)
             && listed.all(|&(other, _)| other != height)
     }
 
-    pub fn is_on_offer(&self, height: u64) -> bool {
+    pub fn is_on_offer(&self, height: Height) -> bool {
         !self.holders(height).is_empty()
     }
 
-    pub fn do_most_offer(&self, height: u64) -> bool {
+    pub fn do_most_offer(&self, height: Height) -> bool {
         self.holders(height).len() * 2 > self.heard.len()
     }
 
     /// Whether a neighbour lists a block and does not hold it.
-    pub fn is_lacked(&self, height: u64) -> bool {
+    pub fn is_lacked(&self, height: Height) -> bool {
         self.heard.values().any(|(inventory, _)| inventory.heights.contains(&(height, false)))
     }
 
@@ -175,12 +176,12 @@ impl Inventories {
     }
 
     /// Whether a quorum of neighbours has sent inventories, and at least half of them hold a block.
-    pub fn do_most_hold(&self, height: u64) -> bool {
+    pub fn do_most_hold(&self, height: Height) -> bool {
         self.has_quorum() && self.holders(height).len() * 2 >= self.heard.len()
     }
 
     /// Whether a quorum of neighbours has sent inventories, and most of them have yet to get a block.
-    pub fn do_most_lack(&self, height: u64) -> bool {
+    pub fn do_most_lack(&self, height: Height) -> bool {
         self.has_quorum() && !self.do_most_hold(height) && !self.have_moved_past(height)
     }
 
@@ -192,8 +193,8 @@ impl Inventories {
     pub fn send(
         &mut self,
         now: Time,
-        position: Option<u64>,
-        heights: Vec<(u64, bool)>,
+        position: Option<Height>,
+        heights: Vec<(Height, bool)>,
         neighbours: &Neighbours,
         uplink: &mut Uplink,
     ) {
@@ -219,7 +220,7 @@ impl Inventories {
     pub fn request_headers(
         &mut self,
         now: Time,
-        lacking: impl Fn(Slot, &Inventory) -> Vec<u64>,
+        lacking: impl Fn(Slot, &Inventory) -> Vec<Height>,
         neighbours: &Neighbours,
         uplink: &mut Uplink,
         rng: &mut impl Rng,
@@ -289,7 +290,7 @@ mod tests {
         let (neighbours, mut uplink) = (neighbourhood(ME, &[20, 20]).neighbours, Uplink::new(1));
         let lacking = |_, inventory: &Inventory| {
             let heights = inventory.heights.iter().map(|&(height, _)| height);
-            heights.filter(|height| !known.contains(height)).collect()
+            heights.filter(|height| !known.contains(&height.0)).collect()
         };
         inventories.send(at(ms), None, Vec::new(), &neighbours, &mut uplink);
         inventories.request_headers(
@@ -304,7 +305,7 @@ mod tests {
             Ok(Frame::HeaderRequest(heights)) => heights,
             _ => Vec::new(),
         });
-        asked.collect()
+        asked.map(|height| height.0).collect()
     }
 
     #[test]
@@ -312,7 +313,7 @@ mod tests {
         let mut inventories = Inventories::new(at(0), &Config { publish_quorum: 1, ..config(ME) });
         // The honest neighbour has only just started too, so it counts from 2 s.
         inventories.handle_inventory(at(0), 0, Inventory::default());
-        let lie = Inventory { heights: vec![(1, true)], ..Inventory::default() };
+        let lie = Inventory { heights: vec![(Height(1), true)], ..Inventory::default() };
         inventories.handle_inventory(at(1900), 1, lie);
         let is_synced = [2000, 2900, 3000].map(|ms| {
             upkeep(&mut inventories, &[], ms);
@@ -325,13 +326,14 @@ mod tests {
     fn a_node_is_synced_once_it_has_the_headers_that_a_quorum_lists_and_until_it_loses_touch() {
         let mut inventories = Inventories::new(at(0), &config(ME));
         for slot in 0..2 {
-            let inventory = Inventory { synced: true, position: None, heights: vec![(1, true)] };
+            let inventory =
+                Inventory { synced: true, position: None, heights: vec![(Height(1), true)] };
             inventories.handle_inventory(at(100), slot, inventory);
         }
         assert_eq!(upkeep(&mut inventories, &[], 100), [1, 1]);
         assert!(inventories.synced(at(100)).is_err());
         assert!(upkeep(&mut inventories, &[1], 200).is_empty());
-        assert!(inventories.synced(at(200)).is_ok() && inventories.is_on_offer(1));
+        assert!(inventories.synced(at(200)).is_ok() && inventories.is_on_offer(Height(1)));
         assert!(inventories.synced(at(60_000)).is_err());
     }
 

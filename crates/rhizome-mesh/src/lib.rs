@@ -81,7 +81,7 @@ pub use job::{Done, Job, Work};
 pub use judge::{Admission, Judge};
 pub use manifest::Manifest;
 pub use mesh::Mesh;
-pub use names::{BlockHash, BlockName};
+pub use names::{BlockHash, BlockName, Height};
 pub use report::{Counters, NotReady, PeerStatus, PublishError, Status};
 pub use rhizome_codec::prepare_parity;
 pub use rhizome_link::{Offer, PeerId, Time};

@@ -8,7 +8,7 @@ use rhizome_codec::{Geometry, Share, make_parity};
 use rhizome_mesh::wire::{
     Advert, Advertised, Feedback, Flood, Frame, Inventory, PieceHead, Query, RankReport, STRIPES,
 };
-use rhizome_mesh::{Header, Identity, Manifest, Ristretto, SignedHeader};
+use rhizome_mesh::{Header, Height, Identity, Manifest, Ristretto, SignedHeader};
 
 const PROTOCOL: &str = include_str!("../../../docs/protocol.md");
 
@@ -24,8 +24,8 @@ fn header() -> SignedHeader {
     let header = Header {
         network: [2; 32],
         producer: producer().key(),
-        height: 7,
-        previous: 5,
+        height: Height(7),
+        previous: Height(5),
         geometry: geometry(8 << 20, 15),
         pace: Duration::from_micros(1900),
         generators: [3; 32],
@@ -45,7 +45,8 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
     let (header, manifest) = (header(), manifest());
     let (height, tag) = (7, header.tag());
     let binding = manifest.binding(&[5; 32]);
-    let head = PieceHead { height, generation: 3, binding, left: 9, last_run: true };
+    let head =
+        PieceHead { height: Height(height), generation: 3, binding, left: 9, last_run: true };
     let mut reports = vec![RankReport::new(32, true, false); 10];
     reports.extend([RankReport::new(30, true, true), RankReport::default()]);
     let backlog = Duration::from_millis(8);
@@ -60,19 +61,29 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         tree_delay: 240,
         stripes,
     };
-    let heights = vec![(9, false), (8, true), (7, true), (2, true)];
+    let heights = [(9, false), (8, true), (7, true), (2, true)]
+        .map(|(height, held)| (Height(height), held))
+        .to_vec();
     let flood = Flood { asker: [6; 32].into(), asked_ms: 8, signature: [7; 64] };
     let frames = [
         (
             "header",
             Frame::Header { age: Some(Duration::from_millis(40)), header: header.as_bytes() },
         ),
-        ("manifest", Frame::Manifest { height, tag, generation: 3, manifest: manifest.bytes() }),
+        (
+            "manifest",
+            Frame::Manifest {
+                height: Height(height),
+                tag,
+                generation: 3,
+                manifest: manifest.bytes(),
+            },
+        ),
         ("piece", Frame::Piece(head, &[0xee; 4])),
         (
             "feedback",
             Frame::Feedback(Feedback {
-                height,
+                height: Height(height),
                 tag,
                 through: 258,
                 backlog,
@@ -83,7 +94,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ),
         ("advert", Frame::Adverts(vec![advert])),
         ("inventory", Frame::Inventory(Inventory { synced: true, position: None, heights })),
-        ("header-request", Frame::HeaderRequest(vec![7, 2])),
+        ("header-request", Frame::HeaderRequest(vec![Height(7), Height(2)])),
         ("query", Frame::Query(Query { name: header.name(), flood: None })),
         ("flooded", Frame::Query(Query { name: header.name(), flood: Some(flood) })),
         ("offer", Frame::Offer { hops: 2, header: &[0xee; 4] }),
@@ -180,7 +191,7 @@ fn whatever_parses_is_written_back_with_the_same_meaning() {
 
 #[test]
 fn the_most_scattered_holdings_fit_the_smallest_datagram() {
-    let heights = (1..=160u64).rev().map(|i| (i << 56, i % 2 == 0)).collect();
+    let heights = (1..=160u64).rev().map(|i| (Height(i << 56), i % 2 == 0)).collect();
     let bytes = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
     assert!(bytes.len() + rhizome_link::CONTROL_OVERHEAD + 48 <= 1280);
     assert!(Frame::parse(&bytes).is_ok());

@@ -63,9 +63,9 @@ impl Question {
     fn about(header: &Header) -> Self {
         let Header { producer, height, hash, ref note, .. } = *header;
         let size = header.geometry.block_len();
-        let numbers = [height, size as u64].map(u64::to_le_bytes);
+        let numbers = [height.0, size as u64].map(u64::to_le_bytes);
         let id = BlockHash::of(&[&producer[..], &hash[..], numbers.as_flattened(), note].concat());
-        Self { id, height, hash, size, producer, note: note.clone() }
+        Self { id, height: height.0, hash, size, producer, note: note.clone() }
     }
 }
 

@@ -54,7 +54,7 @@ pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
 pub use node::{Deliveries, Node};
 pub use prometheus_client;
 pub use rhizome_mesh::{
-    Admission, Block, BlockHash, BlockName, Header, Identity, Judge, Member, MemberAddress,
+    Admission, Block, BlockHash, BlockName, Header, Height, Identity, Judge, Member, MemberAddress,
     MemberFault, PeerStatus, Pin, PublicKey, Roster, RosterError, Schedule, SignedHeader,
     SlotClock, Standing,
 };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prometheus_client::registry::Registry;
-use rhizome_mesh::{Admission, BlockName, PublicKey};
+use rhizome_mesh::{Admission, BlockName, Height, PublicKey};
 use rhizome_transport::{Publish, Transport};
 use tokio::sync::{Semaphore, oneshot, watch};
 
@@ -106,7 +106,7 @@ impl Node {
 
     /// The second half of [`publish`](Self::publish), which holds neither a turn nor the bytes.
     pub(crate) async fn confirm(&self, height: u64) -> Result<(), PublishError> {
-        let mut verdict = self.ask(move |driver| NodeHost::confirm(driver, height)).await?;
+        let mut verdict = self.ask(move |driver| NodeHost::confirm(driver, Height(height))).await?;
         match *verdict.wait_for(Option::is_some).await.map_err(|_| Stopped)? {
             Some(ended) if !ended.is_safe() => {
                 Err(PublishError::Unconfirmed { copies: ended.copies, needed: ended.needed })
@@ -123,7 +123,7 @@ impl Node {
         bytes: Bytes,
         may_leap: bool,
     ) -> Result<Published, PublishError> {
-        self.0.transport.sign(Publish { height, note, bytes, may_leap }).await
+        self.0.transport.sign(Publish { height: Height(height), note, bytes, may_leap }).await
     }
 
     /// Says that the consensus has reached this height. It never goes back. Headers beyond the roster's
@@ -132,7 +132,7 @@ impl Node {
     /// Call it after every start, with 0 if the consensus does not know yet. Until it has caught up,
     /// the node fetches by the position of most of its neighbours. A single producer needs none.
     pub async fn set_position(&self, height: u64) -> Result<(), Stopped> {
-        self.ask(move |driver| driver.mesh.set_position(driver.now(), height)).await
+        self.ask(move |driver| driver.mesh.set_position(driver.now(), Height(height))).await
     }
 
     /// Names the next few producers, soonest first, so that their trees are ready. It is a hint and
@@ -172,7 +172,8 @@ impl Node {
     pub(crate) async fn block_parts(&self, height: u64) -> Result<Vec<Bytes>, BlockError> {
         let store = &self.0.shared.store;
         if self.block_size(height).is_none()
-            && let Some(error) = self.ask(move |driver| NodeHost::why_not(driver, height)).await?
+            && let Some(error) =
+                self.ask(move |driver| NodeHost::why_not(driver, Height(height))).await?
         {
             return Err(error);
         }
@@ -187,7 +188,7 @@ impl Node {
         let (reply, answer) = oneshot::channel();
         self.0.shared.reads.push(Read::ForClient { name, reply });
         let is_coming = move |driver: &mut Driver| {
-            driver.mesh.is_coming(driver.now(), height) || driver.readiness().is_err()
+            driver.mesh.is_coming(driver.now(), Height(height)) || driver.readiness().is_err()
         };
         match answer.await.map_err(|_| Stopped)? {
             Ok(bytes) => Ok(vec![bytes]),
@@ -259,7 +260,7 @@ impl Node {
     /// The recorder's trace or the newest saved one that covers the block at `height`. This reads
     /// files, and blocks.
     pub fn trace_of(&self, height: u64) -> Option<Trace> {
-        self.0.transport.trace_of(height)
+        self.0.transport.trace_of(Height(height))
     }
 
     /// Lets a peer that was cut off be a neighbour again.

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
-use rhizome_mesh::{BlockHash, PublicKey};
+use rhizome_mesh::{BlockHash, Height, PublicKey};
 
 /// Why the settings cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -100,7 +100,7 @@ pub enum PublishError {
     )]
     Leap {
         /// The highest known height below it, or 0.
-        previous: u64,
+        previous: Height,
     },
     /// The node cannot yet rule out that the height was signed before.
     #[error("not ready to sign: {0}")]

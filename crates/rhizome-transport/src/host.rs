@@ -1,7 +1,7 @@
 //! The part of a program that runs beside the mesh.
 
 use bytes::Bytes;
-use rhizome_mesh::{CutOff, Event, Ristretto, Time};
+use rhizome_mesh::{CutOff, Event, Height, Ristretto, Time};
 
 use crate::{NotReady, Publish, PublishError};
 
@@ -52,7 +52,7 @@ pub trait Host: Send + 'static {
     }
 
     /// A block is about to be hashed and signed. The host may begin to write its bytes.
-    fn handle_accepted(&mut self, _height: u64, _bytes: Bytes) {}
+    fn handle_accepted(&mut self, _height: Height, _bytes: Bytes) {}
 
     /// Does whatever is due. It is called in every turn of the packet thread.
     fn handle_timeout(&mut self, _now: Time, _mesh: &mut Mesh) {}

@@ -34,7 +34,7 @@ pub use host::{Holdings, Host, Mesh};
 pub use memory::{Archive, Event, Events, Memory};
 pub use prometheus_client;
 pub use rhizome_mesh::{
-    Admission, Block, BlockHash, BlockName, Header, Identity, Judge, Member, MemberAddress,
+    Admission, Block, BlockHash, BlockName, Header, Height, Identity, Judge, Member, MemberAddress,
     MemberFault, PeerStatus, Pin, PublicKey, Roster, RosterError, Schedule, SignedHeader,
     SlotClock, Standing,
 };

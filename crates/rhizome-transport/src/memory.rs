@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::mpsc;
 
 use bytes::Bytes;
-use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, PublicKey, Recovered, Time};
+use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, Height, PublicKey, Recovered, Time};
 use tokio::sync::broadcast::{self, error::RecvError};
 
 use crate::config::DEFAULT_RETAIN_BLOCKS;
@@ -19,7 +19,7 @@ pub struct Memory {
     /// Each with whether it is a rival.
     blocks: BTreeMap<BlockName, (Block, bool)>,
     /// The highest height that has been pruned.
-    floor: u64,
+    floor: Height,
     delivered: u64,
     gaps: u64,
     cut_offs: Vec<CutOff>,
@@ -46,7 +46,7 @@ pub enum Event {
     /// Two blocks have been signed for a height. There may be more.
     Disputed {
         /// The height.
-        height: u64,
+        height: Height,
         /// The block that is taken unasked, and the other.
         hashes: [BlockHash; 2],
     },
@@ -85,7 +85,7 @@ impl Memory {
         let memory = Memory {
             remote: bound.remote(),
             blocks: BTreeMap::new(),
-            floor: 0,
+            floor: Height::ZERO,
             delivered: 0,
             gaps: 0,
             cut_offs: Vec::new(),
@@ -111,10 +111,10 @@ impl Memory {
     }
 
     /// Drops the blocks up to `height`, and counts the gaps among them up to `last_block`.
-    fn prune(&mut self, height: u64, last_block: u64) {
+    fn prune(&mut self, height: Height, last_block: Height) {
         let pruned = self.blocks.extract_if(.., |name, _| name.height <= height);
-        for held in pruned.map(|(name, _)| name.height).chain([last_block.saturating_add(1)]) {
-            self.gaps += u64::from(held.saturating_sub(self.floor) > 1);
+        for held in pruned.map(|(name, _)| name.height).chain([last_block.plus(1)]) {
+            self.gaps += u64::from(held > self.floor.plus(1));
             self.floor = self.floor.max(held);
         }
         self.floor = height;
@@ -139,7 +139,7 @@ impl Transport {
 
 impl Host for Memory {
     fn holdings(&self) -> Holdings {
-        let mut heights: Vec<_> = self.blocks.keys().map(|name| name.height).collect();
+        let mut heights: Vec<_> = self.blocks.keys().map(|name| name.height.0).collect();
         heights.dedup();
         let (delivered, gaps, cut_offs) = (self.delivered, self.gaps, self.cut_offs.clone());
         Holdings { delivered, heights, gaps, cut_offs, ..Holdings::default() }

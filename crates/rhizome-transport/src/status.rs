@@ -120,8 +120,8 @@ impl Status {
                 .map(|run| (run[0], run[run.len() - 1]))
                 .collect(),
             oldest_height: held.first().copied(),
-            newest_height: mesh.newest_known.max(held.last().copied()),
-            position: mesh.position,
+            newest_height: mesh.newest_known.map(|height| height.0).max(held.last().copied()),
+            position: mesh.position.map(|height| height.0),
             position_warning: position_warning(driver),
             missing: mesh.missing,
             damaged,
@@ -139,18 +139,16 @@ fn position_warning<H: Host>(driver: &Driver<H>) -> Option<String> {
         (None, _) if producers > 1 => Some(format!(
             "it has {producers} producers and no position, so any of them can stop the rest"
         )),
-        (Some(position), newest) if position.saturating_sub(newest) > Publish::MAX_STEP => {
-            Some(format!(
-                "its position is {position}, far above the newest block, {newest}; only a restart lowers it"
-            ))
-        }
+        (Some(position), newest) if position > newest.plus(Publish::MAX_STEP) => Some(format!(
+            "its position is {position}, far above the newest block, {newest}; only a restart lowers it"
+        )),
         _ => None,
     }
 }
 
 fn signing_error<H: Host>(driver: &Driver<H>) -> Option<String> {
     match (driver.mesh.newest_signed(), driver.vitals().refused_height) {
-        (Some(signed), _) if u64::MAX - signed < Publish::MAX_STEP => {
+        (Some(signed), _) if u64::MAX - signed.0 < Publish::MAX_STEP => {
             Some(format!("it has signed height {signed}, and has next to no height left"))
         }
         (Some(signed), Some(refused)) if refused < signed => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prometheus_client::registry::Registry;
-use rhizome_mesh::{Block, BlockHash, BlockName, Pin, PublicKey, Roster};
+use rhizome_mesh::{Block, BlockHash, BlockName, Height, Pin, PublicKey, Roster};
 
 use crate::runtime::Engine;
 use crate::sans_io::{Outcome, Repeat};
@@ -54,7 +54,8 @@ impl<H: Host> Transport<H> {
     ///
     /// Call it after every start, with 0 if the consensus does not know yet. Until that has caught up,
     /// blocks are fetched by the position of most neighbours. A single producer needs none.
-    pub fn set_position(&self, height: u64) {
+    pub fn set_position(&self, height: impl Into<Height>) {
+        let height = height.into();
         self.remote().tell(move |driver| driver.mesh.set_position(driver.now(), height));
     }
 
@@ -69,10 +70,11 @@ impl<H: Host> Transport<H> {
     /// answer is [`PublishError::Conflict`].
     pub async fn publish(
         &self,
-        height: u64,
+        height: impl Into<Height>,
         note: impl Into<Bytes>,
         bytes: impl Into<Bytes>,
     ) -> Result<BlockName, PublishError> {
+        let height = height.into();
         let call = Publish { height, note: note.into(), bytes: bytes.into(), may_leap: true };
         Ok(BlockName { height, hash: self.sign(call).await?.hash })
     }
@@ -98,11 +100,11 @@ impl<H: Host> Transport<H> {
     /// It is for a consensus that allows a leader a second proposal, as after a crash.
     pub async fn publish_rival(
         &self,
-        height: u64,
+        height: impl Into<Height>,
         note: impl Into<Bytes>,
         bytes: impl Into<Bytes>,
     ) -> Result<BlockName, PublishError> {
-        let (note, bytes) = (note.into(), bytes.into());
+        let (height, note, bytes) = (height.into(), note.into(), bytes.into());
         match self.publish(height, note.clone(), bytes.clone()).await {
             Err(PublishError::Conflict { .. }) => {}
             ended => return ended,
@@ -197,7 +199,7 @@ impl<H: Host> Transport<H> {
 
     /// The recorder's trace or the newest saved one that covers the block at `height`. This reads
     /// files, and blocks.
-    pub fn trace_of(&self, height: u64) -> Option<Trace> {
+    pub fn trace_of(&self, height: Height) -> Option<Trace> {
         self.engine().traces.covering(height)
     }
 

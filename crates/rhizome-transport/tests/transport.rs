@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::registry::Registry;
+use rhizome_mesh::Height;
 use rhizome_transport::{
     Admission, Archive, Block, BlockHash, BlockName, Event, Events, FetchError, Header, Identity,
     Member, MemberAddress, Pin, PublishError, Roster, Schedule, Transport, TransportConfig,
@@ -151,7 +152,7 @@ async fn a_cancelled_block_leaves_the_uplink_to_the_next() {
             line(|_, config| config.uplink_mbit = Some(4)).await;
         let dead = block(1, 10_000_000);
         producer.publish(1, "", dead.clone()).await.unwrap();
-        producer.cancel(BlockName { height: 1, hash: BlockHash::of(&dead) });
+        producer.cancel(BlockName { height: Height(1), hash: BlockHash::of(&dead) });
         let sent = async || producer.peers().await.unwrap().neighbours[0].bytes_out;
         let before = sent().await;
         let next = producer.publish(2, "", block(2, 1000)).await.unwrap();

@@ -32,8 +32,8 @@ use commonware_cryptography::ed25519;
 use commonware_utils::ordered::Set;
 use parking_lot::Mutex;
 use rhizome_transport::{
-    Admission, Block, BlockHash, BlockName, Events, FetchError, Header, PublicKey, PublishError,
-    StartError, Stopped, Transport, TransportConfig,
+    Admission, Block, BlockHash, BlockName, Events, FetchError, Header, Height, PublicKey,
+    PublishError, StartError, Stopped, Transport, TransportConfig,
 };
 use tokio::runtime::Handle;
 use tracing::warn;
@@ -73,9 +73,9 @@ struct Views {
 impl Views {
     /// Only a view's leader may take up its height, and nobody until the leader is known.
     fn judge(&mut self, header: &Header) -> Admission {
-        match self.leaders.get(&header.height) {
+        match self.leaders.get(&header.height.0) {
             Some(&leader) if leader == header.producer => {
-                self.proposals.entry(header.height).or_insert(header.hash);
+                self.proposals.entry(header.height.0).or_insert(header.hash);
                 Admission::Relay
             }
             Some(_) => Admission::Ignore,
@@ -91,7 +91,7 @@ impl Views {
         }
         let oldest = self.leaders.keys().next().copied().unwrap_or(0);
         self.proposals.retain(|&height, _| height >= oldest);
-        self.staged.retain(|name, _| name.height + VIEWS_AHEAD >= self.current);
+        self.staged.retain(|name, _| name.height.0 + VIEWS_AHEAD >= self.current);
     }
 }
 
@@ -124,7 +124,7 @@ impl BlockRelay {
 
     /// Keeps a block that this validator proposes until the engine has it sent, and gives its digest.
     pub fn stage(&self, round: Round, block: Bytes) -> Digest {
-        let name = BlockName { height: height(round), hash: BlockHash::of(&block) };
+        let name = BlockName { height: Height(height(round)), hash: BlockHash::of(&block) };
         self.views.lock().staged.insert(name, block);
         Digest(name.hash.0)
     }
@@ -132,7 +132,7 @@ impl BlockRelay {
     /// Waits for the block with this digest, for as long as it takes. It is found wherever an honest
     /// validator has it, whatever else its leader has signed for the round.
     pub async fn get(&self, round: Round, digest: Digest) -> Result<Block, Stopped> {
-        let name = BlockName { height: height(round), hash: BlockHash(digest.0) };
+        let name = BlockName { height: Height(height(round)), hash: BlockHash(digest.0) };
         loop {
             match self.transport.fetch(name).await {
                 Ok(block) => return Ok(block),
@@ -146,7 +146,7 @@ impl BlockRelay {
     pub fn nullified(&self, round: Round) {
         let height = height(round);
         if let Some(hash) = self.views.lock().proposals.remove(&height) {
-            self.transport.cancel(BlockName { height, hash });
+            self.transport.cancel(BlockName { height: Height(height), hash });
         }
     }
 
@@ -175,9 +175,9 @@ impl Relay for BlockRelay {
     /// forwarded, because a validator that lacks a block asks for it.
     fn broadcast(&mut self, digest: Digest, plan: Self::Plan) -> Feedback {
         if let Plan::Propose { round } = plan {
-            let name = BlockName { height: height(round), hash: BlockHash(digest.0) };
+            let name = BlockName { height: Height(height(round)), hash: BlockHash(digest.0) };
             if let Some(block) = self.views.lock().staged.remove(&name) {
-                self.runtime.spawn(self.clone().publish(name.height, block));
+                self.runtime.spawn(self.clone().publish(name.height.0, block));
             }
         }
         Feedback::Ok

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rhizome_link::{Class, Grant, Lies};
 use rhizome_mesh::backend::Shape;
 use rhizome_mesh::wire::{Feedback, Flood, Frame, PieceHead, Query, RankReport};
-use rhizome_mesh::{Hub, Manifest, Outgoing, PeerId, SignedHeader};
+use rhizome_mesh::{Height, Hub, Manifest, Outgoing, PeerId, SignedHeader};
 
 use super::dud::made_up_header;
 use super::produce::next_turn;
@@ -84,12 +84,12 @@ impl Fuzz {
         {
             let parity = scene.rng.random_range(0..=header.geometry.max_parity());
             header.geometry = header.geometry.with_parity(parity).unwrap_or(header.geometry);
-            header.previous = edge(scene, 0).min(height - 1);
+            header.previous = Height(edge(scene, 0).min(height - 1));
             header.pace = Duration::from_micros(u64::from(edge(scene, 2000) as u32));
             let key = roster.member(PeerId(scene.rng.random_range(0..roster.len() as u32))).key;
             header.hub =
                 NonZeroU16::new(edge(scene, 0) as u16).map(|climb_ms| Hub { key, climb_ms });
-            let mut alike = self.headers.iter().filter(|it| it.height() == height);
+            let mut alike = self.headers.iter().filter(|it| it.height() == Height(height));
             if let Some(other) = alike.next().filter(|_| scene.rng.random()) {
                 header.hash = other.hash();
             }

@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rhizome_codec::Geometry;
 use rhizome_mesh::wire::{Feedback, Frame, RankReport};
-use rhizome_mesh::{Header, Identity, PeerId, SignedHeader, Time};
+use rhizome_mesh::{Header, Height, Identity, PeerId, SignedHeader, Time};
 
 use super::produce::next_turn;
 use super::scene::{Beat, Scene};
@@ -36,12 +36,12 @@ impl Duds {
         let latest = scene.latest.as_ref()?.0.fields();
         let roster = &scene.config.roster;
         let producer = roster.find(&identity.key())?;
-        let height = next_turn(roster, producer, self.last.unwrap_or(latest.height) + 1)?;
+        let height = next_turn(roster, producer, self.last.unwrap_or(latest.height.0) + 1)?;
         self.last = Some(height);
         let header = Header {
             producer: identity.key(),
-            height,
-            previous: height - 1,
+            height: Height(height),
+            previous: Height(height - 1),
             geometry: Geometry::new(block_len, roster.width()).ok()?,
             generators: Header::name_generators(roster, &roster.member(producer).generators),
             hash: rhizome_mesh::BlockHash(scene.rng.random()),
@@ -173,11 +173,12 @@ impl<B: LabBackend> Tactic<B> for Evict {
         let accomplices = &scene.accomplices;
         let leads = accomplices.keys().next() == Some(&scene.me);
         let is_honest = accomplices.values().all(|it| it.key() != latest.fields().producer);
-        let is_time = latest.height() > self.struck && scene.block_age() >= Some(Self::STRIKE_AT);
+        let is_time =
+            latest.height() > Height(self.struck) && scene.block_age() >= Some(Self::STRIKE_AT);
         if !(leads && is_honest && is_time) {
             return;
         }
-        self.struck = latest.height();
+        self.struck = latest.height().0;
         let accomplices = accomplices.clone();
         let largest = scene.config.roster.max_block_size();
         let sign =
@@ -203,8 +204,8 @@ pub(super) fn made_up_header<B: LabBackend>(
     Some(Header {
         network: roster.network_id(),
         producer: scene.config.identity.key(),
-        height,
-        previous: height - 1,
+        height: Height(height),
+        previous: Height(height - 1),
         geometry: Geometry::new(len, roster.width()).ok()?,
         pace: Duration::from_millis(2),
         generators: Header::name_generators(roster, &roster.member(scene.me).generators),

@@ -1,7 +1,7 @@
 //! Members that try to move a restarting node's window past its stored blocks.
 
 use rhizome_mesh::wire::{Frame, Inventory};
-use rhizome_mesh::{Outgoing, SignedHeader};
+use rhizome_mesh::{Height, Outgoing, SignedHeader};
 
 use super::dud::made_up_header;
 use super::produce::next_turn;
@@ -33,7 +33,7 @@ impl<B: LabBackend> Tactic<B> for Erase {
     fn tick(&mut self, scene: &mut Scene<B>) {
         let Some(target) = scene.target else { return };
         while self.headers.len() < Self::HEADERS && scene.config.roster.member(scene.me).producer {
-            let from = self.headers.last().map_or(Self::FAR, |last| last.height() + 1);
+            let from = self.headers.last().map_or(Self::FAR, |last| last.height().0 + 1);
             let height = next_turn(&scene.config.roster, scene.me, from);
             let Some(header) = height.and_then(|height| made_up_header(scene, height, 1)) else {
                 break;
@@ -51,7 +51,8 @@ impl<B: LabBackend> Tactic<B> for Erase {
         for header in &self.headers {
             scene.send(target, &Frame::Header { age: None, header: header.as_bytes() });
         }
-        let claim = Inventory { synced: true, position: Some(2 * Self::FAR), heights: Vec::new() };
+        let claim =
+            Inventory { synced: true, position: Some(Height(2 * Self::FAR)), heights: Vec::new() };
         (0..3).for_each(|_| scene.send(target, &Frame::Inventory(claim.clone())));
     }
 }

@@ -7,7 +7,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, RngExt};
 use rhizome_link::Class;
 use rhizome_mesh::wire::{Feedback, Frame, MAX_ASKED, MAX_REPORTS, Query, RankReport};
-use rhizome_mesh::{BlockName, Outgoing, PeerId, Transmit, wire};
+use rhizome_mesh::{BlockName, Height, Outgoing, PeerId, Transmit, wire};
 
 use super::scene::{Beat, Raw, Scene, first_frame};
 use super::{LabBackend, TICK, Tactic};
@@ -144,14 +144,14 @@ impl<B: LabBackend> Tactic<B> for Gorge {
         self.turn += 1;
         // It stays with an old block long enough for the disk to have read it.
         let old = newest - self.turn / 8 % newest.min(GLUTTON_WINDOW);
-        let ask = Frame::HeaderRequest((1..=newest).rev().take(MAX_ASKED).collect());
+        let ask = Frame::HeaderRequest((1..=newest).rev().take(MAX_ASKED).map(Height).collect());
         for peer in scene.neighbours() {
             scene.send(peer, &ask);
             for height in [newest, old] {
-                let Some(header) = scene.mesh.header(height) else { continue };
+                let Some(header) = scene.mesh.header(Height(height)) else { continue };
                 let count = header.fields().geometry.generations().min(MAX_REPORTS);
                 let status = Feedback {
-                    height,
+                    height: Height(height),
                     tag: header.tag(),
                     through: scene.last_numbers.get(&peer).map_or(0, |&number| number as u32),
                     backlog: TICK,
@@ -189,8 +189,9 @@ impl<B: LabBackend> Tactic<B> for Pester {
             return;
         }
         let height = scene.rng.random_range(1..=newest);
-        let stored = scene.mesh.header(height).map(|header| header.name());
-        let made_up = BlockName { height, hash: scene.rng.random::<[u8; 32]>().into() };
+        let stored = scene.mesh.header(Height(height)).map(|header| header.name());
+        let made_up =
+            BlockName { height: Height(height), hash: scene.rng.random::<[u8; 32]>().into() };
         for name in stored.into_iter().chain([made_up]) {
             let (identity, network) = (&scene.config.identity, scene.config.roster.network_id());
             let asked_ms = scene.now.as_nanos() / 1_000_000;

@@ -29,7 +29,7 @@ impl<B: LabBackend> Tactic<B> for ForgeHeaders {
             return;
         }
         let header = Header {
-            height: latest.height().saturating_add(1),
+            height: latest.height().plus(1),
             previous: latest.height(),
             hash: rhizome_mesh::BlockHash(scene.rng.random()),
             ..latest.fields().clone()
@@ -80,11 +80,15 @@ impl<B: LabBackend> Tactic<B> for Misbind {
     fn tick(&mut self, scene: &mut Scene<B>) {
         let Some((header, _)) = &scene.latest else { return };
         let (height, geometry) = (header.height(), header.fields().geometry);
-        self.block.take_if(|block| block.0 != height);
+        self.block.take_if(|block| block.0 != height.0);
         let (_, bytes, next) = self.block.get_or_insert_with(|| {
-            let plan =
-                BlockPlan { at: Duration::ZERO, height, size: header.block_len(), producer: 0 };
-            (height, B::block(&plan, 0), 0)
+            let plan = BlockPlan {
+                at: Duration::ZERO,
+                height: height.0,
+                size: header.block_len(),
+                producer: 0,
+            };
+            (height.0, B::block(&plan, 0), 0)
         });
         // Its uplink has room for about four generations a tick, so it picks on two neighbours.
         let victims = scene.neighbours().into_iter();

@@ -55,7 +55,7 @@ impl Dud {
 impl<B: LabBackend> Tactic<B> for Proclaim {
     fn hear(&mut self, scene: &mut Scene<B>, from: PeerId, frame: &mut Frame<'_>) {
         let Frame::Feedback(Feedback { height, first, reports, .. }) = frame else { return };
-        let Some(dud) = self.duds.get_mut(height) else { return };
+        let Some(dud) = self.duds.get_mut(&height.0) else { return };
         for (report, generation) in reports.iter().zip(*first..) {
             let resend_at = dud.resend_at.entry((from, generation)).or_default();
             if report.is_requested()
@@ -71,7 +71,7 @@ impl<B: LabBackend> Tactic<B> for Proclaim {
 
     fn tick(&mut self, scene: &mut Scene<B>) {
         let Some((latest, _)) = &scene.latest else { return };
-        let (newest, me, roster) = (latest.height(), scene.me, scene.config.roster.clone());
+        let (newest, me, roster) = (latest.height().0, scene.me, scene.config.roster.clone());
         if newest <= self.struck || roster.may_produce(me, newest) {
             return;
         }

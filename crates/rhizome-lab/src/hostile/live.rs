@@ -149,14 +149,14 @@ impl Live {
                 Event::Signed { header, .. } => self.peer.handle_saved(now, header.height(), true),
                 Event::Complete { block, .. } => {
                     let height = block.header.height();
-                    self.blocks.insert(height, block);
+                    self.blocks.insert(height.0, block);
                     if self.blocks.len() > self.retain_blocks {
                         self.blocks.pop_first();
                     }
                     self.peer.handle_stored(now, height, true);
                 }
                 Event::Load { name } => {
-                    self.peer.handle_loaded(now, name, self.blocks.get(&name.height).cloned());
+                    self.peer.handle_loaded(now, name, self.blocks.get(&name.height.0).cloned());
                 }
                 // It has no disk, and gives receipts all the same.
                 Event::Message { from, bytes } => {

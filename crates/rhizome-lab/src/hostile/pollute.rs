@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use rand::RngExt;
 use rhizome_codec::Coefficients;
-use rhizome_mesh::Outgoing;
 use rhizome_mesh::backend::Shape;
 use rhizome_mesh::wire::{Frame, MAX_HEIGHTS, PieceHead};
+use rhizome_mesh::{Height, Outgoing};
 
 use super::scene::{Scene, edit, run_head};
 use super::{LabBackend, Tactic};
@@ -42,7 +42,7 @@ impl<B: LabBackend> Tactic<B> for Pollute {
                 Self::Last => (head.last_run && index + LAST >= count).into(),
                 Self::Cancelling if index % 2 == 1 => -1,
                 Self::Cancelling => (index + 1 < count).into(),
-                Self::CatchUp => (head.height + 1 < scene.newest_height()).into(),
+                Self::CatchUp => (head.height.0 + 1 < scene.newest_height()).into(),
             };
             if error != 0 {
                 B::shift(frame, width, error);
@@ -98,8 +98,11 @@ impl<B: LabBackend> Tactic<B> for FalseHoldings {
         edit(outgoing, |frame| {
             if let Frame::Inventory(inventory) = frame {
                 inventory.synced = true;
-                inventory.heights =
-                    (1..=top).rev().take(MAX_HEIGHTS).map(|it| (it, true)).collect();
+                inventory.heights = (1..=top)
+                    .rev()
+                    .take(MAX_HEIGHTS)
+                    .map(|height| (Height(height), true))
+                    .collect();
             }
         })
     }

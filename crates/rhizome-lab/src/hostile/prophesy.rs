@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rhizome_mesh::backend::Shape;
 use rhizome_mesh::wire::{Feedback, Frame, PieceHead, RankReport};
-use rhizome_mesh::{Manifest, Outgoing, PeerId};
+use rhizome_mesh::{Height, Manifest, Outgoing, PeerId};
 
 use super::scene::{Scene, edit, run_of};
 use super::{LabBackend, Tactic};
@@ -17,7 +17,7 @@ use crate::plan::BlockPlan;
 #[derive(Default)]
 pub(super) struct Prophesy {
     heard: Vec<(u64, u16, Vec<u8>)>,
-    done: BTreeSet<(u64, u16)>,
+    done: BTreeSet<(Height, u16)>,
     block: Option<(u64, Bytes)>,
 }
 
@@ -33,10 +33,10 @@ impl<B: LabBackend> Tactic<B> for Prophesy {
     fn hear(&mut self, _: &mut Scene<B>, _: PeerId, frame: &mut Frame<'_>) {
         if let Frame::Manifest { height, generation: generation @ Self::FIRST.., manifest, .. } =
             *frame
-            && self.done.range((height, 0)..(height + 1, 0)).count() < Self::PER_BLOCK
+            && self.done.range((height, 0)..(height.plus(1), 0)).count() < Self::PER_BLOCK
             && self.done.insert((height, generation))
         {
-            self.heard.push((height, generation, manifest.to_vec()));
+            self.heard.push((height.0, generation, manifest.to_vec()));
         }
     }
 
@@ -44,7 +44,7 @@ impl<B: LabBackend> Tactic<B> for Prophesy {
     fn say(&mut self, _: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         edit(outgoing, |frame| {
             if let Frame::Feedback(Feedback { height, reports, .. }) = frame {
-                for &(_, generation) in self.done.range((*height, 0)..(*height + 1, 0)) {
+                for &(_, generation) in self.done.range((*height, 0)..(height.plus(1), 0)) {
                     if let Some(report) = reports.get_mut(usize::from(generation)) {
                         *report = RankReport::default();
                     }
@@ -55,7 +55,7 @@ impl<B: LabBackend> Tactic<B> for Prophesy {
 
     fn tick(&mut self, scene: &mut Scene<B>) {
         for (height, generation, bytes) in std::mem::take(&mut self.heard) {
-            let Some(header) = scene.mesh.header(height).cloned() else { continue };
+            let Some(header) = scene.mesh.header(Height(height)).cloned() else { continue };
             let (geometry, index) = (header.fields().geometry, usize::from(generation));
             let manifest = Manifest::parse(&header, index, bytes.into());
             let Some(manifest) = manifest.filter(|_| index < geometry.sources()) else { continue };
@@ -71,7 +71,13 @@ impl<B: LabBackend> Tactic<B> for Prophesy {
                 let Some(key) = scene.mesh.overlay().binding_key(peer) else { continue };
                 scene.send_manifest(peer, &header, (generation, manifest.bytes()), 3);
                 let binding = manifest.binding(&key);
-                let head = PieceHead { height, generation, binding, left: 0, last_run: false };
+                let head = PieceHead {
+                    height: Height(height),
+                    generation,
+                    binding,
+                    left: 0,
+                    last_run: false,
+                };
                 for _ in 0..2 {
                     let pieces = B::encode(&chunk, shape, Self::RUN, &mut scene.rng);
                     scene.added.extend(run_of::<B>(peer, head, shape, &Vec::from_iter(&pieces)));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rhizome_link::Class;
 use rhizome_mesh::wire::{Flood, Frame, Query};
-use rhizome_mesh::{BlockName, Header, Outgoing, PeerId, Time};
+use rhizome_mesh::{BlockName, Header, Height, Outgoing, PeerId, Time};
 
 use super::scene::{Beat, Scene};
 use super::{LabBackend, Tactic};
@@ -22,7 +22,7 @@ impl<B: LabBackend> Tactic<B> for AskFalsely {
     fn tick(&mut self, scene: &mut Scene<B>) {
         let asker = scene.config.roster.member(PeerId(0)).key;
         let signature = B::sign(scene.config.identity.signing_key(), &[0; 32]);
-        let name = BlockName { height: 1, hash: [1; 32].into() };
+        let name = BlockName { height: Height(1), hash: [1; 32].into() };
         let flood = Some(Flood { asker, asked_ms: u64::MAX, signature });
         let frame = Frame::Query(Query { name, flood }).to_vec();
         for peer in scene.neighbours().repeat(Self::RUNS_EACH_TICK) {

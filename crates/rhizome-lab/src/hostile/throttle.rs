@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rhizome_link::{Grant, Lies};
+use rhizome_mesh::Height;
 use rhizome_mesh::wire::{Feedback, Frame, RankReport};
 
 use super::scene::{Beat, Scene};
@@ -18,7 +19,7 @@ pub(super) struct Trickle {
 impl<B: LabBackend> Tactic<B> for Trickle {
     fn tick(&mut self, scene: &mut Scene<B>) {
         let newest = scene.newest_height();
-        let older = (1..newest).rev().find_map(|height| scene.mesh.header(height)).cloned();
+        let older = (1..newest).rev().find_map(|height| scene.mesh.header(Height(height))).cloned();
         let Some(header) = older.filter(|_| self.beat.is_due(scene.now, 25)) else { return };
         self.turn += 1;
         let geometry = header.fields().geometry;
@@ -82,7 +83,7 @@ impl<B: LabBackend> Tactic<B> for Swing {
             if age < Self::LOSSY_FOR { (1.0, Self::SKIPPED_EACH_TICK) } else { (0.0, 0) };
         for peer in scene.neighbours() {
             scene.mesh.lie(peer, Lies { lost: Some(lost), grant: None, skipped_numbers });
-            scene.send(peer, &Frame::HeaderRequest(vec![scene.newest_height()]));
+            scene.send(peer, &Frame::HeaderRequest(vec![Height(scene.newest_height())]));
         }
     }
 }

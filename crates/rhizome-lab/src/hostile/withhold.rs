@@ -26,7 +26,7 @@ impl<B: LabBackend> Tactic<B> for Withhold {
     fn say(&mut self, _: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         let withheld = run_head(&outgoing).is_some_and(|head| match *self {
             Self::Always => true,
-            Self::Every(period) => head.height.is_multiple_of(period),
+            Self::Every(period) => head.height.0.is_multiple_of(period),
         });
         (!withheld).then_some(outgoing)
     }
@@ -43,7 +43,7 @@ impl<B: LabBackend> Tactic<B> for Drip {
     fn say(&mut self, _: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         let Some(head) = run_head(&outgoing) else { return Some(outgoing) };
         if self.runs.len() < MAX_GENERATIONS {
-            self.runs.entry((head.height, head.generation, outgoing.peer)).or_insert(outgoing);
+            self.runs.entry((head.height.0, head.generation, outgoing.peer)).or_insert(outgoing);
         }
         None
     }
@@ -82,7 +82,7 @@ impl<B: LabBackend> Tactic<B> for Tease<B> {
         if self.stock.len() > MAX_GENERATIONS {
             self.stock.pop_first();
         }
-        let stock = self.stock.entry((head.height, head.generation)).or_default();
+        let stock = self.stock.entry((head.height.0, head.generation)).or_default();
         let frames = outgoing.frames.chunks(outgoing.frame_len);
         let start = head.encoded_len();
         let fresh = frames.clone().filter_map(|frame| B::parse(&frame[start..], shape));

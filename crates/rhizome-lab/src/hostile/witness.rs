@@ -49,11 +49,11 @@ impl Witness {
         head: &PieceHead,
         piece: &[u8],
     ) {
-        let tally = self.tallies.entry((from, head.height)).or_default();
+        let tally = self.tallies.entry((from, head.height.0)).or_default();
         (tally.pieces, tally.last) = (tally.pieces + 1, now);
         if let Some(audit) = &mut self.audit {
             let exhibit = Exhibit { from, link_key, binding: head.binding, piece: piece.to_vec() };
-            audit.keep_piece(now, head.height, head.generation, exhibit);
+            audit.keep_piece(now, head.height.0, head.generation, exhibit);
         }
     }
 

@@ -64,7 +64,9 @@ impl Asker {
         let Some(began) = self.asked.remove(&name) else { return };
         let (node, height, hash) = (self.node, name.height, Hash(name.hash.0));
         let took_us = (now - began).as_micros() as u64;
-        self.records
-            .push(record(began, Fact::FetchedByHash { node, height, hash, took_us, answer }));
+        self.records.push(record(
+            began,
+            Fact::FetchedByHash { node, height: height.0, hash, took_us, answer },
+        ));
     }
 }

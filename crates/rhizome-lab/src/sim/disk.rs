@@ -76,14 +76,14 @@ impl Disk {
             // The bytes are synced first, and then the record. A writer waits for that only when
             // it signs.
             Write::Sign { header, .. } => {
-                let written = self.written.insert(header.height(), header.block_len());
+                let written = self.written.insert(header.height().0, header.block_len());
                 let rest = header.block_len().saturating_sub(written.unwrap_or(0));
                 let synced = self.transfer(now, thread, rest) + self.sync;
                 self.threads[thread] = synced + self.sync;
                 self.unlogged.insert(synced, request);
             }
             Write::Deliver(block) | Write::Rival(block) => {
-                let written = self.written.remove(&block.header.height()).unwrap_or(0);
+                let written = self.written.remove(&block.header.height().0).unwrap_or(0);
                 let rest = block.header.block_len().saturating_sub(written);
                 let synced = self.transfer(now, thread, rest) + self.sync;
                 self.unlogged.insert(synced, request);

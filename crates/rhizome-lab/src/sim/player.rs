@@ -31,7 +31,7 @@ pub(super) struct Exchange {
 impl Exchange {
     fn of<B: LabBackend>(mesh: &mut Mesh<B>, peer: PeerId, head: PieceHead) -> Exchange {
         let hash = mesh.block_of(peer, head).map(|name| Hash(name.hash.0));
-        Exchange { height: head.height, hash, peer: peer.0 }
+        Exchange { height: head.height.0, hash, peer: peer.0 }
     }
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::{Rng, RngExt};
 use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
-use rhizome_mesh::{BlockHash, Done, Event, Fetched, Job, Mesh};
+use rhizome_mesh::{BlockHash, Done, Event, Fetched, Height, Job, Mesh};
 use rhizome_node::PublishError;
 use rhizome_node::sans_io::{Receipts, Request, Requests, Write, check_signing};
 use rhizome_trace::Trace;
@@ -161,7 +161,7 @@ impl<B: LabBackend> Process<B> {
         turn.reached += costs::step(datagrams, bytes, world.plan.single_datagrams);
         dispatcher.turn(&mut turn);
         while let Some(ended) = turn.receipts.poll_confirmation() {
-            turn.machine.client.answered(now, ended.height, ended.is_safe());
+            turn.machine.client.answered(now, ended.height.0, ended.is_safe());
         }
         let reached = turn.reached;
 
@@ -210,7 +210,7 @@ impl<B: LabBackend> Process<B> {
         let (clock, at) = (self.clock(now), now - Time::ZERO);
         self.dispatcher.handle_clock(clock, &mut self.mesh, position.clock_reading(self.node, at));
         if position.source == Source::Client && now >= self.knows_position_at {
-            self.mesh.set_position(clock, position.told(blocks, self.node, at));
+            self.mesh.set_position(clock, Height(position.told(blocks, self.node, at)));
         }
     }
 
@@ -263,12 +263,12 @@ impl<B: LabBackend> Turn<'_, '_, B> {
                             |other| PublishError::Conflict { hash: other.hash },
                         )
                     });
-                    dispatcher.handle_saved(clock, self, height, result);
+                    dispatcher.handle_saved(clock, self, Height(height), result);
                     self.answer_client(height);
                 }
                 Some(Report::Stored { height, stored }) => {
-                    dispatcher.handle_stored(clock, self.mesh, height, stored);
-                    self.receipts.handle_stored(clock, self.mesh, height);
+                    dispatcher.handle_stored(clock, self.mesh, Height(height), stored);
+                    self.receipts.handle_stored(clock, self.mesh, Height(height));
                 }
                 Some(Report::Loaded { name, block }) => {
                     if block.is_none() {
@@ -298,13 +298,23 @@ impl<B: LabBackend> Turn<'_, '_, B> {
         dispatcher.publish(
             self.clock,
             self,
-            Publish { height, note: Bytes::new(), bytes: bytes.clone(), may_leap: false },
+            Publish {
+                height: Height(height),
+                note: Bytes::new(),
+                bytes: bytes.clone(),
+                may_leap: false,
+            },
             (),
         );
         if let Some(Ok(Outcome::Taken { hash: signed })) = self.answer {
             self.answer = (signed != hash).then_some(Err(PublishError::Conflict { hash: signed }));
             if signed == hash {
-                dispatcher.repeat(self.clock, self, Repeat { height, hash, bytes }, ());
+                dispatcher.repeat(
+                    self.clock,
+                    self,
+                    Repeat { height: Height(height), hash, bytes },
+                    (),
+                );
             }
         }
         self.answer_client(height);
@@ -314,7 +324,7 @@ impl<B: LabBackend> Turn<'_, '_, B> {
     fn answer_client(&mut self, height: u64) {
         match self.answer.take() {
             Some(Ok(_)) => {
-                self.receipts.confirm(self.clock, self.mesh, height);
+                self.receipts.confirm(self.clock, self.mesh, Height(height));
                 self.machine.client.signed(self.began);
             }
             Some(Err(error)) => self.machine.client.refused(self.began, error),
@@ -389,11 +399,11 @@ impl<B: LabBackend> Environment for Turn<'_, '_, B> {
         check_signing(now, self.mesh, call.height, call.may_leap)
     }
 
-    fn handle_accepted(&mut self, height: u64, bytes: Bytes) {
+    fn handle_accepted(&mut self, height: Height, bytes: Bytes) {
         let len = B::block_len(&bytes);
         self.disk.submit(
             self.reached,
-            Request::for_accepted(height, bytes, len),
+            Request::for_accepted(height.0, bytes, len),
             &self.machine.store,
         );
     }

@@ -155,13 +155,16 @@ impl Store {
         match write {
             Write::Sign { header, bytes } => {
                 return Some(Report::Saved {
-                    height: header.height(),
+                    height: header.height().0,
                     saved: self.sign(&header, bytes),
                 });
             }
             Write::Deliver(block) => {
                 let height = block.header.height();
-                return Some(Report::Stored { height, stored: self.deliver(world.share(block)) });
+                return Some(Report::Stored {
+                    height: height.0,
+                    stored: self.deliver(world.share(block)),
+                });
             }
             Write::Rival(block) => self.deliver_rival(world.share(block)),
             Write::Note(Note::Disputed { height, hashes }) => {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::backend::Signatures;
 use rhizome_mesh::wire::{Flood, Frame, Query, RankReport};
-use rhizome_mesh::{BlockName, Header, Identity, PeerId, SignedHeader};
+use rhizome_mesh::{BlockName, Header, Height, Identity, PeerId, SignedHeader};
 
 use crate::findings::push;
 use crate::frames;
@@ -109,7 +109,7 @@ fn flooded_query(asker: &Identity, name: BlockName) -> Vec<u8> {
 }
 
 fn unknown(height: u64) -> BlockName {
-    BlockName { height, hash: [7; 32].into() }
+    BlockName { height: Height(height), hash: [7; 32].into() }
 }
 
 #[test]
@@ -161,7 +161,7 @@ fn a_block_below_the_watermark_is_handed_over_and_not_delivered() {
         world.publish(0, height, 1000);
         world.run(3000);
     }
-    assert!(world.nodes[0].mesh.is_closed(1));
+    assert!(world.nodes[0].mesh.is_closed(Height(1)));
     assert!(comes_within(&mut world, 500, rival.0.name(), |world| {
         world.send(0, 0, &offer(0, &rival.0));
         push(world, 0, &rival);
@@ -253,7 +253,7 @@ fn a_block_that_has_left_a_neighbours_window_is_served_from_its_hosts_archive() 
         world.publish(0, height, 1000);
         world.run(3000);
     }
-    assert!(world.nodes[1].mesh.is_closed(1));
+    assert!(world.nodes[1].mesh.is_closed(Height(1)));
     assert!(comes_within(&mut world, 150, block(2000).0.name(), |_| ()));
 }
 

@@ -10,7 +10,7 @@ use rhizome_mesh::{
     Header, Identity, Member, NotReady, PeerId, PublishError, Ristretto, Roster, Schedule,
     SignedHeader,
 };
-use rhizome_node::PublishError as Refused;
+use rhizome_node::{Height, PublishError as Refused};
 
 use crate::frames::{self, Part};
 use crate::world::{HONEST, IDENTITIES, ROSTER, World, draft, roster_of};
@@ -166,7 +166,9 @@ fn catches_up_despite(keep_busy: impl Fn(&mut World<Hollow>, &(SignedHeader, Byt
         }
         world.run(500);
     }
-    assert!(!world.nodes[1].mesh.is_fetching(1) && !world.nodes[1].mesh.is_fetching(2));
+    assert!(
+        !world.nodes[1].mesh.is_fetching(Height(1)) && !world.nodes[1].mesh.is_fetching(Height(2))
+    );
 }
 
 #[test]
@@ -188,9 +190,12 @@ fn a_block_that_trickles_does_not_keep_a_starting_node_from_being_ready() {
     let mut world = World::<Hollow>::new(128);
     world.restart(1, false);
     let (header, bytes) = hostile_block::<Hollow>(1, 8 * MIB);
-    let offer =
-        Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(1, true)] })
-            .to_vec();
+    let offer = Frame::Inventory(Inventory {
+        synced: true,
+        position: None,
+        heights: vec![(Height(1), true)],
+    })
+    .to_vec();
     for second in 0..30 {
         world.send(0, 1, &offer);
         world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
@@ -208,9 +213,12 @@ fn a_node_is_not_ready_without_a_block_that_most_neighbours_hold_however_slowly_
         let mut world = World::<Hollow>::new(128);
         world.restart(1, false);
         let (header, bytes) = hostile_block::<Hollow>(1, 8 * MIB);
-        let offer =
-            Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(1, true)] })
-                .to_vec();
+        let offer = Frame::Inventory(Inventory {
+            synced: true,
+            position: None,
+            heights: vec![(Height(1), true)],
+        })
+        .to_vec();
         for second in 0..30 {
             (0..2).for_each(|which| world.send(which, 1, &offer));
             world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
@@ -231,7 +239,7 @@ fn a_node_is_not_ready_without_a_block_that_most_neighbours_hold_however_slowly_
 fn failed_blocks_that_are_announced_as_live_again_do_not_hold_up_catch_up() {
     catches_up_despite(|world, (header, _)| {
         let round = world.now.as_nanos() / 500_000_000;
-        if round % 2 == 0 && round / 2 % 16 == header.height() % 16 {
+        if round % 2 == 0 && round / 2 % 16 == header.height().0 % 16 {
             world.send(0, 1, &frames::live_header(header));
         }
     });
@@ -250,9 +258,12 @@ fn neighbours_that_keep_reconnecting_cannot_keep_a_producer_from_signing() {
     let mut world = World::<Hollow>::new(128);
     world.publish_quorum = 1;
     world.restart(0, false);
-    let boast =
-        Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(77, true)] })
-            .to_vec();
+    let boast = Frame::Inventory(Inventory {
+        synced: true,
+        position: None,
+        heights: vec![(Height(77), true)],
+    })
+    .to_vec();
     for step in 0..1000 {
         if step % 200 == 199 {
             world.hostile[step / 200 % 2] = world.start_hostile(step / 200 % 2);
@@ -291,8 +302,12 @@ fn a_frame_that_came_in_fragments_is_not_kept() {
     world.send(0, 1, &frames::live_header(&header));
     world.settle();
     world.nodes[1].jobs_wait = true;
-    let huge =
-        Frame::Manifest { height: 1, tag: header.tag(), generation: 0, manifest: &[0; 65_000] };
+    let huge = Frame::Manifest {
+        height: Height(1),
+        tag: header.tag(),
+        generation: 0,
+        manifest: &[0; 65_000],
+    };
     world.send(0, 1, &huge.to_vec());
     world.settle();
     assert!(world.nodes[1].jobs.is_empty());
@@ -302,9 +317,12 @@ fn a_frame_that_came_in_fragments_is_not_kept() {
 fn a_neighbour_that_claims_to_hold_a_lost_block_does_not_silence_its_gap() {
     let mut world = World::<Hollow>::new(8);
     world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
-    let boast =
-        Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(1, true)] })
-            .to_vec();
+    let boast = Frame::Inventory(Inventory {
+        synced: true,
+        position: None,
+        heights: vec![(Height(1), true)],
+    })
+    .to_vec();
     for height in 2..=60 {
         world.publish(0, height, 1000);
         world.send(0, 1, &boast);
@@ -319,7 +337,7 @@ fn a_lost_block_is_no_gap_until_the_watermark_passes_it() {
     world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
     (2..=8).for_each(|height| world.publish(0, height, 1000));
     world.run(120_000);
-    assert!(!world.nodes[1].mesh.is_coming(world.now, 1));
+    assert!(!world.nodes[1].mesh.is_coming(world.now, Height(1)));
     assert_eq!(world.nodes[1].gaps, []);
     world.publish(0, 9, 1000);
     world.run(3000);
@@ -329,7 +347,7 @@ fn a_lost_block_is_no_gap_until_the_watermark_passes_it() {
 #[test]
 fn a_liar_that_was_tried_in_vain_does_not_delay_a_try_with_a_new_holder() {
     let mut world = World::<Hollow>::new(128);
-    let heights = vec![(1, true)];
+    let heights = vec![(Height(1), true)];
     let offer = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
     world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
     world.send(0, 1, &offer);
@@ -342,7 +360,7 @@ fn a_liar_that_was_tried_in_vain_does_not_delay_a_try_with_a_new_holder() {
 
 #[test]
 fn a_block_is_not_given_up_on_soon_if_its_holder_has_sent_some_nor_ever_if_most_hold_it() {
-    let heights = vec![(1, true)];
+    let heights = vec![(Height(1), true)];
     let offer = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
     for (holders, pieces, for_s) in [(1, 5, 10), (2, 0, 60)] {
         let mut world = World::<Hollow>::new(128);
@@ -357,7 +375,7 @@ fn a_block_is_not_given_up_on_soon_if_its_holder_has_sent_some_nor_ever_if_most_
         }
         for _ in 0..for_s {
             world.run(1000);
-            assert!(world.nodes[1].mesh.is_coming(world.now, 1), "{holders} holders");
+            assert!(world.nodes[1].mesh.is_coming(world.now, Height(1)), "{holders} holders");
         }
     }
 }
@@ -367,7 +385,7 @@ fn a_runaway_gets_no_turn_refused_for_good_before_the_host_has_spoken() {
     let mut world = World::<Hollow>::new(8);
     world.restart(0, false);
     world.run(3000);
-    for (which, position) in [(0, None), (1, Some(0))] {
+    for (which, position) in [(0, None), (1, Some(Height::ZERO))] {
         let inventory = Inventory { synced: true, position, heights: Vec::new() };
         world.send(which, 0, &Frame::Inventory(inventory).to_vec());
     }
@@ -376,7 +394,7 @@ fn a_runaway_gets_no_turn_refused_for_good_before_the_host_has_spoken() {
     }
     world.run(100);
     let publish = |world: &mut World<Hollow>| {
-        world.nodes[0].mesh.publish(world.now, 1, draft::<Hollow>(0, 1, 1000).1)
+        world.nodes[0].mesh.publish(world.now, Height(1), draft::<Hollow>(0, 1, 1000).1)
     };
     assert!(matches!(world.check_signing(0, 1), Err(Refused::NotReady(_))));
     world.set_position(0);
@@ -388,7 +406,7 @@ fn a_runaway_gets_no_turn_refused_for_good_before_the_host_has_spoken() {
 #[test]
 fn a_node_that_has_just_lost_its_links_does_not_conclude_that_nobody_has_a_block() {
     let mut world = World::<Hollow>::new(128);
-    let heights = vec![(1, true)];
+    let heights = vec![(Height(1), true)];
     let offer = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
     world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
     (0..2).for_each(|holder| world.send(holder, 1, &offer));
@@ -398,14 +416,14 @@ fn a_node_that_has_just_lost_its_links_does_not_conclude_that_nobody_has_a_block
     let mesh = &mut world.nodes[1].mesh;
     mesh.handle_timeout(world.now);
     assert_eq!(mesh.status().neighbours, 0);
-    assert!(mesh.is_coming(world.now, 1) || mesh.readiness(world.now).is_err());
+    assert!(mesh.is_coming(world.now, Height(1)) || mesh.readiness(world.now).is_err());
 
     // A new link does not tell it either, until the neighbour has listed its heights.
     world.nodes[0].deaf = true;
     assert!(world.run_until(1500, |world| world.nodes[1].mesh.status().neighbours > 0));
     assert!(world.nodes[1].mesh.readiness(world.now).is_err());
     (0..2).for_each(|holder| world.send(holder, 1, &offer));
-    assert!(world.nodes[1].mesh.is_coming(world.now, 1));
+    assert!(world.nodes[1].mesh.is_coming(world.now, Height(1)));
 }
 
 #[test]
@@ -415,9 +433,9 @@ fn a_cancelled_block_is_not_said_to_be_on_its_way() {
     world.send(0, 1, &frames::live_header(&header));
     world.run(100);
     let mesh = &mut world.nodes[1].mesh;
-    assert!(mesh.is_fetching(1) && mesh.is_coming(world.now, 1));
+    assert!(mesh.is_fetching(Height(1)) && mesh.is_coming(world.now, Height(1)));
     mesh.cancel(world.now, header.name());
-    assert!(!mesh.is_fetching(1) && !mesh.is_coming(world.now, 1));
+    assert!(!mesh.is_fetching(Height(1)) && !mesh.is_coming(world.now, Height(1)));
 }
 
 #[test]
@@ -445,9 +463,12 @@ fn a_node_is_not_ready_without_a_block_that_was_still_live_when_it_came_back() {
     let mut world = World::<Hollow>::new(128);
     world.publish_quorum = 2;
     world.restart(1, false);
-    let inventory =
-        Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(1, true)] })
-            .to_vec();
+    let inventory = Frame::Inventory(Inventory {
+        synced: true,
+        position: None,
+        heights: vec![(Height(1), true)],
+    })
+    .to_vec();
     for _ in 0..25 {
         world.send(0, 1, &inventory);
         world.run(100);
@@ -487,7 +508,7 @@ fn signs_while_behind_on(turn: u64) -> bool {
     world.restart(0, false);
     world.set_position(0);
     for round in 1..100 {
-        let heights = vec![(5 * round + turn, false)];
+        let heights = vec![(Height(5 * round + turn), false)];
         world.send(
             0,
             0,
@@ -535,7 +556,8 @@ fn a_wiped_producer_among_a_crowd_never_signs_below_the_window_whatever_its_neig
     world.run(200);
     let mut signs_if_held_by = |holders: usize| {
         for which in 0..2 {
-            let heights = (380..=480).rev().map(|height| (height, which < holders)).collect();
+            let heights =
+                (380..=480).rev().map(|height| (Height(height), which < holders)).collect();
             world.send(
                 which,
                 0,
@@ -579,9 +601,12 @@ fn headers_of_lost_blocks_do_not_make_a_node_ready_without_an_older_block() {
         world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
         world.run(1);
     }
-    let inventory =
-        Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(1, true)] })
-            .to_vec();
+    let inventory = Frame::Inventory(Inventory {
+        synced: true,
+        position: None,
+        heights: vec![(Height(1), true)],
+    })
+    .to_vec();
     for _ in 0..5 {
         world.send(0, 1, &inventory);
         world.run(100);
@@ -652,7 +677,7 @@ fn a_producer_keeps_its_only_copy_of_a_block_that_its_neighbours_have_not_heard_
     (1..=8).for_each(|height| world.publish(0, height, 1000));
     world.run(5000);
     assert!(world.nodes[0].mesh.status().neighbours > 0);
-    let ninth = world.nodes[0].mesh.publish(world.now, 9, draft::<Hollow>(0, 9, 1000).1);
+    let ninth = world.nodes[0].mesh.publish(world.now, Height(9), draft::<Hollow>(0, 9, 1000).1);
     assert_eq!(ninth, Err(PublishError::Busy));
 }
 
@@ -663,7 +688,11 @@ fn a_wiped_producer_learns_of_a_block_that_it_signed_far_beyond_its_position() {
     world.restart(0, false);
     world.set_position(0);
     let header = draft::<Hollow>(0, 900, 1000).0.sign::<Hollow>(&IDENTITIES[0]);
-    let inventory = Inventory { synced: true, position: Some(0), heights: vec![(900, true)] };
+    let inventory = Inventory {
+        synced: true,
+        position: Some(Height::ZERO),
+        heights: vec![(Height(900), true)],
+    };
     for is_shown in [false, true] {
         for _ in 0..40 {
             (0..2).for_each(|it| world.send(it, 0, &Frame::Inventory(inventory.clone()).to_vec()));
@@ -673,8 +702,11 @@ fn a_wiped_producer_learns_of_a_block_that_it_signed_far_beyond_its_position() {
             world.run(100);
         }
         if is_shown {
-            let other =
-                world.nodes[0].mesh.publish(world.now, 900, draft::<Hollow>(0, 900, 2000).1);
+            let other = world.nodes[0].mesh.publish(
+                world.now,
+                Height(900),
+                draft::<Hollow>(0, 900, 2000).1,
+            );
             assert_eq!(other, Err(PublishError::Taken { hash: header.hash() }));
         } else {
             assert!(matches!(world.check_signing(0, 900), Err(Refused::NotReady(_))));

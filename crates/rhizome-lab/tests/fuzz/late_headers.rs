@@ -6,7 +6,7 @@ use rhizome_lab::hostile::LabBackend;
 use rhizome_lab::plan::BlockPlan;
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::wire::{Frame, Inventory};
-use rhizome_mesh::{Backend, BlockName, Header, PeerId, PublishError};
+use rhizome_mesh::{Backend, BlockName, Header, Height, PeerId, PublishError};
 use rhizome_node::sans_io::Receipts;
 
 use crate::findings::push;
@@ -44,7 +44,7 @@ fn a_header_for_other_bytes_never_takes_the_first_ones_place() {
     world.run(10_000);
     world.send(0, 1, &frames::live_header(&second));
     world.run(100);
-    assert_eq!(world.nodes[1].mesh.header(1), Some(&first));
+    assert_eq!(world.nodes[1].mesh.header(Height(1)), Some(&first));
 }
 
 /// The second header differs only in its hash, and its block is there to be had.
@@ -68,7 +68,7 @@ fn other_bytes_of_the_same_length_are_not_delivered_unasked_when_the_first_block
     push(&mut world, 1, &(second, bytes));
     world.run(1000);
     assert!(world.nodes[1].delivered.is_empty());
-    assert_eq!(world.nodes[1].mesh.header(1), Some(&first));
+    assert_eq!(world.nodes[1].mesh.header(Height(1)), Some(&first));
 }
 
 /// Its producer may have crashed in mid-block, and a liar has had the node try to fetch it since.
@@ -82,8 +82,12 @@ fn an_attempt_that_was_about_to_be_given_up_starts_afresh_when_the_block_goes_li
     world.send(
         0,
         1,
-        &Frame::Inventory(Inventory { synced: true, position: None, heights: vec![(1, true)] })
-            .to_vec(),
+        &Frame::Inventory(Inventory {
+            synced: true,
+            position: None,
+            heights: vec![(Height(1), true)],
+        })
+        .to_vec(),
     );
     assert!(world.run_until(100, |world| world.nodes[1].mesh.status().in_memory == 1));
     world.run(3900);
@@ -103,7 +107,10 @@ fn a_producer_does_not_wait_for_the_spread_of_a_block_that_it_has_lost_itself() 
     // Without a position no block counts towards retention, and so none would be pushed out.
     world.set_position(4);
     world.run(3000);
-    assert_eq!(world.nodes[0].mesh.publish(world.now, 5, draft::<Hollow>(0, 5, 1000).1), Ok(()));
+    assert_eq!(
+        world.nodes[0].mesh.publish(world.now, Height(5), draft::<Hollow>(0, 5, 1000).1),
+        Ok(())
+    );
 }
 
 /// Only the client still has the bytes, and it puts them again only once it has its answer.
@@ -116,7 +123,7 @@ fn the_wait_for_copies_ends_when_the_producers_own_turns_out_to_be_damaged() {
     world.confirm(0, 1);
     world.run(100);
     assert!(world.nodes[0].receipts.poll_confirmation().is_none());
-    let name = world.nodes[0].mesh.header(1).unwrap().name();
+    let name = world.nodes[0].mesh.header(Height(1)).unwrap().name();
     let Node { mesh, receipts, .. } = &mut world.nodes[0];
     receipts.handle_damaged(mesh, name);
     assert!(world.nodes[0].receipts.poll_confirmation().is_some_and(|it| !it.is_safe()));
@@ -128,8 +135,10 @@ fn a_producer_does_not_wait_for_the_spread_of_a_block_that_was_confirmed() {
     for height in 1..=4 {
         world.publish(0, height, 1000);
         world.confirm(0, height);
-        let receipt =
-            BlockName { height, hash: world.nodes[0].mesh.header(height).unwrap().hash() };
+        let receipt = BlockName {
+            height: Height(height),
+            hash: world.nodes[0].mesh.header(Height(height)).unwrap().hash(),
+        };
         world.send(0, 0, &Frame::Message(&Receipts::receipt(receipt)).to_vec());
         assert!(world.run_until(1000, |world| world.nodes[1].delivered.contains_key(&height)));
         world.run(200);
@@ -138,7 +147,10 @@ fn a_producer_does_not_wait_for_the_spread_of_a_block_that_was_confirmed() {
     // Nobody offers them now, as when the holders have gone or their inventories are lost.
     world.nodes[1].deaf = true;
     world.run(3000);
-    assert_eq!(world.nodes[0].mesh.publish(world.now, 5, draft::<Hollow>(0, 5, 1000).1), Ok(()));
+    assert_eq!(
+        world.nodes[0].mesh.publish(world.now, Height(5), draft::<Hollow>(0, 5, 1000).1),
+        Ok(())
+    );
 }
 
 /// Four blocks are out, which all three neighbours say that they hold.
@@ -151,12 +163,12 @@ fn spread_window() -> World<Hollow> {
 }
 
 fn holds_everything() -> Vec<u8> {
-    let heights = (1..=4).rev().map(|height| (height, true)).collect();
+    let heights = (1..=4).rev().map(|height| (Height(height), true)).collect();
     Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec()
 }
 
 fn publish_fifth(world: &mut World<Hollow>) -> Result<(), PublishError> {
-    world.nodes[0].mesh.publish(world.now, 5, draft::<Hollow>(0, 5, 1000).1)
+    world.nodes[0].mesh.publish(world.now, Height(5), draft::<Hollow>(0, 5, 1000).1)
 }
 
 #[test]
@@ -187,7 +199,10 @@ fn a_producer_that_loses_its_neighbours_does_not_settle_for_the_one_receipt_that
     world.nodes[1].deaf = true;
     world.publish(0, 1, 1000);
     world.confirm(0, 1);
-    let receipt = BlockName { height: 1, hash: world.nodes[0].mesh.header(1).unwrap().hash() };
+    let receipt = BlockName {
+        height: Height(1),
+        hash: world.nodes[0].mesh.header(Height(1)).unwrap().hash(),
+    };
     world.send(0, 0, &Frame::Message(&Receipts::receipt(receipt)).to_vec());
     world.nodes[0].deaf = true;
     world.run(10_100);
@@ -204,5 +219,8 @@ fn neighbours_that_have_stopped_asking_for_a_producers_blocks_are_no_backlog() {
     world.run(600);
     world.nodes[0].deaf = true;
     world.run(1000);
-    assert_eq!(world.nodes[0].mesh.publish(world.now, 3, draft::<Hollow>(0, 3, 1000).1), Ok(()));
+    assert_eq!(
+        world.nodes[0].mesh.publish(world.now, Height(3), draft::<Hollow>(0, 3, 1000).1),
+        Ok(())
+    );
 }

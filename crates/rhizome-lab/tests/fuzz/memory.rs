@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_lab::sim::Hollow;
-use rhizome_mesh::{Backend, Header, Identity, Member, PeerId, SignedHeader};
+use rhizome_mesh::{Backend, Header, Height, Identity, Member, PeerId, SignedHeader};
 
 use crate::frames::{self, Part};
 use crate::world::{ROSTER, World, draft, roster_of};
@@ -82,9 +82,9 @@ fn unfinished_blocks_that_really_fill_the_memory_leave_before_a_later_one() {
     world.run(100);
     let in_memory =
         |world: &World<Hollow>, height| world.nodes[1].mesh.age(world.now, height).is_some();
-    assert!((10..15).all(|height| in_memory(&world, height)));
+    assert!((10..15).all(|height| in_memory(&world, Height(height))));
 
     world.publish(0, 1, 16 * MIB);
     assert!(world.run_until(1000, |world| world.nodes[1].delivered.contains_key(&1)));
-    assert_eq!([10, 11].map(|height| in_memory(&world, height)), [false, true]);
+    assert_eq!([10, 11].map(|height| in_memory(&world, Height(height))), [false, true]);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Buf;
 use rhizome_lab::hostile::LabBackend;
 use rhizome_mesh::wire::{Advert, Advertised, Feedback, Frame, Inventory, RankReport};
-use rhizome_mesh::{Header, Manifest, PeerId};
+use rhizome_mesh::{Header, Height, Manifest, PeerId};
 
 use crate::frames::{self, Part};
 use crate::world::{HONEST, IDENTITIES, World, draft};
@@ -43,10 +43,11 @@ fn has_spread<B: LabBackend>(world: &World<B>) -> bool {
         from.delivered.iter().all(|(&height, block)| {
             let honest =
                 IDENTITIES[..HONEST].iter().any(|it| it.key() == block.header.fields().producer);
-            let offered = from.mesh.header(height).is_some() && !from.mesh.is_fetching(height);
-            let settled = match to.mesh.header(height) {
-                Some(header) => *header != block.header || !to.mesh.is_fetching(height),
-                None => to.mesh.is_closed(height),
+            let offered = from.mesh.header(Height(height)).is_some()
+                && !from.mesh.is_fetching(Height(height));
+            let settled = match to.mesh.header(Height(height)) {
+                Some(header) => *header != block.header || !to.mesh.is_fetching(Height(height)),
+                None => to.mesh.is_closed(Height(height)),
             };
             !honest || !offered || settled
         })
@@ -119,7 +120,7 @@ impl<B: LabBackend> Script<'_, B> {
         let spares = if with_parity { honest.geometry.max_parity() } else { 0 };
         let header = Header {
             geometry: honest.geometry.with_parity(spares).expect("no more than the most"),
-            previous: self.height().min(honest.previous),
+            previous: Height(self.height().min(honest.previous.0)),
             pace: Duration::from_micros(u64::from(u32::MAX) >> (bits & 0x3f)),
             hash: if bits & 0x80 == 0 { honest.hash } else { [0; 32].into() },
             ..honest
@@ -149,7 +150,7 @@ impl<B: LabBackend> Script<'_, B> {
         let producer = frames::producer_of(&header);
         let own = IDENTITIES[HONEST..].iter().any(|hostile| hostile.key() == producer.key());
         let tricks = if own { tricks } else { tricks & 0xf1 };
-        let other = || draft::<B>(HONEST, header.height() / 2 + 99, header.block_len()).1;
+        let other = || draft::<B>(HONEST, header.height().0 / 2 + 99, header.block_len()).1;
         let mut part = match generation.checked_sub(header.fields().geometry.sources()) {
             _ if tricks & 2 == 0 => Part::new::<B>(&header, &bytes, generation),
             Some(spare) if tricks & 0x10 != 0 => {
@@ -229,16 +230,16 @@ impl<B: LabBackend> Script<'_, B> {
             heights.into_iter().zip(1..).map(|(height, bit)| (height, held >> bit & 1 == 0));
         Frame::Inventory(Inventory {
             synced: held & 1 == 0,
-            position: (held & 2 == 0).then_some(u64::from(held) >> 2),
+            position: (held & 2 == 0).then_some(Height(u64::from(held) >> 2)),
             heights: heights.collect(),
         })
     }
 
     /// Up to seven, newest first.
-    fn heights(&mut self) -> Vec<u64> {
+    fn heights(&mut self) -> Vec<Height> {
         let heights: std::collections::BTreeSet<_> =
             (0..self.byte() % 8).map(|_| self.height()).collect();
-        heights.into_iter().rev().collect()
+        heights.into_iter().rev().map(Height).collect()
     }
 
     /// Mostly one of the heights that honest nodes use, and sometimes one in the far future.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rhizome_lab::hostile::LabBackend;
 use rhizome_lab::{plan::BlockPlan, sim::Hollow};
 use rhizome_link::Class;
+use rhizome_mesh::Height;
 use rhizome_mesh::wire::{Feedback, Frame, Inventory, RankReport};
 use rhizome_mesh::{
     Block, Config, Event, Identity, Member, Mesh, PeerId, Recovered, SignedHeader, Time,
@@ -89,12 +90,12 @@ impl Star {
                     }
                     Event::Complete { block, .. } => {
                         self.hub.handle_stored(now, block.header.height(), true);
-                        self.stored.insert(block.header.height(), block);
+                        self.stored.insert(block.header.height().0, block);
                     }
                     Event::Load { name } => {
                         let height = name.height;
-                        self.loads.push(height);
-                        self.hub.handle_loaded(now, name, self.stored.get(&height).cloned());
+                        self.loads.push(height.0);
+                        self.hub.handle_loaded(now, name, self.stored.get(&height.0).cloned());
                     }
                     _ => {}
                 }
@@ -185,12 +186,12 @@ fn a_block_that_twelve_peers_have_finished_with_is_served_to_a_thirteenth_only_a
     star.hub
         .publish(
             star.now,
-            1,
+            Height(1),
             Hollow::<true>::block(&BlockPlan { at, height: 1, size, producer: 0 }, 1),
         )
         .unwrap();
     star.run(10);
-    let (header, born) = (star.hub.header(1).unwrap().clone(), star.now);
+    let (header, born) = (star.hub.header(Height(1)).unwrap().clone(), star.now);
     assert!((1..=11).all(|node| star.is_served(node, &header)));
     star.swap(1, 12);
     assert!(star.is_served(12, &header));
@@ -237,7 +238,7 @@ fn a_block_keeps_its_twelve_peers_through_any_number_of_attempts() {
     star.run(5000);
 
     // A false offer starts an attempt that is not live.
-    let offer = Inventory { synced: true, position: None, heights: vec![(1, true)] };
+    let offer = Inventory { synced: true, position: None, heights: vec![(Height(1), true)] };
     star.send(2, &Frame::Inventory(offer).to_vec());
     star.run(500);
     assert_eq!(star.hub.status().in_memory, 1);
@@ -273,7 +274,7 @@ fn a_block_that_has_stopped_coming_is_taken_from_a_thirteenth_peer() {
     star.swap(3, 13);
     star.run(6000);
 
-    let offer = Inventory { synced: true, position: None, heights: vec![(1, true)] };
+    let offer = Inventory { synced: true, position: None, heights: vec![(Height(1), true)] };
     star.send(13, &Frame::Inventory(offer).to_vec());
     star.run(200);
     assert!(!star.completes(13, &part, 40), "the twelve are tried first");
@@ -314,17 +315,20 @@ fn the_twelve_peers_of_a_block_still_count_when_it_is_sent_again() {
 fn a_neighbour_that_orders_many_stored_blocks_does_not_push_anothers_out_of_memory() {
     let mut star = Star::new();
     for height in 1..=30 {
-        star.hub.publish(star.now, height, draft::<Hollow>(0, height, 16 << 20).1).unwrap();
+        star.hub.publish(star.now, Height(height), draft::<Hollow>(0, height, 16 << 20).1).unwrap();
         star.run(500);
         // Neighbours that never acknowledged a header would be replaced.
-        let status = frames::status(star.hub.header(height).unwrap(), RankReport::default());
+        let status =
+            frames::status(star.hub.header(Height(height)).unwrap(), RankReport::default());
         (1..=11).for_each(|node| star.send(node, &Frame::Feedback(status.clone()).to_vec()));
         star.run(1000);
     }
     star.run(5000);
     let order = |star: &mut Star, node: u8, height: u64| {
-        let status =
-            frames::status(star.hub.header(height).unwrap(), RankReport::new(31, true, true));
+        let status = frames::status(
+            star.hub.header(Height(height)).unwrap(),
+            RankReport::new(31, true, true),
+        );
         star.send(node, &Frame::Feedback(status).to_vec());
     };
     for _ in 0..25 {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Header, PeerId, Ristretto, SignedHeader};
+use rhizome_mesh::{Header, Height, PeerId, Ristretto, SignedHeader};
 
 use crate::frames::{self, Part};
 use crate::world::{HONEST, IDENTITIES, World, draft};
@@ -152,7 +152,12 @@ fn a_spare_with_a_forged_manifest_does_not_stop_a_node_from_ordering_what_it_lac
     let mut scene = Scene::new();
     let spare = scene.part(SPARE);
     let (height, tag) = (1, scene.header.tag());
-    let forged = Frame::Manifest { height, tag, generation: SPARE as u16, manifest: &[7; 1088] };
+    let forged = Frame::Manifest {
+        height: Height(height),
+        tag,
+        generation: SPARE as u16,
+        manifest: &[7; 1088],
+    };
     scene.world.nodes[0].jobs_wait = true;
     scene.send_pieces(0, &spare);
     scene.world.send(0, 0, &forged.to_vec());

@@ -16,8 +16,8 @@ use rhizome_mesh::{
     Block, BlockName, Config, CutOff, Event, Header, Identity, Job, Member, Mesh, PeerId,
     Recovered, Roster, Schedule, SignedHeader, Time, Tuning,
 };
-use rhizome_node::PublishError;
 use rhizome_node::sans_io::{Receipts, check_signing};
+use rhizome_node::{Height, PublishError};
 use rhizome_overlay::Overlay;
 
 pub const HONEST: usize = 2;
@@ -48,8 +48,8 @@ pub fn draft<B: LabBackend>(producer: usize, height: u64, size: usize) -> (Heade
     let header = Header {
         network: ROSTER.network_id(),
         producer: member.key,
-        height,
-        previous: height - 1,
+        height: Height(height),
+        previous: Height(height - 1),
         geometry: Geometry::new(size, ROSTER.width()).expect("a size in range"),
         pace: Duration::from_millis(1),
         generators: Header::name_generators(&ROSTER, &member.generators),
@@ -176,14 +176,14 @@ impl<B: LabBackend> World<B> {
         let Node { delivered, signed, floor, cut_offs, .. } = &self.nodes[node];
         let floor = *floor;
         let kept = delivered.values().map(|block| block.header.clone());
-        let kept: Vec<_> = kept.filter(|header| header.height() > floor).collect();
+        let kept: Vec<_> = kept.filter(|header| header.height() > Height(floor)).collect();
         let (held, lost) = if damaged { (Vec::new(), kept) } else { (kept, Vec::new()) };
         let unfinished = signed.iter().filter(|(height, _)| !delivered.contains_key(height));
         let unfinished = unfinished.map(|(_, block)| block.clone()).collect();
         let recovered = Recovered {
             held,
             lost,
-            floor,
+            floor: Height(floor),
             unfinished,
             cut_offs: cut_offs.clone(),
             ..Recovered::default()
@@ -197,26 +197,29 @@ impl<B: LabBackend> World<B> {
     /// Tells each honest node where the chain is.
     #[allow(dead_code, reason = "the fuzz targets share this file, and only the tests call it")]
     pub fn set_position(&mut self, height: u64) {
-        self.nodes.iter_mut().for_each(|node| node.mesh.set_position(self.now, height));
+        self.nodes.iter_mut().for_each(|node| node.mesh.set_position(self.now, Height(height)));
     }
 
     /// Publishes a block, if a node would.
     pub fn publish(&mut self, node: usize, height: u64, size: usize) {
         if self.check_signing(node, height).is_ok() {
-            let _ =
-                self.nodes[node].mesh.publish(self.now, height, draft::<B>(node, height, size).1);
+            let _ = self.nodes[node].mesh.publish(
+                self.now,
+                Height(height),
+                draft::<B>(node, height, size).1,
+            );
         }
         self.settle();
     }
 
     pub fn check_signing(&self, node: usize, height: u64) -> Result<(), PublishError> {
-        check_signing(self.now, &self.nodes[node].mesh, height, true)
+        check_signing(self.now, &self.nodes[node].mesh, Height(height), true)
     }
 
     #[allow(dead_code, reason = "the fuzz targets share this file, and only the tests call it")]
     pub fn confirm(&mut self, node: usize, height: u64) {
         let Node { mesh, receipts, .. } = &mut self.nodes[node];
-        receipts.confirm(self.now, mesh, height);
+        receipts.confirm(self.now, mesh, Height(height));
     }
 
     /// Seals a payload on a hostile node's link and delivers it.
@@ -337,14 +340,14 @@ impl<B: LabBackend> World<B> {
                 assert_eq!(manifests.len(), header.fields().geometry.sources());
             }
             &Event::Prune { height, last_block } => {
-                assert!(this.floor < height && last_block <= height);
-                let mut from = std::mem::replace(&mut this.floor, height) + 1;
+                assert!(this.floor < height.0 && last_block <= height);
+                let mut from = std::mem::replace(&mut this.floor, height.0) + 1;
                 for next in this.delivered.range(from..).map(|(&next, _)| next) {
-                    let to = last_block.min(next - 1);
-                    this.gaps.extend((from <= to).then_some((from, to)));
+                    let to = last_block.min(Height(next - 1));
+                    this.gaps.extend((from <= to.0).then_some((from, to.0)));
                     from = next.saturating_add(1);
                 }
-                return this.gaps.extend((from <= last_block).then_some((from, last_block)));
+                return this.gaps.extend((from <= last_block.0).then_some((from, last_block.0)));
             }
             Event::Rival(block) => return this.rivals.push(block.header.name()),
             Event::Load { .. } => this.loads += 1,
@@ -368,21 +371,21 @@ impl<B: LabBackend> World<B> {
                 let height = header.height();
                 if works {
                     self.blocks.push((header.clone(), bytes.clone()));
-                    let earlier = this.signed.insert(height, (header, bytes));
+                    let earlier = this.signed.insert(height.0, (header, bytes));
                     assert!(earlier.is_none(), "height {height} is signed twice");
                 }
                 this.mesh.handle_saved(now, height, works);
             }
             Some(Event::Complete { block, .. }) => {
                 let (height, header) = (block.header.height(), block.header.clone());
-                if works && let Some(earlier) = this.delivered.insert(height, block) {
+                if works && let Some(earlier) = this.delivered.insert(height.0, block) {
                     assert_eq!(earlier.header, header, "two blocks at one height");
                 }
                 this.mesh.handle_stored(now, height, works);
                 this.receipts.handle_stored(now, &mut this.mesh, height);
             }
             Some(Event::Load { name }) => {
-                let block = this.delivered.get(&name.height).filter(|_| works).cloned();
+                let block = this.delivered.get(&name.height.0).filter(|_| works).cloned();
                 this.mesh.handle_loaded(now, name, block);
             }
             _ => return false,

@@ -4,6 +4,7 @@
 use crate::spy::Spy;
 use crate::world::{HONEST, ROSTER, draft, roster_of};
 use crate::{Block, FIRST, SECOND, Scene, VICTIM, frames};
+use rhizome_mesh::Height;
 
 /// Sends valid pieces from one neighbour and bad ones from the other.
 fn only_the_polluter_is_cut_off(scene: &mut Scene, block: &Block) {
@@ -59,9 +60,9 @@ fn pieces_are_verified_against_a_manifest_that_only_an_earlier_attempt_had() {
 fn pieces_of_the_nodes_own_block_are_verified() {
     let mut scene = Scene::new();
     let (now, bytes) = (scene.world.now, draft::<Spy>(VICTIM, 1, 100_000).1);
-    scene.mesh().publish(now, 1, bytes.clone()).unwrap();
+    scene.mesh().publish(now, Height(1), bytes.clone()).unwrap();
     scene.world.run(100);
-    let block = Block { header: scene.mesh().header(1).unwrap().clone(), bytes };
+    let block = Block { header: scene.mesh().header(Height(1)).unwrap().clone(), bytes };
     only_the_polluter_is_cut_off(&mut scene, &block);
 }
 

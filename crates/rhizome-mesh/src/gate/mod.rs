@@ -22,6 +22,7 @@ use crate::config::{Config, EARLY_BLOCKS};
 use crate::header::SignedHeader;
 use crate::job::Task;
 use crate::judge::{Admission, Judge};
+use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::output::Output;
 use crate::score::Observation;
@@ -40,7 +41,7 @@ const MAX_WAITING: usize = MAX_HEIGHTS;
 const LIVE_IF_WITHIN: Duration = Duration::from_millis(1500);
 
 /// A height, and the digest of a header for it.
-type Key = (u64, [u8; 32]);
+type Key = (Height, [u8; 32]);
 
 struct Waiting {
     header: SignedHeader,
@@ -136,7 +137,7 @@ impl Gate {
 
     /// Makes [`Self::poll_admitted`] go through the waiting headers again, because the position has
     /// moved or the judge may now answer differently.
-    pub fn reconsider(&mut self, floor: u64) {
+    pub fn reconsider(&mut self, floor: Height) {
         self.waiting.retain(|&(height, _), _| height > floor);
         self.cursor = Some(Unbounded);
     }
@@ -170,7 +171,7 @@ impl Gate {
         inventory: &Inventory,
         table: &Table<B>,
         config: &Config,
-    ) -> Vec<u64> {
+    ) -> Vec<Height> {
         // Heights that this node may produce count even above the limit: it must learn of all
         // that it has signed, wherever its position is.
         let is_own = |height| {
@@ -178,13 +179,13 @@ impl Gate {
             me.is_some_and(|me| config.roster.may_produce(me, height))
         };
         let heights = inventory.heights.iter().map(|&(height, _)| height);
-        let near = heights.filter(|&height| height <= table.position().limit() || is_own(height));
+        let near = heights.filter(|&height| height <= table.position().limit() || is_own(height.0));
         let kept = near.take(config.retain_blocks + EARLY_BLOCKS);
         kept.filter(|&height| table.lacks(height) && !self.has_shown(slot, height)).collect()
     }
 
     /// The heights for which headers wait to be judged again.
-    pub fn put_off(&self) -> impl Iterator<Item = u64> {
+    pub fn put_off(&self) -> impl Iterator<Item = Height> {
         self.waiting.iter().filter(|(_, waiting)| !waiting.is_ignored).map(|(key, _)| key.0)
     }
 
@@ -223,7 +224,7 @@ impl Gate {
     }
 
     /// Whether a neighbour has sent a header for this height that is waiting here.
-    fn has_shown(&self, slot: Slot, height: u64) -> bool {
+    fn has_shown(&self, slot: Slot, height: Height) -> bool {
         let mut headers = self.waiting.range((height, [0; 32])..=(height, [u8::MAX; 32]));
         headers.any(|(_, waiting)| waiting.shown_by.contains(slot))
     }

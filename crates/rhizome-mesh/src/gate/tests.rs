@@ -34,12 +34,18 @@ fn signed(producer: u64, height: u64) -> SignedHeader {
     static DRAFT: std::sync::LazyLock<Header> =
         std::sync::LazyLock::new(|| header(1, 1).fields().clone());
     let signer = identity(producer);
-    Header { producer: signer.key(), height, previous: height - 1, ..DRAFT.clone() }
-        .sign::<Ristretto>(&signer)
+    Header {
+        producer: signer.key(),
+        height: Height(height),
+        previous: Height(height - 1),
+        ..DRAFT.clone()
+    }
+    .sign::<Ristretto>(&signer)
 }
 
 fn after(previous: u64, height: u64) -> SignedHeader {
-    Header { previous, ..signed(0, height).fields().clone() }.sign::<Ristretto>(&identity(0))
+    Header { previous: Height(previous), ..signed(0, height).fields().clone() }
+        .sign::<Ristretto>(&identity(0))
 }
 
 fn settings(producers: u64, retain_blocks: usize, horizon: u64) -> Config {
@@ -72,7 +78,7 @@ impl Node {
 
     fn with(config: &Config, disk: &Recovered) -> Node {
         let mut node = Node::without_position(config, disk);
-        node.table.set_position(0);
+        node.table.set_position(Height::ZERO);
         node
     }
 
@@ -85,7 +91,7 @@ impl Node {
             out: Output::new(Uplink::new(1)),
             now: Time::ZERO,
             events: Vec::new(),
-            delivered: disk.held.iter().map(SignedHeader::height).collect(),
+            delivered: disk.held.iter().map(|header| header.height().0).collect(),
         }
     }
 
@@ -103,7 +109,7 @@ impl Node {
             let id = self.table.open(now, header, Bytes::new(), &self.around);
             if state != State::Fetching {
                 self.table.handle_hashed(now, id, true, &self.around);
-                self.delivered.insert(height);
+                self.delivered.insert(height.0);
             }
             if state == State::Held {
                 self.table.handle_stored(now, height, true, &self.around);
@@ -116,11 +122,11 @@ impl Node {
     /// Two seconds pass, and the consensus reaches a height. Gives the heights that then enter.
     fn reach(&mut self, height: u64) -> Vec<u64> {
         self.now += SLOT_TIME;
-        self.table.set_position(height);
+        self.table.set_position(Height(height));
         self.gate.reconsider(self.table.floor());
         let mut entered = Vec::new();
         while let Some((header, _)) = self.gate.poll_admitted(self.now, &self.table) {
-            entered.push(header.height());
+            entered.push(header.height().0);
             self.table.list(self.now, header, None, &self.around);
         }
         self.trim();
@@ -137,7 +143,7 @@ impl Node {
     }
 
     fn is_left_behind(&self, height: u64) -> bool {
-        retention::is_left_behind(&self.table, height, self.gate.put_off())
+        retention::is_left_behind(&self.table, Height(height), self.gate.put_off())
     }
 
     fn publish(&mut self, height: u64) {
@@ -154,10 +160,11 @@ impl Node {
     /// Whether the host would have reported a gap for this height.
     fn is_gap(&self, height: u64) -> bool {
         let passing = self.events.iter().find_map(|event| match *event {
-            Event::Prune { height: floor, last_block } if height <= floor => Some(last_block),
+            Event::Prune { height: floor, last_block } if height <= floor.0 => Some(last_block),
             _ => None,
         });
-        passing.is_some_and(|last_block| height <= last_block) && !self.delivered.contains(&height)
+        passing.is_some_and(|last_block| height <= last_block.0)
+            && !self.delivered.contains(&height)
     }
 
     fn disk(&self) -> Recovered {
@@ -167,7 +174,11 @@ impl Node {
         });
         let held =
             self.table.newest_first().filter(|it| it.is_delivered).map(|it| it.header.clone());
-        Recovered { held: held.collect(), floor: pruned.max().unwrap_or(0), ..Recovered::default() }
+        Recovered {
+            held: held.collect(),
+            floor: pruned.max().unwrap_or(Height::ZERO),
+            ..Recovered::default()
+        }
     }
 }
 
@@ -203,9 +214,9 @@ fn a_third_of_thousands_of_producers_push_out_nothing_by_signing_ahead() {
             for height in ahead.take(400) {
                 assert!(!node.hear(signed(producer_of(height), height), State::Held));
             }
-            node.publish(node.table.newest().unwrap() + 1);
-            let (told, newest) = (node.table.heights(), node.table.newest().unwrap());
-            assert!((newest - 127..=newest).all(|height| told.contains(&(height, true))));
+            node.publish(node.table.newest().unwrap().0 + 1);
+            let (told, newest) = (node.table.heights(), node.table.newest().unwrap().0);
+            assert!((newest - 127..=newest).all(|height| told.contains(&(Height(height), true))));
         }
     }
 }
@@ -224,7 +235,7 @@ fn a_header_beyond_the_horizon_enters_when_the_position_comes_near() {
 fn however_many_headers_wait_the_nearest_are_kept() {
     let mut node = Node::new(8);
     (100..1000).rev().for_each(|height| _ = node.hear(signed(1, height), State::Held));
-    let shown = (100..1000).filter(|&height| node.gate.has_shown(0, height));
+    let shown = (100..1000).filter(|&height| node.gate.has_shown(0, Height(height)));
     assert!(shown.eq(100..100 + MAX_HEIGHTS as u64));
     node.gate.leave(0);
     assert_eq!(node.reach(100), [0; 0]);
@@ -249,10 +260,10 @@ fn the_judge_is_asked_again_about_what_it_put_off_and_an_ignored_height_stays_op
     assert_eq!(node.reach(0), [0; 0]);
     knows.store(true, Ordering::Relaxed);
     assert_eq!(
-        (node.reach(0), node.table.listed(1).map(|entry| &entry.header)),
+        (node.reach(0), node.table.listed(Height(1)).map(|entry| &entry.header)),
         (vec![1], Some(&elected(1)))
     );
-    assert!(node.gate.has_shown(0, 2) && node.hear(elected(2), State::Held));
+    assert!(node.gate.has_shown(0, Height(2)) && node.hear(elected(2), State::Held));
 }
 
 #[test]
@@ -262,24 +273,24 @@ fn among_sparse_heights_one_producer_cannot_take_all_the_room_above_the_position
     assert_eq!(taken.count(), EARLY_BLOCKS);
     assert!(node.hear(signed(0, 256), State::Held));
 
-    let (heights, position) = (node.table.heights(), Some(u64::MAX));
+    let (heights, position) = (node.table.heights(), Some(Height::MAX));
     let frame = Frame::Inventory(Inventory { synced: true, position, heights }).to_vec();
-    assert!(matches!(Frame::parse(&frame), Ok(Frame::Inventory(told)) if told.holds(256)));
+    assert!(matches!(Frame::parse(&frame), Ok(Frame::Inventory(told)) if told.holds(Height(256))));
 }
 
 #[test]
 fn lying_neighbours_close_no_height() {
     let mut node = Node::new(8);
     (1..=20).for_each(|height| node.publish(height));
-    node.table.borrow_position(node.now, &[Some(5000); 3], false);
+    node.table.borrow_position(node.now, &[Some(Height(5000)); 3], false);
     let taken = (4000..5000).filter(|&height| node.hear(signed(1, height), State::Fetching));
     assert_eq!(taken.count(), 8 + EARLY_BLOCKS - 1);
     node.reach(19);
-    assert_eq!(node.table.floor(), 11, "the eight blocks up to the host's position stay");
+    assert_eq!(node.table.floor(), Height(11), "the eight blocks up to the host's position stay");
 
-    node.table.borrow_position(node.now, &[Some(19); 3], true);
+    node.table.borrow_position(node.now, &[Some(Height(19)); 3], true);
     node.publish(21);
-    assert_eq!(node.table.newest(), Some(21));
+    assert_eq!(node.table.newest(), Some(Height(21)));
 }
 
 #[test]
@@ -289,12 +300,12 @@ fn a_pruned_height_stays_closed_after_a_restart_even_if_it_is_dealt_to_another()
         node.publish(height);
         for config in &rosters {
             let mut restarted = Node::with(config, &node.disk()).table;
-            assert!((1..=height).all(|height| !restarted.lacks(height)));
+            assert!((1..=height).all(|height| !restarted.lacks(Height(height))));
             restarted.set_roster(&rosters[1].roster);
-            assert!((1..=height).all(|height| !restarted.lacks(height)));
+            assert!((1..=height).all(|height| !restarted.lacks(Height(height))));
         }
     }
-    assert!(node.table.floor() > 60 && (1..=72).all(|height| !node.is_gap(height)));
+    assert!(node.table.floor() > Height(60) && (1..=72).all(|height| !node.is_gap(height)));
 }
 
 #[test]
@@ -319,7 +330,7 @@ fn a_block_that_is_still_being_fetched_is_not_forgotten_by_a_restart() {
         node.reach(height - 1);
         node.hear(signed(0, height), if height == 3 { State::Fetching } else { State::Held });
     }
-    assert!(node.table.floor() > 0 && !node.is_gap(3));
+    assert!(node.table.floor() > Height::ZERO && !node.is_gap(3));
     let mut node = Node::with(&settings(2, 8, 16), &node.disk());
     (11..=14).for_each(|height| node.publish(height));
     assert!(node.is_gap(3));
@@ -330,10 +341,10 @@ fn the_floor_waits_for_a_block_that_the_disk_has_been_given() {
     let mut node = Node::new(8);
     node.hear(signed(0, 1), State::Storing);
     (2..=30).for_each(|height| node.publish(height));
-    assert_eq!(node.table.floor(), 0);
-    node.table.handle_stored(node.now, 1, true, &node.around);
+    assert_eq!(node.table.floor(), Height::ZERO);
+    node.table.handle_stored(node.now, Height(1), true, &node.around);
     node.publish(31);
-    assert!(node.table.floor() > 20 && !node.is_gap(1));
+    assert!(node.table.floor() > Height(20) && !node.is_gap(1));
 }
 
 #[test]
@@ -342,7 +353,7 @@ fn one_producers_backlog_closes_no_height_until_it_has_had_time_to_spread() {
     node.reach(40);
     assert!((11..=40).chain(1..=10).take(39).all(|it| node.hear(signed(it % 2, it), State::Held)));
     node.reach(40);
-    assert_eq!(node.table.floor(), 32);
+    assert_eq!(node.table.floor(), Height(32));
 }
 
 #[test]
@@ -351,7 +362,7 @@ fn a_height_that_the_window_has_left_behind_is_not_signed_on_an_empty_disk() {
     node.reach(120);
     (113..=120).for_each(|height| _ = node.hear(signed(1, height), State::Held));
     (121..=136).for_each(|height| _ = node.hear(signed(1, height), State::Held));
-    assert!(node.table.lacks(95) && node.is_left_behind(95));
+    assert!(node.table.lacks(Height(95)) && node.is_left_behind(95));
     assert!(!node.is_left_behind(121), "blocks that came early leave nobody behind");
 }
 
@@ -368,7 +379,7 @@ fn nor_is_it_while_the_judge_puts_the_later_headers_off() {
 fn a_header_that_came_early_does_not_pass_the_blocks_of_an_absence_off_as_skipped() {
     let mut node = Node::new(4);
     node.publish(1);
-    let early = Header { previous: 1, ..signed(1, 8).fields().clone() };
+    let early = Header { previous: Height(1), ..signed(1, 8).fields().clone() };
     assert!(node.hear(early.sign::<Ristretto>(&identity(1)), State::Held));
 
     let mut node = Node::with(&settings(2, 4, 16), &node.disk());
@@ -395,7 +406,7 @@ fn a_node_that_has_missed_a_whole_window_does_not_believe_that_nothing_came_befo
 fn a_block_that_a_neighbour_lacks_stays_beyond_the_window_but_not_for_ever() {
     let mut node = Node::new(8);
     (1..=8).for_each(|height| node.publish(height));
-    let lacking = Inventory { heights: vec![(5, false)], ..Inventory::default() };
+    let lacking = Inventory { heights: vec![(Height(5), false)], ..Inventory::default() };
     node.inventories.handle_inventory(node.now, 0, lacking);
     let mut floor_at = |newest: u64| {
         (9..=newest)
@@ -403,7 +414,7 @@ fn a_block_that_a_neighbour_lacks_stays_beyond_the_window_but_not_for_ever() {
         node.reach(newest);
         node.table.floor()
     };
-    assert_eq!([44, 45].map(&mut floor_at), [4, 37]);
+    assert_eq!([44, 45].map(&mut floor_at), [4, 37].map(Height));
 }
 
 #[test]
@@ -413,7 +424,7 @@ fn among_several_producers_no_header_excludes_a_height() {
         node.reach(height - 1);
         node.hear(after(height - 2, height), State::Held);
     }
-    let gaps = (1..=node.table.floor()).filter(|&height| node.is_gap(height));
+    let gaps = (1..=node.table.floor().0).filter(|&height| node.is_gap(height));
     assert!(gaps.eq((1..=31).step_by(2)));
 }
 
@@ -424,11 +435,15 @@ fn a_borrowed_position_pushes_out_no_block_whether_or_not_the_host_has_spoken() 
     let (config, disk) = (settings(2, 8, 16), Recovered { held, ..Recovered::default() });
     for told in [None, Some(0), Some(6)] {
         let mut node = Node::without_position(&config, &disk);
-        told.into_iter().for_each(|height| _ = node.table.set_position(height));
-        node.table.borrow_position(node.now, &[Some(6), Some(1 << 41), Some(1 << 41)], false);
+        told.into_iter().for_each(|height| _ = node.table.set_position(Height(height)));
+        node.table.borrow_position(
+            node.now,
+            &[Some(Height(6)), Some(Height(1 << 41)), Some(Height(1 << 41))],
+            false,
+        );
         (0..250).for_each(|step| _ = node.hear(signed(1, (1 << 40) + step), State::Fetching));
         node.now += SLOT_TIME;
         node.trim();
-        assert_eq!(node.table.floor(), 0, "told {told:?}");
+        assert_eq!(node.table.floor(), Height::ZERO, "told {told:?}");
     }
 }

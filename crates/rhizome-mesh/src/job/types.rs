@@ -8,6 +8,7 @@ use rhizome_link::PeerId;
 use crate::backend::{Backend, Shape};
 use crate::header::SignedHeader;
 use crate::manifest::Manifest;
+use crate::names::Height;
 
 /// How much of each kind of work a job is, so that a simulator can charge for it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,7 +42,7 @@ pub struct Work {
 /// One attempt at one block. A result for an attempt that was given up on is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct BlockId {
-    pub height: u64,
+    pub height: Height,
     pub attempt: u32,
 }
 

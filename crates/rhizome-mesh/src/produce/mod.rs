@@ -24,7 +24,7 @@ use crate::config::Config;
 use crate::header::{Header, SignedHeader};
 use crate::inventories::Inventories;
 use crate::job::{BlockId, Commit, Task};
-use crate::names::BlockName;
+use crate::names::{BlockName, Height};
 use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbours;
 use crate::report::PublishError;
@@ -67,7 +67,7 @@ pub(crate) struct Producer<B: Backend> {
     identity: Identity,
     /// Heights between the call to publish and the disk's word that they are saved, each with its
     /// number of source generations.
-    signing: BTreeMap<u64, usize>,
+    signing: BTreeMap<Height, usize>,
     /// The signing jobs that wait for their turn at the uplink.
     queue: Queue<Task<B>>,
     sources: BTreeMap<BlockId, Source>,
@@ -75,7 +75,7 @@ pub(crate) struct Producer<B: Backend> {
     resending: Option<BlockName>,
     /// When the oldest link came up, and the lowest height that has been sent again since, or
     /// did not need to be.
-    resent: Option<(Time, u64)>,
+    resent: Option<(Time, Height)>,
     trapdoor: Option<Arc<B::Trapdoor>>,
 }
 
@@ -92,7 +92,7 @@ impl<B: Backend> Producer<B> {
         }
     }
 
-    pub fn is_signing(&self, height: u64) -> bool {
+    pub fn is_signing(&self, height: Height) -> bool {
         self.signing.contains_key(&height)
     }
 
@@ -100,16 +100,16 @@ impl<B: Backend> Producer<B> {
     /// `previous` are filled in later.
     pub fn draft(
         &self,
-        height: u64,
+        height: Height,
         (note, len): (Bytes, usize),
         config: &Config,
         around: &Neighbourhood,
         uplink_bits_per_s: u64,
     ) -> Result<Header, PublishError> {
         let roster = &config.roster;
-        if height == 0 {
+        if height == Height::ZERO {
             return Err(PublishError::BadHeight);
-        } else if !roster.may_produce(around.me, height) {
+        } else if !roster.may_produce(around.me, height.0) {
             return Err(PublishError::NotProducer);
         } else if len == 0 {
             return Err(PublishError::Empty);
@@ -123,7 +123,7 @@ impl<B: Backend> Producer<B> {
             network: roster.network_id(),
             producer: self.identity.key(),
             height,
-            previous: 0,
+            previous: Height::ZERO,
             geometry: plan::with_parity(geometry.ok_or(PublishError::TooLarge)?, loss, config),
             pace: plan::pace(roster.width(), uplink_bits_per_s, loss),
             generators: Header::name_generators(roster, &roster.member(around.me).generators),
@@ -150,7 +150,7 @@ impl<B: Backend> Producer<B> {
         } else if self.is_signing(height) {
             return Err(PublishError::InProgress);
         }
-        let signing = self.signing.keys().last().copied().unwrap_or(0);
+        let signing = self.signing.keys().last().copied().unwrap_or(Height::ZERO);
         if height <= signing || !table.lacks(height) {
             return Err(PublishError::BadHeight);
         }
@@ -227,14 +227,14 @@ impl<B: Backend> Producer<B> {
     fn would_evict_unspread(
         &self,
         now: Time,
-        height: u64,
+        height: Height,
         config: &Config,
         table: &Table<B>,
         inventories: &Inventories,
         neighbours: &Neighbours,
     ) -> bool {
         let linked_at = neighbours.iter().map(|(_, it)| it.joined_at).min().unwrap_or(now);
-        let is_spreading = |(beyond, older): (usize, u64)| {
+        let is_spreading = |(beyond, older): (usize, Height)| {
             // Every window keeps its slack for longer than a block that is sent now needs to spread.
             let is_new = table
                 .listed(older)
@@ -278,7 +278,7 @@ impl<B: Backend> Producer<B> {
         around: &Neighbourhood,
     ) -> Option<BlockName> {
         let linked_at = around.neighbours.sources().map(|(_, it)| it.joined_at).min()?;
-        let below = self.resent.filter(|it| it.0 == linked_at).map_or(u64::MAX, |it| it.1);
+        let below = self.resent.filter(|it| it.0 == linked_at).map_or(Height::MAX, |it| it.1);
         let entry = table.newest_first().find(|entry| {
             let header = entry.header.fields();
             header.height < below
@@ -307,16 +307,16 @@ impl<B: Backend> Producer<B> {
     }
 
     /// The highest height up to this one that is known, reached or being signed, or 0.
-    pub fn step_from(&self, table: &Table<B>, height: u64) -> u64 {
+    pub fn step_from(&self, table: &Table<B>, height: Height) -> Height {
         let listed = table.listed(height).map_or(table.before(height), |_| height);
-        let reached = table.position().get().unwrap_or(0).min(height);
+        let reached = table.position().get().unwrap_or(Height::ZERO).min(height);
         self.signing.range(..=height).fold(listed.max(reached), |a, (&b, _)| a.max(b))
     }
 
     /// Gives the header of a block of `len` bytes that this node has signed and does not have, if any.
     pub fn lost_header(
         &self,
-        height: u64,
+        height: Height,
         len: usize,
         table: &Table<B>,
     ) -> Result<Option<SignedHeader>, PublishError> {
@@ -349,7 +349,7 @@ impl<B: Backend> Producer<B> {
     }
 
     /// The disk has answered for a block that was signed.
-    pub fn handle_saved(&mut self, height: u64) {
+    pub fn handle_saved(&mut self, height: Height) {
         self.signing.remove(&height);
     }
 
@@ -360,7 +360,7 @@ impl<B: Backend> Producer<B> {
     }
 
     /// The host has cancelled a block. If it is the one that has the uplink, the next need not wait.
-    pub fn handle_cancelled(&mut self, now: Time, height: u64, table: &Table<B>) {
+    pub fn handle_cancelled(&mut self, now: Time, height: Height, table: &Table<B>) {
         if table.newest_signed() == Some(height) && self.signing.len() == self.queue.len() {
             self.queue.cancel_last(now);
         }

@@ -30,7 +30,7 @@ use crate::config::Config;
 use crate::event::{Block, Event, Fetched};
 use crate::header::SignedHeader;
 use crate::job::Task;
-use crate::names::{BlockHash, BlockName};
+use crate::names::{BlockHash, BlockName, Height};
 use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbours;
 use crate::output::Output;
@@ -187,7 +187,7 @@ impl Searches {
         &mut self,
         now: Time,
         slot: Slot,
-        height: u64,
+        height: Height,
         tag: Tag,
     ) -> Option<BlockName> {
         let names = [[0; 32], [0xff; 32]].map(|hash| BlockName { height, hash: BlockHash(hash) });

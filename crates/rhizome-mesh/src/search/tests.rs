@@ -50,7 +50,7 @@ impl Node {
     /// Gives the heights in the queries that it sends, and whom it pulls from.
     fn run(&mut self, ms: u64) -> (Vec<u64>, Vec<Slot>) {
         let (queries, pulls) = self.advance(ms);
-        (queries.iter().map(|query| query.name.height).collect(), pulls)
+        (queries.iter().map(|query| query.name.height.0).collect(), pulls)
     }
 
     fn advance(&mut self, ms: u64) -> (Vec<Query>, Vec<Slot>) {
@@ -72,7 +72,7 @@ impl Node {
 }
 
 fn name(height: u64) -> BlockName {
-    BlockName { height, hash: BlockHash::default() }
+    BlockName { height: Height(height), hash: BlockHash::default() }
 }
 
 #[test]

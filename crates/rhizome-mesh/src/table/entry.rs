@@ -6,6 +6,7 @@ use rhizome_link::{PeerId, Time};
 
 use crate::backend::Backend;
 use crate::header::SignedHeader;
+use crate::names::Height;
 use crate::slot::SlotSet;
 use crate::transfer::{Stage, Transfer};
 
@@ -91,7 +92,7 @@ impl<B: Backend> Entry<B> {
         }
     }
 
-    pub fn height(&self) -> u64 {
+    pub fn height(&self) -> Height {
         self.header.height()
     }
 

@@ -47,7 +47,7 @@ use crate::event::{Block, Event, Recovered};
 use crate::header::SignedHeader;
 use crate::inventories::Inventories;
 use crate::job::BlockId;
-use crate::names::BlockName;
+use crate::names::{BlockName, Height};
 use crate::neighbourhood::Neighbourhood;
 use crate::slot::{Slot, SlotSet};
 use crate::transfer::{Assembly, InFlight, Stage, Transfer};
@@ -60,7 +60,7 @@ const TOLD_BLOCKS: usize = 160;
 const STRANGER: PeerId = PeerId(u32::MAX);
 
 /// A header's height and tag.
-type Key = (u64, Tag);
+type Key = (Height, Tag);
 
 /// A transition that concerns other components.
 pub(crate) enum Change<B: Backend> {
@@ -81,7 +81,7 @@ pub(crate) struct Table<B: Backend> {
     /// The entries that are [`State::Open`], by the id of their attempt.
     open: BTreeMap<BlockId, Key>,
     attempts: u32,
-    floor: u64,
+    floor: Height,
     position: Position,
     roster: Arc<Roster>,
     me: PublicKey,
@@ -134,7 +134,7 @@ impl<B: Backend> Table<B> {
     // ---- Listed headers ----
 
     /// Every height up to this one is closed for good.
-    pub fn floor(&self) -> u64 {
+    pub fn floor(&self) -> Height {
         self.floor
     }
 
@@ -143,7 +143,7 @@ impl<B: Backend> Table<B> {
     }
 
     /// Takes a position from the host. Returns whether the position has moved.
-    pub fn set_position(&mut self, height: u64) -> bool {
+    pub fn set_position(&mut self, height: Height) -> bool {
         if self.position.told().is_none() {
             self.changes.push_back(Change::Event(Event::GivenPosition));
         }
@@ -154,52 +154,52 @@ impl<B: Backend> Table<B> {
     pub fn borrow_position(
         &mut self,
         now: Time,
-        neighbours: &[Option<u64>],
+        neighbours: &[Option<Height>],
         is_synced: bool,
     ) -> bool {
         self.position.follow(now, neighbours, is_synced)
     }
 
     /// The entry whose header this node goes by for a height.
-    pub fn listed(&self, height: u64) -> Option<&Entry<B>> {
+    pub fn listed(&self, height: Height) -> Option<&Entry<B>> {
         self.within(height..=height).next()
     }
 
     /// The listed entries of these heights, lowest first.
     pub fn within(
         &self,
-        heights: RangeInclusive<u64>,
+        heights: RangeInclusive<Height>,
     ) -> impl DoubleEndedIterator<Item = &Entry<B>> + Clone {
         let entries = self.entries.range(keys(heights)).map(|(_, entry)| entry);
         entries.filter(|entry| entry.role != Role::Unlisted)
     }
 
     pub fn newest_first(&self) -> impl Iterator<Item = &Entry<B>> + Clone {
-        self.within(0..=u64::MAX).rev()
+        self.within(Height::ZERO..=Height::MAX).rev()
     }
 
     /// The listed entries up to the position, highest first.
     pub fn reached(&self) -> impl Iterator<Item = &Entry<B>> {
-        self.within(0..=self.position.reached()).rev()
+        self.within(Height::ZERO..=self.position.reached()).rev()
     }
 
-    pub fn newest(&self) -> Option<u64> {
+    pub fn newest(&self) -> Option<Height> {
         self.newest_first().next().map(Entry::height)
     }
 
     /// The highest listed height that this node has signed.
-    pub fn newest_signed(&self) -> Option<u64> {
+    pub fn newest_signed(&self) -> Option<Height> {
         self.newest_first().find(|entry| self.is_own(&entry.header)).map(Entry::height)
     }
 
     /// The highest height known below this one, or 0.
-    pub fn before(&self, height: u64) -> u64 {
-        let below = height.saturating_sub(1);
-        self.within(0..=below).next_back().map_or(self.floor.min(below), Entry::height)
+    pub fn before(&self, height: Height) -> Height {
+        let below = height.below();
+        self.within(Height::ZERO..=below).next_back().map_or(self.floor.min(below), Entry::height)
     }
 
     /// Whether a header for this height would be news.
-    pub fn lacks(&self, height: u64) -> bool {
+    pub fn lacks(&self, height: Height) -> bool {
         height > self.floor && self.listed(height).is_none()
     }
 
@@ -220,7 +220,7 @@ impl<B: Backend> Table<B> {
     }
 
     /// The newest heights, and whether each is held.
-    pub fn heights(&self) -> Vec<(u64, bool)> {
+    pub fn heights(&self) -> Vec<(Height, bool)> {
         let listed = self.newest_first().filter(|entry| !entry.is_disowned);
         listed
             .map(|entry| (entry.height(), entry.is_held()))
@@ -271,12 +271,12 @@ impl<B: Backend> Table<B> {
     }
 
     /// Records that something in conflict with a height's header was signed. Returns whether that is news.
-    pub fn dispute(&mut self, height: u64) -> bool {
+    pub fn dispute(&mut self, height: Height) -> bool {
         self.listed_mut(height)
             .is_some_and(|entry| !std::mem::replace(&mut entry.is_disputed, true))
     }
 
-    pub fn set_hold(&mut self, height: u64, hold: Hold) {
+    pub fn set_hold(&mut self, height: Height, hold: Hold) {
         if let Some(entry) = self.listed_mut(height) {
             entry.hold = hold;
         }
@@ -310,7 +310,7 @@ impl<B: Backend> Table<B> {
         }
     }
 
-    fn listed_mut(&mut self, height: u64) -> Option<&mut Entry<B>> {
+    fn listed_mut(&mut self, height: Height) -> Option<&mut Entry<B>> {
         let mut entries = self.entries.range_mut(keys(height..=height)).map(|(_, entry)| entry);
         entries.find(|entry| entry.role != Role::Unlisted)
     }
@@ -358,7 +358,7 @@ impl<B: Backend> Table<B> {
     }
 
     /// The attempts at a height.
-    pub fn at(&self, height: u64) -> impl Iterator<Item = &Transfer<B>> + Clone {
+    pub fn at(&self, height: Height) -> impl Iterator<Item = &Transfer<B>> + Clone {
         let open =
             self.open.range(BlockId { height, attempt: 0 }..=BlockId { height, attempt: u32::MAX });
         open.filter_map(|(_, key)| self.entries.get(key)?.transfer())
@@ -370,12 +370,12 @@ impl<B: Backend> Table<B> {
     }
 
     /// The attempt that a frame with this tag is about.
-    pub fn tagged(&self, height: u64, tag: Tag) -> Option<BlockId> {
+    pub fn tagged(&self, height: Height, tag: Tag) -> Option<BlockId> {
         Some(self.entries.get(&(height, tag))?.transfer()?.block().id())
     }
 
     /// What is in memory of the listed block at a height.
-    pub fn block(&self, height: u64) -> Option<&Assembly<B>> {
+    pub fn block(&self, height: Height) -> Option<&Assembly<B>> {
         self.listed(height)?.transfer().map(Transfer::block)
     }
 
@@ -412,18 +412,18 @@ impl<B: Backend> Table<B> {
     }
 
     /// Begins an attempt at a missed block, which these neighbours offer.
-    pub fn fetch(&mut self, now: Time, height: u64, offers: SlotSet, around: &Neighbourhood) {
+    pub fn fetch(&mut self, now: Time, height: Height, offers: SlotSet, around: &Neighbourhood) {
         if let Some(entry) = self.listed_mut(height) {
             offers.iter().for_each(|slot| entry.tried.insert(slot));
         }
         if let Some(id) = self.open_listed(now, height, around) {
             self.changes.push_back(Change::Opened(id));
-            around.trace.stage(now, height, Traced::Fetching);
+            around.trace.stage(now, height.0, Traced::Fetching);
         }
     }
 
     /// Makes the listed block of a height live, and begins an attempt at it if there is none.
-    pub fn announce(&mut self, now: Time, height: u64, born: Time, around: &Neighbourhood) {
+    pub fn announce(&mut self, now: Time, height: Height, born: Time, around: &Neighbourhood) {
         let Some(entry) = self.listed_mut(height) else { return };
         entry.was_missed = false;
         let begun = entry.transfer().map(|transfer| transfer.block().id());
@@ -432,7 +432,12 @@ impl<B: Backend> Table<B> {
         }
     }
 
-    fn open_listed(&mut self, now: Time, height: u64, around: &Neighbourhood) -> Option<BlockId> {
+    fn open_listed(
+        &mut self,
+        now: Time,
+        height: Height,
+        around: &Neighbourhood,
+    ) -> Option<BlockId> {
         let header = self.listed(height)?.header.clone();
         let Some(generators) = header.fields().generators_in(&self.roster) else {
             self.listed_mut(height)?.fail(now);
@@ -442,7 +447,7 @@ impl<B: Backend> Table<B> {
     }
 
     /// Lists and sends a block of this node's own once the disk has saved it, or drops it unseen.
-    pub fn handle_saved(&mut self, now: Time, height: u64, saved: bool, around: &Neighbourhood) {
+    pub fn handle_saved(&mut self, now: Time, height: Height, saved: bool, around: &Neighbourhood) {
         let saving =
             self.at(height).map(Transfer::block).find(|block| block.stage() == Stage::Saving);
         let Some((id, key)) = saving.map(|block| (block.id(), key_of(block.header()))) else {
@@ -471,14 +476,20 @@ impl<B: Backend> Table<B> {
     }
 
     /// The host's answer to [`Event::Complete`]. A refused block is offered again later.
-    pub fn handle_stored(&mut self, now: Time, height: u64, stored: bool, around: &Neighbourhood) {
+    pub fn handle_stored(
+        &mut self,
+        now: Time,
+        height: Height,
+        stored: bool,
+        around: &Neighbourhood,
+    ) {
         let storing = self.listed_mut(height).filter(|entry| entry.stage() == Some(Stage::Storing));
         let Some(entry) = storing else { return };
         entry.is_delivered |= stored;
         if let Some(transfer) = entry.transfer_mut() {
             transfer.end_storing(now, stored);
         }
-        around.trace.stage(now, height, if stored { Traced::Stored } else { Traced::NotStored });
+        around.trace.stage(now, height.0, if stored { Traced::Stored } else { Traced::NotStored });
     }
 
     /// Takes in what the host `found` under a name. Returns whether that is a listed block which is
@@ -534,7 +545,7 @@ impl<B: Backend> Table<B> {
     fn store(&mut self, now: Time, id: BlockId, around: &Neighbourhood) {
         let Some(transfer) = self.find_mut(id) else { return };
         let (block, live) = (transfer.begin_storing(), transfer.block().born().is_some());
-        around.trace.stage(now, id.height, Traced::Storing);
+        around.trace.stage(now, id.height.0, Traced::Storing);
         self.changes.push_back(Change::Event(Event::Complete { block, live }));
     }
 
@@ -557,13 +568,13 @@ impl<B: Backend> Table<B> {
             && matches!(stage, Stage::Gathering | Stage::Hashing | Stage::Refused(_))
         {
             self.changes.push_back(Change::Event(Event::Discard { height: id.height }));
-            around.trace.stage(now, id.height, Traced::Discarded);
+            around.trace.stage(now, id.height.0, Traced::Discarded);
         }
         self.changes.push_back(Change::Closed(transfer));
     }
 
     /// Ends the attempt at the listed block of a height, if there is one.
-    pub fn close_listed(&mut self, now: Time, height: u64, around: &Neighbourhood) {
+    pub fn close_listed(&mut self, now: Time, height: Height, around: &Neighbourhood) {
         if let Some(id) = self.block(height).map(Assembly::id) {
             self.close(now, id, around);
         }
@@ -615,16 +626,16 @@ impl<B: Backend> Table<B> {
         for key in retention::beyond_limit(self).map(key_of).collect::<Vec<_>>() {
             self.remove(now, key, around);
         }
-        let oldest_kept = retention::oldest_kept(self, now, inventories).unwrap_or(0);
-        while let Some(entry) = { self.within(0..=oldest_kept).next() } {
+        let oldest_kept = retention::oldest_kept(self, now, inventories).unwrap_or(Height::ZERO);
+        while let Some(entry) = { self.within(Height::ZERO..=oldest_kept).next() } {
             let key @ (height, _) = key_of(&entry.header);
             // A block that is being stored stays until the host has answered.
             let stays = height == oldest_kept || entry.stage() == Some(Stage::Storing);
             // Only a sole producer knows of every block before its own.
             let knows_previous = self.roster.producers().len() == 1 && !entry.is_disowned;
             let last_block =
-                if knows_previous { entry.header.fields().previous } else { height - 1 };
-            self.raise_floor(height - 1, last_block);
+                if knows_previous { entry.header.fields().previous } else { height.below() };
+            self.raise_floor(height.below(), last_block);
             if stays {
                 break;
             }
@@ -634,7 +645,7 @@ impl<B: Backend> Table<B> {
     }
 
     /// Closes the heights up to `height`. Those above `last_block` are known to have had no block.
-    fn raise_floor(&mut self, height: u64, last_block: u64) {
+    fn raise_floor(&mut self, height: Height, last_block: Height) {
         if height <= self.floor {
             return;
         }
@@ -652,6 +663,6 @@ fn key_of(header: &SignedHeader) -> Key {
     (header.height(), header.tag())
 }
 
-fn keys(heights: RangeInclusive<u64>) -> RangeInclusive<Key> {
+fn keys(heights: RangeInclusive<Height>) -> RangeInclusive<Key> {
     (*heights.start(), [0; _])..=(*heights.end(), [u8::MAX; _])
 }

@@ -12,26 +12,28 @@ use std::time::Duration;
 use rhizome_link::Time;
 use rhizome_overlay::Roster;
 
+use crate::names::Height;
+
 /// Stands for no position: every height counts as reached.
-const NONE: u64 = u64::MAX;
+const NONE: Height = Height::MAX;
 /// How long a node without a position waits before it closes heights that its neighbours have reached.
 /// In this time a host speaks, and a node that hears only a few liars finds other neighbours.
 const SETTLES_AFTER: Duration = Duration::from_secs(10);
 
 pub(crate) struct Position {
     /// The highest position that the host has given.
-    told: Option<u64>,
+    told: Option<Height>,
     /// The median of the neighbours' positions while the host is catching up with it, and 0
     /// otherwise. [`NONE`] if neither the host nor most neighbours have a position.
-    borrowed: u64,
+    borrowed: Height,
     /// The host has not caught up with the neighbours since the node's start or its last absence.
     is_returning: bool,
     /// The host gave a position before the node's start, so it will again.
     was_told: bool,
     /// The lowest borrowed position since a time less than [`SETTLES_AFTER`] ago.
-    settling: Option<(u64, Time)>,
+    settling: Option<(Height, Time)>,
     /// The lowest borrowed position of the last whole period of [`SETTLES_AFTER`].
-    lasting: u64,
+    lasting: Height,
     /// How many heights above the position a header may be and still enter.
     horizon: u64,
     /// The roster has a single producer, which has no others to run ahead of. Then every height
@@ -43,11 +45,11 @@ impl Position {
     pub(super) fn new(roster: &Roster, was_told: bool) -> Position {
         let mut position = Position {
             told: None,
-            borrowed: 0,
+            borrowed: Height::ZERO,
             is_returning: true,
             was_told,
             settling: None,
-            lasting: 0,
+            lasting: Height::ZERO,
             horizon: 0,
             is_trusted: false,
         };
@@ -60,11 +62,11 @@ impl Position {
     }
 
     /// Records a position that the host gives. Returns whether it is higher than any before.
-    pub fn tell(&mut self, height: u64) -> bool {
+    pub fn tell(&mut self, height: Height) -> bool {
         if self.told.is_none() && self.borrowed == NONE {
-            self.borrowed = 0;
+            self.borrowed = Height::ZERO;
         }
-        let height = height.min(NONE - 1);
+        let height = height.min(NONE.below());
         let is_news = Some(height) > self.told;
         self.told = self.told.max(Some(height));
         is_news
@@ -73,18 +75,18 @@ impl Position {
     /// Borrows the median of the positions that the neighbours' hosts gave them, until this node's
     /// host has caught up with it. `is_synced` is false after a start or an absence. Returns
     /// whether the position has moved.
-    pub fn follow(&mut self, now: Time, neighbours: &[Option<u64>], is_synced: bool) -> bool {
+    pub fn follow(&mut self, now: Time, neighbours: &[Option<Height>], is_synced: bool) -> bool {
         let before = (self.reached(), self.settled());
         self.is_returning |= !is_synced;
         // Where most nodes have no position, a node that has none either takes any height.
-        let untold = if self.told.is_some() { 0 } else { NONE };
+        let untold = if self.told.is_some() { Height::ZERO } else { NONE };
         let mut heights: Vec<_> = neighbours.iter().map(|told| told.unwrap_or(untold)).collect();
         heights.sort_unstable();
         // The lower median: more than half of the neighbours have got this far.
         if let Some(&median) = heights.get(heights.len().saturating_sub(1) / 2) {
             let has_caught_up = self.told >= Some(median);
             self.is_returning &= !(has_caught_up && is_synced);
-            self.borrowed = if self.is_returning && !has_caught_up { median } else { 0 };
+            self.borrowed = if self.is_returning && !has_caught_up { median } else { Height::ZERO };
             let (lowest, since) = self.settling.get_or_insert((median, now));
             *lowest = median.min(*lowest);
             if now - *since >= SETTLES_AFTER {
@@ -97,19 +99,19 @@ impl Position {
     }
 
     /// The highest position that the host has given.
-    pub fn told(&self) -> Option<u64> {
+    pub fn told(&self) -> Option<Height> {
         self.told
     }
 
     /// The position that the node goes by, if any.
-    pub fn get(&self) -> Option<u64> {
+    pub fn get(&self) -> Option<Height> {
         Some(self.reached()).filter(|&height| height != NONE)
     }
 
     /// The height that the consensus is taken to have reached: the higher of the host's position
-    /// and the borrowed one. It is [`NONE`] (`u64::MAX`) if the node goes by no position, so that
+    /// and the borrowed one. It is [`NONE`] (`Height::MAX`) if the node goes by no position, so that
     /// every height compares as reached.
-    pub fn reached(&self) -> u64 {
+    pub fn reached(&self) -> Height {
         match self.told {
             Some(told) => told.max(self.borrowed),
             None if self.is_trusted => NONE,
@@ -118,10 +120,10 @@ impl Position {
     }
 
     /// The highest height whose block counts towards retention, and so may push an older one out.
-    pub(super) fn settled(&self) -> u64 {
+    pub(super) fn settled(&self) -> Height {
         match self.told {
             Some(told) => told,
-            None if self.was_told => 0,
+            None if self.was_told => Height::ZERO,
             None if self.is_trusted => NONE,
             None => self.lasting.min(self.borrowed),
         }
@@ -133,14 +135,15 @@ impl Position {
     }
 
     /// Headers above this height wait.
-    pub fn limit(&self) -> u64 {
-        self.reached().saturating_add(self.horizon)
+    pub fn limit(&self) -> Height {
+        self.reached().plus(self.horizon)
     }
 
     /// How many heights a block is from those that the consensus is waiting for: the position and
     /// the one after it.
-    pub fn distance(&self, height: u64) -> u64 {
-        self.get().map_or(0, |at| if height > at { height - at - 1 } else { at - height })
+    pub fn distance(&self, height: Height) -> u64 {
+        self.get()
+            .map_or(0, |at| at.steps_from(height).or(height.below().steps_from(at)).unwrap_or(0))
     }
 
     /// Whether a block at this [`distance`](Self::distance) is so near that neighbours whose hosts
@@ -162,17 +165,24 @@ mod tests {
     #[test]
     fn it_never_goes_back() {
         let mut position = among_several();
-        assert_eq!([0, 7, 7, 3].map(|height| position.tell(height)), [true, true, false, false]);
-        assert_eq!((position.get(), position.limit()), (Some(7), 23));
+        assert_eq!(
+            [0, 7, 7, 3].map(|height| position.tell(Height(height))),
+            [true, true, false, false]
+        );
+        assert_eq!((position.get(), position.limit()), (Some(Height(7)), Height(23)));
     }
 
     #[test]
     fn without_a_host_a_minority_can_neither_impose_a_position_nor_lift_it() {
         let mut position = among_several();
-        position.follow(at(0), &[Some(1), None, None], true);
+        position.follow(at(0), &[Some(Height(1)), None, None], true);
         assert_eq!(position.get(), None);
-        position.follow(at(0), &[None, Some(500), Some(501), Some(NONE - 1)], true);
-        assert_eq!((position.get(), position.settled()), (Some(501), 0));
+        position.follow(
+            at(0),
+            &[None, Some(Height(500)), Some(Height(501)), Some(NONE.below())],
+            true,
+        );
+        assert_eq!((position.get(), position.settled()), (Some(Height(501)), Height::ZERO));
     }
 
     #[test]
@@ -182,7 +192,7 @@ mod tests {
             position.follow(at(ms), &[None; 3], true);
             position.settled()
         });
-        assert_eq!((settled, position.limit()), ([0, 0, NONE], NONE));
+        assert_eq!((settled, position.limit()), ([Height::ZERO, Height::ZERO, NONE], NONE));
     }
 
     #[test]
@@ -190,40 +200,40 @@ mod tests {
         let mut position = among_several();
         let claims = [(0, 100), (10, 105), (11, 1 << 41), (20, 1 << 41), (29, 110), (30, 1 << 41)];
         let settled = claims.map(|(second, height)| {
-            position.follow(at(second * 1000), &[Some(height); 3], true);
+            position.follow(at(second * 1000), &[Some(Height(height)); 3], true);
             position.settled()
         });
-        assert_eq!(settled, [0, 100, 100, 105, 105, 110]);
+        assert_eq!(settled, [0, 100, 100, 105, 105, 110].map(Height));
     }
 
     #[test]
     fn a_host_that_has_spoken_before_a_restart_is_awaited_for_good() {
         let mut position = Position { was_told: true, ..among_several() };
         for second in 0..100 {
-            position.follow(at(second * 1000), &[Some(1 << 41); 12], true);
+            position.follow(at(second * 1000), &[Some(Height(1 << 41)); 12], true);
         }
-        assert_eq!((position.reached(), position.settled()), (1 << 41, 0));
+        assert_eq!((position.reached(), position.settled()), (Height(1 << 41), Height::ZERO));
     }
 
     #[test]
     fn a_restart_does_not_let_a_sole_producer_push_blocks_past_the_hosts_position() {
         let mut position = Position { is_trusted: true, was_told: true, ..among_several() };
-        assert_eq!(position.settled(), 0);
-        position.tell(7);
-        assert_eq!(position.settled(), 7);
+        assert_eq!(position.settled(), Height::ZERO);
+        position.tell(Height(7));
+        assert_eq!(position.settled(), Height(7));
     }
 
     #[test]
     fn a_host_that_is_behind_borrows_until_it_has_caught_up_and_again_after_an_absence() {
-        let (mut position, ahead) = (among_several(), |height| [Some(height); 3]);
-        position.tell(100);
+        let (mut position, ahead) = (among_several(), |height| [Some(Height(height)); 3]);
+        position.tell(Height(100));
         position.follow(at(0), &ahead(500), true);
-        assert_eq!((position.reached(), position.settled()), (500, 100));
-        position.tell(501);
+        assert_eq!((position.reached(), position.settled()), (Height(500), Height(100)));
+        position.tell(Height(501));
         position.follow(at(0), &ahead(501), true);
         position.follow(at(0), &ahead(900), true);
-        assert_eq!(position.reached(), 501);
+        assert_eq!(position.reached(), Height(501));
         position.follow(at(0), &ahead(900), false);
-        assert_eq!((position.reached(), position.settled()), (900, 501));
+        assert_eq!((position.reached(), position.settled()), (Height(900), Height(501)));
     }
 }

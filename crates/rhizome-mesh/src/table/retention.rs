@@ -24,6 +24,7 @@ use crate::backend::Backend;
 use crate::config::{EARLY_BLOCKS, SPREADING_BLOCKS};
 use crate::header::SignedHeader;
 use crate::inventories::Inventories;
+use crate::names::Height;
 use crate::transfer::Stage;
 
 /// Among several producers, a block pushes an older one out only after this long. Otherwise one
@@ -34,7 +35,7 @@ const SPREADS_WITHIN: Duration = Duration::from_secs(2);
 /// height cannot be pruned, so only [`EARLY_BLOCKS`] of them are taken. While the host is behind
 /// the neighbours, `retain` more are taken besides those found on disk. A few producers could use
 /// up that room, so each producer may always have one block between the settled height and the limit.
-pub fn has_room_for<B: Backend>(table: &Table<B>, height: u64, producer: PublicKey) -> bool {
+pub fn has_room_for<B: Backend>(table: &Table<B>, height: Height, producer: PublicKey) -> bool {
     let (settled, limit) = (table.position.settled(), table.position.limit());
     let is_behind = table.position.reached() > settled;
     let room = EARLY_BLOCKS + if is_behind { table.retain } else { 0 };
@@ -49,8 +50,8 @@ pub fn has_room_for<B: Backend>(table: &Table<B>, height: u64, producer: PublicK
 /// producer with an empty disk would not see that its neighbours have forgotten the height.
 pub fn is_left_behind<B: Backend>(
     table: &Table<B>,
-    height: u64,
-    put_off: impl Iterator<Item = u64>,
+    height: Height,
+    put_off: impl Iterator<Item = Height>,
 ) -> bool {
     let listed = table.reached().map(|entry| (entry.height(), table.is_own(&entry.header)));
     let all = put_off.map(|height| (height, false)).chain(listed);
@@ -66,7 +67,7 @@ pub fn slack<B: Backend>(table: &Table<B>) -> usize {
 
 /// The heights that would have to leave, highest first, if these were listed too and the position
 /// reached them.
-pub fn pushed_out_by<B: Backend>(table: &Table<B>, added: &[u64]) -> Vec<u64> {
+pub fn pushed_out_by<B: Backend>(table: &Table<B>, added: &[Height]) -> Vec<Height> {
     let heights: BTreeSet<_> =
         table.reached().map(Entry::height).chain(added.iter().copied()).collect();
     heights.into_iter().rev().skip(table.retain).collect()
@@ -86,9 +87,9 @@ pub(super) fn oldest_kept<B: Backend>(
     table: &Table<B>,
     now: Time,
     inventories: &Inventories,
-) -> Option<u64> {
+) -> Option<Height> {
     let mut slack = slack(table);
-    let settled = table.within(0..=table.position.settled()).rev();
+    let settled = table.within(Height::ZERO..=table.position.settled()).rev();
     let mut counted = settled.clone().filter(|entry| {
         let is_spreading = slack > 0 && now - entry.listed_at < SPREADS_WITHIN;
         slack -= usize::from(is_spreading);
@@ -116,6 +117,6 @@ pub(super) fn is_on_its_way<B: Backend>(entry: &Entry<B>, inventories: &Inventor
     }
 }
 
-fn above<B: Backend>(table: &Table<B>, height: u64) -> impl Iterator<Item = &Entry<B>> {
-    table.within(height..=u64::MAX).skip_while(move |entry| entry.height() == height)
+fn above<B: Backend>(table: &Table<B>, height: Height) -> impl Iterator<Item = &Entry<B>> {
+    table.within(height..=Height::MAX).skip_while(move |entry| entry.height() == height)
 }

@@ -22,7 +22,7 @@ impl Node {
     fn fetching() -> (Node, BlockId) {
         let mut node = Node::new();
         node.table.list(at(0), header(1, 1000), Some(at(0)), &node.around);
-        let id = node.table.block(1).unwrap().id();
+        let id = node.table.block(Height(1)).unwrap().id();
         (node, id)
     }
 
@@ -31,7 +31,7 @@ impl Node {
     }
 
     fn entry(&self) -> &Entry<Ristretto> {
-        self.table.listed(1).unwrap()
+        self.table.listed(Height(1)).unwrap()
     }
 
     /// The blocks that have gone to the host since the last call.
@@ -45,7 +45,7 @@ impl Node {
     }
 
     fn to_evict(&self, more: usize) -> Option<u64> {
-        to_evict(self.table.transfers(), more).map(|id| id.height)
+        to_evict(self.table.transfers(), more).map(|id| id.height.0)
     }
 }
 
@@ -74,7 +74,7 @@ fn a_block_that_fails_its_hash_is_missing_again_and_never_reaches_the_disk() {
 fn the_result_of_an_ended_attempt_does_not_count_for_the_next() {
     let (mut node, old) = Node::fetching();
     node.table.close(at(1000), old, &node.around);
-    node.table.fetch(at(1000), 1, SlotSet::default(), &node.around);
+    node.table.fetch(at(1000), Height(1), SlotSet::default(), &node.around);
     node.table.handle_hashed(at(1000), old, true, &node.around);
     assert_eq!(node.entry().stage(), Some(Stage::Gathering));
     assert!(node.table.find(old).is_none() && node.completed().is_empty());
@@ -107,7 +107,7 @@ fn a_cancelled_block_that_is_relayed_reaches_the_disk_only_if_the_host_asks_for_
     node.table.cancel(at(0), header(1, 1000).name(), &node.around);
     let id = node.open(10, header(1, 1000));
     node.table.handle_hashed(at(20), id, true, &node.around);
-    assert!(node.completed().is_empty() && node.table.heights() == [(1, false)]);
+    assert!(node.completed().is_empty() && node.table.heights() == [(Height(1), false)]);
     node.table.resume(at(30), &header(1, 1000), &node.around);
     assert_eq!(node.completed(), [header(1, 1000)]);
 }
@@ -117,10 +117,10 @@ fn a_block_that_became_whole_before_it_was_listed_is_held_only_once_the_host_has
     let mut node = Node::new();
     let id = node.open(0, header(1, 1000));
     node.table.handle_hashed(at(10), id, true, &node.around);
-    assert!(node.completed().is_empty() && node.table.lacks(1));
+    assert!(node.completed().is_empty() && node.table.lacks(Height(1)));
     node.table.list(at(20), header(1, 1000), None, &node.around);
     assert!(node.completed() == [header(1, 1000)] && !node.entry().is_held());
-    node.table.handle_stored(at(30), 1, true, &node.around);
+    node.table.handle_stored(at(30), Height(1), true, &node.around);
     assert!(node.entry().is_held());
 }
 
@@ -141,8 +141,11 @@ fn after_a_try_in_vain_only_the_offers_of_most_neighbours_keep_a_block_listed() 
     let is_kept = |node: &Node, offers| {
         let mut inventories = Inventories::new(at(0), &config(ME));
         for slot in 0..3 {
-            let inventory =
-                Inventory { synced: true, position: None, heights: vec![(1, slot < offers)] };
+            let inventory = Inventory {
+                synced: true,
+                position: None,
+                heights: vec![(Height(1), slot < offers)],
+            };
             inventories.handle_inventory(at(60_000), slot, inventory);
         }
         retention::is_on_its_way(node.entry(), &inventories)
@@ -167,7 +170,7 @@ fn headers_take_room_by_number_and_their_producer_makes_room_first() {
 fn four_times_as_many_small_blocks_fit() {
     let transfers: Vec<_> = (1..1000)
         .map(|height| {
-            let id = BlockId { height, attempt: 1 };
+            let id = BlockId { height: Height(height), attempt: 1 };
             Transfer::<Ristretto>::new(Assembly::new(
                 at(height),
                 id,
@@ -184,7 +187,7 @@ fn four_times_as_many_small_blocks_fit() {
 fn of_two_producers_unfinished_blocks_the_one_farther_from_the_position_goes() {
     let mut node = Node::new();
     for height in 1..=MAX_BLOCKS as u64 {
-        node.table.set_position(if height == 7 { 1 } else { height });
+        node.table.set_position(if height == 7 { Height(1) } else { Height(height) });
         let header = header(if height == 7 { 100 } else { height }, 8 << 20);
         node.open(height, signed_by(peer(height as usize % 2), header));
     }
@@ -196,7 +199,7 @@ fn a_block_that_the_host_is_storing_takes_no_room_and_is_not_evicted() {
     let mut node = Node::new();
     for height in 1..=2 * MAX_BLOCKS as u64 {
         node.table.list(at(0), header(height, 1 << 20), Some(at(0)), &node.around);
-        let id = node.table.block(height).unwrap().id();
+        let id = node.table.block(Height(height)).unwrap().id();
         node.table.handle_hashed(at(0), id, true, &node.around);
     }
     assert_eq!(node.table.open_len(), 2 * MAX_BLOCKS);

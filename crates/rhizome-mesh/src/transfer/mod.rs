@@ -251,7 +251,7 @@ impl<B: Backend> Transfer<B> {
             seeding_ms: view.seeding_time(block.sources()).as_millis() as u32,
             age_ms: (now - born).as_millis() as u32,
         };
-        around.trace.stage(now, block.id().height, live);
+        around.trace.stage(now, block.id().height.0, live);
         self.choose_peers(now, around);
         self.download.feedback().hurry_all(now, Repeats::Twice);
         if !self.assembly.is_own() {
@@ -785,35 +785,36 @@ impl<B: Backend> Transfer<B> {
         );
 
         let to = Destination { slot, neighbour, first_number: link.next_number };
-        let outgoing =
-            if has_fallen_back || (burst.manifests == 0 && (manifest_only || burst.pieces == 0)) {
-                self.upload.abandon_burst(slot, generation);
-                None
-            } else if burst.manifests > 0 {
-                let copies = if manifest_only && burst.pieces > 0 { 1 } else { burst.manifests };
-                Some(self.upload.send_manifests(&view, generation, &to, copies)?)
-            } else {
-                let (pieces, rate) = (burst.pieces, link.uplink_bits_per_s);
-                let (run, early) =
-                    self.upload.send_pieces(&view, generation, &to, pieces, rate, rng)?;
-                if let Some(seeding) = &mut self.seeding
-                    && !view.peers.sent_to(generation).contains(slot)
-                {
-                    seeding.record_sent(now, slot, generation);
-                    let (height, generation, to) =
-                        (view.block.id().height, generation as u16, neighbour.id.0);
-                    around.trace.record(now, trace::Event::Sent { height, generation, to });
-                }
-                self.availability.record_sent(slot, generation);
-                self.peer_set.record_exchange(neighbour.id);
-                let count = (run.frames.len() / run.frame_len) as u64;
-                out.counters.pieces_mixed_before_decode += early as u64;
-                match self.assembly.producer() == around.me {
-                    true => out.counters.pieces_produced += count,
-                    false => out.counters.pieces_relayed += count,
-                }
-                Some(run)
-            };
+        let outgoing = if has_fallen_back
+            || (burst.manifests == 0 && (manifest_only || burst.pieces == 0))
+        {
+            self.upload.abandon_burst(slot, generation);
+            None
+        } else if burst.manifests > 0 {
+            let copies = if manifest_only && burst.pieces > 0 { 1 } else { burst.manifests };
+            Some(self.upload.send_manifests(&view, generation, &to, copies)?)
+        } else {
+            let (pieces, rate) = (burst.pieces, link.uplink_bits_per_s);
+            let (run, early) =
+                self.upload.send_pieces(&view, generation, &to, pieces, rate, rng)?;
+            if let Some(seeding) = &mut self.seeding
+                && !view.peers.sent_to(generation).contains(slot)
+            {
+                seeding.record_sent(now, slot, generation);
+                let (height, generation, to) =
+                    (view.block.id().height, generation as u16, neighbour.id.0);
+                around.trace.record(now, trace::Event::Sent { height: height.0, generation, to });
+            }
+            self.availability.record_sent(slot, generation);
+            self.peer_set.record_exchange(neighbour.id);
+            let count = (run.frames.len() / run.frame_len) as u64;
+            out.counters.pieces_mixed_before_decode += early as u64;
+            match self.assembly.producer() == around.me {
+                true => out.counters.pieces_produced += count,
+                false => out.counters.pieces_relayed += count,
+            }
+            Some(run)
+        };
         self.offer(now, generation, slot, around, &mut out.uplink);
         outgoing
     }

@@ -282,7 +282,7 @@ impl Seeding {
             (0..count).filter(gets_out).nth(self.enough - 1).map_or(count, |last| last + 1);
         let is_more = needed > self.released;
         if is_more {
-            view.trace.stage(view.now, view.block.id().height, Stage::Released(needed as u32));
+            view.trace.stage(view.now, view.block.id().height.0, Stage::Released(needed as u32));
             self.released = needed;
         }
         is_more
@@ -350,6 +350,7 @@ mod tests {
     use crate::backend::Ristretto;
     use crate::fixtures::{ME, PRODUCER, at, header, neighbourhood};
     use crate::job::BlockId;
+    use crate::names::Height;
     use crate::transfer::assembly::Assembly;
     use crate::transfer::availability::Availability;
     use crate::wire::RankReport;
@@ -358,7 +359,7 @@ mod tests {
     fn is_failing(has_second_copies: bool, members: usize, root: PeerId) -> bool {
         let mut around = neighbourhood(PRODUCER, &[10, 10, 10]);
         around.members = members;
-        let id = BlockId { height: 1, attempt: 1 };
+        let id = BlockId { height: Height(1), attempt: 1 };
         let mut block = Assembly::<Ristretto>::new(at(0), id, header(1, 1 << 20), PRODUCER);
         block.set_root(root);
         let mut peers = Availability::new(block.geometry());
@@ -385,7 +386,7 @@ mod tests {
     #[test]
     fn a_borrowing_producer_can_look_for_stand_ins_with_fewer_generations_than_stripes() {
         let around = neighbourhood(PRODUCER, &[10, 10, 10]);
-        let id = BlockId { height: 1, attempt: 1 };
+        let id = BlockId { height: Height(1), attempt: 1 };
         let mut block = Assembly::<Ristretto>::new(at(0), id, header(1, 1 << 18), PRODUCER);
         block.begin_own();
         block.set_root(ME);

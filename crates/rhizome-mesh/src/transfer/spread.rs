@@ -97,6 +97,7 @@ mod tests {
     use crate::backend::Ristretto;
     use crate::fixtures::{PRODUCER, at, header, neighbourhood};
     use crate::job::BlockId;
+    use crate::names::Height;
     use crate::transfer::{Assembly, Availability};
     use crate::wire::RankReport;
 
@@ -105,7 +106,8 @@ mod tests {
     /// What is lacking at an age, if each of twelve neighbours has so many generations at each age.
     fn lacking_at(age_ms: u64, complete: impl Fn(Slot, u64) -> usize) -> usize {
         let around = neighbourhood(PRODUCER, &[50; 12]);
-        let (id, header) = (BlockId { height: 1, attempt: 1 }, header(1, GENERATIONS * 32 * 1323));
+        let (id, header) =
+            (BlockId { height: Height(1), attempt: 1 }, header(1, GENERATIONS * 32 * 1323));
         let mut block = Assembly::<Ristretto>::new(at(0), id, header, PRODUCER);
         block.set_born(at(0), at(0));
         let (mut peers, mut spread) = (Availability::new(block.geometry()), Spread::default());

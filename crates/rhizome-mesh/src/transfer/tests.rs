@@ -13,6 +13,7 @@ use crate::fixtures::{
 };
 use crate::header::{Header, SignedHeader};
 use crate::job::BlockId;
+use crate::names::Height;
 use crate::report::Counters;
 use crate::wire::Advertised;
 
@@ -49,13 +50,13 @@ impl Node {
                 at(900),
                 &config(me),
                 &around.neighbours,
-                (None, 0),
+                (None, Height::ZERO),
                 |_| None,
                 &mut rng,
             );
             around.trees.handle_advert(PARENT, advert(Advertised::Offer { distance: 0, hops: 1 }));
         }
-        let id = BlockId { height: 1, attempt: 1 };
+        let id = BlockId { height: Height(1), attempt: 1 };
         let transfer = Transfer::new(Assembly::new(at(BORN_MS), id, header, PRODUCER));
         let mut out = Output::new(Uplink::new(1_000_000_000));
         (0..2).for_each(|slot| out.uplink.join(slot));
@@ -84,7 +85,7 @@ impl Node {
     fn feedback(&self, reports: Vec<RankReport>) -> Feedback {
         let tag = self.transfer.block().header().tag();
         Feedback {
-            height: 1,
+            height: Height(1),
             tag,
             through: u32::MAX,
             backlog: Duration::ZERO,
@@ -129,7 +130,7 @@ impl Node {
         bytes.resize(bytes.len() + payload_len(shape.width), 0);
         let piece = Ristretto::parse(&bytes, shape).unwrap();
         let (generation, binding) = (generation as u16, [0; 6]);
-        let head = PieceHead { height: 1, generation, binding, left: 0, last_run };
+        let head = PieceHead { height: Height(1), generation, binding, left: 0, last_run };
         (piece, head)
     }
 

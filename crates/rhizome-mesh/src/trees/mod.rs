@@ -38,6 +38,7 @@ pub(crate) use self::forest::{Forest, USUAL_TREE_DELAY_MS, subtree_weight};
 use self::link_cost::LinkCost;
 use crate::config::Config;
 use crate::header::{Header, Hub};
+use crate::names::Height;
 use crate::neighbours::Neighbours;
 use crate::score::Scores;
 use crate::slot::{PerSlot, Slot, Slots};
@@ -82,7 +83,7 @@ pub(crate) struct Trees {
     /// The producers that the host has named, if it names any.
     named: Vec<PeerId>,
     /// The height of the last live block, from which the next producers follow if there is no position.
-    current_height: Option<u64>,
+    current_height: Option<Height>,
     /// The producers that were expected at the last review.
     expected: Vec<PeerId>,
     reviewed_at: Time,
@@ -212,14 +213,14 @@ impl Trees {
         now: Time,
         config: &Config,
         neighbours: &Neighbours,
-        (position, newest): (Option<u64>, u64),
+        (position, newest): (Option<Height>, Height),
         mut range: impl FnMut(PeerId) -> Option<Duration>,
         rng: &mut impl Rng,
     ) -> Review {
         let mut review = Review::default();
         let height = position.or(self.current_height).unwrap_or(newest);
         let expected = match self.named.is_empty() {
-            true => config.roster.upcoming(height, config.tuning.warm_producers),
+            true => config.roster.upcoming(height.0, config.tuning.warm_producers),
             false => self.named.clone(),
         };
         for &producer in &expected {
@@ -327,7 +328,14 @@ mod tests {
         fn review(&mut self) -> Review {
             self.now += Duration::from_millis(50);
             let Neighbourhood { trees, neighbours, .. } = &mut self.around;
-            trees.review(self.now, &self.config, neighbours, (None, 0), |_| None, &mut self.rng)
+            trees.review(
+                self.now,
+                &self.config,
+                neighbours,
+                (None, Height::ZERO),
+                |_| None,
+                &mut self.rng,
+            )
         }
 
         fn children_of(&self, slot: Slot) -> usize {

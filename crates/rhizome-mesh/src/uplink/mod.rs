@@ -239,8 +239,9 @@ impl Uplink {
 mod tests {
     use super::*;
     use crate::fixtures::at;
+    use crate::names::Height;
 
-    const BLOCK: BlockId = BlockId { height: 1, attempt: 1 };
+    const BLOCK: BlockId = BlockId { height: Height(1), attempt: 1 };
 
     fn uplink_with(bursts: &[(Slot, Priority)]) -> Uplink {
         let mut uplink = Uplink::new(80_000_000);

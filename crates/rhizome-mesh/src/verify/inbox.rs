@@ -7,6 +7,7 @@ use rhizome_link::Time;
 
 use crate::backend::Backend;
 use crate::job::{BlockId, Origin};
+use crate::names::Height;
 use crate::wire::Binding;
 
 /// With this many unverified pieces of one neighbour, only those that raise the rank of a generation
@@ -36,7 +37,7 @@ pub(super) struct Inbox<B: Backend> {
     urgent: usize,
     without_manifest: Vec<Unverified<B>>,
     /// Frames that came before their block's header: arrival time, height and the whole frame.
-    without_header: VecDeque<(Time, u64, Vec<u8>)>,
+    without_header: VecDeque<(Time, Height, Vec<u8>)>,
 }
 
 impl<B: Backend> Default for Inbox<B> {
@@ -107,7 +108,7 @@ impl<B: Backend> Inbox<B> {
         self.without_manifest.extract_if(.., |piece| waits(piece.origin)).collect()
     }
 
-    pub fn await_header(&mut self, now: Time, height: u64, frame: &[u8]) {
+    pub fn await_header(&mut self, now: Time, height: Height, frame: &[u8]) {
         if self.without_header.len() == MAX_EARLY_FRAMES {
             self.without_header.pop_front();
         }
@@ -115,7 +116,7 @@ impl<B: Backend> Inbox<B> {
     }
 
     /// Takes the frames that came ahead of this height's header.
-    pub fn take_early_frames(&mut self, height: u64) -> Vec<Vec<u8>> {
+    pub fn take_early_frames(&mut self, height: Height) -> Vec<Vec<u8>> {
         let (taken, kept): (VecDeque<_>, _) =
             self.without_header.drain(..).partition(|early| early.1 == height);
         self.without_header = kept;
@@ -159,7 +160,7 @@ mod tests {
     }
 
     fn block(height: u64) -> BlockId {
-        BlockId { height, attempt: 0 }
+        BlockId { height: Height(height), attempt: 0 }
     }
 
     fn piece(height: u64, generation: usize, arrived: Time) -> Unverified<Ristretto> {
@@ -179,7 +180,7 @@ mod tests {
     }
 
     fn places(origins: impl IntoIterator<Item = Origin>) -> Vec<(u64, usize)> {
-        origins.into_iter().map(|origin| (origin.block.height, origin.generation)).collect()
+        origins.into_iter().map(|origin| (origin.block.height.0, origin.generation)).collect()
     }
 
     #[test]
@@ -237,19 +238,19 @@ mod tests {
         let mut inbox = Inbox::default();
         for arrived in [100, 101] {
             inbox.await_manifest(piece(arrived, 0, ms(arrived)));
-            inbox.await_header(ms(arrived), 1, &[arrived as u8]);
+            inbox.await_header(ms(arrived), Height(1), &[arrived as u8]);
         }
         assert_eq!(places(inbox.expire(ms(100) + MAX_WAIT)), [(100, 0)]);
-        assert_eq!(inbox.take_early_frames(1), [[101]]);
+        assert_eq!(inbox.take_early_frames(Height(1)), [[101]]);
     }
 
     #[test]
     fn the_newest_early_frames_are_kept_for_their_own_heights() {
         let mut inbox = holding(0, false);
-        inbox.await_header(ms(0), 1, b"oldest");
-        inbox.await_header(ms(0), 1, b"kept");
-        (1..MAX_EARLY_FRAMES).for_each(|_| inbox.await_header(ms(0), 2, b"other"));
-        assert_eq!(inbox.take_early_frames(1), [b"kept"]);
-        assert_eq!(inbox.take_early_frames(2).len(), MAX_EARLY_FRAMES - 1);
+        inbox.await_header(ms(0), Height(1), b"oldest");
+        inbox.await_header(ms(0), Height(1), b"kept");
+        (1..MAX_EARLY_FRAMES).for_each(|_| inbox.await_header(ms(0), Height(2), b"other"));
+        assert_eq!(inbox.take_early_frames(Height(1)), [b"kept"]);
+        assert_eq!(inbox.take_early_frames(Height(2)).len(), MAX_EARLY_FRAMES - 1);
     }
 }

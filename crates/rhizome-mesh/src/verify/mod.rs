@@ -30,6 +30,7 @@ use crate::backend::{Backend, Shape};
 use crate::event::CutOff;
 use crate::job::{BlockId, Challenge, Commitments, LazyGenerators, Origin, Suspect, Task};
 use crate::manifest::Manifest;
+use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::slot::{Slot, Slots};
 use crate::table::Table;
@@ -226,13 +227,13 @@ impl<B: Backend> Verifier<B> {
     }
 
     /// Keeps a frame that has overtaken its block's header.
-    pub fn await_header(&mut self, now: Time, slot: Slot, height: u64, frame: &[u8]) {
+    pub fn await_header(&mut self, now: Time, slot: Slot, height: Height, frame: &[u8]) {
         if let Some(sender) = self.senders.get_mut(slot) {
             sender.inbox.await_header(now, height, frame);
         }
     }
 
-    pub fn take_early_frames(&mut self, slot: Slot, height: u64) -> Vec<Vec<u8>> {
+    pub fn take_early_frames(&mut self, slot: Slot, height: Height) -> Vec<Vec<u8>> {
         self.senders.get_mut(slot).map_or(Vec::new(), |it| it.inbox.take_early_frames(height))
     }
 

@@ -7,6 +7,7 @@ use bytes::{Buf, BufMut};
 use rhizome_codec::GENERATION_PIECES;
 
 use super::{Malformed, Tag, take};
+use crate::names::Height;
 
 /// The most generations that one frame covers, so that it fits the smallest MTU.
 pub const MAX_REPORTS: usize = 1024;
@@ -63,7 +64,7 @@ impl RankReport {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Feedback {
     /// The block's height.
-    pub height: u64,
+    pub height: Height,
     /// The header that the sender holds for it.
     pub tag: Tag,
     /// The low 32 bits of the number of a packet that the receiver of this frame sent. Each of its
@@ -90,7 +91,7 @@ impl Feedback {
         let (height, tag, through) = (rest.try_get_u64()?, take(rest)?, rest.try_get_u32()?);
         let (backlog, first) = (rest.try_get_u8()?, rest.try_get_u16()?);
         let mut feedback = Feedback {
-            height,
+            height: Height(height),
             tag,
             through,
             backlog: BACKLOG_UNIT * u32::from(backlog),
@@ -112,7 +113,7 @@ impl Feedback {
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
-        out.put_u64(self.height);
+        out.put_u64(self.height.0);
         out.put_slice(&self.tag);
         out.put_u32(self.through);
         out.put_u8((self.backlog.as_micros() / BACKLOG_UNIT.as_micros()).min(255) as u8);

@@ -3,6 +3,7 @@
 use bytes::{Buf, BufMut};
 
 use super::Malformed;
+use crate::names::Height;
 
 /// The most heights that one frame names.
 pub const MAX_HEIGHTS: usize = 280;
@@ -16,16 +17,16 @@ pub struct Inventory {
     /// The sender has learnt from its own neighbours how far the mesh has got.
     pub synced: bool,
     /// The position that its own host has given it.
-    pub position: Option<u64>,
+    pub position: Option<Height>,
     /// Each height, newest first, and whether the sender holds the whole block.
-    pub heights: Vec<(u64, bool)>,
+    pub heights: Vec<(Height, bool)>,
 }
 
 impl Inventory {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<Inventory, Malformed> {
         let flags = rest.try_get_u8()?;
         let synced = flags & 1 != 0;
-        let position = (flags & 2 != 0).then(|| rest.try_get_u64()).transpose()?;
+        let position = (flags & 2 != 0).then(|| rest.try_get_u64().map(Height)).transpose()?;
         let mut heights = Vec::new();
         let mut above = 0u64;
         while !rest.is_empty() {
@@ -39,7 +40,7 @@ impl Inventory {
                 if height == 0 || (above != 0 && height >= above) || heights.len() == MAX_HEIGHTS {
                     return Err(Malformed);
                 }
-                heights.push((height, run & 0x80 != 0));
+                heights.push((Height(height), run & 0x80 != 0));
                 (above, height) = (height, height - 1);
             }
         }
@@ -49,7 +50,7 @@ impl Inventory {
     /// The oldest heights are left out if they are too scattered for one frame.
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u8(u8::from(self.synced) | u8::from(self.position.is_some()) << 1);
-        self.position.into_iter().for_each(|position| out.put_u64(position));
+        self.position.into_iter().for_each(|position| out.put_u64(position.0));
         let limit = out.len() + MAX_RUN_BYTES;
         for (head, width, step) in runs(&self.heights) {
             if out.len() + 2 + width > limit {
@@ -62,18 +63,18 @@ impl Inventory {
     }
 
     /// Whether the sender holds the whole block at this height.
-    pub fn holds(&self, height: u64) -> bool {
+    pub fn holds(&self, height: Height) -> bool {
         self.heights.binary_search_by(|entry| height.cmp(&entry.0)).is_ok_and(|i| self.heights[i].1)
     }
 }
 
 /// For each run of consecutive heights: its first byte, and the width and value of its distance
 /// below the run before.
-fn runs(heights: &[(u64, bool)]) -> impl Iterator<Item = (u8, usize, u64)> {
-    let runs = heights.chunk_by(|a, b| a.0 - 1 == b.0 && a.1 == b.1);
+fn runs(heights: &[(Height, bool)]) -> impl Iterator<Item = (u8, usize, u64)> {
+    let runs = heights.chunk_by(|a, b| a.0.below() == b.0 && a.1 == b.1);
     runs.flat_map(|run| run.chunks(128)).scan(0u64, |above, run| {
         let (newest, held) = run[0];
-        let step = std::mem::replace(above, run[run.len() - 1].0).wrapping_sub(newest);
+        let step = std::mem::replace(above, run[run.len() - 1].0.0).wrapping_sub(newest.0);
         let width = (step.max(1).ilog2() / 8 + 1) as usize;
         Some(((run.len() - 1) as u8 | u8::from(held) << 7, width, step))
     })

@@ -10,7 +10,7 @@ mod search;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::names::BlockName;
+use crate::names::{BlockName, Height};
 use bytes::{Buf, BufMut, TryGetError};
 use rhizome_codec::payload_len;
 
@@ -73,7 +73,7 @@ pub enum Frame<'a> {
     /// One generation's commitments.
     Manifest {
         /// The block's height.
-        height: u64,
+        height: Height,
         /// The header that they are bound to.
         tag: Tag,
         /// The generation.
@@ -90,7 +90,7 @@ pub enum Frame<'a> {
     /// The heights that the sender knows of.
     Inventory(Inventory),
     /// A request for the headers at these heights.
-    HeaderRequest(Vec<u64>),
+    HeaderRequest(Vec<Height>),
     /// Somebody wants one particular block.
     Query(Query),
     /// The sender can supply the block that a query named.
@@ -119,7 +119,7 @@ pub enum Frame<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PieceHead {
     /// The block's height.
-    pub height: u64,
+    pub height: Height,
     /// The generation that it is a combination of.
     pub generation: u16,
     /// Names the manifest against which the sender vouches for the piece.
@@ -148,7 +148,7 @@ impl<'a> Frame<'a> {
                 Frame::Header { age, header: std::mem::take(rest) }
             }
             MANIFEST => Frame::Manifest {
-                height: rest.try_get_u64()?,
+                height: Height(rest.try_get_u64()?),
                 tag: take(rest)?,
                 generation: rest.try_get_u16()?,
                 manifest: std::mem::take(rest),
@@ -156,7 +156,7 @@ impl<'a> Frame<'a> {
             PIECE => {
                 let flags = rest.try_get_u8()?;
                 let head = PieceHead {
-                    height: rest.try_get_uint(usize::from(flags >> 1 & 7) + 1)?,
+                    height: Height(rest.try_get_uint(usize::from(flags >> 1 & 7) + 1)?),
                     generation: rest.try_get_u16()?,
                     binding: take(rest)?,
                     left: rest.try_get_u8()?,
@@ -167,9 +167,9 @@ impl<'a> Frame<'a> {
             FEEDBACK => Frame::Feedback(Feedback::parse(rest)?),
             ADVERT => Frame::Adverts(Advert::parse_all(rest)?),
             INVENTORY => Frame::Inventory(Inventory::parse(rest)?),
-            HEADER_REQUEST if rest.len() <= MAX_ASKED * 8 => {
-                Frame::HeaderRequest(std::iter::from_fn(|| rest.try_get_u64().ok()).collect())
-            }
+            HEADER_REQUEST if rest.len() <= MAX_ASKED * 8 => Frame::HeaderRequest(
+                std::iter::from_fn(|| rest.try_get_u64().ok().map(Height)).collect(),
+            ),
             QUERY => Frame::Query(Query::parse(rest)?),
             OFFER => Frame::Offer { hops: rest.try_get_u8()?, header: std::mem::take(rest) },
             GENERATORS => Frame::Generators(take_name(rest)?, std::mem::take(rest)),
@@ -195,16 +195,16 @@ impl<'a> Frame<'a> {
             }
             Frame::Manifest { height, tag, generation, manifest } => {
                 out.put_u8(MANIFEST);
-                out.put_u64(*height);
+                out.put_u64(height.0);
                 out.put_slice(tag);
                 out.put_u16(*generation);
                 out.put_slice(manifest);
             }
             Frame::Piece(head, piece) => {
                 out.put_u8(PIECE);
-                let more_bytes = head.height.max(1).ilog2() as u8 / 8;
+                let more_bytes = head.height.0.max(1).ilog2() as u8 / 8;
                 out.put_u8(more_bytes << 1 | u8::from(head.last_run));
-                out.put_uint(head.height, usize::from(more_bytes) + 1);
+                out.put_uint(head.height.0, usize::from(more_bytes) + 1);
                 out.put_u16(head.generation);
                 out.put_slice(&head.binding);
                 out.put_u8(head.left);
@@ -245,7 +245,7 @@ impl<'a> Frame<'a> {
             }
             Frame::HeaderRequest(heights) => {
                 out.put_u8(HEADER_REQUEST);
-                heights.iter().for_each(|&height| out.put_u64(height));
+                heights.iter().for_each(|&height| out.put_u64(height.0));
             }
         }
     }
@@ -270,12 +270,12 @@ pub(crate) fn max_frame_len(mtu: usize) -> usize {
 }
 
 fn take_name(rest: &mut &[u8]) -> Result<BlockName, Malformed> {
-    Ok(BlockName { height: rest.try_get_u64()?, hash: take(rest)?.into() })
+    Ok(BlockName { height: Height(rest.try_get_u64()?), hash: take(rest)?.into() })
 }
 
 fn put_named(out: &mut Vec<u8>, kind: u8, name: &BlockName) {
     out.put_u8(kind);
-    out.put_u64(name.height);
+    out.put_u64(name.height.0);
     out.put_slice(&name.hash.0);
 }
 

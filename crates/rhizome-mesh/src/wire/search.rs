@@ -30,7 +30,7 @@ impl Query {
     /// What a member of this network signs to have a query for `name` flooded.
     pub fn digest(network: &[u8; 32], name: BlockName, asked_ms: u64) -> [u8; 32] {
         let body =
-            [&network[..], &name.height.to_be_bytes(), &name.hash.0, &asked_ms.to_be_bytes()]
+            [&network[..], &name.height.0.to_be_bytes(), &name.hash.0, &asked_ms.to_be_bytes()]
                 .concat();
         blake3::derive_key("rhizome 1 query", &body)
     }
@@ -46,7 +46,7 @@ impl Query {
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
-        out.put_u64(self.name.height);
+        out.put_u64(self.name.height.0);
         out.put_slice(&self.name.hash.0);
         if let Some(Flood { asker, asked_ms, signature }) = &self.flood {
             out.put_slice(&asker.0);

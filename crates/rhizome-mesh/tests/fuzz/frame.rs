@@ -7,7 +7,7 @@ use curve25519_dalek::ristretto::CompressedRistretto;
 use rhizome_codec::Geometry;
 use rhizome_mesh::backend::Shape;
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Backend, Header, Identity, Manifest, Ristretto, SignedHeader};
+use rhizome_mesh::{Backend, Header, Height, Identity, Manifest, Ristretto, SignedHeader};
 
 /// Whatever parses means the same when it is written and read again, and no signature holds.
 pub fn check(input: &[u8]) {
@@ -50,8 +50,8 @@ fn any_header() -> SignedHeader {
     let header = Header {
         network: [0; 32],
         producer: identity.key(),
-        height: 1,
-        previous: 0,
+        height: Height(1),
+        previous: Height::ZERO,
         geometry: Geometry::new(1, 1).expect("the smallest block"),
         pace: Duration::ZERO,
         generators: [0; 32],

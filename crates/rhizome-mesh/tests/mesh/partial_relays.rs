@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Event, Member, Mesh, Recovered, Ristretto, Roster, Schedule, Time};
+use rhizome_mesh::{Event, Height, Member, Mesh, Recovered, Ristretto, Roster, Schedule, Time};
 
 use crate::{address, config, identity};
 
@@ -39,7 +39,7 @@ fn a_node_decodes_a_block_only_from_relays_that_never_held_full_rank() {
     for tick in 0..9_000 {
         let now = Time::ZERO + Duration::from_millis(tick);
         if tick == 5_000 {
-            meshes[PRODUCER].publish(now, 1, Bytes::from(block.clone())).unwrap();
+            meshes[PRODUCER].publish(now, Height(1), Bytes::from(block.clone())).unwrap();
         }
         let mut datagrams = Vec::new();
         for (node, mesh) in meshes.iter_mut().enumerate() {

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rhizome_mesh::wire::{Frame, PieceHead, STRIPES};
-use rhizome_mesh::{Block, Event, Member, Mesh, Recovered, Ristretto, Roster, Schedule, Time};
+use rhizome_mesh::{
+    Block, Event, Height, Member, Mesh, Recovered, Ristretto, Roster, Schedule, Time,
+};
 
 use crate::{address, config, identity};
 
@@ -52,7 +54,7 @@ impl Net {
         let mut block = vec![0; len];
         net.rng.fill_bytes(&mut block);
         let block = Bytes::from(block);
-        net.meshes[PRODUCER].publish(net.now, 1, block.clone()).unwrap();
+        net.meshes[PRODUCER].publish(net.now, Height(1), block.clone()).unwrap();
         (net, block)
     }
 
@@ -77,10 +79,10 @@ impl Net {
         }
         while let Some(event) = mesh.poll_event() {
             match event {
-                Event::Signed { .. } => mesh.handle_saved(now, 1, true),
+                Event::Signed { .. } => mesh.handle_saved(now, Height(1), true),
                 Event::Complete { block, .. } => {
                     self.disks[node] = Some(block);
-                    mesh.handle_stored(now, 1, true);
+                    mesh.handle_stored(now, Height(1), true);
                 }
                 Event::Load { name } => {
                     self.loads += 1;
@@ -173,7 +175,7 @@ fn a_producer_that_restarts_in_mid_block_makes_spares_that_fit_what_it_had_sent(
     for has_disk in [true, false] {
         let (mut net, block) = Net::publishing(1500, 3 << 20, 1);
         net.run(40);
-        let header = net.meshes[RELAY].header(1).unwrap().clone();
+        let header = net.meshes[RELAY].header(Height(1)).unwrap().clone();
         assert!(net.meshes[RELAY].counters().innovative_bytes > 0 && net.disks[RELAY].is_none());
 
         let unfinished = Vec::from_iter(has_disk.then(|| (header, block.clone())));
@@ -181,7 +183,10 @@ fn a_producer_that_restarts_in_mid_block_makes_spares_that_fit_what_it_had_sent(
             net.start(PRODUCER, Recovered { unfinished, ..Recovered::default() });
         net.run(1000);
         if !has_disk {
-            assert_eq!(net.meshes[PRODUCER].publish_again(net.now, 1, block.clone()), Ok(true));
+            assert_eq!(
+                net.meshes[PRODUCER].publish_again(net.now, Height(1), block.clone()),
+                Ok(true)
+            );
         }
         net.run(1500);
         net.assert_stored(RELAY, &block);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rhizome_mesh::Height;
 use rhizome_mesh::{
     Config, Event, Member, Mesh, Recovered, Ristretto, Roster, Schedule, SignedHeader, Time,
 };
@@ -25,7 +26,7 @@ fn run(mesh: &mut Mesh<Ristretto>, heights: &[u64]) -> Vec<u64> {
         if tick % 10 == 0
             && let Some(&height) = heights.next()
         {
-            mesh.publish(now, height, Bytes::from("block")).unwrap();
+            mesh.publish(now, Height(height), Bytes::from("block")).unwrap();
         }
         mesh.handle_timeout(now);
         while let Some(job) = mesh.poll_job(now) {
@@ -37,7 +38,7 @@ fn run(mesh: &mut Mesh<Ristretto>, heights: &[u64]) -> Vec<u64> {
                 Event::Complete { block, .. } => {
                     mesh.handle_stored(now, block.header.height(), true)
                 }
-                Event::Prune { height, last_block } => excluded.extend(last_block + 1..=height),
+                Event::Prune { height, last_block } => excluded.extend(last_block.0 + 1..=height.0),
                 _ => {}
             }
         }
@@ -50,9 +51,9 @@ fn only_heights_that_the_sole_producers_header_excludes_are_no_gap() {
     let mut mesh = start(8, Vec::new());
     assert_eq!(run(&mut mesh, &[1, 2, 5]), [0; 0]);
 
-    let without_the_second = [1, 5].map(|height| mesh.header(height).unwrap().clone());
+    let without_the_second = [1, 5].map(|height| mesh.header(Height(height)).unwrap().clone());
     let heights: Vec<_> = (6..=20).collect();
     let mut mesh = start(8, without_the_second.into());
     assert_eq!(run(&mut mesh, &heights), [3, 4]);
-    assert!(mesh.is_closed(12) && !mesh.is_closed(13));
+    assert!(mesh.is_closed(Height(12)) && !mesh.is_closed(Height(13)));
 }

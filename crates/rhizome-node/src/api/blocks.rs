@@ -12,6 +12,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use rhizome_mesh::Height;
 use serde::Deserialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -80,7 +81,15 @@ pub async fn get(
         let size = context.node.block_size(height).unwrap_or(0);
         let mut room = context.downloads.take(size).await?;
         let parts = match hash {
-            Some(hash) => context.node.0.transport.fetch(BlockName { height, hash }).await?.chunks,
+            Some(hash) => {
+                context
+                    .node
+                    .0
+                    .transport
+                    .fetch(BlockName { height: Height(height), hash })
+                    .await?
+                    .chunks
+            }
             None => context.node.block_parts(height).await?,
         };
         // The length of a block that comes from the mesh is not known before.

@@ -7,6 +7,7 @@ use axum::response::sse::{Event, KeepAlive};
 use axum::response::{IntoResponse, Sse};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use rhizome_mesh::Height;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -47,7 +48,8 @@ pub async fn cancel(
     struct Cancel {
         hash: BlockHash,
     }
-    let name = BlockName { height: parse_height(&height)?, hash: parse::<Cancel>(body)?.hash };
+    let name =
+        BlockName { height: Height(parse_height(&height)?), hash: parse::<Cancel>(body)?.hash };
     context.node.cancel(name).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -61,7 +61,7 @@ impl From<PublishError> for Refusal {
             }
             PublishError::TooOld => refusal(StatusCode::CONFLICT, "too_old"),
             PublishError::Leap { previous } => {
-                refusal(StatusCode::UNPROCESSABLE_ENTITY, "leap").with("previous", *previous)
+                refusal(StatusCode::UNPROCESSABLE_ENTITY, "leap").with("previous", previous.0)
             }
             PublishError::TooLarge { max } => {
                 refusal(StatusCode::PAYLOAD_TOO_LARGE, "too_large").with("max", *max)

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use rhizome_mesh::{Backend, BlockHash, BlockName, Hold, Mesh, PublicKey, Time};
+use rhizome_mesh::{Backend, BlockHash, BlockName, Height, Hold, Mesh, PublicKey, Time};
 
 /// The first byte of each message. A height and a hash follow.
 const RECEIPT: u8 = 1;
@@ -31,7 +31,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Confirmation {
     /// The block's height.
-    pub height: u64,
+    pub height: Height,
     /// How many other nodes said that they have it synced.
     pub copies: usize,
     /// How many copies were needed.
@@ -55,7 +55,7 @@ struct Wait {
 /// The blocks that wait for receipts, and the receipts that this node gives.
 #[derive(Default)]
 pub struct Receipts {
-    waiting: BTreeMap<u64, Wait>,
+    waiting: BTreeMap<Height, Wait>,
     ask_at: Time,
     ended: VecDeque<Confirmation>,
 }
@@ -63,7 +63,7 @@ pub struct Receipts {
 impl Receipts {
     /// Starts to wait until enough other nodes have stored the block at a height. One
     /// [confirmation](Self::poll_confirmation) answers all the calls that were made meanwhile.
-    pub fn confirm<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>, height: u64) {
+    pub fn confirm<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>, height: Height) {
         let needed = mesh.config().copies();
         match mesh.header(height).map(|header| header.hash()) {
             _ if self.waiting.contains_key(&height) => {}
@@ -82,7 +82,7 @@ impl Receipts {
     }
 
     /// Sends a receipt to the producer of a block that the disk has synced, if that is a neighbour.
-    pub fn handle_stored<B: Backend>(&self, now: Time, mesh: &mut Mesh<B>, height: u64) {
+    pub fn handle_stored<B: Backend>(&self, now: Time, mesh: &mut Mesh<B>, height: Height) {
         if let Some(header) = mesh.header(height) {
             let (producer, name) = (header.fields().producer, header.name());
             send_receipt(now, mesh, &producer, name);
@@ -180,7 +180,7 @@ fn send_receipt<B: Backend>(now: Time, mesh: &mut Mesh<B>, to: &PublicKey, name:
 }
 
 fn message(kind: u8, name: BlockName) -> Vec<u8> {
-    [&[kind][..], &name.height.to_be_bytes(), &name.hash.0].concat()
+    [&[kind][..], &name.height.0.to_be_bytes(), &name.hash.0].concat()
 }
 
 fn parse(bytes: &[u8]) -> Option<(u8, BlockName)> {
@@ -188,6 +188,9 @@ fn parse(bytes: &[u8]) -> Option<(u8, BlockName)> {
     let (&height, hash) = rest.split_first_chunk()?;
     Some((
         kind,
-        BlockName { height: u64::from_be_bytes(height), hash: BlockHash(hash.try_into().ok()?) },
+        BlockName {
+            height: Height(u64::from_be_bytes(height)),
+            hash: BlockHash(hash.try_into().ok()?),
+        },
     ))
 }

@@ -5,7 +5,7 @@
 //! empty, so after a start the node also signs nothing until a quorum of neighbours have listed their
 //! heights, and never a height that they may have forgotten.
 
-use rhizome_mesh::{Backend, Mesh, Time};
+use rhizome_mesh::{Backend, Height, Mesh, Time};
 
 use crate::{Node, NotReady, PublishError};
 
@@ -13,12 +13,12 @@ use crate::{Node, NotReady, PublishError};
 pub fn check_signing<B: Backend>(
     now: Time,
     mesh: &Mesh<B>,
-    height: u64,
+    height: Height,
     may_leap: bool,
 ) -> Result<(), PublishError> {
     mesh.synced(now).map_err(|reason| PublishError::NotReady(reason.into()))?;
     let previous = mesh.step_from(height);
-    if height - previous > Node::MAX_STEP && !may_leap {
+    if height > previous.plus(Node::MAX_STEP) && !may_leap {
         Err(PublishError::Leap { previous })
     } else if Some(height) <= mesh.newest_signed() || mesh.is_closed(height) {
         Err(PublishError::TooOld)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rhizome_mesh::{Block, BlockName, Event, Time};
+use rhizome_mesh::{Block, BlockName, Event, Height, Time};
 use rhizome_transport::{Holdings, Host, Mesh, Publish};
 use tokio::sync::watch;
 use tracing::warn;
@@ -24,7 +24,7 @@ pub struct NodeHost {
     requests: Requests,
     receipts: Receipts,
     /// The callers who wait for copies, of as many heights as `receipts` waits for.
-    confirming: BTreeMap<u64, watch::Sender<Option<Confirmation>>>,
+    confirming: BTreeMap<Height, watch::Sender<Option<Confirmation>>>,
 }
 
 impl NodeHost {
@@ -38,13 +38,13 @@ impl NodeHost {
     }
 
     /// Starts to wait until other nodes have stored the block at a height.
-    pub fn confirm(driver: &mut Driver, height: u64) -> Verdict {
+    pub fn confirm(driver: &mut Driver, height: Height) -> Verdict {
         driver.host.receipts.confirm(driver.now(), &mut driver.mesh, height);
         driver.host.confirming.entry(height).or_default().subscribe()
     }
 
     /// The disk has synced a block, or has refused it.
-    pub fn handle_stored(driver: &mut Driver, height: u64, stored: bool) {
+    pub fn handle_stored(driver: &mut Driver, height: Height, stored: bool) {
         driver.handle_stored(height, stored);
         driver.host.receipts.handle_stored(driver.now(), &mut driver.mesh, height);
     }
@@ -58,18 +58,20 @@ impl NodeHost {
     }
 
     /// Why there are no bytes for a height, unless the store has delivered it.
-    pub fn why_not(driver: &Driver, height: u64) -> Option<BlockError> {
+    pub fn why_not(driver: &Driver, height: Height) -> Option<BlockError> {
         let readiness = driver.readiness();
         let ledger = driver.host.store().ledger();
-        if ledger.first(height).is_some() {
+        if ledger.first(height.0).is_some() {
             return None;
         }
-        let oldest = ledger.heights().find(|&held| held > height);
+        let oldest = ledger.heights().find(|&held| held > height.0);
         Some(match readiness {
-            _ if height <= ledger.floor() => BlockError::TooOld { oldest },
+            _ if height <= Height(ledger.floor()) => BlockError::TooOld { oldest },
             // A 410 is final, so it waits until the disk has recorded that the height is closed.
             _ if driver.mesh.is_closed(height) => BlockError::Fetching,
-            _ if ledger.signed(height).is_some() || driver.mesh.is_coming(driver.now(), height) => {
+            _ if ledger.signed(height.0).is_some()
+                || driver.mesh.is_coming(driver.now(), height) =>
+            {
                 BlockError::Fetching
             }
             Err(reason) => BlockError::NotReady(reason),
@@ -90,7 +92,10 @@ impl NodeHost {
         while let Some(ended) = self.receipts.poll_confirmation() {
             let Confirmation { height, copies, needed } = ended;
             if !ended.is_safe() {
-                warn!(height, copies, needed, "too few other nodes have stored a block so far");
+                warn!(
+                    height = height.0,
+                    copies, needed, "too few other nodes have stored a block so far"
+                );
             }
             if let Some(callers) = self.confirming.remove(&height) {
                 callers.send_replace(Some(ended));
@@ -137,9 +142,9 @@ impl Host for NodeHost {
         check_signing(now, mesh, call.height, call.may_leap)
     }
 
-    fn handle_accepted(&mut self, height: u64, bytes: Bytes) {
+    fn handle_accepted(&mut self, height: Height, bytes: Bytes) {
         let len = bytes.len();
-        self.submit(Request::for_accepted(height, bytes, len));
+        self.submit(Request::for_accepted(height.0, bytes, len));
     }
 
     fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh) {

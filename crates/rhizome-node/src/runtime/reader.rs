@@ -45,7 +45,7 @@ pub fn run(shared: &Shared, mut unchecked: Vec<BlockName>) {
 
 /// Tells the mesh of damage the first time that it is seen.
 fn read(shared: &Shared, name: BlockName) -> Result<(Header, Bytes, Vec<Bytes>), ReadError> {
-    let known = shared.store.damaged().contains(&name.height);
+    let known = shared.store.damaged().contains(&name.height.0);
     shared.store.read_named(name).inspect_err(|error| {
         if *error == ReadError::Damaged && !known {
             shared.packets.tell(move |driver| NodeHost::handle_loaded(driver, name, None));

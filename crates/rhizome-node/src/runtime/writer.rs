@@ -167,7 +167,7 @@ fn deliver(shared: &Shared, block: Block) {
     let (began, _busy) = (Instant::now(), shared.writes.begin());
     let result = shared.store.deliver(&(&header).into(), &chunks, &trailer);
     if result.is_ok() {
-        info!(height = header.height(), size = header.block_len(), took = ?began.elapsed(), "stored a block");
+        info!(height = header.height().0, size = header.block_len(), took = ?began.elapsed(), "stored a block");
     }
     report_stored(shared, &header, result);
 }
@@ -181,7 +181,7 @@ pub fn tidy(store: &Store) {
 fn report_signed(shared: &Shared, header: &SignedHeader, result: io::Result<()>) {
     note_health(shared, header, result.as_ref().err());
     let height = header.height();
-    let result = result.map_err(|error| match shared.store.ledger().signed(height) {
+    let result = result.map_err(|error| match shared.store.ledger().signed(height.0) {
         // The store remembers a header whose bytes were damaged, and of which the mesh never heard.
         Some(other) if other.hash != header.hash() => PublishError::Conflict { hash: other.hash },
         _ => PublishError::Disk(error),
@@ -197,7 +197,7 @@ fn report_stored(shared: &Shared, header: &SignedHeader, result: io::Result<()>)
 
 fn note_health(shared: &Shared, header: &SignedHeader, error: Option<&io::Error>) {
     if let Some(error) = error {
-        error!(height = header.height(), %error, "cannot store a block");
+        error!(height = header.height().0, %error, "cannot store a block");
     }
     // A refusal to replace one block with another says nothing about the disk.
     if error.is_none_or(|error| error.kind() != io::ErrorKind::AlreadyExists) {

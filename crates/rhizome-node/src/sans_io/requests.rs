@@ -89,24 +89,24 @@ impl Requests {
             Event::Message { .. } => return None,
             Event::Rival(block) => (CatchUp, Write::Rival(block)),
             Event::Disputed { height, hashes } => {
-                (Live, Write::Note(Note::Disputed { height, hashes }))
+                (Live, Write::Note(Note::Disputed { height: height.0, hashes }))
             }
             Event::Signed { header, bytes } => (Live, Write::Sign { header, bytes }),
             Event::Chunk { height, offset, bytes, lacking, live } => {
                 let (len, lacking) = (chunk_len(&bytes), live.then_some(lacking));
-                let batch = self.batches.add(height, (offset, bytes), len, lacking)?;
+                let batch = self.batches.add(height.0, (offset, bytes), len, lacking)?;
                 (priority(live), Write::Ahead(batch))
             }
             Event::Discard { height } => {
-                self.batches.forget(height);
-                (CatchUp, Write::Discard { height })
+                self.batches.forget(height.0);
+                (CatchUp, Write::Discard { height: height.0 })
             }
             Event::Complete { block, live } => {
-                self.batches.forget(block.header.height());
+                self.batches.forget(block.header.height().0);
                 (priority(live), Write::Deliver(block))
             }
             Event::Prune { height, last_block } => {
-                (Live, Write::Note(Note::Prune { height, last_block }))
+                (Live, Write::Note(Note::Prune { height: height.0, last_block: last_block.0 }))
             }
             Event::GivenPosition => (CatchUp, Write::GivenPosition),
             Event::CutOff(cut_off) => {
@@ -119,10 +119,10 @@ impl Requests {
             Event::Evidence { producer, height, first, second } => {
                 warn!(
                     producer = %producer,
-                    height,
+                    height = height.0,
                     "a producer signed two conflicting things; see the `evidence` directory"
                 );
-                let evidence = Evidence { producer, height, first, second };
+                let evidence = Evidence { producer, height: height.0, first, second };
                 (CatchUp, Write::Note(Note::Evidence(evidence)))
             }
             Event::Neighbours(keys) => {

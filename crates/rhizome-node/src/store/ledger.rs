@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use rhizome_mesh::{BlockName, CutOff, PublicKey, Rates, Recovered, SignedHeader};
+use rhizome_mesh::{BlockName, CutOff, Height, PublicKey, Rates, Recovered, SignedHeader};
 use tracing::error;
 
 use super::record::{Fact, Header, Record};
@@ -97,7 +97,7 @@ impl Ledger {
         Recovered {
             held: found.held.iter().filter_map(parse).collect(),
             lost: found.lost.iter().filter_map(parse).collect(),
-            floor: self.floor(),
+            floor: Height(self.floor()),
             unfinished: unfinished.filter_map(|(it, bytes)| Some((parse(&it)?, bytes))).collect(),
             cut_offs: self.cut_offs().cloned().collect(),
             neighbours: found.neighbours,
@@ -138,7 +138,7 @@ impl Ledger {
     /// not delivered, lowest first. A gap raises the floor too, so it is final even if a crash
     /// loses the records after it.
     pub fn pruning(&self, height: u64, last_block: u64) -> Vec<Fact> {
-        let rivals = self.rivals.keys().map(|name| name.height);
+        let rivals = self.rivals.keys().map(|name| name.height.0);
         let delivered: BTreeSet<_> = self.heights().chain(rivals).collect();
         let (mut facts, mut passed) = (Vec::new(), self.floor());
         for &next in delivered.range(..=last_block) {
@@ -205,7 +205,7 @@ impl Ledger {
         // Nothing at or below the floor is signed again, so such a signature need not be remembered.
         self.delivered.retain(|&height, _| height > record.floor);
         self.signed.retain(|&height, _| height > record.floor);
-        self.rivals.retain(|name, _| name.height > record.floor);
+        self.rivals.retain(|name, _| name.height > Height(record.floor));
         self.records.insert(record.index, record);
     }
 
@@ -272,12 +272,12 @@ impl Ledger {
 
     /// This block, in whichever way it was delivered.
     pub fn find(&self, name: BlockName) -> Option<&Header> {
-        self.delivered(name.height).filter(|it| it.hash == name.hash).or(self.rival(name))
+        self.delivered(name.height.0).filter(|it| it.hash == name.hash).or(self.rival(name))
     }
 
     /// Of the blocks that are kept for a height, the one that was delivered first.
     pub fn first(&self, height: u64) -> Option<&Header> {
-        let rivals = self.rivals.iter().filter(|(name, _)| name.height == height);
+        let rivals = self.rivals.iter().filter(|(name, _)| name.height == Height(height));
         self.header(rivals.map(|(_, index)| index).chain(self.delivered.get(&height)).min()?)
     }
 

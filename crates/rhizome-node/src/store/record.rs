@@ -10,7 +10,7 @@
 //! `before` counts the earlier records that were written and synced together with this one.
 
 use bytes::{Buf, BufMut, Bytes};
-use rhizome_mesh::{BlockHash, BlockName, CutOff, PublicKey, SignedHeader};
+use rhizome_mesh::{BlockHash, BlockName, CutOff, Height, PublicKey, SignedHeader};
 
 pub const SLOT: usize = 512;
 const CHECKSUM: usize = 16;
@@ -79,7 +79,7 @@ pub struct Record {
 
 impl Header {
     pub fn name(&self) -> BlockName {
-        BlockName { height: self.height, hash: self.hash }
+        BlockName { height: Height(self.height), hash: self.hash }
     }
 
     pub fn fits_a_record(&self) -> bool {
@@ -91,8 +91,8 @@ impl From<&SignedHeader> for Header {
     fn from(header: &SignedHeader) -> Self {
         let signed = Bytes::copy_from_slice(header.as_bytes());
         Self {
-            height: header.height(),
-            previous: header.fields().previous,
+            height: header.height().0,
+            previous: header.fields().previous.0,
             size: header.block_len(),
             hash: header.hash(),
             signed,

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use rhizome_mesh::BlockName;
+use rhizome_mesh::{BlockName, Height};
 use tracing::warn;
 
 use super::blocks::{self, Draft};
@@ -19,7 +19,7 @@ fn file_name(BlockName { height, hash }: BlockName) -> String {
 /// The block that a file of the blocks' directory holds, if it is a rival.
 pub(super) fn parse_file_name(name: &str) -> Option<BlockName> {
     let (height, hash) = name.split_once('-')?;
-    Some(BlockName { height: height.parse().ok()?, hash: hash.parse().ok()? })
+    Some(BlockName { height: Height(height.parse().ok()?), hash: hash.parse().ok()? })
 }
 
 impl Store {
@@ -64,7 +64,7 @@ impl Store {
     pub fn read_named(&self, name: BlockName) -> Result<(Header, Bytes, Vec<Bytes>), ReadError> {
         let header = self.ledger().find(name).cloned().ok_or(ReadError::NotHeld)?;
         if self.ledger().rival(name).is_none() {
-            return self.read(name.height);
+            return self.read(name.height.0);
         }
         let read = blocks::read(&*self.disk, &file_name(name), &header);
         read.map(|(bytes, manifests)| (header, bytes, manifests)).map_err(|_| ReadError::Damaged)
@@ -76,7 +76,7 @@ impl Store {
         let Some(mut files) = self.rival_files.try_lock().filter(is_certain) else { return };
         for name in files.extract_if(.., |&name| self.ledger().rival(name).is_none()) {
             if let Err(error) = self.disk.remove(&file_name(name)) {
-                warn!(name.height, %error, "cannot remove a block file");
+                warn!(height = name.height.0, %error, "cannot remove a block file");
             }
         }
     }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use rhizome_link::Time;
+use rhizome_mesh::Height;
 use rhizome_mesh::{
     Allowance, Block, BlockName, Done, Event, Fetched, Job, Pin, Ristretto, Roster, Standing,
 };
@@ -71,13 +72,13 @@ impl<H: Host> Driver<H> {
     }
 
     /// The host's answer to [`Event::Signed`]. An error goes to the caller, and nothing is sent.
-    pub fn handle_saved(&mut self, height: u64, result: Result<(), PublishError>) {
+    pub fn handle_saved(&mut self, height: Height, result: Result<(), PublishError>) {
         let (now, (dispatcher, mut real)) = (self.now(), self.split());
         dispatcher.handle_saved(now, &mut real, height, result);
     }
 
     /// The host's answer to [`Event::Complete`]. A block that was not stored is offered again.
-    pub fn handle_stored(&mut self, height: u64, stored: bool) {
+    pub fn handle_stored(&mut self, height: Height, stored: bool) {
         self.dispatcher.handle_stored(self.now(), &mut self.mesh, height, stored);
     }
 
@@ -304,7 +305,7 @@ impl<H: Host> Environment for Real<'_, H> {
         self.host.check_signing(now, self.mesh, call)
     }
 
-    fn handle_accepted(&mut self, height: u64, bytes: Bytes) {
+    fn handle_accepted(&mut self, height: Height, bytes: Bytes) {
         self.host.handle_accepted(height, bytes);
     }
 

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{fs, io};
 
+use rhizome_mesh::Height;
 use rhizome_trace::{Recorder, Trace};
 use tracing::{info, warn};
 
@@ -24,7 +25,7 @@ pub struct Traces {
     zero_us: i64,
     directory: Option<PathBuf>,
     /// The heights of late blocks.
-    late: Queue<u64>,
+    late: Queue<Height>,
 }
 
 impl Traces {
@@ -40,13 +41,13 @@ impl Traces {
 
     /// The recorder's contents if they cover the block at `height`, or else the newest file that
     /// does. This blocks.
-    pub fn covering(&self, height: u64) -> Option<Trace> {
+    pub fn covering(&self, height: Height) -> Option<Trace> {
         let files = self.directory.iter().flat_map(|directory| files(directory).into_iter().rev());
         let saved = files.filter_map(|path| Trace::from_bytes(&fs::read(path).ok()?).ok());
-        [self.current()].into_iter().chain(saved).find(|trace| trace.covers(height))
+        [self.current()].into_iter().chain(saved).find(|trace| trace.covers(height.0))
     }
 
-    pub fn record_late(&self, height: u64) {
+    pub fn record_late(&self, height: Height) {
         if self.late.is_empty() {
             self.late.push(height);
         }
@@ -66,8 +67,10 @@ impl Traces {
             {}
             let Some(directory) = &self.directory else { continue };
             match save(directory, height, &self.current()) {
-                Ok(file) => info!(height, ?file, "saved the trace of a late block"),
-                Err(error) => warn!(height, %error, "cannot save the trace of a late block"),
+                Ok(file) => info!(height = height.0, ?file, "saved the trace of a late block"),
+                Err(error) => {
+                    warn!(height = height.0, %error, "cannot save the trace of a late block")
+                }
             }
             not_before = Instant::now() + SAVE_EVERY;
         }
@@ -75,7 +78,7 @@ impl Traces {
 }
 
 /// Writes `MILLISECONDS-HEIGHT.trace`, whose name sorts by age, and removes the oldest files.
-fn save(directory: &Path, height: u64, trace: &Trace) -> io::Result<PathBuf> {
+fn save(directory: &Path, height: Height, trace: &Trace) -> io::Result<PathBuf> {
     fs::create_dir_all(directory)?;
     files(directory).iter().rev().skip(FILES_KEPT - 1).try_for_each(fs::remove_file)?;
     let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
@@ -108,13 +111,14 @@ mod tests {
         for height in 10..22 {
             let traces = start(Recorder::new(1 << 20));
             traces.recorder.stage(Time::ZERO, height, Stage::Fetching);
-            traces.record_late(height);
+            traces.record_late(Height(height));
             traces.close();
             traces.run();
         }
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), FILES_KEPT);
         let restarted = start(Recorder::default());
-        let found: Vec<_> = (10..30).filter(|&it| restarted.covering(it).is_some()).collect();
+        let found: Vec<_> =
+            (10..30).filter(|&it| restarted.covering(Height(it)).is_some()).collect();
         assert_eq!(found, Vec::from_iter(14..22));
     }
 }

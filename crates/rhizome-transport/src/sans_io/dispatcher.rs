@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use rhizome_link::Time;
-use rhizome_mesh::{Allowance, Backend, Event, Mesh};
+use rhizome_mesh::{Allowance, Backend, Event, Height, Mesh};
 
 use super::environment::Environment;
 use super::publishing::{Publish, Publishing, Repeat};
@@ -41,7 +41,7 @@ impl<R> Dispatcher<R> {
     }
 
     /// The height of a block that has been late, missed or given up since the last call.
-    pub fn take_late(&mut self) -> Option<u64> {
+    pub fn take_late(&mut self) -> Option<Height> {
         self.vitals.late.take()
     }
 
@@ -82,7 +82,7 @@ impl<R> Dispatcher<R> {
         &mut self,
         now: Time,
         env: &mut impl Environment<Reply = R>,
-        height: u64,
+        height: Height,
         result: Result<(), PublishError>,
     ) {
         env.mesh().handle_saved(now, height, result.is_ok());
@@ -94,7 +94,7 @@ impl<R> Dispatcher<R> {
         &mut self,
         now: Time,
         mesh: &mut Mesh<B>,
-        height: u64,
+        height: Height,
         stored: bool,
     ) {
         if stored {
@@ -107,7 +107,7 @@ impl<R> Dispatcher<R> {
     pub fn handle_clock<B: Backend>(&self, now: Time, mesh: &mut Mesh<B>, unix_time: Duration) {
         mesh.handle_clock(now, unix_time);
         if let Some(clock) = mesh.roster().clock() {
-            mesh.set_position(now, clock.position(unix_time));
+            mesh.set_position(now, Height(clock.position(unix_time)));
         }
     }
 
@@ -211,7 +211,7 @@ mod tests {
         fn check_signing(&mut self, _: Time, _: &Publish) -> Result<(), PublishError> {
             Ok(())
         }
-        fn handle_accepted(&mut self, _: u64, _: Bytes) {}
+        fn handle_accepted(&mut self, _: Height, _: Bytes) {}
         fn answer(&mut self, caller: u8, answer: Result<Outcome, PublishError>) {
             self.answers.push((caller, answer));
         }
@@ -233,7 +233,7 @@ mod tests {
 
         for caller in [1, 2] {
             let call = Publish {
-                height: 1,
+                height: Height(1),
                 note: Default::default(),
                 bytes: vec![caller; 100].into(),
                 may_leap: false,
@@ -245,7 +245,7 @@ mod tests {
         assert_eq!(host.signing, [hash]);
         assert!(host.answers.is_empty(), "{:?}", host.answers);
 
-        dispatcher.handle_saved(now, host, 1, Ok(()));
+        dispatcher.handle_saved(now, host, Height(1), Ok(()));
         let answers: Vec<_> = host.answers.drain(..).map(|(to, it)| (to, it.unwrap())).collect();
         assert_eq!(answers, [(1, Outcome::Signed { hash }), (2, Outcome::Taken { hash })]);
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_mesh::{Backend, BlockHash, Done, Event, Fetched, Job, Mesh};
+use rhizome_mesh::{Backend, BlockHash, Done, Event, Fetched, Height, Job, Mesh};
 
 use crate::{Publish, PublishError};
 
@@ -37,7 +37,7 @@ pub trait Environment {
     fn check_signing(&mut self, now: Time, call: &Publish) -> Result<(), PublishError>;
 
     /// See [`Host::handle_accepted`](crate::Host::handle_accepted).
-    fn handle_accepted(&mut self, height: u64, bytes: Bytes);
+    fn handle_accepted(&mut self, height: Height, bytes: Bytes);
 
     fn answer(&mut self, reply: Self::Reply, answer: Result<Outcome, PublishError>);
 

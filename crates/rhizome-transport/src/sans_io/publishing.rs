@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_mesh::{BlockHash, PublishError as Refused, Roster};
+use rhizome_mesh::{BlockHash, Height, PublishError as Refused, Roster};
 use rhizome_trace::Stage;
 use serde::{Deserialize, Serialize};
 use tracing::info;
@@ -19,7 +19,7 @@ const MAX_QUEUED: usize = 8;
 /// A call to publish.
 pub struct Publish {
     /// The block's height.
-    pub height: u64,
+    pub height: Height,
     /// The [note](crate::Header::note) for the other members' judges.
     pub note: Bytes,
     /// The block.
@@ -38,7 +38,7 @@ impl Publish {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Published {
     /// The block's height.
-    pub height: u64,
+    pub height: Height,
     /// BLAKE3 of its bytes.
     pub hash: BlockHash,
     /// Its length in bytes.
@@ -50,13 +50,13 @@ pub struct Published {
 
 /// The bytes of a block that has been signed before.
 pub struct Repeat {
-    pub height: u64,
+    pub height: Height,
     pub hash: BlockHash,
     pub bytes: Bytes,
 }
 
 /// Holds as many heights as the mesh has agreed to publish at once.
-pub struct Publishing<R>(BTreeMap<u64, Waiting<R>>);
+pub struct Publishing<R>(BTreeMap<Height, Waiting<R>>);
 
 struct Waiting<R> {
     first: R,
@@ -93,7 +93,7 @@ impl<R> Publishing<R> {
     }
 
     /// The mesh has hashed and signed a block.
-    pub fn record_hash(&mut self, height: u64, hash: BlockHash) {
+    pub fn record_hash(&mut self, height: Height, hash: BlockHash) {
         self.0.entry(height).and_modify(|waiting| waiting.hash = hash);
     }
 
@@ -102,13 +102,13 @@ impl<R> Publishing<R> {
         now: Time,
         env: &mut impl Environment<Reply = R>,
         vitals: &mut Vitals,
-        height: u64,
+        height: Height,
         result: Result<(), PublishError>,
     ) {
         let Some(Waiting { first, since, hash, queued }) = self.0.remove(&height) else { return };
         if result.is_ok() {
             vitals.signing.observe((now - since).as_secs_f64());
-            info!(height, took = ?(now - since), "signed and synced a block");
+            info!(height = height.0, took = ?(now - since), "signed and synced a block");
         }
         env.answer(first, result.map(|()| Outcome::Signed { hash }));
         for (call, reply) in queued {
@@ -147,7 +147,7 @@ impl<R> Publishing<R> {
         }
     }
 
-    fn wait(&mut self, now: Time, height: u64, hash: BlockHash, first: R) {
+    fn wait(&mut self, now: Time, height: Height, hash: BlockHash, first: R) {
         self.0.insert(height, Waiting { first, since: now, hash, queued: Vec::new() });
     }
 }
@@ -160,7 +160,7 @@ fn accept(now: Time, env: &mut impl Environment, call: Publish) -> Result<(), Pu
     if env.mesh().header(height).is_none()
         && let Err(error) = env.check_signing(now, &call)
     {
-        env.mesh().recorder().stage(now, height, Stage::Refused(error.to_string().into()));
+        env.mesh().recorder().stage(now, height.0, Stage::Refused(error.to_string().into()));
         return Err(error);
     }
     env.mesh().publish_with_note(now, height, call.note, call.bytes.clone()).map_err(refused)?;
@@ -170,14 +170,14 @@ fn accept(now: Time, env: &mut impl Environment, call: Publish) -> Result<(), Pu
 
 impl PublishError {
     /// The mesh's refusal to sign for a height, as a caller is told of it.
-    pub(crate) fn of(why: Refused, height: u64, roster: &Roster) -> PublishError {
+    pub(crate) fn of(why: Refused, height: Height, roster: &Roster) -> PublishError {
         match why {
             Refused::Taken { hash } => PublishError::Conflict { hash },
             Refused::NotProducer => PublishError::NotProducer,
             Refused::Empty => PublishError::Empty,
             Refused::LongNote => PublishError::LongNote,
             Refused::TooLarge => PublishError::TooLarge { max: roster.max_block_size() },
-            Refused::BadHeight if height == 0 => PublishError::BadHeight,
+            Refused::BadHeight if height == Height::ZERO => PublishError::BadHeight,
             Refused::BadHeight => PublishError::TooOld,
             Refused::Busy | Refused::InProgress => PublishError::Busy,
         }

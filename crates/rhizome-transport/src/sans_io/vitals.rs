@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use prometheus_client::metrics::histogram::Histogram;
 use rhizome_link::Time;
+use rhizome_mesh::Height;
 
 /// How many live blocks the status looks back over: about a minute's.
 const RECENT_BLOCKS: usize = 32;
@@ -24,14 +25,14 @@ pub struct Vitals {
     /// From the call to publish until the block is signed and synced.
     pub signing: Histogram,
     /// The last height that was refused as too old, unless a block has been signed since.
-    pub refused_height: Option<u64>,
+    pub refused_height: Option<Height>,
     /// When a block was last stored.
     pub last_stored: Option<Time>,
     /// The last turn of the packet thread, and the longest gap between two since a block was stored.
     last_turn: Option<Time>,
     longest_gap: Duration,
     /// A height whose trace should be saved.
-    pub(super) late: Option<u64>,
+    pub(super) late: Option<Height>,
     /// Pairs of conflicting things that a producer signed.
     pub equivocations: u64,
     /// When a neighbour last sent a header that the roster does not allow.
@@ -58,7 +59,7 @@ impl Default for Vitals {
 }
 
 impl Vitals {
-    pub(super) fn note_stored(&mut self, now: Time, height: u64, age: Option<Duration>) {
+    pub(super) fn note_stored(&mut self, now: Time, height: Height, age: Option<Duration>) {
         self.last_stored = Some(now);
         // A header that waited in the socket of a paused process understates its age.
         let unseen = std::mem::take(&mut self.longest_gap);

@@ -534,10 +534,11 @@ mod tests {
     use super::*;
     use crate::backend::Ristretto;
     use crate::fixtures::{PRODUCER, at, header};
+    use crate::names::Height;
 
     /// A block of one generation of four pieces, with a manifest on its way to a worker.
     fn assembly() -> Assembly<Ristretto> {
-        let id = BlockId { height: 1, attempt: 1 };
+        let id = BlockId { height: Height(1), attempt: 1 };
         let mut block = Assembly::new(at(0), id, header(1, 4 * 1323), PRODUCER);
         assert_eq!(block.count_manifest(at(0), 0, Bytes::from("manifest")), Change::Same);
         block

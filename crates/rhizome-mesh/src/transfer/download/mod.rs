@@ -303,7 +303,8 @@ impl Download {
             };
             let (height, generation) = (view.block.id().height, generation as u16);
             let (from, to) = (neighbour.id.0, to.id.0);
-            view.trace.record(view.now, Event::Moved { height, generation, from, to, way });
+            view.trace
+                .record(view.now, Event::Moved { height: height.0, generation, from, to, way });
         }
         if delay == Delay::Repair {
             self.pull(view, generation, source, false, review);
@@ -407,8 +408,10 @@ impl Download {
             };
             let (height, generation) = (view.block.id().height, generation as u16);
             let took_ms = (view.now - first_at).as_millis() as u32;
-            view.trace
-                .record(view.now, Event::Completed { height, generation, from, way, took_ms });
+            view.trace.record(
+                view.now,
+                Event::Completed { height: height.0, generation, from, way, took_ms },
+            );
         }
         self.drop_hedges(view.now, generation);
         let Some(request) = self.generations[generation].request else { return };
