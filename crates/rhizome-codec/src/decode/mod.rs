@@ -10,13 +10,11 @@ mod exchange;
 
 use std::cell::RefCell;
 
-use curve25519_dalek::Scalar;
-
 use self::eliminate::Elimination;
 use self::exchange::Tableau;
 use crate::field::{self, Element};
 use crate::geometry::piece_capacity;
-use crate::kernel::{Factors, Limbs, Lines, Weights};
+use crate::kernel::{Limbs, Lines, Weights};
 use crate::{DecodeError, GENERATION_PIECES, Kernel, VerifiedPiece, source};
 
 thread_local! {
@@ -98,7 +96,9 @@ fn solve(
         std::array::from_fn(|at| open_columns.get(at).map_or(0, |&open| tableau.get(row, open)))
     };
     let weights: Vec<_> = open_rows.iter().map(right_side).collect();
-    kernel.transform(&weights, known, pieces, solved, width);
+    if !weights.is_empty() {
+        kernel.transform(Limbs::ONE, &weights, known, pieces, solved, width);
+    }
     let matrix: Vec<_> = open_rows.iter().map(left_side).collect();
     let elimination = Elimination::new(&matrix, solved, width, triangles).ok()?;
 
@@ -123,13 +123,10 @@ fn solve(
         weights
     };
     let weights: Vec<_> = tableau.pivots().iter().map(|pivot| weights_of(pivot.row)).collect();
-    kernel.transform(&weights, known, pieces, solved, width);
-
-    // Both the transform and this product divide by R.
-    let (r, scale): (Scalar, _) = (Limbs::ONE.to_scalar(), &mut Factors::default());
-    scale.fill(Limbs::from_scalar(&(inverse * product * r * r)));
+    let r = Limbs::ONE.to_scalar();
+    let scale = Limbs::from_scalar(&(inverse * product * r * r));
+    kernel.transform(scale, &weights, known, pieces, solved, width);
     for (line, pivot) in tableau.pivots().iter().enumerate() {
-        kernel.combine(scale, line..line + 1, solved, line, 0..width);
         solved.store(line, &mut elements);
         take(pivot.column, &elements);
     }

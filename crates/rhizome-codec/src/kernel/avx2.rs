@@ -9,7 +9,8 @@ use std::mem::transmute;
 use std::ops::Range;
 
 use super::limbs::{
-    Factors, LINES, Lines, ORDER, ORDER_NEGATED_INVERSE, Vector, Weights, groups, signed_terms,
+    Factors, LINES, Limbs, Lines, ORDER, ORDER_NEGATED_INVERSE, Vector, WEIGHT_OFFSET, Weights,
+    groups,
 };
 use super::residues::{PRIME, PRIME_INVERSE, Residues};
 use super::{Instructions, Kernel};
@@ -81,8 +82,11 @@ pub(super) fn combine(
     }
 }
 
+/// A weighted sum is not reduced. Each of its twelve half limbs multiplies `scale`, shifted to that
+/// half's place modulo ℓ, which leaves only two halves to reduce.
 #[target_feature(enable = "avx2")]
 pub(super) fn transform(
+    scale: Limbs,
     weights: &[Weights],
     from: &Lines,
     terms: usize,
@@ -90,30 +94,38 @@ pub(super) fn transform(
     width: usize,
 ) {
     let (add, times) = (|a, b| _mm256_add_epi64(a, b), |a, b| _mm256_mul_epu32(a, b));
-    let (rows, mut halves) = (signed_terms(weights), [[splat(0); 10]; 2 * LINES]);
-    let mut negated = Vector::default();
+    let scales: [_; 12] = std::array::from_fn(|half| {
+        let Limbs(limbs) = scale.shifted((half as u32 + 2) * HALF_BITS as u32);
+        halves(|i| splat(limbs[i]))
+    });
+    let add_term = |columns: &mut [__m256i; 12], weight, halves: &[__m256i; 10]| {
+        let (low, high) = (opaque(even(weight)), opaque(odd(weight)));
+        unroll!(i in halves {
+            columns[i] = opaque(add(columns[i], times(low, halves[i])));
+            columns[i + 1] = opaque(add(columns[i + 1], times(high, halves[i])));
+        });
+    };
+    let mut lines = [[splat(0); 10]; LINES];
     for quad in groups(0..width, 4) {
-        let (strip, side) = (quad / 2, quad % 2);
-        for (term, vector) in from.0[strip][..terms].iter().enumerate() {
-            vector.negate(&mut negated);
-            for (place, vector) in [(term, vector), (LINES + term, &negated)] {
-                unroll!(i in limbs {
-                    let limb = load(&vector.0, i, side);
-                    (halves[place][2 * i], halves[place][2 * i + 1]) = (even(limb), odd(limb));
-                });
-            }
+        let (strip, side, mut offset) = (quad / 2, quad % 2, [splat(0); 12]);
+        for (line, Vector(limbs)) in lines.iter_mut().zip(&from.0[strip][..terms]) {
+            *line = halves(|i| load(limbs, i, side));
         }
-        for (row, out) in rows.iter().zip(&mut to.0[strip]) {
-            let mut columns = [splat(0); 20];
-            for &(weight, term) in &row[..terms] {
-                let (low, high) = (opaque(even(splat(weight))), opaque(odd(splat(weight))));
-                unroll!(i in halves {
-                    let half = halves[term % (2 * LINES)][i];
-                    columns[i] = opaque(add(columns[i], times(low, half)));
-                    columns[i + 1] = opaque(add(columns[i + 1], times(high, half)));
-                });
+        let Vector(negated) = Vector::negated_sum(&from.0[strip], terms);
+        add_term(&mut offset, splat(WEIGHT_OFFSET), &halves(|i| load(&negated, i, side)));
+        for (weights, out) in weights.iter().zip(&mut to.0[strip]) {
+            let mut columns = offset;
+            for (&weight, line) in weights.iter().zip(&lines[..terms]) {
+                add_term(&mut columns, add(splat(weight as u64), splat(WEIGHT_OFFSET)), line);
             }
-            reduce_columns(columns, &mut out.0, side);
+            let (mut scaled, mut carry) = ([splat(0); 20], splat(0));
+            for (&column, scale) in columns.iter().zip(&scales) {
+                let column = add(column, carry);
+                let half = opaque(even(column));
+                carry = odd(column);
+                unroll!(i in halves { scaled[i] = opaque(add(scaled[i], times(half, scale[i]))) });
+            }
+            reduce_columns::<2, _>(scaled, &mut out.0, side);
         }
     }
 }
@@ -200,19 +212,19 @@ fn reduce<const N: usize>(sums: &Pairs<__m256i>, out: &mut [[u64; N]; 5], quad: 
         columns[2 * i + 1] = subtract(mixed[i], add(evens[i], odds[i]));
         columns[2 * i + 2] = odds[i];
     });
-    reduce_columns(columns, out, quad);
+    reduce_columns::<10, _>(columns, out, quad);
 }
 
-/// The same steps as the portable reduction.
+/// The steps of the portable reduction, for so many `HALVES`. Ten of them divide by R.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn reduce_columns<const N: usize>(
+fn reduce_columns<const HALVES: usize, const N: usize>(
     mut columns: [__m256i; 20],
     out: &mut [[u64; N]; 5],
     quad: usize,
 ) {
     let add = |a, b| _mm256_add_epi64(a, b);
-    unroll!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] {
+    unroll!(i in halves { if i < HALVES {
         let multiple = even(_mm256_mul_epu32(columns[i], splat(ORDER_NEGATED_INVERSE & HALF_MASK)));
         // The other half limbs of ℓ are zero.
         unroll!(j in [0, 1, 2, 3, 4, 9] {
@@ -220,14 +232,23 @@ fn reduce_columns<const N: usize>(
             columns[i + j] = add(columns[i + j], _mm256_mul_epu32(multiple, order));
         });
         columns[i + 1] = add(columns[i + 1], odd(columns[i]));
-    });
-    unroll!(i in [10, 11, 12, 13, 14, 15, 16, 17, 18] {
+    } });
+    let columns = &mut columns[HALVES..];
+    unroll!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8] {
         columns[i + 1] = add(columns[i + 1], odd(columns[i]));
     });
     unroll!(limb in limbs {
-        let (low, high) = (even(columns[10 + 2 * limb]), even(columns[11 + 2 * limb]));
+        let (low, high) = (even(columns[2 * limb]), even(columns[2 * limb + 1]));
         store(&mut out[limb], quad, add(low, _mm256_slli_epi64::<HALF_BITS>(high)));
     });
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn halves(limb: impl Fn(usize) -> __m256i) -> [__m256i; 10] {
+    let mut halves = [splat(0); 10];
+    unroll!(i in limbs { (halves[2 * i], halves[2 * i + 1]) = (even(limb(i)), odd(limb(i))) });
+    halves
 }
 
 #[inline]

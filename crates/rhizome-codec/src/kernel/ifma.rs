@@ -5,8 +5,8 @@ use std::mem::transmute;
 use std::ops::Range;
 
 use super::limbs::{
-    Factors, LANES, LIMB_BITS, LIMB_MASK, LINES, Lines, ORDER, ORDER_NEGATED_INVERSE, Vector,
-    Weights, groups, signed_terms,
+    Factors, LANES, LIMB_BITS, LIMB_MASK, Limbs, Lines, ORDER, ORDER_NEGATED_INVERSE, Vector,
+    WEIGHT_OFFSET, Weights, groups,
 };
 use super::{Instructions, Kernel};
 
@@ -35,34 +35,35 @@ pub(super) fn combine(
         for term in terms.clone() {
             sums.add_product(|i| splat(factors.0[i][term]), |j| load(strip[term].0[j]));
         }
-        strip[line].0 = sums.reduce();
+        strip[line].0 = sums.reduce::<5>();
     }
 }
 
+/// A weighted sum is not reduced. Each of its six limbs multiplies `scale`, shifted to that limb's
+/// place modulo ℓ, which leaves only two limbs to reduce.
 #[target_feature(enable = "avx512ifma")]
 pub(super) fn transform(
+    scale: Limbs,
     weights: &[Weights],
     from: &Lines,
     terms: usize,
     to: &mut Lines,
     width: usize,
 ) {
-    let (rows, mut signed) = (signed_terms(weights), [Vector::default(); 2 * LINES]);
+    let scales = [2, 3, 4, 5, 6, 7].map(|limbs| scale.shifted(limbs * LIMB_BITS));
     for strip in groups(0..width, LANES) {
-        for (term, vector) in from.0[strip][..terms].iter().enumerate() {
-            signed[term] = *vector;
-            vector.negate(&mut signed[LINES + term]);
-        }
-        for (row, out) in rows.iter().zip(&mut to.0[strip]) {
-            let mut sums = Sums::new();
-            for &(weight, term) in &row[..terms] {
-                let (weight, Vector(limbs)) = (splat(weight), &signed[term % (2 * LINES)]);
-                unroll!(i in limbs {
-                    sums.low[i] = _mm512_madd52lo_epu64(sums.low[i], weight, load(limbs[i]));
-                    sums.high[i] = _mm512_madd52hi_epu64(sums.high[i], weight, load(limbs[i]));
-                });
+        let (lines, mut offset) = (&from.0[strip][..terms], Sums::new());
+        let Vector(negated) = Vector::negated_sum(&from.0[strip], terms);
+        offset.add_row(0, splat(WEIGHT_OFFSET), |j| load(negated[j]));
+        for (weights, out) in weights.iter().zip(&mut to.0[strip]) {
+            let mut sums = offset;
+            for (&weight, Vector(limbs)) in weights.iter().zip(lines) {
+                let weight = _mm512_add_epi64(splat(weight as u64), splat(WEIGHT_OFFSET));
+                sums.add_row(0, weight, |j| load(limbs[j]));
             }
-            out.0 = sums.reduce();
+            let (limbs, mut scaled) = (carry::<6>(&sums.columns()), Sums::new());
+            unroll!(i in [0, 1, 2, 3, 4, 5] { scaled.add_row(0, limbs[i], |j| splat(scales[i].0[j])) });
+            out.0 = scaled.reduce::<2>();
         }
     }
 }
@@ -73,7 +74,7 @@ pub(super) fn multiply(product: &mut Factors, by: &Factors, places: Range<usize>
         let limb = |factors: &Factors, limb: usize| load(factors.0[limb].as_chunks().0[group]);
         let mut sums = Sums::new();
         sums.add_product(|i| limb(product, i), |j| limb(by, j));
-        for (limbs, lanes) in product.0.iter_mut().zip(sums.reduce()) {
+        for (limbs, lanes) in product.0.iter_mut().zip(sums.reduce::<5>()) {
             limbs.as_chunks_mut().0[group] = lanes;
         }
     }
@@ -81,6 +82,7 @@ pub(super) fn multiply(product: &mut Factors, by: &Factors, places: Range<usize>
 
 /// The low and the high 52 bits of limb products, summed by column. Keeping the two apart halves the
 /// chains of dependent instructions. A column takes 5 × 32 of each, so it stays below 2^61.
+#[derive(Clone, Copy)]
 struct Sums {
     low: [__m512i; 9],
     high: [__m512i; 9],
@@ -97,25 +99,36 @@ impl Sums {
     #[target_feature(enable = "avx512ifma")]
     fn add_product(&mut self, left: impl Fn(usize) -> __m512i, right: impl Fn(usize) -> __m512i) {
         let right = [right(0), right(1), right(2), right(3), right(4)];
-        unroll!(i in limbs {
-            let left = left(i);
-            unroll!(j in limbs {
-                self.low[i + j] = _mm512_madd52lo_epu64(self.low[i + j], left, right[j]);
-                self.high[i + j] = _mm512_madd52hi_epu64(self.high[i + j], left, right[j]);
-            });
+        unroll!(i in limbs { self.add_row(i, left(i), |j| right[j]) });
+    }
+
+    /// Adds the product of one limb and a number, from this column on.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    fn add_row(&mut self, column: usize, limb: __m512i, number: impl Fn(usize) -> __m512i) {
+        unroll!(j in limbs {
+            self.low[column + j] = _mm512_madd52lo_epu64(self.low[column + j], limb, number(j));
+            self.high[column + j] = _mm512_madd52hi_epu64(self.high[column + j], limb, number(j));
         });
     }
 
-    /// The same steps as the portable reduction.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    fn reduce(self) -> [[u64; LANES]; 5] {
+    fn columns(self) -> [__m512i; 10] {
         let mut columns = [splat(0); 10];
         for i in 0..9 {
             columns[i] = _mm512_add_epi64(columns[i], self.low[i]);
             columns[i + 1] = self.high[i];
         }
-        unroll!(i in limbs {
+        columns
+    }
+
+    /// The steps of the portable reduction, for so many `LIMBS`. Five of them divide by R.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    fn reduce<const LIMBS: usize>(self) -> [[u64; LANES]; 5] {
+        let mut columns = self.columns();
+        unroll!(i in limbs { if i < LIMBS {
             let multiple = _mm512_madd52lo_epu64(splat(0), columns[i], splat(ORDER_NEGATED_INVERSE));
             for j in [0, 1, 2, 4] {
                 let order = splat(ORDER[j]);
@@ -123,16 +136,23 @@ impl Sums {
                 columns[i + j + 1] = _mm512_madd52hi_epu64(columns[i + j + 1], multiple, order);
             }
             columns[i + 1] = _mm512_add_epi64(columns[i + 1], _mm512_srli_epi64::<LIMB_BITS>(columns[i]));
-        });
-        let (mut limbs, mut carry) = ([splat(0); 5], splat(0));
-        for (limb, &column) in limbs.iter_mut().zip(&columns[5..]) {
-            let column = _mm512_add_epi64(column, carry);
-            *limb = _mm512_and_si512(column, splat(LIMB_MASK));
-            carry = _mm512_srli_epi64::<LIMB_BITS>(column);
-        }
+        } });
         // SAFETY: both types are 320 bytes of plain integers.
-        unsafe { transmute::<[__m512i; 5], [[u64; LANES]; 5]>(limbs) }
+        unsafe { transmute::<[__m512i; 5], [[u64; LANES]; 5]>(carry(&columns[LIMBS..])) }
     }
+}
+
+/// Turns the first `N` columns into limbs.
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn carry<const N: usize>(columns: &[__m512i]) -> [__m512i; N] {
+    let (mut limbs, mut carry) = ([splat(0); N], splat(0));
+    for (limb, &column) in limbs.iter_mut().zip(columns) {
+        let column = _mm512_add_epi64(column, carry);
+        *limb = _mm512_and_si512(column, splat(LIMB_MASK));
+        carry = _mm512_srli_epi64::<LIMB_BITS>(column);
+    }
+    limbs
 }
 
 #[inline]

@@ -22,6 +22,11 @@ pub(super) const ORDER_NEGATED_INVERSE: u64 = 0x5_1da3_1254_7e1b;
 /// A weight is within ± this power of two, so that it fits one limb.
 pub(crate) const MAX_WEIGHT_BITS: u32 = 50;
 
+/// The vector multipliers take no signs, so each weight has this added. One more term, the negated
+/// sum of all lines, takes it off again.
+#[cfg(target_arch = "x86_64")]
+pub(super) const WEIGHT_OFFSET: u64 = 1 << MAX_WEIGHT_BITS;
+
 /// A small integer for each line.
 pub(crate) type Weights = [i64; LINES];
 
@@ -77,6 +82,16 @@ impl Limbs {
     /// The number modulo ℓ, in constant time.
     pub(crate) fn to_scalar(self) -> Scalar {
         field::to_scalar(&self.to_words())
+    }
+
+    /// The number times `2^bits / R²`, for at most 504 bits.
+    #[cfg(target_arch = "x86_64")]
+    pub(super) fn shifted(self, bits: u32) -> Self {
+        [bits / 2, bits.div_ceil(2)].into_iter().fold(self, |number, bits| {
+            let mut power = [0; 5];
+            power[(bits / LIMB_BITS) as usize] = 1 << (bits % LIMB_BITS);
+            super::inner_product([(number, Self(power))])
+        })
     }
 
     #[inline]
@@ -144,14 +159,6 @@ impl Lines {
         let vector = &mut self.0[position / LANES][line];
         unroll!(limb in limbs { vector.0[limb][position % LANES] = value.0[limb] });
     }
-}
-
-/// A weight's magnitude, and where its term is among lines that are followed by their negations.
-#[cfg(target_arch = "x86_64")]
-#[inline(always)]
-pub(super) fn signed_terms(weights: &[Weights]) -> Vec<[(u64, usize); LINES]> {
-    let term = |line, weight: i64| (weight.unsigned_abs(), line + LINES * usize::from(weight < 0));
-    weights.iter().map(|weights| std::array::from_fn(|line| term(line, weights[line]))).collect()
 }
 
 /// The aligned groups of `size` that cover `range`.

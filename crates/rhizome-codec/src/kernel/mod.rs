@@ -140,10 +140,11 @@ impl Kernel {
         }
     }
 
-    /// Sets line `i` of `to` to `Σ weights[i][t] · from[t] / R` over the first `terms` lines, in the
-    /// first `width` positions.
+    /// Sets line `i` of `to` to `scale · Σ weights[i][t] · from[t] / R²` over the first `terms` lines,
+    /// in the first `width` positions.
     pub(crate) fn transform(
         self,
+        scale: Limbs,
         weights: &[Weights],
         from: &Lines,
         terms: usize,
@@ -152,13 +153,17 @@ impl Kernel {
     ) {
         assert!(terms <= LINES);
         match self.0 {
-            Instructions::Portable => portable::transform(weights, from, terms, to, width),
+            Instructions::Portable => portable::transform(scale, weights, from, terms, to, width),
             #[cfg(target_arch = "x86_64")]
             // SAFETY: this kernel was detected.
-            Instructions::Avx2 => unsafe { avx2::transform(weights, from, terms, to, width) },
+            Instructions::Avx2 => unsafe {
+                avx2::transform(scale, weights, from, terms, to, width)
+            },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: this kernel was detected.
-            Instructions::Ifma => unsafe { ifma::transform(weights, from, terms, to, width) },
+            Instructions::Ifma => unsafe {
+                ifma::transform(scale, weights, from, terms, to, width)
+            },
         }
     }
 

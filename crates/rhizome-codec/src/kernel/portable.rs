@@ -22,6 +22,7 @@ pub(super) fn combine(
 }
 
 pub(super) fn transform(
+    scale: Limbs,
     weights: &[Weights],
     from: &Lines,
     terms: usize,
@@ -39,7 +40,7 @@ pub(super) fn transform(
             let products = weights.iter().zip(&values).map(|(&weight, both)| {
                 (short(weight.unsigned_abs()), both[usize::from(weight < 0)])
             });
-            to.set(line, position, inner_product(products));
+            to.set(line, position, inner_product([(scale, inner_product(products))]));
         }
     }
 }

@@ -59,14 +59,15 @@ impl Lines {
 }
 
 impl Vector {
-    /// 2ℓ less each number.
+    /// The sum of the first `terms` lines of a strip, negated.
     #[cfg(target_arch = "x86_64")]
-    pub(super) fn negate(&self, out: &mut Self) {
+    pub(super) fn negated_sum(strip: &[Self; LINES], terms: usize) -> Self {
+        let (mut sum, lines) =
+            (Self::default(), std::array::from_fn::<_, LINES, _>(|line| line as u8));
         with_words!(W => for lane in (0..LANES).step_by(W::COUNT) {
-            let Numbers(mut limbs) = Numbers::<W>::load(self, lane);
-            unroll!(i in limbs { limbs[i] = W::splat(2 * ORDER[i]).sub(limbs[i]) });
-            Numbers(limbs).carry().store(out, lane);
+            Numbers::<W>::signed_sum(strip, lane, [&[], &lines[..terms]]).store(&mut sum, lane);
         });
+        sum
     }
 }
 

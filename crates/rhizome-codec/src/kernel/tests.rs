@@ -139,9 +139,11 @@ fn transforms_match_dalek() {
         let random =
             std::array::from_fn(|_| rng.random_range(-MOST..=MOST) >> rng.random_range(0..50));
         let weights = [[MOST; LINES], [MOST - 1; LINES], [-MOST; LINES], [0; LINES], random];
+        let scale = values[rng.random_range(0..values.len())];
         let expected = |weights: &Weights, position: usize| {
             let weight = |t: usize| field::to_scalar(&field::from_integer(weights[t]));
-            (0..terms).map(|t| weight(t) * values[t * LEN + position]).sum::<Scalar>() * over_r
+            let sum: Scalar = (0..terms).map(|t| weight(t) * values[t * LEN + position]).sum();
+            scale * sum * over_r * over_r
         };
         for (form, _) in forms(LEN, rng) {
             for kernel in Kernel::available() {
@@ -151,7 +153,7 @@ fn transforms_match_dalek() {
                 for (index, value) in values.iter().enumerate() {
                     from.set(index / LEN, index % LEN, form(value));
                 }
-                kernel.transform(&weights, &from, terms, &mut to, LEN);
+                kernel.transform(form(&scale), &weights, &from, terms, &mut to, LEN);
                 for (line, weights) in weights.iter().enumerate() {
                     (0..LEN)
                         .for_each(|at| assert_is(to.get(line, at), expected(weights, at), kernel));
