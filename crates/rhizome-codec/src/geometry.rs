@@ -15,7 +15,7 @@ pub const MAX_BLOCK_LEN: usize = 64 << 20;
 /// The most elements in a piece: enough to fill a 9,000-byte jumbo frame.
 pub const MAX_WIDTH: usize = 280;
 
-/// The most parity generations in a block. The work of using them grows with the square of this.
+/// The most parity generations in a block.
 pub const MAX_PARITY: usize = 64;
 
 /// A narrower piece may have no room for a generation's commitments and their signature.

@@ -6,16 +6,15 @@
 
 use std::ops::Range;
 
-use reed_solomon_simd::engine::{DefaultEngine, Engine, GfElement, tables, utils};
-use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+use reed_solomon_simd::ReedSolomonEncoder;
+use reed_solomon_simd::engine::{
+    DefaultEngine, Engine, GF_MODULUS, GfElement, ShardsRefMut, tables, utils,
+};
 
-use crate::{Geometry, MAX_PARITY, ParityError};
+use crate::{Geometry, ParityError};
 
 /// The code works on runs of 32 symbols of GF(2^16): their low bytes, and then their high bytes.
 pub(crate) const RUN_BYTES: usize = 64;
-const RUN_SYMBOLS: usize = RUN_BYTES / 2;
-/// Room for one symbol for each parity generation.
-const UNIT_BYTES: usize = MAX_PARITY.div_ceil(RUN_SYMBOLS) * RUN_BYTES;
 
 /// So many bytes of every generation are worked on at once, which keeps them in the cache.
 const SLICE_BYTES: usize = 64 * RUN_BYTES;
@@ -62,25 +61,21 @@ pub fn restore(
     let parity: Vec<_> = parity.take(missing.len()).collect();
     if parity.iter().any(|(_, shard)| shard.len() != geometry.parity_len()) {
         return Err(ParityError::Shape);
+    } else if parity.len() < missing.len() {
+        return Err(ParityError::Code(reed_solomon_simd::Error::NotEnoughShards {
+            original_count: sources.len(),
+            original_received_count: sources.len() - missing.len(),
+            recovery_received_count: parity.len(),
+        }));
     }
 
     // The code is linear. Take from a parity generation what the sources at hand put into it, and
-    // the residue is a combination of the few missing ones alone. That costs a quarter of a general
-    // decode.
-    let weights = weights(geometry, &sources, parity.iter().map(|shard| shard.0))?;
+    // the residue is a combination of the missing ones alone.
+    let mut solver = Solver::new(geometry, &missing, &Vec::from_iter(parity.iter().map(|it| it.0)));
     let mut restored: Vec<_> = missing.iter().map(|_| room(geometry)).collect();
-    let (engine, mut residue, mut term) = (DefaultEngine::new(), Vec::new(), Vec::new());
     encode(geometry, &sources, |slice, known| {
-        restored.iter_mut().for_each(|bytes| bytes.resize(slice.end, 0));
-        for (column, &(index, shard)) in parity.iter().enumerate() {
-            shard[slice.clone()].as_chunks().0.clone_into(&mut residue);
-            utils::xor(&mut residue, known[index].as_chunks().0);
-            for (bytes, weights) in restored.iter_mut().zip(&weights) {
-                term.clone_from(&residue);
-                engine.mul(&mut term, weights[column]);
-                utils::xor(bytes[slice.clone()].as_chunks_mut().0, &term);
-            }
-        }
+        let terms = parity.iter().map(|&(index, shard)| [&shard[slice.clone()], known[index]]);
+        solver.solve(slice.len(), terms, &mut restored);
     })?;
     let split = |(generation, bytes)| Ok((generation, split(geometry, generation, bytes)?));
     missing.into_iter().zip(restored).map(split).collect()
@@ -88,7 +83,7 @@ pub fn restore(
 
 /// Builds the code's tables, which would otherwise delay the first block.
 pub fn prepare_parity() {
-    _ = (tables::get_log_walsh(), DefaultEngine::new());
+    DefaultEngine::new();
 }
 
 /// Codes the sources, with zeros for any that are missing, and shows `take` each slice of the
@@ -115,32 +110,80 @@ fn encode(
     Ok(())
 }
 
-/// For each missing source, the logarithm of each parity generation's weight in it.
+/// Finds the missing sources from the residues, by Forney's formula, in the time of one encode.
 ///
-/// One tiny decode finds them all: the sources at hand are zero, and the `n`th parity generation is
-/// one at its `n`th symbol. No weight is zero, or fewer generations than there are sources would
-/// decide one.
-fn weights<T>(
-    geometry: Geometry,
-    sources: &[Option<T>],
-    parity: impl Iterator<Item = usize>,
-) -> Result<Vec<Vec<GfElement>>, ParityError> {
-    let mut decoder =
-        ReedSolomonDecoder::new(geometry.sources(), geometry.parity_count(), UNIT_BYTES)?;
-    for (index, _) in present(sources) {
-        decoder.add_original_shard(index, [0; UNIT_BYTES])?;
+/// The generations are the values of one polynomial: the parity at the first `span` points of the
+/// field, and the sources at the points after those. Let `Λ` vanish at the missing sources and the
+/// unused parity, and `S` at all the first points. A polynomial of degree below `span` then has the
+/// values `residue · Λ` at the first points, and `source · Λ' · S / S'` at the missing ones.
+struct Solver {
+    engine: DefaultEngine,
+    span: usize,
+    /// Points, each with the logarithm of the factor that its value is to be multiplied by.
+    residues: Vec<(usize, GfElement)>,
+    missing: Vec<(usize, GfElement)>,
+    polynomial: Vec<[u8; RUN_BYTES]>,
+    values: Vec<[u8; RUN_BYTES]>,
+}
+
+impl Solver {
+    /// `missing` must be in order.
+    fn new(geometry: Geometry, missing: &[usize], parity: &[usize]) -> Self {
+        let span = geometry.parity_count().next_power_of_two();
+        let first = Vec::from_iter(0..span);
+        let missing = missing.iter().map(|source| span + source);
+        let unused = (0..span).filter(|point| !parity.contains(point));
+        let erased = Vec::from_iter(unused.chain(missing.clone()));
+
+        // The logarithm of a polynomial with these roots, or at one of them of its derivative.
+        let (log, order) = (&tables::get_exp_log().log, i32::from(GF_MODULUS));
+        let log_at = |point: usize, roots: &[usize]| -> i32 {
+            let others = roots.iter().filter(|&&root| root != point);
+            others.map(|root| i32::from(log[point ^ root])).sum()
+        };
+        let factor = |point, logarithm: i32| (point, logarithm.rem_euclid(order) as GfElement);
+        let divided = |at| factor(at, log_at(0, &first) - log_at(at, &first) - log_at(at, &erased));
+        Self {
+            engine: DefaultEngine::new(),
+            span,
+            residues: parity.iter().map(|&at| factor(at, log_at(at, &erased))).collect(),
+            missing: missing.map(divided).collect(),
+            polynomial: Vec::new(),
+            values: Vec::new(),
+        }
     }
-    for (symbol, index) in parity.enumerate() {
-        let mut unit = [0; UNIT_BYTES];
-        unit[symbol / RUN_SYMBOLS * RUN_BYTES + symbol % RUN_SYMBOLS] = 1;
-        decoder.add_recovery_shard(index, unit)?;
+
+    /// Appends `len` bytes to each missing source. Each residue comes as the sum of two `terms`.
+    fn solve<'a>(
+        &mut self,
+        len: usize,
+        terms: impl Iterator<Item = [&'a [u8]; 2]>,
+        restored: &mut [Vec<u8>],
+    ) {
+        let Self { engine, span, polynomial, values, .. } = self;
+        let (span, runs) = (*span, len / RUN_BYTES);
+        polynomial.clear();
+        polynomial.resize(span * runs, [0; RUN_BYTES]);
+        for (&(point, factor), terms) in self.residues.iter().zip(terms) {
+            let residue = &mut polynomial[point * runs..][..runs];
+            terms.iter().for_each(|term| utils::xor(residue, term.as_chunks().0));
+            engine.mul(residue, factor);
+        }
+        engine.ifft(&mut ShardsRefMut::new(span, runs, polynomial), 0, span, span, 0);
+
+        let mut restored = restored.iter_mut();
+        for missing in self.missing.chunk_by(|a, b| a.0 / span == b.0 / span) {
+            let start = missing[0].0 / span * span;
+            let needed = missing[missing.len() - 1].0 + 1 - start;
+            values.clone_from(polynomial);
+            engine.fft(&mut ShardsRefMut::new(span, runs, values), 0, span, needed, start);
+            for (&(point, factor), bytes) in missing.iter().zip(&mut restored) {
+                let value = &mut values[(point - start) * runs..][..runs];
+                engine.mul(value, factor);
+                bytes.extend_from_slice(value.as_flattened());
+            }
+        }
     }
-    let log = &tables::get_exp_log().log;
-    let logarithms = |(_, runs): (usize, &[u8])| {
-        let symbols = runs.chunks(RUN_BYTES).flat_map(|run| run.iter().zip(&run[RUN_SYMBOLS..]));
-        symbols.map(|(&low, &high)| log[usize::from(u16::from_le_bytes([low, high]))]).collect()
-    };
-    Ok(decoder.decode()?.restored_original_iter().map(logarithms).collect())
 }
 
 fn room(geometry: Geometry) -> Vec<u8> {

@@ -6,7 +6,7 @@ use rhizome_codec::*;
 
 use crate::{BLOCK_LEN, Block, Outcome, timed};
 
-const PARITY: usize = 15;
+const PARITY: usize = MAX_PARITY;
 const RUNS: usize = 40;
 
 pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
@@ -33,7 +33,7 @@ pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
     );
 
     println!("{:>8}{:>10}{:>10}", "missing", "restore", "check");
-    for missing in [1, 4, 8, 12, PARITY] {
+    for missing in [1, 8, 16, 32, PARITY] {
         let (mut restoring, mut checking) = (f64::MAX, f64::MAX);
         for _ in 0..RUNS {
             let mut held: Vec<_> = all.iter().cloned().map(Some).collect();
