@@ -31,6 +31,21 @@ So most of the waste remains. It comes in mid-block, from hedges that both deliv
 
 ## A stall that this caused
 
-As first built, the bound held however long the pulls had been open. With hostile first hops, pulls of parity that nobody had could use it all up, and the one
-generation that a node lacked stayed with a withholding parent until the block was no longer live. One delivery took 4 s in four of six long runs of `hostile-around-victim`,
-which only the long tests showed. We inferred this mechanism from the code and from the cure, which ended the stall on all four seeds; no trace showed the pulls. It was the mistake of this whole round again: a belief that was never tested. The bound now holds only while generations are being completed.
+As first built, the bound held however long the pulls had been open, and one delivery took 4 s in four of six long runs of `hostile-around-victim`. The bound now holds only
+while generations are being completed.
+
+We first guessed that hostile first hops kept parity back. Then we took the cure out and printed the requests of the stalled node, on three seeds. All three showed the same, and it was not that:
+
+1. A neighbour claims every generation, the ten of reserve parity included, which the producer never released.
+2. The node pulls those from the liar. These pulls do not count, since the liar has delivered nothing. But each leaves the *honest* parent standing as a hedge, and that counts.
+3. Nine such hedges use up the allowance of a node that lacks one generation. That one stays with the liar, its parent, although ten peers have it.
+
+| The slowest delivery in 64 blocks, ms | Seed 1 | 2 | 3 |
+|---|--:|--:|--:|
+| The bound always holds | 4,015 | 4,019 | 4,097 |
+| **It lapses when no generation has been completed for 120 ms** | 765 | 666 | 828 |
+| Only senders that report a higher rank count | 736 | 677 | 703 |
+| Only pulls younger than a round trip and 120 ms count | 808 | 666 | 716 |
+
+All three end the stall. We kept the first for what the others would leave open, which we reasoned and did not run. A liar that first delivers one generation would be counted again under the second.
+The third lifts the bound whenever pulls are slow, and so behind a full downlink, where it matters most.

@@ -238,7 +238,7 @@ impl Download {
         let with_parity = view.is_live() && !view.block.has_false_parity();
         let count = if with_parity { self.generations.len() } else { view.block.sources() };
         // Any generation will do, so with parity about, far more can be late than the block lacks.
-        // But pulls that complete nothing are no reason to wait: they may all be for parity that never comes.
+        // Pulls that complete nothing are no reason to wait: a liar can claim parity that was never sent.
         let since = view.block.completed_since(1).max(self.pulled_enough_at.unwrap_or(view.now));
         let is_moving = view.now - since < lateness::SHORT * 2;
         let enough = if is_moving { view.block.lacking() + TAIL } else { usize::MAX };
