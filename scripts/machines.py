@@ -16,6 +16,8 @@ import signal
 import statistics
 import subprocess
 import time
+import tomllib
+import urllib.request
 from pathlib import Path
 
 FIRST_PORT = 7000
@@ -163,6 +165,16 @@ class Machine:
                 self.note("traffic", node=node, received_bytes=received, sent_bytes=sent)
         self.traffic = traffic
 
+    def save_traces(self):
+        """Copies each honest node's flight recorder, for `rhizome explain --from`."""
+        for node in (node for node in self.cpu_ms if "hostile" not in self.nodes[node]):
+            api = tomllib.loads(self.config(node).read_text())["api"]
+            try:
+                with urllib.request.urlopen(f"http://{api}/v1/trace", timeout=TALLY_S) as trace:
+                    (self.args.out / f"node-{node}.trace").write_bytes(trace.read())
+            except OSError as error:
+                print(f"node {node} gave no trace: {error}")
+
     def note_roles(self):
         """The recorder takes every node for honest, and the later record counts."""
         for node, entry in self.nodes.items():
@@ -219,6 +231,8 @@ def play(args):
         machine.tally()
         machine.note_roles()
         append(args.out / "overhead-ms", f"{process_usage(recorder.pid)[0] + time.process_time() * 1e3:.0f}")
+        if args.traces:
+            machine.save_traces()
     finally:
         # The recorder reads every log once more before it ends, so the nodes must outlive it.
         recorder.terminate()
@@ -351,6 +365,7 @@ def main():
     option("--interface", required=True, help="where the nodes' bytes are counted")
     option("--data", type=Path, required=True, help="a new directory for the nodes' disks")
     option("--out", type=Path, required=True, help="a new one for records, safe from power loss")
+    option("--traces", action="store_true", help="keep the nodes' traces too")
     option = command(partition)
     option("--cut-off", nargs="+", required=True, metavar="CONTINENT")
     option("--began", type=float, required=True, help="Unix time just before the first link was cut")
