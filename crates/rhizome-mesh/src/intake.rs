@@ -108,10 +108,9 @@ impl<B: Backend> Intake<B> {
     ) -> Fate {
         let (height, fate) = match Frame::parse(payload) {
             Ok(Frame::Piece(head, piece)) => {
-                let id = self.route(from.slot, head, table);
-                let state = id.and_then(|id| {
-                    table.find(id)?.block().generations().get(usize::from(head.generation))
-                });
+                let block = self.route(from.slot, head, table);
+                let (id, generation) = (block.map(Assembly::id), usize::from(head.generation));
+                let state = block.and_then(|block| block.generations().get(generation));
                 if state.is_none_or(|state| state.manifest().is_none())
                     && let Some(neighbour) = around.neighbours.get(from.slot)
                 {
@@ -184,7 +183,12 @@ impl<B: Backend> Intake<B> {
     }
 
     /// See [`Verifier::route`].
-    pub fn route(&mut self, slot: Slot, head: PieceHead, table: &Table<B>) -> Option<BlockId> {
+    pub fn route<'a>(
+        &mut self,
+        slot: Slot,
+        head: PieceHead,
+        table: &'a Table<B>,
+    ) -> Option<&'a Assembly<B>> {
         self.verifier.route(slot, head, table)
     }
 

@@ -120,7 +120,8 @@ impl FromIterator<Slot> for SlotSet {
 
 /// The upper median.
 pub(crate) fn median<T: Copy + PartialOrd>(values: impl IntoIterator<Item = T>) -> Option<T> {
-    let mut values: Vec<T> = values.into_iter().collect();
-    values.sort_by(|a, b| a.partial_cmp(b).unwrap_or(std::cmp::Ordering::Equal));
-    values.get(values.len() / 2).copied()
+    let mut all = Vec::with_capacity(MAX_NEIGHBOURS);
+    all.extend(values);
+    all.sort_by(|a, b| a.partial_cmp(b).unwrap_or(std::cmp::Ordering::Equal));
+    all.get(all.len() / 2).copied()
 }

@@ -18,7 +18,7 @@ pub(super) fn verify<B: Backend>(
 ) -> Vec<(Origin, Verdict<B>)> {
     // A piece that a decoded generation does not explain may still be the producer's forgery,
     // honestly passed on. Only the homomorphic hash may blame its sender.
-    let mut explainer = None;
+    let (mut explainer, count) = (None, suspects.len());
     let unexplained = suspects.into_iter().filter(|suspect| {
         let Some((chunk, shape)) = &suspect.decoded else { return true };
         // Consecutive pieces are mostly of one generation, so its explainer is reused.
@@ -38,7 +38,9 @@ pub(super) fn verify<B: Backend>(
             };
             Some(((origin, commitments), piece))
         });
-    let (against, pieces): (Vec<_>, Vec<_>) = with_commitments.unzip();
+    let mut columns = (Vec::with_capacity(count), Vec::with_capacity(count));
+    columns.extend(with_commitments);
+    let (against, pieces) = columns;
     let claims: Vec<_> = against
         .iter()
         .zip(pieces)

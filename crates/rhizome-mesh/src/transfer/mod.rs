@@ -30,6 +30,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::{Rng, RngExt};
+use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::{PeerId, Time};
 use rhizome_overlay::MAX_NEIGHBOURS;
 use rhizome_trace as trace;
@@ -688,7 +689,10 @@ impl<B: Backend> Transfer<B> {
             let mut reports = feedback::ranks(block);
             let first = if block.lacking() > 0 { 0 } else { block.sources() };
             for (generation, report) in reports.iter_mut().enumerate().skip(first) {
-                if self.download.is_requested_from(slot, generation) && view.wants(generation) {
+                if !report.is_complete(GENERATION_PIECES)
+                    && self.download.is_requested_from(slot, generation)
+                    && view.wants(generation)
+                {
                     *report = report.requesting(true);
                 }
             }
@@ -912,11 +916,10 @@ impl<B: Backend> Transfer<B> {
         report: RankReport,
         around: &Neighbourhood,
     ) -> RankReport {
-        let is_premature = report.is_complete(self.assembly.generation(generation).shape().pieces)
-            && self
-                .seeding
-                .as_mut()
-                .is_some_and(|seeding| seeding.is_early_claim(slot, generation));
+        let is_premature = self.seeding.as_mut().is_some_and(|seeding| {
+            report.is_complete(self.assembly.generation(generation).shape().pieces)
+                && seeding.is_early_claim(slot, generation)
+        });
         let report = if is_premature {
             RankReport::default().requesting(self.view(now, around).is_first_hop(slot, generation))
         } else {

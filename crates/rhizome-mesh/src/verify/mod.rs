@@ -241,19 +241,23 @@ impl<B: Backend> Verifier<B> {
     /// the one whose manifest matches its binding, or else to one that lacks that manifest,
     /// preferably one on which this sender has answered. A wrong guess costs the piece, and never
     /// gets its sender cut off.
-    pub fn route(&mut self, slot: Slot, head: PieceHead, table: &Table<B>) -> Option<BlockId> {
+    pub fn route<'a>(
+        &mut self,
+        slot: Slot,
+        head: PieceHead,
+        table: &'a Table<B>,
+    ) -> Option<&'a Assembly<B>> {
         let (mut candidates, generation) = (table.at(head.height), usize::from(head.generation));
-        if candidates.clone().nth(1).is_none() {
-            return candidates.next().map(|only| only.block().id());
-        }
+        let first = candidates.next()?;
+        let Some(second) = candidates.next() else { return Some(first.block()) };
         let sender = self.senders.get_mut(slot)?;
-        let best = candidates.filter_map(|transfer| {
+        let best = [first, second].into_iter().chain(candidates).filter_map(|transfer| {
             let block = transfer.block();
             let is_guess = block.generations().get(generation)?.manifest().is_none();
             let rank = (is_guess, !transfer.has_answered(slot));
-            sender.is_bound(block, generation, head.binding).then_some((rank, block.id()))
+            sender.is_bound(block, generation, head.binding).then_some((rank, block))
         });
-        best.min().map(|(_, id)| id)
+        best.min_by_key(|&(rank, block)| (rank, block.id())).map(|(_, block)| block)
     }
 
     /// Whether a piece with this binding could be verified, now or when its manifest has come.
@@ -329,8 +333,8 @@ impl<B: Backend> Verifier<B> {
         let (generators, suspects) = (self.batch_of_neighbours(now, table, around))
             .or_else(|| self.batch_of_strays(table, around))?;
         self.running += 1;
-        for suspect in &suspects {
-            *self.busy.entry(suspect.origin.sender).or_default() += 1;
+        for sent in suspects.chunk_by(|a, b| a.origin.sender == b.origin.sender) {
+            *self.busy.entry(sent[0].origin.sender).or_default() += sent.len() as u32;
         }
         Some(Task::Verify { challenge: self.challenge(&generators), suspects })
     }
@@ -377,7 +381,9 @@ impl<B: Backend> Verifier<B> {
     ) -> Option<(Bytes, Vec<Suspect<B>>)> {
         let (_, id) = self.most_pressing(around).filter(|&(at, _)| at <= now)?;
         let first = table.find(id)?.block();
-        let mut suspects = Vec::new();
+        let find =
+            |other| if other == id { Some(first) } else { table.find(other).map(Transfer::block) };
+        let mut suspects = Vec::with_capacity(2 * self.batch);
         for (slot, Sender { inbox, .. }) in self.senders.iter_mut() {
             let Some(neighbour) = around.neighbours.get(slot) else { continue };
             if self.busy.contains_key(&neighbour.id)
@@ -387,7 +393,7 @@ impl<B: Backend> Verifier<B> {
             }
             let before = suspects.len();
             while suspects.len() < before + self.batch
-                && let Some(block) = inbox.front().and_then(|it| Some(table.find(it.block)?.block()))
+                && let Some(block) = inbox.front().and_then(|origin| find(origin.block))
                 // One batch is against one producer's generators.
                 && block.header().fields().generators == first.header().fields().generators
                 && let Some(piece) = inbox.pop()
