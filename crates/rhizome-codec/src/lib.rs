@@ -71,6 +71,7 @@ mod payloads;
 mod piece;
 mod rank;
 mod recode;
+mod signature;
 mod source;
 mod verify;
 
@@ -87,5 +88,6 @@ pub use parity::{Share, make_parity, prepare_parity, restore};
 pub use piece::Piece;
 pub use rank::Rank;
 pub use recode::Recoder;
+pub use signature::PreparedKey;
 pub use source::Source;
 pub use verify::{Claim, Verdict, VerifiedPiece, verify};
