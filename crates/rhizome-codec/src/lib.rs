@@ -71,7 +71,6 @@ mod payloads;
 mod piece;
 mod rank;
 mod recode;
-mod signature;
 mod source;
 mod verify;
 
@@ -88,6 +87,5 @@ pub use parity::{Share, make_parity, prepare_parity, restore};
 pub use piece::Piece;
 pub use rank::Rank;
 pub use recode::Recoder;
-pub use signature::PreparedKey;
 pub use source::Source;
 pub use verify::{Claim, Verdict, VerifiedPiece, verify};

@@ -2,7 +2,6 @@
 
 use std::hint::black_box;
 
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use rand::rngs::StdRng;
 use rhizome_codec::*;
 
@@ -37,17 +36,6 @@ pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
     let generators = block.generators.to_bytes();
     row("Generators::parse", 1, |_| Generators::parse(&generators));
     row("Commitments::parse", 1, |g| Commitments::parse(&block.commitments[g]));
-    let signer = SigningKey::from_bytes(&[1; 32]);
-    let (key, signed) = (signer.verifying_key().to_bytes(), |g: usize| [g as u8; 32]);
-    let signatures: Vec<_> = (0..GENERATIONS).map(|g| signer.sign(&signed(g))).collect();
-    row("a signature, by ed25519-dalek", 1, |g| {
-        VerifyingKey::from_bytes(&key).and_then(|it| it.verify_strict(&signed(g), &signatures[g]))
-    });
-    row("PreparedKey::new", 1, |_| PreparedKey::new(&key));
-    let prepared = PreparedKey::new(&key);
-    row("PreparedKey::accepts", 1, |g| {
-        prepared.as_ref().map(|key| key.accepts(&signed(g), &signatures[g].to_bytes()))
-    });
     for (generations, each) in
         [(1, 1), (1, 4), (1, 10), (1, 20), (1, 60), (2, 10), (4, 10), (8, 10)]
     {

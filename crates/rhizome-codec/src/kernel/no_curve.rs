@@ -1,6 +1,6 @@
 //! Off x86-64 these types have no values, and dalek does all the curve arithmetic.
 
-use curve25519_dalek::{EdwardsPoint, Scalar};
+use curve25519_dalek::Scalar;
 
 use crate::field::Element;
 use crate::{GENERATION_PIECES, POINT_BYTES};
@@ -34,18 +34,6 @@ impl Generators {
         _: &[Element],
         _: &[(&Commitments, &[i128; GENERATION_PIECES])],
     ) -> Option<bool> {
-        match *self {}
-    }
-}
-
-pub(crate) enum FixedPair {}
-
-impl FixedPair {
-    pub(crate) fn new(_: [EdwardsPoint; 2]) -> Option<Self> {
-        None
-    }
-
-    pub(crate) fn vartime_encode_sum(&self, _: [Element; 2]) -> Option<[u8; POINT_BYTES]> {
         match *self {}
     }
 }

@@ -5,7 +5,6 @@ mod coefficients;
 mod forgeries;
 mod parity;
 mod round_trips;
-mod signatures;
 
 use curve25519_dalek::Scalar;
 use rand::rngs::StdRng;

@@ -5,7 +5,6 @@
 //! thousands of nodes without them. A node only ever uses [`Ristretto`].
 
 mod ristretto;
-mod signers;
 
 use bytes::Bytes;
 use rand::{CryptoRng, Rng};

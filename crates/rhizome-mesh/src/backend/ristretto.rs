@@ -1,22 +1,15 @@
 //! The real arithmetic: the codec over ristretto255, BLAKE3 and Ed25519.
 
-use std::cell::RefCell;
-
 use bytes::Bytes;
-use ed25519_dalek::{Signer, SigningKey};
+use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use rand::{CryptoRng, Rng};
 use rhizome_codec as codec;
 use rhizome_codec::{Coefficients, Combination, DecodeError, Geometry, POINT_BYTES, Source};
 use rhizome_overlay::PublicKey;
 
-use super::signers::Signers;
 use super::{Backend, Claim, Shape, Share, Signatures, Undecodable, Verdict};
 use crate::header::SignedHeader;
 use crate::names::BlockHash;
-
-thread_local! {
-    static SIGNERS: RefCell<Signers> = RefCell::default();
-}
 
 /// The backend that nodes run.
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +25,9 @@ impl Signatures for Ristretto {
     }
 
     fn is_signed(key: &PublicKey, digest: &[u8; 32], signature: &[u8; 64]) -> bool {
-        SIGNERS.with_borrow_mut(|signers| signers.is_signed(key, digest, signature))
+        VerifyingKey::from_bytes(key)
+            .and_then(|key| key.verify_strict(digest, &Signature::from_bytes(signature)))
+            .is_ok()
     }
 }
 

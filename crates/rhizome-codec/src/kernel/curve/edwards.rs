@@ -57,21 +57,6 @@ impl Affine {
         points.truncate(encoded.len());
         Some(points)
     }
-
-    /// RFC 8032, section 5.1.3, for an encoding that is known to be valid.
-    pub(super) fn from_ed25519<V: Lanes>(mut encoded: [u8; POINT_BYTES]) -> Self {
-        let is_odd = encoded[POINT_BYTES - 1] >> 7;
-        encoded[POINT_BYTES - 1] &= 0x7f;
-        compiled_for!(V, {
-            let (y, one) = (Coordinate::<V>::from_bytes(&[encoded]).0, Coordinate::one());
-            let (u, v) = (y.square().sub(one), y.square().mul(Coordinate::constant(D)).add(one));
-            let x = u.mul(Coordinate::root_powers([u.mul(v)])[0]);
-            let turned = x.mul(Coordinate::constant(ROOT_OF_MINUS_ONE));
-            let x = turned.replace(v.mul(x.square()).equals(u), x);
-            let x = x.replace(x.is_negative() ^ is_odd, Coordinate::zero().sub(x));
-            Self(Triple::split([x, y, x.mul(y)])[0])
-        })
-    }
 }
 
 /// How many vectors of encodings take their square roots in turns.
@@ -191,32 +176,16 @@ impl<V: Lanes> Point<V> {
         })
     }
 
-    /// The sum of all lanes, in each.
-    pub(super) fn total(mut self) -> Self {
+    /// Whether the lanes add up to the identity of ristretto255, which is any of the four points with
+    /// x or y zero.
+    pub(super) fn lanes_cancel(mut self) -> bool {
         for distance in (0..V::COUNT.ilog2()).map(|bit| 1 << bit) {
             let [x, y, z, t] = [self.x, self.y, self.z, self.t].map(|c| c.swap_lanes(distance));
             self = self.add(&Self { x, y, z, t });
         }
-        self
-    }
-
-    /// Whether every lane has the identity of ristretto255: any of the four points with x or y zero.
-    pub(super) fn is_identity(&self) -> bool {
         let is_zero = |coordinate: Coordinate<V>| coordinate.equals(Coordinate::zero());
         // No point has z = 0, or x = y = 0. But zeros are what a fault would decay to.
         (is_zero(self.x) ^ is_zero(self.y)) & !is_zero(self.z) == V::ALL
-    }
-
-    /// RFC 8032, section 5.1.2, for the first lane. Nothing for y = 0, which no point of prime order
-    /// has, and which a fault would decay to.
-    pub(super) fn encode_ed25519(&self) -> Option<[u8; POINT_BYTES]> {
-        compiled_for!(V, {
-            let inverse = self.z.invert();
-            let y = self.y.mul(inverse);
-            let mut encoded = y.to_bytes()[0];
-            encoded[POINT_BYTES - 1] |= self.x.mul(inverse).is_negative() << 7;
-            (y.equals(Coordinate::zero()) == 0).then_some(encoded)
-        })
     }
 }
 

@@ -57,7 +57,7 @@ mod tests;
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::sync::OnceLock;
 
-use curve25519_dalek::{EdwardsPoint, Scalar};
+use curve25519_dalek::Scalar;
 
 use super::{Instructions, Kernel};
 use crate::field::Element;
@@ -104,21 +104,6 @@ impl Generators {
     ) -> Option<bool> {
         let terms: Vec<_> = terms.iter().map(|(points, by)| (&points.0, &by[..])).collect();
         with_lanes!(V => sums::are_equal::<V>(&self.0, row, &terms))
-    }
-}
-
-/// Tables of the multiples of two Ed25519 points of prime order, 64 KB for each.
-pub(crate) struct FixedPair(GeneratorCombs);
-
-impl FixedPair {
-    /// Nothing if this thread uses the portable kernel.
-    pub(crate) fn new(points: [EdwardsPoint; 2]) -> Option<Self> {
-        with_lanes!(V => Self(GeneratorCombs::of_pair::<V>(points)))
-    }
-
-    /// The Ed25519 encoding of `Σ scalar · point`. Nothing if this thread uses the portable kernel.
-    pub(crate) fn vartime_encode_sum(&self, scalars: [Element; 2]) -> Option<[u8; POINT_BYTES]> {
-        with_lanes!(V => sums::of_pair::<V>(&self.0, scalars).encode_ed25519())?
     }
 }
 

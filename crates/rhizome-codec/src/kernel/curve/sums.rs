@@ -7,8 +7,6 @@
 
 use std::cmp::Reverse;
 
-use curve25519_dalek::{EdwardsPoint, Scalar};
-
 use super::coordinate::Triple;
 use super::edwards::{Affine, Point, normalise};
 use super::lanes::{Lanes, MAX_LANES};
@@ -21,9 +19,6 @@ const GENERATOR_TEETH: usize = 8;
 /// serve about three checks, which do not pay for larger ones.
 const COMMITMENT_TEETH: usize = 4;
 const MAX_COLUMNS: usize = 3 * WORD_BITS;
-/// Two points would leave most lanes idle, so each gets several combs, which share out its columns.
-const PAIR_COMBS: usize = MAX_LANES / 2;
-const PAIR_COLUMNS: usize = WORD_BITS / PAIR_COMBS;
 
 /// The identity, made ready to be added.
 const NO_ENTRY: Triple = Triple::small(1, 1, 0);
@@ -78,18 +73,6 @@ impl GeneratorCombs {
             teeth
         })
     }
-
-    /// The points must be of prime order.
-    pub(super) fn of_pair<V: Lanes>(points: [EdwardsPoint; 2]) -> Self {
-        let (half, mut multiples) = (Scalar::from(2_u8).invert(), Vec::new());
-        for mut multiple in points.map(|point| point * half) {
-            for _ in 0..PAIR_COMBS {
-                multiples.push(Affine::from_ed25519::<V>(multiple.compress().0));
-                multiple = (0..PAIR_COLUMNS).fold(multiple, |point, _| point + point);
-            }
-        }
-        Self::of_generators::<V>(&multiples)
-    }
 }
 
 impl CommitmentCombs {
@@ -119,31 +102,10 @@ pub(super) fn are_equal<V: Lanes>(
             }
         }
     });
-    let (mut sum, mut terms) = (add_columns::<V>(&terms), Vec::from_iter(&terms));
-    // The columns of a commitment add up to one more than its doubled multiplier.
-    terms.retain(|term| term.comb.len() == CommitmentCombs::ENTRIES);
-    add_entries(&mut sum, &terms, |term| term.entry(0));
-    sum.total().is_identity()
-}
-
-/// `Σ scalar · point`, in every lane.
-pub(super) fn of_pair<V: Lanes>(combs: &GeneratorCombs, scalars: [Element; 2]) -> Point<V> {
-    let mut terms = Vec::with_capacity(MAX_LANES);
-    compiled_for!(V, {
-        for (index, comb) in combs.iter().enumerate() {
-            let mut term = Term::of_generator(comb, scalars[index / PAIR_COMBS]);
-            term.columns = PAIR_COLUMNS;
-            term.signs.copy_within(index % PAIR_COMBS * PAIR_COLUMNS.., 0);
-            terms.push(term);
-        }
-    });
-    add_columns::<V>(&terms).total()
-}
-
-fn add_columns<V: Lanes>(terms: &[Term<'_>]) -> Point<V> {
-    let mut longest_first = Vec::from_iter(terms);
+    let mut longest_first: Vec<_> = terms.iter().collect();
     longest_first.sort_unstable_by_key(|term| Reverse(term.columns));
-    let mut sum = Point::identity();
+
+    let mut sum = Point::<V>::identity();
     for column in (0..longest_first.first().map_or(0, |term| term.columns)).rev() {
         let begun = &longest_first[..longest_first.partition_point(|term| term.columns > column)];
         sum = sum.double();
@@ -153,7 +115,10 @@ fn add_columns<V: Lanes>(terms: &[Term<'_>]) -> Point<V> {
             term.entry(term.signs[column])
         });
     }
-    sum
+    // The columns of a commitment add up to one more than its doubled multiplier.
+    longest_first.retain(|term| term.comb.len() == CommitmentCombs::ENTRIES);
+    add_entries(&mut sum, &longest_first, |term| term.entry(0));
+    sum.lanes_cancel()
 }
 
 fn add_entries<'a, V: Lanes>(
