@@ -24,7 +24,7 @@ Behaviour changed in five small ways, each of which removed a case:
 | A block that had come whole by hash was thrown away when its header was listed, and fetched again. | It is stored. |
 | A neighbour's request by hash undid the host's `cancel`, and the block was delivered. | Only the host's own request does. |
 | A block could be evicted while the disk was storing it, which needed a state of its own. | It stays, and takes no room. The host bounds what it is storing. |
-| The window was trimmed in four places. | At each upkeep. |
+| The window was trimmed in four places. | When a block opens, and at each upkeep. At the upkeep alone was a mistake: a client saw a delivery before the 410 that it causes. |
 | Readiness had its own test for a trickle of pieces. | An overdue attempt counts as failed. Most neighbours' offers already protect a slow node. |
 
 ## What did not work
