@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use crate::combination::MAX_WEIGHT;
 use crate::kernel::Lines;
 use crate::packing::{pack, payload_len};
-use crate::{Combination, ELEMENT_BYTES, GENERATION_PIECES};
+use crate::{Combination, ELEMENT_BYTES};
 
 thread_local! {
     /// Kept between runs, so that it stays in the cache. It is 60 KB at an MTU of 1,500.
@@ -45,24 +45,23 @@ pub(crate) fn write(
 
 /// The rows to add and the rows to subtract, each listed once for each time that it is taken.
 struct Terms {
-    rows: [[u8; MAX_WEIGHT]; 2],
+    rows: [[u8; MAX_WEIGHT + 1]; 2],
     counts: [usize; 2],
 }
 
 impl Terms {
     fn new(combination: &Combination) -> Self {
-        let mut terms = Self { rows: [[0; MAX_WEIGHT]; 2], counts: [0; 2] };
+        let mut terms = Self { rows: [[0; MAX_WEIGHT + 1]; 2], counts: [0; 2] };
         let most = combination.multipliers.iter().fold(0, |most, by| by.unsigned_abs().max(most));
         for times in 0..most as i16 {
             for (list, sign) in [1, -1].into_iter().enumerate() {
-                let taken =
-                    |row: usize| u32::from(combination.multipliers[row].wrapping_mul(sign) > times);
-                let mut rows = (0..GENERATION_PIECES).fold(0, |rows, row| rows | taken(row) << row);
-                while rows != 0 {
-                    terms.rows[list][terms.counts[list]] = rows.trailing_zeros() as u8;
-                    terms.counts[list] += 1;
-                    rows &= rows - 1;
+                // Every row is written, and counted only if it is taken: a branch would be a coin toss.
+                let mut count = terms.counts[list];
+                for (row, multiplier) in (0..).zip(combination.multipliers) {
+                    terms.rows[list][count] = row;
+                    count += usize::from(multiplier.wrapping_mul(sign) > times);
                 }
+                terms.counts[list] = count;
             }
         }
         terms

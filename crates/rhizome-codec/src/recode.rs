@@ -2,7 +2,7 @@
 
 use rand::Rng;
 
-use crate::kernel::Lines;
+use crate::kernel::{Lines, prefetch};
 use crate::{Coefficients, Combination, GENERATION_PIECES, Piece, VerifiedPiece, payloads};
 
 /// The verified pieces that a node holds of one generation.
@@ -75,11 +75,15 @@ impl Recoder {
     /// Unless there is a place of a payload's length for each combination.
     pub fn write_payloads(&self, combinations: &[Combination], payloads: &mut [&mut [u8]]) {
         let Some((_, width)) = self.rows.first().map(VerifiedPiece::shape) else { return };
-        let load = |lines: &mut Lines| {
-            for (line, row) in self.rows.iter().take(GENERATION_PIECES).enumerate() {
-                lines.load(line, row.payload());
-            }
-        };
+        let load = |lines: &mut Lines| load_rows(lines, &self.rows);
         payloads::write(width, load, combinations, payloads);
+    }
+}
+
+/// Fills a line from each of the first 32 rows.
+pub(crate) fn load_rows(lines: &mut Lines, rows: &[VerifiedPiece]) {
+    for (line, row) in rows.iter().take(GENERATION_PIECES).enumerate() {
+        prefetch(rows.get(line + 2).map_or(&[], VerifiedPiece::payload));
+        lines.load(line, row.payload());
     }
 }

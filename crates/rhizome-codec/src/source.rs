@@ -4,7 +4,7 @@ use rand::Rng;
 
 use crate::field::{self, Element};
 use crate::geometry::piece_capacity;
-use crate::kernel::Lines;
+use crate::kernel::{Lines, prefetch};
 use crate::{Coefficients, Combination, GENERATION_PIECES, MAX_WIDTH, Piece, payloads};
 
 /// Whole bytes in an element. The piece's last bytes fill the four bits above them, two elements
@@ -118,27 +118,31 @@ fn for_each_row(
     let capacity = piece_capacity(width);
     assert!(bytes.len() <= pieces * capacity, "the bytes must fit the generation");
 
-    let mut row = Vec::with_capacity(width);
+    let mut row = vec![Element::default(); width];
     for (index, piece) in
         bytes.chunks(capacity).chain(std::iter::repeat(&[][..])).take(pieces).enumerate()
     {
-        row.clear();
+        prefetch(bytes.chunks(capacity).nth(index + 2).unwrap_or_default());
         if piece.len() == capacity {
-            unpack(piece, width, &mut row);
+            unpack(piece, &mut row);
         } else {
             let mut padded = piece.to_vec();
             padded.resize(capacity, 0);
-            unpack(&padded, width, &mut row);
+            unpack(&padded, &mut row);
         }
         visit(index, &row);
     }
 }
 
-fn unpack(piece: &[u8], width: usize, out: &mut Vec<Element>) {
-    let (whole, nibbles) = piece.split_at(WHOLE_BYTES * width);
-    out.extend(whole.as_chunks::<WHOLE_BYTES>().0.iter().enumerate().map(|(index, low)| {
+fn unpack(piece: &[u8], row: &mut [Element]) {
+    let (whole, nibbles) = piece.split_at(WHOLE_BYTES * row.len());
+    let element = |low: &[u8; WHOLE_BYTES], top: u8| {
         let word = |start: usize| u64::from_le_bytes(low[start..].as_chunks().0[0]);
-        let top = nibbles.get(index / 2).map_or(0, |pair| pair >> (index % 2 * 4) & 0xf);
         [word(0), word(8), word(16), word(23) >> 8 | u64::from(top) << 56]
-    }));
+    };
+    let ((pairs, odd), (lows, odd_low)) = (row.as_chunks_mut(), whole.as_chunks().0.as_chunks());
+    for ((pair, [first, second]), tops) in pairs.iter_mut().zip(lows).zip(nibbles) {
+        *pair = [element(first, tops & 0xf), element(second, tops >> 4)];
+    }
+    odd.iter_mut().zip(odd_low).for_each(|(last, low)| *last = element(low, 0));
 }

@@ -98,12 +98,13 @@ impl Tableau {
     #[inline(always)]
     fn exchange(&mut self, row: usize) {
         let line = self.entries.0[row];
-        let (mut column, mut best) = (0, 0.0);
-        for (at, entry) in line[..self.size].iter().enumerate() {
-            if self.exchanged & 1 << at == 0 && entry.abs() > best {
-                (column, best) = (at, entry.abs());
-            }
-        }
+        // No branch here depends on an entry, since the processor could not guess it.
+        let is_open = |at: usize| at < self.size && self.exchanged & 1 << at == 0;
+        let open: Row = std::array::from_fn(|at| if is_open(at) { line[at].abs() } else { 0.0 });
+        let best = largest(open);
+        let bests =
+            (0..GENERATION_PIECES).fold(0, |all, at| all | u32::from(open[at] == best) << at);
+        let column = bests.trailing_zeros() as usize % GENERATION_PIECES;
         let widest = largest(line.map(f64::abs));
         // An entry becomes `(pivot · entry − beside · above) / denominator`.
         if best == 0.0 || (best + widest) * self.largest > EXACT * self.denominator.abs() {

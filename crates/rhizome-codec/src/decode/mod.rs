@@ -15,6 +15,7 @@ use self::exchange::Tableau;
 use crate::field::{self, Element};
 use crate::geometry::piece_capacity;
 use crate::kernel::{Limbs, Lines, Weights};
+use crate::recode::load_rows;
 use crate::{DecodeError, GENERATION_PIECES, Kernel, VerifiedPiece, source};
 
 thread_local! {
@@ -75,7 +76,7 @@ fn solve(
     let Scratch { known, solved, triangles } = scratch;
     known.extend_to(width);
     solved.extend_to(width);
-    rows.iter().enumerate().for_each(|(line, row)| known.load(line, row.payload()));
+    load_rows(known, rows);
 
     let tableau = Tableau::new(rows.iter().map(VerifiedPiece::coefficients));
     let (open_rows, open_columns) = (tableau.open_rows(), tableau.open_columns());

@@ -39,6 +39,20 @@ thread_local! {
     static CURRENT: Cell<Kernel> = Cell::new(Kernel::available().last().unwrap_or(Kernel::PORTABLE));
 }
 
+/// Asks for memory that is about to be read. A relay sleeps between a piece's arrival and each use
+/// of it, and waiting for its cache lines one after another takes longer than the arithmetic.
+/// Ask for a row or two at a time, between other work: the processor drops a longer burst.
+#[inline(always)]
+pub(crate) fn prefetch<T>(values: &[T]) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0..size_of_val(values)).step_by(64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(values.as_ptr().wrapping_byte_add(offset).cast()) }
+    }
+    _ = values;
+}
+
 /// An instruction set for the field arithmetic that this processor is known to have.
 ///
 /// The fastest is used without asking. All give the same results, bit for bit. The vector kernels

@@ -1,5 +1,6 @@
 //! Sums of rows with integer weights, kept unreduced until the end.
 
+use super::prefetch;
 use super::words::{Words, with_words};
 use crate::field::{self, Element};
 
@@ -7,12 +8,13 @@ use crate::field::{self, Element};
 /// added up.
 const WORD_PART_BITS: u32 = 22;
 const WEIGHT_PART_BITS: u32 = 25;
+/// Each row is fetched two cache lines ahead.
+const AHEAD: usize = 16;
 
 /// `Σ weight · row`, for at most 2^16 terms. Each weight must be within ±2^56, and their magnitudes
 /// must add up to less than 2^61. A row shorter than `width` counts as padded with zeros.
 pub(crate) fn weighted_sum(width: usize, terms: &[(i64, &[Element])]) -> Vec<Element> {
     let mut sum = Vec::with_capacity(width + 1);
-    // A cache line of every row in turn: rows that have left the cache are then fetched side by side.
     with_words!(W => for first in (0..width).step_by(2) {
         let mut columns = [[0; 4]; 2];
         for (vector, columns) in columns.as_flattened_mut().chunks_mut(W::COUNT).enumerate() {
@@ -30,6 +32,7 @@ fn sum_words<W: Words>(terms: &[(i64, &[Element])], start: usize, columns: &mut 
     let (mut sums, mask) = ([[W::splat(0); 2]; 3], W::splat((1 << WORD_PART_BITS) - 1));
     for &(weight, row) in terms {
         let rest = row.as_flattened().get(start..).unwrap_or_default();
+        prefetch(rest.get(AHEAD..=AHEAD).unwrap_or_default());
         let words = if rest.len() >= W::COUNT {
             W::load(rest)
         } else {

@@ -218,8 +218,7 @@ impl Triple {
 
     #[inline(always)]
     pub(super) fn prefetch(&self) {
-        super::prefetch(&self.0[0]);
-        super::prefetch(&self.0[8]);
+        crate::kernel::prefetch(&self.0);
     }
 }
 

@@ -54,7 +54,6 @@ mod sums;
 #[cfg(test)]
 mod tests;
 
-use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::sync::OnceLock;
 
 use curve25519_dalek::Scalar;
@@ -112,10 +111,4 @@ impl Generators {
 pub(crate) fn encode_doubled_multiples(scalars: &[Scalar]) -> Option<Vec<[u8; POINT_BYTES]>> {
     static TABLE: OnceLock<base::Table> = OnceLock::new();
     with_lanes!(V => TABLE.get_or_init(base::Table::new::<V>).encode_doubles::<V>(scalars))
-}
-
-#[inline(always)]
-fn prefetch(word: &u64) {
-    // SAFETY: every x86-64 processor has SSE.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(word).cast()) }
 }
