@@ -115,7 +115,7 @@ fn encode(
 /// The generations are the values of one polynomial: the parity at the first `span` points of the
 /// field, and the sources at the points after those. Let `Λ` vanish at the missing sources and the
 /// unused parity, and `S` at all the first points. A polynomial of degree below `span` then has the
-/// values `residue · Λ` at the first points, and `source · Λ' · S / S'` at the missing ones.
+/// values `residue · Λ` at the first points, and `source · Λ' · S` at the missing ones.
 struct Solver {
     engine: DefaultEngine,
     span: usize,
@@ -142,7 +142,7 @@ impl Solver {
             others.map(|root| i32::from(log[point ^ root])).sum()
         };
         let factor = |point, logarithm: i32| (point, logarithm.rem_euclid(order) as GfElement);
-        let divided = |at| factor(at, log_at(0, &first) - log_at(at, &first) - log_at(at, &erased));
+        let divided = |at| factor(at, -log_at(at, &first) - log_at(at, &erased));
         Self {
             engine: DefaultEngine::new(),
             span,

@@ -92,6 +92,18 @@ fn the_most_parity_stand_in_for_as_many_sources() {
 }
 
 #[test]
+fn any_number_of_parity_generations_restores_blocks_of_any_length() {
+    let rng = &mut rng(6);
+    for parity in 1..=MAX_PARITY {
+        let sources = 4 * parity + rng.random_range(1..40);
+        let coded = Coded::new(35, sources, rng.random_range(1..30_000), parity, rng);
+        let lost = rng.random_range(1..=parity);
+        coded.assert_restores(&sample(rng, sources + parity, lost).into_vec());
+        coded.assert_restores(&Vec::from_iter(sources - lost..sources));
+    }
+}
+
+#[test]
 fn parity_and_what_is_restored_are_what_the_plain_code_gives_even_from_false_parity() {
     let rng = &mut rng(4);
     let mut coded = Coded::new(WIDTH, 30, 777, 5, rng);

@@ -251,6 +251,10 @@ fn all_four_representatives_of_an_element_are_equal() {
 #[test]
 fn a_sum_that_is_no_point_never_passes() {
     with_each_kernel(|_| {
+        // A table entry of zeros leaves (0, 0), whose z is not zero until it is doubled.
+        let origin = Affine(Triple::small(0, 0, 0));
+        let cancels = with_lanes!(V => Point::<V>::gather(|_| Some(&origin)).lanes_cancel());
+        assert_eq!(cancels, Some(false));
         // Doubling (0, 0), which is not on the curve, gives all zeros for ever.
         let broken = Points(vec![Affine(Triple::small(0, 0, 0))]);
         let terms = [(&sums_of(&broken), &[1 << 40; GENERATION_PIECES])];
