@@ -93,8 +93,9 @@ of the first edition.
 | The loop and publishing | `aed5e9d`, `2e1fdf7` | 173 of 173, and 50 of 50 |
 
 What still differs: a simulated store delivers a pruned height that a real one would drop, so that the
-checker finds out a mesh that offers one. And it has no writer's backlog, never refuses a block
-because the disk is slow, and does not read every block once after a start.
+checker finds out a mesh that offers one. And it has no writer's backlog, and never refuses a block
+because the disk is slow. Of the reads that check every block after a start it plays only those that find damage. Before it did,
+mix 99000446 of the second edition broke `catch-up`: a block stayed rotten for 86 s, until a neighbour asked for it as the run ended.
 
 ## Fault mixes
 

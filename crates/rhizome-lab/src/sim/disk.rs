@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 use rhizome_link::Time;
-use rhizome_node::sans_io::{Request, Write};
+use rhizome_node::sans_io::{CHECK_A_BLOCK_EVERY, Request, Write};
 
 use super::costs::{self, SYNC};
 use super::store::Store;
@@ -56,6 +56,14 @@ impl Disk {
     /// A disk whose syncs take this much longer than a good one's.
     pub fn new(sync_delay: Duration) -> Self {
         Self { sync: SYNC + sync_delay, ..Self::default() }
+    }
+
+    /// Plans the check of every block that follows a start. Only the reads that find damage are
+    /// played, since the others change nothing.
+    pub fn begin_check(&mut self, now: Time, store: &Store) {
+        for (turn, name) in store.rotten() {
+            self.finishing.insert(now + CHECK_A_BLOCK_EVERY * turn, Request::Load { name });
+        }
     }
 
     /// Queues a request.

@@ -84,6 +84,8 @@ impl<B: LabBackend> Process<B> {
         let mesh = Player::new(clock, world.config(node), store.recover(), rng.random(), part);
         let is_producer = (node as usize) < world.plan.producers;
         let workers = 0..if is_producer { PRODUCER_WORKERS } else { WORKERS };
+        let mut disk = Disk::new(world.plan.node(node).sync_delay);
+        disk.begin_check(now, store);
         Self {
             mesh: mesh.expect("a plan's nodes are in its roster, and its rates are not zero"),
             node,
@@ -96,7 +98,7 @@ impl<B: LabBackend> Process<B> {
             requests: Requests::default(),
             receipts: Receipts::default(),
             workers: workers.map(|_| Worker { free_at: now, results: VecDeque::new() }).collect(),
-            disk: Disk::new(world.plan.node(node).sync_delay),
+            disk,
             cpu: Duration::ZERO,
         }
     }

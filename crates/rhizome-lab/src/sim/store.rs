@@ -103,6 +103,15 @@ impl Store {
         }
     }
 
+    /// The blocks whose damage only a read will show, each with its turn in the check that follows a
+    /// start, from 1.
+    pub fn rotten(&self) -> impl Iterator<Item = (u32, BlockName)> {
+        let own = self.blocks.iter().rev().filter(|&(&name, _)| self.ledger.rival(name).is_none());
+        let held = own.filter(|(_, (_, health))| *health != Health::Damaged);
+        let rotten = (1..).zip(held).filter(|(_, (_, (_, health)))| *health == Health::Rotten);
+        rotten.map(|(turn, (&name, _))| (turn, name))
+    }
+
     pub fn awaits_repair(&self) -> bool {
         // A rival is repaired only when it is asked for again.
         let mut own = self.blocks.iter().filter(|&(&name, _)| self.ledger.rival(name).is_none());

@@ -80,6 +80,8 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     1014240, 2150457,
     // A producer that was cut off confirmed a block on the one receipt that it had, a liar's.
     1104179,
+    // The simulator left out the check of the disk that follows a start.
+    99000446,
     // The checker or a hostile peer's testimony was wrong.
     42645, 43125, 44734, 114215, 135815, 1007365, 1008048, 1301875, 2100629, 2181486,
 ];

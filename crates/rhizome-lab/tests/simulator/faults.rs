@@ -1,6 +1,6 @@
 //! Each kind of fault by itself, with real payloads.
 
-use rhizome_lab::record::Fact;
+use rhizome_lab::record::{Answer, Fact};
 use rhizome_lab::sim::{Arithmetic, Run};
 
 use crate::{assert_held, play, scenario};
@@ -47,6 +47,21 @@ fn damaged_blocks_are_fetched_again() {
         "{{ do = 'kill', nodes = '{nodes}', disk = 'damaged', at_s = 7.5, for_s = 3 }}"
     ));
     assert!(run.counters["caught_up_blocks"] > 4, "each missed one block, and some lost others");
+}
+
+/// Nobody asks for these blocks, so only the node's own check can find that they have rotted.
+#[test]
+fn damage_that_only_a_read_shows_is_repaired_after_a_start() {
+    let nodes = "node:1 node:2 node:3 node:4";
+    let run = catch_up(&format!(
+        "{{ do = 'kill', nodes = '{nodes}', disk = 'damaged', at_s = 4.5, for_s = 2 }}"
+    ));
+    let end = run.records.last().expect("a record").at_us;
+    let read_back = run.records.iter().filter(|record| {
+        record.at_us == end
+            && matches!(record.fact, Fact::Fetched { node: 1..=4, answer: Answer::Bytes(_), .. })
+    });
+    assert_eq!(read_back.count(), 4 * BLOCKS);
 }
 
 #[test]

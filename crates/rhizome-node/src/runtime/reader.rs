@@ -1,17 +1,12 @@
 //! The thread that reads blocks, for clients and for neighbours that are catching up.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use rhizome_mesh::{Block, BlockName, SignedHeader};
 use tokio::sync::oneshot;
 
 use super::{NodeHost, Shared};
+use crate::sans_io::CHECK_A_BLOCK_EVERY;
 use crate::store::{Header, ReadError};
-
-/// After a start every block is read once, so that damage is repaired while neighbours still have
-/// the block. At this pace that takes about a hundredth of a core.
-const CHECK_A_BLOCK_EVERY: Duration = Duration::from_millis(500);
 
 pub enum Read {
     ForMesh { name: BlockName },

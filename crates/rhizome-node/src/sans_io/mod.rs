@@ -4,7 +4,13 @@
 mod batches;
 mod requests;
 
+use std::time::Duration;
+
 pub use self::batches::Batch;
 pub use self::requests::{Note, Priority, Request, Requests, Write};
 pub use crate::chain::{Confirmation, Receipts, check_signing};
 pub use crate::store::{Fact, Found, Header, Ledger, RECORDS_KEPT};
+
+/// After a start every block is read once, newest first, so that damage is repaired while neighbours
+/// still have the block. At this pace that takes about a hundredth of a core.
+pub const CHECK_A_BLOCK_EVERY: Duration = Duration::from_millis(500);
