@@ -84,6 +84,8 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     99000446,
     // The checker or a hostile peer's testimony was wrong.
     42645, 43125, 44734, 114215, 135815, 1007365, 1008048, 1301875, 2100629, 2181486,
+    // A polluter took a node's ranks for another block of the height to mean that it had the manifest.
+    77000028,
 ];
 
 /// Before the fourth edition every producer keeps to its turn, so several must do without a position too.
