@@ -121,6 +121,9 @@ pub enum Fact {
     /// time is that of the last peer's first piece, or later.
     /// Without a hash, they may have been of any block at that height.
     Exchanged { node: NodeId, height: u64, hash: Option<Hash>, peers: Vec<NodeId> },
+    /// A node has given a link up, because the peer did not answer. It then had no neighbour at all
+    /// for `alone_us`.
+    LinkDied { node: NodeId, peer: NodeId, alone_us: u64 },
 
     // Totals from the first publish to the end. Several of one kind for one node add up.
     /// IP bytes, counted outside the node.

@@ -1,18 +1,48 @@
 //! For one block a node exchanges pieces with at most 12 peers, replacements after a fault aside.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
 
 use super::finding;
 use super::history::{History, SECOND};
 use crate::plan::{MAX_PEERS, NodeId};
-use crate::record::{Fact, Hash};
+use crate::record::{Fact, Hash, Record};
 use crate::report::Finding;
 
 /// How long after a publish a peer may be replaced while that block is still being passed round.
 const BLOCK_LIFE: u64 = 6 * SECOND;
+/// How long before its end a link may have stopped working: its timeout, and a round trip.
+const TIME_TO_DIE: u64 = 2 * SECOND;
 
-/// One node's peers for one height, by block. Pieces of an unknown block are under `None`.
-type Peers = BTreeMap<Option<Hash>, BTreeSet<NodeId>>;
+/// One node's peers for one height, by block, and by when each had begun. Pieces of an unknown block
+/// are under `None`.
+type Peers = BTreeMap<Option<Hash>, BTreeMap<NodeId, u64>>;
+
+/// The links that died of a disturbance outside the envelope: for each node, its peers and when each
+/// outage was. An outage lasts a moment, or for as long as it left the node without any neighbour.
+struct Outages(BTreeMap<NodeId, Vec<(NodeId, RangeInclusive<u64>)>>);
+
+impl Outages {
+    fn new(history: &History) -> Self {
+        let mut outages = BTreeMap::<_, Vec<_>>::new();
+        for &Record { at_us, ref fact } in history.records {
+            if let &Fact::LinkDied { node, peer, alone_us } = fact
+                && history.is_disturbed(node, peer, &(at_us.saturating_sub(TIME_TO_DIE)..at_us))
+            {
+                outages.entry(node).or_default().push((peer, at_us..=at_us + alone_us));
+            }
+        }
+        Self(outages)
+    }
+
+    /// The peers that a node lost in an outage during a time.
+    fn lost_by(&self, node: NodeId, during: Range<u64>) -> impl Iterator<Item = NodeId> {
+        let outages = self.0.get(&node).into_iter().flatten();
+        outages
+            .filter(move |(_, when)| *when.start() <= during.end && *when.end() >= during.start)
+            .map(|&(peer, _)| peer)
+    }
+}
 
 pub(super) fn judge(history: &History) -> Finding {
     let mut exchanges = BTreeMap::<(NodeId, u64), Peers>::new();
@@ -20,6 +50,7 @@ pub(super) fn judge(history: &History) -> Finding {
     // none.
     let mut watched = BTreeSet::new();
     let (mut most, mut excesses) = (0, BTreeMap::new());
+    let outages = Outages::new(history);
     for record in history.records {
         let (node, height, hash, peers) = match &record.fact {
             Fact::Exchanged { node, height, hash, peers } => (*node, *height, *hash, &peers[..]),
@@ -29,10 +60,14 @@ pub(super) fn judge(history: &History) -> Finding {
             _ => continue,
         };
         let known = exchanges.entry((node, height)).or_default();
-        let before = known.get(&hash).map_or(0, BTreeSet::len);
-        known.entry(hash).or_default().extend(peers);
-        let is_news = known[&hash].len() > before;
-        let count = is_news.then(|| count_sound(history, node, height, known, record.at_us));
+        let of_block = known.entry(hash).or_default();
+        let before = of_block.len();
+        for &peer in peers {
+            of_block.entry(peer).or_insert(record.at_us);
+        }
+        let is_news = of_block.len() > before;
+        let count =
+            is_news.then(|| count_sound(history, &outages, node, height, known, record.at_us));
         let Some(count) = count.flatten() else { continue };
         if matches!(record.fact, Fact::Exchanged { .. }) {
             watched.insert((node, height));
@@ -57,6 +92,7 @@ pub(super) fn judge(history: &History) -> Finding {
 /// if the node was away itself, or if a partition may have given it new neighbours.
 fn count_sound(
     history: &History,
+    outages: &Outages,
     id: NodeId,
     height: u64,
     peers: &Peers,
@@ -70,8 +106,15 @@ fn count_sound(
     if !node.runs(&since) || cuts.any(|cut| cut.start <= life_ends && cut.end > published) {
         return None;
     }
+    let lost = BTreeSet::from_iter(outages.lost_by(id, since.clone()));
+    let is_sound = |&(&peer, &began): &(&NodeId, &u64)| {
+        let replaces = outages.lost_by(peer, published..began).next().is_some();
+        !history.is_hostile(peer)
+            && history.runs(peer, &since)
+            && !lost.contains(&peer)
+            && !replaces
+    };
     // Where a height has two blocks, pieces of an unknown one count towards both.
-    let unknown = peers.get(&None).cloned().unwrap_or_default();
-    let is_sound = |peer: &&NodeId| !history.is_hostile(**peer) && history.runs(**peer, &since);
-    peers.values().map(|peers| peers.union(&unknown).filter(is_sound).count()).max()
+    let sound = |hash| peers.get(hash).into_iter().flatten().filter(is_sound).map(|(peer, _)| peer);
+    peers.keys().map(|hash| BTreeSet::from_iter(sound(hash).chain(sound(&None))).len()).max()
 }

@@ -24,6 +24,7 @@ mod engine;
 mod fault_mix;
 mod hollow;
 mod host;
+mod outages;
 mod player;
 mod port;
 mod process;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{Rng, RngExt};
 use rhizome_codec::GENERATION_PIECES;
-use rhizome_link::Time;
+use rhizome_link::{PeerId, Time};
 use rhizome_mesh::{BlockHash, Done, Event, Fetched, Height, Job, Mesh};
 use rhizome_node::PublishError;
 use rhizome_node::sans_io::{Receipts, Request, Requests, Write, check_signing};
@@ -21,6 +21,7 @@ use super::client::Client;
 use super::costs::{self, HAND_OVER, WAKE};
 use super::disk::Disk;
 use super::engine::Post;
+use super::outages::Outages;
 use super::player::{Exchange, Player};
 use super::port::{Buffers, Burst, Port};
 use super::store::{Report, Store};
@@ -68,6 +69,7 @@ pub(super) struct Machine {
     pub asker: Asker,
     /// When each exchange began.
     pub exchanged: BTreeMap<Exchange, Time>,
+    pub outages: Outages,
 }
 
 impl<B: LabBackend> Process<B> {
@@ -388,6 +390,11 @@ impl<B: LabBackend> Environment for Turn<'_, '_, B> {
     }
 
     fn handle_event(&mut self, now: Time, event: Event) {
+        if let Event::Neighbours(keys) = &event {
+            let ids = keys.iter().filter_map(|key| self.world.roster.id(key));
+            let is_lost = |peer| self.mesh.overlay().has_lost(now, PeerId(peer));
+            self.machine.outages.set_neighbours(self.began, ids.map(|id| id.0).collect(), is_lost);
+        }
         // Every chunk counts as a full one, so that a run is the same without payloads.
         let chunk_len = |_: &Bytes| GENERATION_PIECES * self.world.piece_size();
         if let Event::Message { from, bytes } = event {

@@ -1,6 +1,6 @@
 //! `clean`, `cut-off`, `fair` and the limit on neighbours. Node 4 is hostile.
 
-use rhizome_lab::plan::Disk;
+use rhizome_lab::plan::{Caps, Disk};
 use rhizome_lab::record::Fact;
 use rhizome_lab::report::Verdict::NotExercised;
 
@@ -111,4 +111,49 @@ fn a_thirteenth_peer_breaks_the_limit_unless_it_replaces_one_that_failed() {
     wide(13).add(22.0, cut()).breaks("neighbours", "with 13 peers");
     wide(13).kill(5, 22.0).breaks("neighbours", "with 13 peers");
     assert_eq!(run().add(21.0, got(2, 0)).report().verdict("neighbours"), Some(NotExercised));
+}
+
+/// Node 0 has twelve peers for block 1, published at 20 s, and takes node 13 as well at 25 s.
+fn thirteen_peers() -> Run {
+    let with = |peers| Fact::Exchanged { node: 0, height: 1, hash: None, peers };
+    Run::new(20, 3).add(20.5, with((1..=12).collect())).add(25.0, with(vec![13]))
+}
+
+fn died(node: u32, peer: u32, alone_s: u64) -> Fact {
+    Fact::LinkDied { node, peer, alone_us: alone_s * 1_000_000 }
+}
+
+#[test]
+fn a_dead_link_is_a_fault_only_if_a_disturbance_outside_the_envelope_killed_it() {
+    let line =
+        |node, mbit| Fact::Capped { node, caps: Caps { uplink_mbit: mbit, downlink_mbit: 300 } };
+    let starved = |node, starved| Fact::Starved { node, starved };
+    let links = |loss, burst_ms| Fact::Links { loss, burst_ms };
+    for outside in [line(5, 199), line(0, 1), starved(5, true), links(1.0, 0.0), links(0.3, 151.0)]
+    {
+        let disturbed = || thirteen_peers().add(21.0, outside.clone());
+        disturbed().add(23.0, died(0, 5, 0)).holds("neighbours");
+        disturbed().breaks("neighbours", "with 13 peers");
+        // A dead link excuses only the peers that came after it.
+        disturbed().add(26.0, died(0, 5, 0)).breaks("neighbours", "with 13 peers");
+    }
+    for harmless in [line(5, 200), line(6, 1), starved(6, true), links(0.3, 150.0)] {
+        let run = thirteen_peers().add(21.0, harmless).add(23.0, died(0, 5, 0));
+        run.breaks("neighbours", "with 13 peers");
+    }
+    let over = thirteen_peers().add(20.0, starved(5, true)).add(20.9, starved(5, false));
+    over.add(23.0, died(0, 5, 0)).breaks("neighbours", "with 13 peers");
+}
+
+#[test]
+fn an_outage_excuses_the_peer_that_was_lost_or_one_that_replaces_a_link_of_its_own() {
+    let outage = || thirteen_peers().add(1.0, Fact::Links { loss: 1.0, burst_ms: 0.0 });
+    outage().add(23.0, died(13, 14, 0)).holds("neighbours");
+    outage().add(10.0, died(13, 14, 11)).holds("neighbours");
+    // Node 13 had neighbours again before the block, node 14 was no peer, and node 5 already was one.
+    for (at, link) in [(10.0, died(13, 14, 9)), (23.0, died(0, 14, 0)), (23.0, died(5, 14, 0))] {
+        outage().add(at, link).breaks("neighbours", "with 13 peers");
+    }
+    let fourteenth = Fact::Exchanged { node: 0, height: 1, hash: None, peers: vec![14] };
+    outage().add(23.0, died(0, 5, 0)).add(26.0, fourteenth).breaks("neighbours", "with 13 peers");
 }
