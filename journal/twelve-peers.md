@@ -3,6 +3,7 @@
 **A block has one set of twelve peers, which lasts while the window lists the block. `Transfer::admit` is the only way into it.** The
 promise's own exception, a replacement after a fault, is now said on the wire and no longer guessed from the block's age.
 This supersedes [the thirteenth peer](repair.md#the-thirteenth-peer). All figures are simulated.
+[A later entry](unasked-pieces.md) narrows what frees a place, and who is pushed to.
 
 ## The problem
 

@@ -64,11 +64,11 @@ impl Neighbourhood {
         Some(slot)
     }
 
-    /// Frees a slot. Returns whether the neighbour has failed: it fell silent, `is_lost` to the overlay, or was thrown out. A
-    /// penalty is no sign of that, since it may date from a pause that is long over.
+    /// Frees a slot. Returns whether the neighbour has failed: its link died, so that it `is_lost` to
+    /// the overlay, or it is cut off. A low score is no failure, since honest peers on slow lines get one too.
     pub fn leave(&mut self, now: Time, slot: Slot, is_lost: bool) -> bool {
         let Some(neighbour) = self.neighbours.get(slot) else { return false };
-        let failed = self.scores.leave(neighbour.id) || neighbour.is_silent(now) || is_lost;
+        let failed = is_lost || self.scores.is_cut_off(neighbour.id);
         self.neighbours.leave(now, slot, failed);
         self.congestion.leave(slot);
         self.trees.reset(slot);

@@ -84,8 +84,6 @@ struct Score {
     next_charge: Time,
     next_decay: Time,
     is_cut_off: bool,
-    /// This node is ending the link for what the peer did on it.
-    is_expelled: bool,
     /// How many malformed frames are forgiven, because an honest peer sends a few now and then.
     malformed: Budget,
     /// A leaky bucket for useless frames, kept as the time at which it is empty. Each useless frame
@@ -101,7 +99,6 @@ impl Default for Score {
             next_charge: Time::ZERO,
             next_decay: Time::ZERO,
             is_cut_off: false,
-            is_expelled: false,
             malformed: Budget::per_second(1, 16),
             useless_until: Time::ZERO,
         }
@@ -194,15 +191,9 @@ impl Scores {
         }
         let is_useless = score.penalty >= USELESS_MS;
         if is_useless {
-            (score.penalty, score.is_expelled) = (USELESS_MS / 2.0, true);
+            score.penalty = USELESS_MS / 2.0;
         }
         is_useless
-    }
-
-    /// A peer's link has ended. Returns whether that was for what it did.
-    pub fn leave(&mut self, peer: PeerId) -> bool {
-        let score = self.by_peer.get_mut(&peer);
-        score.is_some_and(|score| std::mem::take(&mut score.is_expelled) || score.is_cut_off)
     }
 
     /// The peers that a roster knows whose keys are cut off.
@@ -264,9 +255,9 @@ mod tests {
     fn a_peer_that_was_replaced_comes_back_as_a_suspect_and_can_earn_its_way_out() {
         let mut scores = Scores::default();
         assert!((0..20).any(|_| scores.observe(at(0), peer(0), Observation::Malformed)));
-        assert!(scores.leave(peer(0)) && scores.is_suspect(peer(0)));
+        assert!(scores.is_suspect(peer(0)));
         (0..4).for_each(|_| assert!(!scores.observe(at(9000), peer(0), Observation::Served)));
-        assert!(!scores.is_suspect(peer(0)) && !scores.leave(peer(0)));
+        assert!(!scores.is_suspect(peer(0)));
     }
 
     #[test]
@@ -319,7 +310,7 @@ mod tests {
         scores.observe(at(0), peer(0), Observation::Lag(40));
         scores.observe(at(0), peer(1), Observation::Untried);
         scores.cut_off(&config(ME).roster, peer(0));
-        let mut known = |id| (scores.lag(id), scores.leave(id));
+        let known = |id| (scores.lag(id), scores.is_cut_off(id));
         assert_eq!([known(peer(0)), known(peer(1))], [(40, true), (0, false)]);
     }
 }

@@ -9,7 +9,7 @@ use rhizome_lab::hostile::LabBackend;
 use rhizome_lab::{plan::BlockPlan, sim::Hollow};
 use rhizome_link::Class;
 use rhizome_mesh::Height;
-use rhizome_mesh::wire::{Feedback, Frame, Inventory, RankReport};
+use rhizome_mesh::wire::{Advert, Advertised, Feedback, Frame, Inventory, RankReport, STRIPES};
 use rhizome_mesh::{
     Block, Config, Event, Identity, Member, Mesh, PeerId, Recovered, SignedHeader, Time,
 };
@@ -227,6 +227,50 @@ fn pieces_that_a_thirteenth_peer_sends_unasked_are_not_used() {
     star.swap(3, 13);
     assert!(!star.completes(13, &part, 40));
     assert!(star.completes(2, &part, 40));
+}
+
+/// A score is an opinion, and a slow line gets honest peers expelled too.
+#[test]
+fn a_peer_that_is_expelled_keeps_its_place_among_the_twelve() {
+    let mut star = Star::new();
+    let (_, part) = star.begin_block_with_twelve();
+    while star.hub.counters().expelled == 0 {
+        star.send(3, &[0xff]);
+    }
+    star.swap(3, 13);
+    assert!(!star.completes(13, &part, 40));
+    assert!(star.completes(2, &part, 40));
+}
+
+/// A subscriber may have had twelve peers for the block since it was first sent.
+#[test]
+fn a_block_that_is_sent_again_is_not_pushed_unasked() {
+    let is_pushed = |was_known: bool| {
+        let mut star = Star::new();
+        let [(earlier, _), (header, bytes)] =
+            [1, 2].map(|height| draft::<Hollow>(1, height, 30_000));
+        let header = header.sign::<Hollow>(&IDENTITIES[1]);
+        // A live block starts its producer's forest.
+        star.send(1, &frames::live_header(&earlier.sign::<Hollow>(&IDENTITIES[1])));
+        if was_known {
+            star.send(1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
+        }
+        star.run(1000);
+        let advert = Advert {
+            producer: std::array::from_fn(|at| IDENTITIES[1].key()[at]),
+            load: 0,
+            large_subtrees: 0,
+            stripe_time: 11_000,
+            tree_delay: 240,
+            stripes: [Advertised::Subscription { delay: 0, size: 1 }; STRIPES],
+        };
+        star.send(3, &Frame::Adverts(vec![advert]).to_vec());
+        star.send(1, &frames::live_header(&header));
+        star.run(5);
+        assert!(star.completes(1, &Part::new::<Hollow>(&header, &bytes, 0), 40));
+        star.hub.counters().pieces_relayed > 0
+    };
+    assert_eq!([false, true].map(is_pushed), [true, false]);
 }
 
 /// A block stalls, as when its producer stops, and is tried again more than once.

@@ -24,6 +24,8 @@ struct Holders {
 pub(crate) struct Availability {
     /// The neighbours that take part in the block.
     peers: SlotSet,
+    /// Those that are sure to have a place for this node among their own peers.
+    expecting: SlotSet,
     generations: Vec<Holders>,
     sources: usize,
     /// The packet number of each peer's newest feedback.
@@ -43,6 +45,7 @@ impl Availability {
         };
         Availability {
             peers: SlotSet::default(),
+            expecting: SlotSet::default(),
             generations: (0..geometry.generations()).map(holders).collect(),
             sources: geometry.sources(),
             newest: PerSlot::default(),
@@ -52,6 +55,15 @@ impl Availability {
 
     pub fn peers(&self) -> SlotSet {
         self.peers
+    }
+
+    /// The only peers that may be pushed pieces which they have not requested.
+    pub fn expecting(&self) -> SlotSet {
+        self.expecting
+    }
+
+    pub fn set_expecting(&mut self, peers: SlotSet) {
+        self.expecting = peers;
     }
 
     pub fn report(&self, slot: Slot, generation: usize) -> RankReport {
@@ -106,6 +118,7 @@ impl Availability {
 
     pub fn leave(&mut self, slot: Slot) {
         self.peers.remove(slot);
+        self.expecting.remove(slot);
         (self.newest[slot], self.complete[slot]) = (None, 0);
         for holders in &mut self.generations {
             holders.reports[slot] = RankReport::default();

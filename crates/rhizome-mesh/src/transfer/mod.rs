@@ -240,8 +240,10 @@ impl<B: Backend> Transfer<B> {
     }
 
     /// Makes the block live, as published at `born`: floods its header, and applies the
-    /// subscriptions. Children are pushed to unasked only if the block `is_new`, because for an
-    /// older one they may already have reached their limit on peers.
+    /// subscriptions.
+    ///
+    /// A peer is sure to have a place for this node only if the block `is_new` and the link is older
+    /// than the block. Any other may have twelve peers already, and gets nothing until it asks.
     pub fn go_live(&mut self, now: Time, born: Time, is_new: bool, around: &Neighbourhood) {
         self.assembly.set_born(now, born);
         let (block, view) = (&self.assembly, self.view(now, around));
@@ -254,18 +256,19 @@ impl<B: Backend> Transfer<B> {
         };
         around.trace.stage(now, block.id().height.0, live);
         self.choose_peers(now, around);
+        let is_settled = |slot| around.neighbours.get(slot).is_some_and(|to| to.is_settled(born));
+        let expecting = self.peers().iter().filter(|&slot| is_new && is_settled(slot));
+        self.availability.set_expecting(expecting.collect());
         self.download.feedback().hurry_all(now, Repeats::Twice);
         if !self.assembly.is_own() {
             self.download.subscribe(&View::new(now, &self.assembly, &self.availability, around));
-        } else if is_new && self.assembly.is_borrowing() {
+        } else if self.assembly.is_borrowing() {
             (0..self.assembly.generations().len()).for_each(|it| self.climb(now, it, around));
         }
         // A subscriber that has fallen silent may have restarted and found a full set of other
-        // neighbours, and a new one may still count the neighbour that it dropped for this node. So
-        // neither gets anything until it asks.
-        let has_room = |it: &Neighbour| !it.is_silent(now) && it.is_settled(born);
-        let has_room = |slot| around.neighbours.get(slot).is_some_and(has_room);
-        for slot in self.peers().iter().filter(|&slot| is_new && has_room(slot)) {
+        // neighbours.
+        let is_heard = |slot| around.neighbours.get(slot).is_some_and(|to| !to.is_silent(now));
+        for slot in self.availability.expecting().iter().filter(|&slot| is_heard(slot)) {
             for generation in 0..self.assembly.generations().len() {
                 let view = self.view(now, around);
                 if !view.peers.has_answered(slot)
@@ -950,7 +953,7 @@ impl<B: Backend> Transfer<B> {
     /// Has a generation go on towards the root, unasked.
     fn climb(&mut self, now: Time, generation: usize, around: &Neighbourhood) {
         let parent = self.view(now, around).forest.and_then(|it| it.parent(generation % STRIPES));
-        if let Some(parent) = parent.filter(|&slot| self.peers().contains(slot)) {
+        if let Some(parent) = parent.filter(|&slot| self.availability.expecting().contains(slot)) {
             self.availability.record_climbs_to(parent, generation);
         }
     }

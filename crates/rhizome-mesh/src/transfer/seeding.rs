@@ -198,7 +198,7 @@ impl Seeding {
     pub fn stand_ins<B: Backend>(&self, view: &View<'_, B>) -> Vec<(usize, Slot)> {
         let first_hops = (0..STRIPES).filter_map(|stripe| view.first_hop(stripe));
         let is_sound =
-            |&slot: &Slot| view.peers.peers().contains(slot) && !self.failing.contains(slot);
+            |&slot: &Slot| view.peers.expecting().contains(slot) && !self.failing.contains(slot);
         let sound: Vec<_> = first_hops.filter(is_sound).collect();
         let stranded = (0..self.sources).filter(|&generation| {
             is_stranded(view, generation)

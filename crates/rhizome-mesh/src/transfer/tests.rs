@@ -391,11 +391,22 @@ fn a_subscriber_whose_link_is_brand_new_is_sent_nothing_unasked() {
 }
 
 #[test]
+fn a_generation_does_not_climb_to_a_parent_whose_link_is_brand_new() {
+    let climbs = |born_ms| {
+        let mut node = Node::new(ME);
+        node.transfer.go_live(node.now(), at(born_ms), true, &node.around);
+        node.receive(NEAR, 0, 1, false);
+        node.transfer.is_requested(0)
+    };
+    assert_eq!([400, 500].map(climbs), [false, true]);
+}
+
+#[test]
 fn another_first_hop_stands_in_for_one_that_does_not_answer() {
-    let stand_ins = |age_ms| {
+    let stand_ins = |born_ms, age_ms| {
         let mut node = Node::new(PRODUCER);
         node.transfer.begin_own(0, true);
-        node.transfer.go_live(node.now(), node.now(), true, &node.around);
+        node.transfer.go_live(node.now(), at(born_ms), true, &node.around);
         node.now_ms += age_ms;
         let now = node.now();
         node.around.refresh(now, |id| (id == peer(NEAR)).then(|| link(now, RTTS_MS[NEAR])));
@@ -405,9 +416,10 @@ fn another_first_hop_stands_in_for_one_that_does_not_answer() {
         let taken_over = stranded.clone().filter(|&it| view.peers.requested_by(it).contains(NEAR));
         (taken_over.count(), stranded.count())
     };
-    let (taken_over, stranded) = stand_ins(900);
+    let (taken_over, stranded) = stand_ins(BORN_MS, 900);
     assert!(stranded > 0 && taken_over == stranded, "{taken_over} of {stranded}");
-    assert_eq!(stand_ins(150).0, 0);
+    assert_eq!(stand_ins(BORN_MS, 150).0, 0);
+    assert_eq!(stand_ins(400, 900).0, 0, "a link that is brand new is sent nothing unasked");
 }
 
 #[test]
