@@ -145,10 +145,8 @@ impl Fetcher {
             ranked.iter().map(|&(priority, block)| (priority, block.id())).collect();
         table.each_transfer(|transfer| transfer.set_nearest(transfer.block().distance() <= least));
 
-        let (has_outages, overcommitment) =
-            (has_outages(now, around), around.congestion.overcommitment());
-        let mut review =
-            Review { has_outages, overcommitment, downlink: &mut self.pacer, counters };
+        let has_outages = has_outages(now, around);
+        let mut review = Review { has_outages, downlink: &mut self.pacer, counters };
         for &(priority, id) in &ranked {
             let Some(transfer) = table.find_mut(id) else { continue };
             let block = transfer.block();

@@ -56,6 +56,45 @@ fn halving_every_rate_costs_no_more_than_two_blocks() {
 }
 
 #[test]
+#[ignore = "takes a minute of CPU time; .ci/run includes it"]
+fn a_slow_line_and_halved_lines_are_not_flooded_on_other_seeds_either() {
+    let slow = "[[group]]\namong = 'node:3'\nuplink_mbit = 50\ndownlink_mbit = 50";
+    let halve =
+        "[[fault]]\ndo = 'caps'\nnodes = 'all'\nuplink_mbit = 200\ndownlink_mbit = 200\nat_s = 1.9";
+    for seed in 2..=6 {
+        held(&format!("seed = {seed}\n{TWELVE}mbit = 1000\nblocks = 8\n{slow}"), &["polite"]);
+        held(&format!("seed = {seed}\nnodes = 16\nblocks = 6\nmbit = 400\n{halve}"), &["polite"]);
+    }
+}
+
+#[test]
+fn a_backlog_is_carried_after_all_lines_have_fallen_to_a_third() {
+    let load = "nodes = 12\nblocks = 18\nlinks.loss = 0.05\nblock_intervals_s = [0.4]";
+    let fall = "do = 'caps', nodes = 'all', uplink_mbit = 100, downlink_mbit = 100, at_s = -0.3";
+    let run = play(&scenario(&format!("{load}\nfault = [{{ {fall} }}]")), Arithmetic::Hollow, 2);
+    let report = rhizome_lab::check::judge(run.records);
+    assert_eq!(report.verdict("stable"), Some(Verdict::Held), "{report}");
+}
+
+#[test]
+fn the_first_block_is_on_time_after_slow_lines_have_healed_in_silence() {
+    let slow = "do = 'caps', nodes = 'all', uplink_mbit = 20, downlink_mbit = 20, for_s = 13.5";
+    held(&format!("nodes = 16\nblocks = 3\nfault = [{{ {slow} }}]"), &["recovers", "on-time"]);
+}
+
+#[test]
+#[ignore = "takes half a minute of CPU time; .ci/run includes it"]
+fn a_rise_in_loss_on_all_links_between_two_blocks_makes_neither_late() {
+    let rise = "fault = [{ do = 'links', set = { loss = 0.3 }, at_s = 5.7 }]";
+    for seed in 1..=8 {
+        held(
+            &format!("seed = {seed}\nnodes = 16\nblocks = 7\nlinks.loss = 0.05\n{rise}"),
+            &["on-time"],
+        );
+    }
+}
+
+#[test]
 fn reordering_is_not_taken_for_loss() {
     let received = |reorder| {
         let links = format!("links = {{ loss = 0.2, reorder = {reorder}, reorder_ms = 10 }}");

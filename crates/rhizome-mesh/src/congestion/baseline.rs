@@ -12,6 +12,8 @@ use crate::slot::{Slot, Slots, median};
 
 /// The packets that a link's baseline remembers: about six seconds of reports.
 const MEMORY: f64 = 64.0;
+/// The most loss that counts as random while no link has been idle: a little over what is promised.
+const MOST_ASSUMED: f64 = 0.35;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Link {
@@ -24,12 +26,17 @@ struct Link {
     overall: f64,
 }
 
+impl Link {
+    /// Whether enough packets have travelled while the node was idle for their loss to mean anything.
+    fn is_known(&self) -> bool {
+        self.packets >= MEMORY / 8.0
+    }
+}
+
 /// The baselines of all links in one direction.
 #[derive(Default)]
 pub(super) struct Baselines {
     links: Slots<Link>,
-    /// The baseline of the last link that ended, for when no present link has one.
-    former: Option<f64>,
 }
 
 impl Baselines {
@@ -38,9 +45,6 @@ impl Baselines {
     }
 
     pub fn leave(&mut self, slot: Slot) {
-        if self.links.get(slot).is_some_and(|link| link.packets > 0.0) {
-            self.former = Some(self.loss(slot));
-        }
         self.links.remove(slot);
     }
 
@@ -56,7 +60,7 @@ impl Baselines {
         // A long gap must not wipe out what is known.
         let weight = (packets as f64).min(MEMORY / 4.0);
         link.packets = (link.packets + weight).min(MEMORY);
-        link.loss += (lost as f64 / packets as f64 - link.loss) * weight / link.packets;
+        link.loss += (lost as f64 / packets as f64 - link.loss) * (weight / link.packets);
         link.queue += (queue.as_secs_f64() - link.queue) / link.packets.min(MEMORY / 4.0);
     }
 
@@ -64,15 +68,12 @@ impl Baselines {
     /// includes the drops of a bottleneck.
     pub fn loss(&self, slot: Slot) -> f64 {
         let Some(link) = self.links.get(slot) else { return 0.0 };
-        let known = self.links.values().filter(|link| link.packets > 0.0);
-        let usual = median(known.map(|link| link.loss)).or(self.former).unwrap_or(link.overall);
+        let known = self.links.values().filter(|link| link.is_known());
+        let usual = median(known.map(|link| link.loss)).unwrap_or(link.overall.min(MOST_ASSUMED));
         // Draw the link towards the others, by no more than chance could have moved it away.
         let error = (usual * (1.0 - usual) / (link.packets + 1.0)).sqrt();
-        let loss = if link.packets > 0.0 {
-            usual.clamp(link.loss - error, link.loss + error)
-        } else {
-            usual
-        };
+        let own = usual.clamp(link.loss - error, link.loss + error);
+        let loss = if link.is_known() { own } else { usual };
         // Load never lessens loss, so the overall loss bounds a baseline that has gone stale.
         loss.min(link.overall + 2.0 * DROPS).clamp(0.0, 0.9)
     }
@@ -124,6 +125,30 @@ mod tests {
     fn one_link_that_loses_everything_leaves_the_others_as_they_were() {
         let baselines = settled(|slot| if slot == 0 { 10 } else { 0 });
         assert!(baselines.loss(0) > 0.8 && (1..12).all(|slot| baselines.loss(slot) == 0.0));
+    }
+
+    #[test]
+    fn a_node_that_has_never_been_idle_takes_moderate_loss_for_random() {
+        let mut baselines = Baselines::default();
+        (0..12).for_each(|slot| baselines.join(slot));
+        baselines.set_overall_loss(0, 0.3);
+        assert!((baselines.loss(0) - 0.3).abs() < 0.01);
+        baselines.set_overall_loss(0, 0.9);
+        assert!((baselines.loss(0) - MOST_ASSUMED).abs() < 0.01);
+        // Nor does the luck of a few idle packets count.
+        (0..12).for_each(|slot| baselines.record_idle(slot, 2, 2, Duration::ZERO));
+        assert!((baselines.loss(0) - MOST_ASSUMED).abs() < 0.01);
+    }
+
+    #[test]
+    fn rounding_never_makes_a_loss_negative() {
+        for (lost, packets) in (1..10).flat_map(|lost| (1..=16).map(move |count| (lost, count))) {
+            let mut baselines = Baselines::default();
+            baselines.join(0);
+            baselines.links.get_mut(0).unwrap().loss = f64::from(lost) / 10.0;
+            baselines.record_idle(0, packets, 0, Duration::ZERO);
+            assert!(baselines.compare(0, 10.0, 0.0, Duration::ZERO).error >= 0.0);
+        }
     }
 
     #[test]

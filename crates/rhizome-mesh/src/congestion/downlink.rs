@@ -25,6 +25,7 @@ use crate::slot::{Slot, Slots, median};
 /// uses all of its grant.
 pub(super) const DOWNLINK: Policy = Policy {
     fill: 0.8,
+    usual: FIRST_GUESS,
     is_paced: false,
     slack: [0.020, 0.015],
     is_shared: false,
@@ -35,6 +36,8 @@ pub(super) const DOWNLINK: Policy = Policy {
 /// comes early and is undone late.
 pub(super) const PATH: Policy = Policy {
     fill: 0.7,
+    // A block comes over many paths at once.
+    usual: FIRST_GUESS / 8.0,
     slack: [0.020, 0.004],
     is_shared: true,
     undo_below: [0.33, 0.0],
@@ -74,6 +77,7 @@ impl RecentRate {
 }
 
 /// A limit on arrivals, and the interval that is being measured for it.
+#[derive(Default)]
 struct Gate {
     limit: Limit,
     /// When the interval's first packet came, and the IP bytes since.
@@ -87,7 +91,7 @@ struct Gate {
 
 impl Gate {
     fn new(limit: Limit) -> Gate {
-        Gate { limit, start: None, bytes: 0, queue: 0.0, settled_at: Time::ZERO }
+        Gate { limit, ..Gate::default() }
     }
 
     #[inline]
@@ -145,6 +149,7 @@ struct Link {
     at_path_start: Losses,
 }
 
+#[derive(Default)]
 pub(super) struct Downlink {
     gate: Gate,
     /// The operator's ceiling.
@@ -169,19 +174,8 @@ impl Downlink {
     /// `most` is the operator's ceiling, and `known` the limit from before a restart.
     pub fn new(most: f64, uplink: f64, known: Option<f64>) -> Downlink {
         let ceiling = HEADROOM * uplink.max(FIRST_GUESS).min(most);
-        Downlink {
-            gate: Gate::new(Limit::new(Time::ZERO, DOWNLINK, known.unwrap_or(ceiling), ceiling)),
-            most,
-            ceiling,
-            useful: RecentRate::default(),
-            is_at_most: false,
-            links: Slots::default(),
-            baselines: Baselines::default(),
-            common: (1.0, 0.0),
-            peak: 0.0,
-            peak_fades_at: Time::ZERO,
-            last_received: Time::ZERO,
-        }
+        let gate = Gate::new(Limit::new(Time::ZERO, DOWNLINK, known.unwrap_or(ceiling), ceiling));
+        Downlink { gate, most, ceiling, common: (1.0, 0.0), ..Downlink::default() }
     }
 
     /// The limit, if the operator has set it or congestion has.
@@ -247,14 +241,9 @@ impl Downlink {
 
     pub fn join(&mut self, now: Time, slot: Slot, totals: Losses) {
         self.baselines.join(slot);
-        let link = Link {
-            path: Gate::new(Limit::new(now, PATH, self.ceiling, self.ceiling)),
-            useful: RecentRate::default(),
-            totals,
-            at_downlink_start: totals,
-            at_path_start: totals,
-        };
-        self.links.insert(slot, link);
+        let path = Gate::new(Limit::new(now, PATH, self.ceiling, self.ceiling));
+        let (useful, at_downlink_start, at_path_start) = (RecentRate::default(), totals, totals);
+        self.links.insert(slot, Link { path, useful, totals, at_downlink_start, at_path_start });
     }
 
     pub fn leave(&mut self, slot: Slot) {
@@ -283,10 +272,12 @@ impl Downlink {
         if now > self.peak_fades_at {
             (self.peak, self.peak_fades_at) = (ALIKE * self.peak, now + LAPSE);
         }
-        // A block comes over many paths at once, so each needs only a part of the usual rate.
-        let usual = FIRST_GUESS.max(self.peak);
-        let paths = self.links.values_mut().map(|link| (&mut link.path, FIRST_GUESS / 8.0));
-        for (gate, usual) in paths.chain([(&mut self.gate, usual)]) {
+        // Many paths may share a bottleneck and lapse together, so a low limit returns in two steps.
+        let paths = self.links.values_mut().map(|link| {
+            let usual = PATH.usual.min(3.0 * link.path.limit.rate());
+            (&mut link.path, usual)
+        });
+        for (gate, usual) in paths.chain([(&mut self.gate, DOWNLINK.usual.max(self.peak))]) {
             gate.limit.set_ceiling(self.ceiling);
             gate.limit.expire(now, usual);
             if host.is_idle {
@@ -300,6 +291,8 @@ impl Downlink {
             self.baselines.set_overall_loss(slot, loss_in);
             if host.is_idle {
                 self.baselines.record_idle(slot, new.packets, new.lost, inward.queue);
+                // A path has room at the end of a block only because other links have finished.
+                link.path.limit.end_search();
             }
             if inward.is_sender_congested {
                 let limit = &mut link.path.limit;

@@ -6,7 +6,8 @@
 //!   fills the limit makes the limit the known rate, and quadruples the step. A congested sample
 //!   takes the step back.
 //! - **Cut.** Once congestion has outlasted a burst of loss, the rate becomes the best throughput of
-//!   that time, as in BBR. So no cut goes below what the bottleneck has just carried.
+//!   that time, as in BBR. So no cut goes below what the bottleneck has just carried. A light load
+//!   with no queue has not measured the bottleneck, and cuts no lower than the usual rate.
 //! - **Undo.** A bottleneck drops less when it is offered less. If a lower rate loses the same share,
 //!   the loss is random: the cuts are undone, and that much loss is excused for a while. PCC is built
 //!   on this experiment (Dong et al., 2015).
@@ -18,8 +19,8 @@ use std::time::Duration;
 use rhizome_link::Time;
 use rhizome_trace::Decision;
 
-use super::INTERVAL;
 use super::sample::{Evidence, SLIGHT_QUEUE, Sample};
+use super::{FIRST_GUESS, INTERVAL};
 use crate::slot::median;
 
 /// Drops count if they exceed this share of the packets, and [`SIGNIFICANCE`] standard errors.
@@ -43,10 +44,12 @@ pub(super) const FLOOR: f64 = 4e6;
 const MAX_STRAINS: usize = 32;
 
 /// What differs between the places where a [`Limit`] is used.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Policy {
     /// A sample *fills* the limit if it offered this share of it.
     pub fill: f64,
+    /// The rate in bit/s that blocks need of this limit. Only a measured bottleneck holds it lower.
+    pub usual: f64,
     /// One pacer enforces the limit, so even a light load leaves at the limit's rate, in bursts.
     pub is_paced: bool,
     /// The seconds of queueing delay that are no congestion at the ceiling, and below it.
@@ -73,9 +76,10 @@ pub(super) enum Verdict {
 }
 
 /// How the bottleneck behaved when it last set the rate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Bottleneck {
     /// It queued packets and dropped none, or has not been met.
+    #[default]
     Queue,
     FullQueue,
     /// It dropped packets and queued none.
@@ -98,7 +102,7 @@ struct Strain {
 }
 
 /// A rate limit in bit/s, which never exceeds its ceiling.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Limit {
     policy: Policy,
     pub ceiling: f64,
@@ -111,8 +115,6 @@ pub(super) struct Limit {
     /// When traffic last met congestion close to `rate`.
     confirmed_at: Time,
     lapses_at: Time,
-    /// Some sample has shown no congestion since the last lapse.
-    has_carried: bool,
     /// The congested samples of the last [`LAPSE`], newest first. The first `streak` came in a row.
     strains: VecDeque<Strain>,
     streak: usize,
@@ -127,22 +129,8 @@ pub(super) struct Limit {
 
 impl Limit {
     pub fn new(now: Time, policy: Policy, rate: f64, ceiling: f64) -> Limit {
-        Limit {
-            policy,
-            ceiling,
-            rate: rate.max(FLOOR).min(ceiling),
-            proven: 0.0,
-            step: 0.0,
-            confirmed_at: Time::ZERO,
-            lapses_at: now + LAPSE,
-            has_carried: false,
-            strains: VecDeque::new(),
-            streak: 0,
-            uncut: (0.0, now),
-            excused: (1.0, now),
-            bottleneck: Bottleneck::Queue,
-            decision: None,
-        }
+        let (rate, lapses_at) = (rate.max(FLOOR).min(ceiling), now + LAPSE);
+        Limit { policy, ceiling, rate, lapses_at, excused: (1.0, now), ..Limit::default() }
     }
 
     /// The rate that is believed to pass.
@@ -177,6 +165,11 @@ impl Limit {
         self.rate < self.ceiling
     }
 
+    /// Whether the rate is clearly below the first guess, which is what blocks need of a line.
+    pub fn is_slow(&self) -> bool {
+        self.rate < ALIKE * FIRST_GUESS
+    }
+
     pub fn is_searching(&self) -> bool {
         self.step >= SEARCH_STEP
     }
@@ -196,6 +189,16 @@ impl Limit {
         }
     }
 
+    /// Has the next traffic try a much higher rate.
+    pub fn start_search(&mut self) {
+        self.step = self.step.max(SEARCH_STEP);
+    }
+
+    /// Takes back a large step, which the next block would otherwise start with.
+    pub fn end_search(&mut self) {
+        self.step = self.step.min(FIRST_STEP);
+    }
+
     /// Forgets whatever is too old. A rate that lapses rises, at least to the `usual` one.
     pub fn expire(&mut self, now: Time, usual: f64) {
         while self.strains.pop_back_if(|strain| now - strain.at > LAPSE).is_some() {}
@@ -207,13 +210,8 @@ impl Limit {
         }
         if now > self.lapses_at {
             self.lapses_at = now + LAPSE;
-            let has_only_carried = std::mem::take(&mut self.has_carried) && self.strains.is_empty();
-            let rate = usual.max(match (self.policy.is_paced, has_only_carried) {
-                // Trains test a paced limit.
-                (true, _) => self.rate,
-                (false, true) => 2.0 * self.rate,
-                (false, false) => self.rate / ALIKE,
-            });
+            // Trains test a paced limit.
+            let rate = usual.max(self.rate / if self.policy.is_paced { 1.0 } else { ALIKE });
             self.set_rate(rate, "nothing had confirmed it for some seconds");
         }
     }
@@ -225,8 +223,12 @@ impl Limit {
             let least = evidence.survival - SIGNIFICANCE * evidence.error;
             self.excused.0 = self.excused.0.max(least).min(1.0);
         }
+        // A limit that just fits the line keeps a queue which is too short to be congestion.
+        if self.is_filled(sample) && self.is_overcommitted(&evidence) {
+            self.lapses_at = now + LAPSE;
+        }
         let is_dropping = self.is_dropping(&evidence);
-        let verdict = match self.passed(&evidence, sample.stretch) {
+        let verdict = match self.passed(&evidence, sample) {
             None => self.handle_uncongested(sample),
             Some(passed) => self.handle_congested(now, sample, passed),
         };
@@ -259,10 +261,13 @@ impl Limit {
     }
 
     /// The share of the offered rate that the bottleneck passed, or `None` if nothing was congested.
-    fn passed(&self, evidence: &Evidence, stretch: f64) -> Option<f64> {
+    fn passed(&self, evidence: &Evidence, sample: &Sample) -> Option<f64> {
         let slack = self.policy.slack[usize::from(self.is_below_ceiling())];
-        let survival = self.is_dropping(evidence).then(|| evidence.survival / self.excused());
-        let stretch = evidence.queue_exceeds(slack).then_some(stretch);
+        let stretch = evidence.queue_exceeds(slack).then_some(sample.stretch);
+        // A full queue stops growing, and may drop too little to stand out from random loss. So its drops
+        // count unproven, except in a train, where one unlucky sample would set the rate.
+        let has_drops = self.is_dropping(evidence) || (stretch.is_some() && !sample.is_train);
+        let survival = has_drops.then(|| (evidence.survival / self.excused()).min(1.0));
         survival.or(stretch).map(|_| survival.unwrap_or(1.0) * stretch.unwrap_or(1.0))
     }
 
@@ -272,10 +277,9 @@ impl Limit {
     }
 
     fn handle_uncongested(&mut self, sample: &Sample) -> Verdict {
-        if self.passed(&sample.common.at_worst, sample.stretch).is_some() {
+        if self.passed(&sample.common.at_worst, sample).is_some() {
             return Verdict::Disputed;
         }
-        self.has_carried = true;
         // A lighter load than the streak's capacity says nothing against the streak.
         if self.tested(sample) >= ALIKE * self.capacity() {
             self.streak = 0;
@@ -295,7 +299,7 @@ impl Limit {
         self.rate = self.rate.max(sample.limit * stretch);
         self.proven = ALIKE * sample.limit * stretch;
         let next_step = (4.0 * self.step).clamp(FIRST_STEP, 2.0 * SEARCH_STEP);
-        self.step = if sample.is_train { 0.0 } else { next_step };
+        self.step = if sample.is_train || stretch < 1.0 - DROPS { 0.0 } else { next_step };
         Verdict::Clean
     }
 
@@ -304,7 +308,7 @@ impl Limit {
         let (is_filled, is_dropping) = (self.is_filled(sample), self.is_dropping(&evidence));
         let strain = self.record(now, sample, passed);
         // Liars may have inflated the capacity, so only this much of it can raise the rate.
-        let at_worst = self.passed(&sample.common.at_worst, sample.stretch).unwrap_or(passed);
+        let at_worst = self.passed(&sample.common.at_worst, sample).unwrap_or(passed);
         let vouched = (strain.capacity * (at_worst / passed).min(1.0)).min(sample.limit);
         let bottleneck = match (is_dropping, strain.has_queue) {
             (false, _) => Bottleneck::Queue,
@@ -319,6 +323,9 @@ impl Limit {
         }
         if sample.is_train {
             // A train overloads the line on purpose, so one is enough to set the rate.
+            // But a bucket or a buffer flatters a train that is far too fast, so a slight rise is none.
+            let is_slight = (vouched..sample.limit).contains(&(self.rate / (ALIKE * ALIKE)));
+            let vouched = if is_slight { 0.0 } else { vouched };
             let rate =
                 strain.capacity.min(self.rate).max(vouched).max(self.proven).min(self.ceiling);
             if self.proven == 0.0 {
@@ -362,13 +369,18 @@ impl Limit {
         // No burst of random loss comes with a queue, and a light load builds none at a true rate.
         let is_growing = is_paced && sample.stretch < ALIKE && !self.is_filled(sample);
         let is_certain = has_queue && (is_growing || self.is_dropping(&evidence));
-        // Bursts at the pacer's rate test the whole limit, unless the line is never idle between them.
-        let tested = match (is_paced, is_certain) {
-            _ if sample.is_train => sample.offered,
+        let tested = match (is_paced && !sample.is_train, is_certain) {
+            // Bursts at the pacer's rate test the whole limit, unless the line is never idle between them.
             (true, false) => sample.limit,
             (true, true) => self.tested(sample).max(sample.limit * 0.5),
-            (false, _) => self.tested(sample),
+            // One link has only a share of a shared bottleneck, and the share varies.
+            (false, _) if self.policy.is_shared => self.tested(sample),
+            (false, _) => sample.offered.min(sample.limit),
         };
+        // The burst that follows an outage makes a queue too.
+        let is_unmeasured = !has_queue || evidence.survival < self.policy.least_survival;
+        let is_light = is_unmeasured && sample.offered < sample.limit / 2.0;
+        let least = if is_light { self.policy.usual.min(sample.limit) } else { FLOOR };
         let strain = Strain {
             at: now,
             weight: match self.policy.is_shared {
@@ -376,10 +388,10 @@ impl Limit {
                 false if is_certain => HOLD / 2,
                 _ => sample.length.clamp(INTERVAL, HOLD / 2),
             },
-            load: if is_paced && !is_certain { sample.limit } else { sample.offered },
+            load: sample.offered,
             survival: evidence.survival.min(1.0),
             has_queue,
-            capacity: FLOOR.max(passed * tested),
+            capacity: least.max(passed * tested),
         };
         self.strains.truncate(MAX_STRAINS - 1);
         self.strains.push_front(strain);
@@ -398,11 +410,13 @@ impl Limit {
         else {
             return false;
         };
-        // A bottleneck would pass a share that is larger in proportion. Split the difference.
+        // A bottleneck would pass a share that is larger in proportion. The latest must fall short of that
+        // by more than noise, and be closer to the earlier share.
         let at_bottleneck = (survival * load / latest.load).min(1.0);
+        let same = survival.midpoint(at_bottleneck).min(survival / ALIKE);
         self.uncut.0 > latest.load
             && latest.survival > self.policy.least_survival
-            && latest.survival + error < survival.midpoint(at_bottleneck)
+            && latest.survival < same.min(at_bottleneck - SIGNIFICANCE * error)
     }
 
     /// The streak's samples of the last [`HOLD`].
@@ -545,6 +559,21 @@ mod tests {
             sender.play(400, Line { capacity: 100.0 * MBIT, depth, ..WIDE });
             assert_eq!((sender.limit.rate() / MBIT).round(), 100.0);
         }
+    }
+
+    /// A full queue drops whole runs of a few links, so the links in common show no loss.
+    #[test]
+    fn a_downlink_with_a_standing_queue_is_cut_to_what_arrives() {
+        let mut limit = Limit::new(at(0), downlink::DOWNLINK, 60.0 * MBIT, 300.0 * MBIT);
+        let link = Evidence { survival: 1.0, error: 0.01, loss: 0.0, queue: 0.022, jitter: 0.0 };
+        for ms in (0..500).step_by(50) {
+            let (common, offered) = (Common::of_one(link), 50.0 * MBIT);
+            let (length, stretch, is_train) = (INTERVAL, 1.0, false);
+            let sample =
+                Sample { common, length, limit: limit.limit(), offered, stretch, is_train };
+            limit.update(at(ms), &sample);
+        }
+        assert!(limit.limit() <= 50.0 * MBIT, "{}", limit.limit());
     }
 
     #[test]

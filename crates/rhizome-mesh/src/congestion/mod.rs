@@ -133,6 +133,9 @@ impl Congestion {
     #[inline]
     pub fn received(&mut self, now: Time, slot: Slot, bytes: usize, is_useful: bool) {
         self.downlink.received(now, slot, bytes, is_useful);
+        if is_useful {
+            self.uplink.received(bytes);
+        }
     }
 
     /// Counts a timer that has gone off so `late`.
@@ -148,8 +151,8 @@ impl Congestion {
         self.updated_at = now;
         let busy_at = self.uplink.last_sent().max(self.downlink.last_received());
         let host = Host { is_idle: now - busy_at >= IDLE_AFTER, excused: self.stalls.excused(now) };
-        let cuts = self.uplink.update(now, stats, host);
-        for (slot, &rate) in self.uplink.take_narrow_paths().iter() {
+        let (cuts, narrow_paths) = self.uplink.update(now, stats, host);
+        for (slot, &rate) in narrow_paths.iter() {
             self.downlink.presume_narrow(now, slot, rate);
         }
         cuts + self.downlink.update(now, stats, host, self.uplink.rate())
@@ -174,11 +177,7 @@ impl Congestion {
         };
         let is_same = is_near(rates.uplink_mbit, self.remembered.uplink_mbit)
             && is_near(rates.downlink_mbit, self.remembered.downlink_mbit);
-        if is_same {
-            return None;
-        }
-        self.remembered = rates;
-        Some(rates)
+        (!is_same).then_some(rates).inspect(|&rates| self.remembered = rates)
     }
 
     /// When [`update`](Self::update) is next needed, beyond the node's regular upkeep.
@@ -232,21 +231,8 @@ impl Congestion {
     /// The best guess at the rate at which the node can receive. A downlink that has never been
     /// full is taken to be as fast as the uplink, and somewhat faster than anything seen.
     pub fn downlink_rate(&self) -> u64 {
-        let guess = self.downlink_guess();
+        let guess = self.uplink.rate().max(1.15 * self.downlink.peak());
         self.downlink_limit().map_or(guess as u64, |limit| limit.min(2 * guess as u64))
-    }
-
-    /// How many times the [`downlink_rate`](Self::downlink_rate) exceeds what a congested downlink has
-    /// shown that it carries. Grants overcommit, so its limit may stand above the line's rate.
-    pub fn overcommitment(&self) -> f32 {
-        let carried = self.downlink_guess();
-        self.downlink
-            .found()
-            .map_or(1.0, |_| (self.downlink_rate() as f64 / carried).max(1.0) as f32)
-    }
-
-    fn downlink_guess(&self) -> f64 {
-        self.uplink.rate().max(1.15 * self.downlink.peak())
     }
 
     /// The rate at which a neighbour may send, if it is to have this share of the downlink.
@@ -267,7 +253,8 @@ impl Congestion {
     pub fn link(&self, now: Time, slot: Slot, stats: &LinkStats) -> LinkRates {
         // Redundancy for a bottleneck's drops would only cause more of them.
         let is_narrow = stats.grant.is_some_and(|grant| grant.is_narrow);
-        let most = if is_narrow { self.uplink.random_loss(slot) + DROPS } else { 1.0 };
+        let may_drop = is_narrow || self.uplink.has_dropped();
+        let most = if may_drop { self.uplink.random_loss(slot) + DROPS } else { 1.0 };
         LinkRates {
             path_limit: self.downlink.path_limit(slot).map(|rate| rate as u64),
             is_held_back: self.downlink.is_holding_back(now, slot),

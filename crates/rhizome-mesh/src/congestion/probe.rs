@@ -5,7 +5,8 @@
 //! bottleneck, and the [`Limit`] judges it as a sample. WebRTC probes in the same way. A train leaves
 //!
 //! - in a *search*, which doubles the rate until a train is congested, as at the first start;
-//! - every few seconds while the rate is *slow*, below the first guess, and sooner after a deep cut;
+//! - every few seconds while blocks flow and the rate is *slow*, below the first guess, and sooner after
+//!   a deep cut. A node that has had no blocks sends it as the next one begins;
 //! - otherwise when blocks have earned one, and none has confirmed the rate.
 //!
 //! Invariant: no train is faster than the ceiling, and trains that show nothing become ever rarer.
@@ -15,6 +16,7 @@ use std::time::Duration;
 use rhizome_link::{BULK_OVERHEAD, Time};
 
 use super::limit::{ALIKE, Bottleneck, FIRST_STEP, LAPSE, Limit, SEARCH_STEP, Verdict};
+use super::sample::Common;
 use super::{FIRST_GUESS, IDLE_AFTER, INTERVAL};
 
 /// The payload of a packet of padding in bytes, which fits the smallest MTU.
@@ -29,8 +31,8 @@ const TRAIN_PACKETS: (usize, usize) = (100, 900);
 const RUNS: usize = 200;
 /// The most trains in one search, which is enough to go from the lowest rate to the highest.
 const MAX_TRAINS: u8 = 10;
-/// So many bytes of blocks earn a train, which then adds under 1 % to them.
-const EARNED_BY: usize = 256 << 20;
+/// So many bytes of blocks, sent or received, earn a train, which then adds under 1 % to them.
+const EARNED_BY: usize = 512 << 20;
 /// The first train waits this long after the first link came up, so that random loss is known.
 const BASELINE_TIME: Duration = Duration::from_millis(1200);
 /// No train is faster than this many bit/s, at which a block of 8 MiB leaves in about 30 ms.
@@ -58,6 +60,7 @@ struct Train {
     run: usize,
 }
 
+#[derive(Default)]
 pub(super) struct Probe {
     /// The latest train.
     train: Option<Train>,
@@ -65,28 +68,20 @@ pub(super) struct Probe {
     next: Option<Purpose>,
     /// How many trains the latest search has had.
     searched: u8,
-    /// When the next train may leave an idle node, and when a slow node sends it even if busy.
+    /// The loss [at worst](Common::at_worst) of the train at the first guess, during its search.
+    guess_loss: f64,
+    /// When the next train may leave an idle node.
     due_at: Time,
-    overdue_at: Time,
     /// The wait after the next train, unless that continues a search. It doubles each time.
     backoff: Duration,
-    /// The bytes of blocks sent since the last train, or `None` before the first block.
+    /// The bytes of blocks since the last train, or `None` before the first block.
     earned: Option<usize>,
 }
 
 impl Probe {
     pub fn new(is_rate_known: bool) -> Probe {
         let next = (!is_rate_known).then_some(Purpose::Guess);
-        let (due_at, overdue_at) = (Time::MAX, Time::MAX);
-        Probe {
-            train: None,
-            next,
-            searched: 0,
-            due_at,
-            overdue_at,
-            backoff: IDLE_AFTER,
-            earned: None,
-        }
+        Probe { next, due_at: Time::MAX, backoff: IDLE_AFTER, ..Probe::default() }
     }
 
     /// The rate of the latest train.
@@ -100,7 +95,7 @@ impl Probe {
 
     pub fn link_came_up(&mut self, now: Time) {
         if self.due_at == Time::MAX {
-            self.wait(now, BASELINE_TIME);
+            self.due_at = now + BASELINE_TIME;
         }
     }
 
@@ -108,12 +103,25 @@ impl Probe {
         self.earned = Some(self.earned.unwrap_or(0).saturating_add(bytes));
     }
 
-    /// Blocks have cut the rate, which ends a search. Most deep falls soon end, so look again soon.
-    pub fn handle_cut(&mut self, now: Time, limit: &Limit) {
+    /// Blocks have cut the rate `from` a higher one, which ends a search. Most deep falls soon end, so
+    /// look again soon.
+    pub fn handle_cut(&mut self, now: Time, from: f64, limit: &Limit) {
         self.next = None;
-        if limit.rate() < limit.uncut() / 2.0 {
+        if (limit.rate()..=from).contains(&(limit.uncut() / 2.0)) {
             self.backoff = 4 * IDLE_AFTER;
-            self.wait(now, self.backoff);
+            self.due_at = now + self.backoff;
+        }
+    }
+
+    /// Takes the loss that most links claimed at the first guess out of what they claim of a later train.
+    ///
+    /// A bottleneck passes half as much of twice the rate, so what remains still shows it, and vouches
+    /// for no more than the first guess. Loss that does not grow with the rate ceases to count.
+    pub fn discount(&mut self, Common { at_best, at_worst }: &mut Common) {
+        if self.train.is_some_and(|train| train.purpose == Purpose::Guess) {
+            self.guess_loss = (1.0 - at_worst.survival).clamp(0.0, 0.9);
+        } else {
+            at_worst.survival = at_best.survival.min(at_worst.survival / (1.0 - self.guess_loss));
         }
     }
 
@@ -121,10 +129,11 @@ impl Probe {
     pub fn handle_verdict(&mut self, now: Time, verdict: Verdict, limit: &Limit) {
         let Some(Train { purpose, .. }) = self.train else { return };
         let is_policed = limit.bottleneck() == Bottleneck::Policer;
+        let may_be_random = limit.is_slow() && self.searched == 1;
         self.next = match (verdict, purpose) {
             // Only a queue proves a slow rate. Drops may be random, so try a far higher rate as well.
             (Verdict::Unclear | Verdict::Congested, Purpose::Check)
-                if is_slow(limit) && (verdict == Verdict::Unclear || is_policed) =>
+                if may_be_random && (verdict == Verdict::Unclear || is_policed) =>
             {
                 Some(Purpose::Return)
             }
@@ -138,33 +147,37 @@ impl Probe {
             (_, Purpose::Check | Purpose::Return) => None,
         };
         if self.next.is_some() {
-            self.wait(now, Duration::ZERO);
+            self.due_at = now;
         }
     }
 
     /// Starts a train if one is due. Call it while no other is under way or awaits its verdict.
     pub fn start_if_due(&mut self, now: Time, limit: &Limit, is_idle: bool) {
-        let is_slow = is_slow(limit);
-        let is_time = now >= self.due_at && (is_idle || (is_slow && now >= self.overdue_at));
+        let (is_slow, is_stale) = (limit.is_slow(), now - limit.confirmed_at() > LAPSE);
+        // A train delays a block, so a busy node sends one only if that could double its rate. Even
+        // then it waits a little for a pause.
+        let has_fallen = is_slow && limit.rate() < limit.uncut() / 2.0;
+        let is_urgent = (has_fallen && self.backoff < LAPSE)
+            || (is_stale && limit.rate() < ALIKE * FIRST_GUESS / 2.0);
+        if now < self.due_at || !(is_idle || (is_urgent && now - self.due_at >= self.backoff / 8)) {
+            return;
+        }
         // A policer's bucket passes a short train at any rate. Once blocks have met a policer, trains
         // make sure only that the rate is not slow.
         let is_policed = limit.bottleneck() == Bottleneck::Policer && self.earned.is_some();
         let most = limit.ceiling.min(if is_policed { FIRST_GUESS } else { FASTEST });
-        let is_stale = now - limit.confirmed_at() > LAPSE;
-        let is_earned = is_slow || self.earned.is_some_and(|bytes| bytes > EARNED_BY);
+        let has_woken = !is_idle && now - self.due_at > LAPSE;
         let purpose = match self.next {
             Some(Purpose::Guess) => Purpose::Guess,
             _ if limit.rate() >= (1.0 - FIRST_STEP) * most || (is_policed && !is_slow) => return,
             Some(purpose) => purpose,
-            None if is_slow && limit.rate() < limit.uncut() / 2.0 => Purpose::Return,
-            None if (is_stale && is_earned) || (is_slow && is_idle && limit.is_searching()) => {
-                Purpose::Check
+            None if self.earned.unwrap_or(0) <= if is_slow { 0 } else { EARNED_BY } => return,
+            None if has_fallen || has_woken || (is_slow && is_stale && is_policed) => {
+                Purpose::Return
             }
+            None if is_stale || (is_slow && is_idle && limit.is_searching()) => Purpose::Check,
             None => return,
         };
-        if !is_time {
-            return;
-        }
         let rate = most.min(match purpose {
             Purpose::Guess => limit.rate(),
             Purpose::Control => limit.rate() * ALIKE,
@@ -177,10 +190,13 @@ impl Probe {
         // A smaller step needs a longer train to build a queue or to empty a policer's bucket.
         let packets_left = if purpose == Purpose::Check { 2 * packets } else { packets };
         self.train = Some(Train { purpose, rate, packets_left, run: packets.div_ceil(RUNS) });
-        self.searched = if self.next.is_some() { self.searched.saturating_add(1) } else { 1 };
+        if self.next.is_none() {
+            (self.searched, self.guess_loss) = (0, 0.0);
+        }
+        self.searched = self.searched.saturating_add(1);
         self.earned = self.earned.map(|_| 0);
         self.backoff = self.backoff.min(if is_slow { LAPSE } else { 16 * LAPSE });
-        self.wait(now, self.backoff);
+        self.due_at = now + self.backoff;
         self.backoff *= 2;
     }
 
@@ -191,12 +207,4 @@ impl Probe {
         train.packets_left -= run;
         Some(run)
     }
-
-    fn wait(&mut self, now: Time, wait: Duration) {
-        (self.due_at, self.overdue_at) = (now + wait, now + wait + wait / 4);
-    }
-}
-
-fn is_slow(limit: &Limit) -> bool {
-    limit.rate() < ALIKE * FIRST_GUESS
 }

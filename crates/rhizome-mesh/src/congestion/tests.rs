@@ -14,8 +14,9 @@ struct Node {
     ms: u64,
     /// The rate of a policer on its uplink.
     uplink: f64,
-    /// The neighbours in the first so many slots claim that nine packets in ten are lost.
+    /// The neighbours in the first so many slots claim that the uplink passes the share `lie`, at any rate.
     liars: usize,
+    lie: f64,
     /// Fractions of lost packets, outward and inward, that are carried over to later ones.
     carried: [[f64; 2]; 12],
     padding_bytes: usize,
@@ -34,7 +35,7 @@ impl Node {
         // The links do not lose their packets in step.
         let carried = std::array::from_fn(|slot| [slot as f64 / 12.0; 2]);
         let uplink = uplink_mbit * MBIT;
-        Node { congestion, stats, ms: 0, uplink, liars: 0, carried, padding_bytes: 0 }
+        Node { congestion, stats, ms: 0, uplink, liars: 0, lie: 0.14, carried, padding_bytes: 0 }
     }
 
     fn lost(&mut self, slot: Slot, direction: usize, packets: u64, passed: f64) -> u64 {
@@ -46,7 +47,7 @@ impl Node {
     }
 
     fn send(&mut self, now: Time, slot: Slot, class: Class, packets: u64, passed: f64) {
-        let passed = if slot < self.liars && class != Class::Control { 0.14 } else { passed };
+        let passed = if slot < self.liars && class != Class::Control { self.lie } else { passed };
         let lost = self.lost(slot, 0, packets, passed);
         let outward = &mut self.stats.get_mut(slot).unwrap().outward;
         let numbers = outward.sent..outward.sent + packets;
@@ -130,21 +131,26 @@ fn assert_near(value: f64, expected: f64) {
 }
 
 #[test]
-fn padding_finds_the_uplink_through_random_loss_and_goes_on_testing_only_a_slow_one() {
+fn padding_finds_the_uplink_through_random_loss_and_then_stops() {
     for mbit in [30.0, 150.0, 300.0, 1000.0] {
         let mut node = Node::new(mbit, None);
         node.run(5000, |_| {});
         assert_near(node.uplink_mbit(), mbit);
         let sent = node.padding_bytes;
         node.run(20_000, |_| {});
-        let later_share = (node.padding_bytes - sent) as f64 * 8.0 / 20.0 / (mbit * MBIT);
-        assert!(sent < 12_000_000, "{sent}");
-        assert!(
-            if mbit < 200.0 { later_share < 0.15 } else { later_share == 0.0 },
-            "{later_share}"
-        );
+        assert!(node.padding_bytes == sent && sent < 12_000_000, "{sent}");
         assert_near(node.uplink_mbit(), mbit);
     }
+}
+
+#[test]
+fn a_slow_rate_from_before_a_silence_is_tested_as_the_next_block_begins() {
+    let mut node = Node::new(20.0, None);
+    node.run(5000, |_| {});
+    node.uplink = 300.0 * MBIT;
+    node.run(6000, |_| {});
+    node.run(150, Node::flood);
+    assert!(node.uplink_mbit() >= 200.0, "{}", node.uplink_mbit());
 }
 
 #[test]
@@ -167,21 +173,32 @@ fn a_halved_uplink_is_followed_within_a_block() {
 
 #[test]
 fn two_thirds_of_the_neighbours_cannot_talk_the_uplink_down() {
-    let mut node = Node::new(300.0, None);
-    node.run(5000, |_| {});
-    node.liars = 8;
-    node.run(3000, Node::flood);
-    assert!(node.uplink_mbit() > 270.0, "{}", node.uplink_mbit());
+    for from_the_start in [8, 0] {
+        let mut node = Node::new(300.0, None);
+        node.liars = from_the_start;
+        node.run(5000, |_| {});
+        node.liars = 8;
+        node.run(3000, Node::flood);
+        assert!(node.uplink_mbit() > 270.0, "{}", node.uplink_mbit());
+        assert_near(node.uplink_mbit(), 300.0);
+    }
 }
 
 #[test]
-fn liars_cannot_lower_the_first_guess_and_a_third_cannot_spoil_the_search() {
-    for (liars, mbit) in [(8, 200.0), (4, 300.0)] {
-        let mut node = Node::new(300.0, None);
-        node.liars = liars;
-        node.run(5000, |_| {});
-        node.run(3000, Node::flood);
-        assert_near(node.uplink_mbit(), mbit);
+fn a_third_of_the_neighbours_cannot_spoil_the_search() {
+    let mut node = Node::new(300.0, None);
+    node.liars = 4;
+    node.run(5000, |_| {});
+    node.run(3000, Node::flood);
+    assert_near(node.uplink_mbit(), 300.0);
+}
+
+#[test]
+fn a_third_of_the_neighbours_cannot_talk_the_uplink_above_the_first_guess() {
+    for mbit in [10.0, 28.0, 100.0, 180.0] {
+        let mut node = Node::new(mbit, None);
+        (node.liars, node.lie) = (4, 1.0);
+        node.run(10_000, |node| assert!(node.uplink_mbit() < 230.0, "{}", node.uplink_mbit()));
     }
 }
 
@@ -295,6 +312,14 @@ fn what_a_trickle_loses_does_not_cut_the_downlink() {
         node.congestion.received(at(node.ms), 0, 100, true);
     });
     assert_eq!(node.congestion.downlink_limit(), None);
+}
+
+#[test]
+fn loss_that_sets_in_under_a_light_load_leaves_the_downlink_room_for_a_block() {
+    let mut node = Node::new(300.0, None);
+    node.run(5000, |_| {});
+    node.run(1000, |node| (0..12).for_each(|slot| node.receive(slot, Class::Bulk, 1, 0.5)));
+    assert!(node.congestion.downlink_rate() >= 200_000_000, "{}", node.congestion.downlink_rate());
 }
 
 #[test]

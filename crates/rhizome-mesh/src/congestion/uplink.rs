@@ -12,7 +12,7 @@ use rhizome_link::{LinkStats, Outward, Time};
 use rhizome_trace::Decision;
 
 use super::baseline::Baselines;
-use super::limit::{ALIKE, Bottleneck, HOLD, Limit, Policy, Verdict};
+use super::limit::{ALIKE, Bottleneck, HOLD, LAPSE, Limit, Policy, Verdict};
 use super::probe::Probe;
 use super::sample::{Common, Evidence, SLIGHT_QUEUE, Sample};
 use super::{FIRST_GUESS, Host, INTERVAL, MIN_LINK_PACKETS};
@@ -21,6 +21,8 @@ use crate::slot::{PerSlot, Slot, Slots};
 /// The node paces its own uplink, so any queue there is a mistake.
 pub(super) const POLICY: Policy = Policy {
     fill: 0.9,
+    // Trains test a rate that has lapsed, so the lapse need only save their first doublings.
+    usual: FIRST_GUESS / 8.0,
     is_paced: true,
     slack: [SLIGHT_QUEUE / 2.0; 2],
     is_shared: false,
@@ -70,6 +72,7 @@ struct Link {
     is_disregarded: bool,
 }
 
+#[derive(Default)]
 pub(super) struct Uplink {
     limit: Limit,
     /// A train or a block has measured the rate, before a restart perhaps.
@@ -83,7 +86,6 @@ pub(super) struct Uplink {
     intervals: VecDeque<Interval>,
     /// The end of the last interval that was judged, and the queue then, in seconds.
     queue: (Time, f64),
-    narrow_paths: Slots<f64>,
     last_sent: Time,
     last_padded: Slot,
 }
@@ -93,19 +95,9 @@ impl Uplink {
     pub fn new(known: Option<f64>, ceiling: f64) -> Uplink {
         // A ceiling near the usual rates is probably the line's real rate.
         let guess = if ceiling <= 2.0 * FIRST_GUESS { ceiling } else { FIRST_GUESS };
-        Uplink {
-            limit: Limit::new(Time::ZERO, POLICY, known.unwrap_or(guess), ceiling),
-            is_measured: known.is_some(),
-            congested_until: Time::ZERO,
-            probe: Probe::new(known.is_some()),
-            links: Slots::default(),
-            baselines: Baselines::default(),
-            intervals: VecDeque::new(),
-            queue: (Time::ZERO, 0.0),
-            narrow_paths: Slots::default(),
-            last_sent: Time::ZERO,
-            last_padded: 0,
-        }
+        let limit = Limit::new(Time::ZERO, POLICY, known.unwrap_or(guess), ceiling);
+        let is_measured = known.is_some();
+        Uplink { limit, is_measured, probe: Probe::new(is_measured), ..Uplink::default() }
     }
 
     pub fn rate(&self) -> f64 {
@@ -136,10 +128,6 @@ impl Uplink {
 
     pub fn last_sent(&self) -> Time {
         self.last_sent
-    }
-
-    fn awaits_train(&self) -> bool {
-        self.probe.is_sending() || self.intervals.iter().any(|interval| interval.is_train)
     }
 
     pub fn awaits_feedback(&self) -> bool {
@@ -194,6 +182,11 @@ impl Uplink {
         self.last_sent = now;
         if !is_train {
             self.probe.earn(bytes);
+            // Pieces that follow a train meet its queue, and its drops say nothing of their own rate.
+            if self.intervals.back().is_some_and(|last| last.is_train && now < last.end + INTERVAL)
+            {
+                return;
+            }
         }
         let limit = self.probe.rate().filter(|_| is_train).unwrap_or(self.limit.limit());
         let is_open = |last: &Interval| {
@@ -217,6 +210,12 @@ impl Uplink {
                 self.links.get(slot).map_or(Duration::ZERO, |link| link.feedback.queue);
         }
         share.numbers.end = numbers.end;
+    }
+
+    /// Counts the IP bytes of a useful piece, which earn trains as those that are sent do.
+    #[inline]
+    pub fn received(&mut self, bytes: usize) {
+        self.probe.earn(bytes);
     }
 
     /// An interval of blocks lasts until it has used enough links for a sample, or sending pauses.
@@ -245,36 +244,48 @@ impl Uplink {
         Some((slot, packets))
     }
 
-    /// Takes in the links' feedback. Returns how many times the rate was cut.
-    pub fn update(&mut self, now: Time, stats: &Slots<LinkStats>, host: Host) -> u64 {
+    /// Takes in the links' feedback. Returns how many times the rate was cut, and the paths that a train
+    /// has found narrow.
+    pub fn update(&mut self, now: Time, stats: &Slots<LinkStats>, host: Host) -> (u64, Slots<f64>) {
         for (slot, stats) in stats.iter() {
             self.baselines.set_overall_loss(slot, stats.loss_out);
             self.read(slot, stats.outward, host.is_idle);
         }
-        let mut cuts = 0;
+        let (mut cuts, mut narrow) = (0, Slots::default());
         while let Some((interval, links)) = self.poll_answered(now, host) {
-            let Some(sample) = self.sample(&interval, &links) else { continue };
+            let Some(mut sample) = self.sample(&interval, &links) else { continue };
+            if sample.is_train {
+                self.probe.discount(&mut sample.common);
+            }
+            let before = self.limit.rate();
             let (verdict, common) = (self.limit.update(now, &sample), sample.common.at_best);
             let is_heavy = common.survival < ALIKE || common.queue_exceeds(2.0 * SLIGHT_QUEUE);
             if sample.is_train {
-                self.note_narrow_paths(&interval, &links, &sample);
+                narrow = narrow_paths(&interval, &links, &sample);
                 self.probe.handle_verdict(now, verdict, &self.limit);
                 self.is_measured |= verdict != Verdict::Unclear;
             } else if is_heavy && self.are_most(links.len()) {
                 self.congested_until = now + HOLD;
             }
             if verdict == Verdict::Cut {
-                self.probe.handle_cut(now, &self.limit);
+                self.probe.handle_cut(now, before, &self.limit);
                 (self.is_measured, cuts) = (true, cuts + 1);
             }
         }
-        if !self.awaits_train() && self.witnesses().count() > 0 {
-            // Trains test a rate that has lapsed, so the lapse need only save their first doublings.
-            self.limit.expire(now, FIRST_GUESS / 8.0);
+        // No train tests a slow rate while no blocks flow, so the next block has to. But no block should
+        // start far above a fast rate whose bottleneck has just been met.
+        if self.limit.is_slow() && now - self.last_sent > LAPSE {
+            self.limit.start_search();
+        } else if !self.limit.is_slow() && host.is_idle && now - self.limit.confirmed_at() < LAPSE {
+            self.limit.end_search();
+        }
+        let awaits_train = self.intervals.iter().any(|interval| interval.is_train);
+        if !(awaits_train || self.probe.is_sending()) && self.witnesses().count() > 0 {
+            self.limit.expire(now, POLICY.usual);
             let is_idle = host.is_idle && !self.awaits_feedback();
             self.probe.start_if_due(now, &self.limit, is_idle);
         }
-        cuts
+        (cuts, narrow)
     }
 
     fn read(&mut self, slot: Slot, feedback: Outward, is_idle: bool) {
@@ -339,7 +350,9 @@ impl Uplink {
         let common = Common::of(&links, self.witnesses().count())?;
         let queue = common.at_best.queue.max(0.0);
         let (judged_until, queue_then) = std::mem::replace(&mut self.queue, (end, queue));
-        let growth = queue - (queue_then - (start - judged_until).as_secs_f64()).max(0.0);
+        // The links have already taken the earlier queue off a train's.
+        let left = if is_train { 0.0 } else { queue_then - (start - judged_until).as_secs_f64() };
+        let growth = queue - left.max(0.0);
         let (length, seconds) = (end - start, (end - start).as_secs_f64());
         let offered = bytes as f64 * 8.0 / seconds;
         // Any line's buffer absorbs a short interval with few packets. A light load on a few links says
@@ -355,28 +368,20 @@ impl Uplink {
             is_train,
         })
     }
+}
 
-    /// Finds the links on which a train met a bottleneck that the others did not. It takes a queue as
-    /// well as drops, since an outage may swallow most of a train too.
-    fn note_narrow_paths(&mut self, train: &Interval, links: &Slots<Evidence>, sample: &Sample) {
-        let common = sample.common.at_best;
-        let packets: u64 = train.shares.iter().map(Share::packets).sum();
-        let throughput = sample.offered * (common.survival * sample.stretch).min(1.0);
-        for (slot, link) in links.iter() {
-            let passed = link.survival / common.survival;
-            let queue = train.shares[slot].queue.unwrap_or_default().as_secs_f64();
-            if passed < ALIKE * ALIKE
-                && common.survival > ALIKE
-                && queue > common.queue + 2.0 * link.jitter + SLIGHT_QUEUE
-            {
-                let share = train.shares[slot].packets() as f64 / packets as f64;
-                self.narrow_paths.insert(slot, throughput * share * passed);
-            }
-        }
-    }
-
-    /// The paths that trains have found narrow since the last call, with the rate that got through.
-    pub fn take_narrow_paths(&mut self) -> Slots<f64> {
-        std::mem::take(&mut self.narrow_paths)
-    }
+/// The links on which a train met a bottleneck that the others did not, with the rate that got through.
+/// It takes a queue as well as drops, since an outage may swallow most of a train too.
+fn narrow_paths(train: &Interval, links: &Slots<Evidence>, sample: &Sample) -> Slots<f64> {
+    let common = sample.common.at_best;
+    let packets: u64 = train.shares.iter().map(Share::packets).sum();
+    let per_packet = sample.offered * (common.survival * sample.stretch).min(1.0) / packets as f64;
+    let narrow = links.iter().filter_map(|(slot, link)| {
+        let (share, passed) = (&train.shares[slot], link.survival / common.survival);
+        let queue = share.queue?.as_secs_f64() - common.queue;
+        let is_narrow = passed < ALIKE * ALIKE && queue > 2.0 * link.jitter + SLIGHT_QUEUE;
+        let rate = per_packet * share.packets() as f64 * passed;
+        (is_narrow && common.survival > ALIKE).then_some((slot, rate))
+    });
+    narrow.collect()
 }

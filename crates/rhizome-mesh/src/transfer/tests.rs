@@ -140,7 +140,7 @@ impl Node {
             Some(link(now, RTTS_MS.get(id.0 as usize - 2).copied().unwrap_or(MIDDLE_RTT_MS)))
         });
         let (downlink, counters) = (&mut Pacer::new(1 << 40, 1 << 30), &mut Counters::default());
-        let mut review = Review { has_outages: false, overcommitment: 1.0, downlink, counters };
+        let mut review = Review { has_outages: false, downlink, counters };
         self.transfer.review_requests(now, &self.around, &mut review);
     }
 

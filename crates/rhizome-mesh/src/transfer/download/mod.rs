@@ -58,8 +58,6 @@ pub(crate) struct Review<'a> {
     pub has_outages: bool,
     /// Paces pulls to the downlink's rate, because the pieces of each arrive all at once.
     pub downlink: &'a mut Pacer,
-    /// How far that pacer's rate may exceed the line's. Only live blocks are pulled so fast.
-    pub overcommitment: f32,
     pub counters: &'a mut Counters,
 }
 
@@ -373,7 +371,7 @@ impl Download {
         // The pieces that are missing, with the manifest and a little redundancy.
         let datagrams = state.shape().pieces - state.rank() + 3;
         let bytes = datagrams * piece_wire_bytes(state.shape().width);
-        let headroom = if view.is_live() { 1.0 } else { CATCH_UP_HEADROOM * review.overcommitment };
+        let headroom = if view.is_live() { 1.0 } else { CATCH_UP_HEADROOM };
         review.downlink.spend(view.now, (bytes as f32 * headroom) as usize);
         self.request(view, generation, source.slot, Kind::Pull { failed });
     }
