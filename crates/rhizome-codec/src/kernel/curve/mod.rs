@@ -4,7 +4,7 @@
 //! point take constant time. dalek does the same work on other processors, and has
 //! the last word whenever this code refuses a point or a piece.
 
-/// Uses instructions in an implementation of [`Lanes`].
+/// Uses instructions in an implementation of [`Lanes`](lanes::Lanes).
 macro_rules! detected {
     ($instructions:expr) => {
         // SAFETY: only `with_lanes!` names such a type, and only under the kernel that has them.
@@ -12,7 +12,7 @@ macro_rules! detected {
     };
 }
 
-/// Shorthand for [`Lanes::enter`].
+/// Shorthand for [`Lanes::enter`](lanes::Lanes::enter).
 macro_rules! compiled_for {
     ($lanes:ident, $work:expr) => {
         $lanes::enter(
@@ -22,7 +22,7 @@ macro_rules! compiled_for {
     };
 }
 
-/// Does the work with the [`Lanes`] of this thread's kernel. Nothing if it has none.
+/// Does the work with the [`Lanes`](lanes::Lanes) of this thread's kernel. Nothing if it has none.
 macro_rules! with_lanes {
     ($lanes:ident => $work:expr) => {
         match Kernel::current().0 {
