@@ -1,5 +1,7 @@
 # Curve arithmetic with a point in each lane
 
+[Combs](kernels.md) have since replaced Straus's method for the commitments.
+
 ## The problem
 
 A relay's whole process has 200 ms of CPU for a block, and took 230 to 300. In a running mesh it makes about 310 checks

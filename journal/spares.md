@@ -44,7 +44,7 @@ waits for the sources.
 **The time to restore** is on everyone's critical path. `reed-solomon-simd` decodes 8 MiB in 8.3 ms,
 however little is missing, but encodes it in 2.1. So we encode with the missing generations as zeros, and
 apply a small matrix to the difference: 2.1 ms for one missing and 2.9 for fifteen (one machine).
-`reed-solomon-erasure` took 6.0 ms for ten, and stops at 256 generations.
+`reed-solomon-erasure` took 6.0 ms for ten, and stops at 256 generations. [Forney's formula](kernels.md) has since replaced the matrix.
 
 A code over single pieces would let partial generations count too, and do away with margins. It needs a
 dense solve of some 300 unknowns in the large field, which we put at 75 ms, and did not build.
