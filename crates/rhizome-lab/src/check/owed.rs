@@ -94,6 +94,7 @@ pub(super) fn had_to_refuse(history: &History, height: u64, call: &Call) -> bool
     call.outcome == Outcome::Refused
         && (lacks_a_quorum(history, call)
             || is_stale_turn(history, height, call)
+            || repeats_a_closed_height(history, height, call)
             || would_overrun_the_window(history, height, call))
 }
 
@@ -135,6 +136,15 @@ fn is_stale_turn(history: &History, height: u64, call: &Call) -> bool {
     let later: Vec<_> = later.filter(|other| other.at <= call.at).collect();
     let mut far_ahead = later.iter().skip(history.retain_blocks / 2);
     far_ahead.any(|other| other.producer != call.producer && history.is_honest(other.producer))
+}
+
+/// Whether a call repeats an unconfirmed one for a height that the watermark has passed since. No
+/// node may deliver that any more.
+fn repeats_a_closed_height(history: &History, height: u64, call: &Call) -> bool {
+    let block = &history.blocks[&height];
+    block.accepted().is_none()
+        && block.signed().any(|earlier| earlier.at < call.at)
+        && !history.retention.keeps(height, call.at)
 }
 
 /// Whether a partition around this time took over half of a node's neighbours. Without a record of

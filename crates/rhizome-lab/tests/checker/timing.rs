@@ -160,6 +160,23 @@ fn a_producer_may_make_its_client_wait_only_for_a_block_that_would_be_pruned_bef
 }
 
 #[test]
+fn an_unconfirmed_block_may_be_refused_again_only_once_the_watermark_has_passed_it() {
+    let run = |first, after_block| {
+        let call =
+            |outcome| Fact::Published { node: 0, height: 1, size: SIZE, hash: hash(1), outcome };
+        let mut run = Run::new(4, 12).retaining(8).omit(|_, height| height == 1);
+        run.records.retain(|record| !matches!(record.fact, Fact::Published { height: 1, .. }));
+        let away = run.restart(0, 10.0, published(1) - 0.1, Disk::Intact);
+        away.add(published(1), call(first))
+            .add(published(after_block) + 1.0, call(Outcome::Refused))
+    };
+    run(Outcome::Unknown, 9).holds("on-time");
+    run(Outcome::Unknown, 8).breaks("on-time", "never delivered block 1");
+    run(Outcome::Refused, 9).breaks("on-time", "never delivered block 1");
+    run(Outcome::Accepted, 9).breaks("on-time", "never delivered block 1");
+}
+
+#[test]
 fn a_turn_may_be_refused_only_once_other_producers_are_half_a_window_beyond_it() {
     let run = |producer, after_block| {
         let (size, hash, outcome) = (SIZE, hash(1), Outcome::Refused);
