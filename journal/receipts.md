@@ -11,6 +11,9 @@ because disks fail together. A producer with one neighbour settles for that one 
 lose a node. It does not settle while it has a second neighbour that merely fails to store: three nodes with one broken
 disk confirm nothing until it is mended, that node is stopped or `publish_copies` is lowered. With no neighbour it never settles.
 
+At first any producer settled. In mix 78610094 of the second edition a partition left one with a single, hostile neighbour among eight nodes. It confirmed
+blocks that no other honest node had, and one was lost for good. Now it settles only if its roster and pins allow no more neighbours than the copies that it wants.
+
 ## Whose word
 
 Three signals could have served. Only the last was built.

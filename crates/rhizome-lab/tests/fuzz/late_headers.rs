@@ -209,6 +209,22 @@ fn a_producer_that_loses_its_neighbours_does_not_settle_for_the_one_receipt_that
     assert!(world.nodes[0].receipts.poll_confirmation().is_some_and(|it| !it.is_safe()));
 }
 
+/// As when a partition leaves it with one neighbour, which may be hostile.
+#[test]
+fn a_producer_whose_roster_has_nodes_to_spare_never_settles_for_one_receipt() {
+    let mut world = World::<Hollow>::new(128);
+    world.nodes[1].deaf = true;
+    world.hostile[1].ban(world.now, PeerId(0));
+    assert!(world.run_until(5000, |world| world.nodes[0].mesh.status().neighbours == 1));
+    world.publish(0, 1, 1000);
+    world.confirm(0, 1);
+    let name = world.nodes[0].mesh.header(Height(1)).unwrap().name();
+    world.send(0, 0, &Frame::Message(&Receipts::receipt(name)).to_vec());
+    world.run(10_100);
+    let ended = world.nodes[0].receipts.poll_confirmation().unwrap();
+    assert_eq!((ended.copies, ended.needed), (1, 2));
+}
+
 /// They finished from each other, and the feedback that said so was lost.
 #[test]
 fn neighbours_that_have_stopped_asking_for_a_producers_blocks_are_no_backlog() {

@@ -79,7 +79,7 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     // Every neighbour refused a node for a minute, because it had crashed as several blocks began.
     1014240, 2150457,
     // A producer that was cut off confirmed a block on the one receipt that it had, a liar's.
-    1104179,
+    1104179, 78610094,
     // The simulator left out the check of the disk that follows a start.
     99000446,
     // The checker or a hostile peer's testimony was wrong.

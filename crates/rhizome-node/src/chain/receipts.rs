@@ -20,9 +20,9 @@ const MAX_WAITING: usize = 256;
 /// The most blocks whose receipts are asked for at a time, well within a neighbour's limit on
 /// replies.
 const MAX_ASKED_AT_ONCE: usize = 8;
-/// How long a producer with fewer neighbours than the copies it wants waits for more to link. After
-/// that, a receipt from every neighbour is enough. Until then no later block may push this one out of
-/// the window, since a neighbour gives no receipt for a block that it has pruned.
+/// How long a producer that may settle for fewer copies waits for more neighbours
+/// to link. Until then no later block may push this one out of the window, since a neighbour gives
+/// no receipt for a block that it has pruned.
 const SETTLE_AFTER: Duration = Duration::from_millis(1500);
 const ASK_EVERY: Duration = Duration::from_millis(50);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
@@ -155,14 +155,17 @@ impl Receipts {
 
     fn end_waits<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>) {
         let (wanted, sources): (_, Vec<_>) = (mesh.config().copies(), mesh.sources(now).collect());
+        // A network with no node to spare, such as three nodes or a producer behind two sentries, must
+        // survive the loss of one. Anywhere else, too few neighbours mean that the producer is cut off.
+        let may_settle = mesh.config().possible_sources() <= wanted;
         self.waiting.retain(|&height, wait| {
             let (waited, copies) = (now - wait.since, wait.holders.len());
             // Settle for fewer copies only if every neighbour has one and is still heard from. A
             // node that is losing its links cannot conclude that there is nobody else.
             let has_all = !sources.is_empty()
                 && sources.iter().all(|(key, is_silent)| wait.holders.contains(key) && !is_silent);
-            let needed =
-                if waited >= SETTLE_AFTER && has_all { wanted.min(copies) } else { wanted };
+            let settles = may_settle && waited >= SETTLE_AFTER && has_all;
+            let needed = if settles { wanted.min(copies) } else { wanted };
             if copies >= needed {
                 mesh.set_hold(height, Hold::Spread);
             }
