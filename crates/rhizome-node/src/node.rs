@@ -107,12 +107,8 @@ impl Node {
     /// The second half of [`publish`](Self::publish), which holds neither a turn nor the bytes.
     pub(crate) async fn confirm(&self, height: u64) -> Result<(), PublishError> {
         let mut verdict = self.ask(move |driver| NodeHost::confirm(driver, Height(height))).await?;
-        match *verdict.wait_for(Option::is_some).await.map_err(|_| Stopped)? {
-            Some(ended) if !ended.is_safe() => {
-                Err(PublishError::Unconfirmed { copies: ended.copies, needed: ended.needed })
-            }
-            _ => Ok(()),
-        }
+        let ended = *verdict.wait_for(Option::is_some).await.map_err(|_| Stopped)?;
+        ended.map_or(Ok(()), |ended| ended.result())
     }
 
     /// The first half, after which the block is on this disk and on its way.

@@ -87,10 +87,14 @@ impl Client {
     }
 
     /// The wait for copies is over.
-    pub fn answered(&mut self, now: Time, height: u64, is_safe: bool) {
+    pub fn answered(&mut self, now: Time, height: u64, result: Result<(), PublishError>) {
         if let Some(call) = self.confirming.remove(&height) {
             self.not_before = self.not_before.max(now);
-            self.end(call, if is_safe { Outcome::Accepted } else { Outcome::Unknown }, !is_safe);
+            match result {
+                Ok(()) => self.end(call, Outcome::Accepted, false),
+                Err(PublishError::TooOld) => self.end(call, Outcome::Refused, false),
+                Err(_) => self.end(call, Outcome::Unknown, true),
+            }
         }
     }
 

@@ -165,7 +165,7 @@ impl<B: LabBackend> Process<B> {
         turn.reached += costs::step(datagrams, bytes, world.plan.single_datagrams);
         dispatcher.turn(&mut turn);
         while let Some(ended) = turn.receipts.poll_confirmation() {
-            turn.machine.client.answered(now, ended.height.0, ended.is_safe());
+            turn.machine.client.answered(now, ended.height.0, ended.result());
         }
         let reached = turn.reached;
 

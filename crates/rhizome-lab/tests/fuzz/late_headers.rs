@@ -225,6 +225,28 @@ fn a_producer_whose_roster_has_nodes_to_spare_never_settles_for_one_receipt() {
     assert_eq!((ended.copies, ended.needed), (1, 2));
 }
 
+/// Neighbours may have closed the height, and its client would try again for ever.
+#[test]
+fn a_block_that_is_put_again_and_stays_unconfirmed_is_too_old_once_it_is_left_behind() {
+    use rhizome_node::PublishError::{TooOld, Unconfirmed};
+
+    let mut world = World::<Hollow>::new(6);
+    let answer = |world: &mut World<Hollow>| {
+        world.run(10_100);
+        world.nodes[0].receipts.poll_confirmation().unwrap().result()
+    };
+    world.publish(0, 1, 1000);
+    world.confirm(0, 1);
+    for height in 2..=5 {
+        world.set_position(height);
+        world.publish(1, height, 1000);
+        world.run(500);
+    }
+    assert!(matches!(answer(&mut world), Err(Unconfirmed { .. })), "this call signed the block");
+    world.confirm(0, 1);
+    assert!(matches!(answer(&mut world), Err(TooOld)));
+}
+
 /// They finished from each other, and the feedback that said so was lost.
 #[test]
 fn neighbours_that_have_stopped_asking_for_a_producers_blocks_are_no_backlog() {

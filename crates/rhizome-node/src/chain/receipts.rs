@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use rhizome_mesh::{Backend, BlockHash, BlockName, Height, Hold, Mesh, PublicKey, Time};
 
+use crate::PublishError;
+
 /// The first byte of each message. A height and a hash follow.
 const RECEIPT: u8 = 1;
 const REQUEST: u8 = 2;
@@ -36,12 +38,27 @@ pub struct Confirmation {
     pub copies: usize,
     /// How many copies were needed.
     pub needed: usize,
+    /// The wait began when other producers had left the height behind, so the block was put again.
+    pub was_left_behind: bool,
 }
 
 impl Confirmation {
     /// Whether there are enough copies.
     pub fn is_safe(&self) -> bool {
         self.copies >= self.needed
+    }
+
+    /// What the client is told. Neighbours may have closed a height that is left behind, and then no
+    /// further try could confirm it.
+    pub fn result(&self) -> Result<(), PublishError> {
+        let Confirmation { copies, needed, .. } = *self;
+        if self.is_safe() {
+            Ok(())
+        } else if self.was_left_behind {
+            Err(PublishError::TooOld)
+        } else {
+            Err(PublishError::Unconfirmed { copies, needed })
+        }
     }
 }
 
@@ -50,6 +67,7 @@ struct Wait {
     since: Time,
     asked_at: Time,
     holders: Vec<PublicKey>,
+    was_left_behind: bool,
 }
 
 /// The blocks that wait for receipts, and the receipts that this node gives.
@@ -65,14 +83,19 @@ impl Receipts {
     /// [confirmation](Self::poll_confirmation) answers all the calls that were made meanwhile.
     pub fn confirm<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>, height: Height) {
         let needed = mesh.config().copies();
+        // Until the position is known, the later headers may be a runaway's.
+        let was_left_behind =
+            mesh.synced(now).is_ok() && !mesh.awaits_position() && mesh.is_left_behind(height);
         match mesh.header(height).map(|header| header.hash()) {
             _ if self.waiting.contains_key(&height) => {}
             Some(hash) if needed > 0 && self.waiting.len() < MAX_WAITING => {
-                self.waiting
-                    .insert(height, Wait { hash, since: now, asked_at: now, holders: vec![] });
+                self.waiting.insert(
+                    height,
+                    Wait { hash, since: now, asked_at: now, holders: vec![], was_left_behind },
+                );
                 mesh.set_hold(height, Hold::Until(now + SETTLE_AFTER));
             }
-            _ => self.ended.push_back(Confirmation { height, copies: 0, needed }),
+            _ => self.ended.push_back(Confirmation { height, copies: 0, needed, was_left_behind }),
         }
     }
 
@@ -93,10 +116,15 @@ impl Receipts {
     /// puts it again, which it does once it has its answer.
     pub fn handle_damaged<B: Backend>(&mut self, mesh: &Mesh<B>, name: BlockName) {
         if mesh.holds(name)
-            && let Some(Wait { holders, .. }) = self.waiting.remove(&name.height)
+            && let Some(Wait { holders, was_left_behind, .. }) = self.waiting.remove(&name.height)
         {
             let (copies, needed) = (holders.len(), mesh.config().copies());
-            self.ended.push_back(Confirmation { height: name.height, copies, needed });
+            self.ended.push_back(Confirmation {
+                height: name.height,
+                copies,
+                needed,
+                was_left_behind,
+            });
         }
     }
 
@@ -170,7 +198,13 @@ impl Receipts {
                 mesh.set_hold(height, Hold::Spread);
             }
             let is_over = copies >= needed || waited >= GIVE_UP_AFTER;
-            self.ended.extend(is_over.then_some(Confirmation { height, copies, needed }));
+            let was_left_behind = wait.was_left_behind;
+            self.ended.extend(is_over.then_some(Confirmation {
+                height,
+                copies,
+                needed,
+                was_left_behind,
+            }));
             !is_over
         });
     }

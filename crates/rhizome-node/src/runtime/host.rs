@@ -90,7 +90,7 @@ impl NodeHost {
 
     fn answer_callers(&mut self) {
         while let Some(ended) = self.receipts.poll_confirmation() {
-            let Confirmation { height, copies, needed } = ended;
+            let Confirmation { height, copies, needed, .. } = ended;
             if !ended.is_safe() {
                 warn!(
                     height = height.0,
