@@ -3,6 +3,8 @@
 **A relay's CPU is spread thin, and the aim of 0.7 of 0.2.0's is missed.** With the two steps that helped it is 0.98 with IFMA and 0.93 with AVX2.
 No allocator, prefetch or rule for handing over jobs showed a gain. What is left is in the protocol: fewer turns of the packet thread, and fewer control datagrams.
 
+[A later look](packet-thread.md) has newer figures for the CPU and for throughput.
+
 **Single datagrams do not break `lean`, but a late network does.** A node takes a delay on its way for a stalled parent, and gets whole generations twice. That is not cured.
 
 All figures are from one machine, or simulated where they say so. None is from the many machines that this is meant to stand for.
