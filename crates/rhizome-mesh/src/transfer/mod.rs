@@ -45,22 +45,20 @@ use self::peer_set::PeerSet;
 use self::seeding::Seeding;
 pub(crate) use self::spread::InFlight;
 use self::spread::Spread;
-use self::upload::{Destination, Upload};
+pub(crate) use self::upload::Link;
+use self::upload::{Run, STANDSTILL, Upload};
 use self::view::View;
 use crate::backend::{Backend, Undecodable};
 use crate::event::Block;
 use crate::job::{Challenge, Opened, Restored, Task, Ticket};
 use crate::neighbourhood::Neighbourhood;
-use crate::neighbours::Neighbour;
 use crate::output::Output;
 use crate::score::Observation;
 use crate::slot::{Slot, SlotSet};
 use crate::time::ms;
-use crate::uplink::{Outgoing, Priority, Queued, Uplink};
+use crate::uplink::{Outgoing, Queued, Uplink};
 use crate::wire::{Feedback, Frame, PieceHead, RankReport, STRIPES};
 
-/// After this long without progress, peers exchange what they have of incomplete generations.
-const STANDSTILL: Duration = Duration::from_millis(500);
 /// A live block's peers are scored no sooner than this after it became known here, even if it is
 /// finished. Scoring early leaves the trees more time to settle before the next block.
 const MARK_FROM: Duration = Duration::from_millis(800);
@@ -71,16 +69,6 @@ const MARK_BY: Duration = Duration::from_millis(1300);
 const LAST_GENERATIONS: usize = 20;
 /// How long a disk that refused a block is left alone.
 const STORE_RETRY: Duration = Duration::from_secs(1);
-
-/// The link over which [`Transfer::serve`] sends.
-#[derive(Clone, Copy)]
-pub(crate) struct Link {
-    pub slot: Slot,
-    /// The packet number that its next datagram will get.
-    pub next_number: u64,
-    /// The rate for which runs are sized.
-    pub uplink_bits_per_s: u64,
-}
 
 pub(crate) struct Transfer<B: Backend> {
     assembly: Assembly<B>,
@@ -94,9 +82,6 @@ pub(crate) struct Transfer<B: Backend> {
     is_resumed: bool,
     /// Somebody has asked for it by hash, and is waiting.
     is_sought: bool,
-    /// No unfinished live block is nearer to the position. Only then do its manifests go ahead of all
-    /// pieces, or a crowd of blocks that never come would fill the uplink with theirs.
-    is_nearest: bool,
     is_ending: bool,
     /// Pieces have come that name another manifest, which may be the one that most peers have.
     has_refused_pieces: bool,
@@ -104,8 +89,6 @@ pub(crate) struct Transfer<B: Backend> {
     is_marked: bool,
     /// When a peer last requested any of it.
     requested_at: Time,
-    /// When incomplete generations were last exchanged.
-    exchanged_at: Time,
 }
 
 impl<B: Backend> Transfer<B> {
@@ -121,12 +104,10 @@ impl<B: Backend> Transfer<B> {
             spread: None,
             is_resumed: false,
             is_sought: false,
-            is_nearest: true,
             is_ending: false,
             has_refused_pieces: false,
             is_marked: false,
             requested_at: now,
-            exchanged_at: now,
         }
     }
 
@@ -141,7 +122,7 @@ impl<B: Backend> Transfer<B> {
     }
 
     pub fn set_nearest(&mut self, is_nearest: bool) {
-        self.is_nearest = is_nearest;
+        self.upload.set_nearest(is_nearest);
     }
 
     /// Pulls it from the neighbours that a search has chosen.
@@ -586,7 +567,7 @@ impl<B: Backend> Transfer<B> {
         let has_choice =
             self.peers().len() * 3 >= MAX_NEIGHBOURS * 2 && view.block.sources() >= STRIPES;
         let (lags, mut observations) = (self.download.understatements(), Vec::new());
-        for (slot, neighbour) in view.neighbours.iter().filter(|it| self.peers().contains(it.0)) {
+        for (slot, neighbour) in view.peer_links() {
             let conduct = match as_first_hop.as_ref().and_then(|conduct| conduct.get(slot)) {
                 // A silent neighbour has most likely crashed, and its link will time out.
                 _ if neighbour.is_silent(now) => Observation::Late(1.0),
@@ -737,29 +718,15 @@ impl<B: Backend> Transfer<B> {
         for (generation, stand_in) in seeding.stand_ins(&view) {
             self.availability.record_climbs_to(stand_in, generation);
         }
-        uplink.forget(self.assembly.id());
-        self.upload.record_all_dequeued();
+        self.upload.withdraw(self.assembly.id(), uplink);
         self.offer_everything(now, around, uplink);
         released
     }
 
     /// If the block has stopped moving, sends peers what this node has of incomplete generations.
     pub fn exchange_leftovers(&mut self, now: Time, around: &Neighbourhood, uplink: &mut Uplink) {
-        let idle = now - self.assembly.progress_at().max(self.exchanged_at);
-        if self.assembly.stage() != Stage::Gathering || idle < STANDSTILL {
-            return;
-        }
-        self.exchanged_at = now;
-        for generation in 0..self.assembly.generations().len() {
-            for (slot, neighbour) in around.neighbours.iter() {
-                let view = View::new(now, &self.assembly, &self.availability, around);
-                if view.peers.peers().contains(slot)
-                    && self.upload.plan_unrequested(&view, generation, slot, neighbour)
-                {
-                    self.offer(now, generation, slot, around, uplink);
-                }
-            }
-        }
+        let view = View::new(now, &self.assembly, &self.availability, around);
+        self.upload.exchange_leftovers(&view, uplink);
     }
 
     /// Makes the next run (datagrams for one system call) of a generation that has come to the
@@ -774,56 +741,28 @@ impl<B: Backend> Transfer<B> {
         rng: &mut impl Rng,
     ) -> Option<Outgoing> {
         let (slot, generation) = (link.slot, queued.generation);
-        let neighbour = around.neighbours.get(slot)?;
+        let to = around.neighbours.get(slot)?.id;
         let view = View::new(now, &self.assembly, &self.availability, around);
-        self.upload.record_dequeued(
-            slot,
-            generation,
-            view.peers.report(slot, generation).is_requested(),
-        );
-        let burst = self.upload.burst(&view, generation, slot, neighbour);
-        let priority = self.priority(&view, generation, slot, neighbour);
-        let manifest_only = queued.priority == Priority::Manifest;
-        // Its priority may have dropped since it was queued, because other peers have been sent
-        // this generation, or this peer many others. Then it goes back into the queue.
-        let has_fallen_back = matches!(
-            (priority, queued.priority),
-            (Priority::Live(is), Priority::Live(was)) if is > was
-        );
-
-        let to = Destination { slot, neighbour, first_number: link.next_number };
-        let outgoing = if has_fallen_back
-            || (burst.manifests == 0 && (manifest_only || burst.pieces == 0))
-        {
-            self.upload.abandon_burst(slot, generation);
-            None
-        } else if burst.manifests > 0 {
-            let copies = if manifest_only && burst.pieces > 0 { 1 } else { burst.manifests };
-            Some(self.upload.send_manifests(&view, generation, &to, copies)?)
-        } else {
-            let (pieces, rate) = (burst.pieces, link.uplink_bits_per_s);
-            let (run, early) =
-                self.upload.send_pieces(&view, generation, &to, pieces, rate, rng)?;
+        let run = self.upload.poll_run(&view, self.seeding.as_ref(), link, queued, rng);
+        if let Some(Run { pieces: pieces @ 1.., recoded_early, .. }) = run {
             if let Some(seeding) = &mut self.seeding
                 && !view.peers.sent_to(generation).contains(slot)
             {
                 seeding.record_sent(now, slot, generation);
-                let (height, generation, to) =
-                    (view.block.id().height, generation as u16, neighbour.id.0);
-                around.trace.record(now, trace::Event::Sent { height: height.0, generation, to });
+                let (height, generation) = (view.block.id().height.0, generation as u16);
+                around.trace.record(now, trace::Event::Sent { height, generation, to: to.0 });
             }
             self.availability.record_sent(slot, generation);
-            self.peer_set.record_exchange(neighbour.id);
-            let count = (run.frames.len() / run.frame_len) as u64;
-            out.counters.pieces_mixed_before_decode += early as u64;
-            match self.assembly.producer() == around.me {
-                true => out.counters.pieces_produced += count,
-                false => out.counters.pieces_relayed += count,
+            self.peer_set.record_exchange(to);
+            out.counters.pieces_mixed_before_decode += recoded_early as u64;
+            if self.assembly.producer() == around.me {
+                out.counters.pieces_produced += pieces as u64;
+            } else {
+                out.counters.pieces_relayed += pieces as u64;
             }
-            Some(run)
-        };
+        }
         self.offer(now, generation, slot, around, &mut out.uplink);
-        outgoing
+        run.map(|run| run.outgoing)
     }
 
     fn offer_to_all(
@@ -847,52 +786,8 @@ impl<B: Backend> Transfer<B> {
         around: &Neighbourhood,
         uplink: &mut Uplink,
     ) {
-        let Some(neighbour) = around.neighbours.get(slot) else { return };
-        if self.upload.is_queued(slot, generation) {
-            return;
-        }
-        let view = self.view(now, around);
-        let burst = self.upload.burst(&view, generation, slot, neighbour);
-        let datagrams = burst.manifests + burst.pieces;
-        if datagrams == 0 {
-            return;
-        }
-        let priority = match self.priority(&view, generation, slot, neighbour) {
-            Priority::Live(_)
-                if self.is_nearest
-                    && (burst.pieces == 0
-                        || self.upload.sends_manifest_ahead(&view, generation, slot)) =>
-            {
-                Priority::Manifest
-            }
-            priority => priority,
-        };
-        uplink.queue_burst(
-            slot,
-            Queued { priority, block: self.assembly.id(), generation, datagrams },
-        );
-        self.upload.record_queued(slot, generation);
-    }
-
-    fn priority(
-        &self,
-        view: &View<'_, B>,
-        generation: usize,
-        slot: Slot,
-        neighbour: &Neighbour,
-    ) -> Priority {
-        let is_pressing = view.is_live() && neighbour.is_source() && !self.upload.is_demoted(slot);
-        let Some(born) = view.block.born().filter(|_| is_pressing) else {
-            return Priority::Background(view.now);
-        };
-        let offset_ms = match &self.seeding {
-            Some(seeding) => {
-                upload::step_ms(generation) + seeding.offset_ms(view, generation, slot)
-            }
-            None => upload::offset_ms(view, generation, slot, neighbour),
-        };
-        let due = born + view.block.setback();
-        Priority::Live((due.as_nanos() / 1000) as i64 + (offset_ms * 1e3) as i64)
+        let view = View::new(now, &self.assembly, &self.availability, around);
+        self.upload.offer(&view, self.seeding.as_ref(), generation, slot, uplink);
     }
 
     // ---- Passing events between the parts ----

@@ -15,6 +15,7 @@ use crate::header::{Header, SignedHeader};
 use crate::job::BlockId;
 use crate::names::Height;
 use crate::report::Counters;
+use crate::uplink::Priority;
 use crate::wire::Advertised;
 
 const GENERATIONS: usize = 3 * STRIPES;

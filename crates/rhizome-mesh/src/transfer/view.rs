@@ -11,7 +11,7 @@ use crate::backend::Backend;
 use crate::config::Tuning;
 use crate::congestion::Congestion;
 use crate::neighbourhood::Neighbourhood;
-use crate::neighbours::Neighbours;
+use crate::neighbours::{Neighbour, Neighbours};
 use crate::score::Scores;
 use crate::slot::Slot;
 use crate::time::ms;
@@ -63,6 +63,11 @@ impl<'a, B: Backend> View<'a, B> {
         let forest = trees.forest(block.root());
         let members = around.members;
         View { now, block, peers, neighbours, scores, forest, members, tuning, trace, congestion }
+    }
+
+    /// The neighbours that take part in the block.
+    pub fn peer_links(&self) -> impl Iterator<Item = (Slot, &'a Neighbour)> {
+        self.neighbours.iter().filter(|&(slot, _)| self.peers.peers().contains(slot))
     }
 
     /// How long ago the block was published, if it is live.

@@ -17,19 +17,22 @@ mod run;
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use rand::Rng;
 use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::{Class, Time};
 
-pub(super) use self::priority::{offset_ms, step_ms};
 use self::redundancy::{Receiver, Redundancy};
+use super::assembly::Stage;
+use super::seeding::Seeding;
 use super::view::{TAIL, View};
 use crate::backend::Backend;
+use crate::job::BlockId;
 use crate::neighbours::Neighbour;
 use crate::slot::{PerSlot, Slot};
 use crate::time::{in_ms, ms};
-use crate::uplink::Outgoing;
+use crate::uplink::{Outgoing, Priority, Queued, Uplink};
 use crate::wire::{Advertised, PieceHead};
 
 /// How long a repair takes beyond the round trip: to notice the shortfall, and to wait in the
@@ -67,22 +70,34 @@ const GREEDY_SHARE: f32 = 0.7;
 const UNADMITTED_SHARE: f32 = 0.15;
 /// How many times a manifest is sent ahead of its pieces. After that it goes only with them.
 const MAX_MANIFESTS_AHEAD: u8 = 3;
+/// After this long without progress, peers exchange what they have of incomplete generations.
+pub(super) const STANDSTILL: Duration = Duration::from_millis(500);
 /// How many unrequested bursts one peer gets of a generation that nobody has in full.
 const MAX_UNREQUESTED: u8 = 3;
 
 /// Datagrams of one generation that a peer should get now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Burst {
-    pub manifests: usize,
-    pub pieces: usize,
+struct Burst {
+    manifests: usize,
+    pieces: usize,
 }
 
-/// Where a [`run`] of datagrams goes.
-pub(super) struct Destination<'a> {
+/// The link over which the next [`Run`] goes.
+#[derive(Clone, Copy)]
+pub(crate) struct Link {
     pub slot: Slot,
-    pub neighbour: &'a Neighbour,
-    /// The packet number that the link will give to the run's first datagram.
-    pub first_number: u64,
+    /// The packet number that its next datagram will get.
+    pub next_number: u64,
+    /// The rate for which runs are sized.
+    pub uplink_bits_per_s: u64,
+}
+
+/// Datagrams for one system call: pieces, or else copies of a manifest.
+pub(super) struct Run {
+    pub outgoing: Outgoing,
+    pub pieces: usize,
+    /// How many of the pieces were recoded below full rank.
+    pub recoded_early: usize,
 }
 
 /// What has been sent of one generation to one peer.
@@ -129,19 +144,25 @@ struct Peer {
 pub(super) struct Upload {
     generations: Vec<PerSlot<Sent>>,
     peers: PerSlot<Peer>,
+    /// No unfinished live block is nearer to the position. Only then do its manifests go ahead of all
+    /// pieces, or a crowd of blocks that never come would fill the uplink with theirs.
+    is_nearest: bool,
+    /// When incomplete generations were last exchanged.
+    exchanged_at: Time,
 }
 
 impl Upload {
     pub fn new(generations: usize) -> Upload {
-        Upload { generations: vec![PerSlot::default(); generations], peers: PerSlot::default() }
+        Upload {
+            generations: vec![PerSlot::default(); generations],
+            peers: PerSlot::default(),
+            is_nearest: true,
+            exchanged_at: Time::ZERO,
+        }
     }
 
-    /// Whether a peer is served after all live traffic, even while the block is live.
-    ///
-    /// A latecomer is catching up, or wants the block by hash. Earlier deadlines go first, so its
-    /// whole block would otherwise hold up a newer one that can still be on time.
-    pub fn is_demoted(&self, slot: Slot) -> bool {
-        self.peers[slot].is_latecomer || self.is_wasteful(slot)
+    pub fn set_nearest(&mut self, is_nearest: bool) {
+        self.is_nearest = is_nearest;
     }
 
     pub fn handle_first_feedback<B: Backend>(&mut self, view: &View<'_, B>, slot: Slot) {
@@ -163,37 +184,15 @@ impl Upload {
         taken > sources * GREEDY_SHARE || taken > admitted + allowed
     }
 
-    pub fn is_queued(&self, slot: Slot, generation: usize) -> bool {
-        self.generations[generation][slot].is_queued
-    }
-
     pub fn leave(&mut self, slot: Slot) {
         self.generations.iter_mut().for_each(|sent| sent[slot] = Sent::default());
         self.peers[slot] = Peer::default();
     }
 
-    pub fn record_queued(&mut self, slot: Slot, generation: usize) {
-        self.generations[generation][slot].is_queued = true;
-    }
-
-    /// A generation has left the uplink's queue. The rest of a burst is dropped unless it is wanted.
-    pub fn record_dequeued(&mut self, slot: Slot, generation: usize, is_requested: bool) {
-        let sent = &mut self.generations[generation][slot];
-        sent.is_queued = false;
-        if !is_requested {
-            sent.rest = 0;
-        }
-    }
-
-    /// The uplink has forgotten all that was queued of this block.
-    pub fn record_all_dequeued(&mut self) {
+    /// Takes all that is queued of this block out of the uplink's queue.
+    pub fn withdraw(&mut self, block: BlockId, uplink: &mut Uplink) {
+        uplink.forget(block);
         self.generations.iter_mut().flatten().for_each(|sent| sent.is_queued = false);
-    }
-
-    /// Has the next burst worked out afresh, rather than continue the last.
-    pub fn abandon_burst(&mut self, slot: Slot, generation: usize) {
-        let sent = &mut self.generations[generation][slot];
-        (sent.rest, sent.unrequested_rest) = (0, 0);
     }
 
     /// Stops counting as in flight the datagrams of these `generations` with packet numbers up to
@@ -253,8 +252,100 @@ impl Upload {
         }
     }
 
+    /// Queues a generation for one peer, if the peer could use more of it.
+    pub fn offer<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        seeding: Option<&Seeding>,
+        generation: usize,
+        slot: Slot,
+        uplink: &mut Uplink,
+    ) {
+        let sent = self.generations[generation][slot];
+        let Some(neighbour) = view.neighbours.get(slot).filter(|_| !sent.is_queued) else { return };
+        let burst = self.burst(view, generation, slot, neighbour);
+        let datagrams = burst.manifests + burst.pieces;
+        if datagrams == 0 {
+            return;
+        }
+        // The producer sends a manifest on ahead of its pieces. Then one copy will do on every link,
+        // because there is time to hear if it was lost.
+        let is_ahead = view.is_first_hop(slot, generation)
+            && !view.peers.report(slot, generation).has_manifest()
+            && sent.manifests_in_flight == 0
+            && sent.total < MAX_MANIFESTS_AHEAD;
+        let priority = match self.priority(view, seeding, generation, slot, neighbour) {
+            Priority::Live(_) if self.is_nearest && (burst.pieces == 0 || is_ahead) => {
+                Priority::Manifest
+            }
+            priority => priority,
+        };
+        uplink
+            .queue_burst(slot, Queued { priority, block: view.block.id(), generation, datagrams });
+        self.generations[generation][slot].is_queued = true;
+    }
+
+    /// Makes the next run of a generation that has come to the front of the uplink's queue. The caller
+    /// must then [offer](Self::offer) the generation again, for the rest of the burst.
+    pub fn poll_run<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        seeding: Option<&Seeding>,
+        link: Link,
+        queued: Queued,
+        rng: &mut impl Rng,
+    ) -> Option<Run> {
+        let (slot, generation) = (link.slot, queued.generation);
+        let neighbour = view.neighbours.get(slot)?;
+        let is_requested = view.peers.report(slot, generation).is_requested();
+        self.generations[generation][slot].dequeue(is_requested);
+        let burst = self.burst(view, generation, slot, neighbour);
+        let manifest_only = queued.priority == Priority::Manifest;
+        // Its priority may have dropped since it was queued, because other peers have been sent
+        // this generation, or this peer many others. Then it goes back into the queue.
+        let has_fallen_back = matches!(
+            (self.priority(view, seeding, generation, slot, neighbour), queued.priority),
+            (Priority::Live(is), Priority::Live(was)) if is > was
+        );
+        if has_fallen_back || (burst.manifests == 0 && (manifest_only || burst.pieces == 0)) {
+            // The next burst is worked out afresh.
+            let sent = &mut self.generations[generation][slot];
+            (sent.rest, sent.unrequested_rest) = (0, 0);
+            None
+        } else if burst.manifests > 0 {
+            let copies = if manifest_only && burst.pieces > 0 { 1 } else { burst.manifests };
+            self.send_manifests(view, generation, link, neighbour, copies)
+        } else {
+            self.send_pieces(view, generation, link, neighbour, burst.pieces, rng)
+        }
+    }
+
+    /// Where a burst goes in the uplink's queue.
+    ///
+    /// A latecomer is served after all live traffic, even while the block is live. It is catching up, or
+    /// wants the block by hash, and its whole block would hold up a newer one that can still be on time.
+    fn priority<B: Backend>(
+        &self,
+        view: &View<'_, B>,
+        seeding: Option<&Seeding>,
+        generation: usize,
+        slot: Slot,
+        neighbour: &Neighbour,
+    ) -> Priority {
+        let is_demoted = self.peers[slot].is_latecomer || self.is_wasteful(slot);
+        let is_pressing = view.is_live() && neighbour.is_source() && !is_demoted;
+        let Some(born) = view.block.born().filter(|_| is_pressing) else {
+            return Priority::Background(view.now);
+        };
+        let offset_ms = match seeding {
+            Some(seeding) => seeding.offset_ms(view, generation, slot),
+            None => -priority::reach_ms(view, generation, slot, neighbour),
+        };
+        priority::live(born + view.block.setback(), generation, offset_ms)
+    }
+
     /// What a peer could use now of a generation.
-    pub fn burst<B: Backend>(
+    fn burst<B: Backend>(
         &self,
         view: &View<'_, B>,
         generation: usize,
@@ -310,97 +401,86 @@ impl Upload {
         Burst { manifests, pieces }
     }
 
-    /// Whether the producer should send a manifest on ahead of its pieces. Then one copy will do on
-    /// every link, because there is time to hear if it was lost.
-    pub fn sends_manifest_ahead<B: Backend>(
-        &self,
-        view: &View<'_, B>,
-        generation: usize,
-        slot: Slot,
-    ) -> bool {
-        let sent = &self.generations[generation][slot];
-        view.is_first_hop(slot, generation)
-            && !view.peers.report(slot, generation).has_manifest()
-            && sent.manifests_in_flight == 0
-            && sent.total < MAX_MANIFESTS_AHEAD
-    }
-
-    /// Plans a burst that a peer has not requested, if both have only part of a generation and the
-    /// peer's rank is no lower than this node's. Such a peer never asks, because requests go only
-    /// to a higher rank. Yet the two may hold different parts, as when a producer dies in
-    /// mid-block. Returns whether a burst was planned.
-    pub fn plan_unrequested<B: Backend>(
-        &mut self,
-        view: &View<'_, B>,
-        generation: usize,
-        slot: Slot,
-        neighbour: &Neighbour,
-    ) -> bool {
-        let state = view.block.generation(generation);
-        let (rank, pieces) = (state.verified_rank(), state.shape().pieces);
-        let theirs = view.peers.report(slot, generation).rank();
-        let sent = &mut self.generations[generation][slot];
-        let may_help = rank > 0
-            && (rank..pieces).contains(&theirs)
-            && sent.unrequested_bursts < MAX_UNREQUESTED;
-        if may_help {
-            let redundancy =
-                Redundancy { loss: neighbour.rates.loss_to_cover, repair_price: UNREQUESTED_PRICE };
-            sent.unrequested_rest = redundancy.cover(rank.min(pieces - theirs)) as u8;
-            sent.unrequested_bursts += 1;
+    /// Once the block has stood still for [`STANDSTILL`], offers each generation that is incomplete here
+    /// to the peers that lack it too, and whose rank is no lower. Such a peer never asks, because
+    /// requests go only to a higher rank. Yet the two may hold different parts, as when a producer dies
+    /// in mid-block.
+    pub fn exchange_leftovers<B: Backend>(&mut self, view: &View<'_, B>, uplink: &mut Uplink) {
+        let idle = view.now - view.block.progress_at().max(self.exchanged_at);
+        if view.block.stage() != Stage::Gathering || idle < STANDSTILL {
+            return;
         }
-        may_help
+        self.exchanged_at = view.now;
+        for (generation, state) in view.block.generations().iter().enumerate() {
+            let (rank, pieces) = (state.verified_rank(), state.shape().pieces);
+            for (slot, neighbour) in view.peer_links() {
+                let theirs = view.peers.report(slot, generation).rank();
+                let sent = &mut self.generations[generation][slot];
+                if rank > 0
+                    && (rank..pieces).contains(&theirs)
+                    && sent.unrequested_bursts < MAX_UNREQUESTED
+                {
+                    let loss = neighbour.rates.loss_to_cover;
+                    let redundancy = Redundancy { loss, repair_price: UNREQUESTED_PRICE };
+                    sent.unrequested_rest = redundancy.cover(rank.min(pieces - theirs)) as u8;
+                    sent.unrequested_bursts += 1;
+                    self.offer(view, None, generation, slot, uplink);
+                }
+            }
+        }
     }
 
     /// Makes a run of copies of a manifest.
-    pub fn send_manifests<B: Backend>(
+    fn send_manifests<B: Backend>(
         &mut self,
         view: &View<'_, B>,
         generation: usize,
-        to: &Destination<'_>,
+        link: Link,
+        neighbour: &Neighbour,
         copies: usize,
-    ) -> Option<Outgoing> {
+    ) -> Option<Run> {
         let frame = run::manifest_frame(view.block, generation)?;
-        self.launch(view.now, generation, to, copies as u8, true);
-        Some(Outgoing {
-            peer: to.neighbour.id,
+        self.launch(view.now, generation, link, copies as u8, true);
+        let outgoing = Outgoing {
+            peer: neighbour.id,
             class: Class::Bulk,
             frame_len: frame.len(),
             frames: frame.repeat(copies),
             omitted: B::omitted_from_manifest(view.block.generation(generation).shape()),
-        })
+        };
+        Some(Run { outgoing, pieces: 0, recoded_early: 0 })
     }
 
-    /// Makes the first run of a burst of `pieces`. Also says how many were recoded below full rank.
-    pub fn send_pieces<B: Backend>(
+    /// Makes the first run of a burst of `pieces`.
+    fn send_pieces<B: Backend>(
         &mut self,
         view: &View<'_, B>,
         generation: usize,
-        to: &Destination<'_>,
+        link: Link,
+        neighbour: &Neighbour,
         pieces: usize,
-        uplink_bits_per_s: u64,
         rng: &mut impl Rng,
-    ) -> Option<(Outgoing, usize)> {
+    ) -> Option<Run> {
         let state = view.block.generation(generation);
         // A grant is only this link's share of the receiver's downlink, which can take a short run
         // faster. So runs are sized for twice the granted rate.
-        let narrow = to.neighbour.link.grant.filter(|grant| grant.is_narrow);
+        let narrow = neighbour.link.grant.filter(|grant| grant.is_narrow);
         let granted = narrow.map_or(u64::MAX, |grant| 2 * grant.bits_per_s);
-        let rate = granted.min(uplink_bits_per_s);
+        let rate = granted.min(link.uplink_bits_per_s);
         let length = run::length(pieces, state.shape().width, rate);
         let (drawn, recoded_early) = state.draw(length, rng);
         let head = PieceHead {
             height: view.block.id().height,
             generation: generation as u16,
-            binding: state.manifest()?.binding(&to.neighbour.binding_key),
+            binding: state.manifest()?.binding(&neighbour.binding_key),
             left: 0,
             last_run: length == pieces && state.chunk().is_some(),
         };
         let frames = run::piece_frames(head, state, &drawn)?;
 
-        self.launch(view.now, generation, to, drawn.len() as u8, false);
-        self.peers[to.slot].pieces_sent += drawn.len();
-        let sent = &mut self.generations[generation][to.slot];
+        self.launch(view.now, generation, link, drawn.len() as u8, false);
+        self.peers[link.slot].pieces_sent += drawn.len();
+        let sent = &mut self.generations[generation][link.slot];
         let rest = (pieces - length).min(u8::MAX.into()) as u8;
         if sent.unrequested_rest > 0 {
             sent.unrequested_rest = rest;
@@ -408,13 +488,13 @@ impl Upload {
             sent.at_rank = state.verified_rank() as u8;
         }
         let outgoing = Outgoing {
-            peer: to.neighbour.id,
+            peer: neighbour.id,
             class: Class::Bulk,
             frame_len: frames.len() / drawn.len(),
             frames,
             omitted: B::omitted_from_piece(state.shape()),
         };
-        Some((outgoing, recoded_early))
+        Some(Run { outgoing, pieces: drawn.len(), recoded_early })
     }
 
     /// Whether a peer has had far more than an honest one needs, and has no ration left of a generation.
@@ -423,22 +503,16 @@ impl Upload {
         (sent.total == u8::MAX || self.peers[slot].wasted > WASTE_RATIONED) && sent.ration == 0
     }
 
-    fn launch(
-        &mut self,
-        now: Time,
-        generation: usize,
-        to: &Destination<'_>,
-        count: u8,
-        is_manifest: bool,
-    ) {
-        let (sent, peer) = (&mut self.generations[generation][to.slot], &mut self.peers[to.slot]);
+    fn launch(&mut self, now: Time, generation: usize, link: Link, count: u8, is_manifest: bool) {
+        let (sent, peer) =
+            (&mut self.generations[generation][link.slot], &mut self.peers[link.slot]);
         let in_flight = sent.in_flight(is_manifest);
         *in_flight = in_flight.saturating_add(count);
         sent.ration = sent.ration.saturating_sub(count);
         let before = sent.total;
         sent.total = before.saturating_add(count);
         peer.wasted += usize::from(before < WASTEFUL && sent.total >= WASTEFUL);
-        let first_number = to.first_number as u32;
+        let first_number = link.next_number as u32;
         peer.flights.push_back(Flight {
             generation,
             first_number,
@@ -459,6 +533,14 @@ impl Flight {
 }
 
 impl Sent {
+    /// The generation has left the uplink's queue. The rest of its burst goes only if still requested.
+    fn dequeue(&mut self, is_requested: bool) {
+        self.is_queued = false;
+        if !is_requested {
+            self.rest = 0;
+        }
+    }
+
     fn in_flight(&mut self, is_manifest: bool) -> &mut u8 {
         if is_manifest { &mut self.manifests_in_flight } else { &mut self.pieces_in_flight }
     }
@@ -497,7 +579,7 @@ mod tests {
     fn the_rest_of_a_burst_goes_with_its_request_even_after_an_unrequested_one() {
         let mut upload = Upload::new(1);
         upload.generations[0][0] = Sent { rest: 9, unrequested_bursts: 1, ..Sent::default() };
-        upload.record_dequeued(0, 0, false);
+        upload.generations[0][0].dequeue(false);
         assert_eq!(upload.generations[0][0].rest, 0);
     }
 }

@@ -3,11 +3,14 @@
 //! This is critical-path scheduling (Hu, 1961). The result is an offset in milliseconds from the block's
 //! time of publication, and the least goes first. So older blocks come before newer ones.
 
+use rhizome_link::Time;
+
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::slot::Slot;
 use crate::time::in_ms;
 use crate::transfer::view::View;
+use crate::uplink::Priority;
 use crate::wire::Advertised;
 
 /// The subtree delay assumed of a peer that pulls a generation.
@@ -32,17 +35,8 @@ pub(super) fn reach_ms<B: Backend>(
     in_ms(neighbour.one_way()) + subtree_ms
 }
 
-/// The part of the offset that keeps generations in their order.
-pub(crate) fn step_ms(generation: usize) -> f32 {
-    generation as f32 * GENERATION_STEP_MS
-}
-
-/// The offset of a relay's burst.
-pub(crate) fn offset_ms<B: Backend>(
-    view: &View<'_, B>,
-    generation: usize,
-    slot: Slot,
-    neighbour: &Neighbour,
-) -> f32 {
-    step_ms(generation) - reach_ms(view, generation, slot, neighbour)
+/// The priority of a burst of a block that is `due` at this time.
+pub(super) fn live(due: Time, generation: usize, offset_ms: f32) -> Priority {
+    let offset_ms = generation as f32 * GENERATION_STEP_MS + offset_ms;
+    Priority::Live((due.as_nanos() / 1000) as i64 + (offset_ms * 1e3) as i64)
 }
