@@ -1,5 +1,7 @@
 # Patience that follows the block's time on the wire
 
+*Superseded by [one rule for a timeout](timeouts.md).*
+
 All figures are simulated, with 8 MiB blocks and 2 % hostile nodes on the measured cities. Times are in milliseconds.
 *Excess* is the p99 less the physical limit, with the first block weighted as one in six.
 

@@ -6,6 +6,8 @@ The code is `mesh/order/`. All figures are simulated, with 8 MiB blocks at 300 M
 
 ## Patience
 
+*This part and the next are superseded by [one rule for a timeout](timeouts.md).*
+
 When a relay stalls, everything below it is late at once, and if all of those nodes move, the mesh
 pays for the generation many times over. One patience of 80 ms for everybody gave 12-15 false stalls
 a node and block, and a p99 of 859-874 ms against 801 ms with 200 ms (500 nodes, Frankfurt, 30 % loss).

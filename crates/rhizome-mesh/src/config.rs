@@ -81,12 +81,8 @@ pub struct Tuning {
     pub hop_ms: f32,
     /// Whether a relay recodes before it has decoded.
     pub recode_early: bool,
-    /// Whether a burst that falls short is reported and repaired at once.
-    pub fast_repair: bool,
     /// The shortest period of feedback, which a block has while it streams in.
     pub feedback_ms: f32,
-    /// The most that a generation may be late before it is requested elsewhere, however slow the links.
-    pub patience_ms: f32,
     /// The most unverified pieces of one sender in a batch. It cannot be raised above 20.
     pub verify_batch: usize,
     /// Parity generations for each source generation, if that is not to follow the loss.
@@ -104,9 +100,7 @@ impl Default for Tuning {
             warm_producers: 5,
             hop_ms: 9.0,
             recode_early: true,
-            fast_repair: true,
             feedback_ms: 17.0,
-            patience_ms: 260.0,
             verify_batch: 20,
             parity_share: None,
             on_demand_parity: true,

@@ -40,10 +40,6 @@ const MISSED_YIELD_FOR: Duration = Duration::from_secs(3);
 /// Each second in which missed blocks do not give way earns this many seconds of giving way. Without
 /// that bound, a producer could stop catch-up for good just by signing headers.
 const YIELD_EARNED: u32 = 3;
-/// Outages count as common once this many links have had one within [`OUTAGE_MEMORY`].
-const OUTAGE_LINKS: usize = 2;
-/// How long a link's outage is remembered.
-const OUTAGE_MEMORY: Duration = Duration::from_secs(10);
 /// Pulls may run ahead of the downlink's rate by this many milliseconds.
 const PULL_BURST_MS: u64 = 15;
 
@@ -145,8 +141,7 @@ impl Fetcher {
             ranked.iter().map(|&(priority, block)| (priority, block.id())).collect();
         table.each_transfer(|transfer| transfer.set_nearest(transfer.block().distance() <= least));
 
-        let has_outages = has_outages(now, around);
-        let mut review = Review { has_outages, downlink: &mut self.pacer, counters };
+        let mut review = Review { downlink: &mut self.pacer, counters };
         for &(priority, id) in &ranked {
             let Some(transfer) = table.find_mut(id) else { continue };
             let block = transfer.block();
@@ -324,13 +319,6 @@ fn has_room<B: Backend>(now: Time, table: &Table<B>) -> bool {
 fn is_urgent<B: Backend>(now: Time, block: &Assembly<B>) -> bool {
     block.lacking() * LAST_PART > block.sources()
         && block.age(now).is_some_and(|age| age < URGENT_FOR)
-}
-
-fn has_outages(now: Time, around: &Neighbourhood) -> bool {
-    let unlimited =
-        around.neighbours.iter().filter(|(_, neighbour)| neighbour.rates.path_limit.is_none());
-    let outages = unlimited.filter_map(|(_, neighbour)| neighbour.outage_ended);
-    outages.filter(|&at| now - at < OUTAGE_MEMORY).count() >= OUTAGE_LINKS
 }
 
 #[cfg(test)]

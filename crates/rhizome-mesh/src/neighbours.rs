@@ -16,12 +16,6 @@ use crate::slot::{Slot, Slots};
 use crate::time::LIVE_FOR;
 use crate::wire::Frame;
 
-/// A gap of this many packet numbers is an outage. At 30 % independent loss it has a chance of
-/// 0.3^16, or 4 in a billion.
-const OUTAGE_PACKETS: u64 = 16;
-/// A gap counts as an outage only if nothing arrived for this long. A full queue also drops many
-/// packets in a row, but is not silent.
-const OUTAGE_SILENCE: Duration = Duration::from_millis(30);
 /// Allowed for scheduling, on top of the time that the rest of a run takes to arrive.
 const RUN_SLACK: Duration = Duration::from_micros(300);
 /// The greatest age that a live header is believed to have. An honest one crosses the world in
@@ -50,15 +44,13 @@ pub(crate) struct Neighbour {
     pub binding_key: [u8; 32],
     /// How long it says that its uplink needs for what is already requested from it.
     pub backlog: Duration,
-    /// When the link's last outage ended.
-    pub outage_ended: Option<Time>,
     /// When the *run* (pieces sent back to back) that is now arriving will have come or been lost.
     pub run_ends_at: Time,
     /// The packet number that ends that run.
     run_last: u64,
     order: Reordering,
-    /// The number of the packet that arrived last, and when it did.
-    latest: (u64, Time),
+    /// The number of the packet that arrived last.
+    latest: u64,
     /// A few bytes of feedback can speak of a thousand generations, so reading it is rate-limited.
     feedback: Budget,
 }
@@ -96,14 +88,9 @@ impl Neighbour {
         if now >= self.run_settles_at() { settled.max(self.run_last) } else { settled }
     }
 
-    /// How long after a later packet a missing one may still come.
-    pub fn reordering(&self) -> Duration {
-        self.order.window()
-    }
-
     /// When even the stragglers of the run that is now arriving will have come or been lost.
     pub fn run_settles_at(&self) -> Time {
-        self.run_ends_at + self.reordering()
+        self.run_ends_at + self.order.window()
     }
 }
 
@@ -177,11 +164,10 @@ impl Neighbours {
             rates: LinkRates::default(),
             binding_key,
             backlog: Duration::ZERO,
-            outage_ended: None,
             run_ends_at: Time::ZERO,
             run_last: 0,
             order: Reordering::default(),
-            latest: (0, now),
+            latest: 0,
             feedback: Budget::per_second(4_000, 4_000),
         };
         self.slots.insert(slot, neighbour);
@@ -214,26 +200,19 @@ impl Neighbours {
 
     pub fn record_packet(&mut self, now: Time, slot: Slot, number: u64) {
         let Some(neighbour) = self.slots.get_mut(slot) else { return };
-        let (highest, silence) = (neighbour.order.highest(), now - neighbour.latest.1);
-        if highest > 0
-            && number > highest.saturating_add(OUTAGE_PACKETS)
-            && silence >= OUTAGE_SILENCE
-        {
-            neighbour.outage_ended = Some(now);
-        }
         neighbour.order.saw_packet(now, number);
-        neighbour.latest = (number, now);
+        neighbour.latest = number;
     }
 
     /// Records that `left` more packets follow the latest, about `spacing` apart.
     pub fn record_run(&mut self, now: Time, slot: Slot, left: u8, spacing: Duration) {
         let Some(neighbour) = self.slots.get_mut(slot) else { return };
-        if neighbour.latest.0 < neighbour.order.highest() {
+        if neighbour.latest < neighbour.order.highest() {
             // A straggler says nothing about when its run ends.
             return;
         }
         let wait = if left == 0 { Duration::ZERO } else { spacing * left.into() + RUN_SLACK };
-        neighbour.run_last = neighbour.latest.0.saturating_add(left.into());
+        neighbour.run_last = neighbour.latest.saturating_add(left.into());
         neighbour.run_ends_at = now + wait;
     }
 
@@ -261,18 +240,6 @@ mod tests {
         neighbours.record_run(at(100), 0, 10, Duration::from_millis(1));
         let through = |ms| neighbours.get(0).unwrap().accounted_through(at(ms));
         assert_eq!((through(105), through(111)), (50, 60));
-    }
-
-    #[test]
-    fn only_a_long_gap_in_packet_numbers_that_ends_a_silence_is_an_outage() {
-        let mut neighbours = neighbourhood(ME, &[20]).neighbours;
-        neighbours.record_packet(at(1), 0, 100);
-        neighbours.record_packet(at(42), 0, 110);
-        // A full queue has dropped a run.
-        neighbours.record_packet(at(43), 0, 140);
-        assert_eq!(neighbours.get(0).unwrap().outage_ended, None);
-        neighbours.record_packet(at(83), 0, 170);
-        assert_eq!(neighbours.get(0).unwrap().outage_ended, Some(at(83)));
     }
 
     #[test]

@@ -377,7 +377,7 @@ impl<B: Backend> Transfer<B> {
             self.download.handle_piece(&view, slot, generation);
             self.download.handle_change(&view, generation, change);
         }
-        if head.last_run && !self.assembly.is_complete(generation) && around.tuning.fast_repair {
+        if head.last_run && !self.assembly.is_complete(generation) {
             self.download.feedback().await_last_run(now, slot, generation, sender.run_settles_at());
         }
         counted.map(|(ticket, _)| ticket)

@@ -182,8 +182,7 @@ impl Seeding {
     pub fn review<B: Backend>(&mut self, view: &View<'_, B>) -> bool {
         let usual_rtt_ms = usual_rtt_ms(view);
         for (slot, neighbour) in view.neighbours.iter() {
-            let limit =
-                usual_rtt_ms + RELAYING_MS + in_ms(neighbour.link.min_rtt + view.slowdown());
+            let limit = usual_rtt_ms + RELAYING_MS + in_ms(neighbour.link.rtt + view.slowdown());
             let verdict = |copy: &FirstCopy| match copy.escaped {
                 true => -1,
                 false => i32::from(copy.is_written_off(view) || in_ms(view.now - copy.at) > limit),
@@ -336,7 +335,7 @@ fn witnesses<'a, B: Backend>(
 fn usual_rtt_ms<B: Backend>(view: &View<'_, B>) -> f32 {
     let rtt_ms = |neighbour: &Neighbour| match view.forest {
         Some(forest) if neighbour.role.is_pinned() => forest.tree_delay_ms(),
-        _ => in_ms(neighbour.link.min_rtt),
+        _ => in_ms(neighbour.link.rtt),
     };
     median(witnesses(view).map(|(_, neighbour)| rtt_ms(neighbour))).unwrap_or(0.0)
         + 2.0 * in_ms(view.climb())

@@ -36,6 +36,8 @@ struct Node {
     out: Output<Ristretto>,
     now_ms: u64,
     packets: u64,
+    /// By how much the parent's round trip exceeds its least.
+    parent_queue: Duration,
     rng: SmallRng,
 }
 
@@ -61,7 +63,15 @@ impl Node {
         let transfer = Transfer::new(Assembly::new(at(BORN_MS), id, header, PRODUCER));
         let mut out = Output::new(Uplink::new(1_000_000_000));
         (0..2).for_each(|slot| out.uplink.join(slot));
-        Node { transfer, around, out, now_ms: BORN_MS, packets: 0, rng }
+        Node {
+            transfer,
+            around,
+            out,
+            now_ms: BORN_MS,
+            packets: 0,
+            parent_queue: Duration::ZERO,
+            rng,
+        }
     }
 
     fn live() -> Node {
@@ -138,10 +148,15 @@ impl Node {
     fn review(&mut self) {
         let now = self.now();
         self.around.refresh(now, |id| {
-            Some(link(now, RTTS_MS.get(id.0 as usize - 2).copied().unwrap_or(MIDDLE_RTT_MS)))
+            let mut link =
+                link(now, RTTS_MS.get(id.0 as usize - 2).copied().unwrap_or(MIDDLE_RTT_MS));
+            if id == peer(PARENT) {
+                link.rtt += self.parent_queue;
+            }
+            Some(link)
         });
         let (downlink, counters) = (&mut Pacer::new(1 << 40, 1 << 30), &mut Counters::default());
-        let mut review = Review { has_outages: false, downlink, counters };
+        let mut review = Review { downlink, counters };
         self.transfer.review_requests(now, &self.around, &mut review);
     }
 
@@ -197,27 +212,31 @@ fn a_parent_that_is_waiting_itself_is_given_far_longer_than_one_that_keeps_a_gen
         node.hear_has(NEAR, 1);
         node.asks_near_at(true)
     };
-    assert!((300..400).contains(&asks_at(0)), "{}", asks_at(0));
+    assert!((230..250).contains(&asks_at(0)), "{}", asks_at(0));
     assert!((100..160).contains(&asks_at(1)), "{}", asks_at(1));
 }
 
 #[test]
-fn patience_follows_the_time_that_the_block_takes_through_an_uplink() {
-    let [fast, middling, slow, slower] = [1, 6, 9, 30].map(|pace_ms| {
-        let mut node = Node::live_at_pace(pace_ms);
-        node.hear_has(PARENT, 0);
+fn a_queue_that_shows_in_the_round_trip_puts_off_a_timeout_but_not_without_limit() {
+    let asks_at = |queue_ms| {
+        let mut node = Node::live();
+        node.parent_queue = Duration::from_millis(queue_ms);
+        node.hear_has(PARENT, 1);
         node.hear_has(NEAR, 1);
-        node.asks_near_at(true)
-    });
-    assert!(fast + 50 < middling && middling + 50 < slow, "{fast}, {middling}, {slow}");
-    assert_eq!(slow, slower, "a producer's word must not make a node wait without limit");
+        node.asks_near_at(false)
+    };
+    assert_eq!([40, 1000].map(|queue_ms| asks_at(queue_ms) - asks_at(0)), [80, 150]);
 }
 
 #[test]
-fn a_node_to_which_nothing_comes_has_little_patience() {
+fn a_parent_that_has_served_keeps_its_stripe_through_one_timeout() {
     let mut node = Node::live();
+    node.receive(PARENT, 1, 32, true);
+    node.hear_has(PARENT, 2);
     node.hear_has(NEAR, 1);
-    assert!((100..160).contains(&node.asks_near_at(false)));
+    node.asks_near_at(true);
+    node.receive(NEAR, 0, 32, true);
+    assert!(node.requests(PARENT, STRIPES) && !node.requests(NEAR, STRIPES));
 }
 
 #[test]

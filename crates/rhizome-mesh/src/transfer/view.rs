@@ -9,7 +9,6 @@ use super::assembly::Assembly;
 use super::availability::Availability;
 use crate::backend::Backend;
 use crate::config::Tuning;
-use crate::congestion::Congestion;
 use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::{Neighbour, Neighbours};
 use crate::score::Scores;
@@ -23,7 +22,7 @@ const DEADLINE: Duration = Duration::from_millis(1250);
 /// The time left before the deadline is divided among this many tries at a generation.
 const TRIES: f32 = 3.0;
 /// The longest way to or from the root that is allowed for, whatever a header or a route says.
-pub(super) const MAX_DISTANCE: Duration = Duration::from_millis(350);
+const MAX_DISTANCE: Duration = Duration::from_millis(350);
 /// A node has *news* each time that it completes one in this many of a block's generations.
 const NEWS_SHARE: usize = 6;
 /// How many feedback frames tell each piece of news. At 30 % loss all are lost once in 120 times.
@@ -49,7 +48,6 @@ pub(super) struct View<'a, B: Backend> {
     pub members: usize,
     pub tuning: &'a Tuning,
     pub trace: &'a Recorder,
-    congestion: &'a Congestion,
 }
 
 impl<'a, B: Backend> View<'a, B> {
@@ -59,10 +57,10 @@ impl<'a, B: Backend> View<'a, B> {
         peers: &'a Availability,
         around: &'a Neighbourhood,
     ) -> Self {
-        let Neighbourhood { neighbours, scores, trees, tuning, congestion, trace, .. } = around;
+        let Neighbourhood { neighbours, scores, trees, tuning, trace, .. } = around;
         let forest = trees.forest(block.root());
         let members = around.members;
-        View { now, block, peers, neighbours, scores, forest, members, tuning, trace, congestion }
+        View { now, block, peers, neighbours, scores, forest, members, tuning, trace }
     }
 
     /// The neighbours that take part in the block.
@@ -90,7 +88,7 @@ impl<'a, B: Backend> View<'a, B> {
     /// each frame is another try at the last few generations.
     pub fn feedback_period(&self) -> Duration {
         let is_at_hand = || self.peers.peers().iter().any(|slot| self.peers.has_enough(slot));
-        if self.block.lacking() <= TAIL && self.is_before_deadline() && is_at_hand() {
+        if self.is_in_tail() && is_at_hand() {
             return ms(self.tuning.feedback_ms);
         }
         let since = self.block.completed_since(self.block.sources().div_ceil(NEWS_SHARE));
@@ -125,6 +123,11 @@ impl<'a, B: Backend> View<'a, B> {
         self.age().is_some_and(|age| age < DEADLINE)
     }
 
+    /// Whether this node lacks only the block's [`TAIL`], and can still be on time.
+    pub fn is_in_tail(&self) -> bool {
+        self.block.lacking() <= TAIL && self.is_before_deadline()
+    }
+
     /// How long the producer expects to take to send so many generations.
     pub fn seeding_time(&self, generations: usize) -> Duration {
         self.block.header().fields().pace * generations as u32
@@ -146,11 +149,13 @@ impl<'a, B: Backend> View<'a, B> {
         self.seeding_time(generation) + self.climb()
     }
 
-    /// How long the block takes through the producer's uplink or this node's, whichever is slower.
-    pub fn time_on_wire(&self) -> Duration {
-        let bits = self.block.header().block_len() as f32 * 8.0;
-        let own = Duration::from_secs_f32(bits / self.congestion.uplink_rate().max(1) as f32);
-        self.seeding_time(self.block.sources()).max(own)
+    /// How long a generation takes from the root to here, if its stripe has a route.
+    pub fn distance(&self, generation: usize) -> Option<Duration> {
+        Some(ms(self.forest?.distance(generation % STRIPES)?.into()).min(MAX_DISTANCE))
+    }
+
+    pub fn rtt(&self, slot: Slot) -> Duration {
+        self.neighbours.get(slot).map_or(Duration::ZERO, |neighbour| neighbour.link.rtt)
     }
 
     /// What a neighbour last said about a generation's stripe.

@@ -33,11 +33,6 @@ const TREE_DELAY_STEP_MS: u16 = 15;
 /// A subtree of this many nodes counts as large.
 const LARGE_SUBTREE: u8 = 6;
 
-/// `⌊log₂ size⌋ / 7`: 0 for a leaf, and 1 for a subtree of 128 nodes or more.
-pub(crate) fn subtree_weight(size: u8) -> f32 {
-    size.max(1).ilog2() as f32 / 7.0
-}
-
 /// How closely a forest is tended.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Care {
@@ -122,11 +117,6 @@ impl Forest {
     pub(super) fn usual_distance(&self) -> Option<u16> {
         median((0..STRIPES).filter_map(|stripe| self.distance(stripe)))
             .filter(|_| !self.is_incomplete())
-    }
-
-    /// How many nodes depend on this one for a stripe, itself included, up to 255.
-    pub fn subtree_size(&self, stripe: usize) -> u8 {
-        self.subtrees[stripe].size
     }
 
     /// How long after the producer sends a generation the farthest nodes have it.

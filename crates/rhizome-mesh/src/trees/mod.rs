@@ -34,7 +34,7 @@ use rhizome_link::{PeerId, Time};
 use rhizome_overlay::Roster;
 
 use self::forest::Care;
-pub(crate) use self::forest::{Forest, USUAL_TREE_DELAY_MS, subtree_weight};
+pub(crate) use self::forest::{Forest, USUAL_TREE_DELAY_MS};
 use self::link_cost::LinkCost;
 use crate::config::Config;
 use crate::header::{Header, Hub};

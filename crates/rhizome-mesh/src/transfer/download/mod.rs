@@ -32,7 +32,7 @@ use self::lateness::{Delay, Lateness};
 use self::request::{Kind, Pending, Request, Sender};
 use self::source::{Source, best_source};
 use super::assembly::Change;
-use super::view::{MAX_DISTANCE, TAIL, View};
+use super::view::{TAIL, View};
 use crate::backend::Backend;
 use crate::report::Counters;
 use crate::score::Observation;
@@ -48,14 +48,12 @@ const CATCH_UP_HEADROOM: f32 = 1.15;
 const WORTH_MOVING_MS: f32 = 10.0;
 /// The most *hedges* of one generation: requests to earlier senders that stand beside the newest.
 const MAX_HEDGES: usize = 4;
-/// From this long after the producer should have finished sending, a late request is kept as a
-/// hedge when a new one is made.
+/// From this long after the producer should have finished sending, and until the deadline, a late
+/// request is kept as a hedge when a new one is made.
 const HEDGE_AFTER: Duration = Duration::from_millis(150);
 
 /// What the reviews of all blocks share.
 pub(crate) struct Review<'a> {
-    /// Outages are common here, so any request may be lost whole through no fault of the sender's.
-    pub has_outages: bool,
     /// Paces pulls to the downlink's rate, because the pieces of each arrive all at once.
     pub downlink: &'a mut Pacer,
     pub counters: &'a mut Counters,
@@ -171,15 +169,19 @@ impl Download {
         is_unasked
     }
 
-    /// A piece from this peer has raised a generation's rank. Once the generation is over half
+    /// A piece from this peer has raised a generation's rank. When that makes the generation over half
     /// full, its hedges are dropped, and if the peer was one of them it takes over the request.
     pub fn handle_piece<B: Backend>(&mut self, view: &View<'_, B>, slot: Slot, generation: usize) {
-        let hedges = self.generations[generation].hedges;
-        if !hedges.is_empty() && view.block.generation(generation).is_half_full() {
+        let (state, hedges) =
+            (view.block.generation(generation), self.generations[generation].hedges);
+        if state.is_half_full() {
             if hedges.contains(slot) {
                 self.request(view, generation, slot, Kind::Pull { failed: false });
             }
             self.drop_hedges(view.now, generation);
+        }
+        if state.rank() == state.shape().pieces / 2 + 1 {
+            self.generations[generation].answer_due = view.now + view.rtt(slot);
         }
         self.senders[slot].useful += 1;
         self.generations[generation].arrivals.get_or_insert((view.now, slot)).1 = slot;
@@ -200,7 +202,7 @@ impl Download {
                 }
             }
             Change::Undone => {
-                self.generations[generation].due = view.now;
+                self.generations[generation].reported_due = view.now;
                 self.feedback.hurry_all(view.now, Repeats::None);
             }
         }
@@ -244,7 +246,7 @@ impl Download {
         let first = if view.is_live() { 0 } else { self.first };
         let in_turn = (first..first + count).map(|it| it % count);
         for generation in in_turn.filter(|&generation| !view.block.is_complete(generation)) {
-            let is_unseen = self.generations[generation].due == Time::MAX
+            let is_unseen = self.generations[generation].reported_due == Time::MAX
                 && view.block.generation(generation).rank() == 0;
             if is_unseen {
                 self.follow_parent(view, generation);
@@ -284,19 +286,18 @@ impl Download {
             return;
         };
         let Some(neighbour) = view.neighbours.get(request.sender) else { return };
-        let (sender, has_outages) = (&self.senders[request.sender], review.has_outages);
-        let lateness =
-            Lateness { view, generation, pending, request, sender, neighbour, has_outages };
+        let sender = &self.senders[request.sender];
+        let lateness = Lateness { view, generation, pending, request, sender, neighbour };
         let Some((remaining, delay)) = lateness.forecast() else { return };
-        // A sender that is only unlucky is not left for a peer that is still waiting itself.
-        let must_be_complete = matches!(delay, Delay::Repair | Delay::Passing);
+        // The last pieces are not sought from a peer that is still waiting itself.
+        let must_be_complete = delay == Delay::Repair || view.block.lacking() <= TAIL;
         let source = best_source(view, generation, pending, &self.senders, must_be_complete);
         let source = source.filter(|source| source.wait_ms + WORTH_MOVING_MS < in_ms(remaining));
         let Some(source) = source else { return };
         if let Some(to) = view.neighbours.get(source.slot) {
             let way = match delay {
                 Delay::Repair => Way::TopUp,
-                Delay::Passing | Delay::Late => Way::Late,
+                Delay::Late => Way::Late,
                 Delay::Withheld => Way::Withheld,
             };
             let (height, generation) = (view.block.id().height, generation as u16);
@@ -322,8 +323,8 @@ impl Download {
         }
     }
 
-    /// Moves a request that has timed out to `source`. The rest of the stripe may follow, unless
-    /// the delay is [`Delay::Passing`].
+    /// Moves a request that has timed out to `source`. The rest of the stripe follows if the old
+    /// sender [fails](Sender::fails) or is silent.
     fn replace<B: Backend>(
         &mut self,
         view: &View<'_, B>,
@@ -337,22 +338,20 @@ impl Download {
         let pending = &mut self.generations[generation];
         pending.late.insert(old.sender);
         let seeded = view.at_root(view.block.sources());
-        let is_pressed =
-            pending.late.len() >= 2 || view.age().is_some_and(|it| it > seeded + HEDGE_AFTER);
-        if is_pressed && pending.hedges.len() < MAX_HEDGES {
+        let is_overdue = view.is_before_deadline() && view.age() > Some(seeded + HEDGE_AFTER);
+        if (is_overdue || pending.late.len() >= 2) && pending.hedges.len() < MAX_HEDGES {
             pending.hedges.insert(old.sender);
             review.counters.hedges += 1;
         }
 
         let stalled = !view.block.generation(generation).is_half_full();
         let sender = &mut self.senders[old.sender];
-        // Outages excuse only a peer that has been seen to deliver.
-        let is_excused = delay == Delay::Passing && (sender.served > 0 || !review.has_outages);
-        sender.stalls += usize::from(stalled && !is_excused);
+        sender.stalls += usize::from(stalled);
         sender.withheld += usize::from(delay == Delay::Withheld);
         review.counters.stalls += 1;
 
-        let failed = stalled && delay != Delay::Passing && old.kind != Kind::Pull { failed: false };
+        let is_failing = sender.fails() || view.is_out(old.sender);
+        let failed = stalled && is_failing && old.kind != Kind::Pull { failed: false };
         self.pull(view, generation, source, failed, review);
         if failed && self.senders[source.slot].served > 0 {
             self.adopt_backup_parent(view, generation, source.slot);
@@ -431,6 +430,9 @@ impl Download {
             self.feedback.hurry(now, old.sender, Repeats::Once);
         }
         self.set(generation, Some(Request { sender: to, at: now, kind }));
+        if kind != Kind::Parent {
+            self.generations[generation].answer_due = now + view.rtt(to);
+        }
         self.generations[generation].claimed_at =
             if view.peers.has_most(to, generation) { now } else { Time::MAX };
         self.feedback.hurry(now, to, Repeats::Twice);
@@ -459,24 +461,21 @@ impl Download {
     /// records how far the peer lags behind the distance that it advertises.
     fn date_by_peer<B: Backend>(&mut self, view: &View<'_, B>, slot: Slot, generation: usize) {
         let Some(neighbour) = view.neighbours.get(slot) else { return };
-        let stripe = generation % STRIPES;
         let their_distance = match view.advertised(slot, generation) {
             _ if neighbour.id == view.block.producer() => Some(0),
             Advertised::Offer { distance, .. } => Some(distance),
             _ => None,
         };
         let since_sent = their_distance.map(|theirs| ms(theirs.into()) + neighbour.one_way());
-        let due = match (view.forest.and_then(|forest| forest.distance(stripe)), since_sent) {
-            (Some(mine), Some(since_sent)) => {
-                view.now + ms(mine.into()).min(MAX_DISTANCE) - since_sent
-            }
+        let due = match (view.distance(generation), since_sent) {
+            (Some(mine), Some(since_sent)) => view.now + mine - since_sent,
             _ => view.now,
         };
         let pending = &mut self.generations[generation];
-        pending.due = pending.due.min(due);
+        pending.reported_due = pending.reported_due.min(due);
         if let (Some(age), Some(since_sent)) = (view.age(), since_sent) {
             let expected = view.at_root(generation) + since_sent;
-            self.lags.record(slot, stripe, in_ms(age) - in_ms(expected));
+            self.lags.record(slot, generation % STRIPES, in_ms(age) - in_ms(expected));
         }
     }
 }

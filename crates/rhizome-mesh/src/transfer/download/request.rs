@@ -3,8 +3,10 @@
 use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
 
+use crate::backend::Backend;
 use crate::score::Observation;
 use crate::slot::{Slot, SlotSet};
+use crate::transfer::view::View;
 
 /// A request to one peer, the *sender*, to raise this node's rank in a generation to its own.
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +45,9 @@ pub(super) struct Pending {
     pub late: SlotSet,
     /// When it should be here, judging by when peers had it. `Time::MAX` until a peer reports any
     /// of it.
-    pub due: Time,
+    pub reported_due: Time,
+    /// A round trip after this node last asked for it, by a pull or by reporting half of it.
+    pub answer_due: Time,
     /// When the sender first reported having most of it, or `Time::MAX` if it has not.
     pub claimed_at: Time,
     /// For the trace: when its first useful piece came, and who sent the latest.
@@ -57,7 +61,8 @@ impl Default for Pending {
             hedges: SlotSet::default(),
             asked: SlotSet::default(),
             late: SlotSet::default(),
-            due: Time::MAX,
+            reported_due: Time::MAX,
+            answer_due: Time::ZERO,
             claimed_at: Time::MAX,
             arrivals: None,
         }
@@ -65,6 +70,18 @@ impl Default for Pending {
 }
 
 impl Pending {
+    /// When the generation should be here: its distance after it left the root, and no sooner than a
+    /// round trip after this node last asked. Peers' reports show when it left the root, but a peer that
+    /// claims to be ahead of the producer's pace cannot make others look late.
+    pub fn due<B: Backend>(&self, view: &View<'_, B>, generation: usize) -> Time {
+        let born = view.block.born().filter(|_| view.is_live() && view.forest.is_some());
+        let way = view.at_root(generation) + view.distance(generation).unwrap_or_default();
+        let paced = born.map_or(Time::ZERO, |born| born + way);
+        let reported = Some(self.reported_due).filter(|&due| due != Time::MAX);
+        let reported = reported.or(self.request.map(|request| request.at)).unwrap_or(view.now);
+        paced.max(reported).max(self.answer_due)
+    }
+
     pub fn is_requested_from(&self, slot: Slot) -> bool {
         self.request.is_some_and(|request| request.sender == slot) || self.hedges.contains(slot)
     }
@@ -94,6 +111,11 @@ impl Sender {
         self.withheld > self.excused()
     }
 
+    /// Whether it has been late more often than it has served.
+    pub fn fails(&self) -> bool {
+        self.stalls > self.served
+    }
+
     /// How many failures are put down to bad luck: one, plus one for each generation that it
     /// completed, plus one for each generation's worth of useful pieces.
     fn excused(&self) -> usize {
@@ -104,7 +126,7 @@ impl Sender {
     /// the block, and `block_came` whether this node got enough of it.
     pub fn conduct(&self, has_half: bool, block_came: bool) -> Observation {
         let &Sender { stalls, served, withheld, .. } = self;
-        if stalls <= served {
+        if !self.fails() {
             return if served > 0 { Observation::Served } else { Observation::Untried };
         }
         // An honest relay that was itself kept waiting gets the block elsewhere, and says so.
