@@ -1,5 +1,7 @@
 # Sixteen small rules, switched off
 
+*[A second sweep](#the-second-sweep) has since deleted twelve small rules, four of them from this list.*
+
 **All sixteen stay.** Writing [the page of rules](../docs/rules.md) showed which had no promise or measurement of their own. Most cost a little when
 removed, and four numbers seem free to go, but their removal was not shown to be safe. All figures are simulated, without payloads.
 
@@ -43,3 +45,49 @@ clipped at about a quarter. The standard error is 0.5 for the p99 and 0.2 for th
 ## What we got wrong
 
 We took the step of 0.1 ms for a tie-breaker, since the queue orders equal deadlines by generation anyway. It is the most valuable rule in the table.
+
+## The second sweep
+
+The first sweep asked of each rule alone whether it could go, and then stopped at one failing seed. The second gave 73 parts of the transfers and the trees a switch. Each of 2,246 runs threw a random quarter
+of them, nine runs to a scenario and seed, and a regression on the differences within those nine gave each part's effect. The scenarios were the target, attacks, bursts, late and narrow lines, starved cores, rotation and
+drawn disturbances. The 31 doubtful parts then had 972 more runs, with meshes of up to 300 nodes. [The timeout's parts](timeouts.md) are told separately.
+
+These went. The figures are per cent without the part, with standard errors of 0.4 to 0.5 and 0.1:
+
+| Deleted | p99 | Received |
+|---|--:|--:|
+| Redundancy, at a price of its own, for bursts below full rank | +0.3 | **−0.4** |
+| 5 ms on top of a repair's round trip | 0.0 | −0.2 |
+| Aiming at 0.85 of the tree delay | −0.5 | 0.0 |
+| 40 ms for the subtree of a peer that pulls | −0.1 | −0.1 |
+| 10 ms that a move must save | −0.6 | +0.2 |
+| 100 ms against a source for each generation withheld | −0.7 | −0.1 |
+| Scoring a finished block's peers early | +0.1 | 0.0 |
+| 3 ms for each second copy that an asker has had | +0.2 | 0.0 |
+| Queueing a burst again when its priority has fallen | −0.4 | 0.0 |
+| A place of its own in the producer's queue for a silent neighbour | −0.4 | −0.1 |
+| A cap on one generation's spreading time | +0.2 | +0.1 |
+| 1.5 ms of hysteresis | −0.4 | 0.0 |
+
+The 3 ms for second copies had measured +1.8 in the first sweep, and we do not know why it no longer does.
+
+Numbers that meant the same were merged, and measured only as part of the whole:
+
+- Four caps on a way down a tree, of 300 to 400 ms, are one of 380.
+- First hops, parents and narrow paths had seven numbers for a stripe's time, and now share one function.
+- Peers are scored at the deadline. The producer calls a neighbour idle after the time that makes a link silent. The least time for a try is the short timeout, scattered. An unrequested burst is priced as catch-up.
+
+Together, after the new timeout, they moved the suite's p99 by +5 ± 2 ms and the bytes received by −0.8 %.
+
+These looked free over all cases, and stay because one kind of case needs them:
+
+| Kept | Without it |
+|---|---|
+| The tolls on narrow paths, for pulls and for stripes | +8 and +13 % of the p99 behind narrow lines |
+| Shorter runs to a narrow receiver | its downlink drops 23 %, and a test fails |
+| A backup parent at once, from a peer that has served; a failing first hop's place in the queue | +2 % each beside hostile nodes |
+| The last six pieces from a nearer peer, in mid-burst too | +3 % under rotation |
+| The handicaps of untried and incomplete sources | we suspect them of half the bytes that the new timeout saves behind a late network, but did not isolate that |
+| The lag of a neighbour behind its offers (T11) | +0.1 ± 0.4 % of the p99 in 55 pairs of 100 and 300 nodes, and +0.9 % of the bytes beside liars. It may well be free, but was made for deeper trees than we ran. |
+
+**The aim was 600 fewer lines, and this gave about a hundred.** The small rules are a line or two each. The bulk is bookkeeping for mechanisms that measure well.

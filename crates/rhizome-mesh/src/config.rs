@@ -79,8 +79,6 @@ pub struct Tuning {
     pub warm_producers: usize,
     /// What a relay adds to a route, beyond the link's delay.
     pub hop_ms: f32,
-    /// Whether a relay recodes before it has decoded.
-    pub recode_early: bool,
     /// The shortest period of feedback, which a block has while it streams in.
     pub feedback_ms: f32,
     /// The most unverified pieces of one sender in a batch. It cannot be raised above 20.
@@ -99,7 +97,6 @@ impl Default for Tuning {
             push: true,
             warm_producers: 5,
             hop_ms: 9.0,
-            recode_early: true,
             feedback_ms: 17.0,
             verify_batch: 20,
             parity_share: None,

@@ -26,7 +26,7 @@ const MAX_AGE: Duration = Duration::from_millis(200);
 /// Until this long after a neighbour has left, its pieces may still be on their way.
 const DRAIN_TIME: Duration = Duration::from_millis(500);
 /// A neighbour that has been silent for this long has most likely failed.
-const SILENT_AFTER: Duration = Duration::from_millis(700);
+pub(crate) const SILENT_AFTER: Duration = Duration::from_millis(700);
 /// The most departed neighbours that are remembered for [`DRAIN_TIME`].
 const MAX_DEPARTED: usize = 3;
 

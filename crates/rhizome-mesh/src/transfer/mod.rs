@@ -47,7 +47,7 @@ pub(crate) use self::spread::InFlight;
 use self::spread::Spread;
 pub(crate) use self::upload::Link;
 use self::upload::{Run, STANDSTILL, Upload};
-use self::view::View;
+use self::view::{DEADLINE, View};
 use crate::backend::{Backend, Undecodable};
 use crate::event::Block;
 use crate::job::{Challenge, Opened, Restored, Task, Ticket};
@@ -59,11 +59,6 @@ use crate::time::ms;
 use crate::uplink::{Outgoing, Queued, Uplink};
 use crate::wire::{Feedback, Frame, PieceHead, RankReport, STRIPES};
 
-/// A live block's peers are scored no sooner than this after it became known here, even if it is
-/// finished. Scoring early leaves the trees more time to settle before the next block.
-const MARK_FROM: Duration = Duration::from_millis(800);
-/// They are scored after this long even if the block is unfinished.
-const MARK_BY: Duration = Duration::from_millis(1300);
 /// The block is *ending* once a piece arrives of one of this many last source generations, or of
 /// parity. From then on, any delay in verifying delays the whole block.
 const LAST_GENERATIONS: usize = 20;
@@ -366,7 +361,7 @@ impl<B: Backend> Transfer<B> {
             return None;
         }
         self.peer_set.record_exchange(sender.id);
-        let arrival = Arrival { at: now, mid_run: head.left > 2, last_run: head.last_run };
+        let arrival = Arrival { at: now, last_run: head.last_run };
         let counted = self.assembly.count_piece(generation, B::coefficients(piece), arrival);
         if let Some((_, change)) = counted {
             if self.assembly.is_live(now) && self.download.accept_unasked(now, slot, generation) {
@@ -540,8 +535,8 @@ impl<B: Backend> Transfer<B> {
         self.download.withdraw(now);
     }
 
-    /// What each peer's score should learn from a block that was live. It is returned only once:
-    /// from [`MARK_FROM`] if the block is finished, and at [`MARK_BY`] if not.
+    /// What each peer's score should learn from a block that was live. It is returned only once, when
+    /// the block has been known here for as long as its [`DEADLINE`].
     pub fn poll_conduct(
         &mut self,
         now: Time,
@@ -551,12 +546,7 @@ impl<B: Backend> Transfer<B> {
         let born =
             self.assembly.born().filter(|_| !self.is_marked && !self.assembly.is_spoilt())?;
         // Peers have had only as long as this node has known of it, however old it is said to be.
-        let age = now - born.max(self.assembly.opened_at());
-        let is_over = match self.assembly.is_own() {
-            true => self.peers().iter().all(|slot| self.availability.has_enough(slot)),
-            false => self.assembly.lacking() == 0,
-        };
-        if age < if is_over { MARK_FROM } else { MARK_BY } {
+        if now - born.max(self.assembly.opened_at()) < DEADLINE {
             return None;
         }
         self.is_marked = true;
@@ -571,7 +561,7 @@ impl<B: Backend> Transfer<B> {
             let conduct = match as_first_hop.as_ref().and_then(|conduct| conduct.get(slot)) {
                 // A silent neighbour has most likely crashed, and its link will time out.
                 _ if neighbour.is_silent(now) => Observation::Late(1.0),
-                _ if !view.peers.has_answered(slot) && now - neighbour.joined_at > MARK_BY * 2 => {
+                _ if !view.peers.has_answered(slot) && now - neighbour.joined_at > DEADLINE * 2 => {
                     Observation::Deaf
                 }
                 _ if has_choice
@@ -743,7 +733,7 @@ impl<B: Backend> Transfer<B> {
         let (slot, generation) = (link.slot, queued.generation);
         let to = around.neighbours.get(slot)?.id;
         let view = View::new(now, &self.assembly, &self.availability, around);
-        let run = self.upload.poll_run(&view, self.seeding.as_ref(), link, queued, rng);
+        let run = self.upload.poll_run(&view, link, queued, rng);
         if let Some(Run { pieces: pieces @ 1.., recoded_early, .. }) = run {
             if let Some(seeding) = &mut self.seeding
                 && !view.peers.sent_to(generation).contains(slot)

@@ -19,7 +19,7 @@ use super::view::View;
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::score::Observation;
-use crate::slot::{PerSlot, Slot, SlotSet, Slots, median};
+use crate::slot::{Slot, SlotSet, Slots, median};
 use crate::time::in_ms;
 use crate::wire::STRIPES;
 
@@ -36,8 +36,6 @@ const DEEP_FROM: usize = 100;
 /// The score penalty, in milliseconds, at which a neighbour's [reliability](Seeding::reliability)
 /// is a half.
 const HALF_RELIABLE_MS: f32 = 60.0;
-/// The most that one generation adds to a first hop's spreading time, in milliseconds.
-const MAX_SPREAD_MS: f32 = 800.0;
 /// A first hop is scored only if it was sent at least this many generations.
 const FEWEST_JUDGED: usize = 3;
 /// A first hop's generations may take this many milliseconds longer to spread than the best first
@@ -54,10 +52,6 @@ const EACH_HOLDER_MS: f32 = 300.0;
 /// Added to a second copy's offset if the requester's reliability is 0, and in proportion above
 /// that.
 const UNRELIABLE_MS: f32 = 900.0;
-/// The offset of anything for a silent neighbour, which is behind all else.
-const SILENT_MS: f32 = 3000.0;
-/// Added for each second copy that the requester has had, so that they are shared out evenly.
-const EACH_COPY_TAKEN_MS: f32 = 3.0;
 
 /// The first copy of one generation.
 #[derive(Clone, Copy, Debug)]
@@ -93,8 +87,6 @@ pub(super) struct Seeding {
     released: usize,
     /// The first hops whose generations mostly do not spread.
     failing: SlotSet,
-    /// For each neighbour, how many generations it was sent that another had been sent before.
-    second_copies: PerSlot<usize>,
     /// For each generation, the neighbours that said that they had it before it was sent.
     claimed_early: Vec<SlotSet>,
     /// The block has never been out before, so all that there is of it came from here.
@@ -111,7 +103,6 @@ impl Seeding {
             enough,
             released: enough,
             failing: SlotSet::default(),
-            second_copies: PerSlot::default(),
             claimed_early: vec![SlotSet::default(); geometry.generations()],
             is_first,
         }
@@ -124,7 +115,6 @@ impl Seeding {
 
     pub fn leave(&mut self, slot: Slot) {
         self.failing.remove(slot);
-        self.second_copies[slot] = 0;
         self.claimed_early.iter_mut().for_each(|slots| slots.remove(slot));
         for copy in self.first_copies.iter_mut().flatten() {
             copy.to.take_if(|to| *to == slot);
@@ -134,10 +124,7 @@ impl Seeding {
     /// A neighbour is being sent its first pieces of a generation.
     pub fn record_sent(&mut self, now: Time, slot: Slot, generation: usize) {
         match &mut self.first_copies[generation] {
-            Some(copy) => {
-                copy.is_repeated = true;
-                self.second_copies[slot] += 1;
-            }
+            Some(copy) => copy.is_repeated = true,
             first => {
                 *first = Some(FirstCopy {
                     to: Some(slot),
@@ -220,9 +207,7 @@ impl Seeding {
         };
         let stands_in =
             view.peers.climbs_to(generation) == Some(slot) && is_stranded(view, generation);
-        if view.is_out(slot) {
-            return SILENT_MS;
-        } else if is_first_copy || stands_in {
+        if is_first_copy || stands_in {
             return if self.failing.contains(slot) { SECOND_COPY_MS } else { 0.0 };
         }
         let for_peer = (1.0 - reliability) * UNRELIABLE_MS;
@@ -234,10 +219,7 @@ impl Seeding {
         let holders = (view.peers.peers().iter())
             .filter(|&other| sent_to.contains(other) || view.peers.is_complete(other, generation));
         let held: f32 = holders.map(|other| self.reliability(view, other)).sum();
-        SECOND_COPY_MS
-            + for_peer
-            + held * EACH_HOLDER_MS
-            + self.second_copies[slot] as f32 * EACH_COPY_TAKEN_MS
+        SECOND_COPY_MS + for_peer + held * EACH_HOLDER_MS
     }
 
     /// Scores each neighbour as a first hop, by how much longer its generations took to spread than
@@ -310,8 +292,7 @@ impl Seeding {
 
     /// How long a first hop's generations took to spread, if it had enough to be judged on.
     fn mean_spread_ms<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> Option<f32> {
-        let took =
-            |it: &FirstCopy| in_ms(it.spread_at.unwrap_or(view.now) - it.at).min(MAX_SPREAD_MS);
+        let took = |it: &FirstCopy| in_ms(it.spread_at.unwrap_or(view.now) - it.at);
         let count = self.first_copies_to(view, slot).count();
         let sum: f32 = self.first_copies_to(view, slot).map(took).sum();
         (count >= FEWEST_JUDGED).then(|| sum / count as f32)

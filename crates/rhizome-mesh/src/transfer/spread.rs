@@ -4,18 +4,14 @@
 //! [`InFlight::taken`] lies between those of two other neighbours.
 
 use std::iter::Sum;
-use std::time::Duration;
 
 use rhizome_link::Time;
 
 use super::view::View;
 use crate::backend::Backend;
+use crate::neighbours::SILENT_AFTER;
 use crate::slot::{PerSlot, Slot};
 use crate::time::in_ms;
-
-/// A neighbour that has completed no generation for this long, plus a round trip, is *idle*. Loss
-/// hardly ever hides a neighbour's progress for so long.
-const IDLE_AFTER: Duration = Duration::from_millis(700);
 
 /// Where a neighbour stands with the producer's blocks, in generations.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -69,13 +65,14 @@ impl Spread {
 
     /// The state of the neighbour that comes just after the best third.
     ///
-    /// An idle neighbour counts as lacking nothing. It has failed, has declined the block, or has
+    /// A neighbour that has completed no generation for [`SILENT_AFTER`] and a round trip is *idle*,
+    /// and counts as lacking nothing. It has failed, has declined the block, or has
     /// finished and its last feedback was lost. In no case would it gain if the producer waited.
     /// A neighbour that has not even answered by the time that another has finished is idle too.
     pub fn in_flight<B: Backend>(&self, view: &View<'_, B>) -> InFlight {
         // No neighbour is idle while this node is still making the block, or waiting for a core.
         let made_at = view.block.born().map_or(view.now, |_| view.block.progress_at());
-        let patience = IDLE_AFTER + view.block.starved_for();
+        let patience = SILENT_AFTER + view.block.starved_for();
         let is_out = self.0.iter().any(|progress| progress.complete == view.block.sources());
         let states = view.neighbours.sources().map(|(slot, neighbour)| {
             let progress = &self.0[slot];

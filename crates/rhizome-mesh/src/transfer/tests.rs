@@ -383,7 +383,7 @@ fn a_claim_to_what_the_producer_has_not_sent_is_ignored_unless_the_block_was_out
 fn no_peer_is_scored_for_a_block_that_its_producer_has_spoilt() {
     let (mut sound, mut spoilt) = (Node::live(), Node::live());
     spoilt.transfer.handle_undecodable(spoilt.now(), 0, &Undecodable::Malformed, &spoilt.around);
-    let later = at(BORN_MS) + MARK_BY;
+    let later = at(BORN_MS) + DEADLINE;
     assert!(sound.transfer.poll_conduct(later, &sound.around).is_some());
     assert!(spoilt.transfer.poll_conduct(later, &spoilt.around).is_none());
 }
@@ -445,7 +445,7 @@ fn another_first_hop_stands_in_for_one_that_does_not_answer() {
 #[test]
 fn a_peer_that_ignores_a_block_is_deaf_only_if_its_link_is_alive() {
     let mut node = Node::live();
-    let later = at(BORN_MS) + MARK_BY * 2;
+    let later = at(BORN_MS) + DEADLINE * 2;
     node.around.refresh(later, |id| (id == peer(NEAR)).then(|| link(later, RTTS_MS[NEAR])));
     let conduct = node.transfer.poll_conduct(later, &node.around).unwrap();
     assert_eq!(conduct, [(peer(PARENT), Observation::Late(1.0)), (peer(NEAR), Observation::Deaf)]);

@@ -14,15 +14,15 @@ use crate::neighbours::{Neighbour, Neighbours};
 use crate::score::Scores;
 use crate::slot::Slot;
 use crate::time::ms;
-use crate::trees::{Forest, USUAL_TREE_DELAY_MS};
+use crate::trees::{Forest, LONGEST_WAY_MS, USUAL_TREE_DELAY_MS};
 use crate::wire::{Advertised, STRIPES};
 
 /// A live block should be everywhere by this age, which leaves time to store it.
-const DEADLINE: Duration = Duration::from_millis(1250);
+pub(super) const DEADLINE: Duration = Duration::from_millis(1250);
 /// The time left before the deadline is divided among this many tries at a generation.
 const TRIES: f32 = 3.0;
-/// The longest way to or from the root that is allowed for, whatever a header or a route says.
-const MAX_DISTANCE: Duration = Duration::from_millis(350);
+/// Time for a few rounds of feedback, so that the loss of one or two causes no timeout.
+pub(super) const SHORT: Duration = Duration::from_millis(60);
 /// A node has *news* each time that it completes one in this many of a block's generations.
 const NEWS_SHARE: usize = 6;
 /// How many feedback frames tell each piece of news. At 30 % loss all are lost once in 120 times.
@@ -141,7 +141,7 @@ impl<'a, B: Backend> View<'a, B> {
     /// How long a generation takes from the producer up to the root.
     pub fn climb(&self) -> Duration {
         let hub = self.block.header().fields().hub;
-        Duration::from_millis(hub.map_or(0, |hub| hub.climb_ms.get().into())).min(MAX_DISTANCE)
+        ms(hub.map_or(0, |hub| hub.climb_ms.get()).min(LONGEST_WAY_MS).into())
     }
 
     /// The block's age when a generation should set out from the root.
@@ -151,7 +151,7 @@ impl<'a, B: Backend> View<'a, B> {
 
     /// How long a generation takes from the root to here, if its stripe has a route.
     pub fn distance(&self, generation: usize) -> Option<Duration> {
-        Some(ms(self.forest?.distance(generation % STRIPES)?.into()).min(MAX_DISTANCE))
+        Some(ms(self.forest?.distance(generation % STRIPES)?.min(LONGEST_WAY_MS).into()))
     }
 
     pub fn rtt(&self, slot: Slot) -> Duration {

@@ -1,7 +1,7 @@
 //! How the producer picks the one neighbour that it sends each stripe to: the stripe's first hop.
 //!
 //! It is a greedy assignment. Each stripe goes to the neighbour for which
-//! `delay + handicap + n × STEP_MS` is least, `n` being the stripes that it would then have. The
+//! `delay + handicap + n × step` is least, `n` being the stripes that it would then have. The
 //! handicap does not count against a neighbour's first stripe. So a penalty shifts load, but leaves the
 //! traffic by which an honest neighbour clears it, and a hostile one earns its replacement.
 
@@ -9,15 +9,10 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 
-use super::link_cost::LinkCost;
+use super::link_cost::{LinkCost, step_ms};
 use crate::slot::{PerSlot, Slot, Slots};
 use crate::wire::{Advert, Advertised, STRIPES};
 
-/// What each stripe that a neighbour has counts against giving it another, in milliseconds.
-const STEP_MS: f32 = 20.0;
-/// [`STEP_MS`] grows in proportion for a neighbour whose uplink needs more microseconds than this
-/// for one stripe.
-const USUAL_STRIPE_TIME: f32 = 11_000.0;
 /// A neighbour with more stripes than this is crowded.
 const MOST_STRIPES: f32 = 5.0;
 /// Added to the cost of a crowded neighbour.
@@ -69,7 +64,6 @@ impl FirstHops {
 
         let silent_until = self.silent_until;
         let cost = |slot: Slot, link: &LinkCost, stripes: f32| {
-            let slowness = link.stripe_time.map_or(1.0, |it| it as f32 / USUAL_STRIPE_TIME);
             let is_silent = now < silent_until[slot] || link.stripe_time.is_none();
             let silence = if is_silent { SILENT_MS } else { 0.0 };
             let crowding = if stripes > MOST_STRIPES { CROWDED_MS } else { 0.0 };
@@ -78,7 +72,7 @@ impl FirstHops {
                 + crowding
                 + handicap
                 + silence
-                + stripes * STEP_MS * slowness.max(1.0)
+                + stripes * step_ms(link.stripe_time.unwrap_or(0))
         };
         let mut moved = 0;
         for first_hop in &mut self.stripes {
@@ -87,7 +81,7 @@ impl FirstHops {
             let Some((best, best_cost)) = costs.min_by(|a, b| a.1.total_cmp(&b.1)) else { break };
             let current =
                 first_hop.and_then(|(slot, _)| Some(cost(slot, links.get(slot)?, counts[slot])));
-            if current.is_none_or(|current| best_cost + STEP_MS / 2.0 < current) {
+            if current.is_none_or(|current| best_cost + step_ms(0) / 2.0 < current) {
                 if let Some((old, _)) = first_hop.replace((best, now)) {
                     counts[old] -= 1.0;
                 }

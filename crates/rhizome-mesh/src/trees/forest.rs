@@ -12,7 +12,7 @@ use rhizome_overlay::PublicKey;
 use super::first_hops::FirstHops;
 use super::link_cost::LinkCost;
 use super::parents::{Inputs, Parents, Route, Subtree};
-use super::plausibility::{Bounds, discount_subtrees};
+use super::plausibility::{Bounds, LONGEST_WAY_MS, discount_subtrees};
 use crate::slot::{Slot, Slots, median};
 use crate::time::{Timer, in_ms};
 use crate::wire::{Advert, Advertised, STRIPES};
@@ -26,7 +26,6 @@ const YOUNG_FOR: Duration = Duration::from_millis(1500);
 /// The tree delay (the time from the producer to the farthest nodes) that is assumed until the
 /// producer has measured it. It is about right for a worldwide mesh.
 pub(crate) const USUAL_TREE_DELAY_MS: u16 = 240;
-const MAX_TREE_DELAY_MS: u16 = 380;
 /// The producer ignores smaller changes of the tree delay, because each is advertised to every
 /// node.
 const TREE_DELAY_STEP_MS: u16 = 15;
@@ -312,7 +311,7 @@ impl Forest {
         if let Some(delay) = median((0..STRIPES).filter_map(of_stripe))
             && (!self.is_own() || delay.abs_diff(self.tree_delay) > TREE_DELAY_STEP_MS)
         {
-            self.tree_delay = delay.min(MAX_TREE_DELAY_MS);
+            self.tree_delay = delay.min(LONGEST_WAY_MS);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The trees down which blocks are pushed, built before any block exists.
 //!
 //! Asking for data costs a round trip, and across an ocean that is most of the time there is. So a
-//! block's generations are divided into [`STRIPES`] stripes, and for each stripe a node subscribes
+//! block's generations are divided into 32 stripes, and for each stripe a node subscribes
 //! to one neighbour, its parent. Each stripe then has a tree rooted at the producer, and together
 //! they form a [`Forest`] in which every node relays about as much as it receives. This is striped
 //! multi-tree multicast, as in SplitStream (Castro et al., SOSP 2003).
@@ -35,7 +35,8 @@ use rhizome_overlay::Roster;
 
 use self::forest::Care;
 pub(crate) use self::forest::{Forest, USUAL_TREE_DELAY_MS};
-use self::link_cost::LinkCost;
+use self::link_cost::{LinkCost, stripe_time};
+pub(crate) use self::plausibility::LONGEST_WAY_MS;
 use crate::config::Config;
 use crate::header::{Header, Hub};
 use crate::names::Height;
@@ -43,7 +44,7 @@ use crate::neighbours::Neighbours;
 use crate::score::Scores;
 use crate::slot::{PerSlot, Slot, Slots};
 use crate::time::LIVE_FOR;
-use crate::wire::{Advert, MAX_ADVERTS, STRIPES};
+use crate::wire::{Advert, MAX_ADVERTS};
 
 /// The most forests, tended or dormant.
 const MAX_FORESTS: usize = 32;
@@ -52,11 +53,6 @@ const MAX_UNEXPECTED: usize = MAX_FORESTS / 4;
 /// A block of this many bytes is worth the adverts for its producer's forest for as long as it is
 /// live, in case more follow.
 const LARGE_BLOCK: usize = 3 << 20;
-/// The bits that one stripe of an 8 MiB block takes at 30 % loss. Only ratios of prices matter.
-const STRIPE_BITS: u32 = 108_000_000 / STRIPES as u32;
-/// The highest rate that a node advertises for relaying, in Mbit/s. Relaying costs CPU too, so a
-/// faster line should not attract still more children.
-const MOST_MBIT_OFFERED: u32 = 300;
 /// A block arrives over about this many links at once. So a path with a rate limit is as good as a
 /// line of this many times its rate.
 const BUSY_LINKS: u64 = 6;
@@ -285,14 +281,6 @@ impl Trees {
     }
 }
 
-/// The microseconds that one stripe takes at a rate. The result goes in steps of 25 %, because
-/// every change is advertised to every neighbour.
-fn stripe_time(bits_per_s: u64) -> u32 {
-    let slowness = MOST_MBIT_OFFERED as f32 * 1e6 / bits_per_s.max(1) as f32;
-    let steps = slowness.log(1.25).round().max(0.0) as i32;
-    ((STRIPE_BITS / MOST_MBIT_OFFERED) as f32 * 1.25f32.powi(steps)) as u32
-}
-
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;
@@ -304,7 +292,7 @@ mod tests {
     };
     use crate::neighbourhood::Neighbourhood;
     use crate::score::Observation;
-    use crate::wire::Advertised;
+    use crate::wire::{Advertised, STRIPES};
 
     struct Node {
         around: Neighbourhood,

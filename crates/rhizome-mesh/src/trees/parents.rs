@@ -22,7 +22,7 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use rhizome_link::Time;
 
-use super::link_cost::LinkCost;
+use super::link_cost::{LinkCost, step_ms};
 use super::plausibility::Bounds;
 use crate::slot::{PerSlot, Slot, Slots, median};
 use crate::wire::{Advert, Advertised, STRIPES};
@@ -33,14 +33,10 @@ const SIZE_POWER: f32 = 0.6;
 const ROOM: f32 = 14.0;
 /// The scale of the quadratic cost for reaching the subtree late: the smaller, the steeper.
 const LATE_SCALE_MS: f32 = 60.0;
-/// How much a millisecond of a neighbour's uplink counts against a millisecond of delay.
-const PRICE_GAIN: f32 = 2.0;
 /// What each stripe already taken from a neighbour counts against taking another from it.
 const SPREAD_MS: f32 = 3.0;
 /// A stripe taken over a narrow path is assumed to delay this many stripes of other nodes too.
 const TOLL: f32 = 3.0;
-/// A route must be shorter by this many milliseconds to be worth a change.
-const HYSTERESIS_MS: f32 = 1.5;
 /// A route that is better by the price of one stripe is taken once in this many reviews. All
 /// neighbours see an idle node at once, and if all moved to it they would have to move back.
 const DAMPING: f32 = 200.0;
@@ -56,8 +52,6 @@ const FLAP_MS: f32 = 4.0;
 const FLAP_HALF_LIFE: Duration = Duration::from_secs(4);
 /// How many stripes are taken from a neighbour for no better reason than that it says it is idle.
 const BARGAIN_STRIPES: f32 = 7.0;
-/// No neighbour is believed to need longer than this for one stripe, in milliseconds.
-const MAX_STRIPE_MS: f32 = 200.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Route {
@@ -184,7 +178,7 @@ impl Parents {
 
             let route = match (current, best) {
                 (Some(current), Some((best, best_cost))) => {
-                    let gain = cost(current) - best_cost - weight * HYSTERESIS_MS;
+                    let gain = cost(current) - best_cost;
                     chosen.is_unsettled |= gain > 0.0;
                     let chance = gain / (prices.step[best.parent] * DAMPING);
                     Some(if gain > 0.0 && rng.random::<f32>() < chance { best } else { current })
@@ -232,9 +226,7 @@ impl Parents {
     /// Prices each neighbour by the load that it advertises. That cannot be verified, so no
     /// neighbour is believed to be far cheaper than the median.
     fn prices(&self, heard: &Slots<Advert>) -> Prices {
-        let stripe_ms = |advert: &Advert| {
-            (advert.stripe_time as f32 / 1e3).clamp(0.1, MAX_STRIPE_MS) * PRICE_GAIN
-        };
+        let stripe_ms = |advert: &Advert| step_ms(advert.stripe_time);
         let price = |advert: &Advert| f32::from(advert.load) * stripe_ms(advert);
         let usual_step = median(heard.values().map(stripe_ms)).unwrap_or(0.0);
         let usual_price = median(heard.values().map(price)).unwrap_or(0.0);

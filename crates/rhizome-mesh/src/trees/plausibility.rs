@@ -10,9 +10,9 @@ use crate::wire::{Advert, Advertised, STRIPES};
 
 /// A producer that seems farther than this, in milliseconds, has only been slow to answer.
 const MAX_DIRECT_MS: f32 = 220.0;
-/// The bound for routes through a suspect, in milliseconds. It is longer than any honest route,
-/// from any producer.
-const LAST_RESORT_MS: u16 = 400;
+/// No honest way down a tree takes this many milliseconds. Claims of longer ones are cut to it, and it
+/// is the bound for routes through a suspect.
+pub(crate) const LONGEST_WAY_MS: u16 = 380;
 /// Corrections come in steps of this many milliseconds, because every change runs down the trees.
 const STEP_MS: u16 = 8;
 
@@ -61,7 +61,7 @@ impl Bounds {
     /// A distance through a neighbour, as this node believes it. One that is too short is raised only
     /// most of the way to the bound, so that shorter stays shorter.
     pub fn believe(self, distance: u16, is_suspect: bool) -> u16 {
-        let least = if is_suspect { LAST_RESORT_MS } else { self.best };
+        let least = if is_suspect { LONGEST_WAY_MS } else { self.best };
         distance + least.saturating_sub(distance) * 7 / 8
     }
 }

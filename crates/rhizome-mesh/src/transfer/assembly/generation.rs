@@ -24,8 +24,6 @@ const ROWS_BYTES: usize = 4 << 10;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Arrival {
     pub at: Time,
-    /// More pieces of the same run, which are sent back to back, were about to follow it.
-    pub mid_run: bool,
     /// Its sender has full rank and thinks that it has sent enough.
     pub last_run: bool,
 }
@@ -106,11 +104,6 @@ impl<B: Backend> Generation<B> {
 
     pub fn is_half_full(&self) -> bool {
         self.rank() * 2 > self.shape.pieces
-    }
-
-    /// Whether the verified rank is about to rise without anyone being asked.
-    pub fn is_rising(&self) -> bool {
-        self.rank() > self.verified_rank() || self.last_arrival.is_some_and(|last| last.mid_run)
     }
 
     /// Its bytes, once it is decoded.

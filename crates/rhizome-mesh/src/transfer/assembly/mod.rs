@@ -547,7 +547,7 @@ mod tests {
     /// Counts random pieces up to full rank, and gives the last that raised it.
     fn fill(block: &mut Assembly<Ristretto>) -> (Ticket, Change) {
         let mut rng = SmallRng::seed_from_u64(1);
-        let arrival = Arrival { at: at(1), mid_run: false, last_run: false };
+        let arrival = Arrival { at: at(1), last_run: false };
         let pieces = (0..50).map(|_| Combination::of_source(4, &mut rng).coefficients);
         pieces.filter_map(|piece| block.count_piece(0, &piece, arrival)).last().unwrap()
     }

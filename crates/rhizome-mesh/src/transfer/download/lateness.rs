@@ -17,10 +17,8 @@ use rhizome_link::Time;
 use super::request::{Pending, Request, Sender};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
-use crate::transfer::view::View;
+use crate::transfer::view::{SHORT, View};
 
-/// Time for a few rounds of feedback, so that the loss of one or two causes no timeout.
-pub(super) const SHORT: Duration = Duration::from_millis(60);
 /// Time for the relays further up the tree to notice a stall and to repair it.
 const PATIENCE: Duration = Duration::from_millis(180);
 /// Patience in catch-up, where the sender has a disk to read and live blocks to put first.

@@ -32,7 +32,7 @@ use self::lateness::{Delay, Lateness};
 use self::request::{Kind, Pending, Request, Sender};
 use self::source::{Source, best_source};
 use super::assembly::Change;
-use super::view::{TAIL, View};
+use super::view::{SHORT, TAIL, View};
 use crate::backend::Backend;
 use crate::report::Counters;
 use crate::score::Observation;
@@ -44,8 +44,6 @@ use crate::wire::{Advertised, STRIPES, piece_wire_bytes};
 /// its limit. An overflow would make senders slow down and add redundancy, for the next live block
 /// too.
 const CATCH_UP_HEADROOM: f32 = 1.15;
-/// A request moves to save time only if it saves this many milliseconds.
-const WORTH_MOVING_MS: f32 = 10.0;
 /// The most *hedges* of one generation: requests to earlier senders that stand beside the newest.
 const MAX_HEDGES: usize = 4;
 /// From this long after the producer should have finished sending, and until the deadline, a late
@@ -240,7 +238,7 @@ impl Download {
         // Any generation will do, so with parity about, far more can be late than the block lacks.
         // Pulls that complete nothing are no reason to wait: a liar can claim parity that was never sent.
         let since = view.block.completed_since(1).max(self.pulled_enough_at.unwrap_or(view.now));
-        let is_moving = view.now - since < lateness::SHORT * 2;
+        let is_moving = view.now - since < SHORT * 2;
         let enough = if is_moving { view.block.lacking() + TAIL } else { usize::MAX };
         let mut pulls: usize = (0..count).map(|generation| self.pulls(generation)).sum();
         let first = if view.is_live() { 0 } else { self.first };
@@ -292,7 +290,7 @@ impl Download {
         // The last pieces are not sought from a peer that is still waiting itself.
         let must_be_complete = delay == Delay::Repair || view.block.lacking() <= TAIL;
         let source = best_source(view, generation, pending, &self.senders, must_be_complete);
-        let source = source.filter(|source| source.wait_ms + WORTH_MOVING_MS < in_ms(remaining));
+        let source = source.filter(|source| source.wait_ms < in_ms(remaining));
         let Some(source) = source else { return };
         if let Some(to) = view.neighbours.get(source.slot) {
             let way = match delay {

@@ -87,7 +87,6 @@ fn source<B: Backend>(
     let wait_ms = in_ms(neighbour.link.rtt + neighbour.backlog)
         + narrow_ms.unwrap_or(0.0)
         + 2.0 * sender.pulls as f32
-        + 100.0 * sender.withheld as f32
         + view.scores.penalty(neighbour.id)
         + handicaps_ms.iter().filter(|(applies, _)| *applies).map(|(_, ms)| ms).sum::<f32>();
     Some(Source { slot, wait_ms, is_complete })

@@ -26,33 +26,18 @@ use rhizome_link::{Class, Time};
 use self::redundancy::{Receiver, Redundancy};
 use super::assembly::Stage;
 use super::seeding::Seeding;
-use super::view::{TAIL, View};
+use super::view::{SHORT, TAIL, View};
 use crate::backend::Backend;
 use crate::job::BlockId;
 use crate::neighbours::Neighbour;
 use crate::slot::{PerSlot, Slot};
-use crate::time::{in_ms, ms};
+use crate::time::in_ms;
 use crate::uplink::{Outgoing, Priority, Queued, Uplink};
 use crate::wire::{Advertised, PieceHead};
 
-/// How long a repair takes beyond the round trip: to notice the shortfall, and to wait in the
-/// uplink's queue.
-const REPAIR_MS: f32 = 5.0;
-/// Bursts aim to reach their subtrees within this share of the tree delay, which is the time from
-/// the producer to the very farthest node.
-const TREE_DELAY_SHARE: f32 = 0.85;
 /// A relay spends one piece to save one node this many milliseconds. This sets how many bytes go on
 /// redundancy, and so how many are left for parity.
 const PIECE_MS: f32 = 6.0;
-/// The price of a repair, in pieces, while the sender lacks full rank and will send again anyway.
-const PARTIAL_PRICE: f32 = 3.0;
-/// The price of a repair, in pieces, for a burst that the peer has not requested, and so will not
-/// ask to have repaired.
-const UNREQUESTED_PRICE: f32 = 15.0;
-
-/// The least time, on average, before pieces of a block's last generations are sent again unasked.
-/// Tries that are closer together meet the same outage.
-const MIN_TRY_MS: f32 = 45.0;
 
 /// A generation counts as *wasted* once one peer has been sent this many datagrams of it. That is
 /// three times what a generation takes at 30 % loss, and nearly twice what it takes at 60 %.
@@ -229,7 +214,7 @@ impl Upload {
         let allowed = view.time_for_a_try(neighbour.one_way());
         let flights = &mut self.peers[slot].flights;
         let is_overdue =
-            |it: &mut Flight| view.now - it.sent_at > allowed.max(ms(MIN_TRY_MS * it.jitter()));
+            |it: &mut Flight| view.now - it.sent_at > allowed.max(SHORT.mul_f32(it.jitter()));
         while let Some(flight) = flights.pop_front_if(is_overdue) {
             let in_flight = self.generations[flight.generation][slot].in_flight(flight.is_manifest);
             *in_flight = in_flight.saturating_sub(flight.count);
@@ -290,7 +275,6 @@ impl Upload {
     pub fn poll_run<B: Backend>(
         &mut self,
         view: &View<'_, B>,
-        seeding: Option<&Seeding>,
         link: Link,
         queued: Queued,
         rng: &mut impl Rng,
@@ -301,13 +285,7 @@ impl Upload {
         self.generations[generation][slot].dequeue(is_requested);
         let burst = self.burst(view, generation, slot, neighbour);
         let manifest_only = queued.priority == Priority::Manifest;
-        // Its priority may have dropped since it was queued, because other peers have been sent
-        // this generation, or this peer many others. Then it goes back into the queue.
-        let has_fallen_back = matches!(
-            (self.priority(view, seeding, generation, slot, neighbour), queued.priority),
-            (Priority::Live(is), Priority::Live(was)) if is > was
-        );
-        if has_fallen_back || (burst.manifests == 0 && (manifest_only || burst.pieces == 0)) {
+        if burst.manifests == 0 && (manifest_only || burst.pieces == 0) {
             // The next burst is worked out afresh.
             let sent = &mut self.generations[generation][slot];
             (sent.rest, sent.unrequested_rest) = (0, 0);
@@ -376,16 +354,13 @@ impl Upload {
             sent.rest.into()
         } else if state.chunk().is_some() {
             redundancy.pieces(rank, receiver)
-        } else if rank == state.shape().pieces || !view.tuning.recode_early {
+        } else if rank == state.shape().pieces {
             // At full rank, wait for the decoder: it takes a fraction of a millisecond, and pieces
             // made from the chunk have smaller coefficients than recoded ones.
             0
-        } else if state.is_rising() {
-            // More is about to arrive, so send no redundancy yet: only pieces that are sure to be
-            // useful. A later burst covers their losses.
-            rank.saturating_sub(receiver.rank + receiver.in_flight)
         } else {
-            Redundancy { repair_price: PARTIAL_PRICE, ..redundancy }.pieces(rank, receiver)
+            // More will arrive here, so send no redundancy yet. A later burst covers the losses.
+            rank.saturating_sub(receiver.rank + receiver.in_flight)
         };
 
         let copies = match (report.has_manifest(), pieces > 0 || sent.at_rank > 0) {
@@ -420,8 +395,7 @@ impl Upload {
                     && (rank..pieces).contains(&theirs)
                     && sent.unrequested_bursts < MAX_UNREQUESTED
                 {
-                    let loss = neighbour.rates.loss_to_cover;
-                    let redundancy = Redundancy { loss, repair_price: UNREQUESTED_PRICE };
+                    let redundancy = Redundancy::unhurried(neighbour.rates.loss_to_cover);
                     sent.unrequested_rest = redundancy.cover(rank.min(pieces - theirs)) as u8;
                     sent.unrequested_bursts += 1;
                     self.offer(view, None, generation, slot, uplink);
@@ -524,11 +498,11 @@ impl Upload {
 }
 
 impl Flight {
-    /// A factor from 0.5 to 1.5 that is the same for the runs of one burst, and scattered otherwise.
-    /// At a fixed interval, every try could meet the same periodic outage.
+    /// A factor from 0.25 to 1.25 that is the same for the runs of one burst, and scattered otherwise.
+    /// Tries that are close together, or at a fixed interval, could all meet the same outage.
     fn jitter(&self) -> f32 {
         let tick = (self.sent_at.as_nanos() / 4_000_000) as u32;
-        0.5 + tick.wrapping_mul(0x9e37_79b9) as f32 / u32::MAX as f32
+        0.25 + tick.wrapping_mul(0x9e37_79b9) as f32 / u32::MAX as f32
     }
 }
 
@@ -557,8 +531,7 @@ fn redundancy<B: Backend>(
     let loss = neighbour.rates.loss_to_cover;
     let Some(age) = view.age() else { return Redundancy::unhurried(loss) };
     let pace_ms = in_ms(view.seeding_time(1));
-    let slack_ms = in_ms(view.at_root(view.block.sources()))
-        + view.tree_delay_ms() * TREE_DELAY_SHARE
+    let slack_ms = in_ms(view.at_root(view.block.sources())) + view.tree_delay_ms()
         - in_ms(age)
         - priority::reach_ms(view, generation, slot, neighbour);
     let piece_ms = match view.advertised(slot, generation) {
@@ -567,7 +540,7 @@ fn redundancy<B: Backend>(
         Advertised::Subscription { size, .. } => PIECE_MS / f32::from(size.max(1)),
         _ => PIECE_MS,
     };
-    let repair_ms = in_ms(neighbour.link.rtt) + REPAIR_MS;
+    let repair_ms = in_ms(neighbour.link.rtt);
     Redundancy { loss, repair_price: redundancy::repair_price(repair_ms, slack_ms, piece_ms) }
 }
 

@@ -10,13 +10,10 @@ use crate::neighbours::Neighbour;
 use crate::slot::Slot;
 use crate::time::in_ms;
 use crate::transfer::view::View;
+use crate::trees::LONGEST_WAY_MS;
 use crate::uplink::Priority;
 use crate::wire::Advertised;
 
-/// The subtree delay assumed of a peer that pulls a generation.
-const UNKNOWN_SUBTREE_MS: f32 = 40.0;
-/// A child that claims a longer subtree delay than this gains no priority by it.
-const MAX_SUBTREE_MS: f32 = 300.0;
 /// How far each generation is put behind the one before.
 const GENERATION_STEP_MS: f32 = 0.1;
 
@@ -29,10 +26,10 @@ pub(super) fn reach_ms<B: Backend>(
     neighbour: &Neighbour,
 ) -> f32 {
     let subtree_ms = match view.advertised(slot, generation) {
-        Advertised::Subscription { delay, .. } => f32::from(delay).min(MAX_SUBTREE_MS),
-        _ => UNKNOWN_SUBTREE_MS,
+        Advertised::Subscription { delay, .. } => delay.min(LONGEST_WAY_MS),
+        _ => 0,
     };
-    in_ms(neighbour.one_way()) + subtree_ms
+    in_ms(neighbour.one_way()) + f32::from(subtree_ms)
 }
 
 /// The priority of a burst of a block that is `due` at this time.

@@ -53,7 +53,7 @@ pub(super) struct Receiver {
 /// price   = REPAIR_PIECES + urgency × repair / piece
 /// ```
 pub(super) fn repair_price(repair_ms: f32, slack_ms: f32, piece_ms: f32) -> f32 {
-    let urgency = (1.0 - slack_ms / (repair_ms * REPAIR_ROUNDS)).clamp(LEAST_URGENCY, 1.0);
+    let urgency = (1.0 - slack_ms / (repair_ms * REPAIR_ROUNDS).max(1.0)).clamp(LEAST_URGENCY, 1.0);
     REPAIR_PIECES + urgency * repair_ms / piece_ms
 }
 
