@@ -197,6 +197,7 @@ impl Trees {
             let forest = Forest::new(now, &config.roster.member(producer).key, producer == self.me);
             self.forests.insert(producer, (forest, until));
         }
+        debug_assert!(self.forests.len() <= MAX_FORESTS);
         config.tuning.push
     }
 

@@ -232,6 +232,7 @@ impl Download {
 
     /// Looks at each generation that is not complete, and requests it elsewhere if that is better.
     pub fn review<B: Backend>(&mut self, view: &View<'_, B>, review: &mut Review<'_>) {
+        debug_assert!(self.is_consistent(view));
         // Catch-up requests no parity: it only saves time, and peers do not store it.
         let with_parity = view.is_live() && !view.block.has_false_parity();
         let count = if with_parity { self.generations.len() } else { view.block.sources() };
@@ -259,6 +260,19 @@ impl Download {
                 }
             }
         }
+    }
+
+    /// Whether only incomplete generations have requests, and each is to a peer that counts it.
+    fn is_consistent<B: Backend>(&self, view: &View<'_, B>) -> bool {
+        let mut requested = PerSlot::<usize>::default();
+        for (generation, pending) in self.generations.iter().enumerate() {
+            let Some(Request { sender, .. }) = pending.request else { continue };
+            if view.block.is_complete(generation) || !view.peers.peers().contains(sender) {
+                return false;
+            }
+            requested[sender] += 1;
+        }
+        self.senders.iter().map(|sender| sender.requested).eq(requested)
     }
 
     /// A generation's open pulls and hedges. Only those count whose senders have delivered more often than

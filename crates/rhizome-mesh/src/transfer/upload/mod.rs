@@ -451,6 +451,7 @@ impl Upload {
             last_run: length == pieces && state.chunk().is_some(),
         };
         let frames = run::piece_frames(head, state, &drawn)?;
+        debug_assert!(view.peers.peers().contains(link.slot), "only peers are sent pieces");
 
         self.launch(view.now, generation, link, drawn.len() as u8, false);
         self.peers[link.slot].pieces_sent += drawn.len();
