@@ -8,6 +8,7 @@ use rhizome_overlay::Role;
 
 use super::*;
 use crate::backend::Ristretto;
+use crate::congestion::LinkRates;
 use crate::fixtures::{
     ME, PRODUCER, advert, at, config, header, identity, link, neighbourhood, peer,
 };
@@ -38,6 +39,7 @@ struct Node {
     packets: u64,
     /// By how much the parent's round trip exceeds its least.
     parent_queue: Duration,
+    is_downlink_full: bool,
     rng: SmallRng,
 }
 
@@ -70,6 +72,7 @@ impl Node {
             now_ms: BORN_MS,
             packets: 0,
             parent_queue: Duration::ZERO,
+            is_downlink_full: false,
             rng,
         }
     }
@@ -148,13 +151,17 @@ impl Node {
     fn review(&mut self) {
         let now = self.now();
         self.around.refresh(now, |id| {
-            let mut link =
-                link(now, RTTS_MS.get(id.0 as usize - 2).copied().unwrap_or(MIDDLE_RTT_MS));
+            let slot = (0..RTTS_MS.len()).find(|&slot| peer(slot) == id);
+            let mut link = link(now, slot.map_or(MIDDLE_RTT_MS, |slot| RTTS_MS[slot]));
             if id == peer(PARENT) {
                 link.rtt += self.parent_queue;
             }
             Some(link)
         });
+        if self.is_downlink_full {
+            let rates = LinkRates { is_held_back: true, ..LinkRates::default() };
+            self.around.neighbours.record_rates(|_, _| rates);
+        }
         let (downlink, counters) = (&mut Pacer::new(1 << 40, 1 << 30), &mut Counters::default());
         let mut review = Review { downlink, counters };
         self.transfer.review_requests(now, &self.around, &mut review);
@@ -257,6 +264,25 @@ fn the_peer_that_makes_up_for_a_failed_parent_gets_the_rest_of_the_stripe() {
     node.receive(NEAR, 0, 32, true);
     assert!(node.requests(NEAR, STRIPES) && node.requests(NEAR, 2 * STRIPES));
     assert!(node.requests(PARENT, STRIPES + 1));
+}
+
+#[test]
+fn a_full_downlink_excuses_a_relay_but_not_a_second_copy_from_the_producer() {
+    let asks_elsewhere = |sender| {
+        let mut node = Node::live();
+        let link = link(Time::ZERO, MIDDLE_RTT_MS);
+        node.around.join(Time::ZERO, (sender, Role::Matched), link, [2; 32]);
+        node.hear_has(MIDDLE, 1);
+        node.now_ms += 400;
+        node.review();
+        assert!(node.requests(MIDDLE, 0));
+        node.is_downlink_full = true;
+        node.hear_has(NEAR, 1);
+        node.now_ms += 400;
+        node.review();
+        node.requests(NEAR, 0)
+    };
+    assert!(asks_elsewhere(PRODUCER) && !asks_elsewhere(peer(MIDDLE)));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 
-use super::request::{Pending, Request, Sender};
+use super::request::{Kind, Pending, Request, Sender};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::transfer::view::{SHORT, View};
@@ -53,10 +53,8 @@ pub(super) struct Lateness<'a, B: Backend> {
 impl<B: Backend> Lateness<'_, B> {
     /// How much longer the request should take, and why. `None` while it is on schedule.
     pub fn forecast(&self) -> Option<(Duration, Delay)> {
-        let &Lateness { view, generation, pending, request, sender, neighbour } = self;
-        // This node's own downlink is what holds the sender back, so asking another would not help.
-        let theirs = view.peers.report(request.sender, generation).rank();
-        if neighbour.rates.is_held_back && theirs > view.block.generation(generation).rank() {
+        let &Lateness { view, generation, pending, sender, neighbour, .. } = self;
+        if self.is_held_back() {
             return None;
         }
         let delays = view.slowdown() + self.queueing();
@@ -68,6 +66,18 @@ impl<B: Backend> Lateness<'_, B> {
         }
         let delay = if is_at_fault && sender.served == 0 { Delay::Withheld } else { Delay::Late };
         Some((neighbour.link.rtt + SHORT + (view.now - due) * 2, delay))
+    }
+
+    /// Whether this node's own downlink holds the sender back, so that asking another would not help.
+    /// That is never why a second copy does not come from the producer, which sends newer blocks first.
+    fn is_held_back(&self) -> bool {
+        let &Lateness { view, generation, request, neighbour, .. } = self;
+        let is_second_copy =
+            view.is_live() && neighbour.id == view.block.producer() && request.kind != Kind::Parent;
+        let theirs = view.peers.report(request.sender, generation).rank();
+        neighbour.rates.is_held_back
+            && !is_second_copy
+            && theirs > view.block.generation(generation).rank()
     }
 
     /// How long the sender's pieces may wait in queues on their way: twice the excess of its smoothed
