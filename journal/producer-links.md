@@ -27,7 +27,7 @@ would fill the slots that a node with few neighbours depends on, so none is favo
 ## At 3,000 nodes
 
 With six blocks and three seeds each, and the rules that followed this one, the p99 is 691 from Tokyo, 728 from Sao Paulo and 780 from Sydney. The aim was 750, so Sydney misses it.
-Its median is 695, which is 47 more than Sao Paulo's. We have not found why.
+Its median is 695, which is 47 more than Sao Paulo's. [A later entry](late-blocks.md#the-slowest-hundredth-at-3000-nodes) has what the slowest wait for.
 
 ## A refusal was remembered for too long
 
