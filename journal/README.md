@@ -12,6 +12,7 @@ Figures are those of the code at the time. [The benchmarks](../docs/benchmarks.m
 | What if peers or producers are hostile? | [trust](trust.md), [weak evidence](weak-evidence.md), [distances](distances.md), [eclipse](eclipse.md), [squatted slots](matching.md), [starvation](starvation.md), [the window](window.md), [the position](position.md), [bad pieces that nobody looked at](strays.md), [penalties and silence](penalties.md), [beliefs that never expired](beliefs.md) |
 | When is a block safe? | [storage](storage.md), [the watermark](watermark.md), [receipts](receipts.md) |
 | How does a node run? | [transport](transport.md), [paths](paths.md), [sentries and followers](pins.md), [upgrades](upgrades.md), [threads](threads.md), [CPU](cpu.md), [changing the roster](membership.md), [three relays to a machine](stand-in.md), [the packet thread](packet-thread.md) |
+| How does a node run? | [transport](transport.md), [paths](paths.md), [sentries and followers](pins.md), [upgrades](upgrades.md), [threads](threads.md), [CPU](cpu.md), [changing the roster](membership.md), [three relays to a machine](stand-in.md), [on crowded machines](crowding.md) |
 | How does a consensus use it? | [blocks by hash](by-hash.md), [embedding](embedding.md), [votes and changing validators](votes.md) |
 | How is the code arranged? | [components](components.md), [fewer mechanisms](fewer-mechanisms.md), [sixteen small rules](small-rules.md), [hosts](hosts.md), [one table of blocks](table.md) |
 | How do we measure? | [saying why a block was late](explain.md), [the simulator](simulator.md), [the checker and fault mixes](fault-mixes.md), [the checker's excuses](excuses.md), [tuning](tuning.md), [regressions](regressions.md), [mutations](mutations.md), [the devnet's links](devnet-shaper.md), [real networks](real-networks.md), [hostile peers](hostile-peers.md), [baselines](baselines.md), [disturbances](disturbances.md) |

@@ -126,6 +126,8 @@ fell to 28 and 30 MB/s and received over twice the bytes. At 125 MB/s a relay's 
 
 ## What to try next
 
+[Runs on crowded machines](crowding.md) supersede this list.
+
 1. Timeouts that follow the sender's own measured delay, with a cap against liars, tried behind a real tunnel.
 2. Fewer control datagrams. They are half of the calls to send, and each one that arrives alone is a wake-up.
 3. A price for CPU in the trees, so that a starved relay sheds children.

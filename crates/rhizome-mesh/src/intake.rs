@@ -19,7 +19,7 @@ use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::output::Output;
 use crate::score::Observation;
-use crate::slot::{Sender, Slot};
+use crate::slot::{Sender, Slot, SlotSet};
 use crate::table::{Role, Table};
 use crate::transfer::{Assembly, Transfer};
 use crate::verify::{Unverified, Verifier};
@@ -89,6 +89,11 @@ impl<B: Backend> Intake<B> {
         self.verifier.end_transfer(block);
     }
 
+    /// The neighbours that must be sent no pieces until more of theirs are verified.
+    pub fn overdue(&self, now: Time, around: &Neighbourhood) -> SlotSet {
+        self.verifier.overdue(now, around)
+    }
+
     /// Until when more pieces are expected, and none of them is pressing.
     pub fn gathering_until(&self) -> Time {
         self.gathering_until
@@ -116,7 +121,7 @@ impl<B: Backend> Intake<B> {
                 {
                     // A transfer that has ended may have had the manifest.
                     self.verifier.push_stray(
-                        now,
+                        around.socket.read_through(now),
                         (from.id, &neighbour.binding_key),
                         head,
                         piece,
@@ -171,9 +176,9 @@ impl<B: Backend> Intake<B> {
     }
 
     /// Takes in a piece that came over a link which has ended.
-    pub fn handle_stray(&mut self, now: Time, stray: &Stray, table: &Table<B>) {
+    pub fn handle_stray(&mut self, arrived: Time, stray: &Stray, table: &Table<B>) {
         if let Ok(Frame::Piece(head, piece)) = Frame::parse(&stray.payload) {
-            self.verifier.push_stray(now, (stray.peer, &stray.binding_key), head, piece, table);
+            self.verifier.push_stray(arrived, (stray.peer, &stray.binding_key), head, piece, table);
         }
     }
 
@@ -223,7 +228,9 @@ impl<B: Backend> Intake<B> {
 
         let ticket = transfer.count_piece(now, from.slot, head, &piece, around);
         let origin = Origin { sender: from.id, block: transfer.block().id(), generation, ticket };
-        let piece = Unverified { origin, binding: head.binding, piece, arrived: now };
+        let checkable_since = around.socket.read_through(now);
+        let piece =
+            Unverified { origin, binding: head.binding, piece, arrived: now, checkable_since };
         let is_urgent = ticket.is_some() && transfer.is_requested(generation);
         if !self.verifier.push(from.slot, transfer.block(), piece, is_urgent) {
             out.counters.dropped_pieces += 1;
@@ -356,7 +363,8 @@ impl<B: Backend> Intake<B> {
         }
         let Some(transfer) = table.find_mut(id) else { return };
         transfer.add_manifest(now, generation, opened, around, &mut out.uplink);
-        let misbound = self.verifier.handle_manifest(transfer.block(), generation);
+        let arrived = around.socket.read_through(now);
+        let misbound = self.verifier.handle_manifest(arrived, transfer.block(), generation);
         take_back(now, misbound, table, around, out);
     }
 

@@ -40,6 +40,7 @@ mod neighbourhood;
 mod neighbours;
 mod score;
 mod slot;
+mod socket_lag;
 mod trees;
 
 // What goes out next.

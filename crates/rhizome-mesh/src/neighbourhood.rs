@@ -13,6 +13,7 @@ use crate::neighbours::Neighbours;
 use crate::report::{PeerStatus, in_mbit};
 use crate::score::Scores;
 use crate::slot::{PerSlot, Slot};
+use crate::socket_lag::SocketLag;
 use crate::time::in_ms;
 use crate::trees::Trees;
 use crate::wire::piece_wire_bytes;
@@ -29,6 +30,7 @@ pub(crate) struct Neighbourhood {
     pub congestion: Congestion,
     pub scores: Scores,
     pub trees: Trees,
+    pub socket: SocketLag,
     /// The flight recorder, which is only ever written.
     pub trace: Recorder,
 }
@@ -44,7 +46,8 @@ impl Neighbourhood {
         let (neighbours, trees) = (Neighbours::default(), Trees::new(me));
         let trace = Recorder::new(TRACE_BYTES);
         let scores = scores.with_trace(trace.clone());
-        Neighbourhood { me, members, tuning, neighbours, congestion, scores, trees, trace }
+        let socket = SocketLag::default();
+        Neighbourhood { me, members, tuning, neighbours, congestion, scores, trees, socket, trace }
     }
 
     /// Gives a new neighbour a slot, if one is free.

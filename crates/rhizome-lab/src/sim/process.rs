@@ -139,9 +139,11 @@ impl<B: LabBackend> Process<B> {
         let (mut datagrams, mut bytes) = (0, 0);
         machine.port.receive(now, buffers, |from, datagram, size, waited| {
             let sees = |exchange| _ = machine.exchanged.entry(exchange).or_insert(now);
+            self.mesh.set_read_through(clock - waited);
             self.mesh.handle_datagram(clock, waited, from, datagram, sees);
             (datagrams, bytes) = (datagrams + 1, bytes + size);
         });
+        self.mesh.set_read_through(clock);
         self.dispatcher.found_waiting(clock, datagrams);
 
         let Self { mesh, dispatcher, requests, receipts, workers, disk, cpu, .. } = self;

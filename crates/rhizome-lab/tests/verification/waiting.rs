@@ -1,5 +1,7 @@
 //! What waits for a header, a manifest or a worker, and how much of it a neighbour may leave.
 
+use std::time::Duration;
+
 use rhizome_mesh::Manifest;
 use rhizome_mesh::wire::{Frame, RankReport};
 
@@ -164,4 +166,57 @@ fn half_a_block_is_soon_given_up_if_the_rest_comes_under_another_manifest() {
     scene.send_good(SECOND, &other.part(1), 40);
     scene.world.run(5000);
     assert_eq!(scene.mesh().status().in_memory, 0);
+}
+
+/// The victim has the first of a block's two generations, and has relayed so many pieces.
+fn half_a_block() -> (Scene, Block, u64) {
+    let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 2));
+    scene.announce(FIRST, &block);
+    scene.send_good(FIRST, &block.part(0), 40);
+    scene.world.run(200);
+    let before = relayed(&mut scene);
+    (scene, block, before)
+}
+
+fn relayed(scene: &mut Scene) -> u64 {
+    scene.mesh().counters().pieces_relayed
+}
+
+fn request_all(scene: &mut Scene, which: usize, block: &Block) {
+    let request = frames::status(&block.header, RankReport::new(0, true, true));
+    scene.send(which, &[Frame::Feedback(request).to_vec()]);
+}
+
+#[test]
+fn a_neighbour_is_sent_nothing_while_the_verdict_on_its_pieces_is_overdue() {
+    for (asker, is_bad, gets_at_once, gets_in_the_end) in
+        [(FIRST, true, false, false), (FIRST, false, false, true), (SECOND, true, true, true)]
+    {
+        let (mut scene, block, before) = half_a_block();
+        scene.hold_workers(true);
+        if is_bad {
+            scene.send_bad(FIRST, &block.part(1), 20);
+        } else {
+            scene.send_good(FIRST, &block.part(1), 20);
+        }
+        scene.world.run(100);
+        request_all(&mut scene, asker, &block);
+        scene.world.run(100);
+        assert_eq!(relayed(&mut scene) > before, gets_at_once, "{asker} {is_bad}");
+        scene.hold_workers(false);
+        scene.world.run(1);
+        assert_eq!(relayed(&mut scene) > before, gets_in_the_end, "{asker} {is_bad}");
+    }
+}
+
+#[test]
+fn nobody_is_sent_pieces_while_the_node_is_far_behind_its_socket() {
+    let (mut scene, block, before) = half_a_block();
+    request_all(&mut scene, SECOND, &block);
+    let now = scene.world.now;
+    for (behind_ms, sends) in [(100, false), (10, true)] {
+        scene.mesh().set_read_through(now - Duration::from_millis(behind_ms));
+        while scene.mesh().poll_transmit(now, &mut Vec::new()).is_some() {}
+        assert_eq!(relayed(&mut scene) > before, sends, "{behind_ms} ms");
+    }
 }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use rhizome_link::PeerId;
+use rhizome_link::{PeerId, Time};
 
 use crate::backend::{Backend, Shape};
 use crate::header::SignedHeader;
@@ -96,6 +96,7 @@ pub(crate) struct Origin {
 pub(crate) struct Suspect<B: Backend> {
     pub origin: Origin,
     pub piece: B::Piece,
+    pub checkable_since: Time,
     pub commitments: Commitments<B>,
     /// The generation's chunk and shape, if it has been decoded by now.
     pub decoded: Option<(Bytes, Shape)>,

@@ -22,7 +22,7 @@ use self::queue::Queue;
 pub(crate) use self::queue::{Priority, Queued};
 use crate::job::BlockId;
 use crate::neighbours::Neighbours;
-use crate::slot::{Slot, Slots};
+use crate::slot::{Slot, SlotSet, Slots};
 use crate::wire::{Frame, piece_wire_bytes};
 
 /// The most control frames that wait to be sent.
@@ -93,6 +93,8 @@ pub(crate) struct Uplink {
     is_idle: bool,
     control: VecDeque<(PeerId, Vec<u8>)>,
     links: Slots<Link>,
+    /// The neighbours whose bursts must wait.
+    held: SlotSet,
 }
 
 impl Uplink {
@@ -102,6 +104,7 @@ impl Uplink {
             is_idle: true,
             control: VecDeque::new(),
             links: Slots::default(),
+            held: SlotSet::default(),
         }
     }
 
@@ -167,6 +170,11 @@ impl Uplink {
         }
     }
 
+    /// Keeps back the bursts for these neighbours, until the next call.
+    pub fn hold(&mut self, slots: SlotSet) {
+        self.held = slots;
+    }
+
     /// The most pressing burst that the pacers allow now.
     pub fn poll_burst(&mut self, now: Time) -> Option<(Slot, Queued)> {
         if self.pacer.available(now) < 0 {
@@ -227,11 +235,13 @@ impl Uplink {
 
     /// The priority at the front of each queue, and when its link may carry that.
     fn fronts(&self) -> impl Iterator<Item = (Slot, Priority, Time)> {
-        self.links.iter().filter_map(|(slot, link)| {
-            let priority = link.queue.next_priority()?;
-            let at = link.limit.as_ref().map_or(Time::ZERO, |limit| limit.ready_at(0));
-            Some((slot, priority, at))
-        })
+        self.links.iter().filter(|&(slot, _)| !self.held.contains(slot)).filter_map(
+            |(slot, link)| {
+                let priority = link.queue.next_priority()?;
+                let at = link.limit.as_ref().map_or(Time::ZERO, |limit| limit.ready_at(0));
+                Some((slot, priority, at))
+            },
+        )
     }
 }
 

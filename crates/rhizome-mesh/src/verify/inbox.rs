@@ -27,7 +27,10 @@ pub(crate) struct Unverified<B: Backend> {
     pub origin: Origin,
     pub binding: Binding,
     pub piece: B::Piece,
+    /// When it was taken in.
     pub arrived: Time,
+    /// When it reached the socket, or about when its manifest did if it waited for that.
+    pub checkable_since: Time,
 }
 
 pub(super) struct Inbox<B: Backend> {
@@ -87,6 +90,11 @@ impl<B: Backend> Inbox<B> {
     /// do not fill a batch, and more of their run is still arriving.
     pub fn joins(&self, now: Time, batch: usize, run_end: Time) -> bool {
         self.due_at(batch, run_end) <= now || self.ready.len() >= batch || now >= run_end
+    }
+
+    /// Since when the first piece that is ready could have been verified, or `Time::MAX` if there is none.
+    pub fn oldest(&self) -> Time {
+        self.ready.front().map_or(Time::MAX, |piece| piece.checkable_since)
     }
 
     pub fn front(&self) -> Option<Origin> {
@@ -169,6 +177,7 @@ mod tests {
             binding: Binding::default(),
             piece: Source::from_bytes(&[1], 1, 1).recode(&mut rand::rng()),
             arrived,
+            checkable_since: arrived,
         }
     }
 

@@ -7,6 +7,8 @@
 //! Invariants:
 //! - A sender is in one batch at a time, with at most [`MAX_PER_SENDER`] pieces, and its first bad
 //!   piece cuts it off. So no more than that many of its bad pieces are ever examined.
+//! - A neighbour whose pieces have gone unverified for [`MAX_UNVERIFIED`] is sent none. So however
+//!   short of CPU the node is, a polluter gets nothing for longer than that after its first bad piece.
 //! - A piece is verified only against the manifest that its sender meant, which the piece names by
 //!   a short keyed hash, its [`Binding`].
 //! - A piece that names a manifest which this node has in memory is verified, even if the piece is a
@@ -17,6 +19,7 @@ mod inbox;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -32,13 +35,15 @@ use crate::job::{BlockId, Challenge, Commitments, LazyGenerators, Origin, Suspec
 use crate::manifest::Manifest;
 use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
-use crate::slot::{Slot, Slots};
+use crate::slot::{Slot, SlotSet, Slots};
 use crate::table::Table;
 use crate::transfer::{Assembly, Transfer};
 use crate::wire::{Binding, PieceHead};
 
 /// The most pieces of one sender that may be in a batch.
 const MAX_PER_SENDER: usize = 20;
+/// Half of the 100 ms in which a polluter must be cut off. The rest is for the host's own queues.
+const MAX_UNVERIFIED: Duration = Duration::from_millis(50);
 /// With this many batches running, pieces wait, and so the next batch is larger and cheaper.
 const MAX_BATCHES: usize = 2;
 /// The most strays that wait for a batch.
@@ -58,6 +63,13 @@ struct Sender<B: Backend> {
     last_binding: Option<(BlockId, usize, Binding)>,
 }
 
+/// One sender's pieces in a running batch.
+struct Examining {
+    pieces: u32,
+    /// Since when the first of them could have been verified.
+    since: Time,
+}
+
 /// What the strays of a transfer that has ended are verified against.
 struct Ended {
     id: BlockId,
@@ -74,9 +86,8 @@ pub(crate) struct Verifier<B: Backend> {
     /// The transfers that ended last, newest first.
     ended: VecDeque<Ended>,
     running: usize,
-    /// How many pieces each sender has in running batches. By roster id, so that a new link changes
-    /// nothing.
-    busy: BTreeMap<PeerId, u32>,
+    /// By roster id, so that a new link changes nothing.
+    busy: BTreeMap<PeerId, Examining>,
     /// How many manifests each sender has with the workers, also by roster id.
     manifests: BTreeMap<PeerId, usize>,
     /// The most recently used first.
@@ -103,6 +114,19 @@ impl<B: Backend> Verifier<B> {
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
         self.roster = roster;
+    }
+
+    /// The neighbours that may have a piece which has waited too long for its verdict: in the socket,
+    /// in an inbox, in a running batch or as a stray.
+    pub fn overdue(&self, now: Time, around: &Neighbourhood) -> SlotSet {
+        let is_old = |since: Time| now - since > MAX_UNVERIFIED;
+        let queued = self.senders.iter().filter_map(|(slot, sender)| {
+            is_old(sender.inbox.oldest().min(around.socket.read_through(now))).then_some(slot)
+        });
+        let running = self.busy.iter().map(|(&sender, batch)| (sender, batch.since));
+        let strays = self.strays.iter().map(|piece| (piece.origin.sender, piece.checkable_since));
+        let others = running.chain(strays).filter(|&(_, since)| is_old(since));
+        queued.chain(others.filter_map(|(sender, _)| around.neighbours.slot_of(sender))).collect()
     }
 
     pub fn join(&mut self, slot: Slot, binding_key: [u8; 32]) {
@@ -138,7 +162,7 @@ impl<B: Backend> Verifier<B> {
     /// Queues a piece as a stray, if its binding under the link's `key` names a known manifest.
     pub fn push_stray(
         &mut self,
-        now: Time,
+        arrived: Time,
         (sender, key): (PeerId, &[u8; 32]),
         head: PieceHead,
         bytes: &[u8],
@@ -159,7 +183,13 @@ impl<B: Backend> Verifier<B> {
             && let Some(piece) = B::parse(bytes, shape)
         {
             let origin = Origin { sender, block, generation, ticket: None };
-            self.queue_strays([Unverified { origin, binding, piece, arrived: now }]);
+            self.queue_strays([Unverified {
+                origin,
+                binding,
+                piece,
+                arrived,
+                checkable_since: arrived,
+            }]);
         }
     }
 
@@ -299,12 +329,17 @@ impl<B: Backend> Verifier<B> {
 
     /// Queues the pieces that waited for this generation's manifest. Returns those whose binding
     /// names a different manifest, which are dropped.
-    pub fn handle_manifest(&mut self, block: &Assembly<B>, generation: usize) -> Vec<Origin> {
+    pub fn handle_manifest(
+        &mut self,
+        arrived: Time,
+        block: &Assembly<B>,
+        generation: usize,
+    ) -> Vec<Origin> {
         let mut misbound = Vec::new();
         for sender in self.senders.values_mut() {
             for piece in sender.inbox.take_waiting(block.id(), generation) {
                 if sender.is_bound(block, generation, piece.binding) {
-                    sender.inbox.push(piece, true);
+                    sender.inbox.push(Unverified { checkable_since: arrived, ..piece }, true);
                 } else {
                     misbound.push(piece.origin);
                 }
@@ -334,14 +369,15 @@ impl<B: Backend> Verifier<B> {
             .or_else(|| self.batch_of_strays(table, around))?;
         self.running += 1;
         for sent in suspects.chunk_by(|a, b| a.origin.sender == b.origin.sender) {
-            *self.busy.entry(sent[0].origin.sender).or_default() += sent.len() as u32;
+            let batch = Examining { pieces: sent.len() as u32, since: sent[0].checkable_since };
+            self.busy.insert(sent[0].origin.sender, batch);
         }
         Some(Task::Verify { challenge: self.challenge(&generators), suspects })
     }
 
     /// How many of a sender's pieces are being examined.
     pub fn examining(&self, sender: PeerId) -> u32 {
-        self.busy.get(&sender).copied().unwrap_or(0)
+        self.busy.get(&sender).map_or(0, |batch| batch.pieces)
     }
 
     /// A batch with these senders' pieces has been verified.
@@ -426,12 +462,13 @@ impl<B: Backend> Verifier<B> {
                 return Some((block.generators().clone(), suspects.collect()));
             }
             if let Some(ended) = self.ended.iter().find(|ended| ended.id == id) {
-                let suspects =
-                    pieces.into_iter().filter_map(|Unverified { origin, piece, .. }| {
+                let suspects = pieces.into_iter().filter_map(
+                    |Unverified { origin, piece, checkable_since, .. }| {
                         let (manifest, shape) = ended.manifests[origin.generation].clone()?;
                         let commitments = Commitments::Compressed(manifest, shape);
-                        Some(Suspect { origin, piece, commitments, decoded: None })
-                    });
+                        Some(Suspect { origin, piece, checkable_since, commitments, decoded: None })
+                    },
+                );
                 return Some((ended.generators.clone(), suspects.collect()));
             }
         }
@@ -452,14 +489,14 @@ impl<B: Backend> Sender<B> {
 }
 
 fn suspect<B: Backend>(block: &Assembly<B>, unverified: Unverified<B>) -> Option<Suspect<B>> {
-    let Unverified { origin, piece, .. } = unverified;
+    let Unverified { origin, piece, checkable_since, .. } = unverified;
     let state = block.generation(origin.generation);
     let decoded = state.chunk().map(|chunk| (chunk.clone(), state.shape()));
     let commitments = match state.commitments() {
         Some(parsed) => Commitments::Parsed(Arc::clone(parsed)),
         None => Commitments::Compressed(state.manifest()?.clone(), state.shape()),
     };
-    Some(Suspect { origin, piece, commitments, decoded })
+    Some(Suspect { origin, piece, checkable_since, commitments, decoded })
 }
 
 #[cfg(test)]

@@ -191,14 +191,13 @@ impl<H: Host> Driver<H> {
     pub(super) fn run(mut self, mailbox: Mailbox<Message<H>>) {
         let mut readable = true;
         loop {
-            let now = self.now();
-            self.dispatcher.handle_clock(
-                now,
-                &mut self.mesh,
-                UNIX_EPOCH.elapsed().unwrap_or_default(),
-            );
+            let (now, unix_time) = (self.now(), UNIX_EPOCH.elapsed().unwrap_or_default());
+            self.dispatcher.handle_clock(now, &mut self.mesh, unix_time);
 
-            let more = readable && self.receive(now);
+            let more = readable && self.receive(now, unix_time);
+            if !more {
+                self.mesh.set_read_through(now);
+            }
 
             for message in mailbox.take() {
                 match message {
@@ -223,12 +222,14 @@ impl<H: Host> Driver<H> {
     }
 
     /// Empties the socket, unless it has a backlog. Returns whether more may be waiting.
-    fn receive(&mut self, now: Time) -> bool {
+    fn receive(&mut self, now: Time, unix_time: Duration) -> bool {
         let (mut datagrams, mut more) = (0, true);
         // Empty datagrams are not handed over, so the calls have a bound of their own.
         for _ in 0..Allowance::BACKLOG {
-            more = self.socket.receive(|from, datagram| {
+            more = self.socket.receive(|from, arrived, datagram| {
                 datagrams += 1;
+                let waited = unix_time.saturating_sub(arrived.unwrap_or(unix_time));
+                self.mesh.set_read_through(now - waited);
                 self.mesh.handle_datagram(now, from, datagram);
             });
             if !more || datagrams >= Allowance::BACKLOG {

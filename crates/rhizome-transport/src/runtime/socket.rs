@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use rhizome_mesh::{Config, MemberAddress, Place};
@@ -141,8 +142,12 @@ impl Socket {
         Some(rustix::fs::fstat(&self.socket).ok()?.st_ino)
     }
 
-    /// Hands over one batch of waiting datagrams. Returns whether more may be waiting.
-    pub fn receive(&mut self, mut handle: impl FnMut(SocketAddr, &mut [u8])) -> bool {
+    /// Hands over one batch of waiting datagrams, each with its Unix time of arrival if the kernel gives
+    /// that. Returns whether more may be waiting.
+    pub fn receive(
+        &mut self,
+        mut handle: impl FnMut(SocketAddr, Option<Duration>, &mut [u8]),
+    ) -> bool {
         let mut slots = self.slots.chunks_mut(RECEIVE_SLOT);
         let mut slots: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(slots.next().unwrap_or_default()));
@@ -154,7 +159,7 @@ impl Socket {
             let from = SocketAddr::new(meta.addr.ip().to_canonical(), meta.addr.port());
             for datagram in slot[..meta.len].chunks_mut(meta.stride.max(1)) {
                 self.counters.datagrams_received += 1;
-                handle(from, datagram);
+                handle(from, meta.timestamp, datagram);
             }
         }
         filled == BATCH_SIZE

@@ -1,0 +1,68 @@
+# On crowded machines
+
+**The machine is full, and half of its work is the network's.** With three relays on two cores a delivery takes about half of the CPU time that the
+machine spends on the block. No order of jobs changes that. What a node can cure is the tail, which comes from how a slow node behaves.
+
+**`cut-off` broke because nothing bounded a piece's wait for its check.** That wait was up to a second. A neighbour is now sent nothing while
+a check of its pieces is overdue.
+
+All figures are from many machines, unless they say otherwise: 121 nodes on 41 virtual machines of two cores, as in [the earlier runs](machines.md), with 8 MiB every 2 s,
+30 % loss and three hostile nodes. This supersedes the list of what to try next in [the account from one machine](stand-in.md).
+
+## How to measure
+
+The machines drift by 10 % in minutes. So a test build read its settings from a list, and took the next one with each block, on every node at once.
+A run of 60 blocks then compares seven settings on the same trees, to about 10 ms. Settings that move the trees were held for 12 blocks.
+
+## Where the time goes
+
+The mean machine at `1850b35`, in ms of CPU a block, from each thread's `schedstat`. It is over 90 % busy from 0.1 to 0.8 s after the publish.
+
+| | ms |
+|---|--:|
+| The tunnel and its helpers, about 12 µs for each packet in or out | 850 |
+| Three packet threads | 590 |
+| Stolen by the host | 230 |
+| Workers | 110 |
+| Storing | 33 |
+| The recording client, and serving it | 45 |
+
+`rhizome explain` on the same run, without its first four blocks, named "short of CPU" for each of these:
+
+| ms | Producer's uplink | Hops | Repair | CPU at the end | Disk | All |
+|---|--:|--:|--:|--:|--:|--:|
+| 12 median deliveries | 377 | 460 | 10 | 47 | 17 | 908 |
+| The 24 slowest | 381 | 633 | 46 | 113 | 25 | 1,202 |
+
+A hop takes about 100 ms more than its link, where the trees assumed 9. The machines differ by a third in speed, and a queue magnifies that:
+a datagram waited 3 to 9 ms in the socket on the fast ones, and 40 to 120 on the slowest. That one machine had 73 of the 223 slowest deliveries.
+
+Our suspects were mostly innocent. Decoding, storing and the client are small. The controller cut a limit 3 times in 2,340 deliveries.
+
+| Tried, block by block | p50 against none, ms |
+|---|--:|
+| Decoding on the workers, so that forwarding goes first | +31 |
+| No gathering; gathering for 12 ms | +14; +1 |
+| A pacer's burst of 12 ms | +11 |
+| No recoding before full rank, which the design asks for | −31 |
+| None once the whole generation is in the inbox | +12 |
+| Feedback every 40 ms | −8 |
+| No grants | −13 |
+| No parity on demand, for 6 % fewer pieces | −17 |
+| Less redundancy, for 5 % fewer pieces | −1 |
+
+## `cut-off`
+
+From the kernel's time of arrival to the verdict, a batch's first piece waited 11 ms at the median, **over 100 ms in 6.5 % of cases, and up to 1,040 ms**.
+Up to 460 ms of it was in the socket, and the rest in the inbox. A starved packet thread takes in 256 datagrams a turn. Its allowance, which counts the time
+that it was preempted, is soon spent, and the workers then return two batches a turn. So one sender's inbox grew to 600 pieces, and all that while the
+node sent to it. The promise seldom broke only because a polluter is new to a node, and so has no backlog there and few requests.
+
+No priority for checks can bound that on a machine that has too little CPU. But the promise is about sending, and a node can always not send. So it holds
+back a neighbour's pieces while any of that neighbour's has waited 50 ms, and everyone's while its socket is that far behind.
+
+We expected that to cost time, and it does not. A node that is behind stops spending its CPU on others, who then pull elsewhere. The usual block's p97 was
+986 ms with it and 1,049 without, and in a later run 989 both ways. Simulated relays with a tenth of a core, beside polluters, were slower: a p99 of 2,045 to 3,276 ms against 2,046 to 2,176.
+
+**The witness was at fault too.** A real polluter dated a piece by when it read it, and on these machines it was up to 111 ms behind its own socket.
+So we cannot say whose wait made the first breach, of 24 ms. The simulator never showed either, since its starved nodes read all that waits at once.
