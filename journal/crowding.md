@@ -66,3 +66,19 @@ We expected that to cost time, and it does not. A node that is behind stops spen
 
 **The witness was at fault too.** A real polluter dated a piece by when it read it, and on these machines it was up to 111 ms behind its own socket.
 So we cannot say whose wait made the first breach, of 24 ms. The simulator never showed either, since its starved nodes read all that waits at once.
+
+## Waiting for a liar
+
+Of six deliveries over 1.3 s that we followed in the traces, five were of a slow node whose parent was the sinkhole, in the first three blocks. [Timeouts stretch](cpu.md#short-of-cores) by twice
+the sum of a node's late timers, and that came to 1.3 s. One node had all that its honest parents would bring after 1.1 s, and sat idle until 1.6 s.
+
+| Runs of six blocks | Mean of the 7 slowest, ms | Received |
+|---|---|---|
+| As it was | 1,333, 1,155, 1,173, 1,294, 1,303, 1,173, 1,290 | 1.31 to 1.39 |
+| No stretch but the socket's lag | 1,043, 1,127, 1,046, 1,075 | 1.49 to 1.54 |
+| A quarter of the stretch | 1,113, 1,117 | 1.45, 1.46 |
+| At most 120 ms | 1,207, 1,103 | 1.42, 1.41 |
+| A sum that fades in 150 ms | 1,123, 1,187 | 1.40, 1.38 |
+| **Only the socket's lag for a sender that has delivered nothing** | 1,026, 1,111 | 1.34, 1.36 |
+
+The stretch does save bytes among honest nodes, so it stays for them. A liar that delivers one generation first still gets it.

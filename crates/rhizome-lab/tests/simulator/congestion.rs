@@ -123,6 +123,19 @@ fn nodes_that_are_short_of_cpu_get_slower_and_not_wasteful() {
 }
 
 #[test]
+fn a_node_that_is_short_of_cpu_does_not_wait_long_for_a_sinkhole() {
+    let groups = "group = [
+        { among = 'node:3', cores = 0.2 },
+        { among = 'node:5', hostile = 'sinkhole' },
+    ]";
+    for seed in 1..=4 {
+        let mesh = format!("seed = {seed}\nnodes = 12\nblocks = 1\ntold = 'caps'\n{groups}");
+        let latency = play(&scenario(&mesh), Arithmetic::Hollow, 2).trace[3].latency;
+        assert!(latency.is_some_and(|it| it.as_millis() < 1100), "seed {seed}: {latency:?}");
+    }
+}
+
+#[test]
 fn the_producer_keeps_its_line_full_although_its_neighbours_are_far() {
     let cities = ["Frankfurt", "Washington", "Singapore", "Sydney"].repeat(3);
     let load = "nodes = 12\nblocks = 14\nmbit = 100\nlinks.loss = 0.05\nblock_intervals_s = [0.4]";

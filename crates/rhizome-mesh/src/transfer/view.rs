@@ -48,6 +48,8 @@ pub(super) struct View<'a, B: Backend> {
     pub members: usize,
     pub tuning: &'a Tuning,
     pub trace: &'a Recorder,
+    /// How far the node is behind its socket.
+    pub socket_lag: Duration,
 }
 
 impl<'a, B: Backend> View<'a, B> {
@@ -59,8 +61,8 @@ impl<'a, B: Backend> View<'a, B> {
     ) -> Self {
         let Neighbourhood { neighbours, scores, trees, tuning, trace, .. } = around;
         let forest = trees.forest(block.root());
-        let members = around.members;
-        View { now, block, peers, neighbours, scores, forest, members, tuning, trace }
+        let (members, socket_lag) = (around.members, now - around.socket.read_through(now));
+        View { now, block, peers, neighbours, scores, forest, members, tuning, trace, socket_lag }
     }
 
     /// The neighbours that take part in the block.

@@ -57,7 +57,7 @@ impl<B: Backend> Lateness<'_, B> {
         if self.is_held_back() {
             return None;
         }
-        let delays = view.slowdown() + self.queueing();
+        let delays = self.slowdown() + self.queueing();
         let due = pending.due(view, generation) + delays;
         let is_at_fault =
             view.is_live() && view.now > due.max(self.excused_until() + delays) + SHORT;
@@ -78,6 +78,14 @@ impl<B: Backend> Lateness<'_, B> {
         neighbour.rates.is_held_back
             && !is_second_copy
             && theirs > view.block.generation(generation).rank()
+    }
+
+    /// What the node's own shortage of CPU adds to a timeout. Only a sender that has delivered is taken
+    /// to be as starved as this node. Any other is allowed just the time that its pieces may have spent
+    /// in this node's socket, or a slow node would wait over a second for a withholder.
+    fn slowdown(&self) -> Duration {
+        let most = if self.sender.served > 0 { Duration::MAX } else { self.view.socket_lag };
+        self.view.slowdown().min(most)
     }
 
     /// How long the sender's pieces may wait in queues on their way: twice the excess of its smoothed
