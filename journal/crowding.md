@@ -82,3 +82,8 @@ the sum of a node's late timers, and that came to 1.3 s. One node had all that i
 | **Only the socket's lag for a sender that has delivered nothing** | 1,026, 1,111 | 1.34, 1.36 |
 
 The stretch does save bytes among honest nodes, so it stays for them. A liar that delivers one generation first still gets it.
+
+## Keeping the checks on the packet thread
+
+A thread that waits for its core now runs all brief jobs itself. [One machine had shown no gain](stand-in.md#what-did-not) from that. Here the longest wait in an inbox fell from
+479 to 146 ms, and the p50 by 24 ms in one run and by 1 in another. With the hold above, the wait for a verdict fell from 218 to 122 ms at p99.9.

@@ -2,7 +2,8 @@
 //!
 //! Handing a job to a worker wakes two threads and moves its pieces to another core's cache, which
 //! costs half as much again as a brief job does. But packets must not wait for long, so the packet
-//! thread has an allowance, and whatever exceeds it goes to the workers.
+//! thread has an allowance, and whatever exceeds it goes to the workers. That helps only if they have
+//! cores. A thread that waits for its own core keeps all brief jobs.
 //!
 //! A turn of the thread has a fixed cost too, in the kernel and in cold caches. So the longer the
 //! thread has to wait for a core, the longer it lets datagrams pile up, as a network card does with
@@ -22,8 +23,7 @@ const REPAYMENT: u32 = 2;
 /// keeps the thread from its socket for this long at most, and one job more. The uplink's pacer can
 /// make up for a pause of 3 ms.
 const MAX_DEBT: Duration = Duration::from_micros(1500);
-/// How long a thread that has fallen behind its socket leaves all jobs to the workers, if there
-/// are cores for them.
+/// How long a thread that has fallen behind its socket leaves all jobs to the workers.
 const RECOVERY: Duration = Duration::from_millis(100);
 /// A sleeping thread takes this long to run again even on an idle host.
 const WAKE_UP: Duration = Duration::from_micros(200);
@@ -49,13 +49,13 @@ impl Allowance {
     pub const BACKLOG: usize = 256;
 
     /// Notes how many datagrams the thread found waiting. With a backlog it needs all its time for
-    /// its socket. But where cores are short, handing jobs over only makes more threads wait for them.
+    /// its socket.
     pub fn found_waiting(&mut self, now: Time, datagrams: usize) {
         if let Some(due) = self.due.take().filter(|&due| due <= now) {
             self.usual_wait = (self.usual_wait * 7 + (now - due).min(MAX_GATHERING)) / 8;
         }
         self.streaming_at = (2..Self::BACKLOG).contains(&datagrams).then_some(now);
-        if datagrams >= Self::BACKLOG && self.usual_wait <= 2 * WAKE_UP {
+        if datagrams >= Self::BACKLOG {
             self.paid_off_at = self.paid_off_at.max(now + RECOVERY);
         }
     }
@@ -79,12 +79,15 @@ impl Allowance {
             Task::Verify { challenge, .. } => challenge.generators.is_parsed(),
             _ => false,
         };
-        is_brief && self.paid_off_at < now + MAX_DEBT
+        let is_short_of_cores = self.usual_wait > 2 * WAKE_UP;
+        is_brief && (is_short_of_cores || self.paid_off_at < now + MAX_DEBT)
     }
 
     /// Counts a job that was run on the spot.
     pub fn spend(&mut self, began: Time, ended: Time) {
         self.paid_off_at = self.paid_off_at.max(began) + (ended - began) * REPAYMENT;
+        // The debt of a thread that had to keep its jobs must not outlast the shortage.
+        self.paid_off_at = self.paid_off_at.min(ended + RECOVERY);
     }
 }
 
@@ -113,11 +116,14 @@ mod tests {
     }
 
     #[test]
-    fn a_thread_that_waits_for_a_core_keeps_its_jobs_despite_a_backlog() {
+    fn a_thread_that_waits_for_a_core_keeps_its_jobs_despite_a_backlog_or_a_debt() {
         let (mut allowance, now) = (Allowance::default(), Time::ZERO + MAX_GATHERING);
         allowance.rest(Time::ZERO, Time::ZERO, Time::ZERO);
         allowance.found_waiting(now, Allowance::BACKLOG);
         assert!(allowance.admits(now, &brief_job()));
+        // The job lost its core half way, and so took long.
+        allowance.spend(now, now + RECOVERY / 10);
+        assert!(allowance.admits(now + RECOVERY / 10, &brief_job()));
     }
 
     #[test]
