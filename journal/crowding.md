@@ -87,3 +87,31 @@ The stretch does save bytes among honest nodes, so it stays for them. A liar tha
 
 A thread that waits for its core now runs all brief jobs itself. [One machine had shown no gain](stand-in.md#what-did-not) from that. Here the longest wait in an inbox fell from
 479 to 146 ms, and the p50 by 24 ms in one run and by 1 in another. With the hold above, the wait for a verdict fell from 218 to 122 ms at p99.9.
+
+## A slow relay's place in the trees
+
+Penalties for lateness already take children from a relay that is badly starved. Simulated, one with 0.22 of a core went from 39 children to 22, and back.
+They miss one that is only a third slower than the rest, which still serves and adds 100 ms to every subtree. So a relay adds twice its socket's mean lag to its distances.
+
+| Held for 12 blocks, of which the last 9 count | The usual block's p97 less its p50, ms |
+|---|---|
+| Nothing | 228, 162, 131, 165 |
+| Nothing, but a hop of 20 ms for everyone | 146 |
+| A lower rate for late timers, as for a thin line; the base was 180 and 228 | 127, 133, 161 |
+| A lower rate for the socket's lag | 110, 113 |
+| The lag added to the distance | 113, 110, 145 |
+| **Twice the lag** | 84, 92, 152 |
+| Four times | 71 |
+
+A lower rate prices load, and when every relay is crowded all prices rise: 2.5 times for everyone cost 36 ms. A longer distance says what is true, and moves the large subtrees first.
+It has two costs. The trees move for the first ten blocks or so, with about 400 more small datagrams a block. And a sinkhole's offers look better beside honest ones that have grown.
+
+## The result
+
+Runs of 20 blocks, in turns. Every promise held in all nine. **The aim of 0.75 of 0.2.0's p99 is missed: it is 0.89.** That aim is near the median that this much work allows.
+
+| | p50 | p99 | Max, ms | Received | CPU a block, ms |
+|---|---|---|---|---|---|
+| 0.2.0 | 885, 913, 911 | 1,136, 1,169, 1,118 | 1,464, 1,691, 1,480 | 1.35 | 234 |
+| Cheaper arithmetic, and the three changes before the last | 848, 825, 842 | 1,096, 985, 1,119 | 1,211, 1,110, 1,174 | 1.35 | 212 |
+| And the lag in the distance | 832, 810, 811 | 1,023, 992, 1,017 | 1,154, 1,106, 1,123 | 1.37 | 212 |
