@@ -7,7 +7,7 @@ use std::net::UdpSocket;
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use quinn_udp::{RecvMeta, UdpSocketState};
 use rhizome_mesh::{Block, Done, Event, Job, Recovered, Ristretto, Time, Transmit};
@@ -114,8 +114,10 @@ impl Live {
             let (slots, mut runs) = (&mut [IoSliceMut::new(buffer)], [RecvMeta::default()]);
             let Ok(1) = self.udp.recv((&self.socket).into(), slots, &mut runs) else { return };
             let (now, [run]) = (self.now(), runs);
+            // A witness that is short of CPU must not hold its own delay against the sender.
+            let waited = run.timestamp.and_then(|at| (UNIX_EPOCH + at).elapsed().ok());
             for datagram in buffer[..run.len].chunks_mut(run.stride.max(1)) {
-                self.peer.handle_datagram(now, Duration::ZERO, run.addr, datagram);
+                self.peer.handle_datagram(now, waited.unwrap_or_default(), run.addr, datagram);
             }
         }
     }
