@@ -1,16 +1,17 @@
 //! Blocks that a host or a neighbour asks for by hash.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::backend::Signatures;
 use rhizome_mesh::wire::{Flood, Frame, Query, RankReport};
-use rhizome_mesh::{BlockName, Header, Height, Identity, PeerId, SignedHeader};
+use rhizome_mesh::{BlockName, Header, Height, Identity, PeerId, Roster, SignedHeader};
 
 use crate::findings::push;
 use crate::frames;
-use crate::world::{HONEST, IDENTITIES, ROSTER, World, draft};
+use crate::world::{HONEST, IDENTITIES, ROSTER, World, draft, roster_of};
 
 /// Node 1 asks for a block, and a hostile neighbour offers and sends it under this header. Returns
 /// whether the host is given the block.
@@ -313,4 +314,69 @@ fn a_node_pulls_a_block_only_for_a_neighbour_that_has_asked_for_it() {
         world.nodes[0].mesh.status().in_memory
     });
     assert_eq!(transfers, [0, 1]);
+}
+
+/// A block of the last member, and a roster without that member.
+fn strangers_block() -> ((SignedHeader, Bytes), Arc<Roster>) {
+    let (header, bytes) = draft::<Hollow>(4, 1, 1000);
+    let others = roster_of((0..4).map(|id| ROSTER.member(PeerId(id)).clone()).collect());
+    ((header.sign::<Hollow>(&IDENTITIES[4]), bytes), others)
+}
+
+/// The two hostile nodes make node 0 pull a block of the last member from one for the other.
+fn have_relayed(world: &mut World<Hollow>, header: &SignedHeader) {
+    let generators = &ROSTER.member(PeerId(4)).generators;
+    world.send(0, 0, &flooded_query(&IDENTITIES[HONEST], header.name()));
+    world.send(1, 0, &offer(0, header));
+    world.send(1, 0, &Frame::Generators(header.name(), generators).to_vec());
+    let request = Frame::Feedback(frames::status(header, RankReport::new(0, false, true)));
+    world.send(0, 0, &request.to_vec());
+    world.run(10);
+    assert_eq!(world.nodes[0].mesh.status().in_memory, 1);
+}
+
+#[test]
+fn a_former_producers_lost_block_does_not_go_live_on_a_neighbours_word() {
+    let (mut world, (block, others)) = (World::<Hollow>::new(128), strangers_block());
+    world.run(3000);
+    world.nodes[1].deaf = true;
+    world.send(0, 0, &frames::live_header(&block.0));
+    world.run_job(0, 0);
+    push(&mut world, 0, &block);
+    world.roster = others;
+    world.restart(0, true);
+    world.nodes[0].delivered.remove(&1).expect("the block was stored");
+    world.run(5000);
+    have_relayed(&mut world, &block.0);
+    world.send(1, 0, &frames::live_header(&block.0));
+    world.run(10);
+    assert_eq!(world.nodes[0].mesh.age(world.now, Height(1)), None);
+}
+
+#[test]
+fn a_block_that_was_relayed_before_its_producer_joined_goes_live_and_is_delivered() {
+    let (mut world, (block, others)) = (World::<Hollow>::new(128), strangers_block());
+    world.roster = others;
+    world.restart(0, false);
+    world.run(5000);
+    have_relayed(&mut world, &block.0);
+    world.nodes[0].mesh.set_roster(world.now, &ROSTER).expect("the same network");
+    world.send(0, 0, &frames::live_header(&block.0));
+    world.run(10);
+    assert!(world.nodes[0].mesh.age(world.now, Height(1)).is_some());
+    push(&mut world, 0, &block);
+    assert!(world.nodes[0].delivered.contains_key(&1));
+}
+
+#[test]
+fn a_cancelled_block_that_is_relayed_does_not_go_live() {
+    let (mut world, (block, _)) = (World::<Hollow>::new(128), strangers_block());
+    world.run(3000);
+    world.nodes[1].deaf = true;
+    world.send(1, 0, &Frame::Header { age: None, header: block.0.as_bytes() }.to_vec());
+    world.run(10);
+    world.nodes[0].mesh.cancel(world.now, block.0.name());
+    have_relayed(&mut world, &block.0);
+    world.send(1, 0, &frames::live_header(&block.0));
+    assert_eq!(world.nodes[0].mesh.age(world.now, Height(1)), None);
 }

@@ -117,6 +117,10 @@ impl<B: Backend> Table<B> {
     pub fn set_roster(&mut self, roster: &Arc<Roster>) -> usize {
         self.roster = Arc::clone(roster);
         self.position.handle_roster(roster);
+        self.each_transfer(|transfer| {
+            let producer = roster.id(&transfer.block().header().fields().producer);
+            transfer.set_producer(producer.unwrap_or(STRANGER));
+        });
         for entry in self.entries.values_mut().filter(|entry| entry.role != Role::Unlisted) {
             entry.is_disowned = !entry.header.fields().fits(roster);
         }
@@ -422,9 +426,14 @@ impl<B: Backend> Table<B> {
         }
     }
 
-    /// Makes the listed block of a height live, and begins an attempt at it if there is none.
+    /// Makes the wanted block of a height live, and begins an attempt at it if there is none. A
+    /// [`STRANGER`] has no trees, so its block never goes live.
     pub fn announce(&mut self, now: Time, height: Height, born: Time, around: &Neighbourhood) {
-        let Some(entry) = self.listed_mut(height) else { return };
+        let may_go_live = |entry: &&mut Entry<B>| {
+            entry.role == Role::Wanted
+                && entry.transfer().is_none_or(|transfer| transfer.block().producer() != STRANGER)
+        };
+        let Some(entry) = self.listed_mut(height).filter(may_go_live) else { return };
         entry.was_missed = false;
         let begun = entry.transfer().map(|transfer| transfer.block().id());
         if let Some(id) = begun.or_else(|| self.open_listed(now, height, around)) {

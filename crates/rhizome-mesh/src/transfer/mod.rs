@@ -215,6 +215,10 @@ impl<B: Backend> Transfer<B> {
         self.assembly.set_root(root);
     }
 
+    pub fn set_producer(&mut self, producer: PeerId) {
+        self.assembly.set_producer(producer);
+    }
+
     /// Makes the block live, as published at `born`: floods its header, and applies the
     /// subscriptions.
     ///

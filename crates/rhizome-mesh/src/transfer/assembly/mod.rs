@@ -167,6 +167,13 @@ impl<B: Backend> Assembly<B> {
         self.root = root;
     }
 
+    /// Gives the producer the id that a new roster has for it.
+    pub fn set_producer(&mut self, producer: PeerId) {
+        if self.producer != producer {
+            (self.producer, self.root) = (producer, producer);
+        }
+    }
+
     /// Whether it goes down the trees of a hub, not its producer's own.
     pub fn is_borrowing(&self) -> bool {
         self.root != self.producer
