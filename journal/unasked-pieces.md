@@ -23,7 +23,7 @@ For the target we had suspected a shunned neighbour or the waiver, and both gues
 ## What the checker allows
 
 An *outage* is a link that a node gave up for dead, if in the 2 s before the lab had starved either end, or had put the loss, a burst or a
-rate between them outside the envelope. It excuses the lost peer at that node, and that node at the peers that it turns to afterwards.
+rate between them outside the envelope. It excuses the lost peer at that node, and, if the disturbance was that node's own, the node at the peers that it turns to afterwards.
 
 | Other options | Why not |
 |---|---|

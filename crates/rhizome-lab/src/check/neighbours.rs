@@ -18,29 +18,40 @@ const TIME_TO_DIE: u64 = 2 * SECOND;
 /// are under `None`.
 type Peers = BTreeMap<Option<Hash>, BTreeMap<NodeId, u64>>;
 
-/// The links that died of a disturbance outside the envelope: for each node, its peers and when each
-/// outage was. An outage lasts a moment, or for as long as it left the node without any neighbour.
-struct Outages(BTreeMap<NodeId, Vec<(NodeId, RangeInclusive<u64>)>>);
+/// A link that died of a disturbance outside the envelope.
+struct Outage {
+    peer: NodeId,
+    /// A moment, or as long as the outage left the node without any neighbour.
+    when: RangeInclusive<u64>,
+    /// The disturbance was the node's own, and not only its peer's.
+    is_own: bool,
+}
+
+/// Each node's outages.
+struct Outages(BTreeMap<NodeId, Vec<Outage>>);
 
 impl Outages {
     fn new(history: &History) -> Self {
         let mut outages = BTreeMap::<_, Vec<_>>::new();
         for &Record { at_us, ref fact } in history.records {
             if let &Fact::LinkDied { node, peer, alone_us } = fact
-                && history.is_disturbed(node, peer, &(at_us.saturating_sub(TIME_TO_DIE)..at_us))
+                && let before = (at_us.saturating_sub(TIME_TO_DIE)..at_us)
+                && history.is_disturbed(node, peer, &before)
             {
-                outages.entry(node).or_default().push((peer, at_us..=at_us + alone_us));
+                let (when, is_own) =
+                    (at_us..=at_us + alone_us, history.is_disturbed(node, node, &before));
+                outages.entry(node).or_default().push(Outage { peer, when, is_own });
             }
         }
         Self(outages)
     }
 
-    /// The peers that a node lost in an outage during a time.
-    fn lost_by(&self, node: NodeId, during: Range<u64>) -> impl Iterator<Item = NodeId> {
+    /// A node's outages during a time.
+    fn of(&self, node: NodeId, during: Range<u64>) -> impl Iterator<Item = &Outage> {
         let outages = self.0.get(&node).into_iter().flatten();
-        outages
-            .filter(move |(_, when)| *when.start() <= during.end && *when.end() >= during.start)
-            .map(|&(peer, _)| peer)
+        outages.filter(move |Outage { when, .. }| {
+            *when.start() <= during.end && *when.end() >= during.start
+        })
     }
 }
 
@@ -106,9 +117,9 @@ fn count_sound(
     if !node.runs(&since) || cuts.any(|cut| cut.start <= life_ends && cut.end > published) {
         return None;
     }
-    let lost = BTreeSet::from_iter(outages.lost_by(id, since.clone()));
+    let lost = BTreeSet::from_iter(outages.of(id, since.clone()).map(|outage| outage.peer));
     let is_sound = |&(&peer, &began): &(&NodeId, &u64)| {
-        let replaces = outages.lost_by(peer, published..began).next().is_some();
+        let replaces = outages.of(peer, published..began).any(|outage| outage.is_own);
         !history.is_hostile(peer)
             && history.runs(peer, &since)
             && !lost.contains(&peer)

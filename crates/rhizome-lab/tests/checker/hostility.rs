@@ -146,6 +146,13 @@ fn a_dead_link_is_a_fault_only_if_a_disturbance_outside_the_envelope_killed_it()
 }
 
 #[test]
+fn a_healthy_node_that_has_lost_a_starved_neighbour_is_a_peer_like_any_other() {
+    let starved = |node| thirteen_peers().add(21.0, Fact::Starved { node, starved: true });
+    starved(13).add(23.0, died(13, 14, 0)).holds("neighbours");
+    starved(14).add(23.0, died(13, 14, 0)).breaks("neighbours", "with 13 peers");
+}
+
+#[test]
 fn an_outage_excuses_the_peer_that_was_lost_or_one_that_replaces_a_link_of_its_own() {
     let outage = || thirteen_peers().add(1.0, Fact::Links { loss: 1.0, burst_ms: 0.0 });
     outage().add(23.0, died(13, 14, 0)).holds("neighbours");
