@@ -106,6 +106,18 @@ They miss one that is only a third slower than the rest, which still serves and 
 A lower rate prices load, and when every relay is crowded all prices rise: 2.5 times for everyone cost 36 ms. A longer distance says what is true, and moves the large subtrees first.
 It has two costs. The trees move for the first ten blocks or so, with about 400 more small datagrams a block. And a sinkhole's offers look better beside honest ones that have grown.
 
+## Cold memory
+
+The first run on new machines had a p99 of 1,405 ms, all from its first three blocks, and no later run showed that. A virtual machine's page is backed only when it is first used,
+which took 14 µs where a page that had been used took 2. So we had another process take all the used pages before each run of six blocks:
+
+| | The first block's p50, ms | p99 |
+|---|---|---|
+| Nothing | 1,033, 1,043 | 1,228, 1,172 |
+| **The node touches 64 MiB at its start, and keeps freed memory for ten minutes** | 836, 865 | 1,016, 1,088 |
+
+That costs 10 MiB at the median node, and 25 at the largest. When another process touched the memory and gave it back, nothing was gained. New machines were not tried again.
+
 ## The result
 
 Runs of 20 blocks, in turns. Every promise held in all nine. **The aim of 0.75 of 0.2.0's p99 is missed: it is 0.89.** That aim is near the median that this much work allows.

@@ -18,7 +18,9 @@ use crate::systemd;
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
 /// How long the allocator keeps freed memory. Given back between blocks, it costs 2,000 page faults
 /// for each.
-const KEEP_MEMORY_MS: std::ffi::c_long = 10_000;
+const KEEP_MEMORY_MS: std::ffi::c_long = 600_000;
+/// About what the heap grows by over the first few blocks of 8 MiB.
+const WARM_MIB: usize = 64;
 
 /// Run a node until SIGTERM or Ctrl-C. SIGHUP reloads the roster and the pins.
 ///
@@ -76,6 +78,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args))
 }
 
+/// Touches the memory that the first blocks will need. On a new virtual machine a page's first use
+/// faults in the host too, which takes seven times as long.
+fn warm_heap(max_block_size: usize) {
+    let mib = (8 * max_block_size / (1 << 20)).min(WARM_MIB);
+    std::hint::black_box(vec![vec![1u8; 1 << 20]; mib]);
+}
+
 async fn serve(args: Args) -> anyhow::Result<ExitCode> {
     let config = args.options.clone().settings()?.resolve()?;
     let (mut terminate, mut interrupt) =
@@ -85,6 +94,7 @@ async fn serve(args: Args) -> anyhow::Result<ExitCode> {
     let hangup = signal(SignalKind::hangup())?;
     let api = config.api.clone();
     config.trusted_producers().inspect(|warning| warn!("{warning}"));
+    warm_heap(config.roster.max_block_size());
     let node = args.start(config)?;
     let api = Api::bind(&api)
         .await
