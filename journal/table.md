@@ -23,7 +23,7 @@ Behaviour changed in five small ways, each of which removed a case:
 |---|---|
 | A block that had come whole by hash was thrown away when its header was listed, and fetched again. | It is stored. |
 | A neighbour's request by hash undid the host's `cancel`, and the block was delivered. | Only the host's own request does. |
-| A block could be evicted while the disk was storing it, which needed a state of its own. | It stays, and takes no room. The host bounds what it is storing. |
+| A block could be evicted while the disk was storing it, which needed a state of its own. | It stays, and takes no room. At most 192 are being stored at once. |
 | The window was trimmed in four places. | When a block opens, and at each upkeep. At the upkeep alone was a mistake: a client saw a delivery before the 410 that it causes. |
 | Readiness had its own test for a trickle of pieces. | An overdue attempt counts as failed. Most neighbours' offers already protect a slow node. |
 
@@ -43,6 +43,11 @@ These were weighed by argument and not built:
 | Send each search's state every 100 ms, in place of counted repeats | Six fields fewer, but five times the frames for each flood, which hostile members can start at will. |
 | One budget for reading the disk, for queries and for requests | A lookup is usually free and must be quick. A load is 8 MiB. One limit is too tight for the first or too loose for the second. |
 | End every overdue attempt, and not only one that keeps another producer waiting | A slow line would lose what it has gathered. |
+
+Over the suite's 216 runs the p99 moved by −1.2 ± 1.3 ms (simulated).
+
+**One entry for both roles opened a hole.** A block of an unknown producer could be a rival, but never live. Now that a listed entry shares its transfer with a search, a neighbour could open
+a former producer's block by hash and then announce it, and the node panicked. A review found that. Only a wanted block of a known producer now goes live.
 
 ## Heights
 

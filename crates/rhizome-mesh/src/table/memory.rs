@@ -1,7 +1,7 @@
 //! Which blocks leave memory, when there is no room or no use for them.
 //!
 //! Invariant: there are at most [`MAX_BLOCKS`] whole blocks and [`MAX_BYTES`] of them, besides this
-//! node's own and those that the host is storing, which the host bounds. Bytes are counted at each
+//! node's own and the [`MAX_STORING`] that the host is storing. Bytes are counted at each
 //! upkeep, so they can be over by what arrives between two.
 
 use std::cmp::Reverse;
@@ -23,6 +23,8 @@ pub(super) const MAX_BLOCKS: usize = 48;
 /// [`MAX_BLOCKS`]. Otherwise, at a hundred small blocks a second, each would be evicted before its
 /// last repair.
 const WHOLE_BLOCK: usize = 4;
+/// The most blocks that the host is given to store at once.
+pub(super) const MAX_STORING: usize = MAX_BLOCKS * WHOLE_BLOCK;
 const MAX_BYTES: usize = 160 << 20;
 /// How long a stored block stays in memory after a peer last requested any of it.
 const LINGER: Duration = Duration::from_millis(1500);

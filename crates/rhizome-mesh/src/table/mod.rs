@@ -552,7 +552,12 @@ impl<B: Backend> Table<B> {
     }
 
     fn store(&mut self, now: Time, id: BlockId, around: &Neighbourhood) {
+        let storing = self.blocks().filter(|block| block.stage() == Stage::Storing).count();
         let Some(transfer) = self.find_mut(id) else { return };
+        if storing >= memory::MAX_STORING {
+            // The disk hangs. A block that it is taken to have refused can be evicted.
+            return transfer.end_storing(now, false);
+        }
         let (block, live) = (transfer.begin_storing(), transfer.block().born().is_some());
         around.trace.stage(now, id.height.0, Traced::Storing);
         self.changes.push_back(Change::Event(Event::Complete { block, live }));

@@ -1,6 +1,6 @@
 //! A block's way through the table. No job is run, so each test says how its jobs come out.
 
-use super::memory::{MAX_BLOCKS, to_evict};
+use super::memory::{MAX_BLOCKS, MAX_STORING, to_evict};
 use super::*;
 use crate::backend::Ristretto;
 use crate::fixtures::{ME, at, config, header, identity, neighbourhood, peer};
@@ -203,4 +203,16 @@ fn a_block_that_the_host_is_storing_takes_no_room_and_is_not_evicted() {
         node.table.handle_hashed(at(0), id, true, &node.around);
     }
     assert_eq!(node.table.open_len(), 2 * MAX_BLOCKS);
+}
+
+#[test]
+fn a_disk_that_hangs_keeps_only_so_many_blocks_in_memory() {
+    let mut node = Node::new();
+    for height in 1..=2 * MAX_STORING as u64 {
+        node.table.list(at(0), header(height, 1 << 20), Some(at(0)), &node.around);
+        let id = node.table.block(Height(height)).unwrap().id();
+        node.table.handle_hashed(at(0), id, true, &node.around);
+    }
+    assert_eq!(node.completed().len(), MAX_STORING);
+    assert!(node.table.open_len() <= MAX_STORING + MAX_BLOCKS);
 }
