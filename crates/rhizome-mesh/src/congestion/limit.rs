@@ -381,12 +381,17 @@ impl Limit {
         let is_unmeasured = !has_queue || evidence.survival < self.policy.least_survival;
         let is_light = is_unmeasured && sample.offered < sample.limit / 2.0;
         let least = if is_light { self.policy.usual.min(sample.limit) } else { FLOOR };
+        // One run of the sender's makes a slight queue, and among many paths some sample is always unlucky.
+        let is_deep = is_certain && evidence.queue_exceeds(self.policy.slack[0]);
+        let is_enough = is_deep || (has_queue && self.is_below_ceiling());
         let strain = Strain {
             at: now,
-            weight: match self.policy.is_shared {
-                true if is_certain || (has_queue && self.is_below_ceiling()) => HOLD,
-                false if is_certain => HOLD / 2,
-                _ => sample.length.clamp(INTERVAL, HOLD / 2),
+            weight: if self.policy.is_shared && is_enough {
+                HOLD
+            } else if is_certain {
+                HOLD / 2
+            } else {
+                sample.length.clamp(INTERVAL, HOLD / 2)
             },
             load: sample.offered,
             survival: evidence.survival.min(1.0),
