@@ -82,3 +82,5 @@ Against the stored baseline, over the suite's 216 runs, the p99 moved by −4 ±
   As an excuse it saves 1.4 % of them, for no time.
 - With one patience for all, pauses cost 31 ± 9 ms. Two small rules took that back: a silent parent loses its stripe at once, and a node that others wait for has 60 ms less. The second is what the weight by subtree
   had been for, and needs no sizes.
+- "At once" was too soon. In outages of 150 ms it moved stripes for nothing, and the p50 rose by 37 ms in all. Waiting for 180 ms of silence took 2 % off that p50 and p99, in 16 seeds, and
+  moved those of pauses and power losses by less than their noise.

@@ -20,7 +20,7 @@ use crate::neighbours::Neighbour;
 use crate::transfer::view::{SHORT, View};
 
 /// Time for the relays further up the tree to notice a stall and to repair it.
-const PATIENCE: Duration = Duration::from_millis(180);
+pub(super) const PATIENCE: Duration = Duration::from_millis(180);
 /// Patience in catch-up, where the sender has a disk to read and live blocks to put first.
 const CATCH_UP: Duration = Duration::from_millis(700);
 /// The most that queues excuse, because a sender can feign them.

@@ -28,7 +28,7 @@ use rhizome_trace::{Event, Way};
 use self::feedback_timers::FeedbackTimers;
 pub(super) use self::feedback_timers::Repeats;
 use self::lag::Lags;
-use self::lateness::{Delay, Lateness};
+use self::lateness::{Delay, Lateness, PATIENCE};
 use self::request::{Kind, Pending, Request, Sender};
 use self::source::{Source, best_source};
 use super::assembly::Change;
@@ -362,7 +362,9 @@ impl Download {
         sender.withheld += usize::from(delay == Delay::Withheld);
         review.counters.stalls += 1;
 
-        let is_failing = sender.fails() || view.is_out(old.sender);
+        // A brief outage is no reason to leave a parent, since the next would have outages too.
+        let heard = view.neighbours.get(old.sender).map(|neighbour| neighbour.link.last_heard);
+        let is_failing = sender.fails() || heard.is_some_and(|at| view.now - at > PATIENCE);
         let failed = stalled && is_failing && old.kind != Kind::Pull { failed: false };
         self.pull(view, generation, source, failed, review);
         if failed && self.senders[source.slot].served > 0 {
