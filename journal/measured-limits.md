@@ -19,9 +19,11 @@ We printed every sample beside what the queue really saw. There was no single ca
 | A restarted node granted a third more than its limit | With no idle time, its own drops or a few lucky packets became its random loss, which grants make up for. | A baseline needs eight packets, and until then is at most 35 %, as in 0.2.0. |
 | Loss that set in between blocks cut a downlink from 343 to 14 | A block's tail of 13 Mbit/s was taken for the line's capacity. No lower rate was left for an undo. | Under half the limit and with no queue, a cut stops at the usual rate. BBR treats application-limited samples likewise. |
 | A shared ocean overflowed in each block's first 100 ms | Paths had raised their limits in the last block's tail, when the others were done, and then doubled or returned to 25 Mbit/s together. | A block starts with a small step, a lapse no longer doubles, and a low limit trebles. |
-| Under a backlog, uplinks went from 100 to 300 Mbit/s every second | The pieces behind a train lost as much as the train, which looked like random loss. Every cut called for a new train. | Those pieces are no sample. Only a new deep fall calls for trains while blocks confirm the rate. |
+| Under a backlog, uplinks went from 100 to 300 Mbit/s every second | The pieces behind a train lost as much as the train, which looked like random loss. Every cut called for a new train. | An undo needs about the same share of loss. Only a new deep fall shortens the wait for a train. |
 | A train into a full queue raised the rate | Its own queue, less the standing one, was compared with the whole queue before it, and seemed to shrink. | A train's queue is its growth. A rise of under a third from a train that was far too fast is ignored. |
 | A producer began a block 25 % too fast | One sample cannot see that a step of 6 % was too far, and the next step waited through the pause. | Near a known bottleneck a block starts with a small step. |
+| A lightly loaded relay missed a halving for two blocks: `polite` broke in 2 of 32 seeds | Its bursts were taken to test the whole limit, although a long queue shows that the line was never idle. | With 12 ms of queue the load is what was tested: 0 of 32. |
+| A slower, longer train could undo a policer's rate | A bucket flatters the first train, so both lost about the same. | A clean train ends the experiment. |
 | A policed uplink's receivers got 1.40 times the block | Redundancy covered the policer's drops. | It covers random loss only, as on a narrow path. |
 
 | Case | Before: p99 in ms, dropped % | Now |
@@ -66,7 +68,7 @@ vouches for 200 Mbit/s and no more, so a third still cannot raise the limit. Lia
 
 | Option | Result |
 |---|---|
-| Cut paths to what arrived, like the downlink | The wide ocean's p99 rose from 730 to 820 ms |
+| The downlink's limit doubles as it lapses; a train leaves once a step of 25 % has passed | No clear gain after all lines had 10 Mbit/s for 5 s |
 | Any queue cuts a path, with no drops | No fewer drops on the ocean, and a healthy mesh cut paths for a neighbour's step upwards |
 | A low path limit only doubles as it lapses | The narrow ocean dropped 10 % instead of 14, but its p99 rose from 1,670 to 1,810 |
 | No trains while blocks confirm the rate, even after a deep fall | A dip of 1 s cost 4.0 s instead of 2.3 |
@@ -76,7 +78,26 @@ vouches for 200 Mbit/s and no more, so a third still cannot raise the limit. Lia
 | Undo only as far as the rates that were tried | No gain, once the experiment compared real loads |
 | The idle loss of the last link that ended, for new links | Deleted: it had never shown a gain |
 
+## Leaving one out
+
+Each rule was then switched off alone, on the cases that had called for it.
+
+| Without | Result | |
+|---|---|---|
+| No step after a clean sample whose queue grew; no sample of the pieces just behind a train | No change alone. Without both, the backlog's uplinks dropped 11 % instead of 6 | Kept |
+| A path is cut to a third more than arrived | No change, and the narrow ocean dropped 12 % instead of 14 | Deleted |
+| Drops beside a queue count unproven | Halved lines dropped up to 13 % instead of 8 | Kept |
+| A slight rise from a train is none | A policer dropped 15 % instead of 10 | Kept |
+| An undo needs about the same share | The backlog's uplinks dropped 9 % instead of 6 | Kept |
+| No redundancy for an uplink's drops | The median behind a bucket of 4 MB took 510 ms instead of 480 | Kept |
+| A light load on a few links is no sample of the uplink | The narrow ocean was late in three seeds | Kept |
+| A train follows a large step of a slow rate | On trebled lines the median took 760 ms instead of 590 | Kept |
+| A train cannot lower a rate that has passed; losses in runs prove less; a policed check is followed by a train at 200 | No change, but these cases lack the cross traffic and the outages for which they were made | Kept, unproven |
+
 ## Still wrong
 
 Policers. Under 30 % of random loss, a sample of 50 ms cannot see drops of under a tenth, so a policed limit settles that much too high. A large bucket passes the start of every block at any
 rate, and its drops are over before they have outlasted a burst of loss. A policer that many links share is mostly taken for random loss. All break `polite`.
+
+After all lines have had 10 Mbit/s for 5 s, the slowest block takes about 11.4 s, where it took 10.7, and `recovers` breaks in 1 of 24 seeds, where it broke in none.
+In that seed, trains during the dip had marked most paths as narrow. Restoring the old lapse did not cure it.

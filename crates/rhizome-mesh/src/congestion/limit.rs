@@ -294,6 +294,8 @@ impl Limit {
         {
             return Verdict::Unclear;
         }
+        // Loss that a train escapes was not random, so it must undo nothing later.
+        self.strains.retain(|_| !sample.is_train);
         // A queue that is still short may already be growing.
         let stretch = if self.policy.is_paced { sample.stretch.min(1.0) } else { 1.0 };
         self.rate = self.rate.max(sample.limit * stretch);
@@ -369,12 +371,11 @@ impl Limit {
         // No burst of random loss comes with a queue, and a light load builds none at a true rate.
         let is_growing = is_paced && sample.stretch < ALIKE && !self.is_filled(sample);
         let is_certain = has_queue && (is_growing || self.is_dropping(&evidence));
-        let tested = match (is_paced && !sample.is_train, is_certain) {
+        let is_saturated = is_certain || evidence.queue_exceeds(3.0 * SLIGHT_QUEUE);
+        let tested = match (is_paced && !sample.is_train, is_saturated) {
             // Bursts at the pacer's rate test the whole limit, unless the line is never idle between them.
             (true, false) => sample.limit,
             (true, true) => self.tested(sample).max(sample.limit * 0.5),
-            // One link has only a share of a shared bottleneck, and the share varies.
-            (false, _) if self.policy.is_shared => self.tested(sample),
             (false, _) => sample.offered.min(sample.limit),
         };
         // The burst that follows an outage makes a queue too.
@@ -579,6 +580,33 @@ mod tests {
             limit.update(at(ms), &sample);
         }
         assert!(limit.limit() <= 50.0 * MBIT, "{}", limit.limit());
+    }
+
+    #[test]
+    fn a_long_queue_under_a_light_load_cuts_the_uplink_to_about_that_load() {
+        let mut limit = Limit::new(at(0), uplink::POLICY, 400.0 * MBIT, 400.0 * MBIT);
+        let link = Evidence { survival: 0.95, error: 0.04, loss: 0.3, queue: 0.02, jitter: 0.002 };
+        let (common, offered) = (Common::of_one(link), 200.0 * MBIT);
+        let (length, stretch, is_train) = (INTERVAL, 1.0, false);
+        let sample = Sample { common, length, limit: limit.limit(), offered, stretch, is_train };
+        for ms in (0..250).step_by(50) {
+            limit.update(at(ms), &sample);
+        }
+        assert!(limit.rate() < 220.0 * MBIT, "{}", limit.rate());
+    }
+
+    /// A bucket passes more of a short train than of a longer and slower one.
+    #[test]
+    fn loss_that_a_slower_train_escaped_is_not_taken_for_random() {
+        let mut limit = Limit::new(at(0), uplink::POLICY, 200.0 * MBIT, f64::INFINITY);
+        for (mbit, survival) in [(200.0, 0.68), (118.0, 1.0), (170.0, 0.65)] {
+            let link = Evidence { survival, error: 0.02, loss: 0.0, queue: 0.0, jitter: 0.0 };
+            let (common, offered) = (Common::of_one(link), mbit * MBIT);
+            let (length, stretch, is_train) = (INTERVAL, 1.0, true);
+            let sample = Sample { common, length, limit: offered, offered, stretch, is_train };
+            limit.update(at(0), &sample);
+        }
+        assert!(limit.rate() < 120.0 * MBIT, "{}", limit.rate());
     }
 
     #[test]
