@@ -175,18 +175,11 @@ impl Inventories {
         self.first_heard_at = self.first_heard_at.min(now);
     }
 
-    /// Whether a quorum of neighbours has sent inventories, and at least half of them hold a block.
-    pub fn do_most_hold(&self, height: Height) -> bool {
-        self.has_quorum() && self.holders(height).len() * 2 >= self.heard.len()
-    }
-
-    /// Whether a quorum of neighbours has sent inventories, and most of them have yet to get a block.
+    /// Whether a quorum of neighbours has sent inventories, and two thirds of them have yet to get a block.
     pub fn do_most_lack(&self, height: Height) -> bool {
-        self.has_quorum() && !self.do_most_hold(height) && !self.have_moved_past(height)
-    }
-
-    fn has_quorum(&self) -> bool {
         self.heard.len() >= self.quorum.max(1)
+            && self.holders(height).len() * 3 <= self.heard.len()
+            && !self.have_moved_past(height)
     }
 
     /// Sends the neighbours this node's position and heights, if it is time.

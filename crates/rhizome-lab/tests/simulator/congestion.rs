@@ -22,6 +22,15 @@ fn held(text: &str, exercised: &[&str]) -> Report {
     assert_held(&scenario, &play(&scenario, Arithmetic::Hollow, 2), exercised)
 }
 
+/// Like [`held`], but judges only these promises.
+#[track_caller]
+fn assert_kept(text: &str, promises: &[&str]) {
+    let report = rhizome_lab::check::judge(play(&scenario(text), Arithmetic::Hollow, 2).records);
+    for promise in promises {
+        assert_eq!(report.verdict(promise), Some(Verdict::Held), "{report}");
+    }
+}
+
 fn p99(report: &Report) -> f64 {
     report.latency_ms.overall.expect("deliveries").p99
 }
@@ -216,6 +225,36 @@ fn blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards() {
         assert!(p99(&report) < 9000.0 + 8000.0, "{report}");
         // By catch-up the producer sent five times as much as a relay.
         let sent = report.sent_ratio.expect("traffic");
-        assert!(sent.max < (1.5 * sent.p50).min(4.0), "{report}");
+        assert!(sent.max < (1.5 * sent.p50).min(3.0), "{report}");
     }
+}
+
+/// The pause begins in the middle of a block. Twelve copies of that by catch-up held later blocks up for 4 s.
+#[test]
+fn a_block_that_a_pause_left_half_sent_holds_up_no_later_one() {
+    let pause = "fault = [{ do = 'pause', nodes = 'producers', at_s = 2.15, for_s = 9 }]";
+    for seed in 1..=2 {
+        let mesh = format!("seed = {seed}\nnodes = 12\nmbit = 220\nlinks.loss = 0.2\nblocks = 14");
+        assert_kept(&format!("{mesh}\n{pause}"), &["recovers"]);
+    }
+}
+
+#[test]
+fn a_producer_whose_line_nearly_fails_makes_its_publisher_wait_and_then_carries_the_backlog() {
+    let dip =
+        "fault = [{ do = 'caps', nodes = 'producers', at_s = 1.9, for_s = 8, uplink_mbit = 4 }]";
+    for seed in 1..=2 {
+        let mesh = format!("seed = {seed}\nnodes = 12\nlinks.loss = 0.05\nblocks = 11\n{dip}");
+        assert_kept(&mesh, &["stable", "recovers"]);
+    }
+}
+
+#[test]
+fn a_block_arrives_over_a_line_that_needs_far_longer_for_it_than_it_is_live() {
+    let load = "nodes = 3\nblocks = 4\nlinks.loss = 0.05\nblock_intervals_s = [2.0, 2.0, 200.0]";
+    let sizes = "block_sizes = [8388608, 8388608, 8388608, 1000]";
+    let line = "fault = [{ do = 'caps', nodes = 'producers', at_s = -10, uplink_mbit = 3 }]";
+    let run = play(&scenario(&format!("{load}\n{sizes}\n{line}")), Arithmetic::Hollow, 2);
+    let report = rhizome_lab::check::judge(run.records);
+    assert_eq!((report.missing, report.latency_ms.by_block.len()), (0, 4), "{report}");
 }

@@ -28,7 +28,6 @@ use crate::output::Output;
 use crate::score::Observation;
 use crate::slot::{Sender, Slot, SlotSet};
 use crate::table::{Role, State, Table, retention};
-use crate::transfer::Stage;
 use crate::wire::{Inventory, MAX_HEIGHTS};
 
 /// The most headers from one neighbour that workers verify at once.
@@ -243,8 +242,7 @@ fn acknowledge<B: Backend>(
     if let Some(transfer) = table.tagged(height, header.tag()).and_then(|id| table.find_mut(id)) {
         if !transfer.acknowledge_header(now, slot, around) {
             answers::ranks(now, slot, header, false, around, &mut out.uplink);
-        } else if transfer.block().born().is_none() && transfer.block().stage() == Stage::Gathering
-        {
+        } else if transfer.block().may_go_live(now) {
             table.announce(now, height, born, around);
         }
     } else if let Some(entry) = table.listed(height) {

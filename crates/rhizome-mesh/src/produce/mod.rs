@@ -29,7 +29,7 @@ use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::Neighbours;
 use crate::report::PublishError;
 use crate::table::{Hold, State, Table, retention};
-use crate::transfer::{InFlight, Stage, Transfer};
+use crate::transfer::{Assembly, InFlight, Stage, Transfer};
 
 /// The most blocks of its own that a node has in hand and not yet stored.
 const MAX_IN_HAND: usize = 16;
@@ -63,6 +63,14 @@ impl Source {
     }
 }
 
+/// The [stranded](Producer::handle_feedback) block that is to be sent next.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Resend {
+    None,
+    Waiting(BlockName),
+    Loading(BlockName),
+}
+
 pub(crate) struct Producer<B: Backend> {
     identity: Identity,
     /// Heights between the call to publish and the disk's word that they are saved, each with its
@@ -71,11 +79,11 @@ pub(crate) struct Producer<B: Backend> {
     /// The signing jobs that wait for their turn at the uplink.
     queue: Queue<Task<B>>,
     sources: BTreeMap<BlockId, Source>,
-    /// The stored block that is being read from disk to be sent again.
-    resending: Option<BlockName>,
-    /// When the oldest link came up, and the lowest height that has been sent again since, or
-    /// did not need to be.
-    resent: Option<(Time, Height)>,
+    /// When each own block was sent again, or was last seen to have reached the neighbours between them.
+    settled: BTreeMap<Height, Time>,
+    resend: Resend,
+    /// The last block to be let go was a stranded one, so a new one has the next turn.
+    has_just_resent: bool,
     trapdoor: Option<Arc<B::Trapdoor>>,
 }
 
@@ -86,8 +94,9 @@ impl<B: Backend> Producer<B> {
             signing: BTreeMap::new(),
             queue: Queue::default(),
             sources: BTreeMap::new(),
-            resending: None,
-            resent: None,
+            settled: BTreeMap::new(),
+            resend: Resend::None,
+            has_just_resent: false,
             trapdoor: None,
         }
     }
@@ -142,9 +151,9 @@ impl<B: Backend> Producer<B> {
         config: &Config,
         table: &Table<B>,
         inventories: &Inventories,
-        neighbours: &Neighbours,
+        around: &Neighbourhood,
     ) -> Result<(), PublishError> {
-        let height = draft.height;
+        let (height, neighbours) = (draft.height, &around.neighbours);
         if let Some(entry) = table.listed(height) {
             return Err(PublishError::Taken { hash: entry.header.hash() });
         } else if self.is_signing(height) {
@@ -156,7 +165,7 @@ impl<B: Backend> Producer<B> {
         }
         self.check_room(table)?;
         if !retention::has_room_for(table, height, self.identity.key())
-            || self.queue.is_full(now)
+            || self.queue.is_full(now, || table.in_flight(now, around).sum())
             || self.would_evict_unspread(now, height, config, table, inventories, neighbours)
         {
             return Err(PublishError::Busy);
@@ -190,14 +199,21 @@ impl<B: Backend> Producer<B> {
         around: &Neighbourhood,
     ) -> Option<Task<B>> {
         let queued = self.queue.len();
-        self.queue.pop(now, || {
+        let is_its_turn = match self.resend {
+            Resend::None => true,
+            Resend::Waiting(_) => self.has_just_resent,
+            Resend::Loading(_) => false,
+        };
+        let task = self.queue.pop(now, || {
             let let_go = self.signing.iter().take(self.signing.len().saturating_sub(queued));
             let unsigned = let_go.filter(|&(&height, _)| {
                 table.at(height).all(|transfer| !transfer.block().is_own())
             });
             let unsigned = unsigned.map(|(_, &lacking)| InFlight { lacking, taken: 0.0 });
-            table.in_flight(now, around).chain(unsigned).sum()
-        })
+            is_its_turn && table.in_flight(now, around).chain(unsigned).sum::<InFlight>().has_room()
+        })?;
+        self.has_just_resent = false;
+        Some(task)
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -264,12 +280,59 @@ impl<B: Backend> Producer<B> {
         retention::pushed_out_by(table, &added).into_iter().enumerate().any(is_spreading)
     }
 
-    /// The name of a block to read from disk and send live again.
+    /// A neighbour sends feedback on a height. Returns whether that block is *stranded*: it is this node's
+    /// own, it is no longer on its way down the trees, and so many neighbours lack it that they would hold
+    /// the window shut.
     ///
-    /// A crash or an outage can leave a producer the only holder of the blocks that it signed before
-    /// its present links came up. Catch-up would take a whole copy from it for each neighbour, and a
-    /// whole block's time at each further hop. So it sends those that most neighbours lack once more,
-    /// newest first, whenever no other block is on its way.
+    /// A crash, an outage or a very slow line can leave a block so. Catch-up would take a whole copy from
+    /// the producer for each neighbour, and a whole block's time at each further hop. So the feedback gets
+    /// no answer, and the block is sent live again instead, in turns with new blocks. That is done once, and
+    /// not at all if each generation has reached some neighbour.
+    pub fn handle_feedback(
+        &mut self,
+        now: Time,
+        height: Height,
+        table: &Table<B>,
+        inventories: &Inventories,
+        neighbours: &Neighbours,
+    ) -> bool {
+        if table.at(height).any(Transfer::has_got_out) {
+            self.settle(now, height, table);
+        }
+        let Some(name) = self.stranded(now, height, table, inventories, neighbours) else {
+            return false;
+        };
+        if self.resend == Resend::None {
+            self.resend = Resend::Waiting(name);
+        }
+        true
+    }
+
+    /// Leaves a block to catch-up from now on, for as long as any of the present links lasts.
+    fn settle(&mut self, now: Time, height: Height, table: &Table<B>) {
+        if self.settled.insert(height, now).is_none() {
+            self.settled.retain(|&height, _| table.listed(height).is_some());
+        }
+    }
+
+    /// The name of the block at a height, if it is [stranded](Self::handle_feedback).
+    fn stranded(
+        &self,
+        now: Time,
+        height: Height,
+        table: &Table<B>,
+        inventories: &Inventories,
+        neighbours: &Neighbours,
+    ) -> Option<BlockName> {
+        let entry = table.listed(height).filter(|it| table.is_own(&it.header) && it.is_held())?;
+        let is_sending = table.block(height).is_some_and(|it| is_on_its_way(now, it, neighbours));
+        let is_settled =
+            self.settled.get(&height).is_some_and(|&at| has_link_since(at, neighbours));
+        (!is_sending && !is_settled && inventories.do_most_lack(height))
+            .then(|| entry.header.name())
+    }
+
+    /// The name of a stranded block to read from disk and send live again, once the window has room.
     pub fn poll_resend(
         &mut self,
         now: Time,
@@ -277,33 +340,32 @@ impl<B: Backend> Producer<B> {
         inventories: &Inventories,
         around: &Neighbourhood,
     ) -> Option<BlockName> {
-        let linked_at = around.neighbours.sources().map(|(_, it)| it.joined_at).min()?;
-        let below = self.resent.filter(|it| it.0 == linked_at).map_or(Height::MAX, |it| it.1);
-        let entry = table.newest_first().find(|entry| {
-            let header = entry.header.fields();
-            header.height < below
-                && entry.listed_at <= linked_at
-                && header.producer == self.identity.key()
-        })?;
-        let height = entry.header.height();
-        if inventories.do_most_hold(height) {
-            self.resent = Some((linked_at, height));
+        let Resend::Waiting(name) = self.resend else {
+            return None;
+        };
+        let neighbours = &around.neighbours;
+        if self.stranded(now, name.height, table, inventories, neighbours) != Some(name) {
+            self.resend = Resend::None;
+            return None;
         }
-        let is_due = entry.is_held()
-            && inventories.synced(now).is_ok()
-            && inventories.do_most_lack(height)
-            && self.signing.is_empty()
-            && self.resending.is_none()
-            && table.in_flight(now, around).all(|it| it.lacking == 0);
-        is_due.then(|| {
-            (self.resending, self.resent) = (Some(entry.header.name()), Some((linked_at, height)));
-            entry.header.name()
-        })
+        let sending = table.transfers().filter(|it| is_on_its_way(now, it.block(), neighbours));
+        let in_flight: InFlight = sending.map(|transfer| transfer.in_flight(now, around)).sum();
+        if self.signing.len() > self.queue.len() || !in_flight.has_room() {
+            return None;
+        }
+        (self.resend, self.has_just_resent) = (Resend::Loading(name), true);
+        self.queue.record_cut_in(now);
+        self.settle(now, name.height, table);
+        Some(name)
     }
 
     /// The disk has answered for a block. Returns whether that block is to be sent again.
     pub fn handle_loaded(&mut self, name: BlockName) -> bool {
-        self.resending.take_if(|own| *own == name).is_some()
+        let is_resent = self.resend == Resend::Loading(name);
+        if is_resent {
+            self.resend = Resend::None;
+        }
+        is_resent
     }
 
     /// The highest height up to this one that is known, reached or being signed, or 0.
@@ -416,4 +478,13 @@ impl<B: Backend> Producer<B> {
         let has_room = unstored.count() + self.signing.len() < MAX_IN_HAND;
         has_room.then_some(()).ok_or(PublishError::Busy)
     }
+}
+
+/// Whether a block is live, and some link has been up since it set out.
+fn is_on_its_way<B: Backend>(now: Time, block: &Assembly<B>, neighbours: &Neighbours) -> bool {
+    block.is_live(now) && block.born().is_some_and(|born| has_link_since(born, neighbours))
+}
+
+fn has_link_since(at: Time, neighbours: &Neighbours) -> bool {
+    neighbours.sources().any(|(_, neighbour)| neighbour.joined_at <= at)
 }

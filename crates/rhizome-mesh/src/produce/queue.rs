@@ -19,15 +19,12 @@ use std::time::Duration;
 use rhizome_link::Time;
 
 use crate::transfer::InFlight;
-use crate::wire::STRIPES;
 
 /// A block is let go this long before the uplink is free, which signing and saving it will take.
 const LEAD: Duration = Duration::from_millis(20);
 /// The longest that a block is kept waiting. A client that is refused tries again after a second,
 /// which the queue must outlast or the uplink would go idle.
 const MAX_WAIT: Duration = Duration::from_millis(1200);
-/// The window's least size, in generations: one for each stripe.
-const LEAST_WINDOW: usize = STRIPES;
 
 pub(super) struct Queue<T> {
     /// Each block, with the time for which it will fill the uplink and the time when it came.
@@ -50,9 +47,13 @@ impl<T> Default for Queue<T> {
 }
 
 impl<T> Queue<T> {
-    pub fn is_full(&self, now: Time) -> bool {
+    /// Whether a block should be refused: the uplink has enough to do, a block has waited long, or the uplink
+    /// has long been idle and so much is `in_flight` that the window will stay shut for as long again.
+    pub fn is_full(&self, now: Time, in_flight: impl FnOnce() -> InFlight) -> bool {
         let is_overdue = |&(.., came_at): &(T, Duration, Time)| now - came_at > MAX_WAIT;
-        self.wait(now) > MAX_WAIT || self.waiting.front().is_some_and(is_overdue)
+        self.wait(now) > MAX_WAIT
+            || self.waiting.front().is_some_and(is_overdue)
+            || (now - self.free_at > MAX_WAIT && !in_flight().after(MAX_WAIT).has_room())
     }
 
     /// Whether a block that comes now is part of a backlog, and not just of a short burst.
@@ -74,10 +75,15 @@ impl<T> Queue<T> {
     pub fn set_rate(&mut self, now: Time, rate: u64) {
         let Some(old) = self.rate.replace(rate).filter(|&old| old != rate) else { return };
         let factor = old as f64 / rate.max(1) as f64;
-        self.free_at = now + (self.free_at - now).mul_f64(factor);
+        self.free_at = self.free_at.min(now) + (self.free_at - now).mul_f64(factor);
         for (_, sending_time, _) in &mut self.waiting {
             *sending_time = sending_time.mul_f64(factor);
         }
+    }
+
+    /// A block that did not come through the queue has the uplink now.
+    pub fn record_cut_in(&mut self, now: Time) {
+        self.free_at = self.free_at.max(now);
     }
 
     /// The block that was popped last will not be sent after all, so the waiting ones move up.
@@ -89,13 +95,10 @@ impl<T> Queue<T> {
         self.waiting.len()
     }
 
-    /// The next block, if its turn has come and what is `in_flight` fits the window.
-    pub fn pop(&mut self, now: Time, in_flight: impl FnOnce() -> InFlight) -> Option<T> {
+    /// The next block, if its turn has come and the window `has_room`.
+    pub fn pop(&mut self, now: Time, has_room: impl FnOnce() -> bool) -> Option<T> {
         let is_due = !self.waiting.is_empty() && now >= self.free_at - LEAD;
-        self.is_held = is_due && {
-            let InFlight { lacking, taken } = in_flight();
-            lacking > LEAST_WINDOW.max(taken as usize)
-        };
+        self.is_held = is_due && !has_room();
         let (block, sending_time, _) = self.waiting.pop_front_if(|_| is_due && !self.is_held)?;
         self.free_at = self.free_at.max(now) + sending_time;
         Some(block)
@@ -119,8 +122,8 @@ mod tests {
 
     const SENDING: Duration = Duration::from_millis(400);
 
-    fn nothing() -> InFlight {
-        InFlight::default()
+    fn room() -> bool {
+        true
     }
 
     #[test]
@@ -128,27 +131,27 @@ mod tests {
         let mut queue = Queue::default();
         queue.set_rate(at(0), 10_000_000);
         queue.push(at(0), 1, 30 * SENDING);
-        assert_eq!(queue.pop(at(0), nothing), Some(1));
-        assert!(queue.is_full(at(300)));
+        assert_eq!(queue.pop(at(0), room), Some(1));
+        assert!(queue.is_full(at(300), InFlight::default));
         queue.set_rate(at(300), 300_000_000);
-        assert!(!queue.is_full(at(300)) && queue.free_at < at(700));
+        assert!(!queue.is_full(at(300), InFlight::default) && queue.free_at < at(700));
     }
 
     #[test]
     fn a_block_waits_only_for_the_blocks_before_it() {
         let mut queue = Queue::default();
         (1..=2).for_each(|block| queue.push(at(100), block, SENDING));
-        assert_eq!([queue.pop(at(100), nothing), queue.pop(at(479), nothing)], [Some(1), None]);
-        assert_eq!((queue.poll_timeout(), queue.pop(at(480), nothing)), (at(480), Some(2)));
+        assert_eq!([queue.pop(at(100), room), queue.pop(at(479), room)], [Some(1), None]);
+        assert_eq!((queue.poll_timeout(), queue.pop(at(480), room)), (at(480), Some(2)));
         queue.push(at(900), 3, SENDING);
-        assert_eq!(queue.pop(at(900), nothing), Some(3));
+        assert_eq!(queue.pop(at(900), room), Some(3));
     }
 
     #[test]
     fn a_block_waits_for_neighbours_that_are_slower_than_the_uplink() {
         let mut queue = Queue::default();
         queue.push(at(100), 1, SENDING);
-        let taking = |taken| move || InFlight { lacking: 100, taken };
+        let taking = |taken| move || InFlight { lacking: 100, taken }.has_room();
         assert_eq!((queue.pop(at(100), taking(90.0)), queue.poll_timeout()), (None, Time::MAX));
         assert_eq!(queue.pop(at(200), taking(100.0)), Some(1));
     }
@@ -157,7 +160,19 @@ mod tests {
     fn a_client_is_refused_once_the_window_has_held_a_block_for_long() {
         let mut queue = Queue::default();
         queue.push(at(0), 1, SENDING);
-        assert_eq!([1200, 1201].map(|ms| queue.is_full(at(ms))), [false, true]);
+        assert_eq!([1200, 1201].map(|ms| queue.is_full(at(ms), InFlight::default)), [false, true]);
+    }
+
+    #[test]
+    fn a_client_is_refused_at_once_if_the_window_is_shut_and_will_not_soon_open() {
+        let mut queue = Queue::default();
+        queue.set_rate(at(0), 300_000_000);
+        queue.push(at(0), 1, SENDING);
+        assert_eq!(queue.pop(at(0), room), Some(1));
+        queue.set_rate(at(1000), 100_000_000);
+        let taking = |taken| move || InFlight { lacking: 100, taken };
+        assert_eq!([1600, 1601].map(|ms| queue.is_full(at(ms), taking(2.0))), [false, true]);
+        assert!(!queue.is_full(at(1601), taking(20.0)));
     }
 
     #[test]
@@ -166,7 +181,7 @@ mod tests {
         let backlogs = [5000, 5390, 5790, 6190, 6590, 9000, 9390].map(|ms| {
             let has_backlog = queue.has_backlog(at(ms));
             queue.push(at(ms), (), SENDING);
-            assert!(queue.pop(at(ms), nothing).is_some());
+            assert!(queue.pop(at(ms), room).is_some());
             has_backlog
         });
         assert_eq!(backlogs, [false, false, false, false, true, false, false]);
@@ -175,10 +190,10 @@ mod tests {
     #[test]
     fn a_client_that_is_refused_comes_back_before_the_uplink_is_idle() {
         let mut queue = Queue::default();
-        while !queue.is_full(at(0)) {
+        while !queue.is_full(at(0), InFlight::default) {
             queue.push(at(0), (), Duration::from_millis(250));
         }
-        (0..=1000).for_each(|ms| _ = queue.pop(at(ms), nothing));
-        assert!(!queue.is_full(at(1000)) && queue.free_at > at(1000));
+        (0..=1000).for_each(|ms| _ = queue.pop(at(ms), room));
+        assert!(!queue.is_full(at(1000), InFlight::default) && queue.free_at > at(1000));
     }
 }

@@ -112,6 +112,11 @@ impl Availability {
         self.complete[slot] >= self.sources
     }
 
+    /// The block has gone live, which no peer's earlier feedback shows that it knows.
+    pub fn forget_answers(&mut self) {
+        self.newest = PerSlot::default();
+    }
+
     pub fn join(&mut self, slot: Slot) {
         self.peers.insert(slot);
     }

@@ -175,6 +175,11 @@ impl<B: Backend> Transfer<B> {
         self.is_ending
     }
 
+    /// At the producer, whether each source generation has reached some neighbour.
+    pub fn has_got_out(&self) -> bool {
+        self.seeding.as_ref().is_some_and(Seeding::has_got_out)
+    }
+
     /// At the producer, how many generations are to be sent, parity included. Elsewhere 0.
     pub fn released(&self) -> usize {
         self.seeding.as_ref().map_or(0, Seeding::released)
@@ -226,6 +231,7 @@ impl<B: Backend> Transfer<B> {
     /// than the block. Any other may have twelve peers already, and gets nothing until it asks.
     pub fn go_live(&mut self, now: Time, born: Time, is_new: bool, around: &Neighbourhood) {
         self.assembly.set_born(now, born);
+        self.availability.forget_answers();
         let (block, view) = (&self.assembly, self.view(now, around));
         let live = trace::Stage::Live {
             producer: block.producer().0,

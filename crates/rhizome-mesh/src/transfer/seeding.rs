@@ -11,6 +11,8 @@
 //! every generation as complete, so a neighbour that claims a generation before it was sent is no
 //! witness for that generation.
 
+use std::collections::BTreeSet;
+
 use rhizome_codec::Geometry;
 use rhizome_link::Time;
 use rhizome_trace::Stage;
@@ -89,6 +91,8 @@ pub(super) struct Seeding {
     failing: SlotSet,
     /// For each generation, the neighbours that said that they had it before it was sent.
     claimed_early: Vec<SlotSet>,
+    /// The source generations that no neighbour has yet reported as complete.
+    unreceived: BTreeSet<usize>,
     /// The block has never been out before, so all that there is of it came from here.
     is_first: bool,
 }
@@ -104,6 +108,7 @@ impl Seeding {
             released: enough,
             failing: SlotSet::default(),
             claimed_early: vec![SlotSet::default(); geometry.generations()],
+            unreceived: (0..geometry.sources()).collect(),
             is_first,
         }
     }
@@ -111,6 +116,11 @@ impl Seeding {
     /// How many generations, from the first, are to be sent.
     pub fn released(&self) -> usize {
         self.released
+    }
+
+    /// Whether each source generation has reached some neighbour.
+    pub fn has_got_out(&self) -> bool {
+        self.unreceived.is_empty()
     }
 
     pub fn leave(&mut self, slot: Slot) {
@@ -151,6 +161,7 @@ impl Seeding {
 
     /// One more neighbour says that it has all of a generation.
     pub fn handle_complete<B: Backend>(&mut self, view: &View<'_, B>, generation: usize) {
+        self.unreceived.remove(&generation);
         let Some(copy) = &mut self.first_copies[generation] else { return };
         let (sent_to, early) = (view.peers.sent_to(generation), self.claimed_early[generation]);
         let others = witnesses(view)

@@ -4,6 +4,7 @@
 //! [`InFlight::taken`] lies between those of two other neighbours.
 
 use std::iter::Sum;
+use std::time::Duration;
 
 use rhizome_link::Time;
 
@@ -12,6 +13,8 @@ use crate::backend::Backend;
 use crate::neighbours::SILENT_AFTER;
 use crate::slot::{PerSlot, Slot};
 use crate::time::in_ms;
+use crate::trees::USUAL_TREE_DELAY_MS;
+use crate::wire::STRIPES;
 
 /// Where a neighbour stands with the producer's blocks, in generations.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -19,6 +22,19 @@ pub(crate) struct InFlight {
     pub lacking: usize,
     /// What the neighbour has completed in about the last tree delay.
     pub taken: f32,
+}
+
+impl InFlight {
+    /// Whether the producer's window has room. It always holds one generation for each stripe.
+    pub fn has_room(self) -> bool {
+        self.lacking <= STRIPES.max(self.taken as usize)
+    }
+
+    /// What should be left after this time, if the neighbour goes on at its present rate.
+    pub fn after(self, time: Duration) -> InFlight {
+        let more = self.taken * in_ms(time) / f32::from(USUAL_TREE_DELAY_MS);
+        InFlight { lacking: self.lacking.saturating_sub(more as usize), ..self }
+    }
 }
 
 impl Sum for InFlight {
@@ -33,16 +49,16 @@ impl Sum for InFlight {
 /// One neighbour's progress with the block.
 #[derive(Clone, Copy, Default)]
 struct Progress {
-    /// The most generations that the neighbour has reported as complete, and when that last rose.
+    /// The most generations that the neighbour has reported as complete.
     complete: usize,
-    rose_at: Time,
-    /// [`InFlight::taken`] as of `rose_at`.
+    /// When its last feedback came, and [`InFlight::taken`] as of then.
+    heard_at: Time,
     taken: f32,
 }
 
 impl Progress {
     fn taken<B: Backend>(&self, view: &View<'_, B>) -> f32 {
-        self.taken * (-in_ms(view.now - self.rose_at) / view.tree_delay_ms().max(1.0)).exp()
+        self.taken * (-in_ms(view.now - self.heard_at) / view.tree_delay_ms().max(1.0)).exp()
     }
 }
 
@@ -52,11 +68,12 @@ pub(super) struct Spread(PerSlot<Progress>);
 impl Spread {
     /// Takes in a neighbour's latest feedback.
     pub fn record<B: Backend>(&mut self, view: &View<'_, B>, slot: Slot) {
-        let (old, complete) = (self.0[slot], view.peers.complete(slot).min(view.block.sources()));
-        if complete > old.complete {
-            let taken = old.taken(view) + (complete - old.complete) as f32;
-            self.0[slot] = Progress { complete, rose_at: view.now, taken };
-        }
+        let old = self.0[slot];
+        let complete = view.peers.complete(slot).clamp(old.complete, view.block.sources());
+        // A neighbour may have had part of a block that is sent again, and did not take that just now.
+        let gained = if old.heard_at == Time::ZERO { 0 } else { complete - old.complete };
+        let taken = old.taken(view) + gained as f32;
+        self.0[slot] = Progress { complete, heard_at: view.now, taken };
     }
 
     pub fn leave(&mut self, slot: Slot) {
@@ -65,9 +82,10 @@ impl Spread {
 
     /// The state of the neighbour that comes just after the best third.
     ///
-    /// A neighbour that has completed no generation for [`SILENT_AFTER`] and a round trip is *idle*,
+    /// A neighbour that has sent no feedback on the block for [`SILENT_AFTER`] and a round trip is *idle*,
     /// and counts as lacking nothing. It has failed, has declined the block, or has
     /// finished and its last feedback was lost. In no case would it gain if the producer waited.
+    /// One that asks and gets nothing is not idle: then the producer's own line may be what has failed.
     /// A neighbour that has not even answered by the time that another has finished is idle too.
     pub fn in_flight<B: Backend>(&self, view: &View<'_, B>) -> InFlight {
         // No neighbour is idle while this node is still making the block, or waiting for a core.
@@ -76,7 +94,7 @@ impl Spread {
         let is_out = self.0.iter().any(|progress| progress.complete == view.block.sources());
         let states = view.neighbours.sources().map(|(slot, neighbour)| {
             let progress = &self.0[slot];
-            let is_idle = view.now - progress.rose_at.max(made_at) > patience + neighbour.link.rtt
+            let is_idle = view.now - progress.heard_at.max(made_at) > patience + neighbour.link.rtt
                 || (is_out && !view.peers.has_answered(slot));
             let lacking = if is_idle { 0 } else { view.block.sources() - progress.complete };
             InFlight { lacking, taken: progress.taken(view) }
@@ -102,6 +120,11 @@ mod tests {
 
     /// What is lacking at an age, if each of twelve neighbours has so many generations at each age.
     fn lacking_at(age_ms: u64, complete: impl Fn(Slot, u64) -> usize) -> usize {
+        lacking_as_reported(age_ms, |slot, ms| Some(complete(slot, ms)))
+    }
+
+    /// The same, for neighbours that may send no feedback.
+    fn lacking_as_reported(age_ms: u64, complete: impl Fn(Slot, u64) -> Option<usize>) -> usize {
         let around = neighbourhood(PRODUCER, &[50; 12]);
         let (id, header) =
             (BlockId { height: Height(1), attempt: 1 }, header(1, GENERATIONS * 32 * 1323));
@@ -110,8 +133,9 @@ mod tests {
         let (mut peers, mut spread) = (Availability::new(block.geometry()), Spread::default());
         for ms in (0..=age_ms).step_by(100) {
             for slot in 0..12 {
+                let Some(complete) = complete(slot, ms) else { continue };
                 peers.begin_feedback(slot, ms);
-                for generation in 0..complete(slot, ms) {
+                for generation in 0..complete {
                     peers.record_report(slot, generation, RankReport::new(32, true, false));
                 }
                 spread.record(&View::new(at(ms), &block, &peers, &around), slot);
@@ -140,6 +164,12 @@ mod tests {
 
     #[test]
     fn a_block_that_nobody_takes_is_not_waited_for_long() {
-        assert_eq!([700, 800].map(|age_ms| lacking_at(age_ms, |_, _| 0)), [GENERATIONS, 0]);
+        let declined = |age_ms| lacking_as_reported(age_ms, |_, ms| (ms == 0).then_some(0));
+        assert_eq!([700, 800].map(declined), [GENERATIONS, 0]);
+    }
+
+    #[test]
+    fn a_block_that_neighbours_ask_for_in_vain_stays_in_flight() {
+        assert_eq!(lacking_at(10_000, |_, _| 0), GENERATIONS);
     }
 }

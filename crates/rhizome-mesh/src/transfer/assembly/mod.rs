@@ -86,6 +86,8 @@ pub(crate) struct Assembly<B: Backend> {
     root: PeerId,
     /// When it was published, by this node's clock. None for a block that is being caught up on.
     born: Option<Time>,
+    /// It has been given a second time of publication.
+    is_reborn: bool,
     /// How many heights it was from the position when this attempt began.
     distance: u64,
     /// This node is making it from the block's bytes, and receives none of it.
@@ -118,6 +120,7 @@ impl<B: Backend> Assembly<B> {
             generators: Bytes::new(),
             root: producer,
             born: None,
+            is_reborn: false,
             distance: 0,
             is_own: false,
             stage: Stage::Gathering,
@@ -234,8 +237,10 @@ impl<B: Backend> Assembly<B> {
     }
 
     /// Since when the last `count` generations have become complete, or else when the attempt began.
+    /// A block that goes live in mid-attempt counts from then.
     pub fn completed_since(&self, count: usize) -> Time {
-        self.completions.iter().nth_back(count - 1).copied().unwrap_or(self.opened_at)
+        let since = self.completions.iter().nth_back(count - 1).copied().unwrap_or(self.opened_at);
+        since.max(self.born.unwrap_or(Time::ZERO))
     }
 
     /// How long it has waited for its peers without progress. This is zero for a block that lacks
@@ -260,6 +265,12 @@ impl<B: Backend> Assembly<B> {
     /// [starved for](Self::starved_for), if it is live.
     pub fn age(&self, now: Time) -> Option<Duration> {
         self.born.map(|born| now - (born + self.starved_for)).filter(|&age| age < LIVE_FOR)
+    }
+
+    /// Whether a header that has an age makes it live. That works twice, for a block that its producer sends
+    /// again, and no more, or a neighbour could keep it live for ever.
+    pub fn may_go_live(&self, now: Time) -> bool {
+        self.stage == Stage::Gathering && !self.is_live(now) && !self.is_reborn
     }
 
     pub fn is_live(&self, now: Time) -> bool {
@@ -334,6 +345,7 @@ impl<B: Backend> Assembly<B> {
 
     /// Makes it live, from this time of publication.
     pub fn set_born(&mut self, now: Time, born: Time) {
+        self.is_reborn = self.born.is_some();
         (self.born, self.progress_at) = (Some(born), now);
         if self.stage == Stage::Saving {
             self.stage = Stage::Gathering;
