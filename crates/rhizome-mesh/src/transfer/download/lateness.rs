@@ -80,12 +80,14 @@ impl<B: Backend> Lateness<'_, B> {
             && theirs > view.block.generation(generation).rank()
     }
 
-    /// What the node's own shortage of CPU adds to a timeout. Only a sender that has delivered is taken
-    /// to be as starved as this node. Any other is allowed just the time that its pieces may have spent
-    /// in this node's socket, or a slow node would wait over a second for a withholder.
+    /// What the node's own shortage of CPU adds to a timeout. Senders are taken to be as starved as this
+    /// node, except one that has delivered nothing while others have brought three quarters of the block.
+    /// That one is allowed just the time that its pieces may have spent in this node's socket, or a slow
+    /// node would wait over a second for a withholder.
     fn slowdown(&self) -> Duration {
-        let most = if self.sender.served > 0 { Duration::MAX } else { self.view.socket_lag };
-        self.view.slowdown().min(most)
+        let &Lateness { view, sender, .. } = self;
+        let stands_out = sender.served == 0 && view.block.lacking() * 4 <= view.block.sources();
+        if stands_out { view.slowdown().min(view.socket_lag) } else { view.slowdown() }
     }
 
     /// How long the sender's pieces may wait in queues on their way: twice the excess of its smoothed
