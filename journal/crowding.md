@@ -95,16 +95,16 @@ They miss one that is only a third slower than the rest, which still serves and 
 
 | Held for 12 blocks, of which the last 9 count | The usual block's p97 less its p50, ms |
 |---|---|
-| Nothing | 228, 162, 131, 165 |
+| Nothing | 180, 228, 162, 131, 165 |
 | Nothing, but a hop of 20 ms for everyone | 146 |
-| A lower rate for late timers, as for a thin line; the base was 180 and 228 | 127, 133, 161 |
+| A lower rate for late timers, as for a thin line | 127, 133, 161 |
 | A lower rate for the socket's lag | 110, 113 |
 | The lag added to the distance | 113, 110, 145 |
 | **Twice the lag** | 84, 92, 152 |
 | Four times | 71 |
 
 A lower rate prices load, and when every relay is crowded all prices rise: 2.5 times for everyone cost 36 ms. A longer distance says what is true, and moves the large subtrees first.
-It has two costs. The trees move for the first ten blocks or so, with about 400 more small datagrams a block. And a sinkhole's offers look better beside honest ones that have grown.
+But a sinkhole's offers look better beside honest ones that have grown. In trees deeper than these, honest distances may also pass the 380 ms to which a suspect's are raised. That is untried.
 
 ## Cold memory
 
@@ -120,10 +120,17 @@ That costs 10 MiB at the median node, and 25 at the largest. When another proces
 
 ## The result
 
-Runs of 20 blocks, in turns. Every promise held in all nine. **The aim of 0.75 of 0.2.0's p99 is missed: it is 0.89.** That aim is near the median that this much work allows.
+Runs of 20 blocks, in turns. Every promise that they exercised held in all fifteen. **The aim of 0.75 of 0.2.0's p99 is missed: it is 0.84 at best.** That aim is only 60 ms above the median that this much work allows.
 
 | | p50 | p99 | Max, ms | Received | CPU a block, ms |
 |---|---|---|---|---|---|
 | 0.2.0 | 885, 913, 911 | 1,136, 1,169, 1,118 | 1,464, 1,691, 1,480 | 1.35 | 234 |
 | Cheaper arithmetic, and the three changes before the last | 848, 825, 842 | 1,096, 985, 1,119 | 1,211, 1,110, 1,174 | 1.35 | 212 |
 | And the lag in the distance | 832, 810, 811 | 1,023, 992, 1,017 | 1,154, 1,106, 1,123 | 1.37 | 212 |
+| *A quarter of an hour later:* 0.2.0 | 926, 939, 950 | 1,180, 1,178, 1,190 | 1,763, 1,313, 1,748 | 1.37 | 242 |
+| All of this, with the new rate limits and one rule for timeouts | 825, 812, 841 | 1,009, 983, 1,005 | 1,072, 1,048, 1,196 | 1.33 | 216 |
+
+With one node a machine, one run of 12 blocks each, the last build had a p50 of 607 ms and a p99 of 717, and 0.2.0 had 636 and 806.
+
+The first seven trial runs, one of them of 0.2.0, all broke `on-time` or `recovers`. One broke `cut-off` too, in a block played without the hold. A later trial broke `on-time` and `recovers` beside a process that held most of the memory.
+One was void, because it began before the last had ended.

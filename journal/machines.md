@@ -1,6 +1,6 @@
 # Runs on many machines
 
-Every run that was made, newest first. [docs/machines.md](../docs/machines.md) says how to make one.
+Every run that was made, newest first. [docs/machines.md](../docs/machines.md) says how to make one. The later runs of 121 nodes are in [their own entry](crowding.md).
 
 At `7b346cf`, **a scale model of 3,013 nodes had a p99 of 1,297 ms**, and 1,005 nodes at full size broke `on-time` at two of them.
 Before that, **1,000 nodes on 253 machines held the target, with a p99 of 1,031 ms**, and 1,012 through kills, pauses and a partition.
