@@ -1,7 +1,7 @@
 # Why blocks were late inside the envelope
 
-**The late blocks of the random disturbances had four causes. Three were faults, and are cured. The fourth is the backlog that a client puts after a long pause, which
-remains.** At 3,000 nodes the slowest hundredth is mostly the first block, in which every hostile node is still trusted. All figures are simulated.
+**The late blocks of the random disturbances had five causes, and three are cured. What remains is the backlog that a client puts after a long pause, and an uplink's limit
+that is cut in a burst of loss.** At 3,000 nodes the slowest hundredth is mostly the first block, in which every hostile node is still trusted. All figures are simulated.
 
 ## The draws
 
@@ -14,8 +14,10 @@ commonest cause for a trial, and swept again to see what it had hidden. Where `e
 | A request stayed with the producer for 670 to 830 ms, although most peers had the generation. Each outage of the producer's line put off the timeout, or the node's full downlink did. | 102563, 102270 | Outages extend no timeout. A full downlink does not excuse the producer. |
 | Neighbours fetched a block from before a pause by catch-up. Their progress kept the producer's window shut for 3.6 s. | 100863 | [Such a block is sent live again](overload.md). |
 | After a pause of 7 s or more, the client puts all the blocks that fell due, as fast as they are taken. | 101933, 102333, 114267 | None. |
+| Bursts of 120 to 150 ms lost four fifths of the producer's packets, and its uplink was cut to a quarter, in mid-block or by a train. | 102621, 301036, 302435 | None. |
 
 With early forms of all three cures, `on-time` broke in 2 of the 1,986 draws from 200001 to 205000 that stay inside the envelope. Both were blocks of a backlog: 201588 and 204270.
+With the cures as merged it broke in 6 of 2,008, from 300001 to 305000: four with a pause, and two with those bursts. The worst p99 was 1.9 s.
 
 ## Requests that stay with the producer
 
