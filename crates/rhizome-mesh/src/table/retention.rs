@@ -46,7 +46,7 @@ pub fn has_room_for<B: Backend>(table: &Table<B>, height: Height, producer: Publ
 }
 
 /// Whether a block signed for this height now might leave the window before it has spread: other
-/// producers are half a window beyond it. Headers that the judge has `put_off` count too, or a
+/// producers are half a window beyond it, or any a whole one. Headers that the judge has `put_off` count too, or a
 /// producer with an empty disk would not see that its neighbours have forgotten the height.
 pub fn is_left_behind<B: Backend>(
     table: &Table<B>,
@@ -57,7 +57,7 @@ pub fn is_left_behind<B: Backend>(
     let all = put_off.map(|height| (height, false)).chain(listed);
     let is_own: BTreeMap<_, _> =
         all.filter(|&(other, _)| height < other && other <= table.position.reached()).collect();
-    is_own.values().skip(table.retain / 2).any(|is_own| !is_own)
+    is_own.len() >= table.retain || is_own.values().skip(table.retain / 2).any(|is_own| !is_own)
 }
 
 /// How many blocks beyond `retain` stay for [`SPREADS_WITHIN`] after they were pushed out.
