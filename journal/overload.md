@@ -83,3 +83,14 @@ The six draws that broke `recovers` now keep it. On 1,000 other draws, with a dr
 
 The same three draws break `on-time`. In one, two producers drain their backlogs at once, and its p99 rose from 2.1 to 4.6 s. A window sees only its own producer's blocks.
 After a pause of 9 s the blocks of the backlog are still close to `on-time`'s limit, since each waits for the one before: one of two seeds has a p99 of 1,506 ms. A total outage still breaks `stable`, because nobody is told to wait.
+
+A later draft, which had the limits' cure and still sent a block again without a bound, broke `recovers` in 1 of 1,000 fresh draws (210365, by 34 ms) and `stable` in 3 of 160.
+
+The audit played that draft on real processes, once on each of three virtual machines, which lost 2 to 22 % of their time to other guests. The earlier code had one run, with 63 % on overloaded lines and a p99 of 2,515 ms in `lines`.
+
+| Programme | Runs | Result |
+|---|--:|---|
+| `lines` | 3 | `stable` held, at 87, 80 and 92 % short of lines and 135, 94 and 102 % short of cores. `recovers` held. `on-time` broke once, at 1,527 ms. `polite` broke in all: policers dropped 21 to 25 %. |
+| `faults` | 3 | `on-time` and `recovers` held. `polite` broke twice, at 11 and 12 %. In one run two nodes had 13 peers, and in another a node said `fetching` for over 5 s with no holder in reach. |
+| `producers` | 2 | All held. A third run shared its machine with another job, and broke `isolated`, `by-hash` and `recovers`. |
+| `erasers`, `upgrade` | 3 each | All held. `upgrade` restarted into the same build. |
