@@ -71,7 +71,8 @@ pub fn restore(
 
     // The code is linear. Take from a parity generation what the sources at hand put into it, and
     // the residue is a combination of the missing ones alone.
-    let mut solver = Solver::new(geometry, &missing, &Vec::from_iter(parity.iter().map(|it| it.0)));
+    let mut solver =
+        Solver::new(geometry, &missing, &Vec::from_iter(parity.iter().map(|shard| shard.0)));
     let mut restored: Vec<_> = missing.iter().map(|_| room(geometry)).collect();
     encode(geometry, &sources, |slice, known| {
         let terms = parity.iter().map(|&(index, shard)| [&shard[slice.clone()], known[index]]);

@@ -52,9 +52,9 @@ pub(crate) fn cases<'a>(comparison: &Comparison<'a>, delivery: Option<&Delivery>
     let mut by_suspect = BTreeMap::<Suspect, Vec<Finding>>::new();
     for differences in comparison.differences().chunk_by(|a, b| a.measure == b.measure) {
         for (suspect, mut differences) in cover(comparison, differences.to_vec()) {
-            let rank = |it: &Difference| match it.life.node {
+            let rank = |difference: &Difference| match difference.life.node {
                 node if suspect == Suspect::Mesh && Some(node) == comparison.producer => f64::MAX,
-                node => it.cost * if is_involved(node) { 1.0 } else { ASIDE },
+                node => difference.cost * if is_involved(node) { 1.0 } else { ASIDE },
             };
             differences.sort_by(|a, b| rank(b).total_cmp(&rank(a)));
             let finding = Finding::new(suspect, differences, comparison, delivery);
@@ -98,7 +98,7 @@ impl<'a> Finding<'a> {
         delivery: Option<&Delivery>,
     ) -> Self {
         let (Difference { measure, peer, .. }, count) = (differences[0], differences.len() as f64);
-        let costs = differences.iter().map(|it| it.cost);
+        let costs = differences.iter().map(|difference| difference.cost);
         let cost = differences[0].cost.max(median(costs).unwrap_or(0.0));
         let most = delivery.map_or(f64::INFINITY, |delivery| {
             let time = measure.phases().iter().map(|&phase| delivery.time_in(phase));
@@ -125,7 +125,9 @@ impl<'a> Finding<'a> {
 
     /// Whether the suspect itself measured this, and not its neighbours.
     pub fn is_own(&self) -> bool {
-        self.differences.iter().all(|it| self.suspect == Suspect::Node(it.life.node))
+        self.differences
+            .iter()
+            .all(|difference| self.suspect == Suspect::Node(difference.life.node))
     }
 }
 
@@ -133,14 +135,16 @@ impl<'a> Case<'a> {
     /// Takes the findings with the most fundamental measure first.
     fn new(mut findings: Vec<Finding<'a>>) -> Self {
         // From outside, any trouble at a node looks like withholding. Its own trace knows better.
-        let knows_better = findings.iter().any(|it| it.is_own() && !it.is_symptom);
-        for finding in findings.iter_mut().filter(|it| it.measure == Measure::Withheld) {
+        let knows_better = findings.iter().any(|finding| finding.is_own() && !finding.is_symptom);
+        for finding in findings.iter_mut().filter(|finding| finding.measure == Measure::Withheld) {
             finding.is_symptom |= knows_better;
         }
         let weight = findings.iter().map(|finding| finding.cost).fold(0.0, f64::max);
         let is_root = |finding: &Finding| !finding.is_symptom && finding.cost >= weight / 4.0;
-        let root =
-            findings.iter().position(is_root).or(findings.iter().position(|it| it.cost == weight));
+        let root = findings
+            .iter()
+            .position(is_root)
+            .or(findings.iter().position(|finding| finding.cost == weight));
         findings[..=root.unwrap_or(0)].rotate_right(1);
         findings[1..].sort_by(|a, b| b.cost.total_cmp(&a.cost));
         Case { findings, is_on_path: true, weight, likewise: Vec::new() }
@@ -173,8 +177,10 @@ fn cover<'a>(
         return vec![(Suspect::Mesh, left)];
     }
     let mut groups = Vec::new();
-    while left.iter().any(|it| it.peer.is_some()) {
-        let count = |end: End, node| left.iter().filter(|it| end.of(it) == Some(node)).count();
+    while left.iter().any(|difference| difference.peer.is_some()) {
+        let count = |end: End, node| {
+            left.iter().filter(|difference| end.of(difference) == Some(node)).count()
+        };
         let degree = |end: End, node| {
             links
                 .iter()
@@ -182,7 +188,9 @@ fn cover<'a>(
                 .count()
         };
         let ends: BTreeSet<_> = (left.iter())
-            .flat_map(|it| [End::Near, End::Far].map(|end| Some((end, end.of(it)?))))
+            .flat_map(|difference| {
+                [End::Near, End::Far].map(|end| Some((end, end.of(difference)?)))
+            })
             .flatten()
             .collect();
         let is_enough = |&(end, node): &(End, u32)| match (end, scope) {
@@ -196,18 +204,18 @@ fn cover<'a>(
         let Some((end, node)) = best else { break };
         groups.push((
             Suspect::Node(node),
-            left.extract_if(.., |it| end.of(it) == Some(node)).collect(),
+            left.extract_if(.., |difference| end.of(difference) == Some(node)).collect(),
         ));
     }
     if left.len() >= QUORUM && left[0].measure == Measure::Silence {
         groups.push((Suspect::Mesh, std::mem::take(&mut left)));
     }
-    let alone = left.into_iter().map(|it| match it.peer {
-        None => (Suspect::Node(it.life.node), vec![it]),
-        Some(peer) if it.measure == Measure::LossOut => {
-            (Suspect::Link(it.life.node, peer), vec![it])
+    let alone = left.into_iter().map(|difference| match difference.peer {
+        None => (Suspect::Node(difference.life.node), vec![difference]),
+        Some(peer) if difference.measure == Measure::LossOut => {
+            (Suspect::Link(difference.life.node, peer), vec![difference])
         }
-        Some(peer) => (Suspect::Link(peer, it.life.node), vec![it]),
+        Some(peer) => (Suspect::Link(peer, difference.life.node), vec![difference]),
     });
     groups.extend(alone);
     groups

@@ -86,8 +86,9 @@ impl<'a> Comparison<'a> {
             if is_hearsay || !matters {
                 return None;
             }
-            let healthy =
-                median(self.healthy.iter().filter_map(|&it| measure.read(life, peer, it)));
+            let healthy = median(
+                self.healthy.iter().filter_map(|&healthy| measure.read(life, peer, healthy)),
+            );
             let yardsticks = [
                 (Yardstick::Healthy, healthy),
                 (Yardstick::Others, others),

@@ -123,15 +123,15 @@ impl<'a> Block<'a> {
         let best = |lives: &'a [Life]| {
             let rank = |life: &&Life| {
                 let stages = life.blocks.get(&height);
-                let is_stored =
-                    stages.is_some_and(|it| it.stored.is_some() && it.opened().is_some());
+                let is_stored = stages
+                    .is_some_and(|stages| stages.stored.is_some() && stages.opened().is_some());
                 (is_stored, life.from <= began)
             };
             lives
                 .iter()
                 .filter(|life| life.to >= began)
                 .max_by_key(rank)
-                .filter(|it| rank(it) != (false, false))
+                .filter(|life| rank(life) != (false, false))
         };
         let lives = traces.lives.chunk_by(|a, b| a.node == b.node).filter_map(best).collect();
         Some(Block {
@@ -243,7 +243,8 @@ impl<'a> Block<'a> {
                     abandoned.push(from);
                 }
                 Event::Completed { generation, from, way, .. } if generation == wanted => {
-                    let abandoned = abandoned.iter().copied().filter(|&it| it != from).collect();
+                    let abandoned =
+                        abandoned.iter().copied().filter(|&other| other != from).collect();
                     hop = Some(Hop { generation, from, to: life.node, at, way, abandoned });
                 }
                 _ => {}
@@ -288,7 +289,12 @@ impl Delivery<'_> {
             let (own, node) = (&life.blocks[&block.height], life.node);
             ends.push((Phase::Waiting, node, "waits for its turn".into(), own.signing));
             ends.push((Phase::Cpu, node, "hashes and signs".into(), own.saving));
-            ends.push((Phase::Disk, node, "syncs before sending".into(), own.live.map(|it| it.at)));
+            ends.push((
+                Phase::Disk,
+                node,
+                "syncs before sending".into(),
+                own.live.map(|live| live.at),
+            ));
         }
         if let Some(live) = block.live {
             let unseen = block.producer.map_or(block.began + live.seeding, |life| life.to);

@@ -155,17 +155,18 @@ pub(crate) fn explain(delivery: &Delivery) -> Explanation {
     let phase = |phase| PhaseTime {
         phase,
         ms: delivery.time_in(phase),
-        healthy_ms: median(healthy.iter().map(|it| it.time_in(phase))),
+        healthy_ms: median(healthy.iter().map(|other| other.time_in(phase))),
     };
-    let least = WORTH_SHOWING.0.max(WORTH_SHOWING.1 * cases.first().map_or(0.0, |it| it.weight));
+    let least =
+        WORTH_SHOWING.0.max(WORTH_SHOWING.1 * cases.first().map_or(0.0, |case| case.weight));
     let shown =
         cases.iter().filter(|case| case.weight >= least && (is_slow || !case.is_only_symptoms()));
     let shown: Vec<_> = shown.zip(MAX_EVIDENCE).collect();
     let is_cited = |life: &&Life| {
         let findings = shown.iter().flat_map(|&(case, most)| case.findings.iter().take(most));
-        findings
-            .map(|it| it.differences[0])
-            .any(|it| (it.measure, it.life.node) == (Measure::Uplink, life.node))
+        findings.map(|finding| finding.differences[0]).any(|difference| {
+            (difference.measure, difference.life.node) == (Measure::Uplink, life.node)
+        })
     };
     let pace =
         block.producer.filter(|life| !is_cited(life)).and_then(|life| wording::pace(life, window));
@@ -180,10 +181,12 @@ pub(crate) fn explain(delivery: &Delivery) -> Explanation {
         delivered: delivery.stages.stored.is_some(),
         late,
         slow: is_slow
-            || cases.first().is_some_and(|it| it.is_on_path && it.weight > delivery.took() / 3.0),
+            || cases
+                .first()
+                .is_some_and(|case| case.is_on_path && case.weight > delivery.took() / 3.0),
         nodes: waits.len(),
         median_ms,
-        healthy_heights: healthy.iter().map(|it| it.block.height).collect(),
+        healthy_heights: healthy.iter().map(|other| other.block.height).collect(),
         healthy_ms,
         phases: Phase::ALL.map(phase).into(),
         spans: delivery.spans.clone(),
@@ -195,10 +198,12 @@ pub(crate) fn explain(delivery: &Delivery) -> Explanation {
 }
 
 pub(crate) fn limit_now(traces: &Traces, life: &Life) -> Option<Cause> {
-    let opened =
-        life.blocks.iter().filter_map(|(&height, it)| Some((height, it.live?.at, it.stored)));
+    let opened = life
+        .blocks
+        .iter()
+        .filter_map(|(&height, stages)| Some((height, stages.live?.at, stages.stored)));
     let newest = opened
-        .filter(|it| it.2.is_some() || it.1 < life.to - DEADLINE_MS)
+        .filter(|block| block.2.is_some() || block.1 < life.to - DEADLINE_MS)
         .max_by(|a, b| a.1.total_cmp(&b.1));
     let block = Block::find(traces, newest?.0)?;
     let window = Window { height: block.height, from: life.to - NOW_MS, to: life.to };
@@ -228,10 +233,10 @@ fn healthy<'a>(block: &Block<'a>, life: &Life, took: f64) -> Vec<Delivery<'a>> {
     let deliveries = (alike.into_iter().take(2 * HEALTHY_BLOCKS))
         .filter_map(|(_, height)| Block::find(block.traces, height)?.delivery_to(life.node));
     let mut healthy: Vec<_> =
-        deliveries.filter(|it| it.took() < DEADLINE_MS.min(CLEARLY_FASTER * took)).collect();
+        deliveries.filter(|other| other.took() < DEADLINE_MS.min(CLEARLY_FASTER * took)).collect();
     // A block that was merely less slow is no yardstick.
     let best = healthy.first().map_or(0.0, Delivery::took);
-    healthy.retain(|it| it.took() * CLEARLY_FASTER * CLEARLY_FASTER < best);
+    healthy.retain(|other| other.took() * CLEARLY_FASTER * CLEARLY_FASTER < best);
     healthy.truncate(HEALTHY_BLOCKS);
     healthy
 }
@@ -242,7 +247,7 @@ fn compare<'a>(
     window: Window,
     healthy: &[Delivery],
 ) -> Comparison<'a> {
-    let seeding = healthy.iter().filter_map(|it| it.block.live).map(|live| live.seeding);
+    let seeding = healthy.iter().filter_map(|other| other.block.live).map(|live| live.seeding);
     let load = Load {
         mbit: block.live.map_or(0.0, |live| live.bytes as f64 * BITS_PER_BYTE / 1e6),
         seeding: median(seeding).or(block.live.map(|live| live.seeding)).unwrap_or(0.0),
@@ -264,7 +269,7 @@ fn cause(block: &Block, case: &Case, most: usize, window: Window) -> Cause {
             .findings
             .iter()
             .take(most)
-            .map(|it| wording::evidence(it, block.producer, window))
+            .map(|finding| wording::evidence(finding, block.producer, window))
             .collect(),
     }
 }
@@ -277,7 +282,7 @@ fn lost_neighbours(Comparison { lives, window, .. }: &Comparison) -> Vec<String>
         let since = formed.max(window.from - RECENT_MS);
         for peer in life.acquaintances() {
             let last = life.decisions(Quantity::Linked, Some(peer), window.from).last();
-            let recent = last.filter(|(at, it)| it.to == 0.0 && *at > since);
+            let recent = last.filter(|(at, decision)| decision.to == 0.0 && *at > since);
             lost.entry(peer).or_default().extend(recent);
         }
     }
@@ -312,7 +317,7 @@ fn notes(delivery: &Delivery) -> Vec<String> {
     }
     let untraced = delivery.involved().into_iter().filter(|_| block.lives.len() > 1);
     let untraced =
-        untraced.filter(|&it| block.life_of(it).is_none() && Some(it) != block.producer_id());
+        untraced.filter(|&node| block.life_of(node).is_none() && Some(node) != block.producer_id());
     if let untraced @ [_, ..] = &untraced.collect::<Vec<_>>()[..] {
         notes.push(format!(
             "There is no trace of {}, on the last generation's way.",

@@ -179,7 +179,8 @@ impl Life {
         };
         // A header does not age while it waits in the socket of a paused process.
         let near = self.samples(None, Window { height, from: live.born, to: live.at }).first();
-        let pause = near.and_then(|it| it.get(Quantity::Stalled)).filter(|&ms| ms >= PAUSE_MS);
+        let pause =
+            near.and_then(|sample| sample.get(Quantity::Stalled)).filter(|&ms| ms >= PAUSE_MS);
         let began = near.zip(pause).map_or(live.born, |(sample, pause)| sample.at - pause);
         Some((began.min(live.born), began < live.born))
     }

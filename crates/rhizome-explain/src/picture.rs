@@ -82,7 +82,9 @@ impl<'a> Picture<'a> {
 
     /// The producer's uplink, and the limits that were lowest during the delivery.
     fn rates(&self) -> Vec<Line> {
-        let own = |node| [Quantity::UplinkLimit, Quantity::DownlinkLimit].map(|it| (node, it));
+        let own = |node| {
+            [Quantity::UplinkLimit, Quantity::DownlinkLimit].map(|quantity| (node, quantity))
+        };
         let own = self.explanation.involved().into_iter().flat_map(own);
         let own = own.filter_map(|(node, quantity)| self.line(node, None, quantity));
         let mut lines = Vec::from_iter(own.chain(self.links(Quantity::PathLimit)));
@@ -188,14 +190,15 @@ impl<'a> Picture<'a> {
     fn marks(&self, line: &Line) -> Vec<(f64, f64, String)> {
         let lives = self.traces.lives.iter().filter(|life| life.node == line.node);
         let all = lives.flat_map(|life| life.decisions(line.quantity, line.peer, self.during.end));
-        let mut decisions =
-            Vec::from_iter(all.filter(|(at, it)| {
-                *at >= self.during.start && it.from != it.to && it.to.is_finite()
-            }));
+        let mut decisions = Vec::from_iter(all.filter(|(at, decision)| {
+            *at >= self.during.start && decision.from != decision.to && decision.to.is_finite()
+        }));
         decisions.sort_by(|(_, a), (_, b)| (b.to - b.from).abs().total_cmp(&(a.to - a.from).abs()));
         let largest = decisions.into_iter().take(MAX_MARKS);
         largest
-            .map(|(at, it)| (*at, it.to.into(), format!("{:.0}: {}", it.to, it.reason)))
+            .map(|(at, decision)| {
+                (*at, decision.to.into(), format!("{:.0}: {}", decision.to, decision.reason))
+            })
             .collect()
     }
 }

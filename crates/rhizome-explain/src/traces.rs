@@ -161,7 +161,7 @@ impl Traces {
 fn correct_clocks(lives: &mut [Life]) -> Result<Vec<String>, TraceError> {
     let mut sent = BTreeMap::new();
     for life in lives.iter() {
-        let live = life.blocks.iter().filter_map(|(&height, it)| Some((height, it.live?)));
+        let live = life.blocks.iter().filter_map(|(&height, stages)| Some((height, stages.live?)));
         for (height, live) in live.filter(|(_, live)| live.producer == life.node) {
             sent.entry(height).or_insert((life.node, live.at));
         }

@@ -22,7 +22,8 @@ pub(crate) fn headline(traces: &Traces, finding: &Finding, window: Window) -> St
     let (worst, is_own) = (&finding.differences[0], finding.is_own());
     let who = name(traces, finding.suspect);
     let is_line = !matches!(finding.suspect, Suspect::Link(..));
-    let stalls = worst.life.samples(None, window).iter().filter_map(|it| it.get(Quantity::Stalled));
+    let stalls =
+        worst.life.samples(None, window).iter().filter_map(|sample| sample.get(Quantity::Stalled));
     let is_pause = |&longest: &f64| longest >= PAUSE_MS.max(stalls.clone().sum::<f64>() / 2.0);
     let what = match finding.measure {
         Measure::Stalled => match quantile(stalls.clone(), 1.0).filter(is_pause) {
@@ -114,7 +115,8 @@ fn ran_on(traces: &Traces, silence: &Difference, window: Window) -> bool {
 fn bottleneck(limit: &Difference, window: Window) -> &'static str {
     let Some((run, (at, decision))) = setting(limit, window) else { return "" };
     let is_stale = run.last().is_some_and(|(at, _)| *at < window.from - HINDSIGHT_MS);
-    let input = |name: &str| decision.inputs.iter().find(|it| it.0 == name).map(|it| it.1);
+    let input =
+        |name: &str| decision.inputs.iter().find(|input| input.0 == name).map(|input| input.1);
     let (Some(loss), Some(queue)) = (input("loss_pct"), input("queue_ms")) else { return "" };
     let [idle, busy] = match limit.measure {
         Measure::Uplink => [Quantity::IdleLossOut, Quantity::LossOut],
@@ -151,7 +153,8 @@ pub(crate) fn evidence(finding: &Finding, producer: Option<&Life>, window: Windo
     let distinct = |end: fn(&Difference) -> Option<u32>| {
         Vec::from_iter(all.iter().filter_map(end).collect::<BTreeSet<_>>())
     };
-    let (observers, peers) = (distinct(|it| Some(it.life.node)), distinct(|it| it.peer));
+    let (observers, peers) =
+        (distinct(|difference| Some(difference.life.node)), distinct(|difference| difference.peer));
     let place = match (finding.suspect, peers.is_empty()) {
         (Suspect::Mesh, true) => format!(" at {}", nodes(&observers)),
         (Suspect::Mesh, false) => format!(" on {} links", all.len()),
@@ -161,9 +164,9 @@ pub(crate) fn evidence(finding: &Finding, producer: Option<&Life>, window: Windo
         }
         _ => format!(", seen by {}", nodes(&observers)),
     };
-    let alike = all.iter().filter(|it| it.yardstick == worst.yardstick);
-    let value = median(alike.clone().map(|it| it.value)).unwrap_or(worst.value);
-    let usual = median(alike.map(|it| it.usual)).unwrap_or(worst.usual);
+    let alike = all.iter().filter(|difference| difference.yardstick == worst.yardstick);
+    let value = median(alike.clone().map(|difference| difference.value)).unwrap_or(worst.value);
+    let usual = median(alike.map(|difference| difference.usual)).unwrap_or(worst.usual);
     let against = match worst.yardstick {
         Yardstick::Healthy => "healthy blocks",
         Yardstick::Others => "elsewhere",
@@ -198,32 +201,39 @@ pub(crate) fn evidence(finding: &Finding, producer: Option<&Life>, window: Windo
 }
 
 /// The decisions since the value was last as usual, and the one that did most harm.
-fn setting<'a>(it: &Difference<'a>, window: Window) -> Option<(&'a [Decided], &'a Decided)> {
-    let to = match it.measure {
-        Measure::Penalty => it.life.samples(it.peer, window).first()?.at,
-        Measure::InFlight => it.life.blocks.get(&window.height)?.signing?,
+fn setting<'a>(
+    difference: &Difference<'a>,
+    window: Window,
+) -> Option<(&'a [Decided], &'a Decided)> {
+    let to = match difference.measure {
+        Measure::Penalty => difference.life.samples(difference.peer, window).first()?.at,
+        Measure::InFlight => difference.life.blocks.get(&window.height)?.signing?,
         _ => window.to,
     };
-    let all = it.life.decisions(it.measure.spec().set_by?, it.peer, to);
-    let is_bad = |value: f32| it.measure.is_worse(value.into(), it.usual.min(it.value * 3.0 + 1e3));
+    let all = difference.life.decisions(difference.measure.spec().set_by?, difference.peer, to);
+    let is_bad = |value: f32| {
+        difference
+            .measure
+            .is_worse(value.into(), difference.usual.min(difference.value * 3.0 + 1e3))
+    };
     let all = &all[..=all.iter().rposition(|(_, decision)| is_bad(decision.to))?];
     let run = &all[all.iter().rposition(|(_, decision)| !is_bad(decision.from)).unwrap_or(0)..];
-    let harm = |Decision { from, to, .. }: &Decision| match it.measure.is_higher_worse() {
-        true => to - from,
-        false => from / to,
+    let harm = |Decision { from, to, .. }: &Decision| {
+        if difference.measure.is_higher_worse() { to - from } else { from / to }
     };
     Some((run, run.iter().max_by(|a, b| harm(&a.1).total_cmp(&harm(&b.1)))?))
 }
 
-fn cite_setting(it: &Difference, window: Window) -> Option<String> {
-    let spec = it.measure.spec();
-    let Some((run, worst)) = setting(it, window) else {
-        return it.measure.is_rate().then_some(spec.set_by?).map(|_| NO_DECISION.into());
+fn cite_setting(difference: &Difference, window: Window) -> Option<String> {
+    let spec = difference.measure.spec();
+    let Some((run, worst)) = setting(difference, window) else {
+        return difference.measure.is_rate().then_some(spec.set_by?).map(|_| NO_DECISION.into());
     };
     let mut text = cite(worst, spec.unit, window);
-    let is_cut = |(_, later): &&Decided| it.measure.is_worse(later.to.into(), later.from.into());
+    let is_cut =
+        |(_, later): &&Decided| difference.measure.is_worse(later.to.into(), later.from.into());
     if let Some(later) =
-        run.iter().rfind(is_cut).filter(|it| it.1.reason != worst.1.reason && it.0 > worst.0)
+        run.iter().rfind(is_cut).filter(|cut| cut.1.reason != worst.1.reason && cut.0 > worst.0)
     {
         text += &format!(". Then {}", cite(later, spec.unit, window));
     } else if let [_, .., (at, last)] = run {
@@ -241,8 +251,10 @@ pub(crate) fn pace(life: &Life, window: Window) -> Option<String> {
     let all = life.decisions(Quantity::UplinkLimit, None, window.from);
     let sampled = life.samples(None, window).first()?.get(Quantity::UplinkLimit)?;
     let rate = all.last().map_or(sampled, |(_, decision)| decision.to.into());
-    let is_step = |(_, it): &Decided| it.from != it.to && (0.85..1.15).contains(&(it.to / it.from));
-    let last = all.iter().rposition(|it| !is_step(it)).or(all.len().checked_sub(1));
+    let is_step = |(_, decision): &Decided| {
+        decision.from != decision.to && (0.85..1.15).contains(&(decision.to / decision.from))
+    };
+    let last = all.iter().rposition(|decided| !is_step(decided)).or(all.len().checked_sub(1));
     let set_by = last.map_or(NO_DECISION.into(), |last| match all.len() - 1 - last {
         0 => cite(&all[last], " Mbit/s", window),
         steps => format!("{}. Small steps since: {steps}", cite(&all[last], " Mbit/s", window)),
@@ -278,35 +290,42 @@ fn unlinkings(life: &Life, peer: Subject, to: f64) -> impl Iterator<Item = &Deci
     life.decisions(Quantity::Linked, peer, to).iter().filter(|(_, decision)| decision.to == 0.0)
 }
 
-fn ended_link(it: &Difference, window: Window) -> Option<String> {
-    let mut ends = unlinkings(it.life, it.peer, window.to + HINDSIGHT_MS);
+fn ended_link(difference: &Difference, window: Window) -> Option<String> {
+    let mut ends = unlinkings(difference.life, difference.peer, window.to + HINDSIGHT_MS);
     let (at, decision) = ends.find(|(at, _)| *at >= window.from)?;
     Some(format!("the link ended {}: {}", when(*at, window), decision.reason))
 }
 
-fn last_lost_link(it: &Difference, window: Window) -> Option<String> {
-    let ends =
-        it.life.acquaintances().flat_map(|peer| unlinkings(it.life, Some(peer), window.from));
+fn last_lost_link(difference: &Difference, window: Window) -> Option<String> {
+    let ends = difference
+        .life
+        .acquaintances()
+        .flat_map(|peer| unlinkings(difference.life, Some(peer), window.from));
     let (at, decision) = ends.max_by(|a, b| a.0.total_cmp(&b.0))?;
     Some(format!("the last link ended {}: {}", when(*at, window), decision.reason))
 }
 
 /// How a node came to lose its links to nearer members than it now has.
-fn lost_links(it: &Difference, window: Window) -> Option<String> {
-    let now = it.life.peers(window);
-    let lost = it.life.acquaintances().filter(|peer| !now.contains(peer)).filter_map(|peer| {
-        let (at, decision) = unlinkings(it.life, Some(peer), window.from).last()?;
-        let trip = f64::from(decision.inputs.first()?.1);
-        it.measure.is_worse(it.value, trip).then_some((*at, trip, &decision.reason))
-    });
+fn lost_links(difference: &Difference, window: Window) -> Option<String> {
+    let now = difference.life.peers(window);
+    let lost =
+        difference.life.acquaintances().filter(|peer| !now.contains(peer)).filter_map(|peer| {
+            let (at, decision) = unlinkings(difference.life, Some(peer), window.from).last()?;
+            let trip = f64::from(decision.inputs.first()?.1);
+            difference.measure.is_worse(difference.value, trip).then_some((
+                *at,
+                trip,
+                &decision.reason,
+            ))
+        });
     let lost: Vec<_> = lost.collect();
-    let count = |reason| lost.iter().filter(|it| it.2 == reason).count();
-    let reason = lost.iter().map(|it| it.2).max_by_key(|&reason| count(reason))?;
+    let count = |reason| lost.iter().filter(|loss| loss.2 == reason).count();
+    let reason = lost.iter().map(|loss| loss.2).max_by_key(|&reason| count(reason))?;
     Some(format!(
         "it lost its links to {} nearer members (round trip {:.0} ms at the median), the last {}. The reason for {}: {reason}",
         lost.len(),
-        median(lost.iter().map(|it| it.1))?,
-        when(quantile(lost.iter().map(|it| it.0), 1.0)?, window),
+        median(lost.iter().map(|loss| loss.1))?,
+        when(quantile(lost.iter().map(|loss| loss.0), 1.0)?, window),
         count(reason),
     ))
 }

@@ -358,14 +358,17 @@ impl Plan {
         let unavoidable: Vec<_> = self
             .bottlenecks
             .iter()
-            .filter(|it| it.from.iter().chain(it.to.iter()).count() == self.nodes.len())
+            .filter(|bottleneck| {
+                bottleneck.from.iter().chain(bottleneck.to.iter()).count() == self.nodes.len()
+            })
             .collect();
         let receivers =
             self.ids().filter(move |&id| id != producer && self.node(id).role == Role::Honest);
         receivers.map(move |node| {
-            let shared = unavoidable.iter().filter(|it| it.is_between(producer, node));
+            let shared =
+                unavoidable.iter().filter(|bottleneck| bottleneck.is_between(producer, node));
             let rates = shared
-                .map(|it| it.line.mbit_at(at))
+                .map(|bottleneck| bottleneck.line.mbit_at(at))
                 .chain([self.node(node).downlink().mbit_at(at)]);
             let mbit = rates.map(f64::from).fold(uplink, f64::min).max(1e-3);
             (node, Duration::from_secs_f64(size as f64 * 8e-6 / mbit))

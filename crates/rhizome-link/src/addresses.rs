@@ -27,7 +27,9 @@ impl FromIterator<SocketAddr> for Addresses {
     fn from_iter<I: IntoIterator<Item = SocketAddr>>(all: I) -> Addresses {
         let mut slots = [None; Addresses::MAX];
         for address in all {
-            if let Some(slot) = slots.iter_mut().find(|slot| slot.is_none_or(|it| it == address)) {
+            if let Some(slot) =
+                slots.iter_mut().find(|slot| slot.is_none_or(|held| held == address))
+            {
                 *slot = Some(address);
             }
         }

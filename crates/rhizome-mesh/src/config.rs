@@ -118,9 +118,10 @@ impl Config {
         let pinned = self.pins.iter().map(|pin| self.roster.standing_of(&pin.key));
         match self.roster.standing_of(&self.identity.key()) {
             Standing::Public => {
-                self.roster.public_len() - 1 + pinned.filter(|&it| it == Standing::Hidden).count()
+                self.roster.public_len() - 1
+                    + pinned.filter(|&standing| standing == Standing::Hidden).count()
             }
-            Standing::Hidden => pinned.filter(|&it| it != Standing::Follower).count(),
+            Standing::Hidden => pinned.filter(|&standing| standing != Standing::Follower).count(),
             Standing::Follower => self.pins.len(),
         }
     }

@@ -1,4 +1,4 @@
-//! Shares the downlink among the blocks that the table lacks, by one [`Priority`].
+//! Shares the downlink among the blocks that the table lacks, by one [`Precedence`].
 //!
 //! A live block opens with its header, and a sought one with its search. The fetcher opens the missed
 //! ones, and pulls each like a live block that has no trees, from the neighbours whose
@@ -45,7 +45,7 @@ const PULL_BURST_MS: u64 = 15;
 
 /// A block's claim on the downlink. The least goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Priority {
+enum Precedence {
     /// Just published. These go by their [setback](Assembly::setback).
     Live(Duration),
     /// Asked for by hash. These go by their setback too.
@@ -62,7 +62,7 @@ pub(crate) struct Fetcher {
     /// Paces pulls to the downlink's rate, because the pieces of each arrive all at once.
     pacer: Pacer,
     downlink_bits_per_s: u64,
-    /// The lowest height that is [`Priority::Newest`].
+    /// The lowest height that is [`Precedence::Newest`].
     newest_from: Height,
     /// Whether missed blocks gave way at the last review, and when that was.
     reviewed: (bool, Time),
@@ -133,9 +133,9 @@ impl Fetcher {
         ranked.sort_by_key(|&(priority, _)| priority);
         let mut arriving = ranked.iter().filter(|(_, block)| !block.is_own());
         let is_live_urgent = arriving.clone().any(|(_, block)| is_urgent(now, block));
-        let is_any_sought = arriving.any(|(priority, _)| matches!(priority, Priority::Sought(_)));
+        let is_any_sought = arriving.any(|(priority, _)| matches!(priority, Precedence::Sought(_)));
         let missed_yield = self.take_yield(now, is_live_urgent || is_any_sought);
-        let live = ranked.iter().filter(|(priority, _)| matches!(priority, Priority::Live(_)));
+        let live = ranked.iter().filter(|(priority, _)| matches!(priority, Precedence::Live(_)));
         let least = live.map(|(_, block)| block.distance()).min().unwrap_or(u64::MAX);
         let ranked: Vec<_> =
             ranked.iter().map(|&(priority, block)| (priority, block.id())).collect();
@@ -147,11 +147,11 @@ impl Fetcher {
             let block = transfer.block();
             let gives_way = match priority {
                 _ if block.is_own() || block.stage() != Stage::Gathering => continue,
-                Priority::Live(_) => false,
-                Priority::Sought(_) => {
+                Precedence::Live(_) => false,
+                Precedence::Sought(_) => {
                     is_live_urgent && now - block.opened_at() < SOUGHT_YIELDS_FOR
                 }
-                Priority::Newest(_) | Priority::Early(_) | Priority::Old(_) => missed_yield,
+                Precedence::Newest(_) | Precedence::Early(_) | Precedence::Old(_) => missed_yield,
             };
             if gives_way {
                 transfer.withdraw_requests(now);
@@ -197,22 +197,22 @@ impl Fetcher {
         now: Time,
         table: &Table<B>,
         transfer: &Transfer<B>,
-    ) -> Priority {
+    ) -> Precedence {
         let block = transfer.block();
         if block.is_live(now) {
-            Priority::Live(block.setback())
+            Precedence::Live(block.setback())
         } else if transfer.is_awaited(now) {
-            Priority::Sought(block.setback())
+            Precedence::Sought(block.setback())
         } else {
             self.priority_if_missed(table, block.id().height)
         }
     }
 
-    fn priority_if_missed<B: Backend>(&self, table: &Table<B>, height: Height) -> Priority {
+    fn priority_if_missed<B: Backend>(&self, table: &Table<B>, height: Height) -> Precedence {
         match table.position().reached().steps_from(height) {
-            _ if height < self.newest_from => Priority::Old(height),
-            Some(below) => Priority::Newest(below),
-            None => Priority::Early(height),
+            _ if height < self.newest_from => Precedence::Old(height),
+            Some(below) => Precedence::Newest(below),
+            None => Precedence::Early(height),
         }
     }
 
@@ -232,7 +232,7 @@ impl Fetcher {
         }
         let next = due(now, table, inventories).min_by_key(|entry| {
             let priority = self.priority_if_missed(table, entry.height());
-            let tries = if matches!(priority, Priority::Old(_)) { entry.failures } else { 0 };
+            let tries = if matches!(priority, Precedence::Old(_)) { entry.failures } else { 0 };
             (failures.get(&entry.header.fields().producer), tries, priority)
         });
         next.map(Entry::height)

@@ -108,7 +108,9 @@ impl Header {
         bytes.put_slice(&self.generators);
         bytes.put_slice(&self.hash.0);
         bytes.put_u16(self.hub.map_or(0, |hub| hub.climb_ms.get()));
-        self.hub.iter().for_each(|hub| bytes.put_slice(&hub.key.0));
+        if let Some(hub) = &self.hub {
+            bytes.put_slice(&hub.key.0);
+        }
         bytes.put_slice(&self.note);
         let digest = digest(&bytes);
         bytes.put_slice(&S::sign(identity.signing_key(), &digest));

@@ -106,7 +106,10 @@ impl Neighbourhood {
                 random_loss_in,
                 random_loss_out,
                 path_mbit: neighbour.rates.path_limit.map(in_mbit),
-                granted_mbit: link.grant.filter(|it| it.is_narrow).map(|it| in_mbit(it.bits_per_s)),
+                granted_mbit: link
+                    .grant
+                    .filter(|grant| grant.is_narrow)
+                    .map(|grant| in_mbit(grant.bits_per_s)),
                 bytes_in: link.bytes_in,
                 bytes_out: link.bytes_out,
                 trust: self.scores.trust(neighbour.id),

@@ -51,7 +51,8 @@ impl<B: Backend> Output<B> {
     ) {
         let (producer, height) = (first.fields().producer, first.height());
         if producer == second.fields().producer {
-            let [first, second] = [first, second].map(|it| Bytes::copy_from_slice(it.as_bytes()));
+            let [first, second] =
+                [first, second].map(|bytes| Bytes::copy_from_slice(bytes.as_bytes()));
             self.events.push_back(Event::Evidence { producer, height, first, second });
         }
         if first.hash() != second.hash() {
@@ -59,7 +60,9 @@ impl<B: Backend> Output<B> {
                 .push_back(Event::Disputed { height, hashes: [first.hash(), second.hash()] });
             for header in [first, second].map(SignedHeader::as_bytes) {
                 let frame = Frame::Header { age: None, header };
-                neighbours.iter().for_each(|(_, it)| self.uplink.queue_control(it.id, &frame));
+                neighbours
+                    .iter()
+                    .for_each(|(_, neighbour)| self.uplink.queue_control(neighbour.id, &frame));
             }
         }
     }

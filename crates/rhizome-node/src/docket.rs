@@ -120,9 +120,12 @@ impl Questions {
 
     fn poll(&mut self) -> Option<Question> {
         let cases = self.docket.cases.lock();
-        let unseen =
-            cases.values().flat_map(|cases| cases.iter().take_while(|it| it.number > self.seen));
-        let case = unseen.filter(|it| it.verdict == Admission::Later).min_by_key(|it| it.number)?;
+        let unseen = cases
+            .values()
+            .flat_map(|cases| cases.iter().take_while(|case| case.number > self.seen));
+        let case = unseen
+            .filter(|case| case.verdict == Admission::Later)
+            .min_by_key(|case| case.number)?;
         self.seen = case.number;
         Some(case.question.clone())
     }

@@ -121,9 +121,10 @@ impl Layout {
         let member = |node: &NodePlan| {
             let is_public = node.standing == Standing::Public;
             let address = if is_public { node.address.clone() } else { MemberAddress::default() };
-            match node.producer {
-                true => Member::producer(&node.identity, address, self.mtu),
-                false => Ok(Member::relay(&node.identity, address)),
+            if node.producer {
+                Member::producer(&node.identity, address, self.mtu)
+            } else {
+                Ok(Member::relay(&node.identity, address))
             }
         };
         let members = self.nodes.iter().filter(|node| node.standing != Standing::Follower);

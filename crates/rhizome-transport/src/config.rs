@@ -154,9 +154,9 @@ pub fn own_entry<'a>(
 /// a port number. Otherwise all of the host's addresses.
 fn default_listen_address(own: &MemberAddress, roster: &Roster) -> SocketAddr {
     let reaches_all = |listen: &SocketAddr| {
-        let same_version = |it: SocketAddr| it.is_ipv4() == listen.is_ipv4();
+        let same_version = |address: SocketAddr| address.is_ipv4() == listen.is_ipv4();
         let mut addresses = roster.ids().map(|id| &roster.member(id).address);
-        addresses.all(|it| it.is_none() || it.literal().iter().any(same_version))
+        addresses.all(|address| address.is_none() || address.literal().iter().any(same_version))
     };
     own.single()
         .filter(reaches_all)

@@ -174,7 +174,8 @@ impl Peers {
         };
         let cut_off = driver.host.holdings().cut_offs.iter().map(describe).collect();
         let neighbours = driver.mesh.peers();
-        let is_unlinked = |key: &PublicKey| neighbours.iter().all(|it| it.key != key.to_string());
+        let is_unlinked =
+            |key: &PublicKey| neighbours.iter().all(|neighbour| neighbour.key != key.to_string());
         let pins = driver.mesh.config().pins.iter().map(|pin| pin.key);
         Self { unlinked_pins: pins.filter(is_unlinked).collect(), neighbours, cut_off }
     }

@@ -155,7 +155,7 @@ impl<H: Host> Transport<H> {
     ) -> Result<Reloaded, ReloadError> {
         let entry = roster
             .iter()
-            .try_for_each(|it| crate::own_entry(&self.engine().identity, it).map(drop));
+            .try_for_each(|roster| crate::own_entry(&self.engine().identity, roster).map(drop));
         self.ask(move |driver| {
             let outcome = entry.map_err(Into::into).and_then(|()| driver.set_peers(roster, pins));
             driver.roster_error = outcome.as_ref().err().map(ToString::to_string);

@@ -79,12 +79,12 @@ impl Client {
         let config = self.config.as_ref().filter(|_| self.api.is_none());
         let api = config.map(Config::load).transpose()?.map(|config| config.api);
         let usual =
-            api.as_ref().map_or(format!("127.0.0.1:{DEFAULT_PORT}"), |it| it.address.to_string());
+            api.as_ref().map_or(format!("127.0.0.1:{DEFAULT_PORT}"), |api| api.address.to_string());
         let read = |file: &PathBuf| {
             fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))
         };
         let token = self.api_token_file.as_ref().map(read).transpose()?;
-        Ok((self.api.clone().unwrap_or(usual), token.or(api.and_then(|it| it.token))))
+        Ok((self.api.clone().unwrap_or(usual), token.or(api.and_then(|api| api.token))))
     }
 
     pub fn status(&self) -> anyhow::Result<Status> {

@@ -123,7 +123,8 @@ fn failure(old: &Sample, new: &Sample) -> Option<String> {
     if let Some(promise) = new.broken.iter().find(|promise| !old.broken.contains(promise)) {
         return Some(format!("{case}: seed {seed} now breaks `{promise}`"));
     }
-    let lost = FIGURES.iter().find(|it| (it.of)(old).is_some() && (it.of)(new).is_none())?;
+    let lost =
+        FIGURES.iter().find(|figure| (figure.of)(old).is_some() && (figure.of)(new).is_none())?;
     Some(format!("{case}: seed {seed} no longer has a finite {}", lost.name))
 }
 

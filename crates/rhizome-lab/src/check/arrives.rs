@@ -38,11 +38,13 @@ pub(super) fn missed<'a>(links: &Links, owed: &'a [Owed]) -> Vec<&'a Owed> {
         }
         deliveries.sort_by_key(|delivery| delivery.call.at);
         for period in busy_periods(links, &deliveries) {
-            let size = |it: &Queued| it.delivery.call.size;
-            let due: u64 = period.iter().filter(|it| it.is_due).map(size).sum();
-            let got: u64 = period.iter().filter(|it| it.delivery.happened()).map(size).sum();
-            let missed = period.iter().filter(|it| it.is_due && !it.delivery.happened());
-            let missed = missed.map(|it| it.delivery).find(|delivery| !delivery.promised);
+            let size = |queued: &Queued| queued.delivery.call.size;
+            let due: u64 = period.iter().filter(|queued| queued.is_due).map(size).sum();
+            let got: u64 =
+                period.iter().filter(|queued| queued.delivery.happened()).map(size).sum();
+            let missed =
+                period.iter().filter(|queued| queued.is_due && !queued.delivery.happened());
+            let missed = missed.map(|queued| queued.delivery).find(|delivery| !delivery.promised);
             breaches.extend(missed.filter(|_| got < due));
         }
     }
@@ -91,7 +93,8 @@ impl<'a> Links<'a> {
             let uplinks = running
                 .map(|(id, _)| history.caps(id, &second).map(|caps| caps.uplink_mbit).min())
                 .map(|mbit| f64::from(mbit.unwrap_or(u32::MAX)));
-            let (nodes, sum) = uplinks.fold((0, 0.0), |(nodes, sum), it| (nodes + 1, sum + it));
+            let (nodes, sum) =
+                uplinks.fold((0, 0.0), |(nodes, sum), uplink| (nodes + 1, sum + uplink));
             links.shared_uplink.push(sum / f64::from((nodes - 1).max(1)));
         }
         links

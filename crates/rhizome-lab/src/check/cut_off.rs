@@ -53,7 +53,8 @@ pub(super) fn judge(history: &History) -> Finding {
                 }
                 // A piece counts from the arrival of its manifest, and a framer gives half the nodes
                 // another. Nothing that the witness sees tells which half a node is in.
-                let mut calls = history.blocks.get(&height).into_iter().flat_map(|it| it.signed());
+                let mut calls =
+                    history.blocks.get(&height).into_iter().flat_map(|block| block.signed());
                 if calls.any(|call| history.frames(call.producer)) {
                     continue;
                 }

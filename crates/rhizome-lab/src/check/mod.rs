@@ -70,7 +70,9 @@ pub fn judge(mut records: Vec<Record>) -> Report {
     let (recovers, mut suspects) = recovers::judge(&history, &changes, &owed);
     if suspects.is_empty() {
         let is_broken = on_time.verdict == Verdict::Broken;
-        suspects.extend(owed.iter().filter(|it| !is_broken || it.promised && !it.graced));
+        suspects.extend(
+            owed.iter().filter(|delivery| !is_broken || delivery.promised && !delivery.graced),
+        );
     }
     let slowest = suspects.iter().min_by(|a, b| b.ms.total_cmp(&a.ms));
 

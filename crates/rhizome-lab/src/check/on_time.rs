@@ -14,7 +14,8 @@ const BLOCKS_FOR_P99: usize = 100;
 
 pub(super) fn judge(history: &History, owed: &[Owed]) -> Finding {
     let promised: Vec<_> = owed.iter().filter(|delivery| delivery.promised).collect();
-    let overall = spread(promised.iter().filter(|it| !it.graced).map(|delivery| delivery.ms));
+    let overall =
+        spread(promised.iter().filter(|delivery| !delivery.graced).map(|delivery| delivery.ms));
     let breaches = breaches(history, owed);
     let p99 = overall.map_or(String::new(), |spread| format!(", p99 {:.0} ms", spread.p99));
     let untried =

@@ -51,7 +51,7 @@ pub(super) fn judge(history: &History) -> Finding {
                 logs.entry(node).or_default().replaced = true;
                 // An old disk may hold what was asked for before, even from before a wipe, but an empty
                 // one cannot.
-                asked.extend(ever_asked.iter().filter(|it| it.0 == node));
+                asked.extend(ever_asked.iter().filter(|ask| ask.0 == node));
                 asked.retain(|&(asker, ..)| asker != node || disk != Disk::Empty);
             }
             Fact::LogOpened { node, cursor_refused } if history.is_honest(node) => {

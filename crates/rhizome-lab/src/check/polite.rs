@@ -9,11 +9,11 @@ use crate::report::{CrossTraffic, Finding, QueueUse};
 const MOST_DROPPED: f64 = 0.1;
 
 pub(super) fn judge(queues: &[QueueUse]) -> Finding {
-    let used: Vec<_> = queues.iter().filter(|it| it.later_blocks.bytes > 0).collect();
-    let percent = |it: &QueueUse| it.later_blocks.dropped_share() * 100.0;
-    let flooded = used.iter().filter(|it| it.later_blocks.dropped_share() > MOST_DROPPED);
-    let breaches = flooded.map(|it| format!("{} dropped {:.1} %", it.queue, percent(it)));
-    let most = used.first().map_or(0.0, |it| percent(it));
+    let used: Vec<_> = queues.iter().filter(|queue| queue.later_blocks.bytes > 0).collect();
+    let percent = |queue: &QueueUse| queue.later_blocks.dropped_share() * 100.0;
+    let flooded = used.iter().filter(|queue| queue.later_blocks.dropped_share() > MOST_DROPPED);
+    let breaches = flooded.map(|queue| format!("{} dropped {:.1} %", queue.queue, percent(queue)));
+    let most = used.first().map_or(0.0, |queue| percent(queue));
     let summary = format!("none of {} queues dropped more than {most:.1} %", used.len());
     finding(used.len(), breaches.collect(), summary, "no queue was watched after the third block")
 }
@@ -33,7 +33,8 @@ pub(super) fn queues(history: &History) -> Vec<QueueUse> {
         _ => None,
     });
     let mut uses: Vec<_> = uses.collect();
-    let drops = |it: &QueueUse| (it.later_blocks.dropped_share(), it.first_blocks.dropped_share());
+    let drops =
+        |queue: &QueueUse| (queue.later_blocks.dropped_share(), queue.first_blocks.dropped_share());
     uses.sort_by(|a, b| drops(b).partial_cmp(&drops(a)).expect("shares are numbers"));
     uses
 }

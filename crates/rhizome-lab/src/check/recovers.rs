@@ -94,8 +94,9 @@ pub(super) fn judge(history: &History, changes: &[Change], owed: &[Owed]) -> (Fi
         }
         culprits.extend(deliveries.iter().filter(|_| !found.is_empty()));
         let ended = history.when(change.at);
-        breaches
-            .extend(found.iter().map(|it| format!("after the disturbance until {ended}, {it}")));
+        breaches.extend(
+            found.iter().map(|breach| format!("after the disturbance until {ended}, {breach}")),
+        );
     }
     let summary =
         format!("{judged} deliveries after a disturbance, the slowest {slowest_ms:.0} ms");
@@ -127,7 +128,8 @@ fn is_in_envelope(history: &History, &Owed { call, node, .. }: &Owed, during: &R
 /// Each block must be on time by itself, however many others are.
 fn late_blocks(deliveries: &[Owed]) -> Vec<String> {
     let late = |block: &[Owed]| {
-        let (height, p99) = (block[0].height, spread(block.iter().map(|it| it.ms))?.p99);
+        let (height, p99) =
+            (block[0].height, spread(block.iter().map(|delivery| delivery.ms))?.p99);
         if p99.is_infinite() {
             return Some(format!("block {height} never reached some nodes"));
         }
@@ -189,7 +191,8 @@ fn due_refusals(history: &History) -> impl Iterator<Item = u64> {
 }
 
 fn honest_heights(history: &History) -> impl Iterator<Item = u64> {
-    let honest = history.blocks.iter().filter(|(_, it)| history.is_honest(it.first().producer));
+    let honest =
+        history.blocks.iter().filter(|(_, block)| history.is_honest(block.first().producer));
     honest.map(|(&height, _)| height)
 }
 
@@ -244,7 +247,8 @@ impl<'a> Backlog<'a> {
                 break;
             }
             let loss = self.history.worst_links(&(free_at..free_at)).0;
-            let through = |it| self.links.carried_by(it, free_at, overhead(loss) / LEAST_SHARE);
+            let through =
+                |delivery| self.links.carried_by(delivery, free_at, overhead(loss) / LEAST_SHARE);
             free_at = median(deliveries.iter().map(through)).unwrap_or(free_at);
         }
         free_at + DEADLINE

@@ -31,7 +31,9 @@ pub(super) fn judge(history: &History, links: &Links, owed: &[Owed]) -> Finding 
     let backlogs = backlogs(history, links, owed);
     let mut breaches = Vec::new();
     let mut least_share = f64::INFINITY;
-    for backlog in backlogs.iter().filter(|it| !history.has_faults(&(it.began..it.drained))) {
+    for backlog in
+        backlogs.iter().filter(|backlog| !history.has_faults(&(backlog.began..backlog.drained)))
+    {
         let began = history.when(backlog.began);
         let share = backlog.share_carried();
         least_share = least_share.min(share);
@@ -48,7 +50,8 @@ pub(super) fn judge(history: &History, links: &Links, owed: &[Owed]) -> Finding 
         }
     }
 
-    let heights: BTreeSet<_> = backlogs.iter().flat_map(|it| it.heights.iter().copied()).collect();
+    let heights: BTreeSet<_> =
+        backlogs.iter().flat_map(|backlog| backlog.heights.iter().copied()).collect();
     let busy = history.busy_time();
     let downlink = |node| history.caps(node, &busy).map(|caps| caps.downlink_mbit).min();
     let usual = median(history.honest().map(|(node, _)| downlink(node))).flatten();
@@ -60,9 +63,10 @@ pub(super) fn judge(history: &History, links: &Links, owed: &[Owed]) -> Finding 
         }
     }
 
-    let summary = match least_share.is_finite() {
-        true => format!("delivered {:.0} % of what the links can carry", least_share * 100.0),
-        false => format!("{} slower nodes got what their lines could carry", slower.len()),
+    let summary = if least_share.is_finite() {
+        format!("delivered {:.0} % of what the links can carry", least_share * 100.0)
+    } else {
+        format!("{} slower nodes got what their lines could carry", slower.len())
     };
     let cases = slower.len() + usize::from(least_share.is_finite());
     finding(cases, breaches, summary, "the links carried all that was offered")
@@ -111,8 +115,9 @@ fn backlogs(history: &History, links: &Links, owed: &[Owed]) -> Vec<Backlog> {
 
         let start = backlog.drained.max(block.signed().next().map_or(offered, |call| call.at));
         let overhead = overhead(history.worst_links(&(start..start + 1)).0);
-        let through = median(deliveries.iter().map(|it| links.carried_by(it, start, overhead)));
-        let delivered = median(deliveries.iter().map(|it| it.delivered_at()));
+        let through =
+            median(deliveries.iter().map(|delivery| links.carried_by(delivery, start, overhead)));
+        let delivered = median(deliveries.iter().map(|delivery| delivery.delivered_at()));
         let (through, delivered) = (through.unwrap_or(start).max(start), delivered.unwrap_or(0));
 
         free_at = free_at.max(due) + (through - start);

@@ -98,12 +98,16 @@ impl Audit {
         let mut findings = Vec::new();
         for bytes in self.manifests.get(&place)? {
             let manifest = Manifest::parse(&header, generation, bytes.clone());
-            let Some(manifest) = manifest.filter(|it| it.is_signed::<Ristretto>(&header)) else {
+            let Some(manifest) =
+                manifest.filter(|manifest| manifest.is_signed::<Ristretto>(&header))
+            else {
                 continue;
             };
             let commitments = &Ristretto::commitments(manifest.commitments(), shape)?;
             let (mut senders, mut claims) = (Vec::new(), Vec::new());
-            for exhibit in exhibits.iter().filter(|it| manifest.binding(&it.link_key) == it.binding)
+            for exhibit in exhibits
+                .iter()
+                .filter(|exhibit| manifest.binding(&exhibit.link_key) == exhibit.binding)
             {
                 match Ristretto::parse(&exhibit.piece, shape) {
                     Some(piece) => {

@@ -46,12 +46,14 @@ impl LabBackend for Ristretto {
     }
 
     fn shift(bytes: &mut [u8], width: usize, error: i16) {
-        edit(bytes, width, |elements| change(&mut elements[width - 1], |it| it + scalar(error)));
+        edit(bytes, width, |elements| {
+            change(&mut elements[width - 1], |element| element + scalar(error))
+        });
     }
 
     fn scale(payload: &mut [u8], width: usize, factor: i16) {
         edit(payload, width, |elements| {
-            elements.iter_mut().for_each(|bytes| change(bytes, |it| it * scalar(factor)));
+            elements.iter_mut().for_each(|bytes| change(bytes, |element| element * scalar(factor)));
         });
     }
 

@@ -50,8 +50,8 @@ impl<B: LabBackend> Tactic<B> for Fuzz {
                 frames[at] = [0, 0xff, 0x80, 0x7f, 0x20, 0x60, 0xa0, scene.rng.random()]
                     [scene.rng.random_range(0..8)];
             }
-            if Frame::parse(&frames).is_ok_and(|it| {
-                !matches!(it, Frame::Header { .. } | Frame::Query(_) | Frame::Offer { .. })
+            if Frame::parse(&frames).is_ok_and(|frame| {
+                !matches!(frame, Frame::Header { .. } | Frame::Query(_) | Frame::Offer { .. })
             }) {
                 return Some(Outgoing { frames, ..outgoing });
             }
@@ -89,7 +89,7 @@ impl Fuzz {
             let key = roster.member(PeerId(scene.rng.random_range(0..roster.len() as u32))).key;
             header.hub =
                 NonZeroU16::new(edge(scene, 0) as u16).map(|climb_ms| Hub { key, climb_ms });
-            let mut alike = self.headers.iter().filter(|it| it.height() == Height(height));
+            let mut alike = self.headers.iter().filter(|header| header.height() == Height(height));
             if let Some(other) = alike.next().filter(|_| scene.rng.random()) {
                 header.hash = other.hash();
             }

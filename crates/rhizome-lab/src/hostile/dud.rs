@@ -172,7 +172,8 @@ impl<B: LabBackend> Tactic<B> for Evict {
         let Some((latest, _)) = &scene.latest else { return };
         let accomplices = &scene.accomplices;
         let leads = accomplices.keys().next() == Some(&scene.me);
-        let is_honest = accomplices.values().all(|it| it.key() != latest.fields().producer);
+        let is_honest =
+            accomplices.values().all(|accomplice| accomplice.key() != latest.fields().producer);
         let is_time =
             latest.height() > Height(self.struck) && scene.block_age() >= Some(Self::STRIKE_AT);
         if !(leads && is_honest && is_time) {

@@ -48,7 +48,8 @@ pub(super) struct ForgeManifests;
 impl<B: LabBackend> Tactic<B> for ForgeManifests {
     fn hear(&mut self, scene: &mut Scene<B>, _: PeerId, frame: &mut Frame<'_>) {
         let &mut Frame::Manifest { height, tag, generation, manifest } = frame else { return };
-        let Some(geometry) = scene.mesh.header(height).map(|it| it.fields().geometry) else {
+        let Some(geometry) = scene.mesh.header(height).map(|header| header.fields().geometry)
+        else {
             return;
         };
         let generation = usize::from(generation.wrapping_add(LEAD)) % geometry.generations();
@@ -93,7 +94,7 @@ impl<B: LabBackend> Tactic<B> for Misbind {
         // Its uplink has room for about four generations a tick, so it picks on two neighbours.
         let victims = scene.neighbours().into_iter();
         let victims: Vec<_> =
-            victims.filter(|&it| !scene.config.roster.member(it).producer).collect();
+            victims.filter(|&peer| !scene.config.roster.member(peer).producer).collect();
         for generation in (*next..geometry.generations()).take(2) {
             *next = generation + 1;
             let shape = Shape::of(geometry, generation);

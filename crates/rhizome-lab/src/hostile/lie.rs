@@ -47,7 +47,9 @@ pub(super) struct ClaimAge;
 impl<B: LabBackend> Tactic<B> for ClaimAge {
     fn hear(&mut self, scene: &mut Scene<B>, _: PeerId, frame: &mut Frame<'_>) {
         let &mut Frame::Header { age: Some(_), header } = frame else { return };
-        if SignedHeader::parse(header).is_ok_and(|it| scene.mesh.header(it.height()).is_none()) {
+        if SignedHeader::parse(header)
+            .is_ok_and(|header| scene.mesh.header(header.height()).is_none())
+        {
             // It gains on honest relays by not checking the signature, and by sending copies.
             for peer in scene.neighbours().repeat(HEADER_COPIES) {
                 scene.send(peer, &Frame::Header { age: Some(FALSE_AGE), header });
@@ -176,9 +178,10 @@ impl<B: LabBackend> Tactic<B> for Flap {
             return;
         }
         self.offering = !self.offering;
-        let entry = match self.offering {
-            true => Advertised::Offer { distance: 0, hops: 0 },
-            false => Advertised::Nothing,
+        let entry = if self.offering {
+            Advertised::Offer { distance: 0, hops: 0 }
+        } else {
+            Advertised::Nothing
         };
         for advert in adverts(scene, entry) {
             for peer in scene.neighbours() {

@@ -76,7 +76,9 @@ impl<B: LabBackend> Tactic<B> for PolluteSurplus {
         // On another session they would name no manifest, so nobody could examine them.
         self.sent.retain(|(_, run, key)| scene.mesh.overlay().binding_key(run.peer) == *key);
         let is_whole = |(head, run, _): &(PieceHead, Outgoing, _)| {
-            scene.shape(head).is_some_and(|it| scene.have(run.peer, head).is_complete(it.pieces))
+            scene
+                .shape(head)
+                .is_some_and(|shape| scene.have(run.peer, head).is_complete(shape.pieces))
         };
         let whole = self.sent.iter().position(is_whole);
         if let Some((head, mut run, _)) = whole.and_then(|index| self.sent.remove(index))

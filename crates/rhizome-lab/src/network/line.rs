@@ -41,7 +41,7 @@ impl Line {
 
     /// The start, and each time at which its rate or its cross traffic changes.
     pub fn changes(&self) -> BTreeSet<Duration> {
-        let flows = self.cross_traffic.iter().flat_map(|it| [it.during.start, it.during.end]);
+        let flows = self.cross_traffic.iter().flat_map(|flow| [flow.during.start, flow.during.end]);
         let rates = self.later_mbit.iter().map(|&(at, _)| at);
         flows.chain(rates).chain([Duration::ZERO]).collect()
     }

@@ -93,7 +93,12 @@ impl Network {
     #[inline]
     pub fn leg(&self, from: NodeId, to: NodeId, passed: usize) -> Leg {
         let whole = self.delay_ns(from, to);
-        let crossed = || self.bottlenecks.iter().enumerate().filter(|it| it.1.is_between(from, to));
+        let crossed = || {
+            self.bottlenecks
+                .iter()
+                .enumerate()
+                .filter(|bottleneck| bottleneck.1.is_between(from, to))
+        };
         let legs = crossed().count() as u64 + 1;
         let least = whole.min(LOCAL_NS) / legs;
         let mut stops = crossed().zip(1..).map(|((index, bottleneck), number)| {

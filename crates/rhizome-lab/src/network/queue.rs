@@ -37,7 +37,8 @@ struct CrossFlow {
 
 impl Queue {
     pub(super) fn new(plan: &Plan, id: QueueId, line: &Line) -> Self {
-        let published = |index: usize| plan.blocks.get(index).map_or(u64::MAX, |it| nanos(it.at));
+        let published =
+            |index: usize| plan.blocks.get(index).map_or(u64::MAX, |block| nanos(block.at));
         let flows = line.cross_traffic.iter().map(|flow| CrossFlow {
             kind: flow.kind,
             sender: Sender::new(flow),

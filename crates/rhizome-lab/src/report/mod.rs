@@ -235,7 +235,8 @@ impl Report {
     pub fn explain(&mut self, traces: Result<&Traces, &ExplainError>) {
         let Some((height, node)) = self.slowest else { return };
         let explained = traces.map_err(ToString::to_string).and_then(|traces| {
-            let explanation = traces.explain(height, Some(node)).map_err(|it| it.to_string())?;
+            let explanation =
+                traces.explain(height, Some(node)).map_err(|error| error.to_string())?;
             Ok(Explained { picture: Picture::new(traces, &explanation).to_string(), explanation })
         });
         match explained {
@@ -249,7 +250,7 @@ impl Report {
     }
 
     fn explanation_of_lateness(&self) -> Option<&Explanation> {
-        self.explained.as_ref().filter(|_| self.was_late()).map(|it| &it.explanation)
+        self.explained.as_ref().filter(|_| self.was_late()).map(|explained| &explained.explanation)
     }
 
     /// The run in one sentence. It has `Held` only if blocks were judged for time and none went
@@ -297,11 +298,11 @@ impl Report {
                 "longest_wait_ms": offered.longest_wait_us as f64 / 1e3,
             })
         };
-        let queues = self.notable_queues().map(|it| {
+        let queues = self.notable_queues().map(|queue| {
             json!({
-                "queue": it.queue.to_string(),
-                "first_blocks": offered(it.first_blocks),
-                "later_blocks": offered(it.later_blocks),
+                "queue": queue.queue.to_string(),
+                "first_blocks": offered(queue.first_blocks),
+                "later_blocks": offered(queue.later_blocks),
             })
         });
         json!({
@@ -347,10 +348,10 @@ impl Report {
     /// Every shared queue, and the few at nodes' own lines that dropped most.
     fn notable_queues(&self) -> impl Iterator<Item = &QueueUse> {
         let mut own = 0;
-        self.queues.iter().filter(move |it| {
-            let is_shared = matches!(it.queue, QueueId::Shared(_));
+        self.queues.iter().filter(move |queue| {
+            let is_shared = matches!(queue.queue, QueueId::Shared(_));
             own += usize::from(!is_shared);
-            let dropped = it.first_blocks.dropped_bytes + it.later_blocks.dropped_bytes;
+            let dropped = queue.first_blocks.dropped_bytes + queue.later_blocks.dropped_bytes;
             is_shared || (own <= OWN_QUEUES_LISTED && dropped > 0)
         })
     }

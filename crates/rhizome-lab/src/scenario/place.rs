@@ -199,7 +199,7 @@ impl<'a> Placement<'a> {
         for (member, dealt) in members.iter().zip(mix().iter().cycle()) {
             self.ungrouped.remove(member);
             let kind =
-                group.hostile.as_deref().map(|it| if it == Role::MIXED { dealt } else { it });
+                group.hostile.as_deref().map(|name| if name == Role::MIXED { dealt } else { name });
             let hostile = kind.map(|kind| self.hostile_role(*member, kind, target)).transpose()?;
             let node = &mut self.nodes[*member as usize];
             node.city = city.unwrap_or(node.city);

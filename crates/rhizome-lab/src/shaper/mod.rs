@@ -139,7 +139,7 @@ impl Shaper {
         ports
             .iter()
             .flat_map(own)
-            .chain(bottlenecks.iter().flat_map(|it| lock(it).facts()))
+            .chain(bottlenecks.iter().flat_map(|bottleneck| lock(bottleneck).facts()))
             .collect()
     }
 

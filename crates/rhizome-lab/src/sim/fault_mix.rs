@@ -248,7 +248,8 @@ impl Draw {
         let at_s = self.rng.random_range(-5.0..blocks as f64 * BLOCK_INTERVAL_S);
         let for_s = self.pick(&[Some(1.0), Some(6.0), None]);
         let shared = bottlenecks.choose(&mut self.rng).filter(|_| self.rng.random_bool(0.7));
-        let (shared, nodes) = (shared.map(|it| it.name.clone()), selection(&self.some_nodes()));
+        let (shared, nodes) =
+            (shared.map(|bottleneck| bottleneck.name.clone()), selection(&self.some_nodes()));
         let mbit = self.pick(&[50, 100, 200]);
         let kind = match (self.rng.random(), shared) {
             (true, Some(name)) => FaultKind::Bottleneck { name, mbit },

@@ -112,7 +112,8 @@ impl<B: LabBackend> Process<B> {
 
     /// What its flight recorder holds, timed from the start of the run.
     pub fn trace(&self) -> Trace {
-        let [run, own] = [self.started.0, self.started.1].map(|it| (it.as_nanos() / 1000) as i64);
+        let [run, own] =
+            [self.started.0, self.started.1].map(|time| (time.as_nanos() / 1000) as i64);
         self.mesh.recorder().snapshot(run - own)
     }
 

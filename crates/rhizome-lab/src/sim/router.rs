@@ -41,7 +41,8 @@ impl<'a> Router<'a> {
     /// Datagrams go on one by one. Gathering them would make the run depend on where the engine
     /// happens to cut time.
     fn run(&mut self, end: Time, buffers: &mut Buffers, post: &mut Post<Burst>) {
-        while let Some(mut first) = self.inbox.peek_mut().filter(|it| it.0.arrives() < end) {
+        while let Some(mut first) = self.inbox.peek_mut().filter(|packet| packet.0.arrives() < end)
+        {
             let burst = &mut first.0;
             let arrives = burst.arrives().as_nanos();
             if let Some(left) = self.queue.pass(arrives, burst.wire_size() + IP_OVERHEAD) {
@@ -93,7 +94,9 @@ impl<B: LabBackend> Actor for Station<'_, B> {
     fn due(&self) -> Time {
         match self {
             Self::Host(host) => host.due(),
-            Self::Router(router) => router.inbox.peek().map_or(Time::MAX, |it| it.0.arrives()),
+            Self::Router(router) => {
+                router.inbox.peek().map_or(Time::MAX, |packet| packet.0.arrives())
+            }
         }
     }
 
@@ -121,8 +124,10 @@ pub(super) fn least_delays(plan: &Plan, network: &Network) -> Vec<Vec<u64>> {
     }
     // Nodes in one city behind the same bottlenecks have the same paths, so one stands for all.
     let sort = |&node: &NodeId| {
-        let sides =
-            plan.bottlenecks.iter().map(|it| (it.from.contains(node), it.to.contains(node)));
+        let sides = plan
+            .bottlenecks
+            .iter()
+            .map(|bottleneck| (bottleneck.from.contains(node), bottleneck.to.contains(node)));
         (plan.node(node).city, sides.collect::<Vec<_>>())
     };
     let mut examples: Vec<_> = plan.ids().collect();

@@ -85,7 +85,8 @@ impl Store {
         let (held, lost) = delivered.cloned().partition(|header: &Header| {
             self.blocks.get(&header.name()).is_some_and(|(_, health)| *health != Health::Damaged)
         });
-        let with_bytes = |it: &Header| Some((it.clone(), self.signed.get(&it.height)?.clone()));
+        let with_bytes =
+            |header: &Header| Some((header.clone(), self.signed.get(&header.height)?.clone()));
         let unfinished = self.ledger.unfinished().filter_map(with_bytes).collect();
         let (neighbours, rates) = (self.neighbours.clone(), self.rates);
         let was_given_position = self.was_given_position;
@@ -261,13 +262,15 @@ impl Store {
         let entry = self.ledger.advance(&mut self.position).expect("the reader is never behind");
         let node = self.node;
         self.log.extend(entry.map(|entry| match entry {
-            Entry::Delivered(it) => {
-                let (size, hash) = (it.size as u64, Hash(it.hash.0));
-                Fact::Delivered { node, seq: it.seq, height: it.height, size, hash }
+            Entry::Delivered(delivered) => {
+                let (size, hash) = (delivered.size as u64, Hash(delivered.hash.0));
+                Fact::Delivered { node, seq: delivered.seq, height: delivered.height, size, hash }
             }
-            Entry::Disputed(it) => {
-                Fact::Disputed { node, height: it.height, hashes: it.hashes.map(|it| Hash(it.0)) }
-            }
+            Entry::Disputed(disputed) => Fact::Disputed {
+                node,
+                height: disputed.height,
+                hashes: disputed.hashes.map(|hash| Hash(hash.0)),
+            },
             Entry::Gap(gap) => Fact::Gap { node, from: gap.from, to: gap.to },
         }));
     }

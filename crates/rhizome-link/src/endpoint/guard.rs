@@ -88,10 +88,11 @@ impl Guard {
             return if affordable { Admission::Challenge { cookie } } else { Admission::Ignore };
         }
         while self.served.pop_front_if(|(at, _)| now - *at >= PEER_INTERVAL).is_some() {}
-        let (caller, budget) = match contact.addresses.iter().any(|listed| listed.ip() == from.ip())
-        {
-            true => (Caller::Member(contact.peer), &mut self.proven),
-            false => (Caller::Unlisted(from.ip()), &mut self.unlisted),
+        let is_listed = contact.addresses.iter().any(|listed| listed.ip() == from.ip());
+        let (caller, budget) = if is_listed {
+            (Caller::Member(contact.peer), &mut self.proven)
+        } else {
+            (Caller::Unlisted(from.ip()), &mut self.unlisted)
         };
         if self.served.iter().any(|&(_, served)| served == caller) || !budget.take(now) {
             return Admission::Ignore;

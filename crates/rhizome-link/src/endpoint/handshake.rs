@@ -174,8 +174,10 @@ impl Handshakes {
         if self.key > link_key && self.is_dialling(peer) {
             return Ok(());
         }
-        let known =
-            self.responses.iter_mut().find(|it| it.mac1 == mac1 && it.link.address() == from);
+        let known = self
+            .responses
+            .iter_mut()
+            .find(|response| response.mac1 == mac1 && response.link.address() == from);
         let reply = if let Some(known) = known {
             known.repeats_left = known.repeats_left.checked_sub(1).ok_or(Dropped::Overload)?;
             Message::Response { mac1, answer: known.answer }
@@ -233,23 +235,24 @@ impl Handshakes {
         header: Header,
         datagram: &'a mut [u8],
     ) -> Result<Confirmed<'a>, Dropped> {
-        let (first_packet, mut link, since, greeting) =
-            if let Some(at) = self.responses.iter().position(|it| it.index == header.index) {
-                let opened = self.responses[at].link.open(now, from, header, datagram)?;
-                let response = self.responses.remove(at).ok_or(Dropped::NoSession)?;
-                (opened, response.link, response.since, Some(response.greeting))
-            } else {
-                let at = self.dials.iter().position(|dial| dial.index == header.index);
-                let at = at.ok_or(Dropped::NoSession)?;
-                let Stage::Confirming { link, .. } = &mut self.dials[at].stage else {
-                    return Err(Dropped::NoSession);
-                };
-                let opened = link.open(now, from, header, datagram)?;
-                let Stage::Confirming { link, since } = self.dials.remove(at).stage else {
-                    return Err(Dropped::NoSession);
-                };
-                (opened, link, since, None)
+        let (first_packet, mut link, since, greeting) = if let Some(at) =
+            self.responses.iter().position(|response| response.index == header.index)
+        {
+            let opened = self.responses[at].link.open(now, from, header, datagram)?;
+            let response = self.responses.remove(at).ok_or(Dropped::NoSession)?;
+            (opened, response.link, response.since, Some(response.greeting))
+        } else {
+            let at = self.dials.iter().position(|dial| dial.index == header.index);
+            let at = at.ok_or(Dropped::NoSession)?;
+            let Stage::Confirming { link, .. } = &mut self.dials[at].stage else {
+                return Err(Dropped::NoSession);
             };
+            let opened = link.open(now, from, header, datagram)?;
+            let Stage::Confirming { link, since } = self.dials.remove(at).stage else {
+                return Err(Dropped::NoSession);
+            };
+            (opened, link, since, None)
+        };
         link.establish(now, now - since);
         Ok(Confirmed { link, greeting, first_packet })
     }

@@ -153,7 +153,8 @@ impl Backend for Ristretto {
 
     fn restore(header: &SignedHeader, held: &[Option<Share>]) -> Option<Vec<(usize, Share)>> {
         let restored = codec::restore(header.fields().geometry, held).ok()?.into_iter();
-        let share = |it: codec::Share| Share { chunk: it.chunk.into(), note: it.note.into() };
+        let share =
+            |share: codec::Share| Share { chunk: share.chunk.into(), note: share.note.into() };
         Some(restored.map(|(generation, restored)| (generation, share(restored))).collect())
     }
 

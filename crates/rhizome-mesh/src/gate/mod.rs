@@ -40,7 +40,7 @@ const MAX_WAITING: usize = MAX_HEIGHTS;
 const LIVE_IF_WITHIN: Duration = Duration::from_millis(1500);
 
 /// A height, and the digest of a header for it.
-type Key = (Height, [u8; 32]);
+type HeaderKey = (Height, [u8; 32]);
 
 struct Waiting {
     header: SignedHeader,
@@ -57,10 +57,10 @@ pub(crate) struct Gate {
     judge: Option<Arc<dyn Judge>>,
     /// The headers that workers are verifying, and who sent them.
     verifying: Vec<(PeerId, SignedHeader)>,
-    waiting: BTreeMap<Key, Waiting>,
+    waiting: BTreeMap<HeaderKey, Waiting>,
     /// Where [`poll_admitted`](Self::poll_admitted) resumes. `None` once it has been through all the
     /// headers.
-    cursor: Option<Bound<Key>>,
+    cursor: Option<Bound<HeaderKey>>,
 }
 
 impl Gate {
@@ -257,6 +257,6 @@ fn acknowledge<B: Backend>(
     }
 }
 
-fn key_of(header: &SignedHeader) -> Key {
+fn key_of(header: &SignedHeader) -> HeaderKey {
     (header.height(), *header.digest())
 }

@@ -85,7 +85,8 @@ impl<B: Backend> Job<B> {
                 Outcome::Manifest { from, block, generation, found }
             }
             Task::Verify { challenge, suspects } => {
-                let mut senders: Vec<_> = suspects.iter().map(|it| it.origin.sender).collect();
+                let mut senders: Vec<_> =
+                    suspects.iter().map(|suspect| suspect.origin.sender).collect();
                 senders.dedup();
                 Outcome::Verified { senders, verdicts: verify::verify(&challenge, suspects) }
             }

@@ -85,7 +85,7 @@ impl Searches {
 
     /// Ends the search for a block, which this node has or no longer wants.
     pub fn end(&mut self, now: Time, name: BlockName, block: Option<&Block>) {
-        let is_own = self.by_name.get_mut(&name).is_some_and(|it| it.end_own(now));
+        let is_own = self.by_name.get_mut(&name).is_some_and(|search| search.end_own(now));
         self.ended.extend(is_own.then(|| Fetched { name, block: block.cloned() }));
     }
 
@@ -127,15 +127,17 @@ impl Searches {
         Sender { slot, id: sender }: Sender,
         Query { name, flood }: Query,
     ) -> Result<(), Forged> {
-        let is_seeker = flood.is_none_or(|it| config.roster.id(&it.asker) == Some(sender));
-        let flood = flood.filter(|_| self.by_name.get(&name).is_none_or(|it| !it.is_flooded()));
+        let is_seeker = flood.is_none_or(|flood| config.roster.id(&flood.asker) == Some(sender));
+        let flood =
+            flood.filter(|_| self.by_name.get(&name).is_none_or(|search| !search.is_flooded()));
         let flood = match flood {
             Some(flood) => self.floods.charge::<B>(now, config, slot, (name, flood))?,
             None => None,
         };
-        let is_checked = self.by_name.get(&name).is_some_and(|it| !it.needs_lookup());
-        let reads = self.reads.get_mut(slot).filter(|it| !is_checked && it.available(now) > 0);
-        let may_look = reads.map(|it| it.spend(now, LOOKUP_BYTES)).is_some();
+        let is_checked = self.by_name.get(&name).is_some_and(|search| !search.needs_lookup());
+        let reads =
+            self.reads.get_mut(slot).filter(|reads| !is_checked && reads.available(now) > 0);
+        let may_look = reads.map(|reads| reads.spend(now, LOOKUP_BYTES)).is_some();
         if self.contains(name)
             || (self.by_name.len() < MAX_SEARCHES && (may_look || flood.is_some()))
         {
@@ -158,7 +160,7 @@ impl Searches {
         header: SignedHeader,
     ) -> Result<Option<BlockName>, Forged> {
         let name = header.name();
-        let search = self.by_name.get_mut(&name).filter(|it| it.takes_offer(slot, hops));
+        let search = self.by_name.get_mut(&name).filter(|search| search.takes_offer(slot, hops));
         let Some(search) = search.filter(|_| header.fields().can_travel(&config.roster)) else {
             return Ok(None);
         };
@@ -192,11 +194,11 @@ impl Searches {
     ) -> Option<BlockName> {
         let names = [[0; 32], [0xff; 32]].map(|hash| BlockName { height, hash: BlockHash(hash) });
         let mut at_height = self.by_name.range(names[0]..=names[1]);
-        let (&name, search) = at_height.find(|(_, it)| it.has_offered(slot, tag))?;
+        let (&name, search) = at_height.find(|(_, search)| search.has_offered(slot, tag))?;
         let has_room = || {
-            let relayed = self.by_name.values().filter_map(|it| it.relaying_for(now));
+            let relayed = self.by_name.values().filter_map(|search| search.relaying_for(now));
             relayed.clone().count() < MAX_RELAYED
-                && relayed.filter(|&it| it == slot).count() < MAX_RELAYED_FOR_ONE
+                && relayed.filter(|&asker| asker == slot).count() < MAX_RELAYED_FOR_ONE
         };
         if search.is_held() || search.relaying_for(now).is_some() || has_room() {
             self.by_name.get_mut(&name)?.record_request(now, slot);
@@ -210,7 +212,9 @@ impl Searches {
         let reader = search.end_lookup();
         if let Some(block) = block {
             let reads = reader.and_then(|slot| self.reads.get_mut(slot));
-            reads.into_iter().for_each(|it| it.spend(now, block.header.block_len()));
+            if let Some(reads) = reads {
+                reads.spend(now, block.header.block_len());
+            }
             self.end(now, name, Some(block));
         }
         self.by_name.get(&name).is_some_and(Search::has_askers)

@@ -284,14 +284,15 @@ impl Search {
 
     /// Whether this node may have offered a neighbour the block under this header.
     pub fn has_offered(&self, slot: Slot, tag: Tag) -> bool {
-        let mut headers = self.held.iter().chain(self.offers.values().map(|it| &it.header));
+        let mut headers = self.held.iter().chain(self.offers.values().map(|offer| &offer.header));
         self.askers.contains(slot) && headers.any(|header| header.tag() == tag)
     }
 
     pub fn send_offers(&mut self, now: Time, neighbours: &Neighbours, uplink: &mut Uplink) {
         let nearest = self.offers.values().min_by_key(|offer| offer.hops);
         let held = self.held.as_ref().map(|header| (0, header));
-        let Some((hops, header)) = held.or(nearest.map(|it| (it.hops + 1, &it.header))) else {
+        let Some((hops, header)) = held.or(nearest.map(|offer| (offer.hops + 1, &offer.header)))
+        else {
             return;
         };
         let mut to = std::mem::take(&mut self.unanswered);
@@ -341,19 +342,24 @@ impl Search {
         }
         // Every node on a slow path sees it as slow, so only the node whose host asked tries
         // another. A relay does so only if nothing comes at all.
-        let is_needed = match is_own {
-            true => pace != Pace::OnCourse,
-            false => pace == Pace::Still && self.upstream.len() < MAX_UPSTREAM,
+        let is_needed = if is_own {
+            pace != Pace::OnCourse
+        } else {
+            pace == Pace::Still && self.upstream.len() < MAX_UPSTREAM
         };
         let may_add = is_needed && self.widened_at.is_none_or(|at| now - at >= STARTS_WITHIN);
-        let untried =
-            self.offers.iter().filter(|&(slot, it)| it.hops > 0 && !self.upstream.contains(slot));
-        if let Some((slot, _)) = untried.min_by_key(|(_, it)| it.hops).filter(|_| may_add) {
+        let untried = self
+            .offers
+            .iter()
+            .filter(|&(slot, offer)| offer.hops > 0 && !self.upstream.contains(slot));
+        if let Some((slot, _)) = untried.min_by_key(|(_, offer)| offer.hops).filter(|_| may_add) {
             self.upstream.insert(slot);
             self.widened_at = Some(now);
         }
-        let chosen =
-            self.offers.iter().filter(|&(slot, it)| it.hops == 0 || self.upstream.contains(slot));
+        let chosen = self
+            .offers
+            .iter()
+            .filter(|&(slot, offer)| offer.hops == 0 || self.upstream.contains(slot));
         let pull = |(slot, offer): (Slot, &Offer)| {
             let from = self.seekers.iter().chain([slot]).collect();
             Some(Pull { header: offer.header.clone(), generators: offer.generators.clone()?, from })

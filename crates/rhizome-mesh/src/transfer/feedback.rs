@@ -35,9 +35,10 @@ pub(crate) fn queue_feedback(
 pub(crate) fn ranks_at_rest(header: &SignedHeader, is_held: bool) -> Vec<RankReport> {
     let geometry = header.fields().geometry;
     let complete = |generation| RankReport::new(geometry.pieces(generation), true, false);
-    match is_held {
-        true => (0..geometry.sources()).map(complete).collect(),
-        false => vec![RankReport::default(); geometry.generations()],
+    if is_held {
+        (0..geometry.sources()).map(complete).collect()
+    } else {
+        vec![RankReport::default(); geometry.generations()]
     }
 }
 
@@ -46,7 +47,7 @@ pub(super) fn ranks<B: Backend>(block: &Assembly<B>) -> Vec<RankReport> {
     let mut reports = block.reports().to_vec();
     if block.has_false_parity() {
         // Counting that parity, peers would think that this node has enough, and stop answering.
-        for parity in (block.sources()..reports.len()).filter(|&it| block.is_complete(it)) {
+        for parity in (block.sources()..reports.len()).filter(|&index| block.is_complete(index)) {
             reports[parity] = RankReport::default();
         }
     }

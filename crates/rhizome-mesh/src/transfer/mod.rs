@@ -35,7 +35,7 @@ use rhizome_link::{PeerId, Time};
 use rhizome_overlay::MAX_NEIGHBOURS;
 use rhizome_trace as trace;
 
-use self::assembly::{Arrival, Change};
+use self::assembly::{Arrival, Completion};
 pub(crate) use self::assembly::{Assembly, Stage};
 use self::availability::Availability;
 pub(crate) use self::download::Review;
@@ -249,7 +249,7 @@ impl<B: Backend> Transfer<B> {
         if !self.assembly.is_own() {
             self.download.subscribe(&View::new(now, &self.assembly, &self.availability, around));
         } else if self.assembly.is_borrowing() {
-            (0..self.assembly.generations().len()).for_each(|it| self.climb(now, it, around));
+            (0..self.assembly.generations().len()).for_each(|index| self.climb(now, index, around));
         }
         // A subscriber that has fallen silent may have restarted and found a full set of other
         // neighbours.
@@ -290,7 +290,9 @@ impl<B: Backend> Transfer<B> {
         self.availability.leave(slot);
         self.download.leave(slot);
         self.upload.leave(slot);
-        self.seeding.iter_mut().for_each(|seeding| seeding.leave(slot));
+        if let Some(seeding) = &mut self.seeding {
+            seeding.leave(slot);
+        }
         if let Some(spread) = &mut self.spread {
             spread.leave(slot);
         }
@@ -416,9 +418,10 @@ impl<B: Backend> Transfer<B> {
         };
         let (block, shape, rows) = (self.assembly.id(), state.shape(), rows.to_vec());
         let task = Task::Decode { block, generation, shape, rows };
-        match self.is_requested(generation) {
-            true => out.tasks.push_front(task),
-            false => out.tasks.push_back(task),
+        if self.is_requested(generation) {
+            out.tasks.push_front(task);
+        } else {
+            out.tasks.push_back(task);
         }
     }
 
@@ -796,8 +799,8 @@ impl<B: Backend> Transfer<B> {
         View::new(now, &self.assembly, &self.availability, around)
     }
 
-    fn apply(&mut self, now: Time, generation: usize, change: Change, around: &Neighbourhood) {
-        if change != Change::Same {
+    fn apply(&mut self, now: Time, generation: usize, change: Completion, around: &Neighbourhood) {
+        if change != Completion::Unchanged {
             let view = View::new(now, &self.assembly, &self.availability, around);
             self.download.handle_change(&view, generation, change);
         }
@@ -847,7 +850,8 @@ impl<B: Backend> Transfer<B> {
 
     /// Has a generation go on towards the root, unasked.
     fn climb(&mut self, now: Time, generation: usize, around: &Neighbourhood) {
-        let parent = self.view(now, around).forest.and_then(|it| it.parent(generation % STRIPES));
+        let parent =
+            self.view(now, around).forest.and_then(|forest| forest.parent(generation % STRIPES));
         if let Some(parent) = parent.filter(|&slot| self.availability.expecting().contains(slot)) {
             self.availability.record_climbs_to(parent, generation);
         }

@@ -181,9 +181,12 @@ impl Seeding {
         let usual_rtt_ms = usual_rtt_ms(view);
         for (slot, neighbour) in view.neighbours.iter() {
             let limit = usual_rtt_ms + RELAYING_MS + in_ms(neighbour.link.rtt + view.slowdown());
-            let verdict = |copy: &FirstCopy| match copy.escaped {
-                true => -1,
-                false => i32::from(copy.is_written_off(view) || in_ms(view.now - copy.at) > limit),
+            let verdict = |copy: &FirstCopy| {
+                if copy.escaped {
+                    -1
+                } else {
+                    i32::from(copy.is_written_off(view) || in_ms(view.now - copy.at) > limit)
+                }
             };
             let stuck: i32 = self.first_copies_to(view, slot).map(verdict).sum();
             self.failing.set(slot, stuck >= 2 || view.is_out(slot));
@@ -285,8 +288,9 @@ impl Seeding {
     /// `HALF_RELIABLE_MS / (HALF_RELIABLE_MS + its score's penalty)`.
     fn reliability<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> f32 {
         let neighbour = view.neighbours.get(slot).filter(|_| !self.failing.contains(slot));
-        neighbour
-            .map_or(0.0, |it| HALF_RELIABLE_MS / (HALF_RELIABLE_MS + view.scores.penalty(it.id)))
+        neighbour.map_or(0.0, |neighbour| {
+            HALF_RELIABLE_MS / (HALF_RELIABLE_MS + view.scores.penalty(neighbour.id))
+        })
     }
 
     /// The first copies of a first hop's own stripes. Any others have no tree to spread by.
@@ -296,14 +300,14 @@ impl Seeding {
         slot: Slot,
     ) -> impl Iterator<Item = &FirstCopy> {
         let own = (0..self.sources)
-            .filter(move |&generation| view.first_hop(generation).is_none_or(|it| it == slot));
+            .filter(move |&generation| view.first_hop(generation).is_none_or(|hop| hop == slot));
         let copies = own.filter_map(|generation| self.first_copies[generation].as_ref());
         copies.filter(move |copy| copy.to == Some(slot))
     }
 
     /// How long a first hop's generations took to spread, if it had enough to be judged on.
     fn mean_spread_ms<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> Option<f32> {
-        let took = |it: &FirstCopy| in_ms(it.spread_at.unwrap_or(view.now) - it.at);
+        let took = |copy: &FirstCopy| in_ms(copy.spread_at.unwrap_or(view.now) - copy.at);
         let count = self.first_copies_to(view, slot).count();
         let sum: f32 = self.first_copies_to(view, slot).map(took).sum();
         (count >= FEWEST_JUDGED).then(|| sum / count as f32)

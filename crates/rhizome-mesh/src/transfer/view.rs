@@ -184,10 +184,12 @@ impl<'a, B: Backend> View<'a, B> {
 
     /// The first hop of a generation's stripe, if this node is the producer.
     pub fn first_hop(&self, generation: usize) -> Option<Slot> {
-        match self.block.is_borrowing() {
-            _ if !self.block.is_own() => None,
-            true => self.peers.climbs_to(generation),
-            false => self.forest?.first_hop(generation % STRIPES),
+        if !self.block.is_own() {
+            None
+        } else if self.block.is_borrowing() {
+            self.peers.climbs_to(generation)
+        } else {
+            self.forest?.first_hop(generation % STRIPES)
         }
     }
 

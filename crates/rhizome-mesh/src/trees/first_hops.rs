@@ -53,7 +53,8 @@ impl FirstHops {
             counts[*holder] += 1.0;
             let offers =
                 |advert: &Advert| matches!(advert.stripes[stripe], Advertised::Offer { .. });
-            let taken = heard.get(*holder).is_some_and(|it| it.stripes[stripe].is_subscription());
+            let taken =
+                heard.get(*holder).is_some_and(|advert| advert.stripes[stripe].is_subscription());
             let echoed = heard.iter().any(|(slot, advert)| slot != *holder && offers(advert));
             if taken && (echoed || links.len() < 2) {
                 *echoed_at = now;

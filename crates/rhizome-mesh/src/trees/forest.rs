@@ -44,12 +44,12 @@ pub(super) enum Care {
 }
 
 #[expect(clippy::large_enum_variant, reason = "there are few forests, and most are a relay's")]
-enum Role {
+enum Vantage {
     Producer(FirstHops),
     Relay(Parents),
 }
 
-struct Sent {
+struct SentAdvert {
     advert: Advert,
     copies_left: u8,
     at: Time,
@@ -58,9 +58,9 @@ struct Sent {
 pub(crate) struct Forest {
     /// The first bytes of the producer's key.
     producer: [u8; 8],
-    role: Role,
+    role: Vantage,
     heard: Slots<Advert>,
-    sent: Slots<Sent>,
+    sent: Slots<SentAdvert>,
     subtrees: [Subtree; STRIPES],
     /// How many subscriptions this node serves, and how many of them have large subtrees.
     load: u8,
@@ -78,9 +78,10 @@ impl Forest {
     pub(super) fn new(now: Time, producer_key: &PublicKey, is_own: bool) -> Forest {
         Forest {
             producer: std::array::from_fn(|i| producer_key[i]),
-            role: match is_own {
-                true => Role::Producer(FirstHops::default()),
-                false => Role::Relay(Parents::default()),
+            role: if is_own {
+                Vantage::Producer(FirstHops::default())
+            } else {
+                Vantage::Relay(Parents::default())
             },
             heard: Slots::default(),
             sent: Slots::default(),
@@ -102,8 +103,8 @@ impl Forest {
     /// The neighbour that the producer sends a stripe to, if this node is the producer.
     pub fn first_hop(&self, stripe: usize) -> Option<Slot> {
         match &self.role {
-            Role::Producer(first_hops) => first_hops.of(stripe),
-            Role::Relay(_) => None,
+            Vantage::Producer(first_hops) => first_hops.of(stripe),
+            Vantage::Relay(_) => None,
         }
     }
 
@@ -153,7 +154,9 @@ impl Forest {
     pub(super) fn is_due(&self, now: Time, care: Care) -> bool {
         let interval = match care {
             // Only a neighbour that has just started its own forest has to hear from this one.
-            Care::Dormant => return self.heard.iter().any(|it| self.sent.get(it.0).is_none()),
+            Care::Dormant => {
+                return self.heard.iter().any(|heard| self.sent.get(heard.0).is_none());
+            }
             _ if self.is_unsettled && self.is_incomplete() => Duration::ZERO,
             _ if self.is_unsettled && (self.is_young(now) || care == Care::Pressing) => {
                 Timer::Upkeep.period() * 3 / 4
@@ -177,7 +180,7 @@ impl Forest {
 
     /// Records the one-way delay straight to the producer.
     pub(super) fn set_direct_delay(&mut self, one_way: Duration) {
-        if let Role::Relay(parents) = &mut self.role {
+        if let Vantage::Relay(parents) = &mut self.role {
             parents.set_bounds(Bounds::new(in_ms(one_way)));
         }
     }
@@ -187,8 +190,8 @@ impl Forest {
         self.heard.remove(slot);
         self.sent.remove(slot);
         match &mut self.role {
-            Role::Producer(first_hops) => first_hops.forget(slot),
-            Role::Relay(parents) => parents.forget(slot),
+            Vantage::Producer(first_hops) => first_hops.forget(slot),
+            Vantage::Relay(parents) => parents.forget(slot),
         }
         self.is_unsettled = true;
     }
@@ -208,8 +211,8 @@ impl Forest {
         let is_young = self.is_young(now);
         let (heard, subtrees, tree_delay_ms) = (&self.heard, &self.subtrees, self.tree_delay_ms());
         match &mut self.role {
-            Role::Producer(first_hops) => first_hops.review(now, links, heard),
-            Role::Relay(parents) => {
+            Vantage::Producer(first_hops) => first_hops.review(now, links, heard),
+            Vantage::Relay(parents) => {
                 let inputs = Inputs { links, heard, subtrees, producer, tree_delay_ms, is_young };
                 let chosen = parents.choose(now, elapsed, &inputs, rng);
                 self.is_unsettled = chosen.is_unsettled;
@@ -242,7 +245,7 @@ impl Forest {
             _ => COPIES - 1,
         };
         self.is_unsettled |= copies_left > 0;
-        self.sent.insert(slot, Sent { advert: advert.clone(), copies_left, at: now });
+        self.sent.insert(slot, SentAdvert { advert: advert.clone(), copies_left, at: now });
         Some(advert)
     }
 
@@ -251,13 +254,13 @@ impl Forest {
     }
 
     fn is_own(&self) -> bool {
-        matches!(self.role, Role::Producer(_))
+        matches!(self.role, Vantage::Producer(_))
     }
 
     fn route(&self, stripe: usize) -> Option<Route> {
         match &self.role {
-            Role::Producer(_) => None,
-            Role::Relay(parents) => parents.route(stripe),
+            Vantage::Producer(_) => None,
+            Vantage::Relay(parents) => parents.route(stripe),
         }
     }
 

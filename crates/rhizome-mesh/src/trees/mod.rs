@@ -62,7 +62,7 @@ const STARVED_AFTER: Duration = Duration::from_secs(2);
 
 /// The outcome of a [review](Trees::review).
 #[derive(Default)]
-pub(crate) struct Review {
+pub(crate) struct Reviewed {
     /// The adverts to send, a frame's worth at a time.
     pub adverts: Vec<(PeerId, Vec<Advert>)>,
     /// How many stripes changed their parent.
@@ -169,7 +169,8 @@ impl Trees {
         let earned = (header.geometry.block_len() >= LARGE_BLOCK).then_some(producer);
         let mut started = false;
         for id in missing.into_iter().chain(earned) {
-            let others = self.forests.iter().filter(|&(&it, &(_, until))| it != id && until > now);
+            let others =
+                self.forests.iter().filter(|&(&other, &(_, until))| other != id && until > now);
             if others.count() < MAX_UNEXPECTED {
                 started |= self.tend(now, now + LIVE_FOR, config, id);
             }
@@ -191,7 +192,7 @@ impl Trees {
         }
         if self.forests.len() == MAX_FORESTS {
             let stalest = self.forests.iter().map(|(&id, &(_, until))| (until, id)).min();
-            self.forests.retain(|&id, _| Some(id) != stalest.map(|it| it.1));
+            self.forests.retain(|&id, _| Some(id) != stalest.map(|forest| forest.1));
         }
         if config.tuning.push {
             let forest = Forest::new(now, &config.roster.member(producer).key, producer == self.me);
@@ -213,12 +214,13 @@ impl Trees {
         (position, newest): (Option<Height>, Height),
         mut range: impl FnMut(PeerId) -> Option<Duration>,
         rng: &mut impl Rng,
-    ) -> Review {
-        let mut review = Review::default();
+    ) -> Reviewed {
+        let mut review = Reviewed::default();
         let height = position.or(self.current_height).unwrap_or(newest);
-        let expected = match self.named.is_empty() {
-            true => config.roster.upcoming(height.0, config.tuning.warm_producers),
-            false => self.named.clone(),
+        let expected = if self.named.is_empty() {
+            config.roster.upcoming(height.0, config.tuning.warm_producers)
+        } else {
+            self.named.clone()
         };
         for &producer in &expected {
             review.started |= self.tend(now, now, config, producer);
@@ -314,7 +316,7 @@ mod tests {
             self.around.trees.handle_advert(slot, advert(entry));
         }
 
-        fn review(&mut self) -> Review {
+        fn review(&mut self) -> Reviewed {
             self.now += Duration::from_millis(50);
             let Neighbourhood { trees, neighbours, .. } = &mut self.around;
             trees.review(

@@ -188,8 +188,12 @@ impl Parents {
             let new = route.map(|route| route.parent);
             if new != old {
                 chosen.changes += 1;
-                old.into_iter().for_each(|slot| prices.now[slot] -= prices.step[slot]);
-                new.into_iter().for_each(|slot| prices.now[slot] += prices.step[slot]);
+                if let Some(slot) = old {
+                    prices.now[slot] -= prices.step[slot];
+                }
+                if let Some(slot) = new {
+                    prices.now[slot] += prices.step[slot];
+                }
             }
             self.stripes[stripe].adopt(now, route);
         }
@@ -250,7 +254,8 @@ impl Parents {
         match inputs.heard.get(parent)?.stripes[stripe] {
             Advertised::Offer { distance, hops } if hops < MAX_HOPS => {
                 let is_refused = inputs.is_young && Some(parent) != inputs.producer;
-                let link = inputs.links.get(parent).filter(|it| !(it.is_suspect && is_refused))?;
+                let link =
+                    inputs.links.get(parent).filter(|link| !(link.is_suspect && is_refused))?;
                 let distance = link.extend(distance).saturating_add(self.corrections[parent]);
                 let distance = self.bounds.believe(distance, link.is_suspect);
                 Some(Route { parent, distance, hops: hops + 1 })

@@ -76,7 +76,7 @@ pub struct Transmit {
     pub omitted: usize,
 }
 
-struct Link {
+struct Outlet {
     queue: Queue,
     /// Holds the link to the rate that the neighbour grants, if it sets one.
     limit: Option<Pacer>,
@@ -92,7 +92,7 @@ pub(crate) struct Uplink {
     /// Nothing was ready to go when the pacer last had room.
     is_idle: bool,
     control: VecDeque<(PeerId, Vec<u8>)>,
-    links: Slots<Link>,
+    links: Slots<Outlet>,
     /// The neighbours whose bursts must wait.
     held: SlotSet,
 }
@@ -109,7 +109,7 @@ impl Uplink {
     }
 
     pub fn join(&mut self, slot: Slot) {
-        let link = Link {
+        let link = Outlet {
             queue: Queue::default(),
             limit: None,
             replies: Budget::per_second(500, 200),
@@ -127,7 +127,7 @@ impl Uplink {
         let burst = (bits_per_s * BURST_MS / 8000) as usize;
         self.pacer.set(now, bits_per_s, burst);
         for (slot, link) in self.links.iter_mut() {
-            let grant = neighbours.get(slot).and_then(|it| it.link.grant);
+            let grant = neighbours.get(slot).and_then(|neighbour| neighbour.link.grant);
             link.limit = grant.map(|Grant { bits_per_s, is_narrow }| {
                 let wide = (bits_per_s * WIDE_BURST_MS / 8000) as usize;
                 let burst = if is_narrow { NARROW_BURST } else { wide };

@@ -55,7 +55,7 @@ const MAX_MANIFESTS: usize = 512;
 /// The most producers whose generators are kept decompressed.
 const MAX_GENERATORS: usize = 16;
 
-struct Sender<B: Backend> {
+struct Inbound<B: Backend> {
     inbox: Inbox<B>,
     binding_key: [u8; 32],
     /// The binding that was last computed, with its block and generation. A sender's pieces of one
@@ -81,7 +81,7 @@ pub(crate) struct Verifier<B: Backend> {
     roster: Arc<Roster>,
     /// The most pieces of one sender in a batch.
     batch: usize,
-    senders: Slots<Sender<B>>,
+    senders: Slots<Inbound<B>>,
     strays: VecDeque<Unverified<B>>,
     /// The transfers that ended last, newest first.
     ended: VecDeque<Ended>,
@@ -130,14 +130,14 @@ impl<B: Backend> Verifier<B> {
     }
 
     pub fn join(&mut self, slot: Slot, binding_key: [u8; 32]) {
-        let sender = Sender { inbox: Inbox::default(), binding_key, last_binding: None };
+        let sender = Inbound { inbox: Inbox::default(), binding_key, last_binding: None };
         self.senders.insert(slot, sender);
     }
 
     /// Frees a slot, and returns the origins of all its waiting pieces, so that the ranks that they
     /// raised can be taken back. Those that have a manifest become strays.
     pub fn leave(&mut self, slot: Slot) -> Vec<Origin> {
-        let Some(Sender { mut inbox, .. }) = self.senders.remove(slot) else { return Vec::new() };
+        let Some(Inbound { mut inbox, .. }) = self.senders.remove(slot) else { return Vec::new() };
         let ready: Vec<_> = std::iter::from_fn(|| inbox.pop()).collect();
         let unused = ready.iter().map(|piece| piece.origin).chain(inbox.into_origins()).collect();
         self.queue_strays(ready);
@@ -217,7 +217,7 @@ impl<B: Backend> Verifier<B> {
     ) -> Option<(Task<B>, Bytes)> {
         let state = block.generations().get(generation)?;
         let is_new =
-            state.manifest().map_or(!block.is_own(), |it| it.bytes() != bytes && as_evidence);
+            state.manifest().map_or(!block.is_own(), |known| known.bytes() != bytes && as_evidence);
         (is_new && state.admits_manifest(bytes) && self.begin_manifest(from)).then(|| {
             let (header, bytes) = (block.header().clone(), Bytes::copy_from_slice(bytes));
             (
@@ -264,7 +264,9 @@ impl<B: Backend> Verifier<B> {
     }
 
     pub fn take_early_frames(&mut self, slot: Slot, height: Height) -> Vec<Vec<u8>> {
-        self.senders.get_mut(slot).map_or(Vec::new(), |it| it.inbox.take_early_frames(height))
+        self.senders
+            .get_mut(slot)
+            .map_or(Vec::new(), |sender| sender.inbox.take_early_frames(height))
     }
 
     /// The transfer that a piece is for. A piece names only its height, so among several it goes to
@@ -401,7 +403,7 @@ impl<B: Backend> Verifier<B> {
         if self.running >= MAX_BATCHES {
             return None;
         }
-        let waiting = self.senders.iter().filter_map(|(slot, Sender { inbox, .. })| {
+        let waiting = self.senders.iter().filter_map(|(slot, Inbound { inbox, .. })| {
             let first = inbox.front().filter(|first| !self.busy.contains_key(&first.sender))?;
             let run_end = around.neighbours.get(slot)?.run_ends_at;
             Some((inbox.due_at(self.batch, run_end), first.block))
@@ -420,7 +422,7 @@ impl<B: Backend> Verifier<B> {
         let find =
             |other| if other == id { Some(first) } else { table.find(other).map(Transfer::block) };
         let mut suspects = Vec::with_capacity(2 * self.batch);
-        for (slot, Sender { inbox, .. }) in self.senders.iter_mut() {
+        for (slot, Inbound { inbox, .. }) in self.senders.iter_mut() {
             let Some(neighbour) = around.neighbours.get(slot) else { continue };
             if self.busy.contains_key(&neighbour.id)
                 || !inbox.joins(now, self.batch, neighbour.run_ends_at)
@@ -475,7 +477,7 @@ impl<B: Backend> Verifier<B> {
     }
 }
 
-impl<B: Backend> Sender<B> {
+impl<B: Backend> Inbound<B> {
     /// Whether a piece's sender meant the manifest that this node has, if it has one yet.
     fn is_bound(&mut self, block: &Assembly<B>, generation: usize, claimed: Binding) -> bool {
         let Some(manifest) = block.generation(generation).manifest() else { return true };

@@ -50,7 +50,9 @@ impl Inventory {
     /// The oldest heights are left out if they are too scattered for one frame.
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u8(u8::from(self.synced) | u8::from(self.position.is_some()) << 1);
-        self.position.into_iter().for_each(|position| out.put_u64(position.0));
+        if let Some(position) = self.position {
+            out.put_u64(position.0);
+        }
         let limit = out.len() + MAX_RUN_BYTES;
         for (head, width, step) in runs(&self.heights) {
             if out.len() + 2 + width > limit {

@@ -35,14 +35,14 @@ impl Backlog {
                 }
             }
             Note::Evidence(Evidence { producer, .. }) => {
-                let is_alike =
-                    |it: &&Note| matches!(it, Note::Evidence(it) if it.producer == *producer);
+                let is_alike = |queued: &&Note| matches!(queued, Note::Evidence(queued) if queued.producer == *producer);
                 if self.notes.iter().filter(is_alike).count() >= EVIDENCE_PER_PRODUCER {
                     return;
                 }
             }
             Note::Disputed { .. } => {
-                let disputes = self.notes.iter().filter(|it| matches!(it, Note::Disputed { .. }));
+                let disputes =
+                    self.notes.iter().filter(|queued| matches!(queued, Note::Disputed { .. }));
                 if disputes.count() >= MAX_OF_A_KIND {
                     return;
                 }

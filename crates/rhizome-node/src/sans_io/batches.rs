@@ -46,7 +46,8 @@ impl Batches {
         };
         batch.chunks.push(chunk);
         batch.len += len;
-        let is_ending = lacking.is_some_and(|it| batch.chunks.len() >= it.max(FEWEST_CHUNKS));
+        let is_ending =
+            lacking.is_some_and(|lacking| batch.chunks.len() >= lacking.max(FEWEST_CHUNKS));
         let is_due = batch.len >= MOST_BYTES || is_ending;
         is_due.then(|| std::mem::replace(batch, Batch::empty(height)))
     }

@@ -105,7 +105,7 @@ impl Pending {
     pub fn finish(&mut self) -> io::Result<()> {
         match std::mem::replace(self, Self::Done(Ok(()))) {
             Self::Running(thread) => {
-                thread.join().unwrap_or_else(|it| std::panic::resume_unwind(it))
+                thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
             }
             Self::Done(result) => result,
         }
@@ -257,7 +257,7 @@ fn write_direct(
     for start in pages.clone().step_by(STEP) {
         buffer.resize(padding, 0);
         within(parts, start..pages.end.min(start + STEP))
-            .for_each(|it| buffer.extend_from_slice(it));
+            .for_each(|part| buffer.extend_from_slice(part));
         file.write_all_at(&buffer[padding..], (offset + start) as u64)?;
     }
     Ok(())

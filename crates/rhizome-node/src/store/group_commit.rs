@@ -68,7 +68,8 @@ impl GroupCommit {
             (Some(flushing), true) => flushing.clone(),
             (_, false) => state.next.clone(),
         };
-        self.flushed.wait_while(&mut state, |it| it.flushing.is_some() && outcome.get().is_none());
+        self.flushed
+            .wait_while(&mut state, |state| state.flushing.is_some() && outcome.get().is_none());
 
         let result = outcome.get_or_init(|| {
             let records = mem::take(&mut state.staged.records);

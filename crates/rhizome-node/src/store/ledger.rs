@@ -98,7 +98,9 @@ impl Ledger {
             held: found.held.iter().filter_map(parse).collect(),
             lost: found.lost.iter().filter_map(parse).collect(),
             floor: Height(self.floor()),
-            unfinished: unfinished.filter_map(|(it, bytes)| Some((parse(&it)?, bytes))).collect(),
+            unfinished: unfinished
+                .filter_map(|(file, bytes)| Some((parse(&file)?, bytes)))
+                .collect(),
             cut_offs: self.cut_offs().cloned().collect(),
             neighbours: found.neighbours,
             rates: found.rates,
@@ -272,7 +274,9 @@ impl Ledger {
 
     /// This block, in whichever way it was delivered.
     pub fn find(&self, name: BlockName) -> Option<&Header> {
-        self.delivered(name.height.0).filter(|it| it.hash == name.hash).or(self.rival(name))
+        self.delivered(name.height.0)
+            .filter(|delivered| delivered.hash == name.hash)
+            .or(self.rival(name))
     }
 
     /// Of the blocks that are kept for a height, the one that was delivered first.

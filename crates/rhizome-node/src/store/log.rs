@@ -121,7 +121,8 @@ impl Log {
 
     /// How many records the next batch may have.
     pub fn room(&self) -> usize {
-        let slots = self.files.as_ref().map_or(0, |it| it.len.saturating_sub(it.end) / SLOT);
+        let slots =
+            self.files.as_ref().map_or(0, |files| files.len.saturating_sub(files.end) / SLOT);
         slots.min(u16::MAX.into())
     }
 
@@ -144,8 +145,9 @@ impl Log {
         let files =
             self.files.take().ok_or_else(|| io::Error::other("the log must be rewritten first"))?;
         let (owner, places) = (self.label.owner(), batch.iter().zip(0..));
-        let slots =
-            Vec::from_iter(places.flat_map(|(it, before)| it.encode_in_batch(&owner, before)));
+        let slots = Vec::from_iter(
+            places.flat_map(|(record, before)| record.encode_in_batch(&owner, before)),
+        );
         files.log.write_at(files.end, &slots)?;
         files.log.sync()?;
         match files.mirror.write_at(files.end, &slots) {

@@ -56,7 +56,7 @@ impl Store {
     /// Notes the rates to start from after a restart. They are a hint too, with 0 for none, and are
     /// written twice so that damage shows.
     pub fn remember_rates(&self, rates: Rates) -> io::Result<()> {
-        let [up, down] = [rates.uplink_mbit, rates.downlink_mbit].map(|it| it.unwrap_or(0));
+        let [up, down] = [rates.uplink_mbit, rates.downlink_mbit].map(|mbit| mbit.unwrap_or(0));
         self.disk
             .open(RATES)?
             .write_at(0, [up, down, up, down].map(u32::to_le_bytes).as_flattened())

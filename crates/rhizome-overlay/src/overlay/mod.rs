@@ -253,7 +253,7 @@ impl Overlay {
 
     /// How a neighbour came to be one.
     pub fn role(&self, peer: PeerId) -> Option<Role> {
-        self.neighbours.all().find(|it| it.0 == peer).map(|it| it.1)
+        self.neighbours.all().find(|neighbour| neighbour.0 == peer).map(|neighbour| neighbour.1)
     }
 
     /// Whether a former neighbour was given up for its silence.
@@ -501,7 +501,7 @@ impl Overlay {
         for bid in self.bids(self.neighbours.dialling()) {
             if held.len() == self.neighbours.slots() {
                 let Some(victim) = displaced(&held, bid, self.tuning.random) else { continue };
-                held.retain(|it| it.peer != victim);
+                held.retain(|bid| bid.peer != victim);
             }
             held.push(bid);
         }
@@ -576,7 +576,9 @@ impl Overlay {
             warn!("other members receive blocks and this node does not: replacing a neighbour");
             let lot = |&peer: &PeerId| self.pool.price(peer).lot.to_bits();
             let random = self.neighbours.iter().min_by_key(lot);
-            random.into_iter().for_each(|peer| self.shun(now, peer));
+            if let Some(peer) = random {
+                self.shun(now, peer);
+            }
         }
         while let Some((peer, reason)) = self.poll_dial(now) {
             self.dial(now, peer, reason);

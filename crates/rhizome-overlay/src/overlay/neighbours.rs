@@ -108,7 +108,7 @@ impl Neighbours {
 
     #[inline]
     pub fn contains(&self, peer: PeerId) -> bool {
-        self.all().any(|it| it.0 == peer)
+        self.all().any(|neighbour| neighbour.0 == peer)
     }
 
     /// The peers that are being dialled.
@@ -143,7 +143,9 @@ impl Neighbours {
 
     /// Whether the peer was a neighbour.
     pub fn remove(&mut self, peer: PeerId) -> bool {
-        let Some(at) = self.list.iter().position(|it| it.0 == peer) else { return false };
+        let Some(at) = self.list.iter().position(|neighbour| neighbour.0 == peer) else {
+            return false;
+        };
         self.list.remove(at);
         self.missing.retain(|&other| other != peer);
         self.queue_left(peer);

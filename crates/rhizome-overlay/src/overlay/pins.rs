@@ -62,7 +62,9 @@ impl Pins {
         let gone = self.0.extract_if(.., |pinned| !pins.contains(&pinned.pin));
         let mut changed: Vec<_> = gone.map(|pinned| pinned.peer).collect();
         for pin in pins {
-            let Some(peer) = roster.id(&pin.key).filter(|&it| !self.contains(it)) else { continue };
+            let Some(peer) = roster.id(&pin.key).filter(|&peer| !self.contains(peer)) else {
+                continue;
+            };
             changed.push(peer);
             self.0.push(Pinned {
                 peer,
@@ -92,7 +94,9 @@ impl Pins {
 
     /// The pinned peer with this link key, unless it is banned.
     pub fn admit(&self, roster: &Roster, link_key: &[u8; 32]) -> Option<PeerId> {
-        self.unbanned().map(|it| it.peer).find(|&peer| roster.member(peer).link_key == *link_key)
+        self.unbanned()
+            .map(|pinned| pinned.peer)
+            .find(|&peer| roster.member(peer).link_key == *link_key)
     }
 
     /// Where a peer is, if its pin says so.
@@ -107,7 +111,9 @@ impl Pins {
     }
 
     pub fn set_banned(&mut self, peer: PeerId, is_banned: bool) {
-        self.get_mut(peer).into_iter().for_each(|pinned| pinned.is_banned = is_banned);
+        if let Some(pinned) = self.get_mut(peer) {
+            pinned.is_banned = is_banned;
+        }
     }
 
     /// Whether the peer's rate limit allows it another session. If so, it is no longer probed.
@@ -121,13 +127,18 @@ impl Pins {
 
     /// Says when to look for a peer next. Any that is not pinned is ignored.
     pub fn probe_from(&mut self, peer: PeerId, time: Time) {
-        self.get_mut(peer).into_iter().for_each(|pinned| pinned.next_probe = time);
+        if let Some(pinned) = self.get_mut(peer) {
+            pinned.next_probe = time;
+        }
     }
 
     /// The peers to probe now. One that answers is dialled.
     pub fn poll_probes(&mut self, now: Time) -> Vec<PeerId> {
-        let due: Vec<_> =
-            self.unbanned().filter(|it| now >= it.next_probe).map(|it| it.peer).collect();
+        let due: Vec<_> = self
+            .unbanned()
+            .filter(|pinned| now >= pinned.next_probe)
+            .map(|pinned| pinned.peer)
+            .collect();
         due.iter().for_each(|&peer| self.probe_from(peer, now + PROBE_INTERVAL));
         due
     }

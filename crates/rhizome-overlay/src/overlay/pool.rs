@@ -223,7 +223,9 @@ impl Pool {
 
     /// The members that are eligible and neither banned nor shunned.
     pub fn unshunned(&self, now: Time) -> impl Iterator<Item = PeerId> {
-        self.unbanned().filter(move |it| now >= it.1.shunned_until).map(|it| it.0.peer)
+        self.unbanned()
+            .filter(move |member| now >= member.1.shunned_until)
+            .map(|member| member.0.peer)
     }
 
     /// The members that we would dial.
@@ -245,7 +247,7 @@ impl Pool {
 
     /// What a link to the peer is ranked by. Until it is measured, the peer may be next door.
     pub fn price(&self, peer: PeerId) -> Price {
-        let (lot, rtt) = self.get(peer).map_or((1.0, None), |it| (it.0.lot, it.1.rtt));
+        let (lot, rtt) = self.get(peer).map_or((1.0, None), |member| (member.0.lot, member.1.rtt));
         Price { lot, rtt: rtt.map_or(Duration::ZERO, |(rtt, _)| rtt) }
     }
 
@@ -298,7 +300,8 @@ impl Pool {
     /// A peer that has given no cause for as long as it would now be shunned starts afresh.
     pub fn shun(&mut self, now: Time, peer: PeerId, time: Duration) {
         // Several blocks can find the same fault at once, and that is one offence.
-        if let Some(history) = self.history_mut(peer).filter(|it| now >= it.shunned_until) {
+        if let Some(history) = self.history_mut(peer).filter(|history| now >= history.shunned_until)
+        {
             if now - history.shunned_until > time * (1 << history.shuns) {
                 history.shuns = 0;
             }

@@ -174,7 +174,7 @@ impl Survey {
         is_better: impl Fn(PeerId) -> bool,
         rng: &mut StdRng,
     ) -> Vec<PeerId> {
-        if let Some(round) = self.round.take_if(|it| now - it.started >= ROUND) {
+        if let Some(round) = self.round.take_if(|round| now - round.started >= ROUND) {
             self.is_partitioned = round.is_wide && round.suggests_partition();
             let is_left_out = round.started >= self.starved_from && round.are_others_receiving();
             self.rounds_left_out = if is_left_out { self.rounds_left_out + 1 } else { 0 };
@@ -237,8 +237,9 @@ impl Survey {
         }
         // Neighbours that were just lost have a head start. After a pause of this node's they all
         // answer, and the graph stays as it was.
-        let is_just_lost =
-            |it: &Candidate| pool.lost_at(it.peer).is_some_and(|at| now - at < RETRY_AT);
+        let is_just_lost = |candidate: &Candidate| {
+            pool.lost_at(candidate.peer).is_some_and(|at| now - at < RETRY_AT)
+        };
         if round.candidates.iter().any(is_just_lost) {
             return None;
         }
@@ -271,7 +272,7 @@ impl Survey {
     /// When the round needs attention, the next is due, or the beacon changes.
     pub fn poll_timeout(&self, now: Time) -> Time {
         let round = self.round.as_ref().map_or(self.next_round, |Round { started, .. }| {
-            let next = [RETRY_AT, ANSWERS_DUE].into_iter().find(|&it| it > now - *started);
+            let next = [RETRY_AT, ANSWERS_DUE].into_iter().find(|&due| due > now - *started);
             *started + next.unwrap_or(ROUND)
         });
         if self.is_receiving(now) { round.min(self.receiving_until) } else { round }
@@ -279,17 +280,18 @@ impl Survey {
 
     /// The members that the node would dial. Those on its own host come only when others have failed.
     fn strangers(&self, now: Time, neighbours: &Neighbours, pool: &Pool) -> Vec<PeerId> {
-        let is_stranger =
-            |peer| !neighbours.contains(peer) && neighbours.dialling().all(|it| it != peer);
+        let is_stranger = |peer| {
+            !neighbours.contains(peer) && neighbours.dialling().all(|dialled| dialled != peer)
+        };
         let mut members: Vec<_> = pool
             .dialable(now, self.leniency(neighbours))
-            .filter(|it| is_stranger(it.peer))
+            .filter(|candidate| is_stranger(candidate.peer))
             .collect();
         let other_hosts_failed = self.is_failing() && neighbours.degree() < 2 * LOW_DEGREE;
-        if !other_hosts_failed && members.iter().any(|it| !it.same_host) {
-            members.retain(|it| !it.same_host);
+        if !other_hosts_failed && members.iter().any(|candidate| !candidate.same_host) {
+            members.retain(|candidate| !candidate.same_host);
         }
-        members.iter().map(|it| it.peer).collect()
+        members.iter().map(|candidate| candidate.peer).collect()
     }
 
     fn is_searching(&self, neighbours: &Neighbours) -> bool {
@@ -309,7 +311,11 @@ impl Round {
         if now - self.started < RETRY_AT || std::mem::replace(&mut self.retried, true) {
             return Vec::new();
         }
-        self.candidates.iter().filter(|it| it.echo.is_none()).map(|it| it.peer).collect()
+        self.candidates
+            .iter()
+            .filter(|candidate| candidate.echo.is_none())
+            .map(|candidate| candidate.peer)
+            .collect()
     }
 
     fn suggests_partition(&self) -> bool {
@@ -317,8 +323,9 @@ impl Round {
     }
 
     fn are_others_receiving(&self) -> bool {
-        let witnesses = self.candidates.iter().filter(|it| it.is_witness);
-        let receiving = witnesses.clone().filter(|it| it.echo.is_some_and(|it| it.receiving));
+        let witnesses = self.candidates.iter().filter(|candidate| candidate.is_witness);
+        let receiving =
+            witnesses.clone().filter(|candidate| candidate.echo.is_some_and(|echo| echo.receiving));
         receiving.count() >= witnesses.count().div_ceil(2).max(MIN_WITNESSES)
     }
 
@@ -328,7 +335,10 @@ impl Round {
 
     /// The cheapest suitable candidate that has answered.
     fn cheapest(&self, pool: &Pool, suitable: impl Fn(PeerId, Beacon) -> bool) -> Option<PeerId> {
-        let peers = self.answers().filter(|&(peer, beacon)| suitable(peer, beacon)).map(|it| it.0);
+        let peers = self
+            .answers()
+            .filter(|&(peer, beacon)| suitable(peer, beacon))
+            .map(|neighbour| neighbour.0);
         peers.min_by_key(|&peer| pool.price(peer).cost().to_bits())
     }
 }

@@ -152,14 +152,19 @@ impl Named {
 
     /// If there are too many, each place and IP version keeps one before any has two.
     fn addresses(&self) -> Addresses {
-        let usable = |it: &SocketAddr| !it.ip().is_unspecified() && !it.ip().is_multicast();
+        let usable =
+            |address: &SocketAddr| !address.ip().is_unspecified() && !address.ip().is_multicast();
         let mut ranked = Vec::new();
         for found in &self.found {
             for ipv6 in [false, true] {
-                let canonical =
-                    found.iter().map(|it| SocketAddr::new(it.ip().to_canonical(), it.port()));
-                ranked
-                    .extend(canonical.filter(|it| it.is_ipv6() == ipv6 && usable(it)).enumerate());
+                let canonical = found
+                    .iter()
+                    .map(|address| SocketAddr::new(address.ip().to_canonical(), address.port()));
+                ranked.extend(
+                    canonical
+                        .filter(|address| address.is_ipv6() == ipv6 && usable(address))
+                        .enumerate(),
+                );
             }
         }
         ranked.sort_by_key(|&(rank, _)| rank);

@@ -79,7 +79,8 @@ impl UnreachableMembers {
     /// Counts them. A host name is presumed to be within reach.
     pub fn find(listen: SocketAddr, config: &Config) -> Option<Self> {
         let is_beyond = |place: &Place| matches!(*place, Place::Ip(to) if !reaches(listen, to));
-        let unreachable = |it: &&MemberAddress| !it.is_none() && it.places().iter().all(is_beyond);
+        let unreachable =
+            |member: &&MemberAddress| !member.is_none() && member.places().iter().all(is_beyond);
         let members = config.contacts().map(|(_, address)| address).filter(unreachable).count();
         (members > 0).then_some(Self { members, listen })
     }
@@ -115,9 +116,10 @@ pub fn kernel_drops(inode: u64) -> Option<u64> {
 
 impl Socket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = match address.ip() == Ipv6Addr::UNSPECIFIED {
-            true => bind_everywhere(address.port())?,
-            false => UdpSocket::bind(address)?,
+        let socket = if address.ip() == Ipv6Addr::UNSPECIFIED {
+            bind_everywhere(address.port())?
+        } else {
+            UdpSocket::bind(address)?
         };
         let state = UdpSocketState::new((&socket).into())?;
         if let Some(small) = SmallBuffers::enlarge(&socket) {

@@ -91,8 +91,9 @@ fn save(directory: &Path, height: Height, trace: &Trace) -> io::Result<PathBuf> 
 /// The trace files in a directory, oldest first.
 fn files(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
-    let mut files: Vec<_> =
-        paths.filter(|path| path.extension().is_some_and(|it| it == Trace::EXTENSION)).collect();
+    let mut files: Vec<_> = paths
+        .filter(|path| path.extension().is_some_and(|extension| extension == Trace::EXTENSION))
+        .collect();
     files.sort();
     files
 }

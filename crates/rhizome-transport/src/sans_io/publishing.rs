@@ -125,9 +125,10 @@ impl<R> Publishing<R> {
         reply: R,
     ) {
         if let Some(waiting) = self.0.get_mut(&call.height) {
-            match waiting.queued.len() < MAX_QUEUED {
-                true => waiting.queued.push((call, reply)),
-                false => env.answer(reply, Err(PublishError::Busy)),
+            if waiting.queued.len() < MAX_QUEUED {
+                waiting.queued.push((call, reply));
+            } else {
+                env.answer(reply, Err(PublishError::Busy));
             }
             return;
         }

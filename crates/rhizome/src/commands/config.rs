@@ -85,7 +85,8 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
     let mut mesh = config.for_transport().for_mesh();
     let standing = mesh.validate().map(|me| mesh.roster.standing(me))?;
     let mut warnings = Vec::from_iter(SmallBuffers::probe()?.map(|small| small.to_string()));
-    warnings.extend(UnreachableMembers::find(config.listen, &mesh).map(|it| it.to_string()));
+    warnings
+        .extend(UnreachableMembers::find(config.listen, &mesh).map(|members| members.to_string()));
     for secret in [&files.key].into_iter().chain(&files.api_token_file) {
         if fs::metadata(secret)?.permissions().mode() & 0o007 != 0 {
             warnings.push(format!("any user can read {0}; run `chmod o= {0}`", secret.display()));

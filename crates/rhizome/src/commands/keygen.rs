@@ -52,14 +52,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let usual = (!args.hidden && !args.pin)
         .then(|| SocketAddr::from((Ipv4Addr::LOCALHOST, DEFAULT_PORT)).into());
     let address = args.address.or(usual).unwrap_or_default();
-    let member = match args.producer {
-        true => Member::producer(&identity, address.clone(), args.mtu)?,
-        false => Member::relay(&identity, address.clone()),
+    let member = if args.producer {
+        Member::producer(&identity, address.clone(), args.mtu)?
+    } else {
+        Member::relay(&identity, address.clone())
     };
     member.check(args.mtu).context("no roster would take this entry")?;
-    let entry = match args.pin {
-        true => format!("[[pin]]\n{}", toml::to_string(&Pin::of(&identity, address))?),
-        false => member.to_toml(),
+    let entry = if args.pin {
+        format!("[[pin]]\n{}", toml::to_string(&Pin::of(&identity, address))?)
+    } else {
+        member.to_toml()
     };
     if let Some(path) = &args.out {
         rhizome_node::write_key_file(path, &identity)?;

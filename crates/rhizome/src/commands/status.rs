@@ -217,7 +217,8 @@ fn print_status(out: &mut impl Write, status: &Status, problems: &[String]) -> i
         status.damaged.len()
     )?;
     status.position.iter().try_for_each(|position| writeln!(out, "position {position}"))?;
-    let downlink = status.downlink_mbit.map_or("no limit".into(), |it| format!("{it:.0} Mbit/s"));
+    let downlink =
+        status.downlink_mbit.map_or("no limit".into(), |mbit| format!("{mbit:.0} Mbit/s"));
     writeln!(out, "rates    {:.0} Mbit/s up, {downlink} down", status.uplink_mbit)?;
     let mut times = status.delivery_ms.clone();
     times.sort_unstable();
@@ -261,9 +262,10 @@ fn print_peers(out: &mut impl Write, peers: &Peers) -> io::Result<()> {
         )?;
     }
     for CutOffPeer { key, address, reason, bad_pieces } in &peers.cut_off {
-        let place = address
-            .as_ref()
-            .map_or(", which has no address in the roster".into(), |it| format!(" at {it}"));
+        let place =
+            address.as_ref().map_or(", which has no address in the roster".into(), |address| {
+                format!(" at {address}")
+            });
         writeln!(out, "\ncut off  {}{place}", hex::encode(key))?;
         writeln!(out, "         after {bad_pieces} bad pieces: {reason}")?;
     }

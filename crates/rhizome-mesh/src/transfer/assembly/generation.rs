@@ -132,7 +132,7 @@ impl<B: Backend> Generation<B> {
                 let mut drawn = Vec::with_capacity(count);
                 drawn.extend((0..count).map_while(|_| B::draw(&rows.verified, rng)));
                 let early = self.verified_rank() < self.shape.pieces;
-                let recoded = drawn.iter().filter(|it| early && it.rows_combined() > 1).count();
+                let recoded = drawn.iter().filter(|draw| early && draw.rows_combined() > 1).count();
                 (drawn, recoded)
             }
         }

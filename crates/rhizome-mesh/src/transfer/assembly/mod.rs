@@ -8,7 +8,7 @@
 //!
 //! Invariants:
 //! - A rank counts pieces as they arrive, but only verified ones are recoded or decoded.
-//! - Every method that can complete a generation, or undo that, returns the [`Change`].
+//! - Every method that can complete a generation, or undo that, returns the [`Completion`].
 //! - [`Stage`] reaches `Storing` only after the whole block has matched its signed hash.
 
 mod generation;
@@ -66,8 +66,8 @@ enum Parity {
 /// What a step did to one generation.
 #[must_use]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Change {
-    Same,
+pub(crate) enum Completion {
+    Unchanged,
     /// It has its manifest and full rank now. `is_last` says that no more generations are needed.
     Completed {
         is_last: bool,
@@ -371,7 +371,7 @@ impl<B: Backend> Assembly<B> {
         generation: usize,
         coefficients: &Coefficients,
         arrival: Arrival,
-    ) -> Option<(Ticket, Change)> {
+    ) -> Option<(Ticket, Completion)> {
         let ticket = self.generations[generation].count(coefficients)?;
         self.generations[generation].set_last_arrival(arrival);
         Some((ticket, self.recount(arrival.at, generation)))
@@ -386,37 +386,37 @@ impl<B: Backend> Assembly<B> {
         generation: usize,
         ticket: Option<Ticket>,
         piece: B::Verified,
-    ) -> Option<Change> {
+    ) -> Option<Completion> {
         let state = &mut self.generations[generation];
         let counted = ticket.or_else(|| state.count(B::row_coefficients(&piece)))?;
         state.settle(counted, Some(piece));
-        Some(if ticket.is_some() { Change::Same } else { self.recount(now, generation) })
+        Some(if ticket.is_some() { Completion::Unchanged } else { self.recount(now, generation) })
     }
 
     /// Undoes the count of a piece that will not be used.
-    pub fn take_back(&mut self, now: Time, generation: usize, ticket: Ticket) -> Change {
+    pub fn take_back(&mut self, now: Time, generation: usize, ticket: Ticket) -> Completion {
         self.generations[generation].settle(ticket, None);
         self.recount(now, generation)
     }
 
     /// Counts a manifest that a worker is about to verify.
-    pub fn count_manifest(&mut self, now: Time, generation: usize, bytes: Bytes) -> Change {
+    pub fn count_manifest(&mut self, now: Time, generation: usize, bytes: Bytes) -> Completion {
         self.generations[generation].add_unverified_manifest(bytes);
         self.recount(now, generation)
     }
 
     /// Undoes the count of a manifest whose signature is false.
-    pub fn reject_manifest(&mut self, now: Time, generation: usize, bytes: &[u8]) -> Change {
+    pub fn reject_manifest(&mut self, now: Time, generation: usize, bytes: &[u8]) -> Completion {
         self.generations[generation].remove_unverified_manifest(bytes);
         self.recount(now, generation)
     }
 
     /// Takes in a manifest whose signature holds. The first for a generation stands.
-    pub fn add_manifest(&mut self, now: Time, generation: usize, opened: Opened<B>) -> Change {
+    pub fn add_manifest(&mut self, now: Time, generation: usize, opened: Opened<B>) -> Completion {
         let state = &mut self.generations[generation];
         state.remove_unverified_manifest(opened.manifest.bytes());
         if state.manifest().is_some() {
-            return Change::Same;
+            return Completion::Unchanged;
         }
         state.set_manifest(opened);
         self.recount(now, generation)
@@ -424,7 +424,7 @@ impl<B: Backend> Assembly<B> {
 
     /// Takes in a generation's decoded bytes. Returns `None` if it has them already: the generation
     /// may have been restored from parity while a worker decoded it, or the other way round.
-    pub fn add_chunk(&mut self, now: Time, generation: usize, chunk: Bytes) -> Option<Change> {
+    pub fn add_chunk(&mut self, now: Time, generation: usize, chunk: Bytes) -> Option<Completion> {
         if self.generations[generation].chunk().is_some() {
             return None;
         }
@@ -439,7 +439,7 @@ impl<B: Backend> Assembly<B> {
         now: Time,
         generation: usize,
         why: &Undecodable,
-    ) -> Change {
+    ) -> Completion {
         let state = &mut self.generations[generation];
         match why {
             Undecodable::Redundant(rows) => state.drop_rows(|row| rows.contains(&row)),
@@ -522,24 +522,27 @@ impl<B: Backend> Assembly<B> {
     }
 
     fn chunks(&self) -> Vec<Bytes> {
-        self.generations[..self.sources].iter().filter_map(|it| it.chunk().cloned()).collect()
+        self.generations[..self.sources]
+            .iter()
+            .filter_map(|generation| generation.chunk().cloned())
+            .collect()
     }
 
     /// Brings the totals up to date after a generation's rank or manifest changed.
-    fn recount(&mut self, now: Time, generation: usize) -> Change {
+    fn recount(&mut self, now: Time, generation: usize) -> Completion {
         let (was_complete, lacked) = (self.is_complete(generation), self.lacking());
         self.reports[generation] = self.generations[generation].report();
         self.progress_at = now;
         match (was_complete, self.is_complete(generation)) {
             (false, true) => {
                 self.completions.push(now);
-                Change::Completed { is_last: lacked > 0 && self.lacking() == 0 }
+                Completion::Completed { is_last: lacked > 0 && self.lacking() == 0 }
             }
             (true, false) => {
                 self.completions.pop();
-                Change::Undone
+                Completion::Undone
             }
-            _ => Change::Same,
+            _ => Completion::Unchanged,
         }
     }
 }
@@ -559,12 +562,12 @@ mod tests {
     fn assembly() -> Assembly<Ristretto> {
         let id = BlockId { height: Height(1), attempt: 1 };
         let mut block = Assembly::new(at(0), id, header(1, 4 * 1323), PRODUCER);
-        assert_eq!(block.count_manifest(at(0), 0, Bytes::from("manifest")), Change::Same);
+        assert_eq!(block.count_manifest(at(0), 0, Bytes::from("manifest")), Completion::Unchanged);
         block
     }
 
     /// Counts random pieces up to full rank, and gives the last that raised it.
-    fn fill(block: &mut Assembly<Ristretto>) -> (Ticket, Change) {
+    fn fill(block: &mut Assembly<Ristretto>) -> (Ticket, Completion) {
         let mut rng = SmallRng::seed_from_u64(1);
         let arrival = Arrival { at: at(1), last_run: false };
         let pieces = (0..50).map(|_| Combination::of_source(4, &mut rng).coefficients);
@@ -574,7 +577,7 @@ mod tests {
     #[test]
     fn unverified_pieces_complete_a_generation_but_nothing_is_sent_or_decoded_from_them() {
         let mut block = assembly();
-        assert_eq!(fill(&mut block), (4, Change::Completed { is_last: true }));
+        assert_eq!(fill(&mut block), (4, Completion::Completed { is_last: true }));
         let generation = block.generation(0);
         assert_eq!((block.lacking(), generation.verified_rank()), (0, 0));
         assert!(generation.draw(3, &mut SmallRng::seed_from_u64(2)).0.is_empty());
@@ -585,10 +588,10 @@ mod tests {
     fn a_false_piece_or_manifest_undoes_a_generation() {
         let mut block = assembly();
         let (ticket, _) = fill(&mut block);
-        assert_eq!(block.take_back(at(2), 0, ticket), Change::Undone);
+        assert_eq!(block.take_back(at(2), 0, ticket), Completion::Undone);
         assert_eq!((block.lacking(), block.generation(0).rank()), (1, 3));
         let _ = fill(&mut block);
-        assert_eq!(block.reject_manifest(at(3), 0, b"manifest"), Change::Undone);
+        assert_eq!(block.reject_manifest(at(3), 0, b"manifest"), Completion::Undone);
     }
 
     #[test]

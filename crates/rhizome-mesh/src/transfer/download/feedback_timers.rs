@@ -23,7 +23,7 @@ pub(crate) enum Repeats {
     Twice = 2,
 }
 
-struct Timer {
+struct FeedbackTimer {
     /// When feedback is next sent, or `Time::MAX` if not until there is news.
     due: Time,
     sent_at: Time,
@@ -34,11 +34,12 @@ struct Timer {
 }
 
 #[derive(Default)]
-pub(crate) struct FeedbackTimers(Slots<Timer>);
+pub(crate) struct FeedbackTimers(Slots<FeedbackTimer>);
 
 impl FeedbackTimers {
     pub fn join(&mut self, slot: Slot) {
-        let timer = Timer { due: Time::MAX, sent_at: Time::ZERO, repeats_left: 0, last_run: None };
+        let timer =
+            FeedbackTimer { due: Time::MAX, sent_at: Time::ZERO, repeats_left: 0, last_run: None };
         self.0.insert(slot, timer);
     }
 
@@ -81,7 +82,9 @@ impl FeedbackTimers {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        let due = |it: &Timer| it.last_run.map_or(it.due, |(_, ends)| ends.min(it.due));
+        let due = |timer: &FeedbackTimer| {
+            timer.last_run.map_or(timer.due, |(_, ends)| ends.min(timer.due))
+        };
         self.0.values().map(due).min().unwrap_or(Time::MAX)
     }
 
@@ -111,7 +114,7 @@ impl FeedbackTimers {
     }
 }
 
-impl Timer {
+impl FeedbackTimer {
     fn hurry(&mut self, now: Time, repeats: Repeats) {
         self.due = self.due.min(now.max(self.sent_at + MIN_GAP));
         self.repeats_left = self.repeats_left.max(repeats as u8);

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 
-use super::request::{Kind, Pending, Request, Sender};
+use super::request::{Kind, Pending, Request, SenderRecord};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::transfer::view::{SHORT, View};
@@ -46,7 +46,7 @@ pub(super) struct Lateness<'a, B: Backend> {
     pub generation: usize,
     pub pending: &'a Pending,
     pub request: Request,
-    pub sender: &'a Sender,
+    pub sender: &'a SenderRecord,
     pub neighbour: &'a Neighbour,
 }
 

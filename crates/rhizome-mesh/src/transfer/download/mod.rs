@@ -29,9 +29,9 @@ use self::feedback_timers::FeedbackTimers;
 pub(super) use self::feedback_timers::Repeats;
 use self::lag::Lags;
 use self::lateness::{Delay, Lateness, PATIENCE};
-use self::request::{Kind, Pending, Request, Sender};
+use self::request::{Kind, Pending, Request, SenderRecord};
 use self::source::{Source, best_source};
-use super::assembly::Change;
+use super::assembly::Completion;
 use super::view::{SHORT, TAIL, View};
 use crate::backend::Backend;
 use crate::report::Counters;
@@ -63,7 +63,7 @@ pub(super) struct Download {
     first: usize,
     /// When a generation first had to wait because enough others were being pulled.
     pulled_enough_at: Option<Time>,
-    senders: PerSlot<Sender>,
+    senders: PerSlot<SenderRecord>,
     lags: Lags,
     feedback: FeedbackTimers,
 }
@@ -126,7 +126,7 @@ impl Download {
             pending.asked.remove(slot);
             pending.hedges.remove(slot);
         }
-        self.senders[slot] = Sender::default();
+        self.senders[slot] = SenderRecord::default();
         self.lags.forget(slot);
         self.feedback.leave(slot);
     }
@@ -189,17 +189,17 @@ impl Download {
         &mut self,
         view: &View<'_, B>,
         generation: usize,
-        change: Change,
+        change: Completion,
     ) {
         match change {
-            Change::Same => {}
-            Change::Completed { is_last } => {
+            Completion::Unchanged => {}
+            Completion::Completed { is_last } => {
                 self.finish(view, generation);
                 if is_last {
                     self.feedback.hurry_all(view.now, Repeats::Once);
                 }
             }
-            Change::Undone => {
+            Completion::Undone => {
                 self.generations[generation].reported_due = view.now;
                 self.feedback.hurry_all(view.now, Repeats::None);
             }
@@ -243,7 +243,7 @@ impl Download {
         let enough = if is_moving { view.block.lacking() + TAIL } else { usize::MAX };
         let mut pulls: usize = (0..count).map(|generation| self.pulls(generation)).sum();
         let first = if view.is_live() { 0 } else { self.first };
-        let in_turn = (first..first + count).map(|it| it % count);
+        let in_turn = (first..first + count).map(|index| index % count);
         for generation in in_turn.filter(|&generation| !view.block.is_complete(generation)) {
             let is_unseen = self.generations[generation].reported_due == Time::MAX
                 && view.block.generation(generation).rank() == 0;
@@ -279,7 +279,8 @@ impl Download {
     /// not, or false claims could keep this node from asking anyone else.
     fn pulls(&self, generation: usize) -> usize {
         let Pending { request, hedges, .. } = self.generations[generation];
-        let pulled_from = request.filter(|it| it.kind.is_pull()).map(|it| it.sender);
+        let pulled_from =
+            request.filter(|request| request.kind.is_pull()).map(|request| request.sender);
         let senders = hedges.iter().chain(pulled_from).map(|slot| &self.senders[slot]);
         senders.filter(|sender| sender.served > sender.stalls).count()
     }

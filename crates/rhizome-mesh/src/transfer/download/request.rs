@@ -89,7 +89,7 @@ impl Pending {
 
 /// What one peer has done as a sender of this block.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Sender {
+pub(super) struct SenderRecord {
     /// Generations now requested from it.
     pub requested: usize,
     /// Of those, the pulls.
@@ -105,7 +105,7 @@ pub(super) struct Sender {
     pub withheld: usize,
 }
 
-impl Sender {
+impl SenderRecord {
     /// Whether it has withheld more generations than bad luck explains.
     pub fn withholds(&self) -> bool {
         self.withheld > self.excused()
@@ -125,7 +125,7 @@ impl Sender {
     /// What its score should learn from the block. `has_half` is whether it reports having half of
     /// the block, and `block_came` whether this node got enough of it.
     pub fn conduct(&self, has_half: bool, block_came: bool) -> Observation {
-        let &Sender { stalls, served, withheld, .. } = self;
+        let &SenderRecord { stalls, served, withheld, .. } = self;
         if !self.fails() {
             return if served > 0 { Observation::Served } else { Observation::Untried };
         }

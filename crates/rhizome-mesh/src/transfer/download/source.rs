@@ -1,6 +1,6 @@
 //! Choosing the peer to pull a generation from: the one whose pieces should be here soonest.
 
-use super::request::{Pending, Sender};
+use super::request::{Pending, SenderRecord};
 use crate::backend::Backend;
 use crate::slot::{PerSlot, Slot};
 use crate::time::in_ms;
@@ -33,7 +33,7 @@ pub(super) fn best_source<B: Backend>(
     view: &View<'_, B>,
     generation: usize,
     pending: &Pending,
-    senders: &PerSlot<Sender>,
+    senders: &PerSlot<SenderRecord>,
     must_be_complete: bool,
 ) -> Option<Source> {
     (view.peers.peers().iter())
@@ -47,7 +47,7 @@ fn source<B: Backend>(
     generation: usize,
     pending: &Pending,
     slot: Slot,
-    sender: &Sender,
+    sender: &SenderRecord,
 ) -> Option<Source> {
     let (state, neighbour) = (view.block.generation(generation), view.neighbours.get(slot)?);
     let (report, pieces) = (view.peers.report(slot, generation), state.shape().pieces);

@@ -213,8 +213,9 @@ impl Upload {
         }
         let allowed = view.time_for_a_try(neighbour.one_way());
         let flights = &mut self.peers[slot].flights;
-        let is_overdue =
-            |it: &mut Flight| view.now - it.sent_at > allowed.max(SHORT.mul_f32(it.jitter()));
+        let is_overdue = |flight: &mut Flight| {
+            view.now - flight.sent_at > allowed.max(SHORT.mul_f32(flight.jitter()))
+        };
         while let Some(flight) = flights.pop_front_if(is_overdue) {
             let in_flight = self.generations[flight.generation][slot].in_flight(flight.is_manifest);
             *in_flight = in_flight.saturating_sub(flight.count);

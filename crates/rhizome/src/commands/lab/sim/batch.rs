@@ -86,7 +86,9 @@ fn play(args: Batch) -> anyhow::Result<ExitCode> {
         }
     };
     let samples = batch::play(&runs, &tuning, threads, &progress)?;
-    for Sample { case, seed, broken, .. } in samples.iter().filter(|it| !it.broken.is_empty()) {
+    for Sample { case, seed, broken, .. } in
+        samples.iter().filter(|sample| !sample.broken.is_empty())
+    {
         eprintln!("{case}: seed {seed} broke {}", broken.join(", "));
     }
     if let Some(path) = &args.save {
