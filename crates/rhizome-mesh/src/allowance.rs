@@ -29,7 +29,7 @@ const RECOVERY: Duration = Duration::from_millis(100);
 const WAKE_UP: Duration = Duration::from_micros(200);
 /// The thread gathers datagrams for this many times its usual wait for a core.
 const WAITS_GATHERED: u32 = 8;
-/// The longest that it gathers them.
+/// The longest that the packet thread lets datagrams pile up.
 const MAX_GATHERING: Duration = Duration::from_millis(5);
 
 /// Lets the thread that drives a [`Mesh`](crate::Mesh) spend up to half its time on brief jobs.

@@ -19,11 +19,11 @@ pub(crate) const SPREADING_BLOCKS: usize = 32;
 /// A node's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Its keys.
+    /// This node's keys.
     pub identity: Identity,
     /// The members of the network. A node that is not among them is a follower.
     pub roster: Arc<Roster>,
-    /// The peers that it keeps a link with, whatever else happens. Each takes one of its 12 slots.
+    /// The peers that this node keeps a link with, whatever else happens. Each takes one of the 12 slots.
     pub pins: Vec<Pin>,
     /// A ceiling on the rate at which it sends. Below that it finds the rate itself.
     pub uplink_mbit: Option<u32>,
@@ -33,7 +33,8 @@ pub struct Config {
     pub retain_blocks: usize,
     /// How many neighbours must have told it their heights before it is [synced](crate::Mesh::synced).
     pub publish_quorum: usize,
-    /// How many neighbours should hold a block of its own before a later one pushes it out of the window.
+    /// How many neighbours should hold one of this node's blocks before a later one pushes it out of the
+    /// window.
     pub publish_copies: usize,
     /// Numbers that only the lab has reason to change.
     pub tuning: Tuning,
@@ -113,7 +114,7 @@ impl Config {
         self.retain_blocks + SPREADING_BLOCKS + if has_several { early as usize } else { 0 }
     }
 
-    /// How many nodes it could ever take a block from.
+    /// How many nodes this node could ever take a block from.
     pub fn possible_sources(&self) -> usize {
         let pinned = self.pins.iter().map(|pin| self.roster.standing_of(&pin.key));
         match self.roster.standing_of(&self.identity.key()) {
@@ -138,7 +139,7 @@ impl Config {
         pin.map_or(&member.address, |pin| &pin.address)
     }
 
-    /// The peers whose addresses it may need: its pins, and if it is public the other members.
+    /// The peers whose addresses this node may need: its pins, and if it is public the other members.
     pub fn contacts(&self) -> impl Iterator<Item = (PeerId, &MemberAddress)> {
         let is_public = self.roster.standing_of(&self.identity.key()) == Standing::Public;
         let pinned = self.pins.iter().filter_map(|pin| self.roster.id(&pin.key));

@@ -10,18 +10,18 @@ use crate::names::{BlockHash, BlockName, Height};
 /// A whole block, with all that is needed to serve it to another node.
 #[derive(Clone, Debug)]
 pub struct Block {
-    /// Its header.
+    /// The block's signed header.
     pub header: SignedHeader,
     /// One signed manifest for each source generation.
     pub manifests: Vec<Bytes>,
-    /// Its producer's generators, for nodes whose rosters lack them. They may be empty.
+    /// The producer's generators, for nodes whose rosters lack them. They may be empty.
     pub generators: Bytes,
-    /// Its bytes, split anywhere.
+    /// The block's bytes, split anywhere.
     pub chunks: Vec<Bytes>,
 }
 
 impl Block {
-    /// Its bytes as one buffer. They are copied if there are several chunks.
+    /// The block's bytes as one buffer. They are copied if there are several chunks.
     pub fn bytes(&self) -> Bytes {
         match &self.chunks[..] {
             [whole] => whole.clone(),
@@ -29,13 +29,13 @@ impl Block {
         }
     }
 
-    /// Its height and hash.
+    /// The block's height and hash.
     pub fn name(&self) -> BlockName {
         self.header.name()
     }
 
-    /// All but its bytes, for a host that stores blocks itself: what its producer signed, without which
-    /// no other node could verify its pieces. That is about 3 % of a large block.
+    /// All but the block's bytes, for a host that stores blocks itself: what the producer signed,
+    /// without which no other node could verify the pieces. That is about 3 % of a large block.
     pub fn proof(&self) -> Vec<u8> {
         let mut proof = Vec::new();
         for part in [Bytes::copy_from_slice(self.header.as_bytes())].iter().chain(&self.trailer()) {
@@ -59,7 +59,8 @@ impl Block {
         is_intact.then(|| Block::from_trailer(header, parts.collect(), bytes))
     }
 
-    /// What a store keeps of it besides its header and its bytes: the manifests, then the generators.
+    /// What a store keeps of a block besides the header and the bytes: the manifests, then the
+    /// generators.
     pub fn trailer(&self) -> Vec<Bytes> {
         self.manifests.iter().chain([&self.generators]).cloned().collect()
     }
@@ -88,12 +89,12 @@ pub struct Fetched {
 /// A peer that was proven to have sent bad pieces, or a query or offer with a false signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CutOff {
-    /// Its Ed25519 key.
+    /// The peer's Ed25519 key.
     pub key: PublicKey,
-    /// What it did.
+    /// What the peer did.
     pub reason: String,
-    /// How many of its pieces were being verified when one failed. The search stops at the first bad
-    /// one, so all of them count as bad.
+    /// How many of the peer's pieces were being verified when one failed. The search stops at the
+    /// first bad one, so all of them count as bad.
     pub bad_pieces: u32,
 }
 
@@ -106,7 +107,7 @@ pub struct Recovered {
     pub lost: Vec<SignedHeader>,
     /// The highest height that has been pruned, or 0.
     pub floor: Height,
-    /// Its host has given it a position, so it prunes nothing until the host does so again.
+    /// The host has given a position before, so the node prunes nothing until the host gives one again.
     pub was_given_position: bool,
     /// Blocks that this node signed but has not delivered to itself.
     pub unfinished: Vec<(SignedHeader, Bytes)>,
@@ -143,7 +144,7 @@ pub enum Event {
     Chunk {
         /// The block's height.
         height: Height,
-        /// Where in the block it belongs.
+        /// Where in the block the bytes belong.
         offset: usize,
         /// The bytes.
         bytes: Bytes,
@@ -209,7 +210,7 @@ pub enum Event {
         producer: PublicKey,
         /// The height concerned.
         height: Height,
-        /// The one that this node went with.
+        /// The header or manifest that this node accepted.
         first: Bytes,
         /// The other.
         second: Bytes,

@@ -30,8 +30,8 @@ const OVERDUE_FACTOR: u32 = 10;
 const READY_WINDOW: usize = 64;
 /// Other blocks give way to a live block only while the live one is younger than this.
 const URGENT_FOR: Duration = Duration::from_millis(1500);
-/// They resume once the live block lacks only one in this many generations, because those will be
-/// here before anything that is requested now.
+/// Other blocks resume once the live block lacks only one in this many generations, because those
+/// will be here before anything that is requested now.
 const LAST_PART: usize = 5;
 /// A sought block gives way only for this long after it opened. It is due within 3 s, and may need 2 s.
 const SOUGHT_YIELDS_FOR: Duration = Duration::from_secs(1);
@@ -87,8 +87,8 @@ impl Fetcher {
         self.downlink_bits_per_s = bits_per_s;
     }
 
-    /// Opens missed blocks while there is room, and has each unfinished block requested from the
-    /// neighbours that offer it.
+    /// Opens missed blocks while there is room, and invites the neighbours that offer an unfinished
+    /// block into its transfer.
     pub fn handle_upkeep<B: Backend>(
         &mut self,
         now: Time,

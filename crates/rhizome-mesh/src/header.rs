@@ -45,7 +45,7 @@ pub struct Header {
 /// A producer whose trees another one borrows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hub {
-    /// Its Ed25519 key.
+    /// The hub's Ed25519 key.
     pub key: PublicKey,
     /// How many milliseconds a generation should take to climb to it.
     pub climb_ms: NonZeroU16,
@@ -165,7 +165,7 @@ impl SignedHeader {
         Ok(SignedHeader { fields, digest, bytes: Bytes::copy_from_slice(bytes) })
     }
 
-    /// Whether the producer that it names did sign it.
+    /// Whether the producer that the header names did sign it.
     pub fn is_signed<S: Signatures>(&self) -> bool {
         self.bytes
             .last_chunk()
@@ -192,7 +192,7 @@ impl SignedHeader {
         self.fields.hash
     }
 
-    /// The block that it is for.
+    /// The block that the header is for.
     pub fn name(&self) -> BlockName {
         BlockName { height: self.fields.height, hash: self.fields.hash }
     }

@@ -249,7 +249,7 @@ impl<B: Backend> Intake<B> {
 
     // ---- Jobs ----
 
-    /// Has all that is ready verified without waiting for more.
+    /// Makes the ready pieces due for verification now, without waiting for more.
     pub fn hurry(&mut self) {
         self.verifier.hurry();
     }
@@ -269,7 +269,7 @@ impl<B: Backend> Intake<B> {
         self.verifier.poll_batch(now, table, around)
     }
 
-    /// The case against the sender of a piece that has failed.
+    /// The record of the cut-off for the sender of a piece that has failed.
     pub fn cut_off(&self, origin: &Origin) -> CutOff {
         self.verifier.cut_off(origin)
     }
@@ -424,7 +424,7 @@ impl<B: Backend> Intake<B> {
         }
     }
 
-    /// Has a block restored or hashed, if enough of it is decoded.
+    /// Starts the job that restores or hashes a block, if enough generations are decoded.
     pub fn finish(&mut self, transfer: &mut Transfer<B>, out: &mut Output<B>) {
         if let Some(task) = transfer.poll_finish(|generators| self.verifier.challenge(generators)) {
             out.tasks.push_front(task);

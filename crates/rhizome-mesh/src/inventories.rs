@@ -3,8 +3,8 @@
 //! A node is *synced* once a quorum of neighbours list no height whose header it lacks and could
 //! take.
 //!
-//! Invariant: an inventory is only a neighbour's word. It can make this node ask and wait, for a
-//! bounded time, but only a signed header makes a height exist.
+//! Invariant: nothing in an inventory is verified. An inventory can make this node ask and wait,
+//! for a bounded time, but only a signed header makes a height exist.
 
 use std::time::Duration;
 
@@ -26,7 +26,8 @@ const SEND_EVERY: Duration = Duration::from_secs(1);
 const REPEATS: u8 = 3;
 /// The interval between those [`REPEATS`].
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
-/// How long from the first inventory neighbours have to back the heights that they list with headers.
+/// How long after the first inventory the neighbours have to send the headers of the heights that they
+/// list.
 const BACK_UP_WITHIN: Duration = Duration::from_secs(3);
 /// After this long, neighbours that have only just started themselves count towards the quorum.
 /// Otherwise no network could ever begin.
@@ -132,7 +133,7 @@ impl Inventories {
             .collect()
     }
 
-    /// Whether any neighbour's host has given it a position, so that this node's probably will.
+    /// Whether any neighbour's host has given a position, so that this node's host probably will.
     pub fn has_any_position(&self) -> bool {
         self.heard.values().any(|(inventory, _)| inventory.position.is_some())
     }
@@ -251,7 +252,8 @@ impl Inventories {
         if self.has_ever_synced { self.quorum.min(1) } else { self.quorum }
     }
 
-    /// Notes that the mesh is within hearing. After an absence, the node has to sync again.
+    /// Records that this node is running and has a neighbour. After an absence, the node has to sync
+    /// again.
     fn keep_in_touch(&mut self, now: Time) {
         if self.is_out_of_touch(now) {
             (self.first_heard_at, self.quorum_at, self.synced_at) = (Time::MAX, Time::MAX, None);

@@ -1,4 +1,4 @@
-//! The host's say on which blocks are carried.
+//! The host's decision on which blocks the node carries.
 
 use std::fmt;
 
@@ -6,12 +6,12 @@ use crate::header::Header;
 
 /// Decides whether a block is taken and passed on, before any piece of it is.
 ///
-/// It sees only headers whose signatures hold, that the roster allows and that are near the position.
-/// So a chain whose leaders are known only at the last moment lets any producer sign any height, puts
-/// the proof of leadership in the [`note`](Header::note), and checks it here.
+/// The judge sees only headers whose signatures hold, that the roster allows and that are near the
+/// position. So a chain whose leaders are known only at the last moment lets any producer sign any
+/// height, puts the proof of leadership in the [`note`](Header::note), and checks it here.
 ///
-/// It runs on the packet thread, on headers that peers choose, so it must be quick and never panic.
-/// Honest nodes should come to the same verdict, sooner or later.
+/// The judge runs on the packet thread, on headers that peers choose, so it must be quick and never
+/// panic. Honest nodes should come to the same verdict, sooner or later.
 pub trait Judge: Send + Sync {
     /// The verdict on one header.
     fn judge(&self, header: &Header) -> Admission;
@@ -36,6 +36,6 @@ pub enum Admission {
     Relay,
     /// Ask again whenever the position moves or the host names the coming producers.
     Later,
-    /// Leave it alone. Its height stays open to other headers.
+    /// Do not take the block. Its height stays open to other headers.
     Ignore,
 }

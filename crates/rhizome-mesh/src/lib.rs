@@ -1,7 +1,8 @@
 //! The Rhizome protocol as a state machine that does no I/O and reads no clock.
 //!
-//! It is striped multi-tree multicast, with random linear network coding inside each generation of a
-//! block, Reed-Solomon parity across generations, homomorphic hashes and rank feedback.
+//! The protocol is striped multi-tree multicast, with random linear network coding inside each
+//! generation of a block, Reed-Solomon parity across generations, homomorphic hashes and rank
+//! feedback.
 //!
 //! 1. The [overlay](rhizome_overlay) gives each node up to 12 neighbours, most of them near.
 //! 2. Before any block exists, neighbours build a tree for each of 32 stripes, rooted at the producer.

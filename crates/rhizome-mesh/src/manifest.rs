@@ -34,7 +34,7 @@ impl Manifest {
         Some(Manifest { digest: digest(header, generation, &bytes[..end]), bytes })
     }
 
-    /// Whether the header's producer signed it.
+    /// Whether the header's producer signed the manifest.
     pub fn is_signed<S: Signatures>(&self, header: &SignedHeader) -> bool {
         self.bytes.last_chunk().is_some_and(|signature| {
             S::is_signed(&header.fields().producer, &self.digest, signature)
@@ -59,9 +59,9 @@ impl Manifest {
     /// The *binding* that this generation's pieces carry on one link: a short hash of the manifest,
     /// keyed with the link's secret.
     ///
-    /// A sender may be blamed only against the very manifest that it meant. A full digest has no
-    /// room in a piece, and a producer could sign two manifests whose digests begin alike. It
-    /// cannot aim at a collision under a key that only the link's two ends know.
+    /// A piece may be verified only against the very manifest that its sender meant. A full digest
+    /// has no room in a piece, and a producer could sign two manifests whose digests begin alike.
+    /// The producer cannot aim at a collision under a key that only the link's two ends know.
     pub fn binding(&self, link_key: &[u8; 32]) -> Binding {
         let hash = blake3::keyed_hash(link_key, &self.digest);
         std::array::from_fn(|i| hash.as_bytes()[i])

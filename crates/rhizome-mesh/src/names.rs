@@ -64,6 +64,6 @@ impl BlockHash {
 pub struct BlockName {
     /// The block's height.
     pub height: Height,
-    /// The hash of its bytes.
+    /// The hash of the block's bytes.
     pub hash: BlockHash,
 }

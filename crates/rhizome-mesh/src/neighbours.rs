@@ -1,7 +1,7 @@
 //! Who is in each [`Slot`] (a neighbour's index in the per-neighbour tables), and what has been
 //! measured of the link to it.
 //!
-//! These are facts, with no opinion attached: [`score`](crate::score) has the opinions.
+//! This module only records measurements. [`score`](crate::score) judges them.
 //!
 //! Invariant: a peer has at most one slot, and keeps it until the overlay says that it has left.
 
@@ -42,7 +42,7 @@ pub(crate) struct Neighbour {
     /// A secret that only the link's two ends know. Each piece carries a *binding*, a short hash of
     /// its manifest under this key, which says what the sender vouches for it against.
     pub binding_key: [u8; 32],
-    /// How long it says that its uplink needs for what is already requested from it.
+    /// How long the neighbour says that its uplink needs for what is already requested from it.
     pub backlog: Duration,
     /// When the *run* (pieces sent back to back) that is now arriving will have come or been lost.
     pub run_ends_at: Time,
@@ -61,7 +61,8 @@ impl Neighbour {
         self.role != Role::Follower
     }
 
-    /// Whether it has been silent for longer than loss explains. The link takes longer to time out.
+    /// Whether the neighbour has been silent for longer than loss explains. The link takes longer to time
+    /// out.
     pub fn is_silent(&self, now: Time) -> bool {
         now - self.link.last_heard > SILENT_AFTER
     }

@@ -71,7 +71,7 @@ impl<B: Backend> Output<B> {
         self.observations.push_back((peer, observation));
     }
 
-    /// Has requests reviewed now, because a block needs more than it did.
+    /// Makes the review of requests due now, because a block needs more than it did.
     pub fn review_at_once(&mut self, now: Time) {
         self.timers.advance(Timer::Review, now);
     }

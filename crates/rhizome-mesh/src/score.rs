@@ -1,4 +1,4 @@
-//! What a node holds against its peers: one score for each, fed by typed observations.
+//! One score for each peer, fed by typed observations.
 //!
 //! This is peer scoring as in gossipsub v1.1 (Vyzovitis et al., 2020, arXiv:2007.02754). Conduct adds
 //! to a penalty that decays, and thresholds on it first steer traffic away and then end the link. The
@@ -26,7 +26,8 @@ const LATE_MS: f32 = 15.0;
 const WITHHELD_MS: f32 = 250.0;
 /// However often blocks come, withholding is charged and a penalty decays only once in this time,
 /// which a verdict needs to take effect. Otherwise the blocks that were already on their way would
-/// have a withholder replaced, and it would move on to a node that has yet to learn about it.
+/// add up to a withholder's replacement, and the withholder would move on to a node that has yet to
+/// learn about it.
 const ROUND: Duration = Duration::from_millis(1400);
 /// A peer may send one useless frame in each such interval, and one more for each useful frame.
 const USELESS_INTERVAL: Duration = Duration::from_millis(5);
@@ -38,25 +39,25 @@ const USELESS_AHEAD: Duration = Duration::from_secs(40);
 /// frame, and the others about one block.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Observation {
-    /// It sent a frame that does not parse, or whose signature is false.
+    /// The peer sent a frame that does not parse, or whose signature is false.
     Malformed,
-    /// It sent a frame of no use: a piece that raises no rank, a known manifest, a foreign header.
+    /// The peer sent a frame of no use: a piece that raises no rank, a known manifest, a foreign header.
     Useless,
-    /// It sent a useful frame.
+    /// The peer sent a useful frame.
     Useful,
-    /// It delivered what was requested.
+    /// The peer delivered what was requested.
     Served,
-    /// Too little was asked of it to tell.
+    /// The peer was asked for too little to tell.
     Untried,
-    /// It was late with this share of what was requested, as an honest relay may be.
+    /// The peer was late with this share of what was requested, as an honest relay may be.
     Late(f32),
-    /// It kept data back, with this much certainty, from 0 to 1.
+    /// The peer kept data back, with this much certainty, from 0 to 1.
     Withheld(f32),
-    /// It took most of the block from this node, or far more than it reports having.
+    /// The peer took most of the block from this node, or far more than it reports having.
     Greedy,
-    /// Its link is up, yet it has not so much as acknowledged the header.
+    /// The link is up, yet the peer has not even acknowledged the header.
     Deaf,
-    /// It had the block this many milliseconds later than the distance that it offers.
+    /// The peer had the block this many milliseconds later than the distance that it offers.
     Lag(u16),
 }
 
@@ -84,7 +85,7 @@ struct Score {
     next_charge: Time,
     next_decay: Time,
     is_cut_off: bool,
-    /// How many malformed frames are forgiven, because an honest peer sends a few now and then.
+    /// How many malformed frames cost no penalty, because an honest peer sends a few now and then.
     malformed: Budget,
     /// A leaky bucket for useless frames, kept as the time at which it is empty. Each useless frame
     /// adds [`USELESS_INTERVAL`], and each useful one takes that off.
@@ -206,7 +207,7 @@ impl Scores {
         self.cut_off_keys.insert(roster.member(peer).key);
     }
 
-    /// Forgives a key. Returns its id, if it ever had one.
+    /// Lifts a key's cut-off. Returns the key's id, if it ever had one.
     pub fn lift_cut_off(&mut self, roster: &Roster, key: &PublicKey) -> Option<PeerId> {
         self.cut_off_keys.remove(key);
         let peer = roster.id(key)?;

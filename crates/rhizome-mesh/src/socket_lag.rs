@@ -3,8 +3,8 @@
 //! That is where the queue stands when a node is short of CPU. The kernel's timestamps give each
 //! datagram's time in it, the *sojourn time* of CoDel (RFC 8289).
 //!
-//! A relay adds its usual lag to the distances that it offers. So one that is short of CPU loses its
-//! children, the large subtrees first, and gets them back once it keeps up.
+//! A relay adds its usual lag to the distances that it offers. So a relay that is short of CPU loses
+//! its children, the large subtrees first, and gets them back once it keeps up.
 
 use std::time::Duration;
 

@@ -43,7 +43,7 @@ impl Timers {
         self.0[timer as usize] = at;
     }
 
-    /// Has the timer expire by this time, if it would not anyway.
+    /// Brings the timer forward to this time, unless it expires sooner.
     pub fn advance(&mut self, timer: Timer, at: Time) {
         self.0[timer as usize] = self.0[timer as usize].min(at);
     }

@@ -14,7 +14,8 @@ use zeroize::Zeroizing;
 
 use crate::store::{Directory, Label, OpenError, Opening};
 
-/// Twice the 64 blocks that a returning node is owed, because that window moves while it catches up.
+/// Twice the 64 blocks that a returning node must be able to fetch, because that window moves while it
+/// catches up.
 const DEFAULT_RETAIN_BLOCKS: usize = 128;
 const MIN_TOKEN_LEN: usize = 16;
 
@@ -66,12 +67,12 @@ pub struct Config {
     pub identity: Identity,
     /// The network. A node that is not in it is a follower.
     pub roster: Arc<Roster>,
-    /// The peers that it keeps a link with, whatever else happens. They are the only neighbours of a
-    /// follower, or of a member that has no address in the roster.
+    /// The peers that the node keeps a link with, whatever else happens. They are the only
+    /// neighbours of a follower, or of a member that has no address in the roster.
     pub pins: Vec<Pin>,
     /// The file that [`Node::reload`](crate::Node::reload) reads.
     pub roster_file: Option<PathBuf>,
-    /// The settings file whose pins it reads too.
+    /// The settings file whose pins the node reads too.
     pub pins_file: Option<PathBuf>,
     /// Where blocks and the delivery log are kept. It is created if it is missing.
     pub data_dir: PathBuf,

@@ -26,11 +26,11 @@ pub struct Question {
     pub id: QuestionId,
     /// The block's height.
     pub height: u64,
-    /// The hash of its bytes.
+    /// The hash of the block's bytes.
     pub hash: BlockHash,
-    /// Its length in bytes.
+    /// The block's length in bytes.
     pub size: usize,
-    /// Who signed it.
+    /// Who signed the header.
     pub producer: PublicKey,
     /// The producer's [note](Header::note).
     #[serde(with = "hex")]

@@ -75,7 +75,7 @@ pub enum CursorError {
     /// The log no longer reaches back to it.
     #[error("the log no longer reaches back to this cursor; start again without one")]
     TooOld,
-    /// It is from another node's log, or from one since wiped, rolled back or damaged.
+    /// The cursor is from another node's log, or from one since wiped, rolled back or damaged.
     #[error(
         "this cursor is from another log, or one since wiped or rolled back; start again without one"
     )]

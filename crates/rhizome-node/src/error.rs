@@ -34,7 +34,7 @@ pub enum BlockError {
     /// The height is below the watermark. This is final.
     #[error("this height is no longer kept{}", oldest.map(|oldest| format!("; the oldest held is {oldest}")).unwrap_or_default())]
     TooOld {
-        /// The oldest height above it that the node holds, if it holds any.
+        /// The oldest height above the requested one that the node holds, if it holds any.
         oldest: Option<u64>,
     },
     /// The node stopped.

@@ -19,7 +19,7 @@ use crate::config::{Settings, default_api_address};
 pub struct Layout {
     /// The network's name.
     pub network: String,
-    /// The largest IP packet that its members send. Narrower paths carry fragments.
+    /// The largest IP packet that the network's members send. Narrower paths carry fragments.
     pub mtu: usize,
     /// The largest block, in bytes.
     pub max_block_size: usize,
@@ -36,16 +36,16 @@ pub struct Layout {
 /// One node of a [`Layout`].
 #[derive(Clone, Debug)]
 pub struct NodePlan {
-    /// Its keys.
+    /// The node's keys.
     pub identity: Identity,
-    /// Where it is reached.
+    /// Where other nodes reach this one.
     pub address: MemberAddress,
-    /// Whether it is in the roster, and its address with it. If either is not, it needs
-    /// [pins](Layout::pin) and a `listen` in its settings.
+    /// Public, hidden or follower. Hidden members and followers need [pins](Layout::pin) and a
+    /// `listen` in their settings.
     pub standing: Standing,
-    /// Whether it may sign blocks.
+    /// Whether the node may sign blocks.
     pub producer: bool,
-    /// What goes into its `rhizome.toml`, with paths relative to that file.
+    /// What goes into the node's `rhizome.toml`, with paths relative to that file.
     pub settings: Settings,
 }
 
@@ -54,11 +54,11 @@ pub struct NodePlan {
 pub struct LaidOutNode {
     /// The file for `rhizome run --config`.
     pub config: PathBuf,
-    /// The directory that it will keep its blocks in.
+    /// The directory that the node will keep its blocks in.
     pub data_dir: PathBuf,
-    /// Where its HTTP API will be.
+    /// Where the node's HTTP API will be.
     pub api: SocketAddr,
-    /// Its key in the roster.
+    /// The node's key in the roster.
     pub key: PublicKey,
 }
 
@@ -107,7 +107,8 @@ impl Layout {
         }
     }
 
-    /// Has a node pin another at its address, and the other pin it in turn and wait to be dialled.
+    /// Pins `upstream` at its address in `node`'s settings. `upstream` pins `node` in turn, and waits to
+    /// be dialled.
     pub fn pin(&mut self, node: usize, upstream: usize) {
         let NodePlan { identity, address, .. } = &self.nodes[upstream];
         let up = Pin::of(identity, address.clone());

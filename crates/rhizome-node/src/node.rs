@@ -280,7 +280,7 @@ impl Node {
         self.0.transport.stopped().await;
     }
 
-    /// Has the packet thread, which alone owns the mesh, answer a question.
+    /// Runs a question on the packet thread, which alone owns the mesh.
     pub(crate) async fn ask<T: Send + 'static>(
         &self,
         question: impl FnOnce(&mut Driver) -> T + Send + 'static,

@@ -23,8 +23,8 @@ pub struct TransportConfig {
     pub identity: Identity,
     /// The network. A node that is not in it is a follower.
     pub roster: Arc<Roster>,
-    /// The peers that it keeps a link with, whatever else happens. They are the only neighbours of a
-    /// follower, or of a member that has no address in the roster.
+    /// The peers that the node keeps a link with, whatever else happens. They are the only
+    /// neighbours of a follower, or of a member that has no address in the roster.
     pub pins: Vec<Pin>,
     /// The UDP address to bind, if not that of the roster.
     pub listen: Option<SocketAddr>,

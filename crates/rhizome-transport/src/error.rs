@@ -23,9 +23,9 @@ pub enum ConfigError {
     OutOfRange {
         /// The setting's name.
         name: &'static str,
-        /// Its value.
+        /// The setting's value.
         value: usize,
-        /// The values that it may have.
+        /// The values that the setting may have.
         allowed: RangeInclusive<usize>,
     },
 }
@@ -52,13 +52,13 @@ pub struct Stopped;
 /// Why a running node should not be relied on just now.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum NotReady {
-    /// It lacks neighbours, or has not caught up.
+    /// The node lacks neighbours, or has not caught up.
     #[error(transparent)]
     Mesh(#[from] rhizome_mesh::NotReady),
-    /// It cannot tell whether a height is too old until it has been given the position.
+    /// The node cannot tell whether a height is too old until it has been given the position.
     #[error("waiting to be told the position")]
     NoPosition,
-    /// Its host could not store its last block, or its disk does not answer. It goes on relaying.
+    /// The host could not store the last block, or the disk does not answer. The node goes on relaying.
     #[error("cannot store blocks: {0}")]
     Disk(String),
 }
@@ -88,7 +88,7 @@ pub enum PublishError {
     /// Other bytes have been signed for the height.
     #[error("other bytes have been signed for this height")]
     Conflict {
-        /// Their hash.
+        /// The hash of the signed bytes.
         hash: BlockHash,
     },
     /// The height lies behind the newest, so the node cannot rule out that it was signed before.
@@ -99,7 +99,7 @@ pub enum PublishError {
         "this height is far above the last known one, {previous}, and no lower one could ever be signed after it; say so if the leap is meant"
     )]
     Leap {
-        /// The highest known height below it, or 0.
+        /// The highest known height below the requested one, or 0.
         previous: Height,
     },
     /// The node cannot yet rule out that the height was signed before.
@@ -113,7 +113,7 @@ pub enum PublishError {
         "the block is signed, saved here and still spreading, but only {copies} of the {needed} other nodes needed have stored it; put the same bytes again to confirm it"
     )]
     Unconfirmed {
-        /// How many other nodes said that they have it synced.
+        /// How many other nodes said that they have synced the block.
         copies: usize,
         /// How many had to.
         needed: usize,
@@ -141,10 +141,10 @@ pub enum FetchError {
 /// Why a roster or pins were not taken. The transport goes on with those that it had.
 #[derive(Debug, thiserror::Error)]
 pub enum ReloadError {
-    /// Its entry for this node is wrong.
+    /// The roster's entry for this node is wrong.
     #[error(transparent)]
     Config(#[from] ConfigError),
-    /// It cannot follow the roster in force, or does not go with the pins.
+    /// The new roster cannot follow the one in force, or does not go with the pins.
     #[error("the present roster and pins stay: {0}")]
     Succession(#[from] rhizome_mesh::ConfigError),
     /// The transport stopped.

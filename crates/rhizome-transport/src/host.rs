@@ -11,9 +11,9 @@ pub type Mesh = rhizome_mesh::Mesh<Ristretto>;
 /// What a [`Host`] has, for the status and the metrics.
 #[derive(Clone, Debug, Default)]
 pub struct Holdings {
-    /// How many blocks it has delivered.
+    /// How many blocks the host has delivered.
     pub delivered: u64,
-    /// The heights whose blocks it can serve, in rising order.
+    /// The heights whose blocks the host can serve, in rising order.
     pub heights: Vec<u64>,
     /// The delivered heights whose blocks await repair.
     pub damaged: Vec<u64>,
@@ -31,8 +31,9 @@ pub struct Holdings {
 
 /// Keeps a transport's blocks, and has the last word on what is signed.
 ///
-/// It runs on the packet thread, so no method may block. Slow work goes to threads of the host's,
-/// which answer through a [`Remote`](crate::Remote). The host is dropped when the transport stops.
+/// The host runs on the packet thread, so no method may block. Slow work goes to threads of the
+/// host's, which answer through a [`Remote`](crate::Remote). The host is dropped when the transport
+/// stops.
 pub trait Host: Send + 'static {
     /// Acts on an event. Each event says what answer it needs. Those for blocks that are signed or
     /// complete go through the [`Driver`](crate::Driver).

@@ -16,7 +16,7 @@ const MAX_RIVALS: usize = 16;
 /// The [`Host`] of [`Transport::start`]. It remembers nothing across restarts.
 pub struct Memory {
     remote: Remote<Memory>,
-    /// Each with whether it is a rival.
+    /// The blocks, each with whether it is a rival.
     blocks: BTreeMap<BlockName, (Block, bool)>,
     /// The highest height that has been pruned.
     floor: Height,
@@ -32,8 +32,8 @@ pub struct Memory {
 pub trait Archive: Send + Sync {
     /// Gives a block, from its bytes and its [proof](Block::proof) by way of [`Block::from_parts`].
     ///
-    /// It runs on a thread of its own, and may block. Peers choose the names, so a block that is not
-    /// there should be quick to rule out.
+    /// The method runs on a thread of its own, and may block. Peers choose the names, so a block
+    /// that is not there should be quick to rule out.
     fn load(&self, name: BlockName) -> Option<Block>;
 }
 
@@ -52,9 +52,9 @@ pub enum Event {
     },
     /// One producer signed two conflicting headers or manifests.
     Evidence {
-        /// Its key.
+        /// The producer's key.
         producer: PublicKey,
-        /// Both of them, with their signatures.
+        /// The two conflicting headers or manifests, with their signatures.
         signed: [Bytes; 2],
     },
     /// This peer sent a bad piece, and is no longer spoken to.

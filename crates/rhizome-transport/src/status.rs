@@ -14,51 +14,53 @@ pub struct Status {
     pub key: PublicKey,
     /// The network's name.
     pub network: String,
-    /// The digest of its roster. Nodes that hold the same roster show the same.
+    /// The digest of the node's roster. Nodes that hold the same roster show the same.
     pub roster: String,
-    /// Why the roster that it was last given was refused, if it was.
+    /// Why the roster that the node was last given was refused, if it was.
     pub roster_error: Option<String>,
-    /// How many members its roster has.
+    /// How many members the node's roster has.
     pub members: usize,
     /// How many of those have an address, and so can be chosen as neighbours.
     pub public_members: usize,
-    /// What the roster makes of it.
+    /// The node's standing in the roster.
     pub standing: Standing,
-    /// Whether the roster lets it sign blocks.
+    /// Whether the roster lets the node sign blocks.
     pub producer: bool,
-    /// Why it cannot sign what its client asks for, if waiting will not help.
+    /// Why the node cannot sign what its client asks for, if waiting will not help.
     pub signing_error: Option<String>,
-    /// Seconds since it started.
+    /// Seconds since the node started.
     pub uptime_s: u64,
-    /// Whether it has neighbours, has caught up and can store blocks.
+    /// Whether the node has neighbours, has caught up and can store blocks.
     pub ready: bool,
-    /// Why it is not ready, if it is not.
+    /// Why the node is not ready, if it is not.
     pub reason: Option<String>,
-    /// How many neighbours it has.
+    /// How many neighbours the node has.
     pub neighbours: usize,
-    /// The rate at which it sends, in Mbit/s, as it has measured it or as its ceiling allows.
+    /// The rate at which the node sends, in Mbit/s, as it has measured it or as its ceiling allows.
     pub uplink_mbit: f32,
-    /// The most that it lets arrive, if its downlink or its CPU has shown a limit or it has a ceiling.
+    /// The most that the node lets arrive, if its downlink or its CPU has shown a limit or it has a
+    /// ceiling.
     pub downlink_mbit: Option<f32>,
-    /// How many blocks its host has delivered.
+    /// How many blocks the node's host has delivered.
     pub seq: u64,
-    /// The heights that it holds, as runs with both ends included.
+    /// The heights that the node holds, as runs with both ends included.
     pub heights: Vec<(u64, u64)>,
-    /// The lowest height that it holds.
+    /// The lowest height that the node holds.
     pub oldest_height: Option<u64>,
-    /// The highest height that it holds or has a signed header for.
+    /// The highest height that the node holds or has a signed header for.
     pub newest_height: Option<u64>,
-    /// The position that it goes by: its client's or clock's, or its neighbours' until that has caught up.
+    /// The position that the node goes by: its client's or clock's, or its neighbours' until that has
+    /// caught up.
     pub position: Option<u64>,
     /// What looks wrong with the position, or with having none.
     pub position_warning: Option<String>,
-    /// How many blocks it knows of and does not hold.
+    /// How many blocks the node knows of and does not hold.
     pub missing: usize,
     /// The delivered heights whose files await repair.
     pub damaged: Vec<u64>,
-    /// How long its last 32 live blocks took from their producers to its disk, newest first.
+    /// How long the node's last 32 live blocks took from their producers to its disk, newest first.
     pub delivery_ms: Vec<u64>,
-    /// Seconds since it last stored a block, if it has since it started.
+    /// Seconds since the node last stored a block, if it has since it started.
     pub last_block_s: Option<u64>,
     /// Seconds since a neighbour sent a header that its roster does not allow, if one has.
     pub last_foreign_header_s: Option<u64>,
@@ -67,26 +69,26 @@ pub struct Status {
 /// Whom a node talks to, and whom it will not.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Peers {
-    /// Its neighbours.
+    /// The node's neighbours.
     pub neighbours: Vec<PeerStatus>,
     /// The keys of the pinned peers that it has no link with.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unlinked_pins: Vec<PublicKey>,
-    /// The cut-offs that its host remembers.
+    /// The cut-offs that the node's host remembers.
     pub cut_off: Vec<CutOffPeer>,
 }
 
 /// A peer that was proven to have sent bad pieces.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CutOffPeer {
-    /// Its key.
+    /// The peer's key.
     pub key: PublicKey,
-    /// Its address, if the roster has one.
+    /// The peer's address, if the roster has one.
     pub address: Option<MemberAddress>,
-    /// What it did.
+    /// What the peer did.
     pub reason: String,
-    /// How many of its pieces were being checked when one failed. The search stops at the first bad
-    /// one, so all of them count as bad.
+    /// How many of the peer's pieces were being checked when one failed. The search stops at the
+    /// first bad one, so all of them count as bad.
     pub bad_pieces: u32,
 }
 

@@ -16,9 +16,10 @@ use crate::{
 /// Moves blocks, and leaves to its host which of them matter and how long they are kept. It writes
 /// nothing to disk but [traces](TransportConfig::trace_dir), and serves no HTTP.
 ///
-/// It runs on threads of its own, and works under any executor. Clones share it, and it stops when the
-/// last one is dropped. With the usual host it remembers nothing across restarts: blocks are delivered
-/// again, peers that were cut off may return, and the consensus must know what it has proposed.
+/// The transport runs on threads of its own, and works under any executor. Clones share it, and it
+/// stops when the last one is dropped. With the usual host it remembers nothing across restarts:
+/// blocks are delivered again, peers that were cut off may return, and the consensus must know what it
+/// has proposed.
 ///
 /// ```no_run
 /// use rhizome_transport::{BlockName, Identity, Roster, Transport, TransportConfig};
@@ -164,7 +165,7 @@ impl<H: Host> Transport<H> {
         .await?
     }
 
-    /// Waits until it has neighbours and has caught up, and its host is ready.
+    /// Waits until the node has neighbours and has caught up, and its host is ready.
     pub async fn ready(&self) -> Result<(), Stopped> {
         let mut ready = self.engine().ready.subscribe();
         tokio::select! {
@@ -203,8 +204,8 @@ impl<H: Host> Transport<H> {
         self.engine().traces.covering(height)
     }
 
-    /// Has the packet thread, which alone owns the mesh and the host, answer a question. The
-    /// question must not block.
+    /// Runs a question on the packet thread, which alone owns the mesh and the host. The question
+    /// must not block.
     pub async fn ask<T: Send + 'static>(
         &self,
         question: impl FnOnce(&mut Driver<H>) -> T + Send + 'static,
@@ -217,13 +218,13 @@ impl<H: Host> Transport<H> {
         Remote::new(Arc::clone(&self.0.0))
     }
 
-    /// Stops it, and waits until its threads have let go of the socket.
+    /// Stops the transport, and waits until its threads have let go of the socket.
     pub async fn stop(&self) {
         self.engine().stop();
         self.stopped().await;
     }
 
-    /// Waits until it has been stopped, or one of its threads has panicked.
+    /// Waits until the transport has been stopped, or one of its threads has panicked.
     pub async fn stopped(&self) {
         self.remote().stopped().await;
     }

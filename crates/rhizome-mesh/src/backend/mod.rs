@@ -22,11 +22,11 @@ pub type Share = rhizome_codec::Share<Bytes>;
 /// The dimensions of one generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
-    /// How many source pieces it has, which is its full rank.
+    /// How many source pieces the generation has, which is its full rank.
     pub pieces: usize,
     /// Field elements in a piece.
     pub width: usize,
-    /// How many bytes it holds.
+    /// How many bytes the generation holds.
     pub bytes: usize,
 }
 
@@ -43,9 +43,9 @@ impl Shape {
 
 /// A piece to be verified.
 pub struct Claim<'a, B: Backend> {
-    /// Who sent it. A failed batch is split by this.
+    /// Who sent the piece. The verifier splits a failed batch by sender.
     pub sender: u32,
-    /// The commitments of its generation.
+    /// The commitments of the piece's generation.
     pub commitments: &'a B::Commitments,
     /// The piece.
     pub piece: B::Piece,
@@ -53,9 +53,9 @@ pub struct Claim<'a, B: Backend> {
 
 /// What verification found out about one piece.
 pub enum Verdict<B: Backend> {
-    /// It is the combination that its coefficients say.
+    /// The piece is the combination that its coefficients say.
     Valid(B::Verified),
-    /// It is not the combination that its coefficients say, which proves its sender dishonest.
+    /// The piece is not the combination that its coefficients say, which proves its sender dishonest.
     Invalid,
     /// Left unexamined, because its sender was already proven dishonest.
     Dropped,

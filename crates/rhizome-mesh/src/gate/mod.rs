@@ -48,7 +48,8 @@ struct Waiting {
     born: Option<Time>,
     /// The neighbours that have sent this header.
     shown_by: SlotSet,
-    /// It will never enter, and is kept so as not to be asked for and judged again.
+    /// The header will never enter. The gate keeps it so that the node does not request and judge it
+    /// again.
     is_ignored: bool,
 }
 
@@ -58,8 +59,8 @@ pub(crate) struct Gate {
     /// The headers that workers are verifying, and who sent them.
     verifying: Vec<(PeerId, SignedHeader)>,
     waiting: BTreeMap<HeaderKey, Waiting>,
-    /// Where [`poll_admitted`](Self::poll_admitted) resumes. `None` once it has been through all the
-    /// headers.
+    /// Where [`poll_admitted`](Self::poll_admitted) resumes. `None` once that method has been
+    /// through all the headers.
     cursor: Option<Bound<HeaderKey>>,
 }
 
@@ -106,7 +107,7 @@ impl Gate {
     }
 
     /// A worker has checked a header's signature. Returns whether the header may be listed now. If
-    /// not, and a neighbour sent a true one, it waits.
+    /// not, a correctly signed header from a neighbour waits in the gate.
     pub fn handle_verified<B: Backend>(
         &mut self,
         from: PeerId,
@@ -229,7 +230,7 @@ impl Gate {
     }
 }
 
-/// Answers a neighbour that sends a listed header as live, which it does until it gets feedback.
+/// Answers a neighbour that sends a listed header as live, as neighbours do until they get feedback.
 fn acknowledge<B: Backend>(
     now: Time,
     slot: Slot,

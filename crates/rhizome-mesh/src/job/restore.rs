@@ -1,7 +1,7 @@
 //! The job that works out a block's missing generations from its parity.
 //!
-//! A restored generation is served to others like any other, and the parity is only the producer's
-//! word. So each is held to its signed manifest first, or false parity could get this node cut off.
+//! A restored generation is served to others like any other, and the parity may be false. So the
+//! job checks each against its signed manifest first, or false parity could get this node cut off.
 
 use bytes::Bytes;
 use rand::SeedableRng;

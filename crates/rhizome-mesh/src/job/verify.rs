@@ -17,7 +17,7 @@ pub(super) fn verify<B: Backend>(
     suspects: Vec<Suspect<B>>,
 ) -> Vec<(Origin, Verdict<B>)> {
     // A piece that a decoded generation does not explain may still be the producer's forgery,
-    // honestly passed on. Only the homomorphic hash may blame its sender.
+    // honestly passed on. Only the homomorphic hash proves its sender dishonest.
     let (mut explainer, count) = (None, suspects.len());
     let unexplained = suspects.into_iter().filter(|suspect| {
         let Some((chunk, shape)) = &suspect.decoded else { return true };

@@ -1,8 +1,8 @@
 //! Who pays for a query that is passed on to the whole mesh.
 //!
-//! The member that signed it does, from a token bucket. It signs the time by its own clock too, so a
-//! query that is replayed later is free and goes nowhere, as with the timestamps of WireGuard's
-//! handshake. Clocks are never compared between nodes.
+//! The member that signed the query pays, from a token bucket. The member signs the time by its own
+//! clock too, so a query that is replayed later is free and goes nowhere, as with the timestamps of
+//! WireGuard's handshake. Clocks are never compared between nodes.
 //!
 //! Invariant: each signature that is checked is charged to its signer or to the link, or it is false
 //! and ends the link.

@@ -1,10 +1,10 @@
 //! Finding one particular block, by height and hash, wherever in the mesh it is.
 //!
-//! This is the flooded query of Gnutella, with the reverse path of Named Data Networking. A node
-//! looks in its own store, then asks its neighbours, and then has its query passed on to everyone.
-//! Offers come back the way that the query went, each saying how far off the block is. The node pulls
-//! from the nearest, which pulls from its own nearest, and so on. All of that is the ordinary transfer
-//! of verified pieces, and a node on the path keeps the block only in memory.
+//! This is the flooded query of Gnutella, with the reverse path of Named Data Networking. A node looks
+//! in its own store, then asks its neighbours, and then floods its query to everyone. Offers come back
+//! the way that the query went, each saying how far off the block is. The node pulls from the nearest,
+//! which pulls from its own nearest, and so on. All of that is the ordinary transfer of verified
+//! pieces, and a node on the path keeps the block only in memory.
 //!
 //! Invariants:
 //! - A search for this node's host ends with one [`Fetched`] within [`GIVE_UP_AFTER`].
@@ -220,7 +220,7 @@ impl Searches {
         self.by_name.get(&name).is_some_and(Search::has_askers)
     }
 
-    /// Sends what is due for one search, and has its block pulled from the neighbours that offer it.
+    /// Sends what is due for one search, and pulls its block from the neighbours that offer it.
     pub fn advance<B: Backend>(
         &mut self,
         now: Time,

@@ -186,7 +186,7 @@ impl Search {
     pub fn set_held(&mut self, header: Option<&SignedHeader>) {
         match (&self.held, header) {
             (None, Some(_)) => (self.unanswered, self.offers_left) = (self.askers, REPEATS),
-            // It has left memory, but may be in the store.
+            // The block has left memory, but may be in the store.
             (Some(_), None) if self.lookup == Lookup::Done => self.lookup = Lookup::NotYet,
             _ => {}
         }

@@ -39,7 +39,7 @@ pub(crate) enum Role {
 /// How long a producer refuses to push one of its own blocks out of the window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hold {
-    /// While its neighbours' inventories show that the block has yet to spread, within bounds.
+    /// While the neighbours' inventories show that the block has yet to spread, within bounds.
     Usual,
     /// The same, and in any case until this time.
     Until(Time),
@@ -63,7 +63,7 @@ pub(crate) struct Entry<B: Backend> {
     pub is_disputed: bool,
     /// The present roster would not admit the header.
     pub(super) is_disowned: bool,
-    /// What the host has said about this node's own block keeping its place.
+    /// How long the host wants this node's own block kept in the window.
     pub hold: Hold,
     /// How many attempts have ended without the block.
     pub failures: u32,

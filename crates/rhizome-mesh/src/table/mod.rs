@@ -2,7 +2,8 @@
 //!
 //! The first header of a height is *listed*: the node names it to neighbours, and fetches and stores
 //! its block unasked. Any other header is here only while somebody wants that block by hash. Every
-//! block takes the same way, whether it is live, missed, sought by hash or this node's own:
+//! block passes through the same states, whether it is live, missed, sought by hash or this node's
+//! own:
 //!
 //! ```text
 //!             open                        handle_hashed           handle_stored           close
@@ -16,7 +17,8 @@
 //! must do about a transition is a [`Change`].
 //!
 //! Invariants:
-//! - A height has at most one listed header. That header stands, unless its block cannot be had under it.
+//! - A height has at most one listed header. That header stays listed, unless its block cannot be had
+//!   under it.
 //! - No height at or below the floor is listed again, so none is delivered twice.
 //! - No block goes to the host before its bytes have matched its header's hash.
 //! - Each attempt at a block has an id of its own, so a late result of an ended attempt finds nothing.

@@ -1,11 +1,13 @@
 //! How far the consensus has got.
 //!
-//! The host says so. But after a start or an absence its consensus may need blocks before it knows,
-//! so until it has caught up the node borrows the position that most of its neighbours were given.
-//! A borrowed position only decides what is fetched. Heights are closed by the host's word alone.
+//! The host gives the position. But after a start or an absence its consensus may need blocks
+//! before it knows, so until it has caught up the node borrows the position that most of its
+//! neighbours were given. A borrowed position only decides what is fetched. Only the host's
+//! position closes heights.
 //!
-//! A node whose host has never spoken has to trust the producers, or its disk would fill. Its
-//! neighbours can then only hold that back: it closes no height that most of them have not reached.
+//! A node whose host has never given a position has to trust the producers, or its disk would fill.
+//! Its neighbours can then only delay pruning: the node closes no height that most of them have not
+//! reached.
 
 use std::time::Duration;
 
@@ -17,7 +19,8 @@ use crate::names::Height;
 /// Stands for no position: every height counts as reached.
 const NONE: Height = Height::MAX;
 /// How long a node without a position waits before it closes heights that its neighbours have reached.
-/// In this time a host speaks, and a node that hears only a few liars finds other neighbours.
+/// In this time a host gives a position, and a node that hears only a few liars finds other
+/// neighbours.
 const SETTLES_AFTER: Duration = Duration::from_secs(10);
 
 pub(crate) struct Position {

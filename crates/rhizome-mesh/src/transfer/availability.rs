@@ -1,7 +1,8 @@
 //! What each peer has of one block, by its own feedback and by what this node has sent it.
 //!
-//! It is BitTorrent's bitfield with a rank in place of each bit. A rank says all there is to know,
-//! because with random linear coding any piece from a node of higher rank is almost surely useful.
+//! This is BitTorrent's bitfield with a rank in place of each bit. A rank says all there is to
+//! know, because with random linear coding any piece from a node of higher rank is almost surely
+//! useful.
 //!
 //! Invariant: a peer's entries come from its newest feedback, however packets are reordered.
 
@@ -17,7 +18,8 @@ struct Holders {
     reports: PerSlot<RankReport>,
     requested_by: SlotSet,
     sent_to: SlotSet,
-    /// The peer that it is pushed to on its climb to the root, if it climbs by way of this node.
+    /// The peer that the generation is pushed to on its climb to the root, if it climbs by way of this
+    /// node.
     climbs_to: Option<Slot>,
 }
 

@@ -75,7 +75,7 @@ pub(crate) struct Transfer<B: Backend> {
     spread: Option<Spread>,
     /// An earlier transfer of the block has exchanged pieces.
     is_resumed: bool,
-    /// Somebody has asked for it by hash, and is waiting.
+    /// Somebody has asked for the block by hash, and is waiting.
     is_sought: bool,
     is_ending: bool,
     /// Pieces have come that name another manifest, which may be the one that most peers have.
@@ -111,7 +111,7 @@ impl<B: Backend> Transfer<B> {
         &self.assembly
     }
 
-    /// Whether somebody is waiting for it now, so that it goes before catch-up.
+    /// Whether somebody is waiting for the block now, so that it goes before catch-up.
     pub fn is_awaited(&self, now: Time) -> bool {
         self.is_sought || self.assembly.is_live(now)
     }
@@ -120,7 +120,7 @@ impl<B: Backend> Transfer<B> {
         self.upload.set_nearest(is_nearest);
     }
 
-    /// Pulls it from the neighbours that a search has chosen.
+    /// Pulls the block from the neighbours that a search has chosen.
     ///
     /// Each member begins at a generation of its own. Those that pull from one holder at once then
     /// take different parts from it, and the rest from each other, as with BitTorrent's rarest first.
@@ -170,7 +170,7 @@ impl<B: Backend> Transfer<B> {
         self.download.senders_of(self.assembly.sources())
     }
 
-    /// Whether its last generations have begun to arrive.
+    /// Whether the block's last generations have begun to arrive.
     pub fn is_ending(&self) -> bool {
         self.is_ending
     }
@@ -187,8 +187,8 @@ impl<B: Backend> Transfer<B> {
 
     // ---- Starting, and the peers that take part ----
 
-    /// Makes it a block of this node's own, of which `parity` parity generations are sent even if
-    /// no stripe fails. `is_first` says that the block has never been sent before.
+    /// Marks the block as this node's own, of which `parity` parity generations are sent even if no
+    /// stripe fails. `is_first` says that the block has never been sent before.
     pub fn begin_own(&mut self, parity: usize, is_first: bool) {
         self.assembly.begin_own();
         self.seeding = Some(Seeding::new(self.assembly.geometry(), parity, is_first));
@@ -215,7 +215,7 @@ impl<B: Backend> Transfer<B> {
         }
     }
 
-    /// Names the member whose trees it goes down, if that is not its producer.
+    /// Names the member whose trees the block goes down, if that is not its producer.
     pub fn set_root(&mut self, root: PeerId) {
         self.assembly.set_root(root);
     }
@@ -270,7 +270,7 @@ impl<B: Backend> Transfer<B> {
         }
     }
 
-    /// Fills it from the disk.
+    /// Fills the transfer with what the disk had.
     pub fn load(&mut self, now: Time, manifests: Vec<Bytes>, bytes: &Bytes) {
         self.assembly.load(now, manifests, bytes);
     }
@@ -848,7 +848,7 @@ impl<B: Backend> Transfer<B> {
         }
     }
 
-    /// Has a generation go on towards the root, unasked.
+    /// Pushes a generation on towards the root, unasked.
     fn climb(&mut self, now: Time, generation: usize, around: &Neighbourhood) {
         let parent =
             self.view(now, around).forest.and_then(|forest| forest.parent(generation % STRIPES));

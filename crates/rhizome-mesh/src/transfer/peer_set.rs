@@ -1,7 +1,7 @@
 //! The limit of twelve peers for one block.
 //!
 //! Invariant: a peer that has exchanged a block's pieces with this node stays in the block's set for
-//! as long as the window lists the block, unless the peer fails. The set never exceeds
+//! as long as the table lists the block, unless the peer fails. The set never exceeds
 //! [`MAX_NEIGHBOURS`].
 
 use std::collections::BTreeMap;

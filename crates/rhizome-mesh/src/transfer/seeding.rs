@@ -58,7 +58,7 @@ const UNRELIABLE_MS: f32 = 900.0;
 /// The first copy of one generation.
 #[derive(Clone, Copy, Debug)]
 struct FirstCopy {
-    /// The neighbour that it was sent to, or `None` once that neighbour has left.
+    /// The neighbour that the copy was sent to, or `None` once that neighbour has left.
     to: Option<Slot>,
     at: Time,
     /// Some neighbour has the generation without having been sent it from here.
@@ -70,9 +70,10 @@ struct FirstCopy {
 }
 
 impl FirstCopy {
-    /// Whether it is lost to the trees: it had got nowhere when a second copy was asked for. Others
-    /// then have the generation too, but by pulls, which take a round trip at every hop. In borrowed
-    /// trees a second copy shows nothing, because the producer has subscribers of its own.
+    /// Whether the generation is lost to the trees: the first copy had got nowhere when a second
+    /// copy was asked for. Others then have the generation too, but by pulls, which take a round
+    /// trip at every hop. In borrowed trees a second copy shows nothing, because the producer has
+    /// subscribers of its own.
     fn is_written_off<B: Backend>(&self, view: &View<'_, B>) -> bool {
         self.is_repeated && !self.escaped && view.members >= DEEP_FROM && !view.block.is_borrowing()
     }
@@ -243,7 +244,7 @@ impl Seeding {
             Some((slot, self.mean_spread_ms(view, slot)? - in_ms(neighbour.one_way())))
         });
         let took: Slots<f32> = took.collect();
-        // When the whole mesh is slow, no first hop is to blame.
+        // When the whole mesh is slow, no first hop counts as failing.
         let best = took.values().copied().fold(f32::MAX, f32::min);
         let usual = best.max(usual_rtt_ms(view));
         let conduct = |slot| match took.get(slot).map(|ms| ms - usual - GRACE_MS) {

@@ -38,7 +38,7 @@ pub(super) struct View<'a, B: Backend> {
     pub now: Time,
     /// What this node has.
     pub block: &'a Assembly<B>,
-    /// What its peers have.
+    /// What the block's peers have.
     pub peers: &'a Availability,
     pub neighbours: &'a Neighbours,
     pub scores: &'a Scores,

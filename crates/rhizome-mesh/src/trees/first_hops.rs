@@ -1,9 +1,9 @@
 //! How the producer picks the one neighbour that it sends each stripe to: the stripe's first hop.
 //!
-//! It is a greedy assignment. Each stripe goes to the neighbour for which
-//! `delay + handicap + n × step` is least, `n` being the stripes that it would then have. The
-//! handicap does not count against a neighbour's first stripe. So a penalty shifts load, but leaves the
-//! traffic by which an honest neighbour clears it, and a hostile one earns its replacement.
+//! This is a greedy assignment. Each stripe goes to the neighbour for which `delay + handicap + n ×
+//! step` is least, `n` being the stripes that it would then have. The handicap does not count against a
+//! neighbour's first stripe. So a penalty shifts load, but leaves the traffic by which an honest
+//! neighbour clears it, and a hostile one earns its replacement.
 
 use std::time::Duration;
 

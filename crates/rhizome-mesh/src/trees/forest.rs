@@ -35,11 +35,11 @@ const LARGE_SUBTREE: u8 = 6;
 /// How closely a forest is tended.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Care {
-    /// Its producer is next, or may well produce again.
+    /// The forest's producer is next, or may well produce again.
     Pressing,
     /// Other producers come first, so once it has formed it improves at leisure.
     Waiting,
-    /// Its producer's turn is over.
+    /// The producer's turn is over.
     Dormant,
 }
 
@@ -67,8 +67,8 @@ pub(crate) struct Forest {
     large_subtrees: u8,
     /// How many milliseconds the farthest nodes trail the producer.
     tree_delay: u16,
-    /// It needs a review soon: an advert has come, a better route is waiting, or one of this node's
-    /// adverts has copies left to send.
+    /// The forest needs a review soon: an advert has come, a better route is waiting, or one of
+    /// this node's adverts has copies left to send.
     is_unsettled: bool,
     started_at: Time,
     reviewed_at: Time,
@@ -150,7 +150,7 @@ impl Forest {
         self.producer == advert.producer
     }
 
-    /// Whether it wants a review.
+    /// Whether the forest is due for a review.
     pub(super) fn is_due(&self, now: Time, care: Care) -> bool {
         let interval = match care {
             // Only a neighbour that has just started its own forest has to hear from this one.

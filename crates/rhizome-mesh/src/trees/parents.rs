@@ -48,7 +48,7 @@ const HOLD: Duration = Duration::from_millis(600);
 /// Route flap damping (RFC 2439): what each withdrawn offer counts against a neighbour, in
 /// milliseconds.
 const FLAP_MS: f32 = 4.0;
-/// How soon half of the penalty for withdrawn offers is forgiven.
+/// How soon half of the penalty for withdrawn offers decays.
 const FLAP_HALF_LIFE: Duration = Duration::from_secs(4);
 /// How many stripes are taken from a neighbour for no better reason than that it says it is idle.
 const BARGAIN_STRIPES: f32 = 7.0;
@@ -104,7 +104,7 @@ struct Stripe {
 /// The cost of taking one more stripe from each neighbour, in milliseconds.
 struct Prices {
     now: PerSlot<f32>,
-    /// How much it rises with each stripe taken.
+    /// How much the price rises with each stripe taken.
     step: PerSlot<f32>,
 }
 

@@ -67,7 +67,7 @@ impl Outgoing {
 /// Datagrams of one size for one address, to be sent with one call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Transmit {
-    /// Where they go.
+    /// Where the datagrams go.
     pub to: SocketAddr,
     /// The length of each.
     pub segment_size: usize,

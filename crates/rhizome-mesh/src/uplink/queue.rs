@@ -33,7 +33,7 @@ pub(crate) struct Queued {
     pub priority: Priority,
     pub block: BlockId,
     pub generation: usize,
-    /// About how many datagrams it comes to.
+    /// About how many datagrams the burst comes to.
     pub datagrams: usize,
 }
 

@@ -27,9 +27,9 @@ pub(crate) struct Unverified<B: Backend> {
     pub origin: Origin,
     pub binding: Binding,
     pub piece: B::Piece,
-    /// When it was taken in.
+    /// When the piece was taken in.
     pub arrived: Time,
-    /// When it reached the socket, or about when its manifest did if it waited for that.
+    /// When the piece reached the socket, or about when its manifest did if it waited for that.
     pub checkable_since: Time,
 }
 
@@ -66,7 +66,7 @@ impl<B: Backend> Inbox<B> {
         }
     }
 
-    /// Has all that is ready verified without waiting for more.
+    /// Makes the ready pieces due for verification now, without waiting for more.
     pub fn hurry(&mut self) {
         self.urgent = self.ready.len();
     }

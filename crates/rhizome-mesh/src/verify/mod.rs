@@ -2,7 +2,7 @@
 //!
 //! Pieces are verified against a homomorphic hash (Krohn, Freedman and Mazières, 2004), many at once
 //! by a random linear combination (Bellare, Garay and Rabin, 1998). A batch has a high fixed cost, so
-//! pieces that nobody waits for sit a while to share one.
+//! pieces that nobody waits for wait a while to share one.
 //!
 //! Invariants:
 //! - A sender is in one batch at a time, with at most [`MAX_PER_SENDER`] pieces, and its first bad
@@ -66,7 +66,7 @@ struct Inbound<B: Backend> {
 /// One sender's pieces in a running batch.
 struct Examining {
     pieces: u32,
-    /// Since when the first of them could have been verified.
+    /// Since when the first of these pieces could have been verified.
     since: Time,
 }
 
@@ -303,14 +303,15 @@ impl<B: Backend> Verifier<B> {
         let state = block.generation(generation);
         self.senders.get_mut(slot).is_some_and(|sender| {
             // A link may be faster than verification. A piece that is needed waits its turn all the
-            // same, because dropping it would only have it sent again into the same queue.
+            // same, because dropping it would only bring a replacement into the same queue.
             let has_room = state.needs_pieces() || !sender.inbox.is_full();
             has_room && sender.is_bound(block, generation, binding)
         })
     }
 
-    /// Takes in a piece that it [`admits`](Self::admits). It is `urgent` if a peer waits for it.
-    /// Returns whether it is kept: one that raised no rank is not, if the inbox is full.
+    /// Takes in a piece that the verifier [`admits`](Self::admits). The piece is `urgent` if a peer
+    /// waits for it. Returns whether the piece is kept: one that raised no rank is not, if the
+    /// inbox is full.
     pub fn push(
         &mut self,
         slot: Slot,
@@ -350,7 +351,7 @@ impl<B: Backend> Verifier<B> {
         misbound
     }
 
-    /// Has all that is ready verified without waiting for more.
+    /// Makes the ready pieces due for verification now, without waiting for more.
     pub fn hurry(&mut self) {
         self.senders.values_mut().for_each(|sender| sender.inbox.hurry());
     }

@@ -16,16 +16,16 @@ const NOTHING: u16 = 0x7fff;
 /// What a node says to one neighbour about one stripe. Times are in milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Advertised {
-    /// It has no route, or none for this neighbour.
+    /// The sender has no route, or none for this neighbour.
     Nothing,
-    /// It can be the neighbour's parent in this stripe.
+    /// The sender can be the neighbour's parent in this stripe.
     Offer {
         /// How long after the producer sends a generation it expects to have it.
         distance: u16,
         /// How many links that takes.
         hops: u8,
     },
-    /// It takes this neighbour as its parent, for every block until it says otherwise.
+    /// The sender takes this neighbour as its parent, for every block until it says otherwise.
     Subscription {
         /// How much longer the stripe takes to reach the farthest node of the sender's subtree.
         delay: u16,
@@ -103,7 +103,7 @@ impl Advert {
 }
 
 impl Advertised {
-    /// Whether it is a subscription.
+    /// Whether the entry is a subscription.
     pub fn is_subscription(self) -> bool {
         matches!(self, Advertised::Subscription { .. })
     }

@@ -39,22 +39,22 @@ impl RankReport {
         RankReport(self.0 & !Self::REQUESTED | if requested { Self::REQUESTED } else { 0 })
     }
 
-    /// Its rank, counting pieces that it has yet to verify.
+    /// The sender's rank, counting pieces that it has yet to verify.
     pub fn rank(self) -> usize {
         (self.0 & Self::RANK).into()
     }
 
-    /// Whether it has the generation's manifest.
+    /// Whether the sender has the generation's manifest.
     pub fn has_manifest(self) -> bool {
         self.0 & Self::MANIFEST != 0
     }
 
-    /// Whether it requests this generation from the node that it tells.
+    /// Whether the sender requests this generation from the receiver.
     pub fn is_requested(self) -> bool {
         self.0 & Self::REQUESTED != 0
     }
 
-    /// Whether it lacks nothing of a generation of this many pieces.
+    /// Whether the sender lacks nothing of a generation of this many pieces.
     pub fn is_complete(self, pieces: usize) -> bool {
         self.has_manifest() && self.rank() >= pieces
     }
@@ -82,7 +82,7 @@ pub struct Feedback {
 }
 
 impl Feedback {
-    /// The generations that it covers.
+    /// The generations that the feedback covers.
     pub fn generations(&self) -> Range<usize> {
         usize::from(self.first)..usize::from(self.first) + self.reports.len()
     }

@@ -56,7 +56,7 @@ impl From<TryGetError> for Malformed {
 pub type Tag = [u8; 16];
 
 /// A short keyed hash of a manifest. Each piece carries one to say which manifest its sender meant,
-/// so that the sender is never blamed against another. See
+/// so that the piece is never verified against another. See
 /// [`Manifest::binding`](crate::Manifest::binding).
 pub type Binding = [u8; 6];
 
@@ -74,7 +74,7 @@ pub enum Frame<'a> {
     Manifest {
         /// The block's height.
         height: Height,
-        /// The header that they are bound to.
+        /// The tag of the header that the manifest is bound to.
         tag: Tag,
         /// The generation.
         generation: u16,
@@ -108,7 +108,7 @@ pub enum Frame<'a> {
     Message(&'a [u8]),
     /// A frame of a later release, which is ignored.
     Unknown {
-        /// Its first byte.
+        /// The frame's first byte.
         kind: u8,
         /// The rest.
         fields: &'a [u8],
@@ -120,7 +120,7 @@ pub enum Frame<'a> {
 pub struct PieceHead {
     /// The block's height.
     pub height: Height,
-    /// The generation that it is a combination of.
+    /// The generation that the piece is a combination of.
     pub generation: u16,
     /// Names the manifest against which the sender vouches for the piece.
     pub binding: Binding,
@@ -131,7 +131,7 @@ pub struct PieceHead {
 }
 
 impl PieceHead {
-    /// The bytes of its frame before the piece itself: 12 to 19, as the height needs.
+    /// The bytes of the frame before the piece itself: 12 to 19, as the height needs.
     pub fn encoded_len(self) -> usize {
         Frame::Piece(self, &[]).to_vec().len()
     }

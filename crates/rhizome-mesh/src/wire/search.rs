@@ -20,9 +20,10 @@ pub struct Query {
 pub struct Flood {
     /// The member that wants the block.
     pub asker: PublicKey,
-    /// When it asked, in milliseconds by its own clock. This is compared only with its other queries.
+    /// When the asker asked, in milliseconds by its own clock. This is compared only with its other
+    /// queries.
     pub asked_ms: u64,
-    /// Its signature of the query's [digest](Query::digest).
+    /// The asker's signature of the query's [digest](Query::digest).
     pub signature: [u8; 64],
 }
 

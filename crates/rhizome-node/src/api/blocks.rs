@@ -23,7 +23,7 @@ use crate::{BlockHash, BlockName, PublishError};
 
 /// A client gets its bytes or an explicit error within five seconds.
 const READ_PATIENCE: Duration = Duration::from_secs(4);
-/// Six, if it asks by hash.
+/// A client that asks by hash gets them within six seconds.
 const FETCH_PATIENCE: Duration = Duration::from_millis(5500);
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(30);
 const SYNC_PATIENCE: Duration = Duration::from_secs(20);

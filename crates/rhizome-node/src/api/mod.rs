@@ -86,7 +86,7 @@ impl Api {
     }
 }
 
-/// Every path, with its methods. `openapi.json` must agree, and a test sees to it.
+/// Every path, with its methods. `openapi.json` must agree, and a test checks that.
 fn routes() -> [(&'static str, Access, MethodRouter<Arc<Context>>); 17] {
     [
         ("/v1/blocks/{height}", Access::Token, get(blocks::get).put(blocks::put)),

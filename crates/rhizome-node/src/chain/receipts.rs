@@ -34,7 +34,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 pub struct Confirmation {
     /// The block's height.
     pub height: Height,
-    /// How many other nodes said that they have it synced.
+    /// How many other nodes said that they have synced the block.
     pub copies: usize,
     /// How many copies were needed.
     pub needed: usize,

@@ -41,7 +41,7 @@ impl Notes {
         backlog.push(note);
     }
 
-    /// Has the thread tidy the log, for a writer that must not wait for that.
+    /// Asks the notes thread to tidy the log, for a writer that must not wait for that.
     pub fn tidy_soon(&self) {
         if self.queue.is_empty() {
             self.queue.push(None);
@@ -105,7 +105,7 @@ fn record(store: &Store, notes: &mut VecDeque<Note>) -> io::Result<()> {
     });
     notes.retain(|note| {
         let Note::Evidence(evidence) = note else { return result.is_err() };
-        // It has a directory of its own, whose troubles must not hold up the log.
+        // Evidence has a directory of its own, whose errors must not hold up the log.
         if let Err(error) = store.keep_evidence(evidence) {
             error!(evidence.height, %error, "cannot keep the evidence against a producer");
         }

@@ -56,7 +56,8 @@ impl Writer {
     pub fn push(&self, shared: &Shared, write: Write) {
         let limit = match write {
             Write::Note(note) => return shared.notes.push(note),
-            // The mesh reports it once in a life, and it guards every stored block.
+            // The mesh reports the first position once after each start, and that record guards every
+            // stored block.
             Write::GivenPosition => usize::MAX,
             Write::Ahead(_) => MAX_WAITING_BYTES_FOR_AHEAD,
             _ => MAX_WAITING_BYTES,

@@ -12,9 +12,9 @@ const MAX_BATCHES: usize = 16;
 /// Parts of one block.
 pub struct Batch {
     pub height: u64,
-    /// Each with its offset in the block.
+    /// The chunks, each with its offset in the block.
     pub chunks: Vec<(usize, Bytes)>,
-    /// The bytes that they take on disk.
+    /// The bytes that the chunks take on disk.
     pub len: usize,
 }
 
@@ -41,7 +41,7 @@ impl Batches {
         let Some(batch) = self.0.iter_mut().find(|batch| batch.height == height) else {
             self.0.insert(0, Batch { height, chunks: vec![chunk], len });
             self.0.truncate(MAX_BATCHES);
-            // An empty batch has the file created and its directory synced.
+            // Return an empty batch, so that the writer creates the file and syncs its directory now.
             return Some(Batch::empty(height));
         };
         batch.chunks.push(chunk);

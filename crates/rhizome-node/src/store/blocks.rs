@@ -34,7 +34,7 @@ pub fn file_name(height: u64) -> String {
 /// A block's file while it is being written. After any error it must be dropped.
 pub struct Draft {
     file: Arc<dyn Writable>,
-    /// The syncs of its name, and of its early chunks.
+    /// The syncs of the file's name, and of its early chunks.
     naming: Pending,
     early: Pending,
     /// What the file holds, each with its offset in the block. The final write compares with it, so
@@ -88,8 +88,8 @@ impl Draft {
         self.file.write_at(header.size, &trailer)
     }
 
-    /// Makes the file and its name durable. Only one sync hears of a failed write, so the early
-    /// one must have succeeded too.
+    /// Makes the file and its name durable. Only one sync reports a failed write, so the early one
+    /// must have succeeded too.
     pub fn sync(&mut self) -> io::Result<()> {
         self.file.sync()?;
         self.early.finish()?;

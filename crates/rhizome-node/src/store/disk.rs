@@ -101,7 +101,7 @@ impl Pending {
         matches!(self, Self::Running(thread) if !thread.is_finished())
     }
 
-    /// Waits for its result, which is given only once.
+    /// Waits for the sync's result, which is given only once.
     pub fn finish(&mut self) -> io::Result<()> {
         match std::mem::replace(self, Self::Done(Ok(()))) {
             Self::Running(thread) => {

@@ -168,7 +168,7 @@ impl Log {
         Some(files.mirror.clone())
     }
 
-    /// Has both files written afresh before the next record.
+    /// Marks both files as unreliable, so that the log rewrites them before the next record.
     pub fn distrust(&mut self) {
         self.files = None;
     }

@@ -17,13 +17,13 @@ use super::record::Label;
 /// What a node does with its data directory when it starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Opening {
-    /// It has no log yet, and gets one.
+    /// The directory has no log yet, and gets one.
     Create,
-    /// It is in this release's format.
+    /// The directory is in this release's format.
     Use,
-    /// It is brought to this release's format.
+    /// The node brings the directory to this release's format.
     Migrate {
-        /// The format that it is in.
+        /// The format that the directory is in.
         from: u32,
     },
 }
@@ -38,7 +38,7 @@ impl Opening {
     }
 }
 
-/// It completes the sentence "The data directory ...".
+/// The text completes the sentence "The data directory ...".
 impl fmt::Display for Opening {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let to = Label::FORMAT;

@@ -66,16 +66,16 @@ const MAX_DRAFTS: usize = 16;
 /// Why a data directory cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    /// Another node is running on it.
+    /// Another node is running on the directory.
     #[error("another process is using it")]
     Locked,
-    /// It holds the blocks of a network with another name or MTU.
+    /// The directory holds the blocks of a network with another name or MTU.
     #[error("it belongs to another network")]
     OtherNetwork,
-    /// It was written by the node with this key.
+    /// The node with this key wrote the directory.
     #[error("it belongs to the node with key {}", hex::encode(.0))]
     OtherNode(PublicKey),
-    /// A later release has migrated it.
+    /// A later release has migrated the directory.
     #[error("it is in format {0}, of a later release; run that, or start with an empty directory")]
     Format(u32),
     /// The file system refused.
@@ -86,9 +86,9 @@ pub enum OpenError {
 /// Why a block cannot be read.
 #[derive(Debug, PartialEq, Eq)]
 pub enum ReadError {
-    /// It is not delivered, or has been pruned.
+    /// The block is not delivered, or has been pruned.
     NotHeld,
-    /// It was delivered, but its file is missing or wrong. Storing it again repairs it.
+    /// The block was delivered, but its file is missing or wrong. Storing it again repairs it.
     Damaged,
 }
 
@@ -184,7 +184,7 @@ impl Store {
         Ok(found)
     }
 
-    /// What is durable. Hold it only briefly.
+    /// What is durable. Hold the lock only briefly.
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
         self.ledger.lock()
     }
@@ -363,7 +363,8 @@ impl Store {
         draft: &mut Option<Draft>,
         work: impl FnOnce(&mut Draft) -> io::Result<()>,
     ) -> io::Result<()> {
-        // A record in doubt may rely on the file, whose bytes this work may put in another order.
+        // A record whose sync failed may be durable all the same, and may rely on the file, whose bytes
+        // this work may put in another order.
         if self.log_in_doubt.load(Ordering::SeqCst) {
             self.make_room(&mut self.log.lock())?;
         }

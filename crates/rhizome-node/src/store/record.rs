@@ -36,7 +36,7 @@ pub enum Fact {
     /// Stands in for a record that was damaged in both copies of the log.
     Lost,
     Delivered(Header),
-    /// Delivered because it was asked for by hash, beside whatever block the height has.
+    /// A block that was delivered because it was asked for by hash, beside whatever block the height has.
     Rival(Header),
     /// Two blocks have been signed for this height.
     Disputed {

@@ -1,6 +1,6 @@
 //! Blocks that were delivered because a client asked for them by hash, beside their heights' own.
 //!
-//! They come whole and seldom, so they need no drafts. Each is kept for as long as its height is.
+//! Rivals come whole and seldom, so they need no drafts. Each is kept for as long as its height is.
 
 use std::io;
 use std::sync::atomic::Ordering;
@@ -46,7 +46,7 @@ impl Store {
         if !(self.ledger().admits_rival(header) || (is_known && self.read_named(name).is_err())) {
             return Ok(());
         }
-        // A record in doubt may rely on the file.
+        // A record whose sync failed may be durable all the same, and may rely on the file.
         self.make_room(&mut self.log.lock())?;
         files.insert(name);
         let mut draft = Draft::create(&self.disk, &file_name(name))?;

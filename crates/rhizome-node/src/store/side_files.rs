@@ -11,8 +11,9 @@ const NEIGHBOURS: &str = "neighbours";
 const RATES: &str = "rates";
 const GIVEN_POSITION: &str = "given-position";
 const MAX_REMEMBERED_NEIGHBOURS: usize = 64;
-/// One case proves a producer's guilt, so a few are plenty. The room is each producer's own, and the
-/// first cases stay, so that none can crowd out the evidence against another or against itself.
+/// One case proves that a producer signed twice, so a few are plenty. The room is each producer's
+/// own, and the first cases stay, so that none can crowd out the evidence against another or against
+/// itself.
 pub const EVIDENCE_PER_PRODUCER: usize = 8;
 
 /// Two conflicting things that one producer signed.

@@ -320,7 +320,7 @@ impl Overlay {
         self.next_review = now;
     }
 
-    /// Has nothing more to do with this peer until [`unban`](Self::unban).
+    /// Ends the link with this peer, and neither dials nor accepts it until [`unban`](Self::unban).
     pub fn ban(&mut self, now: Time, peer: PeerId) {
         if self.pool.is_eligible(peer) || self.pins.contains(peer) {
             self.pool.set_banned(peer, true);
@@ -472,7 +472,7 @@ impl Overlay {
     fn call_roll(&mut self, now: Time) {
         let due = std::mem::replace(&mut self.next_roll_call, now + SILENT_AFTER / 8);
         if now - due > SILENT_AFTER / 2 {
-            // It is this node that was frozen, and it has yet to read what came meanwhile.
+            // This node itself was frozen, and has yet to read what came meanwhile.
             return;
         }
         let before = self.neighbours.degree();
@@ -647,7 +647,7 @@ impl Overlay {
         was_neighbour
     }
 
-    /// Has the overlay record its decisions.
+    /// Gives the overlay a recorder for its decisions.
     pub fn with_trace(mut self, trace: Recorder) -> Self {
         self.trace = trace;
         self.introduce(self.me);

@@ -13,8 +13,8 @@ use super::signals::DialReason;
 pub const MAX_NEIGHBOURS: usize = 12;
 /// With fewer neighbours than this, a node takes whoever answers.
 pub(super) const LOW_DEGREE: usize = MAX_NEIGHBOURS / 3;
-/// A node pleads need only below this degree, and counts as needy up to it, so one plea never causes
-/// another.
+/// A node claims to be needy only below this degree, and counts as needy up to it, so one claim
+/// never causes another.
 pub(super) const HEALTHY_DEGREE: usize = MAX_NEIGHBOURS - 2;
 
 /// A change in the set of neighbours.
@@ -29,17 +29,17 @@ pub enum Change {
 /// How a neighbour came to be one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// It won its slot, and a better link may displace it.
+    /// The neighbour won its slot, and a better link may displace it.
     Matched,
-    /// The operator chose it.
+    /// The operator pinned the neighbour.
     Pinned,
-    /// The operator chose it, and we are a member and it is not. It is served last, and nothing is
-    /// taken from it or rests on its word.
+    /// The operator pinned the neighbour, which is not a member although this node is. This node
+    /// serves it last, takes nothing from it and trusts none of its reports.
     Follower,
 }
 
 impl Role {
-    /// Whether the operator chose it.
+    /// Whether the operator pinned the neighbour.
     pub fn is_pinned(self) -> bool {
         self != Role::Matched
     }

@@ -1,6 +1,6 @@
 //! Links that the operator has asked for by key, like Tendermint's persistent and unconditional peers.
 //!
-//! They are all that a hidden member or a follower has. A pin has a slot of its own, which is kept
+//! Pins are all that a hidden member or a follower has. A pin has a slot of its own, which is kept
 //! while the link is down, and it is dialled for as long as it is pinned.
 //!
 //! Invariant: a pinned peer is not in the pool, so nothing that chooses, evicts or shuns neighbours
@@ -24,12 +24,13 @@ pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Pin {
-    /// Where to reach it, in place of any address in the roster. With neither, it has to dial.
+    /// Where to reach the peer, in place of any address in the roster. With neither, the peer has to
+    /// dial.
     #[serde(default, skip_serializing_if = "MemberAddress::is_none")]
     pub address: MemberAddress,
-    /// Its Ed25519 key.
+    /// The peer's Ed25519 key.
     pub key: PublicKey,
-    /// Its X25519 key.
+    /// The peer's X25519 key.
     #[serde(with = "hex")]
     pub link_key: [u8; 32],
 }

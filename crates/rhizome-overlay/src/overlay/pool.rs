@@ -84,13 +84,14 @@ struct History {
     /// The least round trip of a probe or a handshake, and when it was measured. A peer cannot shorten
     /// either.
     rtt: Option<(Duration, Time)>,
-    /// It refused us or did not answer, so we do not dial it.
+    /// The peer refused or did not answer, so this node does not dial it until then.
     avoided_until: Time,
-    /// It has turned us down, and has not called since. If it comes to want us, it will.
+    /// The peer has refused this node and has not dialled it since. A peer that changes its mind dials by
+    /// itself.
     has_refused: bool,
-    /// It was a neighbour until its link timed out or this node restarted, so it is tried first.
+    /// The peer was a neighbour until its link timed out or this node restarted, so it is tried first.
     lost_at: Option<Time>,
-    /// It was useless, so we neither dial it nor accept it.
+    /// The peer was useless, so this node neither dials nor accepts it until then.
     shunned_until: Time,
     shuns: u8,
     sessions: Budget,

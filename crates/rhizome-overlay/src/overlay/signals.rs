@@ -5,9 +5,9 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum DialReason {
-    /// It would like a free slot, or that of a dearer link.
+    /// The dialler asks for a free slot, or that of a costlier link.
     Plain = 0,
-    /// It has few neighbours, or none with a route to a producer.
+    /// The dialler has few neighbours, or none with a route to a producer.
     Urgent = 2,
 }
 
@@ -20,13 +20,13 @@ impl DialReason {
 /// What a node says about itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Beacon {
-    /// How many neighbours it has.
+    /// How many neighbours the node has.
     pub degree: u8,
-    /// Whether it has a free slot.
+    /// Whether the node has a free slot.
     pub has_vacancy: bool,
-    /// Whether it lacks a route to a producer.
+    /// Whether the node lacks a route to a producer.
     pub needs_route: bool,
-    /// Whether it has received a live block in the last few seconds.
+    /// Whether the node has received a live block in the last few seconds.
     pub receiving: bool,
 }
 

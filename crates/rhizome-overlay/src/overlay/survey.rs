@@ -129,7 +129,7 @@ impl Survey {
         self.excuse_neighbours(now);
     }
 
-    /// Says that if the node gets no blocks just now, its neighbours are not to blame.
+    /// Records that a lack of blocks just now does not count against the neighbours.
     pub fn excuse_neighbours(&mut self, now: Time) {
         (self.starved_from, self.rounds_left_out) = (now + STARVED_AFTER, 0);
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// Up to [`Addresses::MAX`] places, each an IP address or a host name with a port. The default has
 /// none, and cannot be written: a file leaves it out.
 ///
-/// As text they are separated by commas. In a roster they may also be a list.
+/// As text the places are separated by commas. In a roster they may also be a list.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Written", into = "String")]
 pub struct MemberAddress(Vec<Place>);
@@ -46,7 +46,7 @@ enum Written {
 }
 
 impl MemberAddress {
-    /// Whether it has no place.
+    /// Whether the address has no place.
     pub fn is_none(&self) -> bool {
         self.0.is_empty()
     }

@@ -14,18 +14,19 @@ use crate::names::PublicKey;
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
-    /// Where the others reach it. With none it is [hidden](Standing::Hidden).
+    /// Where the others reach the member. With none it is [hidden](Standing::Hidden).
     #[serde(default)]
     pub address: MemberAddress,
-    /// Its Ed25519 key, which names it.
+    /// The Ed25519 key that names the member.
     pub key: PublicKey,
-    /// Its X25519 key, for link handshakes.
+    /// The member's X25519 key, for link handshakes.
     #[serde(with = "hex")]
     pub link_key: [u8; 32],
-    /// Whether it may sign blocks.
+    /// Whether the member may sign blocks.
     #[serde(default)]
     pub producer: bool,
-    /// The compressed points that its commitments are made with. Empty unless it is a producer.
+    /// The compressed points that the member's commitments are made with. Empty unless the member is a
+    /// producer.
     #[serde(default, with = "hex")]
     pub generators: Vec<u8>,
     /// The first height that this producer may sign, if not 1.
@@ -133,7 +134,7 @@ impl Member {
         text
     }
 
-    /// Whether it is a producer whose term includes `height`.
+    /// Whether the member is a producer whose term includes `height`.
     pub(super) fn is_in_office(&self, height: u64) -> bool {
         let term = self.first_height.unwrap_or(1)..=self.last_height.unwrap_or(u64::MAX);
         self.producer && term.contains(&height)

@@ -77,11 +77,11 @@ pub enum RosterError {
     /// One member's entry is wrong.
     #[error("{}member {index}: {fault}", line.map(|line| format!("line {line}: ")).unwrap_or_default())]
     Member {
-        /// Its position, from 0.
+        /// The entry's position, from 0.
         index: usize,
-        /// The line on which its entry starts, if the roster came from text.
+        /// The line on which the entry starts, if the roster came from text.
         line: Option<usize>,
-        /// What is wrong with it.
+        /// What is wrong with the entry.
         fault: MemberFault,
     },
 }
@@ -211,7 +211,7 @@ impl Roster {
         Self { horizon, ..self }.digested()
     }
 
-    /// Has every node read the position off its clock.
+    /// Makes every node read the position from its clock.
     pub fn with_clock(self, clock: SlotClock) -> Self {
         Self { clock: Some(clock), ..self }.digested()
     }
@@ -394,9 +394,9 @@ impl Roster {
     /// Replaces the [`Schedule`] with the embedding program's own: the key of the producer of a
     /// height, or `None` if it has none or that is not known yet.
     ///
-    /// It is asked on the packet thread, about heights that peers choose, so it must be quick and
-    /// never panic. It should know some seconds ahead, so that routes are ready, and remember as
-    /// far back as blocks are kept. Every node must get the same answers.
+    /// The schedule is called on the packet thread, about heights that peers choose, so it must be
+    /// quick and never panic. It should know some seconds ahead, so that routes are ready, and
+    /// remember as far back as blocks are kept. Every node must get the same answers.
     pub fn with_schedule(
         self,
         producer_of: impl Fn(u64) -> Option<PublicKey> + Send + Sync + 'static,

@@ -46,9 +46,9 @@ pub struct Driver<H: Host> {
 /// What a new roster or new pins changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reloaded {
-    /// Its [digest](Roster::digest).
+    /// The roster's [digest](Roster::digest).
     pub roster: String,
-    /// How many members it has.
+    /// How many members the roster has.
     pub members: usize,
     /// How many keys are new.
     pub joined: usize,

@@ -111,7 +111,7 @@ impl<H: Host> Remote<H> {
         Self(engine)
     }
 
-    /// Has the packet thread do something brief. Nothing happens if the transport has stopped.
+    /// Runs a brief order on the packet thread. Nothing happens if the transport has stopped.
     pub fn tell(&self, order: impl FnOnce(&mut Driver<H>) + Send + 'static) {
         self.0.packets.send(Message::Call(Box::new(order)));
     }
@@ -156,7 +156,7 @@ impl<H: Host> Engine<H> {
         self.packets.send(Message::Stop);
     }
 
-    /// Has the packet thread begin something, and waits for its answer.
+    /// Starts an operation on the packet thread, and waits for the answer.
     pub async fn call<T: Send + 'static>(
         &self,
         begin: impl FnOnce(&mut Driver<H>, oneshot::Sender<T>) + Send + 'static,

@@ -1,7 +1,7 @@
 //! A channel whose receiver can wait for a message, a socket and a deadline at once.
 //!
-//! It waits in `ppoll`, whose timeout has nanoseconds. Those of `epoll` and of async runtimes have
-//! milliseconds, and a millisecond is 25 datagrams at 300 Mbit/s.
+//! The receiver waits in `ppoll`, whose timeout has nanoseconds. Those of `epoll` and of async
+//! runtimes have milliseconds, and a millisecond is 25 datagrams at 300 Mbit/s.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};

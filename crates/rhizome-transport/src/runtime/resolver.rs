@@ -44,7 +44,7 @@ struct Named {
     found: Vec<Vec<SocketAddr>>,
     due: Instant,
     failures: u32,
-    /// Whether a thread is looking it up. A name that hangs must not hold more than one.
+    /// Whether a thread is looking the name up. A name that hangs must not hold more than one.
     busy: bool,
 }
 
@@ -63,7 +63,7 @@ impl Resolver {
         }
     }
 
-    /// Has every name among these addresses looked up now, and forgets all others.
+    /// Starts a lookup of every name among these addresses, and forgets all others.
     pub fn set_contacts<'a>(
         &mut self,
         contacts: impl Iterator<Item = (PeerId, &'a MemberAddress)>,

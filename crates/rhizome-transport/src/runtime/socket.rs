@@ -47,7 +47,7 @@ pub struct SmallBuffers {
 }
 
 impl SmallBuffers {
-    /// Tries a socket of its own, so it can run beside a node.
+    /// Tries a socket of its own, so the probe can run beside a node.
     pub fn probe() -> io::Result<Option<Self>> {
         Ok(Self::enlarge(&UdpSocket::bind("127.0.0.1:0")?))
     }
@@ -76,7 +76,7 @@ pub struct UnreachableMembers {
 }
 
 impl UnreachableMembers {
-    /// Counts them. A host name is presumed to be within reach.
+    /// Counts the unreachable members. A host name is presumed to be within reach.
     pub fn find(listen: SocketAddr, config: &Config) -> Option<Self> {
         let is_beyond = |place: &Place| matches!(*place, Place::Ip(to) if !reaches(listen, to));
         let unreachable =

@@ -30,7 +30,8 @@ pub struct Publish {
 
 impl Publish {
     /// A height further than this above the last known one is a *leap*. That leaves room for rounds or
-    /// authors in a height's low bits, and catches a time or a hash that is taken for one.
+    /// authors in a height's low bits, and rejects a timestamp or a hash passed as a height by
+    /// mistake.
     pub const MAX_STEP: u64 = 1 << 20;
 }
 
@@ -39,9 +40,9 @@ impl Publish {
 pub struct Published {
     /// The block's height.
     pub height: Height,
-    /// BLAKE3 of its bytes.
+    /// BLAKE3 of the block's bytes.
     pub hash: BlockHash,
-    /// Its length in bytes.
+    /// The block's length in bytes.
     pub size: usize,
     /// False if these very bytes had been published at this height before.
     #[serde(skip)]
@@ -153,7 +154,7 @@ impl<R> Publishing<R> {
     }
 }
 
-/// Has the mesh sign a block, if the block is valid and the host agrees.
+/// Gives a block to the mesh to sign, if the block is valid and the host agrees.
 fn accept(now: Time, env: &mut impl Environment, call: Publish) -> Result<(), PublishError> {
     let (height, roster) = (call.height, env.mesh().roster().clone());
     let refused = |why| PublishError::of(why, height, &roster);

@@ -24,7 +24,7 @@ const ROWS_BYTES: usize = 4 << 10;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Arrival {
     pub at: Time,
-    /// Its sender has full rank and thinks that it has sent enough.
+    /// The piece's sender has full rank and thinks that it has sent enough.
     pub last_run: bool,
 }
 
@@ -106,7 +106,7 @@ impl<B: Backend> Generation<B> {
         self.rank() * 2 > self.shape.pieces
     }
 
-    /// Its bytes, once it is decoded.
+    /// The generation's bytes, once it is decoded.
     pub fn chunk(&self) -> Option<&Bytes> {
         match &self.content {
             Content::Decoded(chunk) => Some(chunk),
@@ -114,7 +114,7 @@ impl<B: Backend> Generation<B> {
         }
     }
 
-    /// Its rows, if there are enough to decode and that is still to be done.
+    /// The generation's rows, if there are enough to decode and that is still to be done.
     pub fn decodable_rows(&self) -> Option<&[B::Verified]> {
         let Content::Partial(rows) = &self.content else { return None };
         Some(B::rows(&rows.verified)).filter(|rows| rows.len() == self.shape.pieces)
@@ -154,24 +154,26 @@ impl<B: Backend> Generation<B> {
             && self.unverified_manifests.iter().all(|copy| copy != bytes)
     }
 
-    /// Whether a piece could raise its rank now, and be verified without waiting for anything.
+    /// Whether a piece could raise the generation's rank now, and be verified without waiting for
+    /// anything.
     pub fn needs_pieces(&self) -> bool {
         self.report().has_manifest() && self.rank() < self.shape.pieces
     }
 
-    /// About how many bytes it takes, counting pieces that are still to be verified.
+    /// About how many bytes the generation takes, counting pieces that are still to be verified.
     pub(super) fn memory(&self) -> usize {
         let commitments = self.commitments.as_ref().map_or(0, |_| COMMITMENTS_BYTES);
         let rows = if matches!(self.content, Content::Partial(_)) { ROWS_BYTES } else { 0 };
         commitments + rows + self.rank() * payload_len(self.shape.width)
     }
 
-    /// Its chunk and manifest, which are the input to the Reed-Solomon code, once it has both.
+    /// The generation's chunk and manifest, once both are here. They are the input to the Reed-Solomon
+    /// code.
     pub(super) fn share(&self) -> Option<Share> {
         Some(Share { chunk: self.chunk()?.clone(), note: self.manifest.as_ref()?.bytes().clone() })
     }
 
-    /// Its manifest, if that has come and its chunk has not.
+    /// The generation's manifest, if that has come and the chunk has not.
     pub(super) fn opened(&self) -> Option<Opened<B>> {
         let manifest = self.manifest.clone().filter(|_| self.chunk().is_none())?;
         Some(Opened { manifest, commitments: self.commitments.clone() })

@@ -43,12 +43,12 @@ const MAX_FAULTS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
-    /// Signed here, and not to be sent until the disk has it.
+    /// Signed here, and not to be sent until the disk has saved the block.
     Saving,
     Gathering,
     Hashing,
     Storing,
-    /// The disk refused it. It is offered again at this time.
+    /// The disk refused the block, which is offered again at this time.
     Refused(Time),
     Stored,
 }
@@ -59,7 +59,7 @@ enum Parity {
     Usable,
     /// A worker is restoring the missing sources from them.
     Restoring,
-    /// The producer made them wrongly, so every source generation has to come.
+    /// The producer made the parity generations wrongly, so every source generation has to come.
     False,
 }
 
@@ -68,11 +68,12 @@ enum Parity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Completion {
     Unchanged,
-    /// It has its manifest and full rank now. `is_last` says that no more generations are needed.
+    /// The generation has its manifest and full rank now. `is_last` says that no more generations are
+    /// needed.
     Completed {
         is_last: bool,
     },
-    /// It was complete, but a piece or manifest that had been counted has been dropped.
+    /// The generation was complete, but a piece or manifest that had been counted has been dropped.
     Undone,
 }
 
@@ -80,17 +81,17 @@ pub(crate) struct Assembly<B: Backend> {
     id: BlockId,
     header: SignedHeader,
     producer: PeerId,
-    /// The generators that its header names. They are empty only for a block from the disk.
+    /// The generators that the block's header names. They are empty only for a block from the disk.
     generators: Bytes,
-    /// The member whose trees it goes down.
+    /// The member whose trees the block goes down.
     root: PeerId,
-    /// When it was published, by this node's clock. None for a block that is being caught up on.
+    /// When the block was published, by this node's clock. None for a block that is being caught up on.
     born: Option<Time>,
-    /// It has been given a second time of publication.
+    /// The block has been given a second time of publication.
     is_reborn: bool,
-    /// How many heights it was from the position when this attempt began.
+    /// How many heights the block was from the position when this attempt began.
     distance: u64,
-    /// This node is making it from the block's bytes, and receives none of it.
+    /// This node makes the generations from the block's bytes, and receives none.
     is_own: bool,
     stage: Stage,
     parity: Parity,
@@ -177,7 +178,7 @@ impl<B: Backend> Assembly<B> {
         }
     }
 
-    /// Whether it goes down the trees of a hub, not its producer's own.
+    /// Whether the block goes down the trees of a hub, not its producer's own.
     pub fn is_borrowing(&self) -> bool {
         self.root != self.producer
     }
@@ -243,9 +244,9 @@ impl<B: Backend> Assembly<B> {
         since.max(self.born.unwrap_or(Time::ZERO))
     }
 
-    /// How long it has waited for its peers without progress. This is zero for a block that lacks
-    /// nothing: it waits only for this node's workers, and fetching it again would add to their
-    /// work.
+    /// How long the block has waited for its peers without progress. This is zero for a block that
+    /// lacks nothing: it waits only for this node's workers, and fetching it again would add to
+    /// their work.
     pub fn stalled_for(&self, now: Time) -> Duration {
         if self.lacking() == 0 { Duration::ZERO } else { now - self.progress_at }
     }
@@ -261,8 +262,8 @@ impl<B: Backend> Assembly<B> {
         self.starved_for += stall;
     }
 
-    /// How long ago it was published, less the time that the node was
-    /// [starved for](Self::starved_for), if it is live.
+    /// How long ago the block was published, less the time that the node was [starved
+    /// for](Self::starved_for), if it is live.
     pub fn age(&self, now: Time) -> Option<Duration> {
         self.born.map(|born| now - (born + self.starved_for)).filter(|&age| age < LIVE_FOR)
     }
@@ -277,14 +278,14 @@ impl<B: Backend> Assembly<B> {
         self.age(now).is_some()
     }
 
-    /// The age to send with its header, or `None` in the second half of its time as a live block. A
-    /// receiver treats a header that has an age as nearly new, so without this limit, nodes that
-    /// come and go would keep making the block live again for everyone.
+    /// The age to send with the block's header, or `None` in the second half of its time as a live
+    /// block. A receiver treats a header that has an age as nearly new, so without this limit,
+    /// nodes that come and go would keep making the block live again for everyone.
     pub fn announced_age(&self, now: Time) -> Option<Duration> {
         self.age(now).filter(|&age| age < LIVE_FOR / 2)
     }
 
-    /// How many generations hold its bytes. The rest are parity.
+    /// How many generations hold the block's bytes. The rest are parity.
     pub fn sources(&self) -> usize {
         self.sources
     }
@@ -319,7 +320,7 @@ impl<B: Backend> Assembly<B> {
         }
     }
 
-    /// About how many bytes it takes, for what has arrived of it.
+    /// About how many bytes the block takes, for what has arrived of it.
     pub fn memory(&self) -> usize {
         self.generations.iter().map(Generation::memory).sum()
     }
@@ -338,12 +339,12 @@ impl<B: Backend> Assembly<B> {
         self.faults > MAX_FAULTS
     }
 
-    /// Makes it a block of this node's own, which waits for the disk.
+    /// Marks the block as this node's own, and as waiting for the disk.
     pub fn begin_own(&mut self) {
         (self.is_own, self.stage) = (true, Stage::Saving);
     }
 
-    /// Makes it live, from this time of publication.
+    /// Makes the block live, from this time of publication.
     pub fn set_born(&mut self, now: Time, born: Time) {
         self.is_reborn = self.born.is_some();
         (self.born, self.progress_at) = (Some(born), now);
@@ -352,7 +353,7 @@ impl<B: Backend> Assembly<B> {
         }
     }
 
-    /// Fills it from what the disk had.
+    /// Fills the block with what the disk had.
     pub fn load(&mut self, now: Time, manifests: Vec<Bytes>, bytes: &Bytes) {
         let geometry = self.geometry();
         for (generation, manifest) in manifests.into_iter().enumerate() {
@@ -422,8 +423,9 @@ impl<B: Backend> Assembly<B> {
         self.recount(now, generation)
     }
 
-    /// Takes in a generation's decoded bytes. Returns `None` if it has them already: the generation
-    /// may have been restored from parity while a worker decoded it, or the other way round.
+    /// Takes in a generation's decoded bytes. Returns `None` if the block has them already: the
+    /// generation may have been restored from parity while a worker decoded it, or the other way
+    /// round.
     pub fn add_chunk(&mut self, now: Time, generation: usize, chunk: Bytes) -> Option<Completion> {
         if self.generations[generation].chunk().is_some() {
             return None;

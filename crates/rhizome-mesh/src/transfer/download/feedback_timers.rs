@@ -17,9 +17,9 @@ const MIN_GAP: Duration = Duration::from_millis(2);
 pub(crate) enum Repeats {
     /// The periodic feedback will do if it is lost.
     None = 0,
-    /// Losing it would waste the peer's uplink, or delay this node by one period of feedback.
+    /// Losing the feedback would waste the peer's uplink, or delay this node by one period of feedback.
     Once = 1,
-    /// Nothing moves until the peer has it.
+    /// Nothing moves until the peer has the feedback.
     Twice = 2,
 }
 

@@ -4,7 +4,7 @@
 //! A distance cannot be verified before a block, but every block shows when each neighbour really had
 //! each stripe. One that understates its distance is behind its offers in most stripes. An honest one
 //! that only passes a lie on is behind in the few that it takes from the liar. And one that reports
-//! generations before it has them is taken for a withholder.
+//! generations before it has them scores as a withholder.
 //!
 //! Only the last block counts. Every neighbour is timed in every block, whether or not anything is
 //! requested from it, and a longer memory would punish honest ones for a passing fault.

@@ -26,7 +26,7 @@ const CATCH_UP: Duration = Duration::from_millis(700);
 /// The most that queues excuse, because a sender can feign them.
 const MAX_QUEUEING: Duration = Duration::from_millis(150);
 /// A generation that lacks only this many pieces is waiting for a repair. Also how many generations
-/// must be complete here before a sender is blamed for reporting none.
+/// must be complete here before a sender that reports none loses its excuse.
 const FEW: usize = 6;
 
 /// Why a request is not done.

@@ -39,18 +39,18 @@ pub(super) struct Pending {
     pub request: Option<Request>,
     /// Peers that were asked earlier. Their requests stay open until the generation is past half rank.
     pub hedges: SlotSet,
-    /// Every peer that it has been requested from.
+    /// Every peer that the generation has been requested from.
     pub asked: SlotSet,
     /// The peers that were late with it.
     pub late: SlotSet,
-    /// When it should be here, judging by when peers had it. `Time::MAX` until a peer reports any
-    /// of it.
+    /// When the generation should be here, judging by when peers had it. `Time::MAX` until a peer
+    /// reports any of it.
     pub reported_due: Time,
     /// A round trip after this node last asked for it, by a pull or by reporting half of it.
     pub answer_due: Time,
     /// When the sender first reported having most of it, or `Time::MAX` if it has not.
     pub claimed_at: Time,
-    /// For the trace: when its first useful piece came, and who sent the latest.
+    /// For the trace: when the generation's first useful piece came, and who sent the latest.
     pub arrivals: Option<(Time, Slot)>,
 }
 
@@ -90,28 +90,28 @@ impl Pending {
 /// What one peer has done as a sender of this block.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct SenderRecord {
-    /// Generations now requested from it.
+    /// Generations now requested from the peer.
     pub requested: usize,
     /// Of those, the pulls.
     pub pulls: usize,
-    /// Pieces from it that raised a rank.
+    /// Pieces from the peer that raised a rank.
     pub useful: usize,
-    /// Generations that it completed.
+    /// Generations that the peer completed.
     pub served: usize,
     /// Generations that were requested elsewhere because it was late with them.
     pub stalls: usize,
-    /// Requests that timed out while it delivered nothing, and reported either having the
+    /// Requests that timed out while the peer delivered nothing, and reported either having the
     /// generation or having none at all.
     pub withheld: usize,
 }
 
 impl SenderRecord {
-    /// Whether it has withheld more generations than bad luck explains.
+    /// Whether the peer has withheld more generations than bad luck explains.
     pub fn withholds(&self) -> bool {
         self.withheld > self.excused()
     }
 
-    /// Whether it has been late more often than it has served.
+    /// Whether the peer has been late more often than it has served.
     pub fn fails(&self) -> bool {
         self.stalls > self.served
     }
@@ -122,8 +122,8 @@ impl SenderRecord {
         1 + self.served + self.useful.div_ceil(GENERATION_PIECES)
     }
 
-    /// What its score should learn from the block. `has_half` is whether it reports having half of
-    /// the block, and `block_came` whether this node got enough of it.
+    /// What the peer's score should learn from the block. `has_half` is whether the peer reports
+    /// having half of the block, and `block_came` whether this node got enough of the block.
     pub fn conduct(&self, has_half: bool, block_came: bool) -> Observation {
         let &SenderRecord { stalls, served, withheld, .. } = self;
         if !self.fails() {
@@ -138,7 +138,7 @@ impl SenderRecord {
         } else if block_came {
             Observation::Late(stalls as f32 / (stalls + served) as f32)
         } else {
-            // Nobody else could send it either, so the producer may be to blame.
+            // Nobody else could send the block either, so the fault may be the producer's.
             Observation::Untried
         }
     }

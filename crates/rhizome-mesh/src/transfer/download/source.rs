@@ -23,7 +23,7 @@ pub(super) struct Source {
     /// About how long the pieces would take to come, in milliseconds, plus the peer's penalty and
     /// handicaps.
     pub wait_ms: f32,
-    /// It has all of the generation.
+    /// The peer has all of the generation.
     is_complete: bool,
 }
 
@@ -76,7 +76,7 @@ fn source<B: Backend>(
         (pending.late.contains(slot), 300.0),
         // Everyone is waiting for the producer's uplink.
         (was_live && is_producer, 150.0),
-        // It would have to read the whole block from its disk.
+        // The peer would have to read the whole block from its disk.
         (!was_live && sender.useful + sender.pulls == 0, 20.0),
     ];
     // Over a narrow path the generation waits its turn.

@@ -71,7 +71,7 @@ struct Burst {
 #[derive(Clone, Copy)]
 pub(crate) struct Link {
     pub slot: Slot,
-    /// The packet number that its next datagram will get.
+    /// The packet number that the link's next datagram will get.
     pub next_number: u64,
     /// The rate for which runs are sized.
     pub uplink_bits_per_s: u64,

@@ -37,7 +37,7 @@ pub(super) struct Redundancy {
 /// What a sender knows of a receiver's state in one generation.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Receiver {
-    /// The rank that it last reported.
+    /// The rank that the peer last reported.
     pub rank: usize,
     /// Pieces sent that this report does not account for.
     pub in_flight: usize,

@@ -8,7 +8,7 @@ use crate::wire::{Frame, PieceHead, piece_wire_bytes};
 
 /// The most datagrams that Linux takes in one such call.
 const MAX_DATAGRAMS: usize = 64;
-/// The most bytes that it takes in one call.
+/// The most bytes that the kernel takes in one call.
 const MAX_BYTES: usize = 65_000;
 /// The longest that one run may hold the uplink, in milliseconds.
 const MAX_MS: u64 = 6;
