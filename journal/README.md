@@ -1,8 +1,8 @@
 # The journal
 
-One file for each design decision: the problem, what was tried, what it measured and what we got wrong.
-Figures are those of the code at the time. [The benchmarks](../docs/benchmarks.md) have the current ones, and
-[the glossary](../docs/glossary.md) explains the words. Read [spreading](spreading.md) first.
+One file for each design decision. An entry opens with its conclusion, and then gives the problem, what was tried, what it measured and what we got wrong.
+Figures are those of the code at the time. [The benchmarks](../docs/benchmarks.md) have the current ones, and [the rules](../docs/rules.md) say what the code
+does today. Read [spreading](spreading.md) first.
 
 | Question | Entries |
 |---|---|
@@ -19,3 +19,140 @@ Figures are those of the code at the time. [The benchmarks](../docs/benchmarks.m
 | How is the code arranged? | [components](components.md), [fewer mechanisms](fewer-mechanisms.md), [sixteen small rules](small-rules.md), [hosts](hosts.md), [one table of blocks](table.md) |
 | How do we measure? | [saying why a block was late](explain.md), [the simulator](simulator.md), [the checker and fault mixes](fault-mixes.md), [the checker's excuses](excuses.md), [tuning](tuning.md), [regressions](regressions.md), [mutations](mutations.md), [the devnet's links](devnet-shaper.md), [real networks](real-networks.md), [hostile peers](hostile-peers.md), [baselines](baselines.md), [disturbances](disturbances.md) |
 | What did earlier code measure? | [benchmarks](benchmarks.md), [many machines](machines.md), [the audits](audits.md) |
+An entry is **current** if its decision stands, and **partly superseded** if a later entry has replaced some of it. Its top then says which part.
+It is **history** if it only records how we got here.
+
+[The glossary](../docs/glossary.md) explains the words. Older entries have some of their own: a *lane* is a stripe, a *root* a first hop, an *order* a request or a
+subscription, a *status* is feedback, *spares* are parity and a *margin* is redundancy. The files that they name may have moved.
+
+## Which way does a block take?
+
+| Entry | Status | Later entries |
+|---|---|---|
+| [Spreading](spreading.md) | partly superseded | [distances](distances.md), [redundancy and parity](redundancy.md) |
+| [Where the time goes](latency-budget.md) | history | [why blocks were late](late-blocks.md) |
+| [Why blocks were late](late-blocks.md) | current | |
+| [Redundancy and parity](redundancy.md) | current | |
+| [Spares](spares.md) | partly superseded | [redundancy and parity](redundancy.md), [cheaper arithmetic](kernels.md) |
+| [The reserve](reserve.md) | partly superseded | [penalties and silence](penalties.md) |
+| [Where the bytes go](bytes.md) | history | [redundancy and parity](redundancy.md) |
+| [Manifests](manifests.md) | current | |
+| [A new producer for every block](rotation.md) | current | |
+| [One rule for a timeout](timeouts.md) | current | |
+| [Asking for what is lacking](lacking.md) | current | |
+| [Feedback](feedback.md) | current | |
+| [Repair](repair.md) | partly superseded | [one rule for a timeout](timeouts.md), [asking for what is lacking](lacking.md), [twelve peers](twelve-peers.md) |
+| [Patience](patience.md) | history | [one rule for a timeout](timeouts.md) |
+| [Slow nodes](slow-nodes.md) | current | |
+| [Outages](outages.md) | partly superseded | [overload](overload.md) |
+
+## Who are a node's neighbours?
+
+| Entry | Status | Later entries |
+|---|---|---|
+| [Choosing neighbours](neighbours.md) | partly superseded | [slots that cannot be squatted](matching.md), [the survey](survey.md) |
+| [Slots that cannot be squatted](matching.md) | partly superseded | [the producer's links](producer-links.md), [the survey](survey.md), [twelve peers](twelve-peers.md) |
+| [The producer's links](producer-links.md) | current | |
+| [The survey](survey.md) | current | |
+| [Twelve peers](twelve-peers.md) | partly superseded | [unasked pieces](unasked-pieces.md) |
+| [Unasked pieces](unasked-pieces.md) | current | |
+| [Sentries and followers](pins.md) | partly superseded | [votes and changing validators](votes.md) |
+
+## How fast may a node send?
+
+| Entry | Status | Later entries |
+|---|---|---|
+| [Congestion](congestion.md) | partly superseded | [limits](limits.md), [the producer's window](producer-window.md) |
+| [Limits](limits.md) | partly superseded | [what moves a limit](measured-limits.md) |
+| [What moves a limit](measured-limits.md) | current | |
+| [The producer's window](producer-window.md) | partly superseded | [overload](overload.md) |
+| [Overload](overload.md) | current | |
+
+## How is a piece made and checked?
+
+| Entry | Status | Later entries |
+|---|---|---|
+| [The check](homomorphic-check.md) | current | |
+| [Mixing](mixing.md) | current | |
+| [Generation and batch size](generation-and-batch-size.md) | current | |
+| [Curve arithmetic](curve-lanes.md) | partly superseded | [cheaper arithmetic](kernels.md), [three relays to a machine](stand-in.md) |
+| [Cheaper arithmetic](kernels.md) | current | |
+
+## What if peers or producers are hostile?
+
+| Entry | Status | Later entries |
+|---|---|---|
+| [Trust](trust.md) | partly superseded | [distances](distances.md), [slots that cannot be squatted](matching.md), [penalties and silence](penalties.md) |
+| [Distances](distances.md) | current | |
+| [Penalties and silence](penalties.md) | current | |
+| [Weak evidence](weak-evidence.md) | current | |
+| [Bad pieces that nobody looked at](strays.md) | current | |
+| [Beliefs that never expired](beliefs.md) | current | |
+| [Eclipse](eclipse.md) | partly superseded | [slots that cannot be squatted](matching.md), [the survey](survey.md), [weak evidence](weak-evidence.md) |
+| [Starvation](starvation.md) | partly superseded | [twelve peers](twelve-peers.md), [unasked pieces](unasked-pieces.md) |
+| [The position](position.md) | partly superseded | [the watermark](watermark.md) |
+| [The window](window.md) | history | [the position](position.md), [the watermark](watermark.md) |
+
+## When is a block safe?
+
+| Entry | Status | Later entries |
+|---|---|---|
+| [Storage](storage.md) | partly superseded | [the position](position.md), [the watermark](watermark.md) |
+| [The watermark](watermark.md) | current | |
+| [Receipts](receipts.md) | current | |
+
+## How does a node run?
+
+| Entry | Status | Later entries |
+|---|---|---|
+| [The transport](transport.md) | partly superseded | [paths](paths.md), [congestion](congestion.md) |
+| [Paths](paths.md) | current | |
+| [Changing the roster](membership.md) | partly superseded | [the watermark](watermark.md) |
+| [Upgrades](upgrades.md) | current | |
+| [Threads](threads.md) | partly superseded | [where a relay's CPU goes](cpu.md), [storage](storage.md) |
+| [Where a relay's CPU goes](cpu.md) | partly superseded | [three relays to a machine](stand-in.md), [cheaper arithmetic](kernels.md), [on crowded machines](crowding.md) |
+| [Three relays to a machine](stand-in.md) | partly superseded | [cheaper arithmetic](kernels.md), [one rule for a timeout](timeouts.md), [on crowded machines](crowding.md) |
+| [On crowded machines](crowding.md) | current | |
+
+## How does a consensus use it?
+
+| Entry | Status | Later entries |
+|---|---|---|
+| [Blocks by hash](by-hash.md) | partly superseded | [one table of blocks](table.md) |
+| [Embedding](embedding.md) | partly superseded | [hosts](hosts.md), [votes and changing validators](votes.md) |
+| [Votes and changing validators](votes.md) | current | |
+
+## How is the code arranged?
+
+| Entry | Status | Later entries |
+|---|---|---|
+| [Components](components.md) | partly superseded | [one table of blocks](table.md) |
+| [One table of blocks](table.md) | current | |
+| [Hosts](hosts.md) | current | |
+| [Fewer mechanisms](fewer-mechanisms.md) | partly superseded | [one rule for a timeout](timeouts.md) |
+| [Small rules](small-rules.md) | current | |
+
+## How do we measure?
+
+| Entry | Status | Later entries |
+|---|---|---|
+| [Saying why a block was late](explain.md) | current | |
+| [The simulator](simulator.md) | partly superseded | [the watermark](watermark.md), [hosts](hosts.md) |
+| [The devnet's links](devnet-shaper.md) | current | |
+| [Real networks](real-networks.md) | current | |
+| [Hostile peers](hostile-peers.md) | partly superseded | [the position](position.md) |
+| [The checker and fault mixes](fault-mixes.md) | partly superseded | [the checker's excuses](excuses.md), [the watermark](watermark.md) |
+| [The checker's excuses](excuses.md) | current | |
+| [Disturbances](disturbances.md) | current | |
+| [Regressions](regressions.md) | current | |
+| [Mutations](mutations.md) | current | |
+| [Baselines](baselines.md) | current | |
+| [Tuning](tuning.md) | history | [regressions](regressions.md) |
+
+## What did earlier code measure?
+
+| Entry | Status | Later entries |
+|---|---|---|
+| [Benchmarks before 0.2.0](benchmarks.md) | history | |
+| [Runs on many machines](machines.md) | history | [on crowded machines](crowding.md) |
+| [The audits](audits.md) | history | |

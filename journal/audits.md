@@ -1,6 +1,9 @@
 # The audits
 
-[docs/audit.md](../docs/audit.md) has the result for today's code. This is how it got there, newest first.
+> **History.** [The audit's page](../docs/audit.md) has the result for today's code.
+
+**A second checker, with a network and a client of its own, found false gaps, a collapse when short of CPU and other faults that the lab had passed.** This
+entry lists what each audit found, and every rule or test that was changed afterwards. The newest comes first.
 
 ## The sixth audit
 

@@ -1,5 +1,8 @@
 # Baselines: making the others as fast as we could
 
+**Gossipsub, Kadcast and Commonware's shards run on the same links as Rhizome, each tuned as well as we could.** Against the first two Rhizome had the lowest
+p99 in every run, but Kadcast as a plain tree received fewer bytes.
+
 A comparison with a badly set-up rival says nothing. So we gave gossipsub and Kadcast the
 same links as Rhizome and then worked for their side. Commonware's shards came later, and
 are [at the end](#commonwares-shards). [docs/benchmarks.md](../docs/benchmarks.md) has the current figures.

@@ -1,5 +1,9 @@
 # Benchmarks before 0.2.0
 
+> **History.** Superseded by [the current benchmarks](../docs/benchmarks.md).
+
+**Before 0.2.0, the simulated p99 at 3,000 nodes met the aim of 0.7 s from three cities, and missed it by 96 ms from Sydney.**
+
 These were taken by hand at the commits that they name, mostly with nodes that were told their rates.
 [docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
 

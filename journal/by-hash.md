@@ -1,5 +1,10 @@
 # Blocks by hash
 
+> **Partly superseded:** the way in which rivals are kept (see [one table of blocks](table.md)).
+
+**A node takes one block for each height unasked, and fetches any other by its hash.** A signed query is flooded, and the block comes back along the query's
+path.
+
 **The problem.** A node took the first header of a height for the block. In `scenarios/attacks/split.toml` one producer left 62 and 38 of
 100 nodes with different blocks, for good and without a word to their clients. Under Commonware's simplex the same thing halted a chain of four with one fault.
 Which block counts is the consensus's decision, and every engine names it by a hash.

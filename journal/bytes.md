@@ -1,5 +1,9 @@
 # Where the bytes go
 
+> **History.** The margins and the share of parity are now those of [redundancy and parity](redundancy.md). The packing remains.
+
+**Tighter packing, fewer spares and narrower margins brought what the median node sends from 2.0 towards 1.9 times the block.** The last two cost 13 ms.
+
 All figures are simulated, with 8 MiB blocks at 300 Mbit/s and 30 % loss on the measured cities.
 
 ## The problem

@@ -1,5 +1,9 @@
 # The mesh as components
 
+> **Partly superseded:** `Blocks` and `Context` (see [one table of blocks](table.md)), and the list of what is not as it should be.
+
+**The mesh was split into components that own their state and form no cycle.** Run hashes proved that the moves changed no behaviour.
+
 ## The problem
 
 An outside review found that the mesh's short files were one object. `Mesh` had 139 methods in 23 files, 20 of which called each

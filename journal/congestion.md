@@ -1,6 +1,10 @@
 # Congestion: full speed through random loss, and manners at a bottleneck
 
-[Limits](limits.md) supersedes this entry's rule for moving a limit, its baseline and its probe.
+> **Partly superseded:** the rule for moving a limit, the baseline and the probe (see [limits](limits.md)), and the size of the window (see
+> [the producer's window](producer-window.md)).
+
+**No usual controller works at 30 % random loss with bursts that last a few round trips.** So a node finds and remembers limits for its uplink, its downlink and
+each path, and takes the loss between blocks for the random loss.
 
 Until this work every operator had to give the true rate of a line that nobody shared. A node that was told too much took
 its own drops for random loss and sent more. [The description](../docs/congestion.md) says how it works now, and the code is

@@ -1,5 +1,11 @@
 # Where a relay's CPU goes
 
+> **Partly superseded:** the figures (see [three relays to a machine](stand-in.md)), prefetching (see [cheaper arithmetic](kernels.md)), and the allowance on a
+> starved thread (see [on crowded machines](crowding.md)).
+
+**Decoding in small integers, mixing a run at a time, running brief jobs on the packet thread and gathering datagrams took a relay from about 240 ms a block to
+between 203 and 227.** The aim of 200 was missed.
+
 [A later account](stand-in.md) is of nodes that get their datagrams one by one.
 
 ## The problem

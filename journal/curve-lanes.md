@@ -1,6 +1,9 @@
 # Curve arithmetic with a point in each lane
 
-[Combs](kernels.md) have since replaced Straus's method for the commitments.
+> **Partly superseded:** Straus's method for the commitments (see [cheaper arithmetic](kernels.md)), and the AVX2 product (see
+> [three relays to a machine](stand-in.md)).
+
+**Our own curve code, with one point in each vector lane, cut a relay's curve work from about 119 to 33 ms a block with IFMA.** AVX2 gained far less.
 
 ## The problem
 

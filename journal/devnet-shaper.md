@@ -1,5 +1,8 @@
 # Lossy links on one machine, without root
 
+**A process of our own stands at every roster address, and delays, drops and caps datagrams in ticks of a millisecond.** So real nodes run on lossy links
+without root.
+
 ## The problem
 
 The devnet should show real nodes on long, lossy, capped links to anyone who can run `cargo`. The

@@ -1,5 +1,8 @@
 # Believing a distance, the second time
 
+**A node bounds each offered distance by its own direct delay to the producer, and after a block by when the neighbour really had each generation.** Comparing
+neighbours with each other inflated honest distances, and so helped the liars.
+
 Routes are built on distances that nobody can check. [Our first answer](spreading.md#believing-a-distance)
 compared neighbours with each other, and marked up whoever looked best in too many lanes. This is why it
 went, and what replaced it. All figures are simulated, with 2 % hostile nodes of mixed kinds at 30 % loss,

@@ -1,5 +1,11 @@
 # When all the hostile nodes aim at one
 
+> **Partly superseded:** the slots (see [slots that cannot be squatted](matching.md)), the detection (see [the survey](survey.md)), and the verdict on early
+> claims (see [weak evidence](weak-evidence.md)).
+
+**Hostile nodes that gather do most harm around the producer, so a producer keeps to a smaller pool of 64.** A node that gets no blocks asks strangers whether
+they do, and then changes a neighbour.
+
 Sixteen diallers among 100 nodes could leave a node without any block. That is far beyond 2 %, but 2 % of 3,000
 is sixty nodes, and they may all move next to one victim or to the producer. All figures here are simulated, on
 measured cities unless stated, with 8 MiB blocks at 30 % loss, in milliseconds and from one run each.

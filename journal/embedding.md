@@ -1,5 +1,9 @@
 # Embedding under a consensus
 
+> **Partly superseded:** the shared engine (see [hosts](hosts.md)), and votes over TCP (see [votes and changing validators](votes.md)).
+
+**A consensus engine needed blocks by hash, a judge of headers and an archive, and had no use for a disk or an HTTP server.** `Transport` gives it just that.
+
 **The problem.** A first attempt to run Commonware's simplex on a `Node` finalised blocks at once, and then halted in four ways:
 
 | Stall | Cause | Cure |

@@ -1,5 +1,10 @@
 # A checker that can fail, and wider fault mixes
 
+> **Partly superseded:** the excuses (see [the checker's excuses](excuses.md)), and skips (see [the watermark](watermark.md)).
+
+**The checker was made to fail on lost blocks, and random mixes of faults then found many bugs.** The aim of 20,000 fresh seeds with no broken promise was
+missed: the last round had two.
+
 All figures are simulated.
 
 ## The problem

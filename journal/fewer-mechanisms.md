@@ -1,5 +1,10 @@
 # Which mechanisms earn their place
 
+> **Partly superseded:** the rule for asking someone else (see [one rule for a timeout](timeouts.md)).
+
+**A sweep that switched 38 mechanisms off in halves showed which did nothing.** One score, one rule for asking someone else and one way for catch-up to give way
+replaced many.
+
 All figures are simulated, without payloads, with 8 MiB blocks at 300 Mbit/s and 30 % loss.
 
 ## The problem

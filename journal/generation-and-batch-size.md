@@ -1,5 +1,8 @@
 # How large a generation is, and how many pieces go into a check
 
+**A generation has 32 pieces: fewer cost bytes, and with more the manifest would not fit a datagram.** A batch takes whatever has arrived, up to 20 pieces of
+each sender.
+
 Times are a relay's whole work for one 8 MiB block, on one core of a shared Xeon with IFMA, best of seven runs.
 `cargo bench -p rhizome-codec -- sizes units` repeats them.
 

@@ -1,5 +1,8 @@
 # How a relay checks a piece that it cannot decode
 
+**A relay checks each piece against Pedersen commitments in ristretto255, in batches.** Of the options it alone needs no secret at the verifier, proves who sent
+a bad piece, and fits the CPU.
+
 ## The problem
 
 A relay mixes what it holds, and each piece that it sends takes in five eighths of its rows. One bad row therefore

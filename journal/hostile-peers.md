@@ -1,5 +1,10 @@
 # Hostile peers
 
+> **Partly superseded:** the defence against far-future heights (see [the position](position.md)).
+
+**A hostile peer is a wrapper in the lab that edits a real mesh's frames, so the node ships no switch for an attack.** Valid traffic and unverifiable claims did
+the harm, and bad pieces did not.
+
 An attack only tests something if it is as good as a real one, and a switch for it must not ship in the node.
 
 ## A wrapper around the real mesh

@@ -1,5 +1,10 @@
 # Where the time goes
 
+> **History.** Its figures are of earlier code. [Why blocks were late](late-blocks.md) is the newer account.
+
+**The work on a block took 30 to 50 ms, and the rest of the time above the physical limit was round trips for repairs.** Once redundancy and parity had removed
+most of those, full uplinks were the limit at 300 Mbit/s.
+
 All figures are simulated, with 8 MiB blocks on the measured cities, in milliseconds.
 
 ## The problem

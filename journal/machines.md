@@ -1,6 +1,6 @@
 # Runs on many machines
 
-Every run that was made, newest first. [docs/machines.md](../docs/machines.md) says how to make one. The later runs of 121 nodes are in [their own entry](crowding.md).
+> **History.** Each run's figures are of the commit that it names. [On crowded machines](crowding.md) has newer ones.
 
 At `7b346cf`, **a scale model of 3,013 nodes had a p99 of 1,297 ms**, and 1,005 nodes at full size broke `on-time` at two of them.
 Before that, **1,000 nodes on 253 machines held the target, with a p99 of 1,031 ms**, and 1,012 through kills, pauses and a partition.
@@ -8,6 +8,8 @@ At 20 % loss they first broke `lean`, at 1.42 times the block. After a fix (`ad0
 Those machines held four relays each. With six, 300 nodes broke `on-time`, and once `cut-off`; four is an easier test,
 and those failures stand. **3,000 nodes have not been run at full size**: at four
 to a machine they need about 750 machines of four cores, which is more than we could have.
+
+Every run that was made, newest first. [docs/machines.md](../docs/machines.md) says how to make one.
 
 All figures here are from **many machines**: virtual machines with AMD EPYC cores (with IFMA), joined by
 tunnels that run on those same cores, at an MTU of 1,500. The network drops each packet independently,

@@ -1,5 +1,8 @@
 # Manifests: ahead of the data, with copies where they matter
 
+**A manifest goes down its tree ahead of its pieces, and gets further copies only if it is still unconfirmed when they leave.** Sending one copy at a time cost
+200 to 350 ms and saved no bytes.
+
 ## The problem
 
 A piece cannot be checked, and so cannot be passed on, until its generation's manifest is there. The

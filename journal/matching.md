@@ -1,5 +1,11 @@
 # Slots that cannot be squatted
 
+> **Partly superseded:** the producer's links (see [the producer's links](producer-links.md)), the surveys (see [the survey](survey.md)), and the thirteenth
+> peer (see [twelve peers](twelve-peers.md)).
+
+**Slots go by a stable matching on a cost that both ends work out and neither can lower.** With a fifth of the members dialling everyone, the mean node has 7.1
+honest neighbours where it had 2.8.
+
 **The problem.** With 60 diallers among 300 nodes the p99 was 2 to 13 s, and [two repairs had failed](eclipse.md) for no known reason.
 All figures are simulated, with 8 MiB blocks at 300 Mbit/s and 30 % loss on the built-in map.
 

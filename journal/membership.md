@@ -1,5 +1,9 @@
 # Changing the roster of a running node
 
+> **Partly superseded:** the `skipped` event (see [the watermark](watermark.md)).
+
+**A key keeps its id for as long as the process lives, so a roster can change under load with no table to translate.**
+
 A `PeerId` was a position in the roster. It names a peer in the links, the overlay, routes, penalties, cut-offs,
 and in jobs that are running on other threads. If a new roster shifted positions, a check that came back a
 moment later would cut off whoever now stood where the culprit had. We built only the last of these options.

@@ -1,5 +1,8 @@
 # Which multipliers a relay mixes with
 
+**A relay mixes with small multipliers, always takes in its newest row, and mixes from the source once it has decoded.** Larger multipliers make coefficients
+overflow, which wastes more pieces than it saves.
+
 ## The problem
 
 Coefficients are 16-bit integers, because 32 field elements would fill the datagram. So multipliers must be small, and

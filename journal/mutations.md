@@ -1,5 +1,8 @@
 # Would the tests notice?
 
+**Breaking the code on purpose, by hand and with `cargo-mutants`, showed holes in the tests of the store, the link, the search and verification.** Those that
+mattered have tests now, and the survivors are listed here.
+
 ## The problem
 
 A review broke the code on purpose in 16 ways. Six of them passed every test, and a seventh failed only a test of the

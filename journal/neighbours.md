@@ -1,6 +1,10 @@
 # Choosing neighbours
 
-Slots now go by [a stable matching](matching.md), which replaced the roles, quotas and evictions described here.
+> **Partly superseded:** the roles, quotas and evictions (see [slots that cannot be squatted](matching.md)), and discovery and reconnection (see
+> [the survey](survey.md)).
+
+**A node keeps up to twelve neighbours, most of them near and a few random, from a pool of 256 members that a hash of the two keys allows.** The pool bounds how
+many hostile members can reach one node.
 
 A node has at most twelve neighbours. Spreading wants nearly everyone to have eleven or twelve, most of
 them near because a repair costs a round trip, and a graph that then stays as it is. Against that stand

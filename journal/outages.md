@@ -1,5 +1,7 @@
 # A producer sends again what it signed during an outage
 
+> **Partly superseded:** the rule for when a block is sent again (see [overload](overload.md)).
+
 When a producer's links come back, it sends each block that most neighbours lack down the trees once more, newest first, in the pauses between new blocks. This widens the
 rule that did so for one block after a restart. All figures are simulated, at the target.
 [Overload](overload.md) supersedes the rule for when it does so, and has the cure that the last paragraph owes.

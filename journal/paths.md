@@ -1,5 +1,8 @@
 # Paths: addresses, NAT and MTU
 
+**A link sends only to an address that a handshake or a challenge has proved, and splits its packets on a path with a small MTU.** So nodes work behind NAT,
+with changing addresses and on narrow paths.
+
 Twelve real nodes in network namespaces, with the kernel doing NAT and MTUs, showed that the link assumed too much.
 A node behind a NAT that changes ports got no block. Nor did one whose address changed, an IPv6 member of a mixed
 roster, or a node behind an MTU of 1,400. In the last case small packets kept the links up, so nothing warned, and its

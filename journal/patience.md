@@ -1,6 +1,8 @@
 # Patience that follows the block's time on the wire
 
-*Superseded by [one rule for a timeout](timeouts.md).*
+> **History.** Wholly superseded by [one rule for a timeout](timeouts.md).
+
+**Patience was made a third of the block's time on the wire, from 120 to 260 ms.** That helped only the worst runs.
 
 All figures are simulated, with 8 MiB blocks and 2 % hostile nodes on the measured cities. Times are in milliseconds.
 *Excess* is the p99 less the physical limit, with the first block weighted as one in six.

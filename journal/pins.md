@@ -1,5 +1,10 @@
 # Sentries and followers
 
+> **Partly superseded:** the restart for a change of pins (see [votes and changing validators](votes.md)).
+
+**One concept, a link that both operators have pinned by key, gives hidden members, sentries and followers.** Followers are served last, and their reports move
+no limit.
+
 Validators hide behind sentries, and every chain has RPC nodes that are not validators. We had neither. A firewall in front of a
 member left it at the mercy of the lottery: among 1,000 nodes, five of ten such members got no block. A producer behind two
 was never ready, because it waited for three answers.

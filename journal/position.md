@@ -1,5 +1,10 @@
 # The position
 
+> **Partly superseded:** skips, and the borrowed position's part in pruning (see [the watermark](watermark.md)).
+
+**The host tells a node how far the consensus has got.** Headers far beyond that position wait, and no height above it is closed. That one number replaced 900
+lines of guesses.
+
 [The window](window.md) tried to find the present from headers alone, and proved that this cannot be done. What remained were guesses: a
 crowd of producers, a frontier, a credit for each producer, a watermark for each seat, five kinds of claim to a place. Together they were
 900 lines, and an outside review broke them three ways. One producer that published true blocks for its coming turns had the whole

@@ -1,5 +1,7 @@
 # The producer's window follows what its neighbours take
 
+> **Partly superseded:** who counts as idle (see [overload](overload.md)).
+
 The producer lets the next block go when over a third of its neighbours lack no more than they took in the last tree delay. A block counts
 for as long as they are still getting it. This replaces the window in [congestion](congestion.md#overload-a-window-for-the-producer), which
 was 90 ms of the producer's own uplink, and forgot a block after 1.5 s. All figures are simulated. [Overload](overload.md) changes who counts as idle.

@@ -1,5 +1,8 @@
 # Real networks in the lab
 
+**The lab models shared queues, policers, TCP cross traffic and slow machines.** Every case that was bad in network namespaces is bad in the lab too, and most
+times agree within a third.
+
 ## The problem
 
 The lab gave every node a line of its own and told it the rate. Twelve real nodes in network namespaces, with queues, policers,

@@ -1,5 +1,8 @@
 # Redundancy by the price of a repair, and parity by the bytes that are left
 
+**A burst's redundancy follows from the link's loss and the price of a repair.** Parity takes the bytes that redundancy leaves of a budget of 1.35 times the
+block.
+
 All figures are simulated, with 8 MiB blocks and 2 % hostile nodes on the measured cities. Times are in milliseconds.
 *Excess* is the p99 less the physical limit, with the first block weighted as one in six.
 

@@ -1,5 +1,8 @@
 # Guarding the delivery time
 
+**CI plays a suite of simulations against a stored baseline, and a paired t-test decides whether times or bytes got worse.** Tests of the promises alone had
+missed a loss of 137 ms.
+
 Eighteen mechanisms could be switched off together, for 137 ms of p99 at the target, and 126 of 127 tests still passed.
 The tests assert the promise, which is 1.5 s, and the p99 is about 0.7 s. So CI now plays
 [a suite](../scenarios/regression/suite.txt) of 200 simulations and compares it with a stored baseline.

@@ -1,5 +1,11 @@
 # Repair: when to stop waiting, and whom to ask instead
 
+> **Partly superseded:** patience and outages (see [one rule for a timeout](timeouts.md) and [asking for what is lacking](lacking.md)), and the thirteenth peer
+> (see [twelve peers](twelve-peers.md)).
+
+**One patience for everybody either pulls many generations twice or waits too long for a withholder, so nodes nearer to a stall act first.** Under outages, the
+gain came from asking several peers at once.
+
 The trees bring nearly everything when loss is independent. What they fail to bring is pulled from
 another neighbour. Every pull made too early arrives twice, and every one made too late is in the p99.
 The code is `mesh/order/`. All figures are simulated, with 8 MiB blocks at 300 Mbit/s.

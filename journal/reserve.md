@@ -1,5 +1,10 @@
 # The reserve: spares that are sent only when a root fails
 
+> **Partly superseded:** what happens when a first hop is silent (see [penalties and silence](penalties.md)).
+
+**The producer holds back further parity, and releases as much as a failed first hop's stripes would have carried.** With a withholder beside the producer, the
+worst first block of six went from 1,034 to 780 ms.
+
 All figures are simulated, with 8 MiB blocks at 300 Mbit/s and 30 % loss on the measured cities. Times are the p99
 from publish to delivery, in milliseconds.
 

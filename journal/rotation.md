@@ -1,5 +1,8 @@
 # A new producer for every block
 
+**A producer whose turn is known gets trees of its own, and any other borrows those of the nearest hub.** Five blocks of 8 MiB from unexpected producers took
+742 ms, where they had taken 1,205.
+
 Figures are simulated on the measured cities, with no rate configured, unless they say otherwise. Times are the p99 in milliseconds, and
 *excess* is that less the physical limit. *Fast* links are 1,000 Mbit/s with 1 % loss, and *lossy* ones 300 Mbit/s with 20 %.
 

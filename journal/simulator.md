@@ -1,5 +1,10 @@
 # The simulator
 
+> **Partly superseded:** the timed gap (see [the watermark](watermark.md)), and the shared loop's place in the code (see [hosts](hosts.md)).
+
+**The simulator runs the real protocol on many threads without barriers, and gives the same hash on any number of them.** Pieces without payloads keep real
+ranks, so 3,000 nodes take seconds a block.
+
 The target has 3,000 nodes, and one block is some 34 million packets among them. The protocol is
 tuned in the simulator, so it has to run the real code, give the same answer twice, and take seconds
 a block. All times here are from one 32-core Xeon that was shared with other work, at a load

@@ -1,5 +1,10 @@
 # Spares: any 205 generations of 225
 
+> **Partly superseded:** the share of parity (see [redundancy and parity](redundancy.md)), and the small matrix (see [cheaper arithmetic](kernels.md)).
+
+**A Reed-Solomon code across generations lets a node finish with whichever come first, so that its time is no longer the worst of 200 draws.** The *spares* of
+this entry are now called parity.
+
 All figures are simulated, with 8 MiB blocks at 300 Mbit/s on the measured cities, at 30 % loss unless
 stated. Times are from publish to delivery, in milliseconds.
 

@@ -1,5 +1,10 @@
 # Spreading: standing orders on balanced trees
 
+> **Partly superseded:** the belief in distances (see [distances](distances.md)), and the margins (see [redundancy and parity](redundancy.md)).
+
+**Routes are chosen before a block exists: each of 32 stripes has a standing tree, balanced by a price on load.** Choosing routes just in time costs round trips
+that a far continent does not have. This entry calls a stripe a *lane*, and a subscription a *standing order*.
+
 All figures here are simulated, at 300 Mbit/s and 30 % loss on the measured cities, with 8 MiB blocks
 and a producer in Frankfurt unless another is named. Runs were short (1 to 4 blocks), and the p99 of
 one such run moves by about 40 ms with the seed, so smaller differences mean nothing. They were taken

@@ -1,5 +1,10 @@
 # Honest neighbours that were starved, evicted or expelled
 
+> **Partly superseded:** the rule for a thirteenth peer (see [twelve peers](twelve-peers.md) and [unasked pieces](unasked-pieces.md)).
+
+**Several defences against attackers starved, evicted or expelled honest nodes.** Suspicion now slows a peer and never refuses it, and memory is charged by what
+has arrived and not by what a header claims.
+
 Each defence here was meant for an attacker, and could be turned on an honest node by bad luck or on purpose.
 All figures are single runs.
 

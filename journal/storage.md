@@ -1,5 +1,10 @@
 # Storage: delivering once, and quickly
 
+> **Partly superseded:** the floors for each producer (see [the position](position.md)), and gaps (see [the watermark](watermark.md)).
+
+**A node writes and syncs a block's chunks while they arrive, so a delivery waits for only two syncs: the file's and the log's.** The log has group commit and a
+mirror.
+
 ## The problem
 
 A delivery is the last step on the clock, and the one that can never be taken back. The bytes must

@@ -1,5 +1,10 @@
 # Threads: who waits for what
 
+> **Partly superseded:** which jobs the packet thread runs, and the CPU figures (see [where a relay's CPU goes](cpu.md)), and the disk's threads (see
+> [storage](storage.md)).
+
+**One packet thread owns the mesh and the socket, so the protocol takes no locks.** Workers do the long arithmetic, and other threads wait for the disk.
+
 ## The problem
 
 The protocol is one state machine, and it paces 300 Mbit/s: a datagram every 40 µs. Curve work comes

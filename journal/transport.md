@@ -1,5 +1,10 @@
 # The transport
 
+> **Partly superseded:** sending only to roster addresses (see [paths](paths.md)), and backing off (see [congestion](congestion.md)).
+
+**Links are our own protocol over UDP, with a handshake after WireGuard's, an estimate of loss and no retransmission.** TCP and QUIC would take 30 % loss for
+congestion.
+
 Blocks must cross links that lose 30 % of their packets each way. TCP and QUIC read that loss as
 congestion, and a stream makes every later byte wait for an earlier one. With network coding no packet
 matters in itself, so we need much less than they offer: packets that are authentic and private, a good

@@ -1,5 +1,11 @@
 # Whom to believe, when only bad pieces are proof
 
+> **Partly superseded:** the mark-ups and floors (see [distances](distances.md)), the slots (see [slots that cannot be squatted](matching.md)), and the
+> treatment of first hops (see [penalties and silence](penalties.md)).
+
+**Only a bad piece is proof, so all other misconduct steers traffic and cuts nobody off.** The producer judges a first hop by whether its generations spread,
+and never by requests, which anyone can make.
+
 A bad piece proves its sender hostile. Nothing else does: a false distance, a swallowed generation and a
 taken slot all have innocent twins. This is the record of what we do about those. Every figure is simulated,
 with 8 MiB blocks at 30 % loss, and times are from publish to delivery in milliseconds. The p99 of one run

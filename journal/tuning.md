@@ -1,5 +1,10 @@
 # Tuning through the noise
 
+> **History.** The paired batches of [regressions](regressions.md) have replaced the script.
+
+**Setting every knob at random in every run, with a twin set the other way, judges twenty knobs to within 5 ms in a hundred runs.** One knob at a time had shown
+only noise.
+
 All figures are simulated, with 8 MiB blocks at 30 % loss on the measured cities.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Twelve peers for a block, for as long as it is kept
 
+> **Partly superseded:** what frees a place, and who is pushed to (see [unasked pieces](unasked-pieces.md)).
+
 **A block has one set of twelve peers, which lasts while the window lists the block. `Transfer::admit` is the only way into it.** The
 promise's own exception, a replacement after a fault, is now said on the wire and no longer guessed from the block's age.
 This supersedes [the thirteenth peer](repair.md#the-thirteenth-peer). All figures are simulated.

@@ -1,5 +1,8 @@
 # Upgrades
 
+**A node ignores frames of the kinds that are set aside for later releases, and keeps records that it does not know.** So operators can upgrade one at a time,
+and roll back.
+
 3,000 operators cannot restart together, and some will go back. [Links already agree on a version](paths.md). Three things were missing.
 
 - **Unknown frames** counted as malformed, and seventeen got their sender replaced. Kinds `40` to `7f` are now ignored, and count only

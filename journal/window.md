@@ -1,8 +1,9 @@
 # The window
 
-**Partly superseded.** [The watermark](watermark.md) has replaced skips, doubts and the timed gap.
+> **History.** The floors for each producer, the places, the crowd and the credit are superseded by [the position](position.md). Skips, doubts and the timed gap
+> are superseded by [the watermark](watermark.md).
 
-The floors for each producer, the places, the crowd and the credit below have since been replaced by [the position](position.md).
+**No rule that looks only at headers can tell where a chain is.** This entry has the rules that tried, against producers that sign their future turns.
 
 A node keeps a bounded number of blocks, and must never deliver a height twice, so it has to refuse heights that
 it has let go. At first one floor did that for all producers. The lab's `runaway` signs headers for its own future
