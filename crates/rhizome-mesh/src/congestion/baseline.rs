@@ -16,7 +16,7 @@ const MEMORY: f64 = 64.0;
 const MOST_ASSUMED: f64 = 0.35;
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Link {
+struct Baseline {
     /// An exponential average, and the number of packets behind it.
     loss: f64,
     packets: f64,
@@ -26,7 +26,7 @@ struct Link {
     overall: f64,
 }
 
-impl Link {
+impl Baseline {
     /// Whether enough packets have travelled while the node was idle for their loss to mean anything.
     fn is_known(&self) -> bool {
         self.packets >= MEMORY / 8.0
@@ -36,12 +36,12 @@ impl Link {
 /// The baselines of all links in one direction.
 #[derive(Default)]
 pub(super) struct Baselines {
-    links: Slots<Link>,
+    links: Slots<Baseline>,
 }
 
 impl Baselines {
     pub fn join(&mut self, slot: Slot) {
-        self.links.insert(slot, Link::default());
+        self.links.insert(slot, Baseline::default());
     }
 
     pub fn leave(&mut self, slot: Slot) {

@@ -16,7 +16,7 @@ use rhizome_link::{Grant, LinkStats, Losses, Time};
 use rhizome_trace::{Decision, Quantity};
 
 use super::baseline::Baselines;
-use super::limit::{ALIKE, FLOOR, LAPSE, Limit, Policy, Verdict};
+use super::limit::{ALIKE, Effect, FLOOR, LAPSE, Limit, Policy};
 use super::sample::{Common, Evidence, Sample};
 use super::{FIRST_GUESS, Host, INTERVAL, MIN_LINK_PACKETS};
 use crate::slot::{Slot, Slots, median};
@@ -78,7 +78,7 @@ impl RecentRate {
 
 /// A limit on arrivals, and the interval that is being measured for it.
 #[derive(Default)]
-struct Gate {
+struct Meter {
     limit: Limit,
     /// When the interval's first packet came, and the IP bytes since.
     start: Option<Time>,
@@ -89,9 +89,9 @@ struct Gate {
     settled_at: Time,
 }
 
-impl Gate {
-    fn new(limit: Limit) -> Gate {
-        Gate { limit, ..Gate::default() }
+impl Meter {
+    fn new(limit: Limit) -> Meter {
+        Meter { limit, ..Meter::default() }
     }
 
     #[inline]
@@ -119,7 +119,7 @@ impl Gate {
     }
 
     /// Ends the interval, and moves the limit by what the interval showed.
-    fn judge(&mut self, now: Time, common: Common, rtt: Duration) -> Verdict {
+    fn judge(&mut self, now: Time, common: Common, rtt: Duration) -> Effect {
         // Arrivals time the interval, after the queue, so its length is `T + dq` in the formula of
         // `sample.rs`.
         let (length, limit, queue) =
@@ -127,19 +127,19 @@ impl Gate {
         let stretch = (1.0 - (queue - self.queue) / length.as_secs_f64()).clamp(0.25, 2.0);
         let offered = self.arrived(now) / (common.at_best.survival.clamp(0.02, 1.0) * stretch);
         let sample = Sample { common, length, limit, offered, stretch, is_train: false };
-        let verdict = self.limit.update(now, &sample);
+        let effect = self.limit.update(now, &sample);
         self.discard();
         self.queue = queue;
         if self.limit.limit() != limit {
             // A new grant takes a round trip to show, and the losses under the old one a little longer.
             self.settled_at = now + rtt.min(Duration::from_secs(1)) + INTERVAL / 2;
         }
-        verdict
+        effect
     }
 }
 
-struct Link {
-    path: Gate,
+struct InboundLink {
+    path: Meter,
     useful: RecentRate,
     /// The link's counts of packets and losses so far.
     totals: Losses,
@@ -150,8 +150,8 @@ struct Link {
 }
 
 #[derive(Default)]
-pub(super) struct Downlink {
-    gate: Gate,
+pub(super) struct DownlinkControl {
+    meter: Meter,
     /// The operator's ceiling.
     most: f64,
     /// The ceiling of the limits.
@@ -160,7 +160,7 @@ pub(super) struct Downlink {
     useful: RecentRate,
     /// The arrivals are close to the operator's ceiling.
     is_at_most: bool,
-    links: Slots<Link>,
+    links: Slots<InboundLink>,
     baselines: Baselines,
     /// The survival and the queue that the links had in common in the last interval.
     common: (f64, f64),
@@ -170,23 +170,23 @@ pub(super) struct Downlink {
     last_received: Time,
 }
 
-impl Downlink {
+impl DownlinkControl {
     /// `most` is the operator's ceiling, and `known` the limit from before a restart.
-    pub fn new(most: f64, uplink: f64, known: Option<f64>) -> Downlink {
+    pub fn new(most: f64, uplink: f64, known: Option<f64>) -> DownlinkControl {
         let ceiling = HEADROOM * uplink.max(FIRST_GUESS).min(most);
-        let gate = Gate::new(Limit::new(Time::ZERO, DOWNLINK, known.unwrap_or(ceiling), ceiling));
-        Downlink { gate, most, ceiling, common: (1.0, 0.0), ..Downlink::default() }
+        let meter = Meter::new(Limit::new(Time::ZERO, DOWNLINK, known.unwrap_or(ceiling), ceiling));
+        DownlinkControl { meter, most, ceiling, common: (1.0, 0.0), ..DownlinkControl::default() }
     }
 
     /// The limit, if the operator has set it or congestion has.
     pub fn limit(&self) -> Option<f64> {
         let told = (self.most <= self.ceiling).then_some(self.most);
-        self.found().map(|_| self.gate.limit.limit().min(self.most)).or(told)
+        self.found().map(|_| self.meter.limit.limit().min(self.most)).or(told)
     }
 
     /// The limit, if congestion has set it.
     pub fn found(&self) -> Option<f64> {
-        self.gate.found()
+        self.meter.found()
     }
 
     pub fn peak(&self) -> f64 {
@@ -212,7 +212,8 @@ impl Downlink {
     /// No sender uses all of its grant, so the grants add up to more than the operator's ceiling until
     /// arrivals come close to it. Homa overcommits its downlink for the same reason.
     pub fn grant(&self, slot: Slot, share: f64) -> Grant {
-        let total = self.gate.limit.limit().min(if self.is_at_most { self.most } else { f64::MAX });
+        let total =
+            self.meter.limit.limit().min(if self.is_at_most { self.most } else { f64::MAX });
         let path = self.links.get(slot).map(|link| &link.path.limit);
         let arriving = (total * share.max(LEAST_SHARE)).min(path.map_or(total, Limit::limit));
         Grant {
@@ -221,8 +222,8 @@ impl Downlink {
         }
     }
 
-    /// Whether a neighbour is sending, and it is this node's downlink that keeps it from sending more.
-    /// A narrow path is no such excuse: another may be wider, and the neighbour could feign it.
+    /// Whether this node's downlink keeps a sending neighbour from sending more. A narrow path does
+    /// not count: another may be wider, and the neighbour could feign one.
     pub fn is_holding_back(&self, now: Time, slot: Slot) -> bool {
         let Some(limit) = self.limit() else { return false };
         self.useful.at(now) > FULL * limit
@@ -232,7 +233,7 @@ impl Downlink {
 
     /// The path to a neighbour carries only this rate, so the path from it probably does too.
     pub fn presume_narrow(&mut self, now: Time, slot: Slot, rate: f64) {
-        if let Some(Link { path: Gate { limit, .. }, .. }) = self.links.get_mut(slot) {
+        if let Some(InboundLink { path: Meter { limit, .. }, .. }) = self.links.get_mut(slot) {
             let rate = rate.min(limit.rate());
             *limit = Limit::new(now, PATH, limit.rate(), self.ceiling);
             limit.set_rate(rate, "a probe found the other direction narrow");
@@ -241,9 +242,10 @@ impl Downlink {
 
     pub fn join(&mut self, now: Time, slot: Slot, totals: Losses) {
         self.baselines.join(slot);
-        let path = Gate::new(Limit::new(now, PATH, self.ceiling, self.ceiling));
+        let path = Meter::new(Limit::new(now, PATH, self.ceiling, self.ceiling));
         let (useful, at_downlink_start, at_path_start) = (RecentRate::default(), totals, totals);
-        self.links.insert(slot, Link { path, useful, totals, at_downlink_start, at_path_start });
+        self.links
+            .insert(slot, InboundLink { path, useful, totals, at_downlink_start, at_path_start });
     }
 
     pub fn leave(&mut self, slot: Slot) {
@@ -255,7 +257,7 @@ impl Downlink {
     #[inline]
     pub fn received(&mut self, now: Time, slot: Slot, bytes: usize, is_useful: bool) {
         let Some(link) = self.links.get_mut(slot) else { return };
-        self.gate.count(now, bytes);
+        self.meter.count(now, bytes);
         link.path.count(now, bytes);
         if is_useful {
             self.last_received = now;
@@ -277,12 +279,12 @@ impl Downlink {
             let usual = PATH.usual.min(3.0 * link.path.limit.rate());
             (&mut link.path, usual)
         });
-        for (gate, usual) in paths.chain([(&mut self.gate, DOWNLINK.usual.max(self.peak))]) {
-            gate.limit.set_ceiling(self.ceiling);
-            gate.limit.expire(now, usual);
+        for (meter, usual) in paths.chain([(&mut self.meter, DOWNLINK.usual.max(self.peak))]) {
+            meter.limit.set_ceiling(self.ceiling);
+            meter.limit.expire(now, usual);
             if host.is_idle {
-                gate.discard();
-                gate.queue = 0.0;
+                meter.discard();
+                meter.queue = 0.0;
             }
         }
         for (slot, link) in self.links.iter_mut() {
@@ -299,22 +301,22 @@ impl Downlink {
                 limit.set_rate(limit.uncut(), "the sender's own uplink was congested");
                 link.path.discard();
             }
-            if self.gate.start.is_none() {
+            if self.meter.start.is_none() {
                 link.at_downlink_start = link.totals;
             }
             if link.path.start.is_none() {
                 link.at_path_start = link.totals;
             }
         }
-        let verdict = self.judge_downlink(now, stats, host);
-        u64::from(verdict == Some(Verdict::Cut)) + self.judge_paths(now, stats, host)
+        let effect = self.judge_downlink(now, stats, host);
+        u64::from(effect == Some(Effect::Cut)) + self.judge_paths(now, stats, host)
     }
 
     pub fn take_decisions(&mut self) -> impl Iterator<Item = (Quantity, Option<Slot>, Decision)> {
         let paths = self.links.iter_mut().filter_map(|(slot, link)| {
             Some((Quantity::PathLimit, Some(slot), link.path.limit.decision.take()?))
         });
-        let downlink = self.gate.limit.decision.take();
+        let downlink = self.meter.limit.decision.take();
         paths.chain(downlink.map(|decision| (Quantity::DownlinkLimit, None, decision)))
     }
 
@@ -330,8 +332,8 @@ impl Downlink {
         now: Time,
         stats: &Slots<LinkStats>,
         host: Host,
-    ) -> Option<Verdict> {
-        if self.gate.length(now) < INTERVAL {
+    ) -> Option<Effect> {
+        if self.meter.length(now) < INTERVAL {
             return None;
         }
         let counted = self.links.iter().filter_map(|(slot, link)| {
@@ -346,19 +348,19 @@ impl Downlink {
         let common = Common::of(&links, self.links.len()).filter(|_| has_quorum)?;
         let rtt = median(used.map(|(.., stats)| stats.rtt))?;
         self.links.values_mut().for_each(|link| link.at_downlink_start = link.totals);
-        self.peak = self.peak.max(self.gate.arrived(now));
+        self.peak = self.peak.max(self.meter.arrived(now));
         // A trickle fills no line.
-        if self.gate.arrived(now) < FLOOR / 2.0 {
-            self.gate.discard();
+        if self.meter.arrived(now) < FLOOR / 2.0 {
+            self.meter.discard();
             return None;
         }
-        let verdict = self.gate.judge(now, common, rtt);
-        for link in self.links.values_mut().filter(|_| verdict == Verdict::Cut) {
+        let effect = self.meter.judge(now, common, rtt);
+        for link in self.links.values_mut().filter(|_| effect == Effect::Cut) {
             link.path.limit.set_rate(link.path.limit.uncut(), "the downlink was congested");
         }
         let Evidence { survival, error, queue, .. } = common.at_best;
         self.common = ((survival + error).clamp(0.02, 1.0), queue.max(0.0));
-        Some(verdict)
+        Some(effect)
     }
 
     fn judge_paths(&mut self, now: Time, stats: &Slots<LinkStats>, host: Host) -> u64 {
@@ -377,12 +379,12 @@ impl Downlink {
             evidence.error = evidence.error.max(variance.sqrt() / packets * evidence.survival);
             let Some(link) = self.links.get_mut(slot) else { continue };
             link.at_path_start = link.totals;
-            // The path is to blame only for what its link shows beyond the others.
+            // Only what a link shows beyond the others counts against its path.
             evidence.survival /= self.common.0;
             evidence.error /= self.common.0;
             evidence.jitter += self.common.1;
-            let verdict = link.path.judge(now, Common::of_one(evidence), stats.rtt);
-            cuts += u64::from(verdict == Verdict::Cut);
+            let effect = link.path.judge(now, Common::of_one(evidence), stats.rtt);
+            cuts += u64::from(effect == Effect::Cut);
         }
         cuts
     }

@@ -64,7 +64,7 @@ pub(super) struct Policy {
 
 /// What a sample did to a [`Limit`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(super) enum Effect {
     /// The sample did not fill the limit, or was nearly congested.
     Unclear,
     /// Some links were clean, but so few that they could all be lying.
@@ -78,11 +78,11 @@ pub(super) enum Verdict {
 /// How the bottleneck behaved when it last set the rate.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Bottleneck {
-    /// It queued packets and dropped none, or has not been met.
+    /// The bottleneck queued packets and dropped none, or has not been met.
     #[default]
     Queue,
     FullQueue,
-    /// It dropped packets and queued none.
+    /// The bottleneck dropped packets and queued none.
     Policer,
 }
 
@@ -189,7 +189,7 @@ impl Limit {
         }
     }
 
-    /// Has the next traffic try a much higher rate.
+    /// Makes the next traffic try a much higher rate.
     pub fn start_search(&mut self) {
         self.step = self.step.max(SEARCH_STEP);
     }
@@ -216,9 +216,9 @@ impl Limit {
         }
     }
 
-    pub fn update(&mut self, now: Time, sample: &Sample) -> Verdict {
+    pub fn update(&mut self, now: Time, sample: &Sample) -> Effect {
         let (before, evidence) = (self.rate, sample.common.at_best);
-        // An excuse reaches no further than the latest samples under load bear out.
+        // Loss is excused only as far as the latest samples under load show it.
         if sample.offered >= sample.limit / 4.0 {
             let least = evidence.survival - SIGNIFICANCE * evidence.error;
             self.excused.0 = self.excused.0.max(least).min(1.0);
@@ -228,22 +228,22 @@ impl Limit {
             self.lapses_at = now + LAPSE;
         }
         let is_dropping = self.is_dropping(&evidence);
-        let verdict = match self.passed(&evidence, sample) {
+        let effect = match self.passed(&evidence, sample) {
             None => self.handle_uncongested(sample),
             Some(passed) => self.handle_congested(now, sample, passed),
         };
         if self.rate != before {
-            let reason = match verdict {
-                Verdict::Undone => "sending less did not cure the loss",
-                Verdict::Clean if sample.is_train => "a probe got through",
+            let reason = match effect {
+                Effect::Undone => "sending less did not cure the loss",
+                Effect::Clean if sample.is_train => "a probe got through",
                 _ if sample.is_train => "a probe found this rate",
-                Verdict::Cut if is_dropping => "packets were dropped under load",
-                Verdict::Cut => "a queue grew under load",
+                Effect::Cut if is_dropping => "packets were dropped under load",
+                Effect::Cut => "a queue grew under load",
                 _ => "this much got through",
             };
             self.decision = Some(sample.decision(before, self.rate, reason));
         }
-        verdict
+        effect
     }
 
     fn is_filled(&self, sample: &Sample) -> bool {
@@ -276,23 +276,23 @@ impl Limit {
         sample.limit.min(sample.offered / self.policy.fill)
     }
 
-    fn handle_uncongested(&mut self, sample: &Sample) -> Verdict {
+    fn handle_uncongested(&mut self, sample: &Sample) -> Effect {
         if self.passed(&sample.common.at_worst, sample).is_some() {
-            return Verdict::Disputed;
+            return Effect::Disputed;
         }
         // A lighter load than the streak's capacity says nothing against the streak.
         if self.tested(sample) >= ALIKE * self.capacity() {
             self.streak = 0;
         }
         if !self.is_filled(sample) || !(sample.is_train || sample.limit == self.limit()) {
-            return Verdict::Unclear;
+            return Effect::Unclear;
         }
         // Drops that are too few to cut a rate still keep it from rising.
         let Evidence { survival, error, .. } = sample.common.at_worst;
         if !sample.is_train && self.excused() - survival > DROPS + error
             || self.is_overcommitted(&sample.common.at_best)
         {
-            return Verdict::Unclear;
+            return Effect::Unclear;
         }
         // Loss that a train escapes was not random, so it must undo nothing later.
         self.strains.retain(|_| !sample.is_train);
@@ -302,10 +302,10 @@ impl Limit {
         self.proven = ALIKE * sample.limit * stretch;
         let next_step = (4.0 * self.step).clamp(FIRST_STEP, 2.0 * SEARCH_STEP);
         self.step = if sample.is_train || stretch < 1.0 - DROPS { 0.0 } else { next_step };
-        Verdict::Clean
+        Effect::Clean
     }
 
-    fn handle_congested(&mut self, now: Time, sample: &Sample, passed: f64) -> Verdict {
+    fn handle_congested(&mut self, now: Time, sample: &Sample, passed: f64) -> Effect {
         let evidence = sample.common.at_best;
         let (is_filled, is_dropping) = (self.is_filled(sample), self.is_dropping(&evidence));
         let strain = self.record(now, sample, passed);
@@ -321,7 +321,7 @@ impl Limit {
             self.excused = (strain.survival, now + EXCUSE);
             (self.rate, self.step, self.streak) = (self.uncut(), 0.0, 0);
             self.bottleneck = if strain.has_queue { bottleneck } else { Bottleneck::Queue };
-            return Verdict::Undone;
+            return Effect::Undone;
         }
         if sample.is_train {
             // A train overloads the line on purpose, so one is enough to set the rate.
@@ -335,7 +335,7 @@ impl Limit {
             }
             (self.rate, self.step, self.streak) = (rate, 0.0, 0);
             (self.bottleneck, self.lapses_at) = (bottleneck, now + LAPSE);
-            return Verdict::Congested;
+            return Effect::Congested;
         }
         // Drops that are far more than the step explains are a burst of loss, or the start of a cut.
         let is_near = self.recent().all(|strain| strain.capacity >= ALIKE * self.rate);
@@ -351,18 +351,18 @@ impl Limit {
             self.step = self.step.min(0.0);
         }
         if self.recent().map(|strain| strain.weight).sum::<Duration>() < HOLD {
-            return Verdict::Congested;
+            return Effect::Congested;
         }
         // Leave room to drain the queue within a second.
         let drain = -evidence.queue.clamp(0.0, 1.0 - ALIKE);
         self.step = if is_filled { drain } else { self.step.min(0.0) };
         let capacity = self.capacity();
         if capacity >= (1.0 - FIRST_STEP) * self.rate.min(sample.limit) {
-            return Verdict::Congested;
+            return Effect::Congested;
         }
         (self.uncut, self.lapses_at) = ((self.uncut(), now + LAPSE), now + LAPSE);
         (self.rate, self.proven, self.bottleneck) = (capacity, capacity, bottleneck);
-        Verdict::Cut
+        Effect::Cut
     }
 
     fn record(&mut self, now: Time, sample: &Sample, passed: f64) -> Strain {

@@ -36,12 +36,12 @@ use std::time::Duration;
 use rhizome_link::{Class, Grant, LinkStats, Time};
 use rhizome_trace::{Decision, Quantity};
 
-use self::downlink::Downlink;
+use self::downlink::DownlinkControl;
 use self::limit::DROPS;
 pub(crate) use self::probe::PADDING_LEN;
 pub(crate) use self::reorder::Reordering;
 use self::stall::Stalls;
-use self::uplink::Uplink;
+use self::uplink::UplinkControl;
 use crate::event::Rates;
 use crate::slot::{Slot, Slots};
 
@@ -79,8 +79,8 @@ struct Host {
 }
 
 pub(crate) struct Congestion {
-    uplink: Uplink,
-    downlink: Downlink,
+    uplink: UplinkControl,
+    downlink: DownlinkControl,
     stalls: Stalls,
     updated_at: Time,
     /// The rates that the disk was last given.
@@ -94,10 +94,11 @@ impl Congestion {
     pub fn new(uplink_mbit: Option<u32>, downlink_mbit: Option<u32>, known: Rates) -> Congestion {
         let in_bits = |mbit: u32| f64::from(mbit) * 1e6;
         let (uplink, downlink) = (uplink_mbit.map(in_bits), downlink_mbit.map(in_bits));
-        let uplink = Uplink::new(known.uplink_mbit.map(in_bits), uplink.unwrap_or(f64::INFINITY));
+        let uplink =
+            UplinkControl::new(known.uplink_mbit.map(in_bits), uplink.unwrap_or(f64::INFINITY));
         let (most, found) = (downlink.unwrap_or(f64::INFINITY), known.downlink_mbit.map(in_bits));
         Congestion {
-            downlink: Downlink::new(most, uplink.rate(), found),
+            downlink: DownlinkControl::new(most, uplink.rate(), found),
             uplink,
             remembered: known,
             stalls: Stalls::default(),
@@ -205,7 +206,7 @@ impl Congestion {
         self.uplink.rate() as u64
     }
 
-    /// Whether to tell the neighbours that the uplink is congested, so that they blame no path.
+    /// Whether to tell the neighbours that the uplink is congested, so that they lower no path's limit.
     pub fn is_uplink_congested(&self, now: Time) -> bool {
         self.uplink.is_congested(now)
     }

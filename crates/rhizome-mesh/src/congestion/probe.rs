@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use rhizome_link::{BULK_OVERHEAD, Time};
 
-use super::limit::{ALIKE, Bottleneck, FIRST_STEP, LAPSE, Limit, SEARCH_STEP, Verdict};
+use super::limit::{ALIKE, Bottleneck, Effect, FIRST_STEP, LAPSE, Limit, SEARCH_STEP};
 use super::sample::Common;
 use super::{FIRST_GUESS, IDLE_AFTER, INTERVAL};
 
@@ -126,22 +126,22 @@ impl Probe {
     }
 
     /// Takes in the verdict on the latest train. One that showed nothing is repeated later.
-    pub fn handle_verdict(&mut self, now: Time, verdict: Verdict, limit: &Limit) {
+    pub fn handle_effect(&mut self, now: Time, effect: Effect, limit: &Limit) {
         let Some(Train { purpose, .. }) = self.train else { return };
         let is_policed = limit.bottleneck() == Bottleneck::Policer;
         let may_be_random = limit.is_slow() && self.searched == 1;
-        self.next = match (verdict, purpose) {
+        self.next = match (effect, purpose) {
             // Only a queue proves a slow rate. Drops may be random, so try a far higher rate as well.
-            (Verdict::Unclear | Verdict::Congested, Purpose::Check)
-                if may_be_random && (verdict == Verdict::Unclear || is_policed) =>
+            (Effect::Unclear | Effect::Congested, Purpose::Check)
+                if may_be_random && (effect == Effect::Unclear || is_policed) =>
             {
                 Some(Purpose::Return)
             }
-            (Verdict::Unclear, _) => return,
-            (Verdict::Clean, Purpose::Return | Purpose::Control) => Some(Purpose::Check),
+            (Effect::Unclear, _) => return,
+            (Effect::Clean, Purpose::Return | Purpose::Control) => Some(Purpose::Check),
             _ if self.searched >= MAX_TRAINS => None,
-            (Verdict::Disputed, Purpose::Check) => None,
-            (Verdict::Clean | Verdict::Disputed | Verdict::Undone, _) => Some(Purpose::Double),
+            (Effect::Disputed, Purpose::Check) => None,
+            (Effect::Clean | Effect::Disputed | Effect::Undone, _) => Some(Purpose::Double),
             (_, Purpose::Guess) if is_policed => Some(Purpose::Control),
             (_, Purpose::Guess | Purpose::Control | Purpose::Double) => Some(Purpose::Check),
             (_, Purpose::Check | Purpose::Return) => None,

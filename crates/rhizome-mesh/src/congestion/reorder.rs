@@ -11,7 +11,7 @@ use rhizome_link::Time;
 
 /// No packet is waited for longer. A neighbour that reorders on purpose delays only its own repairs.
 const MAX_WINDOW: Duration = Duration::from_millis(30);
-/// The window is forgotten this long after a packet last needed half of it.
+/// The measured reordering time is forgotten this long after a packet last needed half of it.
 const MEMORY: Duration = Duration::from_secs(5);
 /// Arrivals this close together share an entry of the history.
 const RESOLUTION: Duration = Duration::from_micros(500);

@@ -229,7 +229,7 @@ fn a_path_is_not_blamed_for_its_senders_uplink() {
 #[test]
 fn a_ceiling_on_the_downlink_narrows_the_grants_only_once_arrivals_reach_it() {
     let mut node = Node::new(300.0, None);
-    node.congestion.downlink = Downlink::new(300.0 * MBIT, 300.0 * MBIT, None);
+    node.congestion.downlink = DownlinkControl::new(300.0 * MBIT, 300.0 * MBIT, None);
     (0..12).for_each(|slot| node.congestion.downlink.join(Time::ZERO, slot, Default::default()));
     node.run(5000, |_| {});
     assert!(!node.congestion.grant(0, 0.1).unwrap().is_narrow);

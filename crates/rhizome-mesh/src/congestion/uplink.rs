@@ -12,7 +12,7 @@ use rhizome_link::{LinkStats, Outward, Time};
 use rhizome_trace::Decision;
 
 use super::baseline::Baselines;
-use super::limit::{ALIKE, Bottleneck, HOLD, LAPSE, Limit, Policy, Verdict};
+use super::limit::{ALIKE, Bottleneck, Effect, HOLD, LAPSE, Limit, Policy};
 use super::probe::Probe;
 use super::sample::{Common, Evidence, SLIGHT_QUEUE, Sample};
 use super::{FIRST_GUESS, Host, INTERVAL, MIN_LINK_PACKETS};
@@ -37,7 +37,7 @@ const MAX_INTERVALS: usize = 64;
 
 /// What one link carried in one interval.
 #[derive(Clone, Debug, Default)]
-struct Share {
+struct Carried {
     numbers: Range<u64>,
     lost: f64,
     /// How long the last of the packets waited in queues. `None` until one has arrived.
@@ -46,7 +46,7 @@ struct Share {
     queue_before: Duration,
 }
 
-impl Share {
+impl Carried {
     fn packets(&self) -> u64 {
         self.numbers.end - self.numbers.start
     }
@@ -60,11 +60,11 @@ struct Interval {
     limit: f64,
     is_train: bool,
     bytes: usize,
-    shares: PerSlot<Share>,
+    shares: PerSlot<Carried>,
 }
 
 #[derive(Default)]
-struct Link {
+struct OutboundLink {
     feedback: Outward,
     /// The packets from this number on were sent while the node was idle.
     idle_from: u64,
@@ -73,14 +73,14 @@ struct Link {
 }
 
 #[derive(Default)]
-pub(super) struct Uplink {
+pub(super) struct UplinkControl {
     limit: Limit,
     /// A train or a block has measured the rate, before a restart perhaps.
     is_measured: bool,
     /// Until when the neighbours are told that the uplink is congested.
     congested_until: Time,
     probe: Probe,
-    links: Slots<Link>,
+    links: Slots<OutboundLink>,
     baselines: Baselines,
     /// Oldest first. Only the last may still grow.
     intervals: VecDeque<Interval>,
@@ -90,14 +90,19 @@ pub(super) struct Uplink {
     last_padded: Slot,
 }
 
-impl Uplink {
+impl UplinkControl {
     /// Starts from the rate that was `known` before a restart, or else with a search.
-    pub fn new(known: Option<f64>, ceiling: f64) -> Uplink {
+    pub fn new(known: Option<f64>, ceiling: f64) -> UplinkControl {
         // A ceiling near the usual rates is probably the line's real rate.
         let guess = if ceiling <= 2.0 * FIRST_GUESS { ceiling } else { FIRST_GUESS };
         let limit = Limit::new(Time::ZERO, POLICY, known.unwrap_or(guess), ceiling);
         let is_measured = known.is_some();
-        Uplink { limit, is_measured, probe: Probe::new(is_measured), ..Uplink::default() }
+        UplinkControl {
+            limit,
+            is_measured,
+            probe: Probe::new(is_measured),
+            ..UplinkControl::default()
+        }
     }
 
     pub fn rate(&self) -> f64 {
@@ -144,7 +149,7 @@ impl Uplink {
     }
 
     pub fn join(&mut self, now: Time, slot: Slot) {
-        self.links.insert(slot, Link::default());
+        self.links.insert(slot, OutboundLink::default());
         self.baselines.join(slot);
         self.probe.link_came_up(now);
     }
@@ -158,11 +163,11 @@ impl Uplink {
     pub fn leave(&mut self, slot: Slot) {
         self.links.remove(slot);
         self.baselines.leave(slot);
-        self.intervals.iter_mut().for_each(|interval| interval.shares[slot] = Share::default());
+        self.intervals.iter_mut().for_each(|interval| interval.shares[slot] = Carried::default());
     }
 
     /// The links whose feedback speaks for the uplink.
-    fn witnesses(&self) -> impl Iterator<Item = (Slot, &Link)> + Clone {
+    fn witnesses(&self) -> impl Iterator<Item = (Slot, &OutboundLink)> + Clone {
         self.links.iter().filter(|(_, link)| !link.is_disregarded)
     }
 
@@ -258,16 +263,16 @@ impl Uplink {
                 self.probe.discount(&mut sample.common);
             }
             let before = self.limit.rate();
-            let (verdict, common) = (self.limit.update(now, &sample), sample.common.at_best);
+            let (effect, common) = (self.limit.update(now, &sample), sample.common.at_best);
             let is_heavy = common.survival < ALIKE || common.queue_exceeds(2.0 * SLIGHT_QUEUE);
             if sample.is_train {
                 narrow = narrow_paths(&interval, &links, &sample);
-                self.probe.handle_verdict(now, verdict, &self.limit);
-                self.is_measured |= verdict != Verdict::Unclear;
+                self.probe.handle_effect(now, effect, &self.limit);
+                self.is_measured |= effect != Effect::Unclear;
             } else if is_heavy && self.are_most(links.len()) {
                 self.congested_until = now + HOLD;
             }
-            if verdict == Verdict::Cut {
+            if effect == Effect::Cut {
                 self.probe.handle_cut(now, before, &self.limit);
                 (self.is_measured, cuts) = (true, cuts + 1);
             }
@@ -374,7 +379,7 @@ impl Uplink {
 /// It takes a queue as well as drops, since an outage may swallow most of a train too.
 fn narrow_paths(train: &Interval, links: &Slots<Evidence>, sample: &Sample) -> Slots<f64> {
     let common = sample.common.at_best;
-    let packets: u64 = train.shares.iter().map(Share::packets).sum();
+    let packets: u64 = train.shares.iter().map(Carried::packets).sum();
     let per_packet = sample.offered * (common.survival * sample.stretch).min(1.0) / packets as f64;
     let narrow = links.iter().filter_map(|(slot, link)| {
         let (share, passed) = (&train.shares[slot], link.survival / common.survival);

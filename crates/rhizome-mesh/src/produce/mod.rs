@@ -18,7 +18,7 @@ use rhizome_codec::Geometry;
 use rhizome_link::Time;
 use rhizome_overlay::Identity;
 
-use self::queue::Queue;
+use self::queue::BlockQueue;
 use crate::backend::Backend;
 use crate::config::Config;
 use crate::header::{Header, SignedHeader};
@@ -45,7 +45,7 @@ const MAX_COMMITS_AT_ONCE: usize = 64;
 const COMMIT_LEAD: usize = 100;
 
 /// What one of the node's own blocks is made from.
-struct Source {
+struct Material {
     bytes: Bytes,
     /// The chunks of the parity generations, once they are made.
     parity: Vec<Bytes>,
@@ -54,7 +54,7 @@ struct Source {
     next_commit: usize,
 }
 
-impl Source {
+impl Material {
     fn chunk<B: Backend>(&self, generation: usize) -> Option<Bytes> {
         match generation.checked_sub(self.geometry.sources()) {
             Some(parity) => self.parity.get(parity).cloned(),
@@ -77,8 +77,8 @@ pub(crate) struct Producer<B: Backend> {
     /// number of source generations.
     signing: BTreeMap<Height, usize>,
     /// The signing jobs that wait for their turn at the uplink.
-    queue: Queue<Task<B>>,
-    sources: BTreeMap<BlockId, Source>,
+    queue: BlockQueue<Task<B>>,
+    sources: BTreeMap<BlockId, Material>,
     /// When each own block was sent again, or was last seen to have reached the neighbours between them.
     settled: BTreeMap<Height, Time>,
     resend: Resend,
@@ -92,7 +92,7 @@ impl<B: Backend> Producer<B> {
         Producer {
             identity,
             signing: BTreeMap::new(),
-            queue: Queue::default(),
+            queue: BlockQueue::default(),
             sources: BTreeMap::new(),
             settled: BTreeMap::new(),
             resend: Resend::None,
@@ -249,12 +249,13 @@ impl<B: Backend> Producer<B> {
         inventories: &Inventories,
         neighbours: &Neighbours,
     ) -> bool {
-        let linked_at = neighbours.iter().map(|(_, it)| it.joined_at).min().unwrap_or(now);
+        let linked_at =
+            neighbours.iter().map(|(_, neighbour)| neighbour.joined_at).min().unwrap_or(now);
         let is_spreading = |(beyond, older): (usize, Height)| {
             // Every window keeps its slack for longer than a block that is sent now needs to spread.
             let is_new = table
                 .listed(older)
-                .is_none_or(|it| !it.is_recovered && now - it.listed_at < SPREADS_WITHIN);
+                .is_none_or(|entry| !entry.is_recovered && now - entry.listed_at < SPREADS_WITHIN);
             if is_new && beyond < retention::slack(table) {
                 return false;
             }
@@ -324,8 +325,10 @@ impl<B: Backend> Producer<B> {
         inventories: &Inventories,
         neighbours: &Neighbours,
     ) -> Option<BlockName> {
-        let entry = table.listed(height).filter(|it| table.is_own(&it.header) && it.is_held())?;
-        let is_sending = table.block(height).is_some_and(|it| is_on_its_way(now, it, neighbours));
+        let entry =
+            table.listed(height).filter(|entry| table.is_own(&entry.header) && entry.is_held())?;
+        let is_sending =
+            table.block(height).is_some_and(|block| is_on_its_way(now, block, neighbours));
         let is_settled =
             self.settled.get(&height).is_some_and(|&at| has_link_since(at, neighbours));
         (!is_sending && !is_settled && inventories.do_most_lack(height))
@@ -348,7 +351,8 @@ impl<B: Backend> Producer<B> {
             self.resend = Resend::None;
             return None;
         }
-        let sending = table.transfers().filter(|it| is_on_its_way(now, it.block(), neighbours));
+        let sending =
+            table.transfers().filter(|transfer| is_on_its_way(now, transfer.block(), neighbours));
         let in_flight: InFlight = sending.map(|transfer| transfer.in_flight(now, around)).sum();
         if self.signing.len() > self.queue.len() || !in_flight.has_room() {
             return None;
@@ -407,7 +411,7 @@ impl<B: Backend> Producer<B> {
         let (id, geometry) = (transfer.block().id(), transfer.block().geometry());
         let parity = plan::usual_parity(geometry, neighbours.mean_loss_out(), interval, config);
         transfer.begin_own(parity, self.is_signing(id.height));
-        self.sources.insert(id, Source { bytes, parity: Vec::new(), geometry, next_commit: 0 });
+        self.sources.insert(id, Material { bytes, parity: Vec::new(), geometry, next_commit: 0 });
     }
 
     /// The disk has answered for a block that was signed.
@@ -474,7 +478,8 @@ impl<B: Backend> Producer<B> {
     }
 
     fn check_room(&self, table: &Table<B>) -> Result<(), PublishError> {
-        let unstored = table.blocks().filter(|it| it.is_own() && it.stage() != Stage::Stored);
+        let unstored =
+            table.blocks().filter(|block| block.is_own() && block.stage() != Stage::Stored);
         let has_room = unstored.count() + self.signing.len() < MAX_IN_HAND;
         has_room.then_some(()).ok_or(PublishError::Busy)
     }

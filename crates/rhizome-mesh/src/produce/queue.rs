@@ -26,7 +26,7 @@ const LEAD: Duration = Duration::from_millis(20);
 /// which the queue must outlast or the uplink would go idle.
 const MAX_WAIT: Duration = Duration::from_millis(1200);
 
-pub(super) struct Queue<T> {
+pub(super) struct BlockQueue<T> {
     /// Each block, with the time for which it will fill the uplink and the time when it came.
     waiting: VecDeque<(T, Duration, Time)>,
     /// When the uplink will have sent the blocks that were let go.
@@ -39,14 +39,14 @@ pub(super) struct Queue<T> {
     rate: Option<u64>,
 }
 
-impl<T> Default for Queue<T> {
+impl<T> Default for BlockQueue<T> {
     fn default() -> Self {
         let (free_at, busy_since) = (Time::ZERO, Time::ZERO);
-        Queue { waiting: VecDeque::new(), free_at, busy_since, is_held: false, rate: None }
+        BlockQueue { waiting: VecDeque::new(), free_at, busy_since, is_held: false, rate: None }
     }
 }
 
-impl<T> Queue<T> {
+impl<T> BlockQueue<T> {
     /// Whether a block should be refused: the uplink has enough to do, a block has waited long, or the uplink
     /// has long been idle and so much is `in_flight` that the window will stay shut for as long again.
     pub fn is_full(&self, now: Time, in_flight: impl FnOnce() -> InFlight) -> bool {
@@ -128,7 +128,7 @@ mod tests {
 
     #[test]
     fn a_block_that_came_during_a_dip_holds_up_no_other_once_the_rate_is_back() {
-        let mut queue = Queue::default();
+        let mut queue = BlockQueue::default();
         queue.set_rate(at(0), 10_000_000);
         queue.push(at(0), 1, 30 * SENDING);
         assert_eq!(queue.pop(at(0), room), Some(1));
@@ -139,7 +139,7 @@ mod tests {
 
     #[test]
     fn a_block_waits_only_for_the_blocks_before_it() {
-        let mut queue = Queue::default();
+        let mut queue = BlockQueue::default();
         (1..=2).for_each(|block| queue.push(at(100), block, SENDING));
         assert_eq!([queue.pop(at(100), room), queue.pop(at(479), room)], [Some(1), None]);
         assert_eq!((queue.poll_timeout(), queue.pop(at(480), room)), (at(480), Some(2)));
@@ -149,7 +149,7 @@ mod tests {
 
     #[test]
     fn a_block_waits_for_neighbours_that_are_slower_than_the_uplink() {
-        let mut queue = Queue::default();
+        let mut queue = BlockQueue::default();
         queue.push(at(100), 1, SENDING);
         let taking = |taken| move || InFlight { lacking: 100, taken }.has_room();
         assert_eq!((queue.pop(at(100), taking(90.0)), queue.poll_timeout()), (None, Time::MAX));
@@ -158,14 +158,14 @@ mod tests {
 
     #[test]
     fn a_client_is_refused_once_the_window_has_held_a_block_for_long() {
-        let mut queue = Queue::default();
+        let mut queue = BlockQueue::default();
         queue.push(at(0), 1, SENDING);
         assert_eq!([1200, 1201].map(|ms| queue.is_full(at(ms), InFlight::default)), [false, true]);
     }
 
     #[test]
     fn a_client_is_refused_at_once_if_the_window_is_shut_and_will_not_soon_open() {
-        let mut queue = Queue::default();
+        let mut queue = BlockQueue::default();
         queue.set_rate(at(0), 300_000_000);
         queue.push(at(0), 1, SENDING);
         assert_eq!(queue.pop(at(0), room), Some(1));
@@ -177,7 +177,7 @@ mod tests {
 
     #[test]
     fn a_short_burst_is_no_backlog_and_a_pause_ends_one() {
-        let mut queue = Queue::default();
+        let mut queue = BlockQueue::default();
         let backlogs = [5000, 5390, 5790, 6190, 6590, 9000, 9390].map(|ms| {
             let has_backlog = queue.has_backlog(at(ms));
             queue.push(at(ms), (), SENDING);
@@ -189,7 +189,7 @@ mod tests {
 
     #[test]
     fn a_client_that_is_refused_comes_back_before_the_uplink_is_idle() {
-        let mut queue = Queue::default();
+        let mut queue = BlockQueue::default();
         while !queue.is_full(at(0), InFlight::default) {
             queue.push(at(0), (), Duration::from_millis(250));
         }
