@@ -17,7 +17,7 @@ We printed every sample beside what the queue really saw. There was no single ca
 | An uplink stayed 10 % too high behind a full queue | At 30 % loss such drops are under 2.5 standard errors. | Beside a queue, drops count unproven. |
 | A true cut was undone, from 219 to 406 | The experiment took the *limit* for the load, so a lightly loaded sample seemed twice as fast. One noisy sample could decide it. | It compares what was offered, and must reject the bottleneck by 2.5 standard errors. |
 | A restarted node granted a third more than its limit | With no idle time, its own drops or a few lucky packets became its random loss, which grants make up for. | A baseline needs eight packets, and until then is at most 35 %, as in 0.2.0. |
-| Loss that set in between blocks cut a downlink from 343 to 14 | A block's tail of 13 Mbit/s was taken for the line's capacity. No lower rate was left for an undo. | Under half the limit and with no queue, a cut stops at the usual rate. BBR treats application-limited samples likewise. |
+| Loss that set in between blocks cut a downlink from 343 to 14 | A block's tail of 13 Mbit/s was taken for the line's capacity. No lower rate was left for an undo. | Under half the limit, under 50 Mbit/s and with no queue, a cut stops at the usual rate. Without the second bound, a policer of 60 Mbit/s held its downlink at 200. BBR treats application-limited samples likewise. |
 | A shared ocean overflowed in each block's first 100 ms | Paths had raised their limits in the last block's tail, when the others were done, and then doubled or returned to 25 Mbit/s together. | A block starts with a small step, a lapse no longer doubles, and a low limit trebles. |
 | Under a backlog, uplinks went from 100 to 300 Mbit/s every second | The pieces behind a train lost as much as the train, which looked like random loss. Every cut called for a new train. | An undo needs about the same share of loss. Only a new deep fall shortens the wait for a train. |
 | A train into a full queue raised the rate | Its own queue, less the standing one, was compared with the whole queue before it, and seemed to shrink. | A train's queue is its growth. A rise of under a third from a train that was far too fast is ignored. |

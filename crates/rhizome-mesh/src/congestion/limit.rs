@@ -380,7 +380,7 @@ impl Limit {
         };
         // The burst that follows an outage makes a queue too.
         let is_unmeasured = !has_queue || evidence.survival < self.policy.least_survival;
-        let is_light = is_unmeasured && sample.offered < sample.limit / 2.0;
+        let is_light = is_unmeasured && sample.offered < sample.limit.min(FIRST_GUESS / 2.0) / 2.0;
         let least = if is_light { self.policy.usual.min(sample.limit) } else { FLOOR };
         // One run of the sender's makes a slight queue, and among many paths some sample is always unlucky.
         let is_deep = is_certain && evidence.queue_exceeds(self.policy.slack[0]);
