@@ -53,8 +53,11 @@ pub(super) fn deliveries(history: &History) -> Vec<Owed> {
     let steady = history.load_in_envelope();
     let mut owed = Vec::new();
     for (&height, block) in &history.blocks {
-        let is_excused =
-            |call| had_to_refuse(history, height, call) || was_cut_short(history, call);
+        let is_excused = |call| {
+            had_to_refuse(history, height, call)
+                || repeats_a_closed_height(history, height, call)
+                || was_cut_short(history, call)
+        };
         let calls: Vec<_> = block.calls.iter().filter(|call| !is_excused(call)).collect();
         for (id, node) in history.honest() {
             // A refusal by a producer that has been up for long enough does not stop the clock.
@@ -94,7 +97,6 @@ pub(super) fn had_to_refuse(history: &History, height: u64, call: &Call) -> bool
     call.outcome == Outcome::Refused
         && (lacks_a_quorum(history, call)
             || is_stale_turn(history, height, call)
-            || repeats_a_closed_height(history, height, call)
             || would_overrun_the_window(history, height, call))
 }
 
@@ -138,11 +140,12 @@ fn is_stale_turn(history: &History, height: u64, call: &Call) -> bool {
     far_ahead.any(|other| other.producer != call.producer && history.is_honest(other.producer))
 }
 
-/// Whether a call repeats an unconfirmed one for a height that the watermark has passed since. No
-/// node may deliver that any more.
+/// Whether a refused call repeats an unconfirmed one for a height that the watermark has passed since.
+/// No node need deliver that any more. It holds up no other block, so it is no disturbance.
 fn repeats_a_closed_height(history: &History, height: u64, call: &Call) -> bool {
     let block = &history.blocks[&height];
-    block.accepted().is_none()
+    call.outcome == Outcome::Refused
+        && block.accepted().is_none()
         && block.signed().any(|earlier| earlier.at < call.at)
         && !history.retention.keeps(height, call.at)
 }

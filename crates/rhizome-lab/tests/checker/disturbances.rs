@@ -147,6 +147,17 @@ fn a_producer_that_must_refuse_for_want_of_a_quorum_is_still_disturbed() {
 }
 
 #[test]
+fn refusing_an_old_unconfirmed_block_gains_no_time_for_later_ones() {
+    let mut run = Run::new(5, 200).retaining(8).omit(|_, height| height == 1);
+    run.records.retain(|record| !matches!(record.fact, Fact::Published { height: 1, .. }));
+    let run = run
+        .restart(0, 10.0, published(1) - 0.1, Disk::Intact)
+        .add(published(1), call(1, Outcome::Unknown))
+        .add(published(9) + 1.0, call(1, Outcome::Refused));
+    run.delay(1.9, |node, height| node == 3 && height == 11).breaks("recovers", "block 11");
+}
+
+#[test]
 fn overload_is_a_disturbance() {
     // Blocks 1 to 6 come within a second, the last at 30 s.
     let hurried = || {
