@@ -183,9 +183,9 @@ impl Receipts {
 
     fn end_waits<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>) {
         let (wanted, sources): (_, Vec<_>) = (mesh.config().copies(), mesh.sources(now).collect());
-        // A network with no node to spare, such as three nodes or a producer behind two sentries, must
-        // survive the loss of one. Anywhere else, too few neighbours mean that the producer is cut off.
-        let may_settle = mesh.config().possible_sources() <= wanted;
+        // Among four nodes, the producer and one neighbour are still half of the network. Where
+        // it could have more sources than that, too few neighbours mean that it is cut off.
+        let may_settle = mesh.config().possible_sources() <= wanted + 1;
         self.waiting.retain(|&height, wait| {
             let (waited, copies) = (now - wait.since, wait.holders.len());
             // Settle for fewer copies only if every neighbour has one and is still heard from. A
