@@ -81,7 +81,7 @@ the sum of a node's late timers, and that came to 1.3 s. One node had all that i
 | A sum that fades in 150 ms | 1,123, 1,187 | 1.40, 1.38 |
 | **Only the socket's lag for a sender that has delivered nothing** | 1,026, 1,111 | 1.34, 1.36 |
 
-The stretch does save bytes among honest nodes, so it stays for them. It stays for all until three quarters of the block have come: without that, a simulated mesh that was starved throughout collapsed in five runs of eight. A liar that delivers one generation first still gets it.
+The stretch does save bytes among honest nodes, so it stays for them. It stays for all unless half of the block has come within 2 s: without that, a simulated mesh that was starved throughout collapsed in five runs of eight. A liar that delivers one generation first still gets it.
 
 ## Keeping the checks on the packet thread
 

@@ -17,6 +17,7 @@ use rhizome_link::Time;
 use super::request::{Kind, Pending, Request, SenderRecord};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
+use crate::time::LIVE_FOR;
 use crate::transfer::view::{SHORT, View};
 
 /// Time for the relays further up the tree to notice a stall and to repair it.
@@ -81,13 +82,17 @@ impl<B: Backend> Lateness<'_, B> {
     }
 
     /// What the node's own shortage of CPU adds to a timeout. Senders are taken to be as starved as this
-    /// node, except one that has delivered nothing while others have brought three quarters of the block.
+    /// node, except one that has delivered nothing while others have promptly brought half of the block.
     /// That one is allowed just the time that its pieces may have spent in this node's socket, or a slow
     /// node would wait over a second for a withholder.
     fn slowdown(&self) -> Duration {
         let &Lateness { view, sender, .. } = self;
-        let stands_out = sender.served == 0 && view.block.lacking() * 4 <= view.block.sources();
-        if stands_out { view.slowdown().min(view.socket_lag) } else { view.slowdown() }
+        let is_prompt = view.now - view.block.opened_at() < LIVE_FOR / 2;
+        if sender.served == 0 && is_prompt && view.block.lacking() * 2 <= view.block.sources() {
+            view.slowdown().min(view.socket_lag)
+        } else {
+            view.slowdown()
+        }
     }
 
     /// How long the sender's pieces may wait in queues on their way: twice the excess of its smoothed
