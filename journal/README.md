@@ -4,21 +4,6 @@ One file for each design decision. An entry opens with its conclusion, and then 
 Figures are those of the code at the time. [The benchmarks](../docs/benchmarks.md) have the current ones, and [the rules](../docs/rules.md) say what the code
 does today. Read [spreading](spreading.md) first.
 
-| Question | Entries |
-|---|---|
-| Which way does a block take? | [spreading](spreading.md), [where the time goes](latency-budget.md), [redundancy and parity](redundancy.md), [a new producer for every block](rotation.md), [timeouts](timeouts.md), [patience](patience.md) (superseded), [spares](spares.md), [the reserve](reserve.md), [bytes](bytes.md), [repair](repair.md), [manifests](manifests.md), [neighbours](neighbours.md), [the survey](survey.md), [the producer's links](producer-links.md), [twelve peers](twelve-peers.md), [unasked pieces](unasked-pieces.md), [slow nodes](slow-nodes.md), [outages](outages.md), [feedback](feedback.md), [asking for what is lacking](lacking.md), [why blocks were late](late-blocks.md) |
-| How fast may a node send? | [limits](limits.md), [what moves them](measured-limits.md), [congestion](congestion.md) (its rule is superseded), [the producer's window](producer-window.md) |
-| How is a piece made and checked? | [the check](homomorphic-check.md), [mixing](mixing.md), [generation and batch size](generation-and-batch-size.md), [curve arithmetic](curve-lanes.md), [cheaper arithmetic](kernels.md) |
-| How fast may a node send? | [limits](limits.md), [what moves them](measured-limits.md), [congestion](congestion.md) (its rule is superseded), [the producer's window](producer-window.md), [overload](overload.md) |
-| How is a piece made and checked? | [the check](homomorphic-check.md), [mixing](mixing.md), [generation and batch size](generation-and-batch-size.md), [curve arithmetic](curve-lanes.md) |
-| What if peers or producers are hostile? | [trust](trust.md), [weak evidence](weak-evidence.md), [distances](distances.md), [eclipse](eclipse.md), [squatted slots](matching.md), [starvation](starvation.md), [the window](window.md), [the position](position.md), [bad pieces that nobody looked at](strays.md), [penalties and silence](penalties.md), [beliefs that never expired](beliefs.md) |
-| When is a block safe? | [storage](storage.md), [the watermark](watermark.md), [receipts](receipts.md) |
-| How does a node run? | [transport](transport.md), [paths](paths.md), [sentries and followers](pins.md), [upgrades](upgrades.md), [threads](threads.md), [CPU](cpu.md), [changing the roster](membership.md), [three relays to a machine](stand-in.md), [the packet thread](packet-thread.md) |
-| How does a node run? | [transport](transport.md), [paths](paths.md), [sentries and followers](pins.md), [upgrades](upgrades.md), [threads](threads.md), [CPU](cpu.md), [changing the roster](membership.md), [three relays to a machine](stand-in.md), [on crowded machines](crowding.md) |
-| How does a consensus use it? | [blocks by hash](by-hash.md), [embedding](embedding.md), [votes and changing validators](votes.md) |
-| How is the code arranged? | [components](components.md), [fewer mechanisms](fewer-mechanisms.md), [sixteen small rules](small-rules.md), [hosts](hosts.md), [one table of blocks](table.md) |
-| How do we measure? | [saying why a block was late](explain.md), [the simulator](simulator.md), [the checker and fault mixes](fault-mixes.md), [the checker's excuses](excuses.md), [tuning](tuning.md), [regressions](regressions.md), [mutations](mutations.md), [the devnet's links](devnet-shaper.md), [real networks](real-networks.md), [hostile peers](hostile-peers.md), [baselines](baselines.md), [disturbances](disturbances.md) |
-| What did earlier code measure? | [benchmarks](benchmarks.md), [many machines](machines.md), [the audits](audits.md) |
 An entry is **current** if its decision stands, and **partly superseded** if a later entry has replaced some of it. Its top then says which part.
 It is **history** if it only records how we got here.
 
@@ -111,7 +96,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Upgrades](upgrades.md) | current | |
 | [Threads](threads.md) | partly superseded | [where a relay's CPU goes](cpu.md), [storage](storage.md) |
 | [Where a relay's CPU goes](cpu.md) | partly superseded | [three relays to a machine](stand-in.md), [cheaper arithmetic](kernels.md), [on crowded machines](crowding.md) |
-| [Three relays to a machine](stand-in.md) | partly superseded | [cheaper arithmetic](kernels.md), [one rule for a timeout](timeouts.md), [on crowded machines](crowding.md) |
+| [Three relays to a machine](stand-in.md) | partly superseded | [cheaper arithmetic](kernels.md), [one rule for a timeout](timeouts.md), [on crowded machines](crowding.md), [the packet thread](packet-thread.md) |
+| [The packet thread](packet-thread.md) | current | |
 | [On crowded machines](crowding.md) | current | |
 
 ## How does a consensus use it?
@@ -144,6 +130,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [The checker and fault mixes](fault-mixes.md) | partly superseded | [the checker's excuses](excuses.md), [the watermark](watermark.md) |
 | [The checker's excuses](excuses.md) | current | |
 | [Disturbances](disturbances.md) | current | |
+| [Predicting from the rules](predictions.md) | current | |
 | [Regressions](regressions.md) | current | |
 | [Mutations](mutations.md) | current | |
 | [Baselines](baselines.md) | current | |
@@ -156,15 +143,3 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Benchmarks before 0.2.0](benchmarks.md) | history | |
 | [Runs on many machines](machines.md) | history | [on crowded machines](crowding.md) |
 | [The audits](audits.md) | history | |
-| Question | Entries |
-|---|---|
-| Which way does a block take? | [spreading](spreading.md), [where the time goes](latency-budget.md), [redundancy and parity](redundancy.md), [a new producer for every block](rotation.md), [timeouts](timeouts.md), [patience](patience.md) (superseded), [spares](spares.md), [the reserve](reserve.md), [bytes](bytes.md), [repair](repair.md), [manifests](manifests.md), [neighbours](neighbours.md), [the survey](survey.md), [the producer's links](producer-links.md), [twelve peers](twelve-peers.md), [unasked pieces](unasked-pieces.md), [slow nodes](slow-nodes.md), [outages](outages.md), [feedback](feedback.md), [asking for what is lacking](lacking.md), [why blocks were late](late-blocks.md) |
-| How fast may a node send? | [limits](limits.md), [what moves them](measured-limits.md), [congestion](congestion.md) (its rule is superseded), [the producer's window](producer-window.md) |
-| How is a piece made and checked? | [the check](homomorphic-check.md), [mixing](mixing.md), [generation and batch size](generation-and-batch-size.md), [curve arithmetic](curve-lanes.md), [cheaper arithmetic](kernels.md) |
-| What if peers or producers are hostile? | [trust](trust.md), [weak evidence](weak-evidence.md), [distances](distances.md), [eclipse](eclipse.md), [squatted slots](matching.md), [starvation](starvation.md), [the window](window.md), [the position](position.md), [bad pieces that nobody looked at](strays.md), [penalties and silence](penalties.md), [beliefs that never expired](beliefs.md) |
-| When is a block safe? | [storage](storage.md), [the watermark](watermark.md), [receipts](receipts.md) |
-| How does a node run? | [transport](transport.md), [paths](paths.md), [sentries and followers](pins.md), [upgrades](upgrades.md), [threads](threads.md), [CPU](cpu.md), [changing the roster](membership.md), [three relays to a machine](stand-in.md), [on crowded machines](crowding.md) |
-| How does a consensus use it? | [blocks by hash](by-hash.md), [embedding](embedding.md), [votes and changing validators](votes.md) |
-| How is the code arranged? | [components](components.md), [fewer mechanisms](fewer-mechanisms.md), [sixteen small rules](small-rules.md), [hosts](hosts.md), [one table of blocks](table.md) |
-| How do we measure? | [saying why a block was late](explain.md), [the simulator](simulator.md), [the checker and fault mixes](fault-mixes.md), [the checker's excuses](excuses.md), [tuning](tuning.md), [regressions](regressions.md), [mutations](mutations.md), [the devnet's links](devnet-shaper.md), [real networks](real-networks.md), [hostile peers](hostile-peers.md), [baselines](baselines.md), [disturbances](disturbances.md), [predicting from the rules](predictions.md) |
-| What did earlier code measure? | [benchmarks](benchmarks.md), [many machines](machines.md), [the audits](audits.md) |

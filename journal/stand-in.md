@@ -1,7 +1,7 @@
 # Three relays to a small machine
 
 > **Partly superseded:** prefetching (see [cheaper arithmetic](kernels.md)), the reaction to a late network (see [one rule for a timeout](timeouts.md)), and the
-> list of what to try next (see [on crowded machines](crowding.md)).
+> list of what to try next (see [on crowded machines](crowding.md)). [The packet thread](packet-thread.md) has newer figures.
 
 **A relay's CPU is spread thin, and the aim of 0.7 of 0.2.0's is missed.** With the two steps that helped it is 0.98 with IFMA and 0.93 with AVX2.
 No allocator, prefetch or rule for handing over jobs showed a gain. What is left is in the protocol: fewer turns of the packet thread, and fewer control datagrams.

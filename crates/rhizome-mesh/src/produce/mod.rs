@@ -3,7 +3,7 @@
 //! From there a block takes the same way out as any other, through its [`Transfer`](crate::transfer).
 //!
 //! Invariant: nothing of a block is sent before the host has answered [`Event::Signed`](crate::Event::Signed),
-//! so a host can write ahead what it signs. Whether a height was signed in an earlier life is the
+//! so a host can write ahead what it signs. Whether a height was signed before a restart is the
 //! host's business.
 
 mod plan;
@@ -33,9 +33,9 @@ use crate::transfer::{Assembly, InFlight, Stage, Transfer};
 
 /// The most blocks of its own that a node has in hand and not yet stored.
 const MAX_IN_HAND: usize = 16;
-/// The longest that a block keeps its place in the window for a neighbour that does not have it yet.
+/// The longest that a block stays among the kept heights for a neighbour that does not have it yet.
 const SPREADS_WITHIN: Duration = Duration::from_millis(1500);
-/// The longest that a block keeps its place while no neighbour has it at all, unless the host
+/// The longest that a block stays among them while no neighbour has it at all, unless the host
 /// knows better or the neighbours have moved past it.
 const FIRST_COPY_WITHIN: Duration = Duration::from_secs(10);
 /// The most generations handed to workers at one review.
@@ -73,12 +73,12 @@ enum Resend {
 
 pub(crate) struct Producer<B: Backend> {
     identity: Identity,
-    /// Heights between the call to publish and the disk's word that they are saved, each with its
+    /// Heights between the call to publish and the disk's answer that they are saved, each with its
     /// number of source generations.
     signing: BTreeMap<Height, usize>,
     /// The signing jobs that wait for their turn at the uplink.
     queue: BlockQueue<Task<B>>,
-    sources: BTreeMap<BlockId, Material>,
+    materials: BTreeMap<BlockId, Material>,
     /// When each own block was sent again, or was last seen to have reached the neighbours between them.
     settled: BTreeMap<Height, Time>,
     resend: Resend,
@@ -93,7 +93,7 @@ impl<B: Backend> Producer<B> {
             identity,
             signing: BTreeMap::new(),
             queue: BlockQueue::default(),
-            sources: BTreeMap::new(),
+            materials: BTreeMap::new(),
             settled: BTreeMap::new(),
             resend: Resend::None,
             has_just_resent: false,
@@ -283,7 +283,7 @@ impl<B: Backend> Producer<B> {
 
     /// A neighbour sends feedback on a height. Returns whether that block is *stranded*: it is this node's
     /// own, it is no longer on its way down the trees, and so many neighbours lack it that they would hold
-    /// the window shut.
+    /// the producer's window shut.
     ///
     /// A crash, an outage or a very slow line can leave a block so. Catch-up would take a whole copy from
     /// the producer for each neighbour, and a whole block's time at each further hop. So the feedback gets
@@ -335,7 +335,7 @@ impl<B: Backend> Producer<B> {
             .then(|| entry.header.name())
     }
 
-    /// The name of a stranded block to read from disk and send live again, once the window has room.
+    /// The name of a stranded block to read from disk and send live again, once the producer's window has room.
     pub fn poll_resend(
         &mut self,
         now: Time,
@@ -411,7 +411,7 @@ impl<B: Backend> Producer<B> {
         let (id, geometry) = (transfer.block().id(), transfer.block().geometry());
         let parity = plan::usual_parity(geometry, neighbours.mean_loss_out(), interval, config);
         transfer.begin_own(parity, self.is_signing(id.height));
-        self.sources.insert(id, Material { bytes, parity: Vec::new(), geometry, next_commit: 0 });
+        self.materials.insert(id, Material { bytes, parity: Vec::new(), geometry, next_commit: 0 });
     }
 
     /// The disk has answered for a block that was signed.
@@ -420,8 +420,8 @@ impl<B: Backend> Producer<B> {
     }
 
     pub fn handle_parity(&mut self, id: BlockId, parity: Vec<Bytes>) {
-        if let Some(source) = self.sources.get_mut(&id) {
-            source.parity = parity;
+        if let Some(material) = self.materials.get_mut(&id) {
+            material.parity = parity;
         }
     }
 
@@ -434,11 +434,11 @@ impl<B: Backend> Producer<B> {
 
     /// Lets go of the bytes of a block whose transfer has ended.
     pub fn handle_closed(&mut self, id: BlockId) {
-        self.sources.remove(&id);
+        self.materials.remove(&id);
     }
 
     pub fn chunk(&self, id: BlockId, generation: usize) -> Option<Bytes> {
-        self.sources.get(&id)?.chunk::<B>(generation)
+        self.materials.get(&id)?.chunk::<B>(generation)
     }
 
     /// Queues the commitments that are due. Returns whether any are left. Those of parity come last,
@@ -451,16 +451,16 @@ impl<B: Backend> Producer<B> {
         tasks: &mut VecDeque<Task<B>>,
     ) -> bool {
         let mut any_left = false;
-        for (&id, source) in &mut self.sources {
+        for (&id, material) in &mut self.materials {
             let Some(transfer) = table.find(id) else { continue };
-            let (block, width) = (transfer.block(), source.geometry.width());
+            let (block, width) = (transfer.block(), material.geometry.width());
             let each = plan::generation_time(width, uplink_bits_per_s);
             let sent = block.born().map_or(0, |born| (now - born).div_duration_f32(each) as usize);
             let until = (sent + COMMIT_LEAD)
-                .min(source.next_commit + MAX_COMMITS_AT_ONCE)
+                .min(material.next_commit + MAX_COMMITS_AT_ONCE)
                 .min(transfer.released());
-            for generation in source.next_commit..until {
-                let Some(chunk) = source.chunk::<B>(generation) else { break };
+            for generation in material.next_commit..until {
+                let Some(chunk) = material.chunk::<B>(generation) else { break };
                 let derive = || Arc::new(B::trapdoor(&self.identity.trapdoor_seed(), width));
                 tasks.push_back(Task::Commit(Commit {
                     trapdoor: Arc::clone(self.trapdoor.get_or_insert_with(derive)),
@@ -470,9 +470,9 @@ impl<B: Backend> Producer<B> {
                     generation,
                     chunk,
                 }));
-                source.next_commit = generation + 1;
+                material.next_commit = generation + 1;
             }
-            any_left |= source.next_commit < transfer.released();
+            any_left |= material.next_commit < transfer.released();
         }
         any_left
     }

@@ -82,7 +82,7 @@ pub(crate) struct Transfer<B: Backend> {
     has_refused_pieces: bool,
     /// The peers have been scored for this block.
     is_marked: bool,
-    /// When a peer last requested any of it.
+    /// When a peer last requested any of the block.
     requested_at: Time,
 }
 
@@ -136,7 +136,7 @@ impl<B: Backend> Transfer<B> {
         self.availability.peers()
     }
 
-    /// Whether a neighbour has sent feedback on it, and so knows its header.
+    /// Whether a neighbour has sent feedback on the block, and so knows its header.
     pub fn has_answered(&self, slot: Slot) -> bool {
         self.availability.has_answered(slot)
     }
@@ -558,7 +558,7 @@ impl<B: Backend> Transfer<B> {
         // Over a block that its producer has spoilt, honest peers ask twice and give up.
         let born =
             self.assembly.born().filter(|_| !self.is_marked && !self.assembly.is_spoilt())?;
-        // Peers have had only as long as this node has known of it, however old it is said to be.
+        // Peers have had only as long as this node has known of the block, however old it is said to be.
         if now - born.max(self.assembly.opened_at()) < DEADLINE {
             return None;
         }
@@ -606,7 +606,7 @@ impl<B: Backend> Transfer<B> {
         around: &Neighbourhood,
         uplink: &mut Uplink,
     ) -> Option<bool> {
-        // A node that lacks the block itself is no cure for the sender's fault.
+        // A node that lacks the block itself cannot help the sender to recover.
         let after_fault = feedback.is_recovering && self.assembly.lacking() == 0;
         if !self.admit(now, slot, after_fault, around) {
             return None;

@@ -65,7 +65,7 @@ struct FirstCopy {
     escaped: bool,
     /// A second copy has been sent.
     is_repeated: bool,
-    /// When one in [`WITNESS_SHARE`] of the neighbours had it in that way.
+    /// When one in [`WITNESS_SHARE`] of the neighbours had the generation in that way.
     spread_at: Option<Time>,
 }
 
@@ -201,13 +201,13 @@ impl Seeding {
         let is_sound =
             |&slot: &Slot| view.peers.expecting().contains(slot) && !self.failing.contains(slot);
         let sound: Vec<_> = first_hops.filter(is_sound).collect();
-        let stranded = (0..self.sources).filter(|&generation| {
-            is_stranded(view, generation)
+        let orphaned = (0..self.sources).filter(|&generation| {
+            is_orphaned(view, generation)
                 && self.first_copies[generation].is_none_or(|copy| !copy.escaped)
         });
         let stand_in =
             |generation: usize| Some(sound[(generation % STRIPES).checked_rem(sound.len())?]);
-        stranded.filter_map(|generation| Some((generation, stand_in(generation)?))).collect()
+        orphaned.filter_map(|generation| Some((generation, stand_in(generation)?))).collect()
     }
 
     /// How far back in the producer's queue a neighbour's request goes, in milliseconds.
@@ -221,7 +221,7 @@ impl Seeding {
             None => view.is_first_hop(slot, generation),
         };
         let stands_in =
-            view.peers.climbs_to(generation) == Some(slot) && is_stranded(view, generation);
+            view.peers.climbs_to(generation) == Some(slot) && is_orphaned(view, generation);
         if is_first_copy || stands_in {
             return if self.failing.contains(slot) { SECOND_COPY_MS } else { 0.0 };
         }
@@ -315,7 +315,8 @@ impl Seeding {
     }
 }
 
-fn is_stranded<B: Backend>(view: &View<'_, B>, generation: usize) -> bool {
+/// Whether a generation's first hop has fallen silent.
+fn is_orphaned<B: Backend>(view: &View<'_, B>, generation: usize) -> bool {
     view.first_hop(generation).is_some_and(|slot| view.is_out(slot))
 }
 

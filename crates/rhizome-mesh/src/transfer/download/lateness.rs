@@ -4,7 +4,7 @@
 //! has an excuse, not counting the delays that the node has measured.**
 //!
 //! The usual excuse is that the sender is still waiting for the generation itself. When a relay stalls,
-//! its whole subtree is late together. Only its children can tell that it has no excuse, so they time
+//! its whole subtree is late together. Only its children can tell that the relay has no excuse, so they time
 //! out first, and the rest are served without asking elsewhere.
 //!
 //! A request moves once another peer should be quicker than waiting. After the timeout, waiting is

@@ -236,7 +236,7 @@ impl Download {
         // Catch-up requests no parity: it only saves time, and peers do not store it.
         let with_parity = view.is_live() && !view.block.has_false_parity();
         let count = if with_parity { self.generations.len() } else { view.block.sources() };
-        // Any generation will do, so with parity about, far more can be late than the block lacks.
+        // Any generation will do, so with parity, far more can be late than the block lacks.
         // Pulls that complete nothing are no reason to wait: a liar can claim parity that was never sent.
         let since = view.block.completed_since(1).max(self.pulled_enough_at.unwrap_or(view.now));
         let is_moving = view.now - since < SHORT * 2;
@@ -337,7 +337,7 @@ impl Download {
     }
 
     /// Moves a request that has timed out to `source`. The rest of the stripe follows if the old
-    /// sender [fails](Sender::fails) or is silent.
+    /// sender [fails](SenderRecord::fails) or is silent.
     fn replace<B: Backend>(
         &mut self,
         view: &View<'_, B>,
@@ -428,7 +428,7 @@ impl Download {
         self.drop_hedges(view.now, generation);
         let Some(request) = self.generations[generation].request else { return };
         self.set(generation, None);
-        // An earlier sender may have completed it. So credit is limited to the useful pieces that
+        // An earlier sender may have completed the generation. So credit is limited to the useful pieces that
         // this peer has sent, and one that sends nothing earns none.
         let sender = &mut self.senders[request.sender];
         sender.served += usize::from(sender.useful > sender.served);

@@ -41,14 +41,14 @@ pub(super) struct Pending {
     pub hedges: SlotSet,
     /// Every peer that the generation has been requested from.
     pub asked: SlotSet,
-    /// The peers that were late with it.
+    /// The peers that were late with the generation.
     pub late: SlotSet,
     /// When the generation should be here, judging by when peers had it. `Time::MAX` until a peer
     /// reports any of it.
     pub reported_due: Time,
-    /// A round trip after this node last asked for it, by a pull or by reporting half of it.
+    /// A round trip after this node last asked for the generation, by a pull or by reporting half of it.
     pub answer_due: Time,
-    /// When the sender first reported having most of it, or `Time::MAX` if it has not.
+    /// When the sender first reported having most of the generation, or `Time::MAX` until then.
     pub claimed_at: Time,
     /// For the trace: when the generation's first useful piece came, and who sent the latest.
     pub arrivals: Option<(Time, Slot)>,
@@ -98,7 +98,7 @@ pub(super) struct SenderRecord {
     pub useful: usize,
     /// Generations that the peer completed.
     pub served: usize,
-    /// Generations that were requested elsewhere because it was late with them.
+    /// Generations that were requested elsewhere because the peer was late with them.
     pub stalls: usize,
     /// Requests that timed out while the peer delivered nothing, and reported either having the
     /// generation or having none at all.
@@ -116,7 +116,7 @@ impl SenderRecord {
         self.stalls > self.served
     }
 
-    /// How many failures are put down to bad luck: one, plus one for each generation that it
+    /// How many failures are put down to bad luck: one, plus one for each generation that the peer
     /// completed, plus one for each generation's worth of useful pieces.
     fn excused(&self) -> usize {
         1 + self.served + self.useful.div_ceil(GENERATION_PIECES)
