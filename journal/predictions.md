@@ -1,9 +1,10 @@
 # Predicting from the rules
 
-**[The rules](../docs/rules.md) alone predicted 6 of 10 situations in every detail.** In three of the four misses the page had left something out, and
-it now says it. In the fourth the reader took a timeout for a move. No miss showed a fault in the node.
+**[The rules](../docs/rules.md) alone predicted 6 of 10 situations in every detail for one reader, and 5 of 10 for [a second](#a-second-reader).** In seven of the nine misses
+the page was wrong or had left something out, and it is now mended. The other two were misreadings. No miss showed a fault in the node.
+But one of the second reader's runs [broke `stable` and `arrives`](#a-slow-node-finishes-nothing-for-half-a-minute) at a slow node.
 
-A reader who had seen only the rules and the glossary wrote down ten predictions, and then played them. One wrong clause makes a miss.
+The first reader, who had seen only the rules and the glossary, wrote down ten predictions, and then played them. One wrong clause makes a miss.
 All figures are **simulated**, from one run each with seed 1. Unless a row says otherwise, blocks are 8 MiB every 2 s, at 300 Mbit/s and 30 % loss.
 
 | | Situation | Prediction | What happened | Verdict |
@@ -32,3 +33,44 @@ Situations 1, 3, 4, 5, 6 and 10 needed temporary log lines: for dials, queries, 
 With only today's log, 1, 5 and 6 could not be observed in full, and the score would be 3 of 10.
 
 Situation 9 broke `polite`: the narrow downlink dropped 11.5 %, against a limit of 10 %. No prediction spoke of that.
+
+## A second reader
+
+Another reader did the same with the mended page, and had not seen the table above. **5 of 10 agreed.** All figures are **simulated**, with seed 1 and the same defaults.
+
+| | Situation | Prediction | What happened | Verdict |
+|--:|---|---|---|---|
+| 1 | One of 40 relays crashes, 100 ms before a block. | Its links end after 1.4 to 1.9 s, and no others do. Nobody with 11 links dials urgently. No block misses its deadline. | They ended after 1.29 to 1.47 s. Nobody dialled. The slowest delivery took 656 ms. | disagrees |
+| 2 | One of 30 is alone for 8 s. | It counts its neighbours as gone within 600 ms. They end their links at 1.5 s. It shuns nobody. It has an old neighbour within 1.5 s of the heal, and catches up. | They counted as gone by 357 ms, but ended their links after 1.18 to 1.51 s. It shunned nobody. An old neighbour was back in 112 ms. Catch-up took 1.8 s. | disagrees |
+| 3 | Three polluters among 30, with real payloads and blocks of 2 MB. | Each victim cuts its polluter off for good. Cut-offs do not spread. No honest node is cut off. | There were 76 cut-offs among 81 pairs. Each was for a piece that the node got itself. `cut-off` and `fair` held. | agrees |
+| 4 | Three withholders among 30, with 4 MB a second for 20 s. | They are never cut off. Withholding adds at most 250, once in 1.4 s. Nobody shuns them within 4.05 s, or shuns an honest node. | It added at most 233, and only once for any pair. No penalty for it passed 247. Nobody was shunned or cut off. | agrees |
+| 5 | A producer at 100 Mbit/s has 40 blocks in 10 s, among 16. | A block takes 0.8 to 1.0 s. It accepts 10 to 16, and refuses the rest. All that it accepts arrive. | A block took about 1.1 s. It accepted 10 in those 10 s, and the rest later. Only 2 calls were refused. All arrived. | disagrees |
+| 6 | One of 16 joins after 200 blocks of 100 kB. | It gets the newest 128, at most 12 at once, and the first dozen out of order. On the whole the newest 64 come first, and then the rest upwards. It is ready before it has all. | It got 73 to 200, at most 12 at once. Ten older blocks were among its first 17 fetches. The other 54 came last, upwards. It was ready with 90. | agrees |
+| 7 | A request for a hash that nobody has, among 30 idle nodes. | Queries go every 100 ms, flooded from 200 ms. It gives up at 5.0 s. Nothing is pulled, and nobody is penalised. | There were 50 queries, 100 ms apart. The third was flooded. It gave up at 5.01 s. There was no pull and no penalty. | agrees |
+| 8 | The only producer of 20 is alone for 10 s, with 1 MB a second. | It signs for at least 5 s, and stops within 5 s of its last link. After the heal it sends those blocks live again, and all get them. | It never stopped signing. It sent all ten again within 1.5 s of the heal, and all had them in 1.9 s. | disagrees |
+| 9 | One of two producers signs two blocks of 1.4 MB a height, among 30. | Each node delivers at most one, and nodes may differ. Nobody is cut off or shunned. | Nodes differed in their first. Then each delivered the other too, as the lab's clients asked for it by hash. Nobody was cut off or shunned. | disagrees |
+| 10 | One downlink in 30 has 20 Mbit/s, with 12 blocks a second apart. | Its limit is 12 to 24 within 3 s. It neither shuns nor is shunned. The others are on time. It has every block in the end. | The limit was 17 after 0.3 s. Nobody was shunned. The others took at most 667 ms. It had all after 53 s, in a run made longer to see that. | agrees |
+
+- **1 and 2.** N1 spoke of silence. The clock in fact runs from the sending of the newest packet that is known to have arrived. N1 now says so.
+- **5.** The reader forgot that the pace allows for loss (P5). The lab's client also waits for each block to be signed, as in the first reader's 7.
+- **8.** K2 left out that an only producer need not sync again. It now says so.
+- **9.** K1 left out that the second block is delivered if it is asked for by hash. It now says so.
+
+Situations 1, 6 and 7 needed temporary log lines, and 7 a temporary call to make the request. With only today's log the score would be 3 of 10.
+Situation 4 tested little of the shunning: a withholder that is no longer asked stays a neighbour.
+
+### A slow node finishes nothing for half a minute
+
+Situation 10, as first played, **broke `stable` and `arrives`**. The run ended 27 s after the first block, and the slow node had delivered none. Its line carries one in about 4 s.
+It had all 12 open at once. In the longer run its first delivery came after 32.5 s, and it discarded what it had of three blocks.
+That run broke no promise, but only because it lasted longer. The cause has not been traced, and nothing is fixed. To see it, play this with `rhizome sim FILE --hollow`:
+
+```toml
+nodes = 30
+blocks = 12
+block_intervals_s = [1.0]
+
+[[group]]
+among = "node:5"
+downlink_mbit = 20
+```
