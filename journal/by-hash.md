@@ -157,3 +157,21 @@ Sharing alone does half as much, presumably because askers that all begin at gen
 a neighbour that only passes a query on is not pulled from, unless it is on the path.
 
 A request that meets no live block takes 0.35 to 0.5 s. Those that still take over a second overlap a live block, and give way to it at the asker and at the holder.
+
+## The last generations do not wait for a busy holder
+
+**A block that is not live allows a sender 180 ms for its last 8 generations, where it allowed 700.**
+
+Seed 2 of the regression suite's `hostile-producer` broke `by-hash`, with 3,030 ms. Node 10 lacked a single generation from 1.4 s on. It had asked one holder,
+which put live traffic first. After 700 ms it asked a second, which did the same. The long patience is there so that catch-up is not sent twice while a sender
+reads its disk. In the tail little can be sent twice, and the whole block waits.
+
+Simulated, 24 nodes, seeds 1 to 24, the slowest request of each run in ms:
+
+| | Mean | Highest |
+|---|--:|--:|
+| Before the table of blocks | 2,060 | 2,799 |
+| With the table and the later changes, `ac2dcb1` | 2,154 | 3,030 |
+| **As chosen** | 2,005 | 2,410 |
+
+Which of the later changes cost the 90 ms was not traced. The seed stays in the suite.

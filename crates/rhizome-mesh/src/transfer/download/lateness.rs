@@ -18,11 +18,12 @@ use super::request::{Kind, Pending, Request, SenderRecord};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::time::LIVE_FOR;
-use crate::transfer::view::{SHORT, View};
+use crate::transfer::view::{SHORT, TAIL, View};
 
 /// Time for the relays further up the tree to notice a stall and to repair it.
 pub(super) const PATIENCE: Duration = Duration::from_millis(180);
-/// Patience in catch-up, where the sender has a disk to read and live blocks to put first.
+/// Patience in catch-up, where the sender has a disk to read and live blocks to put first. It does
+/// not apply to a block's tail, where little can be sent twice and the whole block waits for one sender.
 const CATCH_UP: Duration = Duration::from_millis(700);
 /// The most that queues excuse, because a sender can feign them.
 const MAX_QUEUEING: Duration = Duration::from_millis(150);
@@ -123,7 +124,7 @@ impl<B: Backend> Lateness<'_, B> {
     fn patience(&self) -> Duration {
         let view = self.view;
         if !view.is_live() {
-            CATCH_UP
+            if view.block.lacking() <= TAIL { PATIENCE } else { CATCH_UP }
         } else if view.is_out(self.request.sender) {
             SHORT
         } else if view.is_in_tail() {
