@@ -1,8 +1,10 @@
 //! One transfer among scripted neighbours.
 
 use rand::SeedableRng;
-use rand::rngs::SmallRng;
-use rhizome_codec::{Combination, payload_len};
+use rand::rngs::{SmallRng, StdRng};
+use rhizome_codec::{
+    Claim, Combination, Commitments, Source, Trapdoor, Verdict, payload_len, verify,
+};
 use rhizome_link::Pacer;
 use rhizome_overlay::Role;
 
@@ -14,6 +16,7 @@ use crate::fixtures::{
 };
 use crate::header::{Header, SignedHeader};
 use crate::job::BlockId;
+use crate::manifest::Manifest;
 use crate::names::Height;
 use crate::report::Counters;
 use crate::uplink::Priority;
@@ -522,4 +525,37 @@ fn a_node_that_lacks_a_few_generations_does_not_pull_all_that_are_late() {
     node.now_ms += 130;
     node.review();
     assert!((0..geometry.generations()).filter(|&it| node.requests(NEAR, it)).count() > pulled);
+}
+
+/// A hostile producer can make a relay drop its rows at any moment.
+#[test]
+fn the_rest_of_a_burst_ends_when_its_rows_are_dropped() {
+    let mut node = Node::live();
+    let (now, shape) = (node.now(), node.transfer.block().generation(0).shape());
+    let chunk = vec![7; BLOCK_LEN / GENERATIONS];
+    let source = Source::from_bytes(&chunk, shape.pieces, shape.width);
+    let trapdoor = Trapdoor::from_seed(&[7; 32], shape.width);
+    let committed = trapdoor.commit(&source);
+    let commitments = &Commitments::parse(&committed).unwrap();
+    let header = node.transfer.block().header();
+    let manifest = Manifest::sign::<Ristretto>(&identity(PRODUCER), header, 0, committed);
+    let opened = Opened { manifest, commitments: None };
+    node.transfer.add_manifest(now, 0, opened, &node.around, &mut node.out.uplink);
+    let claim = |_| Claim { sender: 0, commitments, piece: source.recode(&mut node.rng) };
+    let claims = (0..8).map(claim).collect();
+    for verdict in verify(&trapdoor.generators(), claims, &mut StdRng::seed_from_u64(1)) {
+        let Verdict::Valid(piece) = verdict else { panic!("an honest piece") };
+        node.transfer.add_piece(now, 0, None, piece, &node.around);
+    }
+
+    // The peer has other pieces of the generation, and the block stands still.
+    node.hear(NEAR, &node.feedback(vec![RankReport::new(8, true, false)]));
+    node.now_ms += 1000;
+    node.transfer.exchange_leftovers(node.now(), &node.around, &mut node.out.uplink);
+    node.transfer.handle_undecodable(node.now(), 0, &Undecodable::Malformed, &node.around);
+
+    let (now, link) = (node.now(), Link { slot: NEAR, next_number: 0, uplink_bits_per_s: 1 << 30 });
+    let (_, queued) = node.out.uplink.poll_burst(now).expect("a burst");
+    let run = node.transfer.serve(now, link, queued, &node.around, &mut node.out, &mut node.rng);
+    assert!(run.is_none() && node.out.uplink.poll_burst(now).is_none());
 }

@@ -286,17 +286,21 @@ impl Upload {
         self.generations[generation][slot].dequeue(is_requested);
         let burst = self.burst(view, generation, slot, neighbour);
         let manifest_only = queued.priority == Priority::Manifest;
-        if burst.manifests == 0 && (manifest_only || burst.pieces == 0) {
-            // The next burst is worked out afresh.
-            let sent = &mut self.generations[generation][slot];
-            (sent.rest, sent.unrequested_rest) = (0, 0);
-            None
-        } else if burst.manifests > 0 {
+        let run = if burst.manifests > 0 {
             let copies = if manifest_only && burst.pieces > 0 { 1 } else { burst.manifests };
             self.send_manifests(view, generation, link, neighbour, copies)
-        } else {
+        } else if burst.pieces > 0 && !manifest_only {
             self.send_pieces(view, generation, link, neighbour, burst.pieces, rng)
+        } else {
+            None
+        };
+        if run.is_none() {
+            // The next burst is worked out afresh. The rows that this one was planned from may have
+            // been dropped, and then its rest would be queued again for ever.
+            let sent = &mut self.generations[generation][slot];
+            (sent.rest, sent.unrequested_rest) = (0, 0);
         }
+        run
     }
 
     /// Where a burst goes in the uplink's queue.
