@@ -175,3 +175,6 @@ Simulated, 24 nodes, seeds 1 to 24, the slowest request of each run in ms:
 | **As chosen** | 2,005 | 2,410 |
 
 Which of the later changes cost the 90 ms was not traced. The seed stays in the suite.
+
+A block of 8 generations or fewer is all tail, so its catch-up might be sent twice. With 6 of 20 nodes away for 80 blocks of 200 kB, at 20 % loss and on three seeds,
+the bytes received did not change, and catch-up was up to 0.6 s quicker.

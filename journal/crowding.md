@@ -134,3 +134,5 @@ With one node a machine, one run of 12 blocks each, the last build had a p50 of 
 
 The first seven trial runs, one of them of 0.2.0, all broke `on-time` or `recovers`. One broke `cut-off` too, in a block played without the hold. A later trial broke `on-time` and `recovers` beside a process that held most of the memory.
 One was void, because it began before the last had ended.
+
+[The benchmarks](../docs/benchmarks.md#many-machines) have later runs of `ac2dcb1`, with 121 and 301 nodes. They too give 0.84 to 0.85 of 0.2.0's p99.

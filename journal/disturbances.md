@@ -77,3 +77,50 @@ No block went missing. The queues and policers of these cases dropped 11 to 59 %
 
 Simulated, the target at 3,000 nodes on three fresh seeds: 780, 760 and 730 from Sydney; 774, 718 and 803 from Sao Paulo; 722, 676 and 704 from Tokyo.
 Of 4,800 fresh fault mixes 27 broke a promise: `by-hash` twice, by 18 and 112 ms; `catch-up` once, at the first read of a damaged block (99000446 of the second edition); and otherwise `polite`.
+
+## After the second round of cures
+
+[The limits of recovery](../docs/recovery.md#limits) now have draws 400001 to 405000 at `ac2dcb1`. At `6d0754d` the tally was 6 of 5,000 for `recovers`, and 18 of 1,977
+for `on-time` inside the envelope. That tally also had `lean` judged in 3,146 draws, and this one in 1,385, with the same checker of `lean`. The difference is not explained.
+
+| Promise | Draws | What is known |
+|---|---|---|
+| `recovers` | 402529 | The simulator charges a whole step at the share of a core with which it began. So a step that began in a starvation of 2.6 s took 22.6 s. `explain` named it: the process did not run. The simulator is unchanged. |
+| `recovers` | 403000 | Not traced. |
+| `on-time`, inside the envelope | 401280, 401436, 402522, 404699, 404818 | Not traced. Three have a pause. |
+| 12 peers, inside the envelope | 400397 | A node that had just restarted took 5 s over a block, and a new neighbour served it as its thirteenth, as the waiver of rule S2 allows. |
+| 12 peers | 402029 | The producer had 19 after a brownout, as it had before this round. |
+
+Simulated, the target at 3,000 nodes on seeds 1101 to 1103: 736, 719 and 730 from Sydney; **841, 788 and 757** from Sao Paulo; 731, 708 and 708 from Tokyo.
+
+| Fresh fault mixes | Broken | Other than `polite` |
+|---|--:|---|
+| 5,000 of the first edition | 2 | |
+| 9,000 of the second | 6 | `on-time`: 91008411 |
+| 6,000 of the fourth | 133 | `by-hash`: 91001408, 91006331. `on-time` and `isolated`: 91001459, 91002075, 91002105, 91004283, 91004713, 91006721. 91004713 broke `recovers` too. |
+
+On the first 1,000 of the fourth edition, 25 broke, against 22 before the round. In 91002105 and 91004713 a producer's stale turn was refused as too old, and nothing was lost.
+
+The audit's five programmes ran on three machines each, whose hosts took 1 to 15 % of the cores' time. `recovers` held wherever it was judged. `lines` broke `on-time`
+in all three, with 2 to 7 late deliveries of 496, and `stable`: overloaded lines carried 78, 81 and 66 %, and starved cores 108, 73 and 90 %. Its policers dropped 18 to 22 %.
+In two runs of `faults` a node that was cut off said `fetching` for too long, as in the audit before.
+
+Real processes on one machine, a run on each of three, p99 in ms. No block went missing.
+
+| Case | `ac2dcb1` |
+|---|---|
+| The producer has 20 Mbit/s for 1 s | 2,475; 2,748; 2,631, with 11 late deliveries of 165: as many as one block has |
+| The same for 0.5 s | 1,655; 1,798; 1,822, with 10 or 11 late |
+| It loses half for 150 ms in every 500 | 1,031; 644; 656 |
+| A relay does | 729; 572; 571 |
+| 50 % loss for 4 s | 1,240; 1,126; 1,254 |
+| Large packets lose 30 % | 872; 921; 952 |
+| A bad start, and then the node's turn | 614; 523; 545 |
+
+## A relay that never came back
+
+**A hostile producer could hang a relay for good.** `ea14710` cures it. One of the kept mixes never ended, and a stack trace showed `poll_outgoing` going round.
+The relay had no rows of a generation, which happens when one proves malformed. It still remembered 6 pieces of a burst that it had planned from them. The burst gave nothing,
+and was queued again. Now a burst that gives nothing is forgotten. 0.2.0 remembers the rest of a burst in the same way.
+
+Most of the mixes above ran without payloads, and none hung. The 105 that need payloads ran with the cure, and broke nothing.
