@@ -527,8 +527,14 @@ impl<B: Backend> Table<B> {
     pub fn load(&mut self, now: Time, block: Block, asker: Option<Slot>, around: &Neighbourhood) {
         let (bytes, Block { header, manifests, generators, .. }) = (block.bytes(), block);
         let (key, was_held) = (key_of(&header), self.held(header.name()) == Some(&header));
-        if self.tagged(key.0, key.1).is_some() {
-            return;
+        if let Some(id) = self.tagged(key.0, key.1) {
+            // A pull for an asker gives way to the host's copy. Otherwise holders that have all
+            // evicted the block would wait for each other.
+            let entry = &self.entries[&key];
+            if entry.role != Role::Unlisted || entry.stage() != Some(Stage::Gathering) {
+                return;
+            }
+            self.close(now, id, around);
         }
         // Pieces that arrive unasked are verified against the generators, which must be the right ones.
         let known = header.fields().generators_in(&self.roster).map(Bytes::copy_from_slice);

@@ -216,3 +216,14 @@ fn a_disk_that_hangs_keeps_only_so_many_blocks_in_memory() {
     assert_eq!(node.completed().len(), MAX_STORING);
     assert!(node.table.open_len() <= MAX_STORING + MAX_BLOCKS);
 }
+
+#[test]
+fn the_hosts_copy_replaces_a_pull_for_an_asker() {
+    let (mut node, header) = (Node::new(), header(1, 1000));
+    node.open(0, header.clone());
+    let (manifests, chunks) = (vec![Bytes::from(vec![0; 96])], vec![vec![0; 1000].into()]);
+    let block = Block { header: header.clone(), manifests, generators: Bytes::new(), chunks };
+    node.table.load(at(1), block, None, &node.around);
+    let stages = node.table.named(header.name()).map(|transfer| transfer.block().stage());
+    assert_eq!(stages.collect::<Vec<_>>(), [Stage::Stored]);
+}
