@@ -178,3 +178,18 @@ Which of the later changes cost the 90 ms was not traced. The seed stays in the 
 
 A block of 8 generations or fewer is all tail, so its catch-up might be sent twice. With 6 of 20 nodes away for 80 blocks of 200 kB, at 20 % loss and on three seeds,
 the bytes received did not change, and catch-up was up to 0.6 s quicker.
+
+## Holders that wait for each other
+
+**A copy from the host's store now replaces a pull for an asker (`c1d3d05`). Fetching old blocks from holders whose memory is full is still slow.**
+
+The example chain's sync from genesis stalled once in CI, for 90 s. Some 80 more runs gave one like it, in which a block that three validators had stored
+was not found three times. Starting the new node 4 to 10 s later showed the steps in most runs. The chain makes 35 to 60 blocks a second, so each holder has all 48 places in memory taken.
+
+1. A holder reads the block and offers it. The next live block evicts it, because it is the farthest from the position and is kept for the peer that keeps the most.
+2. The asker has some generations, so it counts as on course, and sends no query for up to 2.8 s. But only a query makes a holder read the block again.
+3. A holder that has evicted the block takes another's offer, and opens a pull. When its own store answered, that copy was dropped, since a transfer was open.
+
+Step 3 is cured. With the late start, two of three runs had a block not found before, and none of five shorter runs after. That the stall in CI had this cause is inferred: it left no log.
+Steps 1 and 2 remain, and cost about 2.5 s every few dozen blocks, so a node that starts hundreds of blocks behind such a chain does not catch up.
+Two cures are untried: evict stored blocks by their last use alone, and let feedback make a holder read again.
