@@ -53,6 +53,8 @@ struct Packet {
 struct Inbound {
     node: NodeId,
     packets: u64,
+    /// When the last datagram was sent. Each read compares two clocks, and its error must not reorder.
+    last_sent: u64,
     /// Due at a bottleneck or at the node's downlink.
     flying: BinaryHeap<Reverse<Packet>>,
     /// Due at the node itself.
@@ -74,8 +76,13 @@ pub(super) struct Shard<'a> {
 impl<'a> Shard<'a> {
     pub(super) fn new(shared: &'a Shared, nodes: impl Iterator<Item = NodeId> + Clone) -> Self {
         let socket = |node| PollFd::new(&shared.ports[node as usize].socket, PollFlags::IN);
-        let inbound =
-            |node| Inbound { node, packets: 0, flying: BinaryHeap::new(), queued: VecDeque::new() };
+        let inbound = |node| Inbound {
+            node,
+            packets: 0,
+            last_sent: 0,
+            flying: BinaryHeap::new(),
+            queued: VecDeque::new(),
+        };
         Self {
             shared,
             tick_ns: if shared.single_datagrams { SINGLE_DATAGRAMS_TICK_NS } else { TICK_NS },
@@ -137,7 +144,9 @@ impl<'a> Shard<'a> {
                     .timestamp
                     .map(|stamp| wall.saturating_sub(stamp))
                     .filter(|age| *age < MAX_STAMP_AGE);
-                let sent = nanos(now.saturating_sub(age.unwrap_or_default()));
+                let sent =
+                    nanos(now.saturating_sub(age.unwrap_or_default())).max(inbound.last_sent);
+                inbound.last_sent = sent;
                 let path = shared.network.path(sent, sender, inbound.node);
                 let mut uplink = lock(&shared.ports[sender as usize].uplink);
                 for datagram in buffer[..run.len].chunks(run.stride.max(1)) {
