@@ -1,0 +1,63 @@
+//! Which headers enter, and the disputes between them.
+
+use rhizome_lab::sim::Hollow;
+use rhizome_mesh::{Header, Height, Schedule};
+
+use crate::net::{Net, TURNS, bytes, identity, members, roster};
+
+/// Every node has the position, and the roster changes as `docs/operating.md` says.
+#[test]
+#[should_panic(expected = "refused turns")]
+fn a_retired_producer_takes_no_height_with_headers_that_were_waiting() {
+    let mut all = members(8, 4);
+    let mut net = Net::new(8, roster(all.clone(), TURNS));
+    net.start_all();
+    net.tell(0..8, 0);
+    // These are far beyond the horizon, so they wait.
+    for height in (44..=200).step_by(4) {
+        let dud = net.dud(3, height, 7);
+        (0..8).filter(|&node| node != 3).for_each(|node| net.show(3, node, &dud));
+        net.run(2);
+    }
+    all[3].last_height = Some(20);
+    net.reload(&roster(all, TURNS));
+    let mut refused = Vec::new();
+    for height in 1..=100 {
+        let result = net.publish(net.owner(height), height, bytes(height, 1000, 0));
+        refused.extend(result.is_err().then_some(height));
+        net.run(2000);
+        net.tell(0..8, height);
+    }
+    net.stop(7);
+    net.start(7);
+    net.tell([7], 100);
+    let is_ready = net.run_until(60_000, |net| net.is_ready(7));
+    assert_eq!((refused, is_ready), (vec![], true), "refused turns, and a restarted relay");
+}
+
+/// The producer first shows each node two headers for one block, and only then the other block's.
+#[test]
+#[should_panic(expected = "nodes that report the dispute")]
+fn a_second_header_for_the_same_bytes_does_not_hide_an_equivocation() {
+    let mut net = Net::new(6, roster(members(6, 1), Schedule::Any));
+    net.start_all();
+    for note in [&b"a"[..], b"b"] {
+        for node in 1..6 {
+            let header = Header { note: note.into(), ..net.draft(0, 1, node as u64 % 2) };
+            net.show(0, node, &header.sign::<Hollow>(&identity(0)));
+        }
+    }
+    net.run(1000);
+    // Each node is even shown both blocks' headers.
+    for (node, variant) in (1..6).flat_map(|node| [(node, 0), (node, 1)]) {
+        net.show(0, node, &net.dud(0, 1, variant));
+    }
+    net.run(10_000);
+    let [one, other] = [1, 2].map(|node| net.mesh(node).header(Height(1)).unwrap().hash());
+    assert_ne!(one, other);
+    assert_eq!(
+        (1..6).filter(|&node| net.nodes[node].disk.disputed == [1]).count(),
+        5,
+        "nodes that report the dispute"
+    );
+}

@@ -1,0 +1,101 @@
+//! When a node says that it is ready, or that a block is coming.
+
+use rhizome_mesh::wire::{Frame, Inventory};
+use rhizome_mesh::{Height, Schedule};
+
+use crate::net::{Net, TURNS, bytes, members, roster};
+use crate::{chain, is_inventory, range};
+
+#[test]
+#[should_panic(expected = "it was ready, and denied a block")]
+fn a_node_that_resumes_is_not_ready_before_it_has_caught_up() {
+    let mut net = Net::new(12, roster(members(12, 3), TURNS));
+    (0..11).for_each(|node| net.nodes[node].delay_ms = 5 + 12 * node as u64);
+    net.loss = 0.3;
+    net.start_all();
+    net.tell(0..12, 0);
+    chain(&mut net, 1..=10, 2000, &range(0..12));
+    net.nodes[11].side = 1;
+    chain(&mut net, 11..=170, 2000, &range(0..11));
+    net.nodes[11].side = 0;
+    let mut false_ms = 0;
+    net.run_until(60_000, |net| {
+        false_ms += u32::from(net.is_ready(11) && net.get(11, 160) == "404");
+        net.undelivered(11, 107..=170) == 0
+    });
+    assert_eq!(false_ms, 0, "for so many ms it was ready, and denied a block that all held");
+}
+
+/// One producer shows one neighbour a dud for its turn, and then publishes properly.
+#[test]
+#[should_panic(expected = "it has every block, and is not ready")]
+fn one_equivocation_does_not_keep_a_node_unready() {
+    let mut net = Net::new(8, roster(members(8, 4), TURNS));
+    net.start_all();
+    net.tell(0..8, 0);
+    chain(&mut net, 1..=3, 2000, &range(0..8));
+    net.show(3, 7, &net.dud(3, 4, 1));
+    net.run(15);
+    chain(&mut net, 4..=4, 2000, &range(0..8));
+    let (now, name) = (net.now, net.mesh(0).header(Height(4)).unwrap().name());
+    net.mesh(7).fetch(now, name);
+    chain(&mut net, 5..=20, 2000, &range(0..8));
+    assert_eq!((net.undelivered(7, 1..=20), &net.nodes[7].fetched[..]), (0, &[(name, true)][..]));
+    assert!(net.run_until(600_000, |net| net.is_ready(7)), "it has every block, and is not ready");
+}
+
+/// Every node has the position. One producer of three signs duds for its turns, and says that it holds them.
+#[test]
+#[should_panic(expected = "it was ready for so many ms")]
+fn one_hostile_producer_does_not_keep_its_neighbours_unready() {
+    let mut net = Net::new(8, roster(members(8, 3), TURNS));
+    net.nodes[2].filter = Some(Box::new(|frame| !is_inventory(frame)));
+    net.start_all();
+    net.tell(0..8, 0);
+    let (mut heights, mut ready_ms) = (Vec::new(), 0);
+    for height in 1..=60 {
+        if net.owner(height) == 2 {
+            net.show(2, 7, &net.dud(2, height, 0));
+            heights.insert(0, (Height(height), true));
+        } else {
+            net.produce(height);
+        }
+        let position = Some(Height(height - 1));
+        net.inject(
+            2,
+            7,
+            &Frame::Inventory(Inventory { synced: true, position, heights: heights.clone() }),
+        );
+        net.run_until(2000, |net| {
+            ready_ms += u32::from(height > 10 && net.is_ready(7));
+            false
+        });
+        net.tell(0..8, height);
+    }
+    assert_eq!(ready_ms, 100_000, "it was ready for so many ms of 100 s");
+}
+
+#[test]
+#[should_panic(expected = "it said so for")]
+fn a_node_that_is_cut_off_with_a_few_others_soon_stops_saying_fetching() {
+    let mut worst = 0;
+    for cut_ms in [60, 120, 200, 280] {
+        let mut net = Net::new(12, roster(members(12, 1), Schedule::Any));
+        net.loss = 0.3;
+        net.start_all();
+        assert_eq!(net.publish(0, 1, bytes(1, 8 << 20, 0)), Ok(()));
+        net.run(cut_ms);
+        (9..12).for_each(|node| net.nodes[node].side = 1);
+        let cut_at = net.now;
+        assert!(net.run_until(3000, |net| net.neighbours(11).iter().all(|&node| node >= 9)));
+        let dropped_at = net.now;
+        net.run_until(60_000, |net| net.get(11, 1) != "fetching");
+        println!(
+            "{:?} after the cut, {:?} after the links",
+            net.now - cut_at,
+            net.now - dropped_at
+        );
+        worst = worst.max((net.now - cut_at).as_millis());
+    }
+    assert!(worst <= 5000, "it said so for {worst} ms");
+}

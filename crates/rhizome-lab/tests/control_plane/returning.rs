@@ -1,0 +1,124 @@
+//! Nodes that come back, while their hosts are behind the chain.
+
+use rhizome_mesh::wire::{Frame, Inventory};
+use rhizome_mesh::{MemberAddress, Schedule};
+
+use crate::net::{Net, TURNS, bytes, identity, members, pin, roster};
+use crate::{chain, range};
+
+/// The island's consensus has no quorum, so it stands still, and needs blocks to move on.
+#[test]
+#[should_panic(expected = "the island stays behind")]
+fn a_minority_island_catches_up_when_the_partition_heals() {
+    let mut net = Net::new(12, roster(members(12, 3), TURNS));
+    net.start_all();
+    net.tell(0..12, 0);
+    chain(&mut net, 1..=10, 2000, &range(0..12));
+    (net.nodes[10].side, net.nodes[11].side) = (1, 1);
+    chain(&mut net, 11..=170, 2000, &range(0..10));
+    (net.nodes[10].side, net.nodes[11].side) = (0, 0);
+    chain(&mut net, 171..=200, 2000, &range(0..10));
+    let state = (net.undelivered(11, 107..=170), net.is_ready(11), net.get(11, 170));
+    assert_eq!(state, (0, true, "200"), "the island stays behind");
+}
+
+/// The same with one node alone on the island.
+#[test]
+fn a_lone_node_catches_up_when_the_partition_heals() {
+    let mut net = Net::new(12, roster(members(12, 3), TURNS));
+    net.start_all();
+    net.tell(0..12, 0);
+    chain(&mut net, 1..=10, 2000, &range(0..12));
+    net.nodes[11].side = 1;
+    chain(&mut net, 11..=170, 2000, &range(0..11));
+    net.nodes[11].side = 0;
+    chain(&mut net, 171..=200, 2000, &range(0..11));
+    assert_eq!(net.undelivered(11, 107..=170), 0);
+}
+
+/// Sentries are ordinary relays, and have no consensus that could give them the position.
+#[test]
+#[should_panic(expected = "the validator stays behind")]
+fn a_validator_behind_plain_sentries_catches_up_after_a_restart() {
+    let mut all = members(10, 3);
+    all[9].address = MemberAddress::default();
+    let mut net = Net::new(10, roster(all, TURNS));
+    net.nodes[9].config.pins = vec![pin(7), pin(8)];
+    (7..9).for_each(|sentry| net.nodes[sentry].config.pins = vec![pin(9)]);
+    net.start_all();
+    net.tell([0, 1, 2, 3, 4, 5, 6, 9], 0);
+    chain(&mut net, 1..=10, 2000, &[0, 1, 2, 3, 4, 5, 6, 9]);
+    net.stop(9);
+    chain(&mut net, 11..=170, 2000, &range(0..7));
+    net.start(9);
+    net.tell([9], 10);
+    chain(&mut net, 171..=200, 2000, &range(0..7));
+    assert_eq!((net.undelivered(8, 1..=200), net.neighbours(9)), (0, vec![7, 8]));
+    let state = (net.undelivered(9, 107..=170), net.is_ready(9), net.get(9, 170));
+    assert_eq!(state, (0, true, "200"), "the validator stays behind");
+}
+
+/// A third of the turns belong to hostile producers, and one neighbour of seven is hostile. It holds their
+/// blocks, and sends only one generation of each.
+#[test]
+#[should_panic(expected = "honest blocks among the newest 64 took")]
+fn hostile_producers_blocks_do_not_starve_catch_up() {
+    const HOSTILE: std::ops::Range<usize> = 8..40;
+    let mut all = members(40, 40);
+    all[1..8].clone_from_slice(&members(8, 0)[1..]);
+    let owner = |height: u64| if height % 3 == 0 { 8 + (height as usize / 3) % 32 } else { 0 };
+    let keys: Vec<_> = (0..40).map(|node| identity(node).key()).collect();
+    let roster = roster(all, TURNS).with_schedule(move |height| Some(keys[owner(height)]));
+    let mut net = Net::new(40, roster);
+    // The hostile producers make their blocks among themselves, and hand them to node 6.
+    for node in HOSTILE {
+        net.nodes[node].config.pins = vec![pin(node ^ 1)];
+        net.nodes[node].filter = Some(Box::new(|frame| matches!(frame, Frame::Inventory(_))));
+        net.nodes[node].side = node as u8 / 2;
+        net.nodes[node].quorum = Some(0);
+        net.start(node);
+    }
+    for height in (3..=96).step_by(3) {
+        net.tell([owner(height)], height);
+        assert_eq!(net.publish(owner(height), height, bytes(height, 16 << 20, 0)), Ok(()));
+    }
+    net.run(3000);
+    for node in HOSTILE {
+        net.stop(node);
+        let blocks = std::mem::take(&mut net.nodes[node].disk.blocks);
+        net.nodes[6].disk.blocks.extend(blocks);
+    }
+    assert_eq!(net.nodes[6].disk.blocks.len(), 32);
+    let is_withheld =
+        |frame: &Frame<'_>| matches!(frame, Frame::Piece(head, _) if head.generation > 0);
+    net.nodes[6].filter = Some(Box::new(move |frame| !is_withheld(frame)));
+    (0..6).for_each(|node| net.start(node));
+    net.run(15_000);
+    net.tell(0..6, 0);
+    let honest = || (1..=96).filter(|height| height % 3 != 0);
+    chain(&mut net, honest(), 200, &range(0..6));
+    net.start(6);
+    net.tell(0..7, 96);
+    net.run(5000);
+
+    net.start(7);
+    net.tell([7], 96);
+    let started = net.now;
+    net.run_until(300_000, |net| net.undelivered(7, honest().filter(|&height| height > 32)) == 0);
+    let took = net.now - started;
+    assert!(took.as_secs() < 60, "the 43 honest blocks among the newest 64 took {took:?}");
+}
+
+#[test]
+#[should_panic(expected = "it misses the oldest")]
+fn a_node_that_is_away_for_fewer_than_retain_blocks_misses_nothing() {
+    let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 1000);
+    net.start_all();
+    chain(&mut net, 1..=10, 100, &[]);
+    net.stop(4);
+    chain(&mut net, 11..=410, 100, &[]);
+    net.start(4);
+    net.run(120_000);
+    assert_eq!((net.undelivered(4, 1..=410), net.get(4, 11)), (0, "200"), "it misses the oldest");
+}

@@ -1,0 +1,71 @@
+//! Signing after a lost disk.
+
+use rhizome_mesh::wire::{Frame, Inventory};
+use rhizome_mesh::{Height, Schedule};
+
+use crate::net::{Net, bytes, identity, members, roster};
+use crate::{chain, is_inventory, range};
+
+fn wiped_producer_signs_again(own_window: usize, other_window: usize) {
+    let mut net = Net::new(6, roster(members(6, 2), Schedule::Turns { length: 400 }));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = other_window);
+    net.nodes[0].config.retain_blocks = own_window;
+    net.start_all();
+    net.tell(0..6, 0);
+    chain(&mut net, 1..=700, 100, &range(0..6));
+    net.run(3000);
+    net.wipe(0);
+    net.start(0);
+    net.tell([0], 700);
+    assert!(net.run_until(60_000, |net| net.is_ready(0)));
+    let result = net.publish(0, 400, bytes(400, 1000, 1));
+    net.run(2000);
+    let signed = net.signed.iter().filter(|header| header.height() == Height(400)).count();
+    assert_eq!(signed, 1, "{result:?}, and node 5 has disputes {:?}", net.nodes[5].disk.disputed);
+}
+
+#[test]
+#[should_panic(expected = "Ok(()), and node 5 has disputes")]
+fn a_wiped_producer_signs_no_height_again_where_all_keep_1000_blocks() {
+    wiped_producer_signs_again(1000, 1000);
+}
+
+#[test]
+#[should_panic(expected = "Ok(()), and node 5 has disputes")]
+fn a_wiped_producer_signs_no_height_again_where_its_neighbours_keep_64_blocks() {
+    wiped_producer_signs_again(128, 64);
+}
+
+#[test]
+fn a_wiped_producer_signs_no_height_again_with_the_default_window() {
+    wiped_producer_signs_again(128, 128);
+}
+
+/// Three of the producer's eleven neighbours are hostile and near. The others answer 0.3 s later.
+#[test]
+#[should_panic(expected = "it signed 10 again")]
+fn a_wiped_producer_hears_its_honest_neighbours_before_it_signs() {
+    let mut net = Net::new(12, roster(members(12, 1), Schedule::Any));
+    (4..12).for_each(|node| net.nodes[node].delay_ms = 60);
+    net.start_all();
+    chain(&mut net, 1..=10, 500, &[]);
+    net.wipe(0);
+    net.run(3000);
+    net.start(0);
+    for node in 1..4 {
+        // It dials the producer the moment that it is back.
+        net.nodes[node].filter = Some(Box::new(|frame| !is_inventory(frame)));
+        net.nodes[node].disk.neighbours = vec![identity(0).key()];
+        net.start(node);
+    }
+    let (started, lie) = (net.now, Inventory { synced: true, ..Inventory::default() });
+    for _ in 0..500 {
+        (1..4).for_each(|node| net.inject(node, 0, &Frame::Inventory(lie.clone())));
+        net.run(10);
+        if net.publish(0, 10, bytes(10, 1000, 1)).is_ok() {
+            let after = net.now - started;
+            net.run(3000);
+            panic!("it signed 10 again after {after:?}, and now has {:?}", net.neighbours(0));
+        }
+    }
+}

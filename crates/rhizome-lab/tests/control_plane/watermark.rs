@@ -1,0 +1,137 @@
+//! What may move the watermark, and the gaps that it leaves.
+
+use std::num::NonZeroU64;
+
+use rhizome_mesh::Schedule;
+
+use crate::net::{Net, TURNS, members, roster};
+use crate::{chain, range};
+
+/// All nodes are given the position. After a common restart their hosts take 25 s to say it.
+#[test]
+#[should_panic(expected = "its floor is")]
+fn a_hostile_producer_cannot_close_the_heights_of_a_wiped_node_after_a_common_restart() {
+    let mut net = Net::new(8, roster(members(8, 4), TURNS));
+    net.start_all();
+    net.tell(0..8, 0);
+    chain(&mut net, 1..=20, 500, &range(0..8));
+    net.wipe(7);
+    net.start_all();
+    for turn in 0..170 {
+        let dud = net.dud(3, (1 << 40) + 4 * turn, 0);
+        net.show(3, 7, &dud);
+        net.run(2);
+    }
+    net.run(10_000);
+    net.tell(0..8, 20);
+    let honest = || (21..=40).filter(|height| height % 4 != 0);
+    chain(&mut net, honest(), 2000, &range(0..8));
+    assert_eq!(net.undelivered(7, honest()), 0, "its floor is {}", net.nodes[7].disk.floor);
+}
+
+/// A client puts 100 blocks at wrong heights. `docs/operating.md` says that the cure is a new key.
+#[test]
+#[should_panic(expected = "a relay keeps only")]
+fn a_new_key_cures_a_sole_producers_wrong_leap() {
+    let mut all = members(6, 2);
+    let successor = all.remove(1);
+    let mut net = Net::new(6, roster(all.clone(), Schedule::Any));
+    [0, 2, 3, 4, 5].into_iter().for_each(|node| net.start(node));
+    net.run(15_000);
+    chain(&mut net, (1..=10).chain((1 << 40)..(1 << 40) + 100), 200, &[]);
+    net.stop(0);
+    all[0] = successor;
+    net.reload(&roster(all, Schedule::Any));
+    net.start(1);
+    net.run(10_000);
+    chain(&mut net, 11..=300, 200, &[]);
+    let kept = net.nodes[5].disk.blocks.range(..=300).count();
+    assert!(kept >= 64, "a relay keeps only {kept} blocks of the chain, for good");
+}
+
+/// Every node has the position. The layout is `epoch << 40 | view`, from `docs/position.md`.
+#[test]
+#[should_panic(expected = "blocks kept")]
+fn a_hostile_producer_cannot_erase_the_last_epoch_after_a_leap() {
+    let mut net = Net::new(8, roster(members(8, 4), TURNS));
+    net.start_all();
+    net.tell(0..8, 0);
+    chain(&mut net, 1..=20, 2000, &range(0..8));
+    assert!(net.confirm(net.owner(19), 19).is_safe());
+    net.tell(0..8, 1 << 40);
+    for turn in 0..170 {
+        let dud = net.dud(3, 1000 + 4 * turn, 0);
+        net.show(3, 4, &dud);
+        net.run(2);
+    }
+    net.run(10_000);
+    let kept: Vec<_> = net.nodes.iter().map(|node| node.disk.blocks.len()).collect();
+    assert_eq!(kept, [20; 8], "blocks kept");
+}
+
+/// Every node has the position. The layout is `height * 256 + round`, from `docs/position.md`.
+#[test]
+#[should_panic(expected = "blocks kept")]
+fn a_hostile_producer_cannot_shrink_the_window_with_rounds_that_never_began() {
+    let horizon = NonZeroU64::new(512).unwrap();
+    let mut net = Net::new(8, roster(members(8, 3), TURNS).with_horizon(horizon));
+    net.start_all();
+    net.tell(0..8, 0);
+    let honest: Vec<_> = (1..=30).map(|at| at * 256).filter(|&at| net.owner(at) != 2).collect();
+    for height in (1..=30).map(|at| at * 256) {
+        net.tell(0..8, height);
+        if honest.contains(&height) {
+            net.produce(height);
+        }
+        for unused in (height - 255..height).filter(|unused| (unused - 1) % 3 == 2) {
+            let dud = net.dud(2, unused, 0);
+            net.show(2, 4, &dud);
+            net.run(2);
+        }
+        net.run(1830);
+    }
+    net.run(10_000);
+    assert_eq!(net.nodes[0].disk.blocks.len(), honest.len(), "blocks kept");
+}
+
+/// The sole producer's key is stolen or lost, so its entry is replaced at once.
+#[test]
+#[should_panic(expected = "silent heights")]
+fn no_gap_is_silent_after_the_sole_producer_is_replaced() {
+    let mut all = members(6, 2);
+    let successor = all.remove(1);
+    let mut net = Net::new(6, roster(all.clone(), Schedule::Any));
+    [0, 2, 3, 4, 5].into_iter().for_each(|node| net.start(node));
+    net.run(15_000);
+    chain(&mut net, 1..=10, 500, &[]);
+    net.stop(5);
+    chain(&mut net, 11..=20, 500, &[]);
+    assert!(net.confirm(0, 20).is_safe());
+    net.stop(0);
+    all[0] = successor;
+    net.reload(&roster(all, Schedule::Any));
+    [1, 5].into_iter().for_each(|node| net.start(node));
+    net.run(10_000);
+    chain(&mut net, 21..=200, 500, &[]);
+    let disk = &net.nodes[5].disk;
+    let is_silent = |&height: &u64| !disk.delivered.contains_key(&height) && !disk.is_gap(height);
+    assert!(disk.floor > 20);
+    assert_eq!((1..=20).filter(is_silent).collect::<Vec<_>>(), [0; 0], "silent heights");
+}
+
+#[test]
+fn the_highest_heights_work() {
+    for producers in [1, 3] {
+        let mut net = Net::new(5, roster(members(5, producers), TURNS));
+        net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+        net.start_all();
+        let told = range(0..if producers > 1 { 5 } else { 0 });
+        net.tell(told.clone(), u64::MAX - 61);
+        net.stop(4);
+        chain(&mut net, u64::MAX - 60..=u64::MAX, 300, &told);
+        net.start(4);
+        net.tell(told, u64::MAX);
+        net.run(20_000);
+        assert_eq!(net.undelivered(4, u64::MAX - 7..=u64::MAX), 0);
+    }
+}
