@@ -1,6 +1,9 @@
 //! Asking for one particular block.
 
 use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::{self, sleep};
+use std::time::Duration;
 
 use rhizome_node::{BlockHash, Entry};
 
@@ -52,4 +55,25 @@ fn a_node_that_delivered_one_block_of_a_height_gets_the_other_by_its_hash_and_on
     victim.get(&by_hash(BlockHash::of(b"never signed"))).assert_error(404, "not_found");
     victim.get("/v1/blocks/1?hash=12").assert_error(400, "bad_query");
     assert_eq!(victim.get("/v1/status").json()["seq"], 2);
+}
+
+#[test]
+#[should_panic(expected = "left: 503\n right: 200")]
+fn requests_for_hashes_that_nobody_has_do_not_hold_up_a_delivered_block() {
+    let (network, bytes) = (Network::ready(2), noise(1, 8 << 20));
+    let [producer, relay] = &network.nodes[..] else { unreachable!() };
+    assert_eq!(producer.publish(1, &bytes).status, 201);
+    relay.await_bytes(1, &bytes);
+    let has_begun = AtomicBool::new(false);
+    let status = thread::scope(|scope| {
+        for vote in 0..16 {
+            let (path, has_begun) =
+                (format!("/v1/blocks/1?hash={}", BlockHash::of(&[vote])), &has_begun);
+            scope.spawn(move || (has_begun.store(true, SeqCst), relay.get(&path).status));
+        }
+        eventually("they are asked for", || has_begun.load(SeqCst).then_some(()));
+        sleep(Duration::from_millis(500));
+        relay.block(1).status
+    });
+    assert_eq!(status, 200);
 }

@@ -1,15 +1,16 @@
 //! The commands that set a network up and talk to it.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
 use rhizome_mesh::{Roster, Schedule};
 use rhizome_node::{Config, Entry};
+use rustix::process::Signal;
 
 use crate::bad_input::assert_refused;
-use crate::network::{Network, Node, addresses, block, rhizome};
+use crate::network::{Network, Node, addresses, block, eventually, rhizome};
 
 #[track_caller]
 pub fn output(command: &mut Command) -> Vec<u8> {
@@ -193,4 +194,34 @@ fn only_a_build_with_the_lab_has_its_commands() {
         assert_eq!(help.status.success(), cfg!(feature = "lab"), "{command}");
     }
     assert!(text(&mut rhizome(["--version"])).starts_with("rhizome "));
+}
+
+#[test]
+#[should_panic(expected = "`watch` exits with 0")]
+fn watch_fails_if_it_cannot_write_a_delivery() {
+    let network = Network::ready(2);
+    network.spread([1]);
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    let watched = client(&network.nodes[1], &["watch"]).stdout(full).output().unwrap();
+    assert!(!watched.status.success(), "`watch` exits with 0");
+}
+
+#[test]
+#[should_panic(expected = "`status` ends")]
+fn status_gives_up_on_a_node_that_is_frozen() {
+    let network = Network::ready(2);
+    network.nodes[1].signal(Signal::STOP);
+    let mut status = client(&network.nodes[1], &["status"]).stderr(Stdio::null()).spawn().unwrap();
+    assert!(!eventually("`status` ends", || status.try_wait().unwrap()).success());
+}
+
+#[test]
+#[should_panic(expected = "shows the secret")]
+fn init_does_not_quote_a_key_file_that_is_given_as_the_addresses() {
+    let network = Network::laid_out(1, |_| {});
+    let key = network.nodes[0].files.config.with_file_name("node.key");
+    let text = fs::read_to_string(&key).unwrap();
+    let mut init = rhizome(["init", "--dir", "unused", "--addresses"]);
+    let said = String::from_utf8(init.arg(&key).output().unwrap().stderr).unwrap();
+    assert!(!said.contains(text.split('"').nth(1).unwrap()), "the error shows the secret");
 }

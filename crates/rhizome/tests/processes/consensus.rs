@@ -1,6 +1,6 @@
 //! What a chain in another language can do over HTTP: judge headers, name producers and cancel.
 
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use rhizome_node::BlockHash;
@@ -84,4 +84,76 @@ fn producers_that_must_trust_each_other_and_an_absurd_position_draw_warnings() {
     assert!(status(relay).contains("\nposition 1\n") && !status(relay).contains("no position"));
     send(relay, "PUT", "/v1/position", json!({ "height": u64::MAX }));
     assert!(status(relay).contains("far above the newest block"), "{}", status(relay));
+}
+
+#[test]
+#[should_panic(expected = "the newest 64 blocks")]
+fn a_client_that_judges_and_was_away_for_400_blocks_gets_the_newest() {
+    const AWAY: u64 = 400;
+    let network = Network::laid_out(4, |layout| layout.nodes[3].settings.client_judges = true);
+    let network = network.start();
+    let (producer, judge) = (&network.nodes[0], &network.nodes[3]);
+    for height in 1..=AWAY {
+        assert_eq!(producer.publish(height, &noise(height, 100)).status, 201);
+        sleep(Duration::from_millis(20));
+    }
+    // It says yes to every header, and takes 20 ms for each. All 400 would take it 8 s.
+    let (api, questions) = (judge.files.api, judge.questions());
+    thread::spawn(move || {
+        for question in questions {
+            sleep(Duration::from_millis(20));
+            let url = format!("http://{api}/v1/headers/{}", question["id"].as_str().unwrap());
+            let _ = ureq::put(url).config().proxy(None).build().send(r#"{"relay": true}"#);
+        }
+    });
+    eventually("it has the newest 64 blocks", || {
+        (AWAY - 63..=AWAY).all(|height| judge.block(height).status == 200).then_some(())
+    });
+}
+
+fn cancel(node: &Node, height: u64, bytes: &[u8], headers: &[(&str, &str)]) -> u16 {
+    let body = json!({ "hash": BlockHash::of(bytes) }).to_string();
+    node.request("POST", &format!("/v1/blocks/{height}/cancel"), headers, body.as_bytes()).status
+}
+
+/// The producer has cancelled its block 1 while that was going out.
+fn cancelled_at_its_producer() -> (Network, Vec<u8>) {
+    let network = Network::laid_out(3, |layout| {
+        let settings = &mut layout.nodes[0].settings;
+        (settings.uplink_mbit, settings.publish_copies) = (Some(20), Some(0));
+    });
+    let (network, bytes) = (network.start(), noise(1, 8 << 20));
+    thread::scope(|scope| {
+        scope.spawn(|| network.nodes[0].publish(1, &bytes));
+        eventually("it is on its way", || (network.nodes[1].block(1).status == 503).then_some(()));
+        assert_eq!(cancel(&network.nodes[0], 1, &bytes, &[]), 204);
+    });
+    (network, bytes)
+}
+
+#[test]
+#[should_panic(expected = "left: 404\n right: 200")]
+fn a_block_that_its_producer_has_cancelled_can_still_be_fetched_by_hash() {
+    let (network, bytes) = cancelled_at_its_producer();
+    let answer = network.nodes[0].get(&format!("/v1/blocks/1?hash={}", BlockHash::of(&bytes)));
+    assert_eq!(answer.status, 200);
+}
+
+#[test]
+#[should_panic(expected = "has block 1")]
+fn a_block_that_its_producer_has_cancelled_goes_out_if_it_is_put_again() {
+    let (network, bytes) = cancelled_at_its_producer();
+    assert_eq!(network.nodes[0].publish(1, &bytes).status, 200);
+    network.nodes[1].await_bytes(1, &bytes);
+}
+
+/// A browser sends these without asking the server first, and with the loopback address as `Host`.
+#[test]
+#[should_panic(expected = "right: [421, 421]")]
+fn a_web_page_can_neither_cancel_a_block_nor_reload_the_roster() {
+    let network = Network::ready(2);
+    let node = &network.nodes[0];
+    let page = [("Origin", "https://example.org"), ("Content-Type", "text/plain")];
+    let reloaded = node.request("POST", "/v1/roster/reload", &page, &[]).status;
+    assert_eq!([cancel(node, 1, &block(1), &page), reloaded], [421, 421]);
 }

@@ -4,7 +4,7 @@ use std::{fs, thread};
 
 use rustix::process::Signal;
 
-use crate::network::{Network, Node, block, noise, rhizome};
+use crate::network::{Network, Node, block, eventually, noise, rhizome};
 
 fn destroy(node: &mut Node) {
     node.kill();
@@ -78,4 +78,43 @@ fn a_producer_with_one_neighbour_settles_for_its_copy() {
     producer.await_ready();
     assert_eq!(producer.put(1, &block(1)).status, 201);
     assert_eq!(relay.block(1).status, 200);
+}
+
+#[test]
+#[should_panic(expected = "left: 201\n right: 409")]
+fn a_confirmed_block_that_its_holders_fetched_by_hash_outlives_its_producers_disk() {
+    let mut network = Network::laid_out(3, |layout| {
+        layout.nodes[1..].iter_mut().for_each(|node| node.settings.client_judges = true);
+    })
+    .start();
+    thread::scope(|scope| {
+        let put = scope.spawn(|| network.nodes[0].publish(1, &block(1)).status);
+        for node in &network.nodes[1..] {
+            // A vote names the block before the client has judged its header.
+            let question = node.questions().next().unwrap();
+            let [id, hash] = ["id", "hash"].map(|field| question[field].as_str().unwrap());
+            assert_eq!(node.get(&format!("/v1/blocks/1?hash={hash}")).status, 200);
+            node.await_blocks([1]);
+            node.request("PUT", &format!("/v1/headers/{id}"), &[], br#"{"relay": true}"#);
+        }
+        assert_eq!(put.join().unwrap(), 201);
+    });
+    network.nodes.iter_mut().for_each(Node::kill);
+    fs::remove_dir_all(&network.nodes[0].files.data_dir).unwrap();
+    let network = network.start();
+    network.nodes[0].put(1, b"another block").assert_error(409, "conflict");
+    network.nodes[0].await_blocks([1]);
+}
+
+#[test]
+#[should_panic(expected = "left: 201\n right: 503")]
+fn a_producer_that_wants_more_copies_does_not_settle_for_one() {
+    let mut network =
+        Network::laid_out(5, |layout| layout.nodes[0].settings.publish_copies = Some(3)).start();
+    network.nodes[2..].iter_mut().for_each(Node::kill);
+    let producer = &network.nodes[0];
+    eventually("it has one neighbour", || {
+        (producer.get("/v1/status").json()["neighbours"] == 1).then_some(())
+    });
+    producer.put(1, &block(1)).assert_error(503, "unconfirmed");
 }

@@ -7,13 +7,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 use std::{fs, thread};
 
-use rhizome_node::{Layout, Member, Roster, Schedule};
+use rhizome_node::{Entry, Layout, Member, Roster, Schedule};
 use rustix::process::Signal;
 use serde_json::json;
 
 use crate::bad_input::assert_refused;
 use crate::commands::{client, text};
 use crate::network::{Network, Node, addresses, block, eventually};
+use crate::position::set_position;
 
 /// Nodes that each have a roster file of their own, and the entries of all of them.
 pub fn laid_out(nodes: usize, change: impl FnOnce(&mut Layout)) -> (Network, Vec<Member>) {
@@ -233,4 +234,79 @@ fn heights_that_a_sole_producer_skips_are_not_found_and_then_too_old_but_never_a
     eventually("the watermark passes", || (relay.block(2).status == 410).then_some(()));
     network.spread([8]);
     relay.assert_delivered_once([1, 4, 5, 6, 7, 8]);
+}
+
+#[test]
+#[should_panic(expected = "its roster forbids")]
+fn a_header_that_waited_does_not_enter_once_its_producer_has_been_retired() {
+    let (mut network, mut members) = laid_out(3, |layout| {
+        layout.nodes[1].producer = true;
+        layout.nodes[0].settings.publish_copies = Some(0);
+    });
+    let turns = |members: &[Member]| roster(Schedule::Turns { length: 1 }, members, &[0, 1, 2]);
+    network.nodes.iter_mut().for_each(|node| start_with(node, &turns(&members)));
+    network.nodes.iter().for_each(|node| set_position(node, 0));
+    network.nodes.iter().for_each(Node::await_ready);
+    let [retired, honest, relay] = &network.nodes[..] else { unreachable!() };
+    // Far beyond the others' horizon, so its header waits there.
+    set_position(retired, 100);
+    assert_eq!(retired.publish(101, b"of the retired key").status, 201);
+    thread::sleep(Duration::from_secs(2));
+
+    members[0].last_height = Some(10);
+    for node in [honest, relay] {
+        reload(node, &turns(&members));
+        set_position(node, 100);
+    }
+    thread::sleep(Duration::from_secs(2));
+    assert_eq!(relay.block(101).status, 404, "it delivered a block that its roster forbids");
+    honest.put(101, &block(101));
+    relay.await_blocks([101]);
+}
+
+/// Node 0 signs blocks 1 to 6, of which node 4 misses the last three. Then node 1 takes over as the
+/// only producer, as after the theft of a key.
+fn after_a_stolen_key() -> Network {
+    let (mut network, members) = laid_out(5, |layout| {
+        layout.nodes[1].producer = true;
+        layout.nodes.iter_mut().for_each(|node| node.settings.retain_blocks = Some(8));
+    });
+    let [old, new] = [0, 1].map(|key| roster(Schedule::Any, &members, &[key, 2, 3, 4]));
+    [0, 2, 3, 4].into_iter().for_each(|index| start_with(&mut network.nodes[index], &old));
+    network.spread(1..=3);
+    network.nodes[4].kill();
+    network.spread(4..=6);
+    network.nodes[0].kill();
+    network.nodes[2..4].iter().for_each(|node| drop(reload(node, &new)));
+    [1, 4].into_iter().for_each(|index| start_with(&mut network.nodes[index], &new));
+    network.nodes[1..].iter().for_each(Node::await_ready);
+    network
+}
+
+#[test]
+#[should_panic(expected = "are not one gap")]
+fn blocks_of_a_replaced_key_that_a_node_missed_are_a_gap() {
+    let network = after_a_stolen_key();
+    let (producer, away) = (&network.nodes[1], &network.nodes[4]);
+    for height in 7..=20 {
+        assert_eq!(producer.publish(height, &block(height)).status, 201);
+        away.await_blocks([height]);
+    }
+    eventually("the watermark passes", || (away.block(7).status == 410).then_some(()));
+    assert_eq!(producer.publish(21, &block(21)).status, 201);
+    let mut stream = away.stream(None);
+    let entries = std::iter::from_fn(|| stream.entry())
+        .take_while(|entry| !matches!(entry, Entry::Delivered(it) if it.height == 21));
+    let gaps = entries.filter_map(|entry| match entry {
+        Entry::Gap(gap) => Some((gap.from, gap.to)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(gaps), [(4, 6)], "the missed heights are not one gap");
+}
+
+#[test]
+#[should_panic(expected = "it signed height 2")]
+fn a_new_key_is_refused_the_heights_that_the_old_one_used_up() {
+    let network = after_a_stolen_key();
+    assert_eq!(network.nodes[1].put(2, b"another block").status, 409, "it signed height 2");
 }

@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::thread::sleep;
 use std::time::{Duration, UNIX_EPOCH};
 
-use rhizome_node::{Layout, Schedule, SlotClock};
+use rhizome_node::{Layout, Schedule, SlotClock, Standing};
 
 use crate::network::{Network, Node, block, eventually};
 
@@ -20,7 +20,7 @@ fn two_producers(clock: Option<SlotClock>) -> Network {
     Network::laid_out(3, change).start()
 }
 
-fn set_position(node: &Node, height: u64) {
+pub fn set_position(node: &Node, height: u64) {
     let body = format!("{{\"height\": {height}}}");
     assert_eq!(node.request("PUT", "/v1/position", &[], body.as_bytes()).status, 204);
 }
@@ -80,4 +80,28 @@ fn a_node_whose_client_knows_nothing_yet_catches_up_by_its_neighbours_position()
     eventually("it goes by its neighbours", || (position(relay) == Some(500)).then_some(()));
     relay.await_ready();
     relay.block(1000).assert_error(404, "not_found");
+}
+
+#[test]
+#[should_panic(expected = "the follower goes on")]
+fn a_follower_goes_on_when_the_validator_beside_one_of_its_pins_stops() {
+    let network = Network::laid_out(6, |layout| {
+        (layout.nodes[1].producer, layout.schedule) = (true, Schedule::Turns { length: 1 });
+        let follower = &mut layout.nodes[5];
+        (follower.standing, follower.settings.listen) =
+            (Standing::Follower, follower.address.single());
+        (3..=4).for_each(|member| layout.pin(5, member));
+    });
+    let network = network.start();
+    let [members @ .., follower] = &network.nodes[..] else { unreachable!() };
+    members.iter().for_each(|node| set_position(node, 0));
+    // Time enough for the follower to hear of that.
+    sleep(Duration::from_secs(2));
+    for height in 1..=30 {
+        assert_eq!(members[(height as usize - 1) % 2].publish(height, &block(height)).status, 201);
+        members[..4].iter().for_each(|node| set_position(node, height));
+    }
+    members[3].await_blocks([30]);
+    eventually("the follower goes on", || (follower.block(30).status == 200).then_some(()));
+    follower.await_blocks([30]);
 }

@@ -80,3 +80,21 @@ fn the_python_client_misses_and_repeats_nothing_whoever_restarts() {
         (1..=5).all(|height| fs::read(saved.join(height.to_string())).unwrap() == block(height))
     );
 }
+
+#[test]
+#[should_panic(expected = "0 bytes were synced")]
+fn the_python_client_syncs_a_file_after_it_has_written_it() {
+    let script = "
+import os, pathlib, sys
+sys.path.insert(0, sys.argv[1])
+import client
+synced, fsync = [], os.fsync
+os.fsync = lambda file: (synced.append(os.fstat(file).st_size), fsync(file))
+client.save(pathlib.Path(sys.argv[2]) / '1', b'a small block')
+assert synced[0] == 13, f'{synced[0]} bytes were synced'
+";
+    let (dir, mut python) = (tempfile::tempdir().unwrap(), Command::new("python3"));
+    python.args(["-B", "-c", script, concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples")]);
+    let Ok(output) = python.arg(dir.path()).output() else { return };
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
