@@ -31,6 +31,8 @@ pub enum Fact {
     Run { setting: Setting, payloads: bool, retain_blocks: usize, bound_ms: Option<f64> },
     /// A member of the roster. It runs from the beginning unless a record stops it.
     Node { node: NodeId, city: String, continent: String, role: Role },
+    /// The roster has no address for a node, which is hidden or a follower. So it is nobody's witness.
+    Unlisted { node: NodeId },
     /// A client or a clock gives each node the position, and these nodes may produce.
     PositionGiven { producers: Vec<NodeId> },
     /// A node's rate caps from now on, less what other people's traffic is due.

@@ -22,6 +22,18 @@ pub fn link_key(secret: &[u8; 32]) -> [u8; 32] {
     curve.pubkey().try_into().expect("X25519 keys have 32 bytes")
 }
 
+/// The X25519 secret of two keys, unless `theirs` is of low order and so makes it public.
+pub(crate) fn shared_secret(
+    secret: &[u8; 32],
+    theirs: &Key,
+) -> Option<zeroize::Zeroizing<[u8; 32]>> {
+    let mut curve = DefaultResolver.resolve_dh(&DHChoice::Curve25519)?;
+    let mut shared = zeroize::Zeroizing::new([0; 32]);
+    curve.set(secret);
+    curve.dh(theirs, &mut *shared).ok()?;
+    (*shared != [0; 32]).then_some(shared)
+}
+
 /// What a finished handshake leaves with one end.
 pub(crate) struct Session {
     pub send: [u8; 32],

@@ -1,5 +1,7 @@
 //! What the mesh asks of the disk and tells the rest of the node.
 
+use std::net::SocketAddr;
+
 use bytes::{Buf, BufMut, Bytes};
 use rhizome_overlay::PublicKey;
 use serde::{Deserialize, Serialize};
@@ -195,13 +197,8 @@ pub enum Event {
     /// The host has given its first position since the start. Remember that as
     /// [`Recovered::was_given_position`].
     GivenPosition,
-    /// A neighbour's host has [sent](crate::Mesh::send_message) this node's host some bytes.
-    Message {
-        /// The neighbour.
-        from: PublicKey,
-        /// The bytes.
-        bytes: Bytes,
-    },
+    /// Another member's host has [sent](crate::Mesh::send_message) this node's host some bytes.
+    Message(Message),
     /// A peer was cut off. Store this durably.
     CutOff(CutOff),
     /// One producer signed two conflicting headers or manifests. Keep them.
@@ -219,4 +216,26 @@ pub enum Event {
     Neighbours(Vec<PublicKey>),
     /// The rates to start from at the next start.
     Rates(Rates),
+}
+
+/// Bytes from another member's host, which this node's may [answer](crate::Mesh::reply).
+#[derive(Clone, Debug)]
+pub struct Message {
+    /// The member, whose key has authenticated the bytes.
+    pub from: PublicKey,
+    /// The bytes. Unless they came over a link, they may be a replay of earlier ones.
+    pub bytes: Bytes,
+    pub(crate) path: ReplyPath,
+}
+
+/// The way back to the sender of a [`Message`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ReplyPath {
+    Link,
+    Direct {
+        address: SocketAddr,
+        ticket: u64,
+    },
+    /// The message is itself the reply to a direct request.
+    None,
 }

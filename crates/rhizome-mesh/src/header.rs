@@ -165,6 +165,11 @@ impl SignedHeader {
         Ok(SignedHeader { fields, digest, bytes: Bytes::copy_from_slice(bytes) })
     }
 
+    /// The producer that a header names, without the work of [parsing](Self::parse) it.
+    pub fn producer_of(bytes: &[u8]) -> Option<PublicKey> {
+        take(&mut bytes.get(32..)?).ok().map(PublicKey)
+    }
+
     /// Whether the producer that the header names did sign it.
     pub fn is_signed<S: Signatures>(&self) -> bool {
         self.bytes

@@ -45,6 +45,7 @@ mod socket_lag;
 mod trees;
 
 // What goes out next.
+mod messages;
 mod output;
 mod uplink;
 
@@ -77,7 +78,7 @@ mod fixtures;
 pub use allowance::Allowance;
 pub use backend::{Backend, Ristretto};
 pub use config::{Config, ConfigError, Tuning};
-pub use event::{Block, CutOff, Event, Fetched, Rates, Recovered};
+pub use event::{Block, CutOff, Event, Fetched, Message, Rates, Recovered};
 pub use header::{Header, Hub, SignedHeader};
 pub use job::{Done, Job, Work};
 pub use judge::{Admission, Judge};

@@ -99,6 +99,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ("flooded", Frame::Query(Query { name: header.name(), flood: Some(flood) })),
         ("offer", Frame::Offer { hops: 2, header: &[0xee; 4] }),
         ("message", Frame::Message(&[5; 4])),
+        ("forward", Frame::Forward(&[11; 4])),
     ];
     let written = frames.map(|(name, frame)| {
         let bytes = frame.to_vec();

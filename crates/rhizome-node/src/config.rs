@@ -89,8 +89,9 @@ pub struct Config {
     pub retain_blocks: usize,
     /// How many neighbours must have told a producer their newest height before it signs anything.
     pub publish_quorum: usize,
-    /// How many other nodes must have synced a block before publishing it succeeds. A producer
-    /// with fewer neighbours settles for all of them, but never for none unless it is the only member.
+    /// The fewest other nodes that must have synced a block before publishing it succeeds. A quorum of the
+    /// producer's [witnesses](Roster::witnesses) must in any case, so a higher number never means fewer copies.
+    /// With 0 there are no witnesses: a lost disk can then lose a confirmed block, and confirm its height again.
     pub publish_copies: usize,
     /// Threads for checking, decoding and committing.
     pub workers: usize,

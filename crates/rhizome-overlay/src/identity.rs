@@ -84,6 +84,11 @@ impl Identity {
         self.link_key
     }
 
+    /// The key of the lot by which a producer draws its witnesses.
+    pub(crate) fn witness_seed(&self) -> Zeroizing<[u8; 32]> {
+        blake3::derive_key("rhizome v1 witness seed", &*self.secret).into()
+    }
+
     /// The seed of the logarithms behind a producer's generators.
     pub fn trapdoor_seed(&self) -> Zeroizing<[u8; 32]> {
         blake3::derive_key("rhizome v1 trapdoor seed", &*self.secret).into()

@@ -55,6 +55,14 @@ pub enum NotReady {
     /// The node lacks neighbours, or has not caught up.
     #[error(transparent)]
     Mesh(#[from] rhizome_mesh::NotReady),
+    /// The producer does not know yet what it has signed before its start.
+    #[error("{answered} of the {needed} witnesses needed have said what this node has signed")]
+    Witnesses {
+        /// How many have answered.
+        answered: usize,
+        /// How many it waits for.
+        needed: usize,
+    },
     /// The node cannot tell whether a height is too old until it has been given the position.
     #[error("waiting to be told the position")]
     NoPosition,

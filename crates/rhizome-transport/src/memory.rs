@@ -174,7 +174,7 @@ impl Host for Memory {
             FromMesh::Chunk { .. }
             | FromMesh::Discard { .. }
             | FromMesh::GivenPosition
-            | FromMesh::Message { .. }
+            | FromMesh::Message(_)
             | FromMesh::Neighbours(_)
             | FromMesh::Rates(_) => {}
         }

@@ -1,12 +1,13 @@
 //! A producer that has its copies says so. Without this, never confirming would keep every promise.
 
 use super::finding;
-use super::history::{Call, History, SECOND};
+use super::history::{Call, History, Node, SECOND};
 use super::owed::SETTLED;
+use super::witnesses::{Quorum, has_quorum};
 use crate::record::Outcome;
 use crate::report::Finding;
 
-/// By default a block is confirmed once this many other nodes have it.
+/// By default a block is confirmed once a quorum of witnesses have it, and this many other nodes.
 const COPIES: usize = 2;
 /// No owed delivery may take longer.
 const DELIVERED_WITHIN: u64 = 6 * SECOND;
@@ -31,12 +32,19 @@ pub(super) fn judge(history: &History) -> Finding {
 /// Whether enough honest nodes, within reach for the whole wait, had the block in good time.
 fn had_its_copies(history: &History, height: u64, call: &Call) -> bool {
     let wait = call.at.saturating_sub(SETTLED)..call.at + WAIT;
-    let holders = history.honest().filter(|&(id, node)| {
+    let has_it = |node: &Node| {
         let delivered = node.delivered(height, node.disk_since(call.at));
-        id != call.producer
-            && delivered.is_some_and(|at| at <= call.at + DELIVERED_WITHIN)
-            && history.joined(call.producer, id, &wait)
+        delivered.is_some_and(|at| at <= call.at + DELIVERED_WITHIN)
+    };
+    let holders = history.honest().filter(|&(id, node)| {
+        id != call.producer && has_it(node) && history.joined(call.producer, id, &wait)
     });
     let needed = COPIES.min(history.nodes.len() - 1).max(1);
-    wait.end <= history.end && holders.count() >= needed
+    let first = history.blocks[&height].signed().next().map_or(call.at, |first| first.at);
+    let mut starts = history.nodes.get(&call.producer).into_iter().flat_map(|node| &node.starts);
+    let is_from_before = starts.any(|&(at, _)| (first..=call.at).contains(&at));
+    let quorum = if is_from_before { Quorum::Ask } else { Quorum::Confirm };
+    wait.end <= history.end
+        && holders.count() >= needed
+        && has_quorum(history, (call.producer, quorum), &wait, has_it)
 }

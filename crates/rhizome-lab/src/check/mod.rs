@@ -27,6 +27,7 @@ mod recovers;
 mod right_bytes;
 mod stable;
 mod watermark;
+mod witnesses;
 
 use self::history::History;
 pub(crate) use self::load::load_file;

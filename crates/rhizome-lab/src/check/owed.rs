@@ -1,6 +1,7 @@
 //! Which deliveries were owed, and how long each took.
 
 use super::history::{Call, History, MILLISECOND, SECOND};
+use super::witnesses::{Quorum, has_quorum};
 use crate::plan::NodeId;
 use crate::record::Outcome;
 
@@ -100,8 +101,8 @@ pub(super) fn had_to_refuse(history: &History, height: u64, call: &Call) -> bool
             || would_overrun_the_window(history, height, call))
 }
 
-/// Whether a producer has never had a quorum within reach for long enough since it restarted. It
-/// cannot tell an old disk from a good one.
+/// Whether a producer has never had its quorums, of peers and of witnesses, within reach for long enough
+/// since it restarted. It cannot tell an old disk from a good one.
 fn lacks_a_quorum(history: &History, call: &Call) -> bool {
     let starts = history.nodes.get(&call.producer).into_iter().flat_map(|node| &node.starts);
     let Some(restart) = starts.map(|start| start.0).rfind(|&at| at <= call.at) else {
@@ -111,14 +112,15 @@ fn lacks_a_quorum(history: &History, call: &Call) -> bool {
     let returns = history.nodes.values().flat_map(|node| &node.absences).map(|away| away.end);
     let quorum = QUORUM.min(history.nodes.len() / 2);
     // Peers come within reach only at such moments.
-    let mut moments = heals.chain(returns).chain([restart]);
-    !moments.any(|from| {
-        let window = from..from.saturating_add(SETTLED);
+    let moments = heals.chain(returns).chain([restart]).filter(|&from| restart <= from);
+    let windows = moments.map(|from| from..from.saturating_add(SETTLED));
+    let mut windows = windows.filter(|window| window.end <= call.at);
+    let had_peers = windows.clone().any(|window| {
         let peers = history.honest().filter(|&(id, _)| id != call.producer);
-        restart <= from
-            && window.end <= call.at
-            && peers.filter(|&(id, _)| history.joined(call.producer, id, &window)).count() >= quorum
-    })
+        peers.filter(|&(id, _)| history.joined(call.producer, id, &window)).count() >= quorum
+    });
+    let asks = (call.producer, Quorum::Ask);
+    !(had_peers && windows.any(|window| has_quorum(history, asks, &window, |_| true)))
 }
 
 /// Whether signing a height would have pruned a block of the same producer's whose deadline had not

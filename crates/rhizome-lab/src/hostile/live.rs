@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use quinn_udp::{RecvMeta, UdpSocketState};
 use rhizome_mesh::{Block, Done, Event, Job, Recovered, Ristretto, Time, Transmit};
-use rhizome_node::sans_io::Receipts;
+use rhizome_node::sans_io::{Chain, Ledger};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{Part, Peer};
@@ -29,6 +29,7 @@ const WORKER_POLL: Duration = Duration::from_micros(300);
 
 struct Live {
     peer: Peer<Ristretto>,
+    chain: Chain,
     socket: UdpSocket,
     udp: UdpSocketState,
     start: Instant,
@@ -57,6 +58,7 @@ pub fn run_live(
     udp.set_send_buffer_size((&socket).into(), SOCKET_BUFFER)?;
     let mut live = Live {
         peer: peer.map_err(io::Error::other)?,
+        chain: Chain::new(&node.for_transport().for_mesh(), rand::random()),
         socket,
         udp,
         start: Instant::now(),
@@ -161,8 +163,8 @@ impl Live {
                     self.peer.handle_loaded(now, name, self.blocks.get(&name.height.0).cloned());
                 }
                 // It has no disk, and gives receipts all the same.
-                Event::Message { from, bytes } => {
-                    Receipts::default().handle_message(now, &mut self.peer, from, &bytes);
+                Event::Message(message) => {
+                    self.chain.handle_message(now, &mut self.peer, &Ledger::default(), &message);
                 }
                 _ => {}
             }

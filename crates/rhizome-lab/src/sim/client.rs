@@ -31,6 +31,8 @@ struct Call {
     hash: Hash,
     /// The bytes on their way to the node, and when they will be there.
     upload: Option<(Time, Bytes)>,
+    /// The node had signed these bytes before the call.
+    is_repeat: bool,
 }
 
 impl Client {
@@ -61,7 +63,8 @@ impl Client {
     pub fn begin<B: LabBackend>(&mut self, now: Time, world: &World<B>) {
         self.signing = self.to_do.pop_first().map(|(_, block)| {
             let (bytes, hash) = world.block(&block);
-            Call { block, began: now, hash, upload: Some((now + costs::upload(block.size), bytes)) }
+            let upload = Some((now + costs::upload(block.size), bytes));
+            Call { block, began: now, hash, upload, is_repeat: false }
         });
     }
 
@@ -75,6 +78,17 @@ impl Client {
         let call = self.signing.as_mut()?;
         let (_, bytes) = call.upload.take_if(|(arrives, _)| *arrives <= now)?;
         Some((call.block, call.hash, bytes))
+    }
+
+    /// The node has signed the call's bytes before.
+    pub fn repeats(&mut self) {
+        if let Some(call) = &mut self.signing {
+            call.is_repeat = true;
+        }
+    }
+
+    pub fn is_repeat(&self) -> bool {
+        self.signing.as_ref().is_some_and(|call| call.is_repeat)
     }
 
     /// The block is on the producer's disk, so the next call may begin.
@@ -92,7 +106,9 @@ impl Client {
             self.not_before = self.not_before.max(now);
             match result {
                 Ok(()) => self.end(call, Outcome::Accepted, false),
-                Err(PublishError::TooOld) => self.end(call, Outcome::Refused, false),
+                Err(PublishError::TooOld | PublishError::Conflict { .. }) => {
+                    self.end(call, Outcome::Refused, false)
+                }
                 Err(_) => self.end(call, Outcome::Unknown, true),
             }
         }

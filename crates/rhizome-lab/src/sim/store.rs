@@ -7,9 +7,7 @@ use bytes::Bytes;
 use rand::{Rng, RngExt};
 use rhizome_mesh::{Block, BlockName, CutOff, PublicKey, Rates, Recovered, SignedHeader};
 use rhizome_node::Entry;
-use rhizome_node::sans_io::{
-    self as node, Found, Header, Ledger, Note, RECORDS_KEPT, Request, Write,
-};
+use rhizome_node::sans_io::{self as node, Found, Header, Ledger, Note, Request, Write};
 
 use super::LabBackend;
 use super::world::World;
@@ -55,7 +53,7 @@ impl Store {
     pub fn new(node: NodeId) -> Self {
         Self {
             node,
-            ledger: Ledger::replay(Vec::new(), RECORDS_KEPT, [0; 32]).0,
+            ledger: Ledger::default(),
             blocks: BTreeMap::new(),
             signed: BTreeMap::new(),
             log: Vec::new(),

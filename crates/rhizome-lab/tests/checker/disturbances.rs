@@ -143,7 +143,8 @@ fn a_producer_that_must_refuse_for_want_of_a_quorum_is_still_disturbed() {
         (24..60).fold(run, |run, at| run.add(at.into(), call(2, Outcome::Refused))).end(60.0)
     };
     assert_eq!(run(vec![0, 1]).report().verdict("recovers"), Some(NotExercised));
-    run(vec![0, 1, 2, 3]).breaks("recovers", "still waited with block 2");
+    assert_eq!(run(vec![0, 1, 2, 3, 4]).report().verdict("recovers"), Some(NotExercised));
+    run(vec![0, 1, 2, 3, 4, 5]).breaks("recovers", "still waited with block 2");
 }
 
 #[test]

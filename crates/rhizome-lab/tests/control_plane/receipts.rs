@@ -2,12 +2,11 @@
 
 use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Height, Schedule};
-use rhizome_node::sans_io::Receipts;
+use rhizome_node::sans_io::Chain;
 
 use crate::net::{Net, bytes, members, roster};
 
 #[test]
-#[should_panic(expected = "one copy is taken for safe")]
 fn asking_for_more_copies_does_not_confirm_a_block_with_one() {
     let mut net = Net::new(8, roster(members(8, 1), Schedule::Any));
     net.nodes[0].config.publish_copies = 6;
@@ -22,13 +21,12 @@ fn asking_for_more_copies_does_not_confirm_a_block_with_one() {
 
 /// Two of eleven neighbours give receipts for a block of which they have only the header.
 #[test]
-#[should_panic(expected = "the confirmed block is lost")]
 fn two_hostile_receipts_do_not_confirm_a_block_that_has_not_left() {
     let mut net = Net::new(12, roster(members(12, 1), Schedule::Any));
     net.start_all();
     assert_eq!(net.publish(0, 1, bytes(1, 8 << 20, 0)), Ok(()));
     net.run(15);
-    let receipt = Receipts::receipt(net.mesh(1).header(Height(1)).unwrap().name());
+    let receipt = Chain::receipt(net.mesh(1).header(Height(1)).unwrap().name());
     (1..3).for_each(|node| net.inject(node, 0, &Frame::Message(&receipt)));
     assert!(net.confirm(0, 1).is_safe());
     net.wipe(0);

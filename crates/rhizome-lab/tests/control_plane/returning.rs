@@ -77,6 +77,7 @@ fn hostile_producers_blocks_do_not_starve_catch_up() {
         net.nodes[node].side = node as u8 / 2;
         net.nodes[node].quorum = Some(0);
         net.start(node);
+        net.running(node).1.vouch(rhizome_mesh::Height::ZERO);
     }
     for height in (3..=96).step_by(3) {
         net.tell([owner(height)], height);

@@ -25,13 +25,11 @@ fn wiped_producer_signs_again(own_window: usize, other_window: usize) {
 }
 
 #[test]
-#[should_panic(expected = "Ok(()), and node 5 has disputes")]
 fn a_wiped_producer_signs_no_height_again_where_all_keep_1000_blocks() {
     wiped_producer_signs_again(1000, 1000);
 }
 
 #[test]
-#[should_panic(expected = "Ok(()), and node 5 has disputes")]
 fn a_wiped_producer_signs_no_height_again_where_its_neighbours_keep_64_blocks() {
     wiped_producer_signs_again(128, 64);
 }
@@ -43,7 +41,6 @@ fn a_wiped_producer_signs_no_height_again_with_the_default_window() {
 
 /// Three of the producer's eleven neighbours are hostile and near. The others answer 0.3 s later.
 #[test]
-#[should_panic(expected = "it signed 10 again")]
 fn a_wiped_producer_hears_its_honest_neighbours_before_it_signs() {
     let mut net = Net::new(12, roster(members(12, 1), Schedule::Any));
     (4..12).for_each(|node| net.nodes[node].delay_ms = 60);
@@ -68,4 +65,16 @@ fn a_wiped_producer_hears_its_honest_neighbours_before_it_signs() {
             panic!("it signed 10 again after {after:?}, and now has {:?}", net.neighbours(0));
         }
     }
+}
+
+#[test]
+fn one_of_several_producers_signs_nothing_once_it_has_been_cut_off_for_5_s() {
+    let mut net = Net::new(6, roster(members(6, 2), Schedule::Any));
+    net.start_all();
+    net.tell(0..6, 0);
+    net.nodes[0].side = 1;
+    net.run(4000);
+    assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
+    net.run(1010);
+    assert!(net.publish(0, 2, bytes(2, 1000, 0)).is_err_and(|error| error.starts_with("NotReady")));
 }

@@ -666,7 +666,7 @@ fn a_copy_counts_under_whichever_header_the_producer_gave_the_same_bytes() {
     world.nodes[0].deaf = false;
     world.confirm(0, 1);
     world.run(10_100);
-    assert_eq!(world.nodes[0].receipts.poll_confirmation().map(|it| it.copies), Some(1));
+    assert_eq!(world.nodes[0].chain.poll_confirmation().map(|it| it.copies), Some(1));
 }
 
 /// As after a pause, when its links look alive for a while although their far ends are gone.

@@ -7,7 +7,7 @@ use rhizome_lab::plan::BlockPlan;
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::wire::{Frame, Inventory};
 use rhizome_mesh::{Backend, BlockName, Header, Height, PeerId, PublishError};
-use rhizome_node::sans_io::Receipts;
+use rhizome_node::sans_io::Chain;
 
 use crate::findings::push;
 use crate::frames;
@@ -122,11 +122,11 @@ fn the_wait_for_copies_ends_when_the_producers_own_turns_out_to_be_damaged() {
     world.run(6000);
     world.confirm(0, 1);
     world.run(100);
-    assert!(world.nodes[0].receipts.poll_confirmation().is_none());
+    assert!(world.nodes[0].chain.poll_confirmation().is_none());
     let name = world.nodes[0].mesh.header(Height(1)).unwrap().name();
-    let Node { mesh, receipts, .. } = &mut world.nodes[0];
-    receipts.handle_damaged(mesh, name);
-    assert!(world.nodes[0].receipts.poll_confirmation().is_some_and(|it| !it.is_safe()));
+    let Node { mesh, chain, .. } = &mut world.nodes[0];
+    chain.handle_damaged(world.now, mesh, name);
+    assert!(world.nodes[0].chain.poll_confirmation().is_some_and(|it| !it.is_safe()));
 }
 
 #[test]
@@ -139,10 +139,12 @@ fn a_producer_does_not_wait_for_the_spread_of_a_block_that_was_confirmed() {
             height: Height(height),
             hash: world.nodes[0].mesh.header(Height(height)).unwrap().hash(),
         };
-        world.send(0, 0, &Frame::Message(&Receipts::receipt(receipt)).to_vec());
+        (0..2).for_each(|which| {
+            world.send(which, 0, &Frame::Message(&Chain::receipt(receipt)).to_vec())
+        });
         assert!(world.run_until(1000, |world| world.nodes[1].delivered.contains_key(&height)));
         world.run(200);
-        assert!(world.nodes[0].receipts.poll_confirmation().is_some_and(|it| it.is_safe()));
+        assert!(world.nodes[0].chain.poll_confirmation().is_some_and(|it| it.is_safe()));
     }
     // Nobody offers them now, as when the holders have gone or their inventories are lost.
     world.nodes[1].deaf = true;
@@ -203,10 +205,10 @@ fn a_producer_that_loses_its_neighbours_does_not_settle_for_the_one_receipt_that
         height: Height(1),
         hash: world.nodes[0].mesh.header(Height(1)).unwrap().hash(),
     };
-    world.send(0, 0, &Frame::Message(&Receipts::receipt(receipt)).to_vec());
+    world.send(0, 0, &Frame::Message(&Chain::receipt(receipt)).to_vec());
     world.nodes[0].deaf = true;
     world.run(10_100);
-    assert!(world.nodes[0].receipts.poll_confirmation().is_some_and(|it| !it.is_safe()));
+    assert!(world.nodes[0].chain.poll_confirmation().is_some_and(|it| !it.is_safe()));
 }
 
 /// As when a partition leaves it with one neighbour, which may be hostile.
@@ -219,10 +221,10 @@ fn a_producer_whose_roster_has_nodes_to_spare_never_settles_for_one_receipt() {
     world.publish(0, 1, 1000);
     world.confirm(0, 1);
     let name = world.nodes[0].mesh.header(Height(1)).unwrap().name();
-    world.send(0, 0, &Frame::Message(&Receipts::receipt(name)).to_vec());
+    world.send(0, 0, &Frame::Message(&Chain::receipt(name)).to_vec());
     world.run(10_100);
-    let ended = world.nodes[0].receipts.poll_confirmation().unwrap();
-    assert_eq!((ended.copies, ended.needed), (1, 2));
+    let ended = world.nodes[0].chain.poll_confirmation().unwrap();
+    assert_eq!((ended.copies, ended.needed), (1, 3));
 }
 
 /// Neighbours may have closed the height, and its client would try again for ever.
@@ -233,7 +235,7 @@ fn a_block_that_is_put_again_and_stays_unconfirmed_is_too_old_once_it_is_left_be
     let mut world = World::<Hollow>::new(6);
     let answer = |world: &mut World<Hollow>| {
         world.run(10_100);
-        world.nodes[0].receipts.poll_confirmation().unwrap().result()
+        world.nodes[0].chain.poll_confirmation().unwrap().result()
     };
     world.publish(0, 1, 1000);
     world.confirm(0, 1);

@@ -31,6 +31,7 @@ const OFFER: u8 = 0x18;
 const GENERATORS: u8 = 0x19;
 const GENERATORS_REQUEST: u8 = 0x1a;
 const MESSAGE: u8 = 0x1e;
+const FORWARD: u8 = 0x1f;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
 const OPTIONAL: RangeInclusive<u8> = 0x40..=0x7f;
 
@@ -106,6 +107,8 @@ pub enum Frame<'a> {
     Generators(BlockName, &'a [u8]),
     /// Bytes from the sender's host to the receiver's.
     Message(&'a [u8]),
+    /// A sealed direct datagram between a hidden producer and a member, which a sentry passes on.
+    Forward(&'a [u8]),
     /// A frame of a later release, which is ignored.
     Unknown {
         /// The frame's first byte.
@@ -175,6 +178,7 @@ impl<'a> Frame<'a> {
             GENERATORS => Frame::Generators(take_name(rest)?, std::mem::take(rest)),
             GENERATORS_REQUEST => Frame::GeneratorsRequest(take_name(rest)?),
             MESSAGE => Frame::Message(std::mem::take(rest)),
+            FORWARD => Frame::Forward(std::mem::take(rest)),
             kind if OPTIONAL.contains(&kind) => {
                 Frame::Unknown { kind, fields: std::mem::take(rest) }
             }
@@ -230,6 +234,10 @@ impl<'a> Frame<'a> {
             Frame::Message(bytes) => {
                 out.put_u8(MESSAGE);
                 out.put_slice(bytes);
+            }
+            Frame::Forward(datagram) => {
+                out.put_u8(FORWARD);
+                out.put_slice(datagram);
             }
             Frame::Query(query) => {
                 out.put_u8(QUERY);

@@ -18,13 +18,20 @@ use crate::{Admission, BlockHash, BlockName, PublicKey};
 
 type Body = Result<Bytes, BytesRejection>;
 
+#[derive(Deserialize)]
+struct OneHeight {
+    height: u64,
+}
+
 /// `PUT /v1/position`
 pub async fn set_position(State(context): Ctx, body: Body) -> Result<StatusCode, Refusal> {
-    #[derive(Deserialize)]
-    struct Position {
-        height: u64,
-    }
-    context.node.set_position(parse::<Position>(body)?.height).await?;
+    context.node.set_position(parse::<OneHeight>(body)?.height).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// `PUT /v1/highest-signed`
+pub async fn set_highest_signed(State(context): Ctx, body: Body) -> Result<StatusCode, Refusal> {
+    context.node.set_highest_signed(parse::<OneHeight>(body)?.height).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

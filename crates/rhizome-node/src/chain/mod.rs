@@ -1,8 +1,196 @@
-//! What a chain needs of a producer beyond moving its blocks: that it signs no height twice, and
-//! that a block outlives its disk. Neither part does any I/O.
+//! What a chain needs of a producer beyond moving its blocks: that it confirms no height twice, and
+//! that a confirmed block outlives its disk. No part of this does any I/O.
+//!
+//! What a producer signs is written ahead to its disk, as a Raft node does with its vote. But that disk may be
+//! old or empty at a start. So a fixed set of [`witnesses`] gives the [`receipts`] for its blocks, and
+//! helps it to [`recall`] them, with quorums that overlap. Every member plays the witness's part.
+//!
+//! Invariants, while no more witnesses are faulty than [`Quorums::faults`]:
+//! - No two blocks are confirmed at one height, and none is signed at or below a confirmed one.
+//! - A witness that is not faulty has stored each confirmed block.
+//!
+//! A block that was never confirmed can be forgotten with the disk, if it has reached no witness that
+//! answers. Its height may then be signed again. `docs/witnesses.md` says why no rule can prevent that.
 
+mod recall;
 mod receipts;
-mod signing;
+mod wire;
+mod witnesses;
 
-pub use self::receipts::{Confirmation, Receipts};
-pub use self::signing::check_signing;
+use std::ops::RangeInclusive;
+
+use rhizome_mesh::{Backend, BlockName, Config, Height, Mesh, Message, Time};
+
+use self::recall::Recall;
+pub use self::receipts::Confirmation;
+use self::receipts::Receipts;
+use self::wire::{History, MAX_RUNS, Nonce, Said};
+pub use self::witnesses::Quorums;
+use self::witnesses::Witnesses;
+use crate::store::Ledger;
+use crate::{Node, NotReady, PublishError};
+
+/// One process's part as a producer, if it is one, and as a witness.
+pub struct Chain {
+    witnesses: Witnesses,
+    recall: Recall,
+    receipts: Receipts,
+}
+
+impl Chain {
+    /// `nonce` must be new at every start.
+    pub fn new(config: &Config, nonce: Nonce) -> Chain {
+        let (witnesses, recall) = (Witnesses::new(config), Recall::new(nonce));
+        Chain { witnesses, recall, receipts: Receipts::default() }
+    }
+
+    /// Whether the witnesses have said what this node has signed before its start.
+    pub fn readiness(&self) -> Result<(), NotReady> {
+        self.recall.readiness(&self.witnesses)
+    }
+
+    /// Takes the operator's word, in place of the witnesses', that this node's key has signed nothing
+    /// above a height.
+    pub fn vouch(&mut self, highest: Height) {
+        self.recall.vouch(highest);
+    }
+
+    /// Checks a height for which the mesh knows no header.
+    pub fn check_signing<B: Backend>(
+        &mut self,
+        now: Time,
+        mesh: &Mesh<B>,
+        height: Height,
+        may_leap: bool,
+    ) -> Result<(), PublishError> {
+        self.follow_roster(mesh);
+        mesh.synced(now).map_err(|reason| PublishError::NotReady(reason.into()))?;
+        self.readiness().map_err(PublishError::NotReady)?;
+        let previous = mesh.step_from(height);
+        if height > previous.plus(Node::MAX_STEP) && !may_leap {
+            Err(PublishError::Leap { previous })
+        } else if Some(height) <= mesh.newest_signed()
+            || mesh.is_closed(height)
+            || self.recall.is_used_up(height, &self.witnesses)
+        {
+            Err(PublishError::TooOld)
+        } else if !mesh.is_left_behind(height) {
+            Ok(())
+        } else if mesh.awaits_position() {
+            // Until the position is known, the later headers may be a runaway's.
+            Err(PublishError::NotReady(NotReady::NoPosition))
+        } else {
+            Err(PublishError::TooOld)
+        }
+    }
+
+    /// Starts to wait until enough other nodes have stored a block. It `is_new` if this very call has had it
+    /// signed. One [confirmation](Self::poll_confirmation) answers all the calls that were made meanwhile.
+    pub fn confirm<B: Backend>(
+        &mut self,
+        now: Time,
+        mesh: &mut Mesh<B>,
+        name: BlockName,
+        is_new: bool,
+    ) {
+        self.follow_roster(mesh);
+        self.receipts.confirm(now, mesh, &self.witnesses, (name, is_new));
+    }
+
+    /// The next wait that has ended, with enough copies or not.
+    pub fn poll_confirmation(&mut self) -> Option<Confirmation> {
+        self.receipts.poll_confirmation()
+    }
+
+    /// Sends a receipt to the producer of a block that the disk has synced, if that is a neighbour.
+    pub fn handle_stored<B: Backend>(&self, now: Time, mesh: &mut Mesh<B>, height: Height) {
+        if let Some(name) = held(mesh, height)
+            && let Some(producer) = mesh.header(height).map(|header| header.fields().producer)
+            && mesh.sources(now).any(|(neighbour, _)| neighbour == producer)
+        {
+            mesh.send_message(now, &producer, &Chain::receipt(name));
+        }
+    }
+
+    /// Ends the wait for a block whose copy here is damaged. Others can get it only if the client
+    /// puts it again, which it does once it has its answer.
+    pub fn handle_damaged<B: Backend>(&mut self, now: Time, mesh: &Mesh<B>, name: BlockName) {
+        self.receipts.handle_damaged(now, mesh, &self.witnesses, name);
+    }
+
+    /// Answers a producer's question from the `ledger`, or takes in a witness's answer.
+    pub fn handle_message<B: Backend>(
+        &mut self,
+        now: Time,
+        mesh: &mut Mesh<B>,
+        ledger: &Ledger,
+        message: &Message,
+    ) {
+        self.follow_roster(mesh);
+        let (from, witnesses) = (message.from, &self.witnesses);
+        match Said::parse(&message.bytes) {
+            Some(Said::Receipts(names)) => {
+                self.receipts.handle_receipts(now, mesh, witnesses, (from, names))
+            }
+            Some(Said::History(nonce, history)) => {
+                self.recall.handle_history(now, mesh, witnesses, (from, nonce, history))
+            }
+            Some(Said::ReceiptsRequest(names)) => {
+                let held: Vec<_> =
+                    names.iter().filter_map(|name| held(mesh, name.height)).collect();
+                if !held.is_empty() {
+                    mesh.reply(now, message, &Said::Receipts(held).to_vec());
+                }
+            }
+            Some(Said::HistoryRequest(nonce)) => {
+                let header = ledger.highest(&from).map_or(&[][..], |header| &header.signed);
+                let history = History { floor: ledger.floor(), runs: newest_runs(ledger), header };
+                mesh.reply(now, message, &Said::History(nonce, history).to_vec());
+            }
+            None => {}
+        }
+    }
+
+    /// Asks again what has not been answered, and ends the waits that are over.
+    pub fn handle_timeout<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>) {
+        self.follow_roster(mesh);
+        self.recall.handle_timeout(now, mesh, &self.witnesses);
+        self.receipts.handle_timeout(now, mesh, &self.witnesses);
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is next needed.
+    pub fn poll_timeout(&self) -> Time {
+        self.recall.poll_timeout(&self.witnesses).min(self.receipts.poll_timeout())
+    }
+
+    /// The message that says that its sender has this block synced.
+    pub fn receipt(name: BlockName) -> Vec<u8> {
+        Said::Receipts(vec![name]).to_vec()
+    }
+
+    fn follow_roster<B: Backend>(&mut self, mesh: &Mesh<B>) {
+        if !self.witnesses.are_of(mesh.config()) {
+            self.witnesses = Witnesses::new(mesh.config());
+        }
+    }
+}
+
+/// The one block at a height that this node gives receipts for. A rival that came by hash gets none.
+fn held<B: Backend>(mesh: &Mesh<B>, height: Height) -> Option<BlockName> {
+    mesh.header(height).map(|header| header.name()).filter(|&name| mesh.holds(name))
+}
+
+/// The newest runs of consecutive heights that are delivered and still kept.
+fn newest_runs(ledger: &Ledger) -> Vec<RangeInclusive<u64>> {
+    let mut runs = Vec::<RangeInclusive<u64>>::new();
+    for height in ledger.heights().rev() {
+        if let Some(run) = runs.last_mut().filter(|run| *run.start() == height + 1) {
+            *run = height..=*run.end();
+        } else if runs.len() < MAX_RUNS {
+            runs.push(height..=height);
+        } else {
+            break;
+        }
+    }
+    runs
+}

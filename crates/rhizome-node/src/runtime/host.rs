@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tracing::warn;
 
 use super::{Driver, Read, Shared};
-use crate::chain::{Confirmation, Receipts, check_signing};
+use crate::chain::{Chain, Confirmation};
 use crate::sans_io::{Priority, Request, Requests};
 use crate::store::Store;
 use crate::{BlockError, NotReady, PublishError};
@@ -22,37 +22,43 @@ pub type Verdict = watch::Receiver<Option<Confirmation>>;
 pub struct NodeHost {
     pub shared: Arc<Shared>,
     requests: Requests,
-    receipts: Receipts,
-    /// The callers who wait for copies, of as many heights as `receipts` waits for.
+    chain: Chain,
+    /// The callers who wait for copies, of as many heights as `chain` waits for.
     confirming: BTreeMap<Height, watch::Sender<Option<Confirmation>>>,
 }
 
 impl NodeHost {
-    pub fn new(shared: Arc<Shared>) -> Self {
-        let (requests, receipts, confirming) = Default::default();
-        Self { shared, requests, receipts, confirming }
+    pub fn new(shared: Arc<Shared>, chain: Chain) -> Self {
+        let (requests, confirming) = Default::default();
+        Self { shared, requests, chain, confirming }
     }
 
     pub fn store(&self) -> &Store {
         &self.shared.store
     }
 
-    /// Starts to wait until other nodes have stored the block at a height.
-    pub fn confirm(driver: &mut Driver, height: Height) -> Verdict {
-        driver.host.receipts.confirm(driver.now(), &mut driver.mesh, height);
-        driver.host.confirming.entry(height).or_default().subscribe()
+    /// See [`Chain::confirm`].
+    pub fn confirm(driver: &mut Driver, name: BlockName, is_new: bool) -> Verdict {
+        driver.host.chain.confirm(driver.now(), &mut driver.mesh, name, is_new);
+        driver.host.confirming.entry(name.height).or_default().subscribe()
+    }
+
+    /// See [`Chain::vouch`].
+    pub fn vouch(&mut self, highest: Height) {
+        warn!(highest = highest.0, "taking the operator's word for what this node has signed");
+        self.chain.vouch(highest);
     }
 
     /// The disk has synced a block, or has refused it.
     pub fn handle_stored(driver: &mut Driver, height: Height, stored: bool) {
         driver.handle_stored(height, stored);
-        driver.host.receipts.handle_stored(driver.now(), &mut driver.mesh, height);
+        driver.host.chain.handle_stored(driver.now(), &mut driver.mesh, height);
     }
 
     /// The disk has read a block, or has found it missing or damaged.
     pub fn handle_loaded(driver: &mut Driver, name: BlockName, block: Option<Block>) {
         if block.is_none() {
-            driver.host.receipts.handle_damaged(&driver.mesh, name);
+            driver.host.chain.handle_damaged(driver.now(), &driver.mesh, name);
         }
         driver.mesh.handle_loaded(driver.now(), name, block);
     }
@@ -89,7 +95,7 @@ impl NodeHost {
     }
 
     fn answer_callers(&mut self) {
-        while let Some(ended) = self.receipts.poll_confirmation() {
+        while let Some(ended) = self.chain.poll_confirmation() {
             let Confirmation { height, copies, needed, .. } = ended;
             if !ended.is_safe() {
                 warn!(
@@ -106,8 +112,8 @@ impl NodeHost {
 
 impl Host for NodeHost {
     fn handle_event(&mut self, now: Time, mesh: &mut Mesh, event: Event) {
-        if let Event::Message { from, bytes } = event {
-            self.receipts.handle_message(now, mesh, from, &bytes);
+        if let Event::Message(message) = event {
+            self.chain.handle_message(now, mesh, &self.shared.store.ledger(), &message);
             self.answer_callers();
         } else if let Some(request) = self.requests.for_event(event, Bytes::len) {
             self.submit(request);
@@ -139,7 +145,7 @@ impl Host for NodeHost {
         mesh: &Mesh,
         call: &Publish,
     ) -> Result<(), PublishError> {
-        check_signing(now, mesh, call.height, call.may_leap)
+        self.chain.check_signing(now, mesh, call.height, call.may_leap)
     }
 
     fn handle_accepted(&mut self, height: Height, bytes: Bytes) {
@@ -148,16 +154,18 @@ impl Host for NodeHost {
     }
 
     fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh) {
-        self.receipts.handle_timeout(now, mesh);
+        self.chain.handle_timeout(now, mesh);
         self.answer_callers();
     }
 
     fn poll_timeout(&self) -> Time {
-        self.receipts.poll_timeout()
+        self.chain.poll_timeout()
     }
 
     fn readiness(&self) -> Result<(), NotReady> {
-        self.shared.trouble().map_or(Ok(()), |error| Err(NotReady::Disk(error)))
+        self.shared
+            .trouble()
+            .map_or_else(|| self.chain.readiness(), |error| Err(NotReady::Disk(error)))
     }
 }
 

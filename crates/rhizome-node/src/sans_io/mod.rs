@@ -8,8 +8,8 @@ use std::time::Duration;
 
 pub use self::batches::Batch;
 pub use self::requests::{Note, Priority, Request, Requests, Write};
-pub use crate::chain::{Confirmation, Receipts, check_signing};
-pub use crate::store::{Fact, Found, Header, Ledger, RECORDS_KEPT};
+pub use crate::chain::{Chain, Confirmation, Quorums};
+pub use crate::store::{Fact, Found, Header, Ledger};
 
 /// After a start every block is read once, newest first, so that damage is repaired while neighbours
 /// still have the block. At this pace that takes about a hundredth of a core.

@@ -17,7 +17,7 @@ const CHECKSUM: usize = 16;
 /// Room for the part of a record whose length varies: a signed header or a reason.
 const TAIL: usize = 384;
 
-/// What the store knows about a block. It never looks inside the signed header.
+/// What the store knows about a block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
     pub height: u64,
@@ -80,6 +80,11 @@ pub struct Record {
 impl Header {
     pub fn name(&self) -> BlockName {
         BlockName { height: Height(self.height), hash: self.hash }
+    }
+
+    /// Who signed the header.
+    pub fn producer(&self) -> Option<PublicKey> {
+        SignedHeader::producer_of(&self.signed)
     }
 
     pub fn fits_a_record(&self) -> bool {

@@ -1,5 +1,6 @@
 //! One entry of a roster.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use ed25519_dalek::VerifyingKey;
@@ -34,6 +35,10 @@ pub struct Member {
     /// The last height that this producer may sign. Ending its term here, rather than removing its
     /// entry, keeps its earlier blocks valid.
     pub last_height: Option<u64>,
+    /// The members that confirm this producer's blocks, and that it asks after a start. If there are
+    /// none, the producer [draws them](super::Roster::witnesses) from all public members.
+    #[serde(default)]
+    pub witnesses: Vec<PublicKey>,
 }
 
 /// What the roster makes of a key.
@@ -82,9 +87,18 @@ pub enum MemberFault {
     /// The term is empty, or is a relay's.
     #[error("`first_height` and `last_height` are for producers, and must be in that order")]
     Term,
+    /// The list of witnesses is a relay's, is too long, or has a key twice or the member's own.
+    #[error(
+        "`witnesses` are for producers, and must be at most {} other keys, each once",
+        Member::MAX_WITNESSES
+    )]
+    Witnesses,
 }
 
 impl Member {
+    /// The most witnesses that a producer has.
+    pub const MAX_WITNESSES: usize = 64;
+
     /// The entry of a node that only relays.
     pub fn relay(identity: &Identity, address: impl Into<MemberAddress>) -> Self {
         Self { address: address.into(), ..Self::of_keys(identity.key(), identity.link_key()) }
@@ -99,6 +113,7 @@ impl Member {
             generators: Vec::new(),
             first_height: None,
             last_height: None,
+            witnesses: Vec::new(),
         }
     }
 
@@ -131,6 +146,11 @@ impl Member {
         for (name, height) in [("first", self.first_height), ("last", self.last_height)] {
             text.extend(height.map(|height| format!("{name}_height = {height}\n")));
         }
+        if !self.witnesses.is_empty() {
+            let keys: Vec<_> =
+                self.witnesses.iter().map(|key| format!("    \"{key}\",\n")).collect();
+            text += &format!("witnesses = [\n{}]\n", keys.concat());
+        }
         text
     }
 
@@ -154,6 +174,11 @@ impl Member {
         }
         if self.has_term() && !self.is_in_office(self.first_height.unwrap_or(1)) {
             return Err(MemberFault::Term);
+        }
+        let distinct: BTreeSet<_> = self.witnesses.iter().filter(|&&key| key != self.key).collect();
+        let most = if self.producer { Self::MAX_WITNESSES } else { 0 };
+        if distinct.len() < self.witnesses.len() || distinct.len() > most {
+            return Err(MemberFault::Witnesses);
         }
         if !VerifyingKey::from_bytes(&self.key).is_ok_and(|key| !key.is_weak()) {
             return Err(MemberFault::Key);

@@ -114,7 +114,12 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
         );
     }
     if is_producer && config.publish_copies == 0 && config.roster.len() > 1 {
-        warnings.push("with `publish_copies = 0`, a lost disk could lose a confirmed block".into());
+        warnings.push("with `publish_copies = 0`, a lost disk could lose a confirmed block, and confirm its height again".into());
+    }
+    for key in config.roster.witnesses(&config.identity) {
+        if config.roster.find(&key).is_none() {
+            warnings.push(format!("the witness {key} is not a member, and so counts as down"));
+        }
     }
     Ok(warnings)
 }

@@ -1,0 +1,348 @@
+//! Messages between hosts, such as a producer's questions to its witnesses.
+//!
+//! A message to a neighbour is a frame on the link. A producer reaches any other public member with a
+//! [direct datagram](DirectKey), which may have one reply. A hidden producer sends nothing except on its
+//! links, so its sentries forward its datagrams, which they cannot read.
+//!
+//! Invariant: a direct request gets at most one reply, which is no larger. Requests that anyone could have
+//! replayed share one small ration, and cannot use up that of their sender.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rhizome_link::{Addresses, Budget, DirectHead, DirectKey, PeerId, Time};
+use rhizome_overlay::{PublicKey, Standing};
+
+use crate::config::Config;
+use crate::event::{Message, ReplyPath};
+use crate::neighbourhood::Neighbourhood;
+use crate::uplink::Uplink;
+use crate::wire::Frame;
+
+/// The longest direct datagram. A frame with one inside fits the smallest MTU.
+const MAX_DIRECT_LEN: usize = 1024;
+/// The most datagrams that wait for the socket. More are dropped, as the network might have.
+const MAX_QUEUED: usize = 512;
+/// How many forwarded requests a sentry remembers: those of a second, at its ration.
+const MAX_FORWARDED: usize = 4096;
+
+/// What this node keeps for one member that it exchanges messages with.
+struct Correspondent {
+    /// The member's link key when the direct key was derived, and that key.
+    key: Option<([u8; 32], Option<DirectKey>)>,
+    /// The highest number of an authentic request from the member.
+    newest: u64,
+    messages: Budget,
+    /// How many requests for the member this node has given to its sentries, who take turns.
+    forwarded: usize,
+}
+
+impl Default for Correspondent {
+    fn default() -> Self {
+        Correspondent { key: None, newest: 0, messages: Budget::per_second(500, 200), forwarded: 0 }
+    }
+}
+
+pub(crate) struct Messages {
+    correspondents: BTreeMap<PeerId, Correspondent>,
+    /// The number of this node's last request. It follows the time of day in microseconds, so it rises across restarts.
+    number: u64,
+    /// For requests that are no newer than an earlier one: they are replayed or overtaken, or their sender's
+    /// clock has stepped back.
+    stale: Budget,
+    forwards: Budget,
+    /// The tickets of the requests that this node has forwarded, oldest first, until their replies come.
+    tickets: VecDeque<u64>,
+    outbox: VecDeque<(SocketAddr, Vec<u8>)>,
+}
+
+impl Default for Messages {
+    fn default() -> Self {
+        Messages {
+            correspondents: BTreeMap::new(),
+            number: 0,
+            stale: Budget::per_second(200, 64),
+            forwards: Budget::per_second(MAX_FORWARDED as u32, 256),
+            tickets: VecDeque::new(),
+            outbox: VecDeque::new(),
+        }
+    }
+}
+
+impl Messages {
+    pub fn handle_clock(&mut self, unix_time: Duration) {
+        self.number = self.number.max(unix_time.as_micros() as u64);
+    }
+
+    /// Sends a message to a member that is at these `addresses`, by the shortest way.
+    pub fn send(
+        &mut self,
+        now: Time,
+        (to, addresses): (PeerId, Addresses),
+        bytes: &[u8],
+        config: &Config,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) {
+        let (roster, neighbours) = (&config.roster, &around.neighbours);
+        let is_public = |peer| roster.standing(peer) == Standing::Public;
+        if let Some(slot) = neighbours.slot_of(to) {
+            if uplink.allow_reply(now, slot) {
+                uplink.queue_control(to, &Frame::Message(bytes));
+            }
+        } else if is_public(to) && is_public(around.me) {
+            for address in addresses.iter() {
+                if let Some(request) = self.request(to, bytes, config) {
+                    self.queue(address, request);
+                }
+            }
+        } else if is_public(to) {
+            let sentries = neighbours.sources().filter(|(_, sentry)| is_public(sentry.id));
+            let turn = &mut self.correspondents.entry(to).or_default().forwarded;
+            *turn = turn.wrapping_add(1);
+            let sentry = sentries.clone().nth(*turn % sentries.count().max(1));
+            if let Some((_, sentry)) = sentry
+                && let Some(request) = self.request(to, bytes, config)
+            {
+                uplink.queue_control(sentry.id, &Frame::Forward(&request));
+            }
+        }
+    }
+
+    /// Answers a message the way that it came.
+    pub fn reply(
+        &mut self,
+        now: Time,
+        message: &Message,
+        bytes: &[u8],
+        config: &Config,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) {
+        let Some(peer) = config.roster.id(&message.from) else { return };
+        match message.path {
+            ReplyPath::Link if around.neighbours.slot_of(peer).is_some() => {
+                self.send(now, (peer, Addresses::default()), bytes, config, around, uplink)
+            }
+            ReplyPath::Direct { address, ticket } if bytes.len() <= message.bytes.len() => {
+                let (to, from) = (message.from.0, config.identity.key().0);
+                let head = DirectHead { is_reply: true, to, from, number: ticket };
+                if let Some(reply) = self.key(peer, config).map(|key| key.seal(head, bytes)) {
+                    self.queue(address, reply);
+                }
+            }
+            ReplyPath::Link | ReplyPath::Direct { .. } | ReplyPath::None => {}
+        }
+    }
+
+    /// Takes in a neighbour's message, if its ration allows.
+    pub fn handle_frame(
+        &mut self,
+        now: Time,
+        from: PeerId,
+        bytes: &[u8],
+        config: &Config,
+    ) -> Option<Message> {
+        self.correspondents.entry(from).or_default().messages.take(now).then(|| Message {
+            from: config.roster.member(from).key,
+            bytes: Bytes::copy_from_slice(bytes),
+            path: ReplyPath::Link,
+        })
+    }
+
+    /// Takes in a direct datagram from the socket. A reply to a request that this node has forwarded
+    /// goes on to the hidden producer.
+    pub fn handle_datagram(
+        &mut self,
+        now: Time,
+        (source, head, datagram): (SocketAddr, DirectHead, &[u8]),
+        config: &Config,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) -> Option<Message> {
+        let (roster, to) = (&config.roster, config.roster.find(&PublicKey(head.to))?);
+        if roster.standing(around.me) != Standing::Public || datagram.len() > MAX_DIRECT_LEN {
+            return None;
+        } else if to != around.me {
+            around.neighbours.slot_of(to).filter(|_| roster.standing(to) == Standing::Hidden)?;
+            let at = self.tickets.iter().rposition(|&ticket| ticket == head.number)?;
+            self.tickets.remove(at);
+            uplink.queue_control(to, &Frame::Forward(datagram));
+            return None;
+        }
+        let (sender, bytes) = self.open(head, datagram, config, around)?;
+        let from = PublicKey(head.from);
+        let sender = self.correspondents.entry(sender).or_default();
+        if head.is_reply {
+            return Some(Message { from, bytes, path: ReplyPath::None });
+        }
+        let ration =
+            if head.number > sender.newest { &mut sender.messages } else { &mut self.stale };
+        sender.newest = sender.newest.max(head.number);
+        let path = ReplyPath::Direct { address: source, ticket: DirectHead::ticket(datagram) };
+        ration.take(now).then_some(Message { from, bytes, path })
+    }
+
+    /// Takes in a direct datagram from a neighbour: a reply that a sentry hands to this node, or a hidden
+    /// producer's request, which goes on to the addresses that `locate` gives.
+    pub fn handle_forward(
+        &mut self,
+        now: Time,
+        (from, datagram): (PeerId, &[u8]),
+        locate: impl FnOnce(PeerId) -> Addresses,
+        config: &Config,
+        around: &Neighbourhood,
+    ) -> Option<Message> {
+        let (roster, head) = (&config.roster, DirectHead::parse(datagram)?);
+        let to = roster.find(&PublicKey(head.to))?;
+        if head.is_reply && to == around.me {
+            let (_, bytes) = self.open(head, datagram, config, around)?;
+            return Some(Message { from: PublicKey(head.from), bytes, path: ReplyPath::None });
+        }
+        let (sender, standings) = (roster.member(from), [from, around.me, to]);
+        if standings.map(|peer| roster.standing(peer))
+            == [Standing::Hidden, Standing::Public, Standing::Public]
+            && sender.producer
+            && (head.is_reply, head.from) == (false, sender.key.0)
+            && self.forwards.take(now)
+        {
+            if self.tickets.len() == MAX_FORWARDED {
+                self.tickets.pop_front();
+            }
+            self.tickets.push_back(DirectHead::ticket(datagram));
+            locate(to).iter().for_each(|address| self.queue(address, datagram.to_vec()));
+        }
+        None
+    }
+
+    /// Appends the next direct datagram, and says where to send it.
+    pub fn poll_transmit(&mut self, out: &mut Vec<u8>) -> Option<SocketAddr> {
+        let (to, datagram) = self.outbox.pop_front()?;
+        out.extend_from_slice(&datagram);
+        Some(to)
+    }
+
+    /// The sender and payload of a datagram for this node. Only producers ask, so only they get replies.
+    fn open(
+        &mut self,
+        head: DirectHead,
+        datagram: &[u8],
+        config: &Config,
+        around: &Neighbourhood,
+    ) -> Option<(PeerId, Bytes)> {
+        let sender = config.roster.find(&PublicKey(head.from))?;
+        let is_expected = if head.is_reply {
+            self.correspondents.get(&sender).is_some_and(|known| known.key.is_some())
+        } else {
+            config.roster.member(sender).producer
+        };
+        if !is_expected || sender == around.me || around.scores.is_cut_off(sender) {
+            return None;
+        }
+        Some((sender, self.key(sender, config)?.open(datagram)?.into()))
+    }
+
+    fn request(&mut self, to: PeerId, bytes: &[u8], config: &Config) -> Option<Vec<u8>> {
+        self.number += 1;
+        let (addressee, from) = (config.roster.member(to).key.0, config.identity.key().0);
+        let head = DirectHead { is_reply: false, to: addressee, from, number: self.number };
+        Some(self.key(to, config)?.seal(head, bytes))
+    }
+
+    /// The key is derived once for each link key, so forged datagrams cost no curve arithmetic beyond that.
+    fn key(&mut self, peer: PeerId, config: &Config) -> Option<&DirectKey> {
+        let link_key = config.roster.member(peer).link_key;
+        let known = &mut self.correspondents.entry(peer).or_default().key;
+        known.take_if(|(derived_for, _)| *derived_for != link_key);
+        let (_, key) = known.get_or_insert_with(|| {
+            let (secret, network) = (config.identity.link_secret(), config.roster.network_id());
+            (link_key, DirectKey::agree(&secret, &link_key, &network))
+        });
+        key.as_ref()
+    }
+
+    fn queue(&mut self, to: SocketAddr, datagram: Vec<u8>) {
+        if self.outbox.len() < MAX_QUEUED {
+            self.outbox.push_back((to, datagram));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{ME, PRODUCER, at, config, identity, neighbourhood};
+
+    const SOURCE: SocketAddr =
+        SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::BROADCAST), 9);
+
+    fn request(sender: &mut Messages, from: PeerId) -> Vec<u8> {
+        sender.request(ME, &[7; 40], &config(from)).unwrap()
+    }
+
+    /// How many of these datagrams a witness takes, if they all come at once.
+    fn taken(witness: &mut Messages, datagrams: &[Vec<u8>]) -> Vec<Message> {
+        let (config, around, mut uplink) = (config(ME), neighbourhood(ME, &[]), Uplink::new(1));
+        let handle = |datagram: &Vec<u8>| {
+            let head = DirectHead::parse(datagram)?;
+            witness.handle_datagram(
+                at(9000),
+                (SOURCE, head, datagram),
+                &config,
+                &around,
+                &mut uplink,
+            )
+        };
+        datagrams.iter().filter_map(handle).collect()
+    }
+
+    #[test]
+    fn only_a_producers_own_request_is_taken() {
+        let genuine = request(&mut Messages::default(), PRODUCER);
+        let of_a_relay = request(&mut Messages::default(), PeerId(2));
+        let mut in_its_name = of_a_relay.clone();
+        in_its_name[33..65].copy_from_slice(&identity(PRODUCER).key().0);
+        let messages = taken(&mut Messages::default(), &[of_a_relay, in_its_name, genuine]);
+        assert_eq!(
+            Vec::from_iter(messages.iter().map(|message| message.from)),
+            [identity(PRODUCER).key()]
+        );
+    }
+
+    #[test]
+    fn a_reply_goes_to_the_source_and_is_never_larger_than_the_request() {
+        let (mut witness, request) =
+            (Messages::default(), request(&mut Messages::default(), PRODUCER));
+        let message = taken(&mut witness, std::slice::from_ref(&request)).remove(0);
+        let (config, around, mut uplink) = (config(ME), neighbourhood(ME, &[]), Uplink::new(1));
+        let replies = [41, 40].map(|len| {
+            let mut out = Vec::new();
+            witness.reply(at(9000), &message, &vec![0; len], &config, &around, &mut uplink);
+            witness.poll_transmit(&mut out).map(|to| (to, out.len()))
+        });
+        assert_eq!(replies, [None, Some((SOURCE, request.len()))]);
+    }
+
+    #[test]
+    fn replays_use_up_a_small_ration_and_not_that_of_the_producer() {
+        let (mut witness, mut producer) = (Messages::default(), Messages::default());
+        assert_eq!(
+            taken(&mut witness, &vec![request(&mut producer, PRODUCER); 1000]).len(),
+            1 + 64
+        );
+        let config = config(PRODUCER);
+        let fresh = Vec::from_iter((0..1000).filter_map(|_| producer.request(ME, &[], &config)));
+        assert_eq!(taken(&mut witness, &fresh).len(), 200 - 1);
+    }
+
+    #[test]
+    fn a_node_forwards_nothing_for_a_public_neighbour() {
+        let (mut relay, request) =
+            (Messages::default(), request(&mut Messages::default(), PRODUCER));
+        let (config, around) = (config(PeerId(2)), neighbourhood(PeerId(2), &[]));
+        relay.handle_forward(at(0), (PRODUCER, &request), |_| SOURCE.into(), &config, &around);
+        assert_eq!(relay.poll_transmit(&mut Vec::new()), None);
+    }
+}

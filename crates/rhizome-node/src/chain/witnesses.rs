@@ -1,0 +1,102 @@
+//! Who confirms a producer's blocks, who is asked after its start, and how many of each it takes.
+//!
+//! These are Byzantine quorums (Malkhi and Reiter, 1998) for data that is signed: any `confirm` and any
+//! `ask` of the witnesses have more than `faults` in common. A *fault* is a witness that lies, loses
+//! its disk, joins or leaves, at any time since a block was signed.
+
+use std::sync::Arc;
+
+use rhizome_mesh::{Config, PublicKey, Roster, Standing};
+
+/// With more, the quorums of 64 witnesses would be so large that a tenth of them being down could stop a
+/// producer.
+const MAX_FAULTS: usize = 15;
+
+/// The thresholds for some number of witnesses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Quorums {
+    /// How many witnesses must have stored a block before it is confirmed.
+    pub confirm: usize,
+    /// How many must have answered after a start before anything is signed.
+    pub ask: usize,
+    /// How many faulty witnesses a confirmation survives, together with the loss of the producer's disk.
+    pub faults: usize,
+}
+
+impl Quorums {
+    /// The quorums of so many witnesses. If the two differ, `ask` is the larger, since starts are rare.
+    pub fn of(witnesses: usize) -> Quorums {
+        let faults = (witnesses.saturating_sub(1) / 3).min(MAX_FAULTS);
+        let both = if witnesses == 0 { 0 } else { witnesses + faults + 1 };
+        Quorums { confirm: both / 2, ask: both.div_ceil(2), faults }
+    }
+}
+
+/// This node's witnesses under one roster. A relay has none.
+pub(super) struct Witnesses {
+    roster: Arc<Roster>,
+    keys: Vec<PublicKey>,
+}
+
+impl Witnesses {
+    pub fn new(config: &Config) -> Witnesses {
+        let Config { roster, identity, pins, publish_copies, .. } = config;
+        let is_producer = roster.find(&identity.key()).is_some_and(|me| roster.member(me).producer);
+        let mut keys = Vec::new();
+        if is_producer && *publish_copies > 0 {
+            keys = roster.witnesses(identity);
+            if keys.is_empty() {
+                // All other members are hidden, so only pins can reach them.
+                let pinned = pins.iter().map(|pin| pin.key);
+                keys.extend(pinned.filter(|key| roster.standing_of(key) != Standing::Follower));
+            }
+        }
+        Witnesses { roster: Arc::clone(roster), keys }
+    }
+
+    /// Whether these are the witnesses of `config`. Any change of the pins makes a new roster too.
+    pub fn are_of(&self, config: &Config) -> bool {
+        Arc::ptr_eq(&self.roster, &config.roster)
+    }
+
+    pub fn keys(&self) -> &[PublicKey] {
+        &self.keys
+    }
+
+    pub fn quorums(&self) -> Quorums {
+        Quorums::of(self.keys.len())
+    }
+
+    /// How many of these members are witnesses.
+    pub fn count<'a>(&self, members: impl Iterator<Item = &'a PublicKey>) -> usize {
+        members.filter(|member| self.keys.contains(member)).count()
+    }
+
+    /// Whether too few witnesses are left to confirm a block if these members cannot take it.
+    pub fn is_ruled_out<'a>(&self, members: impl Iterator<Item = &'a PublicKey>) -> bool {
+        self.keys.len() - self.count(members) < self.quorums().confirm
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quorums_meet_in_more_witnesses_than_may_be_faulty_and_need_none_of_those() {
+        for witnesses in 1..=64 {
+            let Quorums { confirm, ask, faults } = Quorums::of(witnesses);
+            assert!(confirm + ask > witnesses + faults && confirm > faults, "{witnesses}");
+            assert!(confirm <= ask && ask <= witnesses - faults, "{witnesses}");
+        }
+    }
+
+    #[test]
+    fn the_quorums_are_those_of_the_documents() {
+        let rows = [0, 1, 2, 3, 4, 11, 64].map(Quorums::of);
+        assert_eq!(
+            rows.map(|row| (row.confirm, row.ask, row.faults)),
+            [(0, 0, 0), (1, 1, 0), (1, 2, 0), (2, 2, 0), (3, 3, 1), (7, 8, 3), (40, 40, 15)]
+        );
+    }
+}
