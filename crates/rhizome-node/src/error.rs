@@ -31,6 +31,9 @@ pub enum BlockError {
     /// The node cannot yet say whether there is such a block.
     #[error("cannot tell yet whether there is such a block: {0}")]
     NotReady(NotReady),
+    /// The block has been delivered, but this read of its file failed. The next may succeed.
+    #[error("cannot read this block just now: {0}")]
+    Disk(String),
     /// The height is below the watermark. This is final.
     #[error("this height is no longer kept{}", oldest.map(|oldest| format!("; the oldest held is {oldest}")).unwrap_or_default())]
     TooOld {

@@ -215,15 +215,11 @@ impl Store {
     /// pruned height. This one delivers it, so that the checker finds out a mesh that offers one.
     fn deliver(&mut self, block: Arc<Block>) -> bool {
         let header = Header::from(&block.header);
-        if self.ledger.rival(header.name()).is_some() {
-            self.deliver_rival(block);
-            return true;
-        }
         let Ok(is_new) = self.ledger.check_delivery(&header) else { return false };
         self.signed.remove(&header.height);
         self.blocks.insert(header.name(), (block, Health::Sound));
         if is_new {
-            self.append(node::Fact::Delivered(header));
+            self.append(self.ledger.delivery(header));
         }
         true
     }

@@ -89,6 +89,7 @@ impl From<BlockError> for Refusal {
             }
             BlockError::Fetching => refusal(StatusCode::SERVICE_UNAVAILABLE, "fetching"),
             BlockError::NotReady(_) => refusal(StatusCode::SERVICE_UNAVAILABLE, "not_ready"),
+            BlockError::Disk(_) => refusal(StatusCode::SERVICE_UNAVAILABLE, "disk"),
             BlockError::Stopped(stopped) => (*stopped).into(),
         }
     }

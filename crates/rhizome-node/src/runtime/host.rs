@@ -10,7 +10,9 @@ use rhizome_transport::{Holdings, Host, Mesh, Publish};
 use tokio::sync::watch;
 use tracing::warn;
 
-use super::{Driver, Read, Shared};
+use super::checks::Checks;
+use super::own_copies::OwnCopies;
+use super::{Driver, Shared};
 use crate::chain::{Confirmation, Receipts, check_signing};
 use crate::sans_io::{Priority, Request, Requests};
 use crate::store::Store;
@@ -21,6 +23,8 @@ pub type Verdict = watch::Receiver<Option<Confirmation>>;
 
 pub struct NodeHost {
     pub shared: Arc<Shared>,
+    pub own_copies: OwnCopies,
+    checks: Checks,
     requests: Requests,
     receipts: Receipts,
     /// The callers who wait for copies, of as many heights as `receipts` waits for.
@@ -29,8 +33,9 @@ pub struct NodeHost {
 
 impl NodeHost {
     pub fn new(shared: Arc<Shared>) -> Self {
+        let (own_copies, checks) = Default::default();
         let (requests, receipts, confirming) = Default::default();
-        Self { shared, requests, receipts, confirming }
+        Self { shared, own_copies, checks, requests, receipts, confirming }
     }
 
     pub fn store(&self) -> &Store {
@@ -84,7 +89,7 @@ impl NodeHost {
         match request {
             Request::Write(Priority::Live, write) => shared.live.push(shared, write),
             Request::Write(Priority::CatchUp, write) => shared.catch_up.push(shared, write),
-            Request::Load { name } => shared.reads.push(Read::ForMesh { name }),
+            Request::Load { name } => shared.reader.load(name),
         }
     }
 
@@ -107,7 +112,9 @@ impl NodeHost {
 impl Host for NodeHost {
     fn handle_event(&mut self, now: Time, mesh: &mut Mesh, event: Event) {
         if let Event::Message { from, bytes } = event {
-            self.receipts.handle_message(now, mesh, from, &bytes);
+            if Receipts::requested(&bytes).is_none_or(|name| self.shared.vouches_for(name)) {
+                self.receipts.handle_message(now, mesh, from, &bytes);
+            }
             self.answer_callers();
         } else if let Some(request) = self.requests.for_event(event, Bytes::len) {
             self.submit(request);
@@ -115,9 +122,9 @@ impl Host for NodeHost {
     }
 
     fn holdings(&self) -> Holdings {
-        let Shared { store, reads, live, catch_up, .. } = &*self.shared;
+        let Shared { store, reader, live, catch_up, .. } = &*self.shared;
         // Each of these takes a lock of its own, so none is called while the ledger's is held.
-        let (damaged, reads_waiting) = (store.damaged(), reads.len());
+        let (damaged, reads_waiting) = (store.damaged(), reader.waiting());
         let (live_bytes_waiting, catch_up_bytes_waiting) =
             (live.waiting_bytes(), catch_up.waiting_bytes());
         let ledger = store.ledger();
@@ -148,6 +155,8 @@ impl Host for NodeHost {
     }
 
     fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh) {
+        self.checks.handle_timeout(now, mesh, &self.shared);
+        self.own_copies.handle_timeout(now, &self.shared);
         self.receipts.handle_timeout(now, mesh);
         self.answer_callers();
     }
@@ -164,7 +173,7 @@ impl Host for NodeHost {
 /// The transport has stopped, so the threads that serve it should.
 impl Drop for NodeHost {
     fn drop(&mut self) {
-        self.shared.reads.close(|_| false);
+        self.shared.reader.close();
         self.shared.live.close();
         self.shared.catch_up.close();
         self.shared.notes.close();

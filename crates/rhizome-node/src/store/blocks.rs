@@ -78,14 +78,21 @@ impl Draft {
         self.append(missing).map(drop)
     }
 
-    /// Follows [`Self::complete`].
-    pub fn write_trailer(&self, header: &Header, manifests: &[Bytes]) -> io::Result<()> {
+    /// Completes the file, adds the trailer, and syncs all of it.
+    pub fn finish(
+        &mut self,
+        header: &Header,
+        chunks: &[Bytes],
+        manifests: &[Bytes],
+    ) -> io::Result<()> {
+        self.complete(chunks)?;
         let mut body = Vec::new();
         put_counted(&mut body, &self.places());
         manifests.iter().for_each(|manifest| put_counted(&mut body, manifest));
         let mut trailer = checksum(header, &body).as_bytes().to_vec();
         put_counted(&mut trailer, &body);
-        self.file.write_at(header.size, &trailer)
+        self.file.write_at(header.size, &trailer)?;
+        self.sync()
     }
 
     /// Makes the file and its name durable. Only one sync reports a failed write, so the early one

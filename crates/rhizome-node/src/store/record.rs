@@ -38,6 +38,8 @@ pub enum Fact {
     Delivered(Header),
     /// A block that was delivered because it was asked for by hash, beside whatever block the height has.
     Rival(Header),
+    /// A rival has become its height's own block. This is no second delivery.
+    Promoted(Header),
     /// Two blocks have been signed for this height.
     Disputed {
         height: u64,
@@ -120,6 +122,7 @@ impl Record {
                 slot.put_u64_le(*to);
             }
             Fact::Rival(header) => put_header(&mut slot, 10, header),
+            Fact::Promoted(header) => put_header(&mut slot, 12, header),
             Fact::Disputed { height, hashes } => {
                 slot.put_u8(11);
                 slot.put_u64_le(*height);
@@ -171,6 +174,7 @@ impl Record {
                 height: number(body)?,
                 hashes: [array(body)?.into(), array(body)?.into()],
             },
+            12 => Fact::Promoted(header(body)?),
             5 => Fact::Lifted { key: array(body)?.into() },
             // Kind 6 is taken: 0.2.0 wrote it for heights that it called skipped.
             7 => Fact::Pruned { height: number(body)? },

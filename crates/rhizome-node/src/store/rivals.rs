@@ -1,6 +1,7 @@
 //! Blocks that were delivered because a client asked for them by hash, beside their heights' own.
 //!
-//! Rivals come whole and seldom, so they need no drafts. Each is kept for as long as its height is.
+//! Rivals come whole and seldom, so they need no drafts. Each is kept for as long as its height is,
+//! or until it is *promoted*: [`Store::deliver`] then stores it like any other block.
 
 use std::io;
 use std::sync::atomic::Ordering;
@@ -31,43 +32,40 @@ impl Store {
         chunks: &[Bytes],
         manifests: &[Bytes],
     ) -> io::Result<()> {
-        self.drafts.with(header.height, |_| self.store_rival(header, chunks, manifests))
-    }
-
-    /// The same, for a caller that has the height to itself.
-    pub(super) fn store_rival(
-        &self,
-        header: &Header,
-        chunks: &[Bytes],
-        manifests: &[Bytes],
-    ) -> io::Result<()> {
-        let (name, mut files) = (header.name(), self.rival_files.lock());
-        let is_known = self.ledger().rival(name) == Some(header);
-        if !(self.ledger().admits_rival(header) || (is_known && self.read_named(name).is_err())) {
-            return Ok(());
-        }
-        // A record whose sync failed may be durable all the same, and may rely on the file.
-        self.make_room(&mut self.log.lock())?;
-        files.insert(name);
-        let mut draft = Draft::create(&self.disk, &file_name(name))?;
-        draft.complete(chunks)?;
-        draft.write_trailer(header, manifests)?;
-        draft.sync()?;
-        self.commit(|staged| {
-            if staged.ledger().admits_rival(header) {
-                staged.push(Fact::Rival(header.clone()));
+        self.drafts.with(header.height, |_| {
+            let (name, mut files) = (header.name(), self.rival_files.lock());
+            let is_known = self.ledger().rival(name) == Some(header);
+            if is_known && self.read_named(name).is_err() {
+                return self.repair(&file_name(name), header, chunks, manifests);
             }
+            if !self.ledger().admits_rival(header) {
+                return Ok(());
+            }
+            // A record whose sync failed may be durable all the same, and may rely on the file.
+            self.make_room(&mut self.log.lock())?;
+            files.insert(name);
+            Draft::create(&self.disk, &file_name(name))?.finish(header, chunks, manifests)?;
+            self.commit(|staged| {
+                if staged.ledger().admits_rival(header) {
+                    staged.push(Fact::Rival(header.clone()));
+                }
+            })
         })
     }
 
     /// One particular block's header, bytes and manifests, checked against their hashes.
     pub fn read_named(&self, name: BlockName) -> Result<(Header, Bytes, Vec<Bytes>), ReadError> {
-        let header = self.ledger().find(name).cloned().ok_or(ReadError::NotHeld)?;
-        if self.ledger().rival(name).is_none() {
-            return self.read(name.height.0);
+        let rival = self.ledger().rival(name).cloned();
+        if let Some(header) = rival {
+            match blocks::read(&*self.disk, &file_name(name), &header) {
+                Ok((bytes, manifests)) => return Ok((header, bytes, manifests)),
+                Err(error) if self.ledger().rival(name).is_some() => return Err(error.into()),
+                // The block has been promoted or pruned meanwhile.
+                Err(_) => {}
+            }
         }
-        let read = blocks::read(&*self.disk, &file_name(name), &header);
-        read.map(|(bytes, manifests)| (header, bytes, manifests)).map_err(|_| ReadError::Damaged)
+        self.ledger().find(name).ok_or(ReadError::NotHeld)?;
+        self.read(name.height.0)
     }
 
     /// Removes the files that no record relies on. If one is being written, the next call does it.

@@ -1,0 +1,56 @@
+//! The reads that nobody asks for, which keep the mesh's table in line with the disk.
+//!
+//! Each round reads one block that has not been read since the start, and one that the mesh lacks although
+//! the log has it. That is a block whose last read failed, or a rival whose header has been listed since.
+
+use rhizome_mesh::{Height, SignedHeader, Time};
+use rhizome_transport::Mesh;
+
+use super::Shared;
+use crate::sans_io::CHECK_A_BLOCK_EVERY;
+use crate::store::{Condition, Header};
+
+#[derive(Default)]
+pub struct Checks {
+    next_at: Time,
+    /// The height that was tried again last. The blocks take turns, newest first.
+    retried: u64,
+}
+
+impl Checks {
+    pub fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh, shared: &Shared) {
+        if now < self.next_at {
+            return;
+        }
+        self.next_at = now + CHECK_A_BLOCK_EVERY;
+        let Shared { store, reader, .. } = shared;
+        if let Some(name) = store.newest_unread() {
+            reader.check(name);
+        }
+
+        let ledger = store.ledger();
+        let rivals = ledger.rivals().filter(|rival| ledger.delivered(rival.height).is_none());
+        let rivals: Vec<_> = rivals.cloned().collect();
+        let is_lacking = |header: &&Header| {
+            let height = Height(header.height);
+            mesh.is_fetching(height)
+                && mesh.header(height).is_some_and(|listed| listed.as_bytes() == header.signed)
+        };
+        let delivered = ledger.heights().filter_map(|height| ledger.delivered(height));
+        let mut lacking: Vec<_> =
+            delivered.chain(&rivals).filter(is_lacking).map(Header::name).collect();
+        let signed: Vec<_> = ledger.unfinished().filter(is_lacking).map(Header::name).collect();
+        drop(ledger);
+        let is_damaged = |name: &_| store.condition(*name) == Some(Condition::Damaged);
+        lacking.extend(signed.into_iter().filter(is_damaged));
+
+        let next = lacking.into_iter().max_by_key(|name| (name.height.0 < self.retried, *name));
+        if let Some(name) = next {
+            self.retried = name.height.0;
+            reader.check(name);
+        }
+        for header in rivals.iter().filter_map(|rival| SignedHeader::parse(&rival.signed).ok()) {
+            mesh.propose_header(header);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Reading blocks, and what the reads have shown about their files.
+//!
+//! No failed read is final. A damaged file is read again whenever its block is wanted, and a read
+//! that succeeds clears the mark.
+//!
+//! Invariant: a file that a record names holds only synced bytes, because a repair goes through
+//! [another file](super::Store::repair). So a block that can be read whole is durable too.
+
+use std::io;
+
+use bytes::Bytes;
+use rhizome_mesh::BlockName;
+use tracing::{info, warn};
+
+use super::{BLOCKS, Header, Store, blocks};
+
+/// Why a block cannot be read.
+#[derive(Debug, PartialEq, Eq)]
+pub enum ReadError {
+    /// The block is not delivered, or has been pruned.
+    NotHeld,
+    /// The block was delivered, but its file is missing or wrong. Storing it again repairs it.
+    Damaged,
+    /// The read failed for this reason, which says nothing about the file.
+    Failed(String),
+}
+
+/// What is known of the file of a height's [own](super::Ledger::own) block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// The file is synced, and has been written or read whole since the start.
+    Sound,
+    /// The start found the file, and nothing has read it yet.
+    Unread,
+    /// The file is missing, or the last read of it failed.
+    Damaged,
+}
+
+impl From<io::Error> for ReadError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::InvalidData => ReadError::Damaged,
+            _ => ReadError::Failed(error.to_string()),
+        }
+    }
+}
+
+impl Store {
+    /// The condition of a block's file, if the log has that block as its height's own, delivered or
+    /// signed here. This does no I/O.
+    pub fn condition(&self, name: BlockName) -> Option<Condition> {
+        let (ledger, height) = (self.ledger(), name.height.0);
+        ledger.own(height).filter(|header| header.hash == name.hash)?;
+        Some(self.unsound.lock().get(&height).copied().unwrap_or(Condition::Sound))
+    }
+
+    /// The delivered heights whose files await repair.
+    pub fn damaged(&self) -> Vec<u64> {
+        let (ledger, unsound) = (self.ledger(), self.unsound.lock());
+        let damaged = unsound.iter().filter(|(_, condition)| **condition == Condition::Damaged);
+        damaged.map(|(&height, _)| height).filter(|&at| ledger.delivered(at).is_some()).collect()
+    }
+
+    /// The newest block that has not been read since the start.
+    pub fn newest_unread(&self) -> Option<BlockName> {
+        let (ledger, unsound) = (self.ledger(), self.unsound.lock());
+        let (&height, _) =
+            unsound.iter().rfind(|(_, condition)| **condition == Condition::Unread)?;
+        ledger.own(height).map(Header::name)
+    }
+
+    /// The chunks of a delivered block, if it is so new that they are still in memory.
+    pub fn in_memory(&self, height: u64) -> Option<Vec<Bytes>> {
+        self.newest.get(self.ledger().delivered(height)?)
+    }
+
+    /// A delivered block's header, bytes and manifests, checked against their hashes.
+    pub fn read(&self, height: u64) -> Result<(Header, Bytes, Vec<Bytes>), ReadError> {
+        let header = self.ledger().delivered(height).cloned().ok_or(ReadError::NotHeld)?;
+        let read = blocks::read(&*self.disk, &blocks::file_name(height), &header);
+        let was_damaged = self.condition(header.name()) == Some(Condition::Damaged);
+        // A repair may have failed between the rename and the directory's sync.
+        let read = read.and_then(|read| {
+            if was_damaged {
+                self.disk.sync_dir(BLOCKS)?;
+            }
+            Ok(read)
+        });
+        let ledger = self.ledger();
+        match read {
+            Ok((bytes, manifests)) => {
+                if self.unsound.lock().remove(&height) == Some(Condition::Damaged) {
+                    info!(height, "a stored block can be read again");
+                }
+                Ok((header, bytes, manifests))
+            }
+            Err(error) => {
+                ledger.delivered(height).ok_or(ReadError::NotHeld)?;
+                self.unsound.lock().insert(height, Condition::Damaged);
+                if !was_damaged {
+                    warn!(height, %error, "a stored block is damaged, and will be fetched again");
+                }
+                Err(error.into())
+            }
+        }
+    }
+
+    /// The bytes of a block that this node has signed and not delivered, if they can be read.
+    pub fn read_signed(&self, name: BlockName) -> Option<Bytes> {
+        let header = self.ledger().signed(name.height.0).cloned()?;
+        blocks::read_signed(&*self.disk, &header).ok().filter(|_| header.hash == name.hash)
+    }
+}
