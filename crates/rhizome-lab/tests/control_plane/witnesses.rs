@@ -1,7 +1,7 @@
 //! Whom a producer hears before it signs, and how it reaches those that are not its neighbours.
 
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Height, MemberAddress, Pin, PublicKey, Schedule};
+use rhizome_mesh::{Height, MemberAddress, Pin, PublicKey, Roster, Schedule};
 use rhizome_node::PublishError;
 
 use crate::chain;
@@ -118,7 +118,7 @@ fn the_operators_word_lets_a_producer_sign_but_confirms_nothing() {
     net.start(0);
     net.run(8000);
     assert!(put(&mut net, 8, 0).unwrap_err().starts_with("NotReady(Witnesses"));
-    net.running(0).1.vouch(Height(7));
+    net.vouch(0, 7);
     assert_eq!(put(&mut net, 7, 0).unwrap_err(), "TooOld");
     assert_eq!(put(&mut net, 8, 0).unwrap_err(), "Unconfirmed { copies: 4, needed: 7 }");
 }
@@ -177,4 +177,19 @@ fn a_block_from_an_old_disk_needs_the_larger_quorum() {
         net.confirm(0, 1).result(),
         Err(PublishError::Unconfirmed { copies: 1, needed: 2 })
     ));
+}
+
+#[test]
+fn a_wiped_producer_neither_signs_again_nor_denies_the_blocks_that_a_new_roster_disowns() {
+    let mut net = running(6);
+    chain(&mut net, 1..=3, 500, &[]);
+    assert_eq!(net.publish(0, 4, bytes(4, 5000, 0)), Ok(()));
+    net.run(1000);
+    net.reload(&Roster::new("control", 1500, 2000, Schedule::Any, members(6, 1)).unwrap());
+    net.wipe(0);
+    net.start(0);
+    assert!(net.run_until(10_000, |net| net.is_ready(0)));
+    assert_eq!(put(&mut net, 4, 1).unwrap_err(), "TooOld");
+    assert_eq!(put(&mut net, 9, 0), Ok(()));
+    assert_eq!(net.signed.last().unwrap().fields().previous, Height(4));
 }

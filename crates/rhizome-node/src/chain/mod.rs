@@ -17,7 +17,7 @@ mod receipts;
 mod wire;
 mod witnesses;
 
-use std::ops::RangeInclusive;
+use std::ops::{Deref, RangeInclusive};
 
 use rhizome_mesh::{Backend, BlockName, Config, Height, Mesh, Message, Time};
 
@@ -29,6 +29,26 @@ pub use self::witnesses::Quorums;
 use self::witnesses::Witnesses;
 use crate::store::Ledger;
 use crate::{Node, NotReady, PublishError};
+
+/// What a witness answers from. No method may wait for the disk.
+pub trait Records {
+    /// What is durable.
+    fn ledger(&self) -> impl Deref<Target = Ledger>;
+
+    /// Whether this block is its height's own, is durable, and has been written or read whole since the start.
+    fn vouches_for(&self, name: BlockName) -> bool;
+}
+
+/// A disk that exists only in memory has no files that could rot, so the mesh's word for a block is enough.
+impl Records for Ledger {
+    fn ledger(&self) -> impl Deref<Target = Ledger> {
+        self
+    }
+
+    fn vouches_for(&self, _: BlockName) -> bool {
+        true
+    }
+}
 
 /// One process's part as a producer, if it is one, and as a witness.
 pub struct Chain {
@@ -51,7 +71,8 @@ impl Chain {
 
     /// Takes the operator's word, in place of the witnesses', that this node's key has signed nothing
     /// above a height.
-    pub fn vouch(&mut self, highest: Height) {
+    pub fn vouch<B: Backend>(&mut self, mesh: &mut Mesh<B>, highest: Height) {
+        mesh.recall_height(highest);
         self.recall.vouch(highest);
     }
 
@@ -118,12 +139,12 @@ impl Chain {
         self.receipts.handle_damaged(now, mesh, &self.witnesses, name);
     }
 
-    /// Answers a producer's question from the `ledger`, or takes in a witness's answer.
+    /// Answers a producer's question from the `records`, or takes in a witness's answer.
     pub fn handle_message<B: Backend>(
         &mut self,
         now: Time,
         mesh: &mut Mesh<B>,
-        ledger: &Ledger,
+        records: &impl Records,
         message: &Message,
     ) {
         self.follow_roster(mesh);
@@ -136,13 +157,14 @@ impl Chain {
                 self.recall.handle_history(now, mesh, witnesses, (from, nonce, history))
             }
             Some(Said::ReceiptsRequest(names)) => {
-                let held: Vec<_> =
-                    names.iter().filter_map(|name| held(mesh, name.height)).collect();
+                let held = names.iter().filter_map(|name| held(mesh, name.height));
+                let held: Vec<_> = held.filter(|&name| records.vouches_for(name)).collect();
                 if !held.is_empty() {
                     mesh.reply(now, message, &Said::Receipts(held).to_vec());
                 }
             }
             Some(Said::HistoryRequest(nonce)) => {
+                let ledger = &*records.ledger();
                 let header = ledger.highest(&from).map_or(&[][..], |header| &header.signed);
                 let history = History { floor: ledger.floor(), runs: newest_runs(ledger), header };
                 mesh.reply(now, message, &Said::History(nonce, history).to_vec());

@@ -10,7 +10,9 @@ use rhizome_transport::{Holdings, Host, Mesh, Publish};
 use tokio::sync::watch;
 use tracing::warn;
 
-use super::{Driver, Read, Shared};
+use super::checks::Checks;
+use super::own_copies::OwnCopies;
+use super::{Driver, Shared};
 use crate::chain::{Chain, Confirmation};
 use crate::sans_io::{Priority, Request, Requests};
 use crate::store::Store;
@@ -21,6 +23,8 @@ pub type Verdict = watch::Receiver<Option<Confirmation>>;
 
 pub struct NodeHost {
     pub shared: Arc<Shared>,
+    pub own_copies: OwnCopies,
+    checks: Checks,
     requests: Requests,
     chain: Chain,
     /// The callers who wait for copies, of as many heights as `chain` waits for.
@@ -29,8 +33,8 @@ pub struct NodeHost {
 
 impl NodeHost {
     pub fn new(shared: Arc<Shared>, chain: Chain) -> Self {
-        let (requests, confirming) = Default::default();
-        Self { shared, requests, chain, confirming }
+        let (own_copies, checks, requests, confirming) = Default::default();
+        Self { shared, own_copies, checks, requests, chain, confirming }
     }
 
     pub fn store(&self) -> &Store {
@@ -44,9 +48,9 @@ impl NodeHost {
     }
 
     /// See [`Chain::vouch`].
-    pub fn vouch(&mut self, highest: Height) {
+    pub fn vouch(driver: &mut Driver, highest: Height) {
         warn!(highest = highest.0, "taking the operator's word for what this node has signed");
-        self.chain.vouch(highest);
+        driver.host.chain.vouch(&mut driver.mesh, highest);
     }
 
     /// The disk has synced a block, or has refused it.
@@ -90,7 +94,7 @@ impl NodeHost {
         match request {
             Request::Write(Priority::Live, write) => shared.live.push(shared, write),
             Request::Write(Priority::CatchUp, write) => shared.catch_up.push(shared, write),
-            Request::Load { name } => shared.reads.push(Read::ForMesh { name }),
+            Request::Load { name } => shared.reader.load(name),
         }
     }
 
@@ -113,7 +117,7 @@ impl NodeHost {
 impl Host for NodeHost {
     fn handle_event(&mut self, now: Time, mesh: &mut Mesh, event: Event) {
         if let Event::Message(message) = event {
-            self.chain.handle_message(now, mesh, &self.shared.store.ledger(), &message);
+            self.chain.handle_message(now, mesh, &*self.shared, &message);
             self.answer_callers();
         } else if let Some(request) = self.requests.for_event(event, Bytes::len) {
             self.submit(request);
@@ -121,9 +125,9 @@ impl Host for NodeHost {
     }
 
     fn holdings(&self) -> Holdings {
-        let Shared { store, reads, live, catch_up, .. } = &*self.shared;
+        let Shared { store, reader, live, catch_up, .. } = &*self.shared;
         // Each of these takes a lock of its own, so none is called while the ledger's is held.
-        let (damaged, reads_waiting) = (store.damaged(), reads.len());
+        let (damaged, reads_waiting) = (store.damaged(), reader.waiting());
         let (live_bytes_waiting, catch_up_bytes_waiting) =
             (live.waiting_bytes(), catch_up.waiting_bytes());
         let ledger = store.ledger();
@@ -154,6 +158,8 @@ impl Host for NodeHost {
     }
 
     fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh) {
+        self.checks.handle_timeout(now, mesh, &self.shared);
+        self.own_copies.handle_timeout(now, &self.shared);
         self.chain.handle_timeout(now, mesh);
         self.answer_callers();
     }
@@ -172,7 +178,7 @@ impl Host for NodeHost {
 /// The transport has stopped, so the threads that serve it should.
 impl Drop for NodeHost {
     fn drop(&mut self) {
-        self.shared.reads.close(|_| false);
+        self.shared.reader.close();
         self.shared.live.close();
         self.shared.catch_up.close();
         self.shared.notes.close();
