@@ -9,6 +9,7 @@ use rhizome_mesh::{BlockName, Time};
 use tokio::sync::oneshot;
 
 use super::Shared;
+use crate::chain::Records;
 use crate::{NotReady, PublishError};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);

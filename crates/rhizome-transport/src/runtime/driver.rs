@@ -84,8 +84,12 @@ impl<H: Host> Driver<H> {
 
     /// Whether the host is ready, and the mesh has neighbours and has caught up.
     pub fn readiness(&self) -> Result<(), NotReady> {
-        self.host.readiness()?;
-        Ok(self.mesh.readiness(self.now())?)
+        let (host, mesh) = (self.host.readiness(), self.mesh.readiness(self.now()));
+        match host {
+            // A node that has no neighbours, say, should name that and not its effect.
+            Ok(()) | Err(NotReady::Witnesses { .. }) => mesh.map_err(NotReady::Mesh).and(host),
+            Err(_) => host,
+        }
     }
 
     /// How long blocks have taken.

@@ -75,13 +75,13 @@ fn a_producer_with_one_neighbour_settles_for_its_copy() {
     let mut network = Network::laid_out(3, |_| {});
     network.nodes[..2].iter_mut().for_each(Node::start);
     let [producer, relay, _] = &network.nodes[..] else { unreachable!() };
+    producer.do_without_witnesses();
     producer.await_ready();
     assert_eq!(producer.put(1, &block(1)).status, 201);
     assert_eq!(relay.block(1).status, 200);
 }
 
 #[test]
-#[should_panic(expected = "right: 409")]
 fn a_confirmed_block_that_its_holders_fetched_by_hash_outlives_its_producers_disk() {
     let mut network = Network::laid_out(3, |layout| {
         layout.nodes[1..].iter_mut().for_each(|node| node.settings.client_judges = true);
@@ -107,7 +107,6 @@ fn a_confirmed_block_that_its_holders_fetched_by_hash_outlives_its_producers_dis
 }
 
 #[test]
-#[should_panic(expected = "left: 201\n right: 503")]
 fn a_producer_that_wants_more_copies_does_not_settle_for_one() {
     let mut network =
         Network::laid_out(5, |layout| layout.nodes[0].settings.publish_copies = Some(3)).start();
@@ -117,4 +116,25 @@ fn a_producer_that_wants_more_copies_does_not_settle_for_one() {
         (producer.get("/v1/status").json()["neighbours"] == 1).then_some(())
     });
     producer.put(1, &block(1)).assert_error(503, "unconfirmed");
+}
+
+#[test]
+fn a_wiped_producer_signs_nothing_beside_only_the_nodes_that_missed_its_last_block() {
+    let mut network =
+        Network::laid_out(7, |layout| layout.nodes[0].settings.publish_quorum = Some(2)).start();
+    network.spread([1]);
+    network.nodes[5..].iter_mut().for_each(Node::kill);
+    assert_eq!(network.nodes[0].publish(2, &block(2)).status, 201);
+    network.nodes[1..5].iter_mut().for_each(Node::kill);
+    destroy(&mut network.nodes[0]);
+
+    [5, 6, 0].into_iter().for_each(|node| network.nodes[node].start());
+    let producer = &network.nodes[0];
+    eventually("the two have answered", || {
+        let refusal = producer.put(2, b"another block").assert_error(503, "not_ready");
+        refusal["message"].as_str().unwrap().contains("2 of the 4 witnesses").then_some(())
+    });
+    network.nodes[1..3].iter_mut().for_each(Node::start);
+    network.nodes[0].publish(2, b"another block").assert_error(409, "conflict");
+    network.nodes[0].await_blocks([1, 2]);
 }

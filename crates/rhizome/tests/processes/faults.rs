@@ -191,6 +191,7 @@ fn damaged_blocks_are_never_served_and_are_repaired_without_a_second_delivery() 
 fn a_node_does_not_pass_on_a_damaged_block() {
     let mut network = Network::laid_out(3, |_| {});
     network.nodes[..2].iter_mut().for_each(|node| node.start());
+    network.nodes[0].do_without_witnesses();
     network.spread([1]);
     network.nodes[..2].iter_mut().for_each(|node| node.kill());
     edit(&network.nodes[1].path("blocks/1"), |file| file[5] ^= 1);

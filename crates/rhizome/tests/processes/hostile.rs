@@ -17,6 +17,7 @@ fn a_polluter_stays_cut_off_after_its_victim_is_killed() {
     let [producer, polluter, victim] = &mut network.nodes[..] else { unreachable!() };
     producer.start();
     polluter.start_hostile("polluter");
+    producer.do_without_witnesses();
     assert_eq!(producer.publish(1, &block(1)).status, 201);
     producer.kill();
 

@@ -185,8 +185,11 @@ fn a_producer_hands_over_at_a_height_and_its_blocks_can_still_be_fetched() {
     // It may sign only once two neighbours have answered, and soon it will have just one.
     new.await_ready();
     old.kill();
-    assert_eq!(new.publish(3, &block(3)).status, 201);
+    // One witness of three is no quorum.
+    new.put(3, &block(3)).assert_error(503, "unconfirmed");
+    relay.await_blocks([3]);
     start_with(late, &after);
+    assert_eq!(new.publish(3, &block(3)).status, 200);
     late.await_blocks(1..=3);
     late.kill();
 
@@ -305,7 +308,6 @@ fn blocks_of_a_replaced_key_that_a_node_missed_are_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "it signed height 2")]
 fn a_new_key_is_refused_the_heights_that_the_old_one_used_up() {
     let network = after_a_stolen_key();
     assert_eq!(network.nodes[1].put(2, b"another block").status, 409, "it signed height 2");

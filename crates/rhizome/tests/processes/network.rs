@@ -188,6 +188,15 @@ impl Node {
         })
     }
 
+    /// Sees a producer refuse to sign for want of witnesses, and then vouches that it has signed nothing.
+    pub fn do_without_witnesses(&self) {
+        eventually("only witnesses are lacking", || {
+            let refusal = self.put(1, b"too early").assert_error(503, "not_ready");
+            refusal["message"].as_str().unwrap().contains("witnesses").then_some(())
+        });
+        assert_eq!(self.request("PUT", "/v1/highest-signed", &[], br#"{"height": 0}"#).status, 204);
+    }
+
     pub fn await_ready(&self) {
         eventually("the node is ready", || (self.get("/readyz").status == 200).then_some(()));
     }

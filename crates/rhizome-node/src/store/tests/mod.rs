@@ -68,7 +68,8 @@ impl TestBlock {
             previous: height - 1,
             size: bytes.len(),
             hash,
-            signed: bytes[..200].to_vec().into(),
+            // All are of one producer, whose key follows the network's id.
+            signed: [&bytes[..32], &[0; 32], &bytes[64..200]].concat().into(),
         };
         let bytes = Bytes::from(bytes);
         Self { header, manifests: vec![bytes.slice(..90), bytes.slice(90..100)], bytes }

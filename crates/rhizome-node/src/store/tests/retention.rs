@@ -40,6 +40,23 @@ fn the_floor_outlives_the_history() {
 }
 
 #[test]
+fn each_producers_highest_header_outlives_its_block_and_the_history() {
+    let (disk, store) = delivered([]);
+    let of_another = |height| {
+        let mut block = TestBlock::at(height);
+        block.header.signed = vec![7; 200].into();
+        block
+    };
+    [2, 1].into_iter().for_each(|height| of_another(height).deliver(&store).unwrap());
+    (3..=50).for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
+
+    let store = open(&disk);
+    let highest = |key| store.ledger().highest(&[key; 32].into()).map(|header| header.height);
+    assert_eq!([7, 0, 9].map(highest), [Some(2), Some(50), None]);
+    assert_eq!(store.read(2), Err(ReadError::NotHeld));
+}
+
+#[test]
 fn the_disk_stays_flat_and_cut_offs_outlive_the_history() {
     let (disk, store) = delivered([]);
     for key in [[1; 32], [2; 32]] {
