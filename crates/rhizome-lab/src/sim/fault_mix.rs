@@ -49,6 +49,9 @@ const OUT_OF_TURN: &[&str] = &[
     "hopper", "evictor", "crowder", "latecomer",
 ];
 
+/// The hostile members of the fifth edition, which aim at what a node has to spend.
+const SPENDERS: &[&str] = &["beggar", "clogger", "lodger", "flattener", "jammer"];
+
 /// What a seed may draw. The same seed means unrelated scenarios in different editions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Edition {
@@ -65,6 +68,9 @@ pub enum Edition {
     /// that comes late, from a clock, or not until some time after a restart.
     #[value(name = "4")]
     Fourth,
+    /// As the second, with members that spend one node's uplink, verification or memory.
+    #[value(name = "5")]
+    Fifth,
 }
 
 #[derive(Clone, Copy)]
@@ -93,6 +99,7 @@ pub fn fault_mix(edition: Edition, seed: u64) -> Scenario {
         Edition::Second => draw(&[0.0, 0.0, 0.05, 0.3]).second_edition(base),
         Edition::Third => draw(&[0.0, 0.0, 0.05, 0.3]).third_edition(base),
         Edition::Fourth => draw(&[0.0, 0.0, 0.05, 0.3]).fourth_edition(base),
+        Edition::Fifth => draw(&[0.0, 0.0, 0.05, 0.3]).fifth_edition(base),
     }
 }
 
@@ -205,6 +212,23 @@ impl Draw {
             position_lost_s: self.pick(&[0.0, 0.0, 5.0]),
             ..base
         }
+    }
+
+    /// Up to a tenth of the nodes, rounded up, sit beside one victim. That may be the first producer.
+    fn fifth_edition(mut self, base: Scenario) -> Scenario {
+        let base = self.second_edition(base);
+        let mut members: Vec<usize> = (1..base.nodes).collect();
+        members.shuffle(&mut self.rng);
+        let (hostile, honest) =
+            members.split_at(self.rng.random_range(1..=base.nodes.div_ceil(10)));
+        let victim = self.pick(&[0, honest[0]]);
+        let group = |&node: &usize| Group {
+            among: Some(selection(&[node])),
+            hostile: Some(self.pick(SPENDERS).into()),
+            beside: Some(selection(&[victim])),
+            ..Group::default()
+        };
+        Scenario { groups: hostile.iter().map(group).collect(), ..base }
     }
 
     /// The length of a queue, and the burst of a policer that takes its place.

@@ -559,3 +559,17 @@ fn the_rest_of_a_burst_ends_when_its_rows_are_dropped() {
     let run = node.transfer.serve(now, link, queued, &node.around, &mut node.out, &mut node.rng);
     assert!(run.is_none() && node.out.uplink.poll_burst(now).is_none());
 }
+
+/// Two peers that each asked only for the other's sake would pass the request to and fro for ever.
+#[test]
+#[should_panic(expected = "[true, true]")]
+fn a_whole_block_wants_parity_for_a_peer_only_while_it_is_live() {
+    let fields = header(1, BLOCK_LEN).fields().clone();
+    let header = Header { geometry: fields.geometry.with_parity(1).unwrap(), ..fields };
+    let mut node = Node::with_header(ME, header.sign::<Ristretto>(&identity(PRODUCER)));
+    node.transfer.go_live(node.now(), node.now(), true, &node.around);
+    (0..GENERATIONS).for_each(|generation| node.receive(PARENT, generation, 32, true));
+    node.hear(NEAR, &node.feedback(vec![RankReport::new(0, false, true); GENERATIONS + 1]));
+    let wants = |ms| node.transfer.view(at(BORN_MS + ms), &node.around).wants(GENERATIONS);
+    assert_eq!([1000, 4000].map(wants), [true, false]);
+}
