@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use rhizome_link::{Budget, PeerId, Time};
+use rhizome_overlay::MAX_NEIGHBOURS;
 
 use crate::names::BlockName;
 use crate::slot::{Sender, Slot, Slots};
 
-/// The most stored blocks that are being read at once.
+/// With this many blocks being read, only a neighbour that has no read running may start one. So on a slow
+/// disk no neighbour can keep the others from theirs.
 const MAX_LOADS: usize = 4;
 /// How many blocks may be read for one neighbour in a second.
 const LOADS_PER_SECOND: u32 = 8;
@@ -26,7 +28,9 @@ impl Loads {
 
     /// Whether the disk should be asked for a block now.
     pub fn begin(&mut self, now: Time, name: BlockName, asker: Sender) -> bool {
-        let is_begun = self.running.len() < MAX_LOADS
+        let is_waiting = self.running.values().any(|&peer| peer == asker.id);
+        let most = if is_waiting { MAX_LOADS } else { MAX_LOADS + MAX_NEIGHBOURS };
+        let is_begun = self.running.len() < most
             && !self.running.contains_key(&name)
             && self.budgets.get_mut(asker.slot).is_some_and(|budget| budget.take(now));
         if is_begun {
@@ -38,5 +42,39 @@ impl Loads {
     /// The disk has answered. Gives whom the block was for.
     pub fn end(&mut self, name: BlockName) -> Option<PeerId> {
         self.running.remove(&name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{at, peer};
+    use crate::names::Height;
+
+    /// How many of a hundred blocks the disk is asked for at once. It answers if it `is_quick`.
+    fn begun(loads: &mut Loads, asker: Sender, is_quick: bool) -> usize {
+        let hash = [asker.id.0 as u8; 32].into();
+        let names = (1..=100).map(|height| BlockName { height: Height(height), hash });
+        let is_begun = |&name: &BlockName| {
+            loads.begin(at(0), name, asker) && (!is_quick || loads.end(name).is_some())
+        };
+        names.filter(is_begun).count()
+    }
+
+    #[test]
+    fn a_neighbour_has_only_so_many_blocks_read_in_a_second() {
+        let mut loads = Loads::default();
+        loads.join(0);
+        assert_eq!(begun(&mut loads, Sender { slot: 0, id: peer(0) }, true), 8);
+    }
+
+    #[test]
+    fn a_neighbour_that_keeps_a_slow_disk_busy_leaves_each_other_one_a_read() {
+        let mut loads = Loads::default();
+        let counts = (0..20).map(|index| {
+            loads.join(0);
+            begun(&mut loads, Sender { slot: 0, id: peer(index) }, false)
+        });
+        assert_eq!(Vec::from_iter(counts), [&[4][..], &[1; 12], &[0; 7]].concat());
     }
 }

@@ -51,8 +51,33 @@ pub(crate) struct Neighbour {
     order: Reordering,
     /// The number of the packet that arrived last.
     latest: u64,
-    /// A few bytes of feedback can speak of a thousand generations, so reading it is rate-limited.
+    rations: Rations,
+}
+
+/// How many frames of each kind are read. Each ration is well above what an honest neighbour sends, and
+/// a flood of one kind leaves the others alone. All of these frames are repeated or asked for again.
+struct Rations {
+    /// A few bytes of feedback can speak of a thousand generations.
     feedback: Budget,
+    /// Each may cost the check of a signature, and an answer.
+    headers: Budget,
+    /// Each may cost the check of a signature on the packet thread, or a hash.
+    offers: Budget,
+    /// Each is queued for the host.
+    messages: Budget,
+}
+
+impl Default for Rations {
+    fn default() -> Rations {
+        // A neighbour sends at most 500 replies a second, which offers, generators and messages are.
+        let replies = Budget::per_second(1_000, 1_000);
+        Rations {
+            feedback: Budget::per_second(4_000, 4_000),
+            headers: Budget::per_second(2_000, 2_000),
+            offers: replies,
+            messages: replies,
+        }
+    }
 }
 
 impl Neighbour {
@@ -169,7 +194,7 @@ impl Neighbours {
             run_last: 0,
             order: Reordering::default(),
             latest: 0,
-            feedback: Budget::per_second(4_000, 4_000),
+            rations: Rations::default(),
         };
         self.slots.insert(slot, neighbour);
         Some(slot)
@@ -223,9 +248,24 @@ impl Neighbours {
         }
     }
 
-    /// Whether one more feedback frame of this neighbour's may be read now.
-    pub fn allow_feedback(&mut self, now: Time, slot: Slot) -> bool {
-        self.slots.get_mut(slot).is_some_and(|neighbour| neighbour.feedback.take(now))
+    /// Whether a neighbour's frame is within the ration for its kind. If so, it is counted.
+    pub fn allow_frame(&mut self, now: Time, slot: Slot, frame: &Frame<'_>) -> bool {
+        let Some(Neighbour { rations, .. }) = self.slots.get_mut(slot) else { return false };
+        match frame {
+            Frame::Feedback(_) => rations.feedback.take(now),
+            Frame::Header { .. } => rations.headers.take(now),
+            Frame::Offer { .. } | Frame::Generators(..) => rations.offers.take(now),
+            Frame::Message(_) => rations.messages.take(now),
+            // The verifier rations what these cost. A dropped piece could be a bad one that goes unseen.
+            Frame::Piece(..) | Frame::Manifest { .. } => true,
+            // These cost little more than their decryption, and what they start has its own ration.
+            Frame::HeaderRequest(_)
+            | Frame::GeneratorsRequest(_)
+            | Frame::Query(_)
+            | Frame::Adverts(_)
+            | Frame::Inventory(_)
+            | Frame::Unknown { .. } => true,
+        }
     }
 }
 

@@ -126,7 +126,15 @@ impl Meter {
             (self.length(now), self.limit.limit(), common.at_best.queue.max(0.0));
         let stretch = (1.0 - (queue - self.queue) / length.as_secs_f64()).clamp(0.25, 2.0);
         let offered = self.arrived(now) / (common.at_best.survival.clamp(0.02, 1.0) * stretch);
-        let sample = Sample { common, length, limit, offered, stretch, is_train: false };
+        let sample = Sample {
+            common,
+            length,
+            limit,
+            offered,
+            stretch,
+            least_stretch: stretch,
+            is_train: false,
+        };
         let effect = self.limit.update(now, &sample);
         self.discard();
         self.queue = queue;

@@ -106,6 +106,9 @@ pub(super) struct Sample {
     pub offered: f64,
     /// The time that the packets took to go in, over the time that they took to come out.
     pub stretch: f64,
+    /// The same by the queue [at worst](Common::at_worst), which is no greater. Only this can raise a
+    /// limit on the word of a congested sample.
+    pub least_stretch: f64,
     /// The packets were a train of padding, which has the line to itself.
     pub is_train: bool,
 }

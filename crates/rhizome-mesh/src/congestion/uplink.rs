@@ -359,6 +359,9 @@ impl UplinkControl {
         let left = if is_train { 0.0 } else { queue_then - (start - judged_until).as_secs_f64() };
         let growth = queue - left.max(0.0);
         let (length, seconds) = (end - start, (end - start).as_secs_f64());
+        let stretch = |growth: f64| seconds / (seconds + growth).max(seconds / 2.0);
+        // One train sets the rate. Blocks raise it by a step at most, and meet the neighbours' own queues.
+        let most_growth = if is_train { common.at_worst.queue.max(growth) } else { growth };
         let offered = bytes as f64 * 8.0 / seconds;
         // Any line's buffer absorbs a short interval with few packets. A light load on a few links says
         // more about their paths than about the uplink.
@@ -369,7 +372,8 @@ impl UplinkControl {
             length,
             limit,
             offered,
-            stretch: seconds / (seconds + growth).max(seconds / 2.0),
+            stretch: stretch(growth),
+            least_stretch: stretch(most_growth),
             is_train,
         })
     }

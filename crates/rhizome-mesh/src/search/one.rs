@@ -54,6 +54,8 @@ pub(super) struct Pull {
     pub header: SignedHeader,
     pub generators: Bytes,
     pub from: SlotSet,
+    /// The neighbour that has offered the header.
+    pub offerer: Slot,
 }
 
 /// Whether the host's store has been asked, and for which neighbour if not for the host.
@@ -68,6 +70,8 @@ enum Lookup {
 pub(super) struct Search {
     began: Time,
     used_at: Time,
+    /// When the host last waited for the block, or a neighbour last requested it.
+    wanted_at: Option<Time>,
     /// Since when this node's host has been waiting.
     own_since: Option<Time>,
     lookup: Lookup,
@@ -106,6 +110,7 @@ impl Search {
         Search {
             began: now,
             used_at: now,
+            wanted_at: None,
             own_since: None,
             lookup: Lookup::NotYet,
             held: None,
@@ -137,6 +142,12 @@ impl Search {
         self.own_since.is_none() && now - self.used_at >= KEPT_FOR
     }
 
+    /// Whether an unfinished transfer of the block is of use. Queries alone keep none.
+    pub fn needs_transfer(&self, now: Time) -> bool {
+        let was_wanted = self.wanted_at.is_some_and(|at| now - at < KEPT_FOR);
+        self.own_since.is_some() || (was_wanted && !self.is_held())
+    }
+
     // ---- For the host ----
 
     pub fn own_since(&self) -> Option<Time> {
@@ -154,7 +165,10 @@ impl Search {
     /// Ends the host's wait, and returns whether it was waiting. The search and its transfer are
     /// kept for [`KEPT_FOR`], in case the host asks again.
     pub fn end_own(&mut self, now: Time) -> bool {
-        self.own_since.take().inspect(|_| self.used_at = now).is_some()
+        self.own_since
+            .take()
+            .inspect(|_| (self.used_at, self.wanted_at) = (now, Some(now)))
+            .is_some()
     }
 
     // ---- This node's own copy ----
@@ -315,7 +329,7 @@ impl Search {
     pub fn record_request(&mut self, now: Time, slot: Slot) {
         if now - self.began < LONGEST_RELAY {
             self.requested = Some((self.relaying_for(now).unwrap_or(slot), now));
-            self.used_at = now;
+            (self.used_at, self.wanted_at) = (now, Some(now));
         }
     }
 
@@ -362,7 +376,8 @@ impl Search {
             .filter(|&(slot, offer)| offer.hops == 0 || self.upstream.contains(slot));
         let pull = |(slot, offer): (Slot, &Offer)| {
             let from = self.seekers.iter().chain([slot]).collect();
-            Some(Pull { header: offer.header.clone(), generators: offer.generators.clone()?, from })
+            let (header, generators) = (offer.header.clone(), offer.generators.clone()?);
+            Some(Pull { header, generators, from, offerer: slot })
         };
         let pulls = chosen.filter_map(pull).collect();
         self.pulling_since = self.pulling_since.or(self.widened_at);

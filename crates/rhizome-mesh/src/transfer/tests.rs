@@ -562,7 +562,6 @@ fn the_rest_of_a_burst_ends_when_its_rows_are_dropped() {
 
 /// Two peers that each asked only for the other's sake would pass the request to and fro for ever.
 #[test]
-#[should_panic(expected = "[true, true]")]
 fn a_whole_block_wants_parity_for_a_peer_only_while_it_is_live() {
     let fields = header(1, BLOCK_LEN).fields().clone();
     let header = Header { geometry: fields.geometry.with_parity(1).unwrap(), ..fields };

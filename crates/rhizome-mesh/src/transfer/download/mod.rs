@@ -206,6 +206,14 @@ impl Download {
         }
     }
 
+    /// A generation did not decode. The peer that completed it counts as late, so another is asked first.
+    pub fn handle_undecodable(&mut self, generation: usize) {
+        let pending = &mut self.generations[generation];
+        if let Some((_, slot)) = pending.arrivals {
+            pending.late.insert(slot);
+        }
+    }
+
     /// A peer's report of a generation has changed. `wanted` is what [`View::wants`] said before
     /// the change.
     pub fn handle_report<B: Backend>(
