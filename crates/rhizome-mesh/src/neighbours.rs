@@ -284,6 +284,22 @@ mod tests {
     }
 
     #[test]
+    fn a_flood_of_one_kind_of_frame_uses_up_only_its_senders_ration_of_that_kind() {
+        let mut neighbours = neighbourhood(ME, &[20, 20]).neighbours;
+        let frames = [
+            (Frame::Header { age: None, header: &[] }, 2_000),
+            (Frame::Offer { hops: 0, header: &[] }, 1_000),
+            (Frame::Message(&[]), 1_000),
+        ];
+        for (ms, slot) in [(0, 0), (0, 1), (1000, 0)] {
+            for (frame, ration) in &frames {
+                let read = (0..10_000).filter(|_| neighbours.allow_frame(at(ms), slot, frame));
+                assert_eq!(read.count(), *ration);
+            }
+        }
+    }
+
+    #[test]
     fn neither_a_false_age_nor_a_false_round_trip_makes_a_header_stale() {
         let neighbours = neighbourhood(ME, &[2300]).neighbours;
         let born = neighbours.get(0).unwrap().date_header(at(5000), Some(Duration::from_secs(3)));

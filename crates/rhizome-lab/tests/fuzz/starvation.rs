@@ -91,3 +91,22 @@ fn requests_for_a_missed_block_do_not_fall_into_step_with_a_periodic_outage() {
         assert!(world.nodes[1].delivered.contains_key(&1), "at a phase of {phase} ms");
     }
 }
+
+/// The neighbour says that it has every piece and no manifest, and that all which it was sent is lost.
+#[test]
+fn a_neighbour_that_never_admits_to_a_manifest_is_soon_served_after_live_traffic() {
+    let mut world = World::<Hollow>::new(128);
+    world.run(3000);
+    world.publish(0, 1, BLOCK);
+    world.run(10);
+    let header = world.blocks[0].0.clone();
+    let has_block = |world: &World<Hollow>| world.nodes[1].delivered.contains_key(&1);
+    let is_delivered = (0..160).any(|_| {
+        let through = world.nodes[0].mesh.overlay().next_number(HOSTILE) as u32 - 1;
+        let plea =
+            Feedback { through, ..frames::status(&header, RankReport::new(32, false, true)) };
+        world.send(0, 0, &Frame::Feedback(plea).to_vec());
+        world.run_until(5, has_block)
+    });
+    assert!(is_delivered, "the honest neighbour has no block after 800 ms");
+}

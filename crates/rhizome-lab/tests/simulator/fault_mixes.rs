@@ -199,3 +199,16 @@ fn the_fourth_edition_has_up_to_a_third_of_its_producers_sign_out_of_turn_and_ne
     }
     assert_eq!(&hasher.finalize().to_hex()[..8], "1eca76f8");
 }
+
+#[test]
+fn the_fifth_edition_seats_its_attackers_beside_one_victim_and_never_changes() {
+    let mut hasher = blake3::Hasher::new();
+    for seed in 1..=200 {
+        let plan = fault_mix(Edition::Fifth, seed).resolve(Map::built_in()).unwrap();
+        let roles = Vec::from_iter(plan.nodes.iter().map(|node| &node.role));
+        let hostile = roles.iter().filter(|role| role.is_hostile()).count();
+        assert!((1..=roles.len().div_ceil(10)).contains(&hostile), "seed {seed}");
+        hasher.update(format!("{:?}", (roles, &plan.blocks, &plan.steps)).as_bytes());
+    }
+    assert_eq!(&hasher.finalize().to_hex()[..8], "DIGEST");
+}

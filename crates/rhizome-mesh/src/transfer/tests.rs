@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use rand::rngs::{SmallRng, StdRng};
 use rhizome_codec::{
-    Claim, Combination, Commitments, Source, Trapdoor, Verdict, payload_len, verify,
+    Claim, Coefficients, Combination, Commitments, Source, Trapdoor, Verdict, payload_len, verify,
 };
 use rhizome_link::Pacer;
 use rhizome_overlay::Role;
@@ -567,8 +567,40 @@ fn a_whole_block_wants_parity_for_a_peer_only_while_it_is_live() {
     let header = Header { geometry: fields.geometry.with_parity(1).unwrap(), ..fields };
     let mut node = Node::with_header(ME, header.sign::<Ristretto>(&identity(PRODUCER)));
     node.transfer.go_live(node.now(), node.now(), true, &node.around);
-    (0..GENERATIONS).for_each(|generation| node.receive(PARENT, generation, 32, true));
-    node.hear(NEAR, &node.feedback(vec![RankReport::new(0, false, true); GENERATIONS + 1]));
-    let wants = |ms| node.transfer.view(at(BORN_MS + ms), &node.around).wants(GENERATIONS);
+    let geometry = node.transfer.block().geometry();
+    let parity = geometry.sources();
+    (0..parity).for_each(|source| node.receive(PARENT, source, geometry.pieces(source), true));
+    node.hear(NEAR, &node.feedback(vec![RankReport::new(0, false, true); parity + 1]));
+    let wants = |ms| node.transfer.view(at(BORN_MS + ms), &node.around).wants(parity);
     assert_eq!([1000, 4000].map(wants), [true, false]);
+}
+
+/// Gives generation 0 a valid piece of a chunk of zeros, with `value` as its only coefficient.
+fn add_zeros(node: &mut Node, piece: usize, value: i16) -> bool {
+    let (now, shape) = (node.now(), node.transfer.block().generation(0).shape());
+    let trapdoor = Trapdoor::from_seed(&[7; 32], shape.width);
+    let committed = trapdoor.commit(&Source::from_bytes(&[0], shape.pieces, shape.width));
+    let commitments = &Commitments::parse(&committed).unwrap();
+    let row = std::array::from_fn(|index| if index == piece { value } else { 0 });
+    let mut bytes = Vec::new();
+    Coefficients::from_array(row).write(shape.pieces, Coefficients::MAX_BITS, &mut bytes);
+    bytes.resize(bytes.len() + payload_len(shape.width), 0);
+    let claim = Claim { sender: 0, commitments, piece: Ristretto::parse(&bytes, shape).unwrap() };
+    let verdict = verify(&trapdoor.generators(), vec![claim], &mut StdRng::seed_from_u64(1)).pop();
+    let Some(Verdict::Valid(piece)) = verdict else { panic!("a valid piece") };
+    node.transfer.add_piece(now, 0, None, piece, &node.around)
+}
+
+#[test]
+fn after_a_failed_decode_only_small_rows_count_and_after_a_second_only_those_are_left() {
+    let mut node = Node::live();
+    let fail = |node: &mut Node, row| {
+        let why = Undecodable::Redundant(vec![row]);
+        node.transfer.handle_undecodable(node.now(), 0, &why, &node.around);
+        node.transfer.block().generation(0).rank()
+    };
+    assert!((0..32).all(|piece| add_zeros(&mut node, piece, if piece < 5 { 1 } else { 512 })));
+    assert_eq!(fail(&mut node, 31), 31);
+    assert_eq!([32, 31].map(|value| add_zeros(&mut node, 31, value)), [false, true]);
+    assert_eq!(fail(&mut node, 30), 6);
 }

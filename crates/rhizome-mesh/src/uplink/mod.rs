@@ -85,6 +85,8 @@ struct Outlet {
     /// Limits the rate of generations that it is sent once it has taken far more of a block than it
     /// can need.
     rations: Budget,
+    /// When it was last sent a burst of the background class.
+    background_at: Time,
 }
 
 pub(crate) struct Uplink {
@@ -114,6 +116,7 @@ impl Uplink {
             limit: None,
             replies: Budget::per_second(500, 200),
             rations: Budget::per_second(16, 256),
+            background_at: Time::ZERO,
         };
         self.links.insert(slot, link);
     }
@@ -181,12 +184,16 @@ impl Uplink {
             return None;
         }
         let ready = self.fronts().filter(|&(_, _, at)| at <= now);
-        let Some((slot, ..)) = ready.min_by_key(|&(_, priority, _)| priority) else {
+        let Some((slot, priority, _)) = ready.min_by_key(|&(_, priority, _)| priority) else {
             self.is_idle = true;
             return None;
         };
         self.wake(now);
-        Some((slot, self.links.get_mut(slot)?.queue.pop()?))
+        let link = self.links.get_mut(slot)?;
+        if priority.is_background() {
+            link.background_at = now;
+        }
+        Some((slot, link.queue.pop()?))
     }
 
     /// When padding, which probes for a higher rate, may go next. A train of padding is brief, and goes
@@ -237,7 +244,11 @@ impl Uplink {
     fn fronts(&self) -> impl Iterator<Item = (Slot, Priority, Time)> {
         self.links.iter().filter(|&(slot, _)| !self.held.contains(slot)).filter_map(
             |(slot, link)| {
-                let priority = link.queue.next_priority()?;
+                // Neighbours take turns, or one that requests fifty blocks would get fifty shares.
+                let priority = match link.queue.next_priority()? {
+                    Priority::Background(at) => Priority::Background(at.max(link.background_at)),
+                    priority => priority,
+                };
                 let at = link.limit.as_ref().map_or(Time::ZERO, |limit| limit.ready_at(0));
                 Some((slot, priority, at))
             },
@@ -272,6 +283,14 @@ mod tests {
         ]);
         let order = std::iter::from_fn(|| uplink.poll_burst(at(100))).map(|(_, it)| it.generation);
         assert_eq!(order.collect::<Vec<_>>(), [3, 2, 1, 0]);
+    }
+
+    #[test]
+    fn a_neighbour_that_has_requested_much_catch_up_only_takes_turns_with_one_that_asks_later() {
+        let (early, late) = ((0, Priority::Background(at(1))), (1, Priority::Background(at(2))));
+        let mut uplink = uplink_with(&[&[early; 100][..], &[late; 2]].concat());
+        let order = (100..105).filter_map(|ms| uplink.poll_burst(at(ms))).map(|(slot, _)| slot);
+        assert_eq!(order.collect::<Vec<_>>(), [0, 1, 0, 1, 0]);
     }
 
     #[test]

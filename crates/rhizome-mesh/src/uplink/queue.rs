@@ -17,13 +17,13 @@ pub(crate) enum Priority {
     Manifest,
     /// Part of a live block, by a deadline in microseconds on a scale that all live blocks share.
     Live(i64),
-    /// Catch-up, fetches by hash, followers, and peers that waste what they are sent. First come,
-    /// first served.
+    /// Catch-up, fetches by hash, followers, and peers that waste what they are sent. Neighbours take
+    /// turns, and the bursts for each go in the order in which they were queued.
     Background(Time),
 }
 
 impl Priority {
-    fn is_background(self) -> bool {
+    pub(super) fn is_background(self) -> bool {
         matches!(self, Priority::Background(_))
     }
 }
