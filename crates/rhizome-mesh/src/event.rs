@@ -84,8 +84,20 @@ impl Block {
 pub struct Fetched {
     /// What was asked for.
     pub name: BlockName,
-    /// The block, if it came in time.
-    pub block: Option<Block>,
+    /// The block, or why it has not come in time.
+    pub block: Result<Block, NoBlock>,
+}
+
+/// Why a call to [`Mesh::fetch`](crate::Mesh::fetch) ended without the block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoBlock {
+    /// The node was ready and running all through the search, asked the whole mesh, and had no offer.
+    NotFound,
+    /// A neighbour has offered the block, or part of it is here.
+    Arriving,
+    /// The node cannot tell. It was not ready, paused or busy with other searches, or the host has cancelled
+    /// the block.
+    Unknown,
 }
 
 /// A peer that was proven to have sent bad pieces, or a query or offer with a false signature.

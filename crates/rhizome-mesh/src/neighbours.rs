@@ -255,7 +255,7 @@ impl Neighbours {
             Frame::Feedback(_) => rations.feedback.take(now),
             Frame::Header { .. } => rations.headers.take(now),
             Frame::Offer { .. } | Frame::Generators(..) => rations.offers.take(now),
-            Frame::Message(_) => rations.messages.take(now),
+            Frame::Message(_) | Frame::Forward(_) => rations.messages.take(now),
             // The verifier rations what these cost. A dropped piece could be a bad one that goes unseen.
             Frame::Piece(..) | Frame::Manifest { .. } => true,
             // These cost little more than their decryption, and what they start has its own ration.

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
-use rhizome_mesh::{BlockHash, Height, PublicKey};
+use rhizome_mesh::{NoBlock, BlockHash, Height, PublicKey};
 
 /// Why the settings cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -137,13 +137,29 @@ pub enum PublishError {
 /// Why a block that was asked for by hash did not come.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub enum FetchError {
-    /// No node in reach has supplied it within five seconds. If it was on its way, it goes on coming
-    /// for a moment, so asking again at once loses nothing.
-    #[error("no node in reach has supplied this block")]
+    /// The node was ready and in touch for the five seconds of its search, and no node has offered the block.
+    #[error("no node in reach has this block")]
     NotFound,
+    /// The block is on offer or on its way. Asking again within a second loses nothing.
+    #[error("this block is still arriving")]
+    Arriving,
+    /// The node cannot tell whether anyone has the block. It was not ready, paused or busy with other
+    /// fetches, or the block was cancelled.
+    #[error("the node cannot tell yet whether any node has this block")]
+    Unknown,
     /// The node stopped.
     #[error(transparent)]
     Stopped(#[from] Stopped),
+}
+
+impl From<NoBlock> for FetchError {
+    fn from(why: NoBlock) -> Self {
+        match why {
+            NoBlock::NotFound => FetchError::NotFound,
+            NoBlock::Arriving => FetchError::Arriving,
+            NoBlock::Unknown => FetchError::Unknown,
+        }
+    }
 }
 
 /// Why a roster or pins were not taken. The transport goes on with those that it had.

@@ -123,7 +123,7 @@ impl<H: Host> Transport<H> {
     /// the block: its header may be of a former member, or of anyone who had the bytes.
     pub async fn fetch(&self, name: BlockName) -> Result<Block, FetchError> {
         let answer = self.ask(move |driver| driver.fetch(name)).await?;
-        answer.await.map_err(|_| Stopped)?.ok_or(FetchError::NotFound)
+        Ok(answer.await.map_err(|_| Stopped)??)
     }
 
     /// Stops sending and receiving a block that the consensus has no use for. Whoever has all of it

@@ -136,8 +136,8 @@ impl BlockRelay {
         loop {
             match self.transport.fetch(name).await {
                 Ok(block) => return Ok(block),
-                Err(FetchError::NotFound) => warn!(%round, %name.hash, "still waiting for a block"),
                 Err(FetchError::Stopped(stopped)) => return Err(stopped),
+                Err(why) => warn!(%round, %name.hash, %why, "still waiting for a block"),
             }
         }
     }

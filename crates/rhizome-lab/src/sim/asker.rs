@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rhizome_link::Time;
-use rhizome_mesh::{Backend, BlockName, Fetched};
+use rhizome_mesh::{Backend, BlockName, Fetched, NoBlock};
 
 use super::record;
 use crate::plan::NodeId;
@@ -43,11 +43,12 @@ impl Asker {
 
     pub fn answered<B: Backend>(&mut self, now: Time, Fetched { name, block }: Fetched) {
         let answer = match block {
-            Some(block) if B::matches(&block.chunks, &name.hash) => {
+            Ok(block) if B::matches(&block.chunks, &name.hash) => {
                 Answer::Bytes(Hash(name.hash.0))
             }
-            Some(block) => Answer::Bytes(Hash::of(&block.bytes())),
-            None => Answer::Error(404),
+            Ok(block) => Answer::Bytes(Hash::of(&block.bytes())),
+            Err(NoBlock::NotFound) => Answer::Error(404),
+            Err(NoBlock::Arriving | NoBlock::Unknown) => Answer::Error(503),
         };
         self.end(now, name, answer);
     }

@@ -1,14 +1,129 @@
 //! Searches for a block by its hash.
 
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{BlockName, Schedule};
+use rhizome_mesh::{BlockHash, BlockName, Height, NoBlock, Schedule};
 
 use crate::chain;
 use crate::net::{Net, TURNS, bytes, members, roster};
 
+/// Four nodes that keep 8 blocks of 20. Node 1 has the rest in its archive.
+fn with_an_archive() -> Net {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+    net.nodes[1].has_archive = true;
+    net.start_all();
+    chain(&mut net, 1..=20, 700, &[]);
+    net.run(6000);
+    net
+}
+
+/// What node 3 answers if it is asked for a block, and `meanwhile` follows at once.
+fn answer(net: &mut Net, name: BlockName, meanwhile: impl FnOnce(&mut Net)) -> Result<(), NoBlock> {
+    let now = net.now;
+    net.mesh(3).fetch(now, name);
+    meanwhile(net);
+    assert!(net.run_until(5100, |net| !net.nodes[3].fetched.is_empty()));
+    net.nodes[3].fetched.remove(0).1
+}
+
+fn unsigned(height: u64) -> BlockName {
+    BlockName { height: Height(height), hash: BlockHash::default() }
+}
+
+#[test]
+fn a_node_that_is_in_touch_says_that_nobody_has_a_block() {
+    assert_eq!(answer(&mut with_an_archive(), unsigned(1), |_| {}), Err(NoBlock::NotFound));
+}
+
+#[test]
+fn a_node_that_was_paused_or_cut_off_does_not_deny_a_block() {
+    let mut net = with_an_archive();
+    let name = net.signed[0].name();
+    let after_a_pause = answer(&mut net, name, |net| {
+        net.nodes[3].is_paused = true;
+        net.run(5200);
+        net.nodes[3].is_paused = false;
+    });
+    let mut net = with_an_archive();
+    let as_it_is_cut_off = answer(&mut net, name, |net| net.nodes[3].side = 1);
+    let alone = answer(&mut net, name, |_| {});
+    assert_eq!([after_a_pause, as_it_is_cut_off, alone], [Err(NoBlock::Unknown); 3]);
+}
+
+#[test]
+fn a_block_that_is_on_offer_is_not_denied_however_slowly_it_comes() {
+    let mut net = with_an_archive();
+    net.nodes[1].filter = Some(Box::new(|frame| !matches!(frame, Frame::Piece(..))));
+    let name = net.signed[0].name();
+    assert_eq!(answer(&mut net, name, |_| {}), Err(NoBlock::Arriving));
+    assert_eq!(answer(&mut net, name, |net| net.nodes[1].filter = None), Ok(()));
+}
+
+/// A member may flood 16 queries at once, and four more in each second.
+#[test]
+fn a_node_denies_only_the_blocks_for_which_it_could_ask_the_whole_mesh() {
+    let mut net = with_an_archive();
+    let now = net.now;
+    (1..=100).for_each(|height| net.mesh(3).fetch(now, unsigned(height)));
+    net.run(5100);
+    let count = |why| net.nodes[3].fetched.iter().filter(|(_, answer)| *answer == Err(why)).count();
+    assert!((16..=28).contains(&count(NoBlock::NotFound)));
+    assert_eq!(count(NoBlock::NotFound) + count(NoBlock::Unknown), 100);
+}
+
+#[test]
+fn searches_for_blocks_that_nobody_has_do_not_hold_up_another_for_long() {
+    let mut net = with_an_archive();
+    let now = net.now;
+    (1..=24).for_each(|height| net.mesh(3).fetch(now, unsigned(height)));
+    net.run(1);
+    let name = net.signed[0].name();
+    assert_eq!(answer(&mut net, name, |_| {}), Ok(()));
+    assert!((net.now - now).as_millis() < 1500);
+}
+
+/// The blocks are beyond the others' horizon, so no neighbour takes them unasked.
+#[test]
+fn blocks_that_only_their_producer_holds_come_by_hash_at_once() {
+    let mut net = Net::new(7, roster(members(7, 1), Schedule::Any).with_horizon(4));
+    net.nodes[0].config.publish_copies = 0;
+    net.start_all();
+    net.tell(1..7, 0);
+    for height in 20..36 {
+        net.tell([0], height);
+        assert_eq!(net.publish(0, height, bytes(height, 1 << 20, 0)), Ok(()));
+        net.run(1000);
+    }
+    net.run(6000);
+    let now = net.now;
+    for name in net.signed.iter().map(|header| header.name()).collect::<Vec<_>>() {
+        net.mesh(3).fetch(now, name);
+    }
+    net.run(1500);
+    assert_eq!(net.nodes[3].fetched.iter().filter(|(_, answer)| answer.is_ok()).count(), 16);
+}
+
+/// The header reaches node 3 only after the call, and then waits in its gate.
+#[test]
+fn a_block_that_is_cancelled_before_its_header_is_listed_comes_only_by_hash() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any).with_horizon(4));
+    net.start_all();
+    net.tell(0..4, 0);
+    net.nodes[3].side = 1;
+    net.tell([0], 19);
+    chain(&mut net, [20], 500, &[]);
+    let (now, name) = (net.now, net.signed[0].name());
+    net.mesh(3).cancel(now, name);
+    net.nodes[3].side = 0;
+    net.run(3000);
+    net.tell(0..4, 20);
+    net.run(10_000);
+    assert_eq!([2, 3].map(|node| net.undelivered(node, [20])), [0, 1]);
+    assert_eq!(answer(&mut net, name, |_| {}), Ok(()));
+}
+
 /// A node fetches old blocks one after another, from archives, while the chain makes 50 a second.
 #[test]
-#[should_panic(expected = "blocks in 30 s")]
 fn old_blocks_come_by_hash_from_the_holders_of_a_fast_chain() {
     let mut net = Net::new(5, roster(members(5, 4), TURNS));
     for node in &mut net.nodes {
@@ -37,7 +152,7 @@ fn old_blocks_come_by_hash_from_the_holders_of_a_fast_chain() {
         }
         net.tell(0..4, height);
     }
-    let found = net.nodes[4].fetched.iter().filter(|(_, is_found)| *is_found).count();
+    let found = net.nodes[4].fetched.iter().filter(|(_, answer)| answer.is_ok()).count();
     assert_eq!((found, slow), (400, vec![]), "blocks in 30 s, and the ms of the slow ones");
 }
 
@@ -70,9 +185,8 @@ fn a_false_offer_does_not_hide_a_far_holder() {
             }
             net.run(30);
         }
-        failed[usize::from(lie)] += u32::from(net.nodes[asker].fetched != [(name, true)]);
+        failed[usize::from(lie)] += u32::from(net.nodes[asker].fetched != [(name, Ok(()))]);
         net.run(2500);
-        println!("asker {asker}, lies: {lie}, found in the end: {}", net.nodes[asker].fetched[0].1);
     }
     assert_eq!(failed, [0, 0], "requests of 10 that took over 3 s, without lies and with them");
 }

@@ -25,7 +25,7 @@ fn is_fetched(header: SignedHeader, bytes: Bytes) -> bool {
     world.run(10);
     push(&mut world, 1, &(header, bytes));
     world.run(5100);
-    world.nodes[1].mesh.poll_fetched().expect("an answer within 5 s").block.is_some()
+    world.nodes[1].mesh.poll_fetched().expect("an answer within 5 s").block.is_ok()
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn comes_within(
         meanwhile(world);
         world.run(50);
         if let Some(fetched) = world.nodes[0].mesh.poll_fetched() {
-            return fetched.block.is_some_and(|block| block.header.name() == name);
+            return fetched.block.is_ok_and(|block| block.header.name() == name);
         }
     }
     false
@@ -175,7 +175,7 @@ fn cancelling_a_fetch_answers_it_at_once() {
     let mut world = holding([1000, 1000], 128);
     assert!(!comes_within(&mut world, 500, unknown(1), |_| ()));
     world.nodes[0].mesh.cancel(world.now, unknown(1));
-    assert!(world.nodes[0].mesh.poll_fetched().is_some_and(|fetched| fetched.block.is_none()));
+    assert!(world.nodes[0].mesh.poll_fetched().is_some_and(|fetched| fetched.block.is_err()));
 }
 
 #[test]

@@ -44,6 +44,8 @@ impl Reading {
 #[derive(Default)]
 pub(super) struct Floods {
     own_clock: Reading,
+    /// What the neighbours' budgets for this node allow, by its own count.
+    own_budget: Option<Budget>,
     /// The most advanced reading of each asker's clock.
     clocks: BTreeMap<PeerId, Reading>,
     /// The budget of each member, and under `None` that of this node's followers.
@@ -60,8 +62,23 @@ impl Floods {
         self.own_clock = Reading { ms: unix_time.as_millis() as u64, at: now };
     }
 
-    /// Signs a query of this node's own.
-    pub fn sign<B: Backend>(&self, now: Time, config: &Config, name: BlockName) -> Flood {
+    /// Signs a query for this node's host, if the neighbours would pass it on. A block's first query may
+    /// use up the budget, and a later one only half of it.
+    pub fn sign_own<B: Backend>(
+        &mut self,
+        now: Time,
+        config: &Config,
+        name: BlockName,
+        is_first: bool,
+    ) -> Option<Flood> {
+        let share = share(config.roster.find(&config.identity.key()));
+        let budget = self.own_budget.get_or_insert(full_budget(share));
+        let (mut rest, reserve) = (*budget, if is_first { 0 } else { FLOOD_BURST / share / 2 });
+        let is_paid = (0..=reserve).all(|_| rest.take(now)) && budget.take(now);
+        is_paid.then(|| self.sign::<B>(now, config, name))
+    }
+
+    fn sign<B: Backend>(&self, now: Time, config: &Config, name: BlockName) -> Flood {
         let asked_ms = self.own_clock.ms_at(now);
         let digest = Query::digest(&config.roster.network_id(), name, asked_ms);
         let signature = B::sign(config.identity.signing_key(), &digest);
@@ -88,11 +105,7 @@ impl Floods {
             return Ok(None);
         }
 
-        // The mesh does not know a follower's key, so whoever pins one asks in its own name. All its
-        // followers together may use a quarter of its budget.
-        let share = if member.is_some() { 1 } else { 4 };
-        let full = Budget::per_second(FLOODS_PER_SECOND / share, FLOOD_BURST / share);
-        let mut budget = self.budgets.get(&member).copied().unwrap_or(full);
+        let mut budget = self.budgets.get(&member).copied().unwrap_or(full_budget(share(member)));
         let is_paid = budget.take(now);
         // An unpaid query is checked too, because its time may show those that used up the budget as stale.
         if !is_paid && !self.checks.get_mut(slot).is_some_and(|checks| checks.take(now)) {
@@ -109,4 +122,14 @@ impl Floods {
         Ok(is_paid
             .then(|| if member.is_some() { flood } else { self.sign::<B>(now, config, name) }))
     }
+}
+
+/// What an asker's budget is divided by. The mesh does not know a follower's key, so whoever pins one asks
+/// in its own name. All its followers together may use a quarter of its budget.
+fn share(member: Option<PeerId>) -> u32 {
+    if member.is_some() { 1 } else { 4 }
+}
+
+fn full_budget(share: u32) -> Budget {
+    Budget::per_second(FLOODS_PER_SECOND / share, FLOOD_BURST / share)
 }

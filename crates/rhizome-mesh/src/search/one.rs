@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rhizome_link::Time;
 
+use super::wait::Wait;
 use crate::backend::Backend;
 use crate::header::SignedHeader;
 use crate::names::BlockName;
@@ -18,15 +19,12 @@ use crate::wire::{Flood, Frame, Query, Tag};
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
 /// How many times a node forwards another's query, and how many times it sends an offer unprompted.
 const REPEATS: u8 = 3;
-/// How long a node asks only its store and its neighbours, before it floods the query to the whole
-/// mesh.
-const FLOOD_AFTER: Duration = Duration::from_millis(200);
 /// The most hops that an offer travels. It is several times the diameter of any mesh, and stops one
 /// that goes round in a circle. A query needs no count, which anyone could falsify: it goes stale.
 const MAX_HOPS: u8 = 16;
 /// How long a search is kept after it was last of use. A flooded query that comes meanwhile is a
 /// duplicate, and is not passed on again.
-const KEPT_FOR: Duration = Duration::from_millis(1500);
+pub(super) const KEPT_FOR: Duration = Duration::from_millis(1500);
 /// How long a node goes on pulling a block for its neighbours after their last feedback on it.
 const RELAY_FOR: Duration = Duration::from_millis(600);
 /// Once a search is this old, feedback no longer prolongs the pulling for neighbours.
@@ -72,15 +70,15 @@ pub(super) struct Search {
     used_at: Time,
     /// When the host last waited for the block, or a neighbour last requested it.
     wanted_at: Option<Time>,
-    /// Since when this node's host has been waiting.
-    own_since: Option<Time>,
+    /// The host's wait, if it is waiting.
+    own: Option<Wait>,
+    /// The place in line of the host's last wait, if the next may have it too.
+    kept_place: Option<Time>,
     lookup: Lookup,
     /// The header under which this node can supply the block itself.
     held: Option<SignedHeader>,
 
     flood: Option<Flood>,
-    /// This node has signed `flood` for its host. Another's may be one that goes no further.
-    has_signed: bool,
     query_at: Time,
     queries_left: u8,
 
@@ -111,11 +109,11 @@ impl Search {
             began: now,
             used_at: now,
             wanted_at: None,
-            own_since: None,
+            own: None,
+            kept_place: None,
             lookup: Lookup::NotYet,
             held: None,
             flood: None,
-            has_signed: false,
             query_at: now,
             queries_left: 0,
             askers: SlotSet::default(),
@@ -139,36 +137,45 @@ impl Search {
     }
 
     pub fn is_over(&self, now: Time) -> bool {
-        self.own_since.is_none() && now - self.used_at >= KEPT_FOR
+        self.own.is_none() && now - self.used_at >= KEPT_FOR
     }
 
     /// Whether an unfinished transfer of the block is of use. Queries alone keep none.
     pub fn needs_transfer(&self, now: Time) -> bool {
         let was_wanted = self.wanted_at.is_some_and(|at| now - at < KEPT_FOR);
-        self.own_since.is_some() || (was_wanted && !self.is_held())
+        self.own.is_some() || (was_wanted && !self.is_held())
     }
 
     // ---- For the host ----
 
-    pub fn own_since(&self) -> Option<Time> {
-        self.own_since
+    pub fn wait(&self) -> Option<&Wait> {
+        self.own.as_ref()
+    }
+
+    pub fn wait_mut(&mut self) -> Option<&mut Wait> {
+        self.own.as_mut()
     }
 
     pub fn begin_own(&mut self, now: Time) {
-        if self.own_since.is_none() {
-            (self.own_since, self.flood, self.lookup) = (Some(now), None, Lookup::Due(None));
+        if self.own.is_none() {
+            self.own = Some(Wait::new(now, self.kept_place.take().unwrap_or(now)));
+            (self.flood, self.lookup) = (None, Lookup::Due(None));
             (self.offers, self.upstream, self.pulling_since, self.widened_at) = Default::default();
-            self.has_signed = false;
         }
     }
 
     /// Ends the host's wait, and returns whether it was waiting. The search and its transfer are
-    /// kept for [`KEPT_FOR`], in case the host asks again.
-    pub fn end_own(&mut self, now: Time) -> bool {
-        self.own_since
-            .take()
-            .inspect(|_| (self.used_at, self.wanted_at) = (now, Some(now)))
-            .is_some()
+    /// kept for [`KEPT_FOR`], in case the host asks again. So is its place in line, if it `keeps_place`.
+    pub fn end_own(&mut self, now: Time, keeps_place: bool) -> bool {
+        let Some(wait) = self.own.take() else { return false };
+        (self.used_at, self.wanted_at) = (now, Some(now));
+        self.kept_place = keeps_place.then_some(wait.place());
+        true
+    }
+
+    /// The greatest length that an offer gives for the block.
+    pub fn offered_len(&self) -> Option<usize> {
+        self.offers.values().map(|offer| offer.header.block_len()).max()
     }
 
     // ---- This node's own copy ----
@@ -180,7 +187,7 @@ impl Search {
     /// Whether the store is to be asked now.
     pub fn begin_lookup(&mut self) -> bool {
         let Lookup::Due(asker) = self.lookup else { return false };
-        let is_needed = self.held.is_none() || asker.is_none() && self.own_since.is_some();
+        let is_needed = self.held.is_none() || asker.is_none() && self.own.is_some();
         self.lookup = if is_needed { Lookup::Running(asker) } else { Lookup::NotYet };
         is_needed
     }
@@ -236,21 +243,23 @@ impl Search {
         &mut self,
         now: Time,
         name: BlockName,
-        sign: impl FnOnce() -> Flood,
+        sign: impl FnOnce(bool) -> Option<Flood>,
         neighbours: &Neighbours,
         uplink: &mut Uplink,
     ) {
-        match self.own_since {
-            _ if now < self.query_at => return,
-            Some(_) if self.has_signed => {}
-            Some(since) if now - since >= FLOOD_AFTER => {
-                (self.flood, self.has_signed) = (Some(sign()), true)
-            }
-            Some(_) if self.lookup != Lookup::Done => return,
-            Some(_) => {}
-            None if self.queries_left == 0 || self.is_held() => return,
-            None => self.queries_left -= 1,
+        if now < self.query_at {
+            return;
         }
+        if let Some(wait) = self.own.as_mut().filter(|wait| wait.has_turn()) {
+            if !wait.is_flooding(now) && self.lookup != Lookup::Done {
+                return;
+            }
+            // Another's flood may be one that goes no further.
+            self.flood = wait.flood(now, sign).or(self.flood.filter(|_| self.queries_left > 0));
+        } else if self.queries_left == 0 || self.is_held() {
+            return;
+        }
+        self.queries_left = self.queries_left.saturating_sub(1);
         self.query_at = now + REPEAT_EVERY;
         let query = Frame::Query(Query { name, flood: self.flood });
         neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &query));
@@ -261,7 +270,7 @@ impl Search {
     /// Whether an offer is wanted. One must have fewer hops than the same neighbour's last, which
     /// bounds the signatures that a neighbour can have verified.
     pub fn takes_offer(&self, slot: Slot, hops: u8) -> bool {
-        (self.own_since.is_some() || self.is_flooded())
+        (self.own.is_some() || self.is_flooded())
             && hops < self.offers.get(slot).map_or(MAX_HOPS, |offer| offer.hops)
     }
 
@@ -347,7 +356,7 @@ impl Search {
     /// Every pull includes the seekers, which pass on what they have so far. Otherwise each of them
     /// would take the whole block through the uplink of the same holder.
     pub fn pulls(&mut self, now: Time, pace: Pace) -> Vec<Pull> {
-        let is_own = self.own_since.is_some();
+        let is_own = self.own.as_ref().is_some_and(Wait::has_turn);
         if self.is_held() || !(is_own || self.relaying_for(now).is_some()) {
             return Vec::new();
         }

@@ -55,7 +55,7 @@ impl Node {
 
     fn advance(&mut self, ms: u64) -> (Vec<Query>, Vec<Slot>) {
         let Node { searches, config, table, around, out } = self;
-        let names = searches.handle_upkeep(at(ms), &around.neighbours, &mut out.uplink).into_iter();
+        let names = searches.handle_upkeep(at(ms), table, &around.neighbours, &mut out.uplink).into_iter();
         let pulls = names
             .flat_map(|name| {
                 searches.poll_pulls(at(ms), name, config, table, &around.neighbours, out)
@@ -123,7 +123,7 @@ fn a_node_pulls_from_a_neighbour_that_seeks_the_block_too_but_not_from_one_that_
 {
     let pulled = [None, Some(peer(0)), Some(peer(5))].map(|signer| {
         let (mut node, header) = (Node::new(), header(1, 1000));
-        node.searches.begin(at(0), header.name());
+        node.searches.begin(at(0), header.name(), &node.table);
         let flood = signer.and_then(|signer| node.flooded(signer, header.name()).flood);
         assert!(node.hear(0, Query { name: header.name(), flood }));
         for (slot, hops) in [(2, 0), (0, 1)] {
@@ -138,11 +138,11 @@ fn a_node_pulls_from_a_neighbour_that_seeks_the_block_too_but_not_from_one_that_
 #[test]
 fn the_host_is_answered_once_even_if_nobody_has_the_block() {
     let mut node = Node::new();
-    [0, 1000].into_iter().for_each(|ms| node.searches.begin(at(ms), name(1)));
+    [0, 1000].into_iter().for_each(|ms| node.searches.begin(at(ms), name(1), &node.table));
     node.run(4950);
     assert!(node.searches.poll_fetched().is_none());
     node.run(5000);
-    assert!(node.searches.poll_fetched().is_some_and(|it| it.block.is_none()));
+    assert!(node.searches.poll_fetched().is_some_and(|it| it.block.is_err()));
     node.run(7000);
     assert!(node.searches.poll_fetched().is_none() && !node.searches.contains(name(1)));
 }
@@ -187,7 +187,7 @@ fn a_member_whose_clock_was_set_back_is_heard_again_within_a_minute() {
 #[test]
 fn an_offered_header_with_a_false_signature_is_a_forgery() {
     let (mut node, header) = (Node::new(), header(1, 1000));
-    node.searches.begin(at(0), header.name());
+    node.searches.begin(at(0), header.name(), &node.table);
     let mut bytes = header.as_bytes().to_vec();
     *bytes.last_mut().unwrap() ^= 1;
     let forged = SignedHeader::parse(&bytes).unwrap();
@@ -208,7 +208,7 @@ fn a_link_has_only_so_many_signatures_checked_that_no_member_pays_for() {
 #[test]
 fn a_node_floods_its_own_query_although_another_asks_for_the_same_block() {
     let mut node = Node::new();
-    node.searches.begin(at(0), name(1));
+    node.searches.begin(at(0), name(1), &node.table);
     node.hear(10, node.flooded(peer(5), name(1)));
     let askers: Vec<_> = node.advance(200).0.iter().map(|it| it.flood.unwrap().asker).collect();
     assert_eq!(askers, [identity(ME).key(); 3]);

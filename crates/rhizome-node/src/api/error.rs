@@ -99,6 +99,8 @@ impl From<FetchError> for Refusal {
     fn from(error: FetchError) -> Self {
         match error {
             FetchError::NotFound => Self::new(StatusCode::NOT_FOUND, "not_found", error),
+            FetchError::Arriving => Self::new(StatusCode::SERVICE_UNAVAILABLE, "fetching", error),
+            FetchError::Unknown => Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", error),
             FetchError::Stopped(stopped) => stopped.into(),
         }
     }

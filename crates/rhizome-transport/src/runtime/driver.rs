@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rhizome_link::Time;
 use rhizome_mesh::Height;
 use rhizome_mesh::{
-    Allowance, Block, BlockName, Done, Event, Fetched, Job, Pin, Ristretto, Roster, Standing,
+    Allowance, Block, BlockName, Done, Event, Fetched, Job, NoBlock, Pin, Ristretto, Roster, Standing,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -146,7 +146,7 @@ impl<H: Host> Driver<H> {
         dispatcher.repeat(now, &mut real, call, reply);
     }
 
-    pub(crate) fn fetch(&mut self, name: BlockName) -> oneshot::Receiver<Option<Block>> {
+    pub(crate) fn fetch(&mut self, name: BlockName) -> oneshot::Receiver<Result<Block, NoBlock>> {
         self.fetching.begin(self.now(), &mut self.mesh, name)
     }
 

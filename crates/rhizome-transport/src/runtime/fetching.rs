@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use rhizome_link::Time;
-use rhizome_mesh::{Block, BlockName, Fetched, Mesh, Ristretto};
+use rhizome_mesh::{Block, BlockName, Fetched, Mesh, NoBlock, Ristretto};
 use tokio::sync::oneshot;
 
 /// Holds each caller for at most as long as the mesh searches.
 #[derive(Default)]
-pub struct Fetching(BTreeMap<BlockName, Vec<oneshot::Sender<Option<Block>>>>);
+pub struct Fetching(BTreeMap<BlockName, Vec<oneshot::Sender<Result<Block, NoBlock>>>>);
 
 impl Fetching {
     pub fn begin(
@@ -16,7 +16,7 @@ impl Fetching {
         now: Time,
         mesh: &mut Mesh<Ristretto>,
         name: BlockName,
-    ) -> oneshot::Receiver<Option<Block>> {
+    ) -> oneshot::Receiver<Result<Block, NoBlock>> {
         let (reply, answer) = oneshot::channel();
         self.0.entry(name).or_default().push(reply);
         mesh.fetch(now, name);

@@ -1,0 +1,90 @@
+//! The host's wait for one block: its place in line, and what the node may say if the block does not come.
+//!
+//! Invariant: silence counts as "not found" only if the query was flooded, and the node was listening.
+
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use super::GIVE_UP_AFTER;
+use super::one::KEPT_FOR;
+use crate::wire::Flood;
+
+/// How long a node asks only its store and its neighbours, before it floods the query to the whole
+/// mesh.
+const FLOOD_AFTER: Duration = Duration::from_millis(200);
+/// A flooded query has crossed any mesh, and its offers have come back, within this time.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(2);
+
+pub(super) struct Wait {
+    since: Time,
+    /// The earliest place goes first.
+    place: Time,
+    /// When the search first had its turn. Only in its turn does it ask and pull.
+    first_turn_at: Option<Time>,
+    has_turn: bool,
+    first_flood_at: Option<Time>,
+    /// The query that the node has signed last, and when.
+    flood: Option<(Flood, Time)>,
+    /// The node may have missed an offer.
+    is_in_doubt: bool,
+}
+
+impl Wait {
+    pub fn new(now: Time, place: Time) -> Wait {
+        Wait {
+            since: now,
+            place,
+            first_turn_at: None,
+            has_turn: false,
+            first_flood_at: None,
+            flood: None,
+            is_in_doubt: false,
+        }
+    }
+
+    pub fn place(&self) -> Time {
+        self.place
+    }
+
+    pub fn is_over(&self, now: Time) -> bool {
+        now - self.since >= GIVE_UP_AFTER
+    }
+
+    pub fn has_turn(&self) -> bool {
+        self.has_turn
+    }
+
+    pub fn set_turn(&mut self, now: Time, has_turn: bool) {
+        self.has_turn = has_turn;
+        self.first_turn_at = self.first_turn_at.or(has_turn.then_some(now));
+    }
+
+    /// How long ago the search first had its turn. It is zero before then.
+    pub fn asked_for(&self, now: Time) -> Duration {
+        now - self.first_turn_at.unwrap_or(now)
+    }
+
+    pub fn is_flooding(&self, now: Time) -> bool {
+        self.asked_for(now) >= FLOOD_AFTER
+    }
+
+    /// What a query is flooded with now. Neighbours charge a flood again each time that they have
+    /// forgotten it, so the node pays as often: `sign` is told whether this is the first, and may refuse.
+    pub fn flood(&mut self, now: Time, sign: impl FnOnce(bool) -> Option<Flood>) -> Option<Flood> {
+        if self.is_flooding(now) && self.flood.is_none_or(|(_, at)| now - at >= KEPT_FOR) {
+            self.flood = sign(self.first_flood_at.is_none()).map(|flood| (flood, now));
+            self.first_flood_at = self.first_flood_at.or(self.flood.map(|_| now));
+        }
+        self.flood.map(|(flood, _)| flood)
+    }
+
+    pub fn record_doubt(&mut self) {
+        self.is_in_doubt = true;
+    }
+
+    /// Whether any holder in reach would have been heard by now.
+    pub fn is_conclusive(&self, now: Time) -> bool {
+        !self.is_in_doubt && self.first_flood_at.is_some_and(|at| now - at >= ANSWERED_WITHIN)
+    }
+}
