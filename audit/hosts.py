@@ -304,6 +304,7 @@ def play(name):
             for i in list(net.running):
                 net.stop(i)
             shutil.rmtree(net.dir)
+        subprocess.run(["nft", "flush", "ruleset"], check=True)
     print(f"{name}: {'BROKE' if is_broken else 'held'}", flush=True)
     return not is_broken
 

@@ -94,6 +94,8 @@ fn hostile_producers_blocks_do_not_starve_catch_up() {
         |frame: &Frame<'_>| matches!(frame, Frame::Piece(head, _) if head.generation > 0);
     net.nodes[6].filter = Some(Box::new(move |frame| !is_withheld(frame)));
     (0..6).for_each(|node| net.start(node));
+    // Most of its witnesses are the hostile producers, which stay down.
+    net.vouch(0, 0);
     net.run(15_000);
     net.tell(0..6, 0);
     let honest = || (1..=96).filter(|height| height % 3 != 0);
