@@ -24,8 +24,8 @@ pub struct Header {
     pub producer: PublicKey,
     /// The block's height.
     pub height: Height,
-    /// The highest height below this one that the producer knew of, or 0. A sole producer
-    /// thereby says that the heights in between have no block.
+    /// The highest height below this one that may have a block, or 0. A sole producer names its own
+    /// last block, and thereby says that the heights in between have none.
     pub previous: Height,
     /// The block's length and how it is cut up.
     pub geometry: Geometry,

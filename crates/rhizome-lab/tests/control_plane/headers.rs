@@ -4,10 +4,10 @@ use rhizome_lab::sim::Hollow;
 use rhizome_mesh::{Header, Height, Schedule};
 
 use crate::net::{Net, TURNS, bytes, identity, members, roster};
+use crate::{chain, range};
 
 /// Every node has the position, and the roster changes as `docs/operating.md` says.
 #[test]
-#[should_panic(expected = "refused turns")]
 fn a_retired_producer_takes_no_height_with_headers_that_were_waiting() {
     let mut all = members(8, 4);
     let mut net = Net::new(8, roster(all.clone(), TURNS));
@@ -37,7 +37,6 @@ fn a_retired_producer_takes_no_height_with_headers_that_were_waiting() {
 
 /// The producer first shows each node two headers for one block, and only then the other block's.
 #[test]
-#[should_panic(expected = "nodes that report the dispute")]
 fn a_second_header_for_the_same_bytes_does_not_hide_an_equivocation() {
     let mut net = Net::new(6, roster(members(6, 1), Schedule::Any));
     net.start_all();
@@ -60,4 +59,25 @@ fn a_second_header_for_the_same_bytes_does_not_hide_an_equivocation() {
         5,
         "nodes that report the dispute"
     );
+}
+
+#[test]
+fn a_retired_producer_takes_no_height_with_a_header_that_was_listed_or_being_verified() {
+    let mut all = members(6, 4);
+    let mut net = Net::new(6, roster(all.clone(), TURNS));
+    net.start_all();
+    net.tell(0..6, 0);
+    net.show(3, 5, &net.dud(3, 4, 7));
+    net.run(20);
+    net.nodes[5].held_jobs = Some(Vec::new());
+    net.show(3, 5, &net.dud(3, 8, 7));
+    net.run(20);
+    let (now, jobs) = (net.now, net.nodes[5].held_jobs.take().unwrap());
+    assert!(net.mesh(5).header(Height(4)).is_some() && !jobs.is_empty());
+
+    all[3].last_height = Some(3);
+    net.reload(&roster(all, TURNS));
+    jobs.into_iter().for_each(|job| net.mesh(5).handle_done(now, job.run()));
+    chain(&mut net, 1..=8, 500, &range(0..6));
+    assert_eq!((net.undelivered(5, 1..=8), &net.nodes[5].disk.disputed[..]), (0, &[][..]));
 }

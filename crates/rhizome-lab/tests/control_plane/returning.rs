@@ -1,6 +1,6 @@
 //! Nodes that come back, while their hosts are behind the chain.
 
-use rhizome_mesh::wire::{Frame, Inventory};
+use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{MemberAddress, Schedule};
 
 use crate::net::{Net, TURNS, bytes, identity, members, pin, roster};

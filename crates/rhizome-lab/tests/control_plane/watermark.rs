@@ -31,7 +31,6 @@ fn a_hostile_producer_cannot_close_the_heights_of_a_wiped_node_after_a_common_re
 
 /// A client puts 100 blocks at wrong heights. `docs/operating.md` says that the cure is a new key.
 #[test]
-#[should_panic(expected = "a relay keeps only")]
 fn a_new_key_cures_a_sole_producers_wrong_leap() {
     let mut all = members(6, 2);
     let successor = all.remove(1);
@@ -95,16 +94,14 @@ fn a_hostile_producer_cannot_shrink_the_window_with_rounds_that_never_began() {
 }
 
 /// The sole producer's key is stolen or lost, so its entry is replaced at once.
-#[test]
-#[should_panic(expected = "silent heights")]
-fn no_gap_is_silent_after_the_sole_producer_is_replaced() {
+fn replace_the_sole_producer(away: impl Fn(&mut Net)) {
     let mut all = members(6, 2);
     let successor = all.remove(1);
     let mut net = Net::new(6, roster(all.clone(), Schedule::Any));
     [0, 2, 3, 4, 5].into_iter().for_each(|node| net.start(node));
     net.run(15_000);
     chain(&mut net, 1..=10, 500, &[]);
-    net.stop(5);
+    away(&mut net);
     chain(&mut net, 11..=20, 500, &[]);
     assert!(net.confirm(0, 20).is_safe());
     net.stop(0);
@@ -117,6 +114,24 @@ fn no_gap_is_silent_after_the_sole_producer_is_replaced() {
     let is_silent = |&height: &u64| !disk.delivered.contains_key(&height) && !disk.is_gap(height);
     assert!(disk.floor > 20);
     assert_eq!((1..=20).filter(is_silent).collect::<Vec<_>>(), [0; 0], "silent heights");
+}
+
+#[test]
+fn no_gap_is_silent_after_the_sole_producer_is_replaced() {
+    replace_the_sole_producer(|net| net.stop(5));
+}
+
+#[test]
+fn no_gap_is_silent_on_an_empty_disk_after_the_sole_producer_is_replaced() {
+    replace_the_sole_producer(|net| net.wipe(5));
+}
+
+#[test]
+fn no_gap_is_silent_if_the_new_key_has_missed_the_same_blocks() {
+    replace_the_sole_producer(|net| {
+        net.stop(5);
+        net.nodes[1].disk = net.nodes[5].disk.clone();
+    });
 }
 
 #[test]

@@ -301,7 +301,7 @@ fn a_pruned_height_stays_closed_after_a_restart_even_if_it_is_dealt_to_another()
         for config in &rosters {
             let mut restarted = Node::with(config, &node.disk()).table;
             assert!((1..=height).all(|height| !restarted.lacks(Height(height))));
-            restarted.set_roster(&rosters[1].roster);
+            restarted.set_roster(node.now, &rosters[1].roster, &node.around);
             assert!((1..=height).all(|height| !restarted.lacks(Height(height))));
         }
     }
