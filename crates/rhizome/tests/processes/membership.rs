@@ -237,7 +237,6 @@ fn heights_that_a_sole_producer_skips_are_not_found_and_then_too_old_but_never_a
 }
 
 #[test]
-#[should_panic(expected = "its roster forbids")]
 fn a_header_that_waited_does_not_enter_once_its_producer_has_been_retired() {
     let (mut network, mut members) = laid_out(3, |layout| {
         layout.nodes[1].producer = true;
@@ -284,7 +283,6 @@ fn after_a_stolen_key() -> Network {
 }
 
 #[test]
-#[should_panic(expected = "are not one gap")]
 fn blocks_of_a_replaced_key_that_a_node_missed_are_a_gap() {
     let network = after_a_stolen_key();
     let (producer, away) = (&network.nodes[1], &network.nodes[4]);
