@@ -58,6 +58,7 @@ mod table;
 
 // What puts blocks into the table, and fills them.
 mod answers;
+mod comparisons;
 mod fetcher;
 mod gate;
 mod intake;

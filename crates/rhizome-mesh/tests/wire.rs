@@ -99,6 +99,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ("flooded", Frame::Query(Query { name: header.name(), flood: Some(flood) })),
         ("offer", Frame::Offer { hops: 2, header: &[0xee; 4] }),
         ("message", Frame::Message(&[5; 4])),
+        ("fingerprints", Frame::Fingerprints(vec![(Height(7), [6; 8])])),
         ("forward", Frame::Forward(&[11; 4])),
     ];
     let written = frames.map(|(name, frame)| {
@@ -124,7 +125,7 @@ fn frames_are_as_the_document_says() {
 fn frames_change_only_with_the_version() {
     let frames: Vec<u8> = vectors().into_iter().flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
-    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (6, "c0661145b6a491c4"));
+    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (7, "c6056084fee9ee2d"));
 }
 
 /// Another version of the erasure code's crate must not change them unnoticed.

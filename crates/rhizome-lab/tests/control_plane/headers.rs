@@ -81,3 +81,20 @@ fn a_retired_producer_takes_no_height_with_a_header_that_was_listed_or_being_ver
     chain(&mut net, 1..=8, 500, &range(0..6));
     assert_eq!((net.undelivered(5, 1..=8), &net.nodes[5].disk.disputed[..]), (0, &[][..]));
 }
+
+#[test]
+fn two_sides_of_a_partition_that_have_different_blocks_for_a_height_find_that_out() {
+    let mut net = Net::new(8, roster(members(8, 2), Schedule::Any));
+    net.start_all();
+    net.tell(0..8, 0);
+    (0..8).for_each(|node| net.nodes[node].side = node as u8 % 2);
+    net.run(3000);
+    for producer in 0..2 {
+        assert_eq!(net.publish(producer, 1, bytes(1, 1000, producer as u64)), Ok(()));
+    }
+    net.run(1000);
+    crate::chain(&mut net, 2..=100, 100, &crate::range(0..8));
+    net.nodes.iter_mut().for_each(|node| node.side = 0);
+    let is_known = |net: &Net| net.nodes.iter().all(|node| node.disk.disputed == [1]);
+    assert!(net.run_until(30_000, is_known), "some node never says `disputed`");
+}

@@ -32,6 +32,7 @@ const GENERATORS: u8 = 0x19;
 const GENERATORS_REQUEST: u8 = 0x1a;
 const MESSAGE: u8 = 0x1e;
 const FORWARD: u8 = 0x1f;
+const FINGERPRINTS: u8 = 0x20;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
 const OPTIONAL: RangeInclusive<u8> = 0x40..=0x7f;
 
@@ -60,6 +61,9 @@ pub type Tag = [u8; 16];
 /// so that the piece is never verified against another. See
 /// [`Manifest::binding`](crate::Manifest::binding).
 pub type Binding = [u8; 6];
+
+/// A short hash of a block's hash, keyed with the secret of one link.
+pub type Fingerprint = [u8; 8];
 
 /// The payload of one datagram.
 #[derive(Clone, Debug, PartialEq)]
@@ -92,6 +96,8 @@ pub enum Frame<'a> {
     Inventory(Inventory),
     /// A request for the headers at these heights.
     HeaderRequest(Vec<Height>),
+    /// The blocks that the sender goes by at up to [`MAX_ASKED`] heights.
+    Fingerprints(Vec<(Height, Fingerprint)>),
     /// Somebody wants one particular block.
     Query(Query),
     /// The sender can supply the block that a query named.
@@ -173,6 +179,10 @@ impl<'a> Frame<'a> {
             HEADER_REQUEST if rest.len() <= MAX_ASKED * 8 => Frame::HeaderRequest(
                 std::iter::from_fn(|| rest.try_get_u64().ok().map(Height)).collect(),
             ),
+            FINGERPRINTS if rest.len() <= MAX_ASKED * 16 && rest.len() % 16 == 0 => {
+                let next = || Some((Height(rest.try_get_u64().ok()?), take(rest).ok()?));
+                Frame::Fingerprints(std::iter::from_fn(next).collect())
+            }
             QUERY => Frame::Query(Query::parse(rest)?),
             OFFER => Frame::Offer { hops: rest.try_get_u8()?, header: std::mem::take(rest) },
             GENERATORS => Frame::Generators(take_name(rest)?, std::mem::take(rest)),
@@ -238,6 +248,13 @@ impl<'a> Frame<'a> {
             Frame::Forward(datagram) => {
                 out.put_u8(FORWARD);
                 out.put_slice(datagram);
+            }
+            Frame::Fingerprints(fingerprints) => {
+                out.put_u8(FINGERPRINTS);
+                for (height, fingerprint) in fingerprints {
+                    out.put_u64(height.0);
+                    out.put_slice(fingerprint);
+                }
             }
             Frame::Query(query) => {
                 out.put_u8(QUERY);
