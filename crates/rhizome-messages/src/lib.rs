@@ -22,6 +22,7 @@
 
 mod exchange;
 mod messenger;
+mod seen;
 
 pub use exchange::{Config, Exchange, LinkKey, MAX_MESSAGE_LEN, Message, Peer, SendError};
 pub use messenger::Messenger;

@@ -155,7 +155,9 @@ impl CheckedSender for Addressed<'_> {
         for to in recipients {
             match messenger.send(&peers[&to], &message) {
                 Ok(()) => outcome = Unreliable::new(Feedback::Ok),
-                Err(error @ SendError::TooLarge(_)) => error!(channel, %error, "cannot send"),
+                Err(error @ (SendError::TooLarge(_) | SendError::Closed)) => {
+                    error!(channel, %error, "cannot send");
+                }
                 Err(error) => debug!(channel, %to, %error, "cannot send"),
             }
         }
