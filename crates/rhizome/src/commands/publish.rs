@@ -41,13 +41,18 @@ pub fn run(Args { file, height, leap, client }: Args) -> anyhow::Result<ExitCode
     let answer = client.send(Method::PUT, &format!("/v1/blocks/{height}?leap={leap}"), &bytes);
     let answer = answer.map_err(|error| match error.downcast_ref::<Refusal>() {
         // Without the height, a second try would publish the same bytes as another block.
-        Some(refusal) if refusal.error == "unconfirmed" => error.context(format!(
-            "block {height} is not confirmed; to try again, give `--height {height}`"
-        )),
+        Some(refusal) if ["unconfirmed", "slow_disk", "stopped"].contains(&&*refusal.error) => {
+            error.context(format!(
+                "block {height} is not confirmed; to try again, give `--height {height}`"
+            ))
+        }
         Some(refusal) if refusal.error == "leap" => {
             error.context(format!("if you do mean height {height}, give `--leap`"))
         }
-        _ => error,
+        Some(_) => error,
+        None => error.context(format!(
+            "no answer came for block {height}; to try again, give `--height {height}`"
+        )),
     });
     writeln!(stdout(), "{}", answer?.read_to_string()?)?;
     Ok(ExitCode::SUCCESS)

@@ -1,7 +1,8 @@
 //! The commands that set a network up and talk to it.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
@@ -197,7 +198,6 @@ fn only_a_build_with_the_lab_has_its_commands() {
 }
 
 #[test]
-#[should_panic(expected = "`watch` exits with 0")]
 fn watch_fails_if_it_cannot_write_a_delivery() {
     let network = Network::ready(2);
     network.spread([1]);
@@ -207,21 +207,52 @@ fn watch_fails_if_it_cannot_write_a_delivery() {
 }
 
 #[test]
-#[should_panic(expected = "`status` ends")]
-fn status_gives_up_on_a_node_that_is_frozen() {
+fn the_clients_give_up_on_a_node_that_is_frozen() {
     let network = Network::ready(2);
-    network.nodes[1].signal(Signal::STOP);
-    let mut status = client(&network.nodes[1], &["status"]).stderr(Stdio::null()).spawn().unwrap();
+    let (node, file) = (&network.nodes[0], network.dir.path().join("block"));
+    // More than the sockets hold, so that the upload stalls.
+    fs::write(&file, vec![0; 16 << 20]).unwrap();
+    node.signal(Signal::STOP);
+    let (key, file) = (network.nodes[1].files.key.to_string(), file.to_str().unwrap());
+    let commands: [&[&str]; _] = [
+        &["status"],
+        &["get", "1"],
+        &["explain", "1"],
+        &["reload"],
+        &["lift", &key],
+        &["publish", "--height", "1", file],
+        &["watch"],
+    ];
+    let children = commands.map(|args| {
+        client(node, args).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+    });
+    for (args, mut child) in commands.into_iter().zip(children) {
+        let status = eventually(&format!("{args:?} ends"), || child.try_wait().unwrap());
+        let said = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
+        assert!(!status.success() && said.contains("no node answers"), "{args:?}: {said}");
+    }
+}
+
+#[test]
+fn status_gives_up_on_an_answer_that_stalls_half_way() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut status = rhizome(["status", "--api", &listener.local_addr().unwrap().to_string()]);
+    let mut status = status.stderr(Stdio::null()).spawn().unwrap();
+    let (mut stream, _) = listener.accept().unwrap();
+    stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 100\r\n\r\n{").unwrap();
     assert!(!eventually("`status` ends", || status.try_wait().unwrap()).success());
 }
 
 #[test]
-#[should_panic(expected = "shows the secret")]
-fn init_does_not_quote_a_key_file_that_is_given_as_the_addresses() {
+fn init_does_not_quote_a_key_file_or_a_token_that_is_given_as_the_addresses() {
     let network = Network::laid_out(1, |_| {});
-    let key = network.nodes[0].files.config.with_file_name("node.key");
-    let text = fs::read_to_string(&key).unwrap();
-    let mut init = rhizome(["init", "--dir", "unused", "--addresses"]);
-    let said = String::from_utf8(init.arg(&key).output().unwrap().stderr).unwrap();
-    assert!(!said.contains(text.split('"').nth(1).unwrap()), "the error shows the secret");
+    let file = network.nodes[0].files.config.with_file_name("node.key");
+    let text = fs::read_to_string(&file).unwrap();
+    let secret = text.split('"').nth(1).unwrap();
+    for contents in [&text, secret] {
+        fs::write(&file, contents).unwrap();
+        let mut init = rhizome(["init", "--dir", "unused", "--addresses"]);
+        let said = String::from_utf8(init.arg(&file).output().unwrap().stderr).unwrap();
+        assert!(said.contains(", line ") && !said.contains(secret), "{said}");
+    }
 }
