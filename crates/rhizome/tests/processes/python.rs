@@ -6,13 +6,23 @@ use std::sync::mpsc::{self, Receiver};
 use std::{fs, thread};
 
 use crate::commands::text;
-use crate::network::{Network, Node, PATIENCE, block};
+use crate::network::{Network, Node, PATIENCE, block, noise};
 
 fn client(node: &Node) -> Command {
     let mut command = Command::new("python3");
     command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/client.py"));
     command.arg(node.files.api.to_string());
     command
+}
+
+fn lacks_python() -> bool {
+    let found = Command::new("python3").arg("--version").output();
+    let lacks = !found.is_ok_and(|output| output.status.success());
+    if lacks {
+        // The test harness would swallow a `println!`.
+        writeln!(std::io::stderr(), "skipping the Python client: no python3").unwrap();
+    }
+    lacks
 }
 
 /// It would wait for its node for ever, so it must not outlive the test.
@@ -46,9 +56,8 @@ impl Drop for Follower {
 
 #[test]
 fn the_python_client_misses_and_repeats_nothing_whoever_restarts() {
-    if !Command::new("python3").arg("--version").output().is_ok_and(|it| it.status.success()) {
-        // The test harness would swallow a `println!`.
-        return writeln!(std::io::stderr(), "skipping the Python client: no python3").unwrap();
+    if lacks_python() {
+        return;
     }
     let mut network = Network::ready(3);
     let (file, saved) = (network.dir.path().join("block"), network.dir.path().join("saved"));
@@ -82,8 +91,10 @@ fn the_python_client_misses_and_repeats_nothing_whoever_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "0 bytes were synced")]
 fn the_python_client_syncs_a_file_after_it_has_written_it() {
+    if lacks_python() {
+        return;
+    }
     let script = "
 import os, pathlib, sys
 sys.path.insert(0, sys.argv[1])
@@ -95,6 +106,59 @@ assert synced[0] == 13, f'{synced[0]} bytes were synced'
 ";
     let (dir, mut python) = (tempfile::tempdir().unwrap(), Command::new("python3"));
     python.args(["-B", "-c", script, concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples")]);
-    let Ok(output) = python.arg(dir.path()).output() else { return };
+    let output = python.arg(dir.path()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+fn the_python_client_saves_or_reports_each_height_once_after_its_cursor_has_become_too_old() {
+    // A producer's log has three records for each block, and keeps 4,096.
+    const LAST: u64 = 1600;
+    if lacks_python() {
+        return;
+    }
+    let network = Network::laid_out(1, |layout| {
+        let settings = &mut layout.nodes[0].settings;
+        (settings.publish_copies, settings.retain_blocks) = (Some(0), Some(8));
+    });
+    let network = network.start();
+    let (node, saved) = (&network.nodes[0], network.dir.path().join("saved"));
+    let publish = |height| assert_eq!(node.publish(height, &noise(height, 100)).status, 201);
+    publish(1);
+    assert_eq!(text(client(node).arg("follow").arg(&saved).args(["--count", "1"])), "saved 1\n");
+    (2..=LAST).for_each(publish);
+    let cursor = fs::read_to_string(saved.join("cursor")).unwrap();
+    node.get(&format!("/v1/deliveries?after={cursor}")).assert_error(410, "cursor_too_old");
+
+    let follower = Follower::start(client(node).arg("follow").arg(&saved));
+    let mut told = Vec::new();
+    while (told.len() as u64) < LAST - 1 {
+        let line = follower.1.recv_timeout(PATIENCE).expect("some heights are never mentioned");
+        let ends = Vec::from_iter(line.split([' ', '-']).filter_map(|end| end.parse::<u64>().ok()));
+        told.extend(ends[0]..=ends[ends.len() - 1]);
+    }
+    told.sort_unstable();
+    assert_eq!(told, Vec::from_iter(2..=LAST));
+    assert_eq!(fs::read(saved.join(LAST.to_string())).unwrap(), noise(LAST, 100));
+}
+
+#[test]
+fn the_python_client_gives_up_publishing_and_says_why() {
+    if lacks_python() {
+        return;
+    }
+    let mut network = Network::laid_out(3, |_| {});
+    let file = network.dir.path().join("block");
+    fs::write(&file, block(1)).unwrap();
+    let mut publish = client(&network.nodes[0]);
+    publish.args(["publish", "--patience", "1", "1"]).arg(&file);
+    let mut assert_gives_up = |because| {
+        let output = publish.output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        let error = said.lines().last().unwrap();
+        assert!(!output.status.success() && error.contains(because), "{said}");
+    };
+    assert_gives_up("refused");
+    network.nodes[0].start();
+    assert_gives_up("not_ready");
 }
