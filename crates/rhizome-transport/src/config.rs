@@ -8,7 +8,7 @@ use std::thread;
 
 use rhizome_mesh::{Identity, Judge, Member, MemberAddress, Pin, Roster, Tuning};
 
-use crate::{Archive, ConfigError};
+use crate::{Archive, ConfigError, cut_offs};
 
 /// The port of a node that has no address in the roster.
 pub const DEFAULT_PORT: u16 = 7400;
@@ -46,6 +46,10 @@ pub struct TransportConfig {
     pub judge: Option<Arc<dyn Judge>>,
     /// Where a [`Memory`](crate::Memory) looks for older blocks, when any node asks for one by hash.
     pub archive: Option<Arc<dyn Archive>>,
+    /// Where a [`Memory`](crate::Memory) keeps its cut-offs, so that a restart does not lift them. It
+    /// is written only when they change. By default it is named after the network and the key, in
+    /// `rhizome/` under `$STATE_DIRECTORY`, `$XDG_STATE_HOME` or `~/.local/state`.
+    pub cut_off_file: PathBuf,
     /// Where the [trace](crate::Transport::trace) is saved after a late block, in at most 8 files of 4 MiB.
     pub trace_dir: Option<PathBuf>,
     /// What only the lab has reason to change.
@@ -56,9 +60,11 @@ pub struct TransportConfig {
 impl TransportConfig {
     /// The defaults for one member of a network.
     pub fn new(identity: Identity, roster: impl Into<Arc<Roster>>) -> Self {
+        let roster = roster.into();
         Self {
+            cut_off_file: cut_offs::default_file(identity.key(), &roster),
             identity,
-            roster: roster.into(),
+            roster,
             pins: Vec::new(),
             listen: None,
             uplink_mbit: None,

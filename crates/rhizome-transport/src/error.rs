@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 
 use rhizome_mesh::{BlockHash, Height, PublicKey};
 
@@ -39,6 +40,9 @@ pub enum StartError {
     /// The UDP address is taken, or is not one of this host's.
     #[error("cannot listen on UDP {0}: {1}; `listen` may differ from the address in the roster")]
     Listen(SocketAddr, io::Error),
+    /// The [`cut_off_file`](crate::TransportConfig::cut_off_file) is damaged or cannot be read.
+    #[error("cannot read the `cut_off_file`, {file}: {1}", file = .0.display())]
+    CutOffs(PathBuf, io::Error),
     /// The system has no threads or file descriptors to spare.
     #[error("cannot start the node's threads: {0}")]
     Threads(io::Error),

@@ -16,6 +16,7 @@
 //! jobs itself, within an [`Allowance`](rhizome_mesh::Allowance).
 
 mod config;
+mod cut_offs;
 mod error;
 mod host;
 mod memory;

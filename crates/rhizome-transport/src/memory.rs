@@ -8,12 +8,14 @@ use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, Height, PublicKey, Recov
 use tokio::sync::broadcast::{self, error::RecvError};
 
 use crate::config::DEFAULT_RETAIN_BLOCKS;
-use crate::{Bound, Holdings, Host, Mesh, Remote, StartError, Stopped, Transport, TransportConfig};
+use crate::{
+    Bound, Holdings, Host, Mesh, Remote, StartError, Stopped, Transport, TransportConfig, cut_offs,
+};
 
 /// The most blocks that are kept beside their heights' own. More are handed to the caller alone.
 const MAX_RIVALS: usize = 16;
 
-/// The [`Host`] of [`Transport::start`]. It remembers nothing across restarts.
+/// The [`Host`] of [`Transport::start`]. It remembers only its cut-offs across restarts.
 pub struct Memory {
     remote: Remote<Memory>,
     /// The blocks, each with whether it is a rival.
@@ -23,6 +25,8 @@ pub struct Memory {
     delivered: u64,
     gaps: u64,
     cut_offs: Vec<CutOff>,
+    /// To the thread that writes them. It skips to the newest list.
+    saves: mpsc::Sender<Vec<CutOff>>,
     /// To the thread that waits for the archive. The mesh bounds its loads.
     loads: mpsc::Sender<BlockName>,
     events: broadcast::Sender<Event>,
@@ -68,7 +72,13 @@ pub struct Events(broadcast::Receiver<Event>);
 
 impl Memory {
     pub(crate) fn start(config: TransportConfig) -> Result<(Transport, Events), StartError> {
-        let bound = Bound::<Memory>::new(&config, Recovered::default())?;
+        let file = config.cut_off_file.clone();
+        let cut_offs =
+            cut_offs::read(&file).map_err(|error| StartError::CutOffs(file.clone(), error))?;
+        let recovered = Recovered { cut_offs: cut_offs.clone(), ..Recovered::default() };
+        let bound = Bound::<Memory>::new(&config, recovered)?;
+        let (saves, lists) = mpsc::channel();
+        bound.remote().spawn("cut-offs", move || cut_offs::keep(&file, lists))?;
         let (events, receiver) =
             broadcast::channel(config.retain_blocks.max(DEFAULT_RETAIN_BLOCKS));
         let ((loads, names), remote) = (mpsc::channel(), bound.remote());
@@ -88,7 +98,8 @@ impl Memory {
             floor: Height::ZERO,
             delivered: 0,
             gaps: 0,
-            cut_offs: Vec::new(),
+            cut_offs,
+            saves,
             loads,
             events,
         };
@@ -120,6 +131,11 @@ impl Memory {
         self.floor = height;
     }
 
+    fn save_cut_offs(&self) {
+        // If that thread has ended, the transport is stopping.
+        let _ = self.saves.send(self.cut_offs.clone());
+    }
+
     fn emit(&self, event: Event) {
         // A program need not listen.
         let _ = self.events.send(event);
@@ -131,7 +147,11 @@ impl Transport {
     pub async fn lift_cut_off(&self, key: PublicKey) -> Result<bool, Stopped> {
         self.ask(move |driver| {
             driver.mesh.lift_cut_off(key);
-            driver.host.cut_offs.extract_if(.., |cut_off| cut_off.key == key).count() > 0
+            let lifted = driver.host.cut_offs.extract_if(.., |cut_off| cut_off.key == key).count();
+            if lifted > 0 {
+                driver.host.save_cut_offs();
+            }
+            lifted > 0
         })
         .await
     }
@@ -169,6 +189,7 @@ impl Host for Memory {
             FromMesh::CutOff(cut_off) => {
                 self.emit(Event::CutOff(cut_off.key));
                 self.cut_offs.push(cut_off);
+                self.save_cut_offs();
             }
             // There is no disk to prepare, and so no receipt to give.
             FromMesh::Chunk { .. }

@@ -14,12 +14,11 @@ use crate::{
 };
 
 /// Moves blocks, and leaves to its host which of them matter and how long they are kept. It writes
-/// nothing to disk but [traces](TransportConfig::trace_dir), and serves no HTTP.
+/// nothing to disk but [cut-offs](TransportConfig::cut_off_file) and [traces](TransportConfig::trace_dir), and serves no HTTP.
 ///
 /// The transport runs on threads of its own, and works under any executor. Clones share it, and it
-/// stops when the last one is dropped. With the usual host it remembers nothing across restarts:
-/// blocks are delivered again, peers that were cut off may return, and the consensus must know what it
-/// has proposed.
+/// stops when the last one is dropped. With the usual host it remembers only its cut-offs across
+/// restarts: blocks are delivered again, and the consensus must know what it has proposed.
 ///
 /// ```no_run
 /// use rhizome_transport::{BlockName, Identity, Roster, Transport, TransportConfig};
@@ -127,7 +126,7 @@ impl<H: Host> Transport<H> {
     }
 
     /// Stops sending and receiving a block that the consensus has no use for. Whoever has all of it
-    /// still serves it to a [`fetch`](Self::fetch).
+    /// still serves it to a [`fetch`](Self::fetch), and its producer always has.
     pub fn cancel(&self, name: BlockName) {
         self.remote().tell(move |driver| driver.mesh.cancel(driver.now(), name));
     }

@@ -365,6 +365,7 @@ fn transport_config(args: &Args, committee: Committee, is_twin: bool) -> Result<
     let mut config = TransportConfig::new(identity(me), nodes.roster(committee)?);
     (config.pins, config.listen) = (nodes.pins(committee), Some(nodes.addresses[me]));
     config.retain_blocks = args.retain_blocks;
+    config.cut_off_file = args.dir.join(if is_twin { "twin.cut-offs" } else { "cut-offs" });
     (config.uplink_mbit, config.downlink_mbit) = (args.mbit, args.mbit);
     config.publish_quorum = is_twin.then_some(1);
     Ok(config)
