@@ -1,29 +1,73 @@
 //! Accepts API connections, and sees to it that they cannot pile up.
+//!
+//! Invariant: a new connection never waits for room. Those that have shown no right to the API make
+//! way for it, and the others are too few to take every place.
 
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
+use hyper::Request;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 use tracing::warn;
 
 /// Half of the usual limit on open files, so that clients cannot leave the store without any.
-const MAX_CONNECTIONS: usize = 512;
+const MAX_TRUSTED: usize = 512;
+/// The rest are for probes, and for clients that have yet to send a request.
+const MAX_CONNECTIONS: usize = MAX_TRUSTED + 64;
 /// How long a client may send no request, or leave an answer unread.
 const PATIENCE: Duration = Duration::from_secs(60);
 
+/// Each request has its connection among its extensions.
+pub struct Connection {
+    from: IpAddr,
+    seats: Arc<Semaphore>,
+    /// Only a trusted connection has one.
+    seat: OnceLock<OwnedSemaphorePermit>,
+}
+
+impl Connection {
+    /// Keeps the connection from being closed for a newer one. Returns whether there was room.
+    pub fn trust(&self) -> bool {
+        self.is_trusted()
+            || (Arc::clone(&self.seats).try_acquire_owned())
+                .is_ok_and(|seat| self.seat.set(seat).is_ok())
+    }
+
+    fn is_trusted(&self) -> bool {
+        self.seat.get().is_some()
+    }
+}
+
 /// Never returns. Dropping it closes every connection.
 pub async fn accept(listener: TcpListener, router: Router) {
-    let mut connections = JoinSet::new();
+    let seats = Arc::new(Semaphore::new(MAX_TRUSTED));
+    // Oldest first.
+    let (mut tasks, mut open) = (JoinSet::new(), VecDeque::<(Arc<Connection>, AbortHandle)>::new());
     loop {
         tokio::select! {
-            Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
-                Ok((stream, _)) => drop(connections.spawn(serve(stream, router.clone()))),
+            biased;
+            Some(_) = tasks.join_next() => open.retain(|(_, task)| !task.is_finished()),
+            accepted = listener.accept(), if tasks.len() <= MAX_CONNECTIONS => match accepted {
+                Ok((stream, from)) => {
+                    if tasks.len() == MAX_CONNECTIONS && let Some(task) = to_close(&open) {
+                        task.abort();
+                    }
+                    let (from, seats) = (from.ip(), Arc::clone(&seats));
+                    let connection = Arc::new(Connection { from, seats, seat: OnceLock::new() });
+                    let task = tasks.spawn(serve(stream, router.clone(), Arc::clone(&connection)));
+                    open.push_back((connection, task));
+                }
                 Err(error) => {
                     warn!(%error, "cannot accept an API connection");
                     sleep(Duration::from_millis(100)).await;
@@ -33,15 +77,31 @@ pub async fn accept(listener: TcpListener, router: Router) {
     }
 }
 
+/// The oldest untrusted connection of the address that has the most, so that a flood ousts itself.
+fn to_close(open: &VecDeque<(Arc<Connection>, AbortHandle)>) -> Option<&AbortHandle> {
+    let untrusted = open.iter().filter(|(connection, _)| !connection.is_trusted());
+    let mut counts = BTreeMap::<_, usize>::new();
+    for (connection, _) in untrusted.clone() {
+        *counts.entry(connection.from).or_default() += 1;
+    }
+    let oldest = untrusted.min_by_key(|(connection, _)| Reverse(counts[&connection.from]));
+    oldest.map(|(_, task)| task)
+}
+
 /// An error here is one client's own affair, so none is reported.
-async fn serve(stream: TcpStream, router: Router) {
+async fn serve(stream: TcpStream, router: Router, connection: Arc<Connection>) {
     // Nagle's algorithm would hold an event back until the one before it is acknowledged.
     let _ = stream.set_nodelay(true);
     #[cfg(target_os = "linux")]
     let _ = rustix::net::sockopt::set_tcp_user_timeout(&stream, PATIENCE.as_millis() as u32);
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<_>| {
+        request.extensions_mut().insert(Arc::clone(&connection));
+        router.call(request)
+    });
     let _ = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(PATIENCE)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(stream), service)
         .await;
 }

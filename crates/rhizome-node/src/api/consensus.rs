@@ -82,7 +82,10 @@ pub async fn answer(
     let verdict = if parse::<Verdict>(body)?.relay { Admission::Relay } else { Admission::Ignore };
     match id.parse() {
         Ok(id) if context.node.answer(id, verdict).await? => Ok(StatusCode::NO_CONTENT),
-        _ => Err(Refusal::new(StatusCode::NOT_FOUND, "not_asked", "no such header waits here")),
+        _ => {
+            let message = "no such header waits here; one that has had a verdict keeps it";
+            Err(Refusal::new(StatusCode::NOT_FOUND, "not_asked", message))
+        }
     }
 }
 

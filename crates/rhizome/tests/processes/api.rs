@@ -1,13 +1,16 @@
 //! Every answer of the HTTP API.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::sync::Barrier;
 use std::{fs, thread};
 
 use rhizome_codec::{GENERATION_PIECES, Geometry};
 use rhizome_mesh::Schedule;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
-use crate::network::{Network, block, noise};
+use crate::network::{Network, Node, PATIENCE, block, eventually, noise};
 
 #[test]
 fn blocks_of_every_size_reach_every_node_unchanged() {
@@ -241,4 +244,61 @@ fn a_leap_in_height_is_refused_unless_the_request_says_that_it_means_it() {
     assert_eq!(producer.put(epoch, &block(epoch)).status, 200);
     assert_eq!(producer.put(epoch + 1, &block(epoch + 1)).status, 201);
     relay.await_blocks([1, sparse, epoch, epoch + 1]);
+}
+
+/// Opens a connection, sends these bytes, and keeps it open.
+fn hold(node: &Node, request: &str) -> BufReader<TcpStream> {
+    let mut stream = TcpStream::connect(node.files.api).unwrap();
+    stream.set_read_timeout(Some(PATIENCE / 2)).unwrap();
+    stream.write_all(request.as_bytes()).unwrap();
+    BufReader::new(stream)
+}
+
+/// Reads on to the next line that begins like this.
+fn next_line(stream: &mut BufReader<TcpStream>, start: &str) -> String {
+    stream.lines().map(Result::unwrap).find(|line| line.starts_with(start)).unwrap()
+}
+
+#[test]
+fn held_connections_shut_out_neither_the_tokens_owner_nor_the_probes() {
+    const TOKEN: &str = "sixteen-letters-or-more";
+    // The other tests need their share of the usual 1,024 open files.
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let mut network = Network::laid_out(1, |layout| {
+        let settings = &mut layout.nodes[0].settings;
+        (settings.api_token_file, settings.publish_copies) = (Some("token".into()), Some(0));
+    });
+    fs::write(network.nodes[0].files.config.with_file_name("token"), TOKEN).unwrap();
+    network.nodes[0].start();
+    let (node, bearer) = (&network.nodes[0], format!("Bearer {TOKEN}"));
+    let authorized = [("Authorization", bearer.as_str())];
+    let watch = format!("GET /v1/deliveries HTTP/1.1\r\nAuthorization: {bearer}\r\n\r\n");
+    let watcher = || {
+        let mut stream = hold(node, &watch);
+        assert_eq!(next_line(&mut stream, "HTTP"), "HTTP/1.1 200 OK");
+        stream
+    };
+
+    let mut first = watcher();
+    let requests = ["", "GET /livez HTTP/1.1\r\n\r\n", "GET /v1/status HTTP/1.1\r\n\r\n"];
+    let strangers = Vec::from_iter((0..600).map(|index| hold(node, requests[index % 3])));
+    drop(watcher());
+    node.await_ready();
+    assert_eq!(node.request("PUT", "/v1/blocks/1", &authorized, &block(1)).status, 201);
+    assert_eq!(next_line(&mut first, "event: "), "event: delivered");
+    drop(strangers);
+
+    let watchers = Vec::from_iter((0..520).map(|_| {
+        let mut stream = hold(node, &watch);
+        (next_line(&mut stream, "HTTP"), stream)
+    }));
+    assert!(watchers[..500].iter().all(|(status, _)| status.contains("200")));
+    assert!(watchers[515..].iter().all(|(status, _)| status.contains("503")));
+    node.request("GET", "/v1/status", &authorized, &[]).assert_error(503, "busy");
+    assert_eq!(node.get("/livez").status, 200);
+    drop(watchers);
+    eventually("there is room again", || {
+        (node.request("GET", "/v1/status", &authorized, &[]).status == 200).then_some(())
+    });
 }

@@ -58,7 +58,6 @@ fn a_node_that_delivered_one_block_of_a_height_gets_the_other_by_its_hash_and_on
 }
 
 #[test]
-#[should_panic(expected = "left: 503\n right: 200")]
 fn requests_for_hashes_that_nobody_has_do_not_hold_up_a_delivered_block() {
     let (network, bytes) = (Network::ready(2), noise(1, 8 << 20));
     let [producer, relay] = &network.nodes[..] else { unreachable!() };

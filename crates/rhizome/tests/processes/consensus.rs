@@ -87,7 +87,6 @@ fn producers_that_must_trust_each_other_and_an_absurd_position_draw_warnings() {
 }
 
 #[test]
-#[should_panic(expected = "the newest 64 blocks")]
 fn a_client_that_judges_and_was_away_for_400_blocks_gets_the_newest() {
     const AWAY: u64 = 400;
     let network = Network::laid_out(4, |layout| layout.nodes[3].settings.client_judges = true);
@@ -132,15 +131,20 @@ fn cancelled_at_its_producer() -> (Network, Vec<u8>) {
 }
 
 #[test]
-#[should_panic(expected = "left: 404\n right: 200")]
 fn a_block_that_its_producer_has_cancelled_can_still_be_fetched_by_hash() {
     let (network, bytes) = cancelled_at_its_producer();
     let answer = network.nodes[0].get(&format!("/v1/blocks/1?hash={}", BlockHash::of(&bytes)));
-    assert_eq!(answer.status, 200);
+    assert!(answer.status == 200 && answer.body == bytes, "{}", answer.status);
+    network.nodes[0].await_bytes(1, &bytes);
+    // At 20 Mbit/s the block would have arrived in this time, had it been sent.
+    sleep(Duration::from_secs(6));
+    assert!(network.nodes[1..].iter().all(|relay| relay.block(1).status != 200));
+    let path = format!("/v1/blocks/1?hash={}", BlockHash::of(&bytes));
+    let fetch = || Some(network.nodes[1].get(&path)).filter(|answer| answer.status == 200);
+    assert!(eventually("another node fetches it", fetch).body == bytes);
 }
 
 #[test]
-#[should_panic(expected = "has block 1")]
 fn a_block_that_its_producer_has_cancelled_goes_out_if_it_is_put_again() {
     let (network, bytes) = cancelled_at_its_producer();
     assert_eq!(network.nodes[0].publish(1, &bytes).status, 200);
@@ -149,11 +153,32 @@ fn a_block_that_its_producer_has_cancelled_goes_out_if_it_is_put_again() {
 
 /// A browser sends these without asking the server first, and with the loopback address as `Host`.
 #[test]
-#[should_panic(expected = "right: [421, 421]")]
 fn a_web_page_can_neither_cancel_a_block_nor_reload_the_roster() {
     let network = Network::ready(2);
     let node = &network.nodes[0];
     let page = [("Origin", "https://example.org"), ("Content-Type", "text/plain")];
     let reloaded = node.request("POST", "/v1/roster/reload", &page, &[]).status;
     assert_eq!([cancel(node, 1, &block(1), &page), reloaded], [421, 421]);
+    // An image or a link has no `Origin`. What the user types is no page's doing.
+    let get = |site| node.request("GET", "/v1/status", &[("Sec-Fetch-Site", site)], &[]).status;
+    assert_eq!(["cross-site", "same-site", "none"].map(get), [421, 421, 200]);
+}
+
+#[test]
+fn a_verdict_can_be_repeated_but_not_changed() {
+    let network = Network::laid_out(2, |layout| {
+        layout.nodes[0].settings.publish_copies = Some(0);
+        layout.nodes[1].settings.client_judges = true;
+    });
+    let network = network.start();
+    let [producer, judge] = &network.nodes[..] else { unreachable!() };
+    let mut questions = judge.questions();
+    for (height, relay) in [(1, false), (2, true)] {
+        assert_eq!(producer.publish(height, &block(height)).status, 201);
+        let path = format!("/v1/headers/{}", questions.next().unwrap()["id"].as_str().unwrap());
+        let answer = |relay| send(judge, "PUT", &path, json!({ "relay": relay }));
+        assert_eq!([answer(relay).status, answer(relay).status], [204, 204]);
+        answer(!relay).assert_error(404, "not_asked");
+    }
+    judge.await_blocks([2]);
 }
