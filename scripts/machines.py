@@ -356,6 +356,8 @@ def main():
     option("--hostile", type=float, default=0, help="the share of hostile nodes, rounded up")
     option("--hostile-kinds", default=KINDS, help="dealt in turn")
     option("--hostile-hosts", nargs="+", default=[], metavar="ADDRESS", help="put them here first")
+    # This makes a run judge recovery too. It is off because faults change the times. Give it for a second run, after a
+    # plain one. There is no gain to measure. See journal/machines.md.
     option("--faults", action="store_true", help="kill and pause nodes, the producer too")
     option("--at-least-s", type=float, default=0, help="record this long, for faults of your own")
     option("--seed", type=int, default=1, help="picks the hostile nodes and the victims")
@@ -365,6 +367,8 @@ def main():
     option("--interface", required=True, help="where the nodes' bytes are counted")
     option("--data", type=Path, required=True, help="a new directory for the nodes' disks")
     option("--out", type=Path, required=True, help="a new one for records, safe from power loss")
+    # Traces let `rhizome explain` say why a block was late. This is off because each node may have 32 MiB of them. Give
+    # it when you look for such a cause. No gain was measured, and the flag has no journal entry.
     option("--traces", action="store_true", help="keep the nodes' traces too")
     option = command(partition)
     option("--cut-off", nargs="+", required=True, metavar="CONTINENT")

@@ -33,45 +33,63 @@ pub struct Settings {
     /// The size of a message, in KiB
     #[arg(long, default_value_t = 64)]
     chunk_kib: usize,
+    // `parity`, `topics`, `fanout`, `near` and `connections` are off so that the default is plain gossipsub. Together
+    // they took the p99 from 1.6 to 1.0 s without loss, and from 7.5 to 2.7 s at 20 %; their separate gains were not
+    // measured. For a fair comparison, turn them on as settings.toml does. See journal/baselines.md.
     /// Reed-Solomon messages added by the producer, as a share of the block's own
     #[arg(long, default_value_t = 0.0)]
     parity: f64,
+    // Off by default: see the comment on `parity`.
     /// How many topics a block's messages are dealt over. Each has a mesh of its own
     #[arg(long, default_value_t = 1)]
     topics: usize,
     /// The mesh degree D. It may stray by one either way
     #[arg(long, default_value_t = 5)]
     mesh: usize,
+    // Off by default: see the comment on `parity`.
     /// Keep the producer out of the meshes, and have it send each topic to this many peers
     #[arg(long)]
     fanout: Option<usize>,
     /// How many random peers each node connects to
     #[arg(long, default_value_t = 8)]
     random: usize,
+    // Off by default: see the comment on `parity`.
     /// How many of its nearest peers each node connects to as well
     #[arg(long, default_value_t = 0)]
     near: usize,
+    // Off by default: see the comment on `parity`.
     /// How many TCP connections join two peers. Gossipsub sends on whichever has room
     #[arg(long, default_value_t = 1)]
     connections: usize,
+    // Gossip lets a node ask for what its meshes missed. It is off because it showed no gain beyond the noise: a p99 of
+    // 1.58 s with a mesh of 4, against 1.59 with 5. Turn it on if a run loses blocks. See journal/baselines.md.
     /// How many peers outside a mesh are told of recent messages at each heartbeat
     #[arg(long, default_value_t = 0)]
     lazy: usize,
     /// The time between heartbeats
     #[arg(long, default_value_t = 700)]
     heartbeat_ms: u64,
+    // This saves a message its first hop through the mesh. It is off because the producer would send the block once for
+    // each peer. Try it with small blocks. Its gain was not measured: no trial in journal/baselines.md has it.
     /// Send one's own messages to every peer
     #[arg(long)]
     flood_publish: bool,
+    // This showed no gain, and so is off: a p99 of 1.43 s on a busy machine, against 1.05 to 1.11 in like trials with
+    // Mplex. Turn it on to match a network that uses Yamux. See journal/baselines.md.
     /// Use Yamux in place of Mplex
     #[arg(long)]
     yamux: bool,
     /// TCP's initial windows, in packets
     #[arg(long, default_value_t = 200)]
     initial_window: u32,
+    // This showed no gain, and so is off: a p99 of 1.11 s, against 1.05 and 1.06 in like trials. Turn it on to play
+    // hosts that have no such queue. See journal/baselines.md.
     /// Do not queue packets in the host at the uplink's rate
     #[arg(long)]
     no_pace: bool,
+    // None is set by default, since TCP is already tuned for loss. Reno wins only where nothing is lost: at 5 % its p99
+    // was over 8 s against 1.74. Its gain for gossipsub has no figure in the trials. Give it for runs without loss, as
+    // settings.toml does. See journal/baselines.md.
     /// Another setting under net.ipv4 on every host, such as tcp_congestion_control=reno
     #[arg(long, value_name = "NAME=VALUE")]
     sysctl: Vec<String>,

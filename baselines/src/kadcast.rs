@@ -28,6 +28,9 @@ pub struct Settings {
     /// RaptorQ repair packets on each hop, as a share of a message's own
     #[arg(long, default_value_t = 0.15)]
     redundancy: f64,
+    // Parity lets a node do without a lost message: at 5 % loss, a share of 0.03 took the p99 from 1.79 to 1.66 s, in
+    // one run each. It is off because Kadcast as shipped has none, and a clean path needs none. Turn it on under loss,
+    // as settings.toml does. See journal/baselines.md.
     /// Reed-Solomon messages added by the producer, as a share of the block's own
     #[arg(long, default_value_t = 0.0)]
     parity: f64,

@@ -57,25 +57,35 @@ type Announcement = (Name, u64, PublicKey);
 #[derive(clap::Args)]
 #[command(args_override_self = true)]
 pub struct Settings {
+    // `needed`, `parts`, `parity`, `networks` and `initial_window` are off so that the default is the engine as
+    // shipped; a higher `needed` is also unsafe with a third of the nodes hostile. Together with Reno they took the p99
+    // from 2,119 to 621 ms without loss, in single runs of which the first had no untimed block. Their separate gains
+    // were not measured. For a fair comparison, turn them on as settings.toml does. See journal/baselines.md.
     /// The share of the shards that rebuild a block. Commonware's own choice, a third, is the most
     /// that is safe with a third of the nodes hostile
     #[arg(long)]
     needed: Option<f64>,
+    // Off by default: see the comment on `needed`.
     /// Cut a block into this many, and broadcast each, so that the two hops overlap
     #[arg(long, default_value_t = 1)]
     parts: usize,
+    // Off by default: see the comment on `needed`.
     /// Reed-Solomon parts added by the producer, as a share of the block's own
     #[arg(long, default_value_t = 0.0)]
     parity: f64,
+    // Off by default: see the comment on `needed`.
     /// Deal the parts over this many networks, each with its own engine and TCP connections
     #[arg(long, default_value_t = 1)]
     networks: u16,
     /// Threads for coding and hashing
     #[arg(long, default_value = "4")]
     threads: NonZeroUsize,
+    // Off by default: see the comment on `needed`.
     /// Tune TCP as for gossipsub, with this initial window in packets. Otherwise only BBR is set
     #[arg(long)]
     initial_window: Option<u32>,
+    // None is set by default, since BBR is what copes with loss. Without loss, Reno took the p99 from 966 to 732 ms in
+    // one run each. Give it for such runs, as settings.toml does. See journal/baselines.md.
     /// Another setting under net.ipv4 on every host, such as tcp_congestion_control=reno
     #[arg(long, value_name = "NAME=VALUE")]
     sysctl: Vec<String>,

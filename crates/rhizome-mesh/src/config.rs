@@ -84,6 +84,10 @@ pub struct Tuning {
     pub feedback_ms: f32,
     /// The most unverified pieces of one sender in a batch. It cannot be raised above 20.
     pub verify_batch: usize,
+    // More parity buys time under heavy loss: at 1,000 Mbit/s and 30 % loss, a share of 17 % against 8 % cut the p99's
+    // excess over the physical limit from 192 to 143 ms, for 1.99 block sizes sent against 1.88 (simulated, 400 nodes).
+    // At 300 Mbit/s twice the parity was worth 10 ± 13 ms. It is off because a fixed share also costs those bytes where
+    // `lean` is judged. Set it to try fast lines with such loss. See journal/redundancy.md.
     /// Parity generations for each source generation, if that is not to follow the loss.
     pub parity_share: Option<f32>,
     /// Whether the producer makes up for stripes that fail with more parity in the others.

@@ -35,6 +35,9 @@ pub struct Settings {
     pub listen: Option<SocketAddr>,
     /// The TCP address of the HTTP API. By default the UDP port's number, on loopback.
     pub api: Option<SocketAddr>,
+    // A token keeps other programs from publishing as the node. It is off because the API is on loopback by default,
+    // and clients then need no set-up. Set it on a producer or a shared host; any other address requires it. The gain
+    // was not measured. It has no journal entry.
     /// A file with the bearer token that clients must show. Needed unless the API is on loopback.
     pub api_token_file: Option<PathBuf>,
     /// See [`Config::uplink_mbit`].
@@ -67,6 +70,9 @@ pub struct Config {
     pub identity: Identity,
     /// The network. A node that is not in it is a follower.
     pub roster: Arc<Roster>,
+    // Pins give followers and hidden members their links: behind a firewall and without pins, five of ten members among
+    // 1,000 got no block. There are none by default because both operators must agree on each. Set them for sentries
+    // and followers. See journal/pins.md.
     /// The peers that the node keeps a link with, whatever else happens. They are the only
     /// neighbours of a follower, or of a member that has no address in the roster.
     pub pins: Vec<Pin>,
@@ -79,6 +85,9 @@ pub struct Config {
     /// The UDP address to bind; `[::]` is every address of both IP versions.
     /// Behind NAT it differs from the one in the roster.
     pub listen: SocketAddr,
+    // The two ceilings leave the rest of a shared line to others. They are off because a node measures its rates
+    // itself. Set them where the line is shared or metered. What other traffic gains was not measured; true ceilings
+    // changed the p99 by -14 ± 5 ms at the target's links (simulated, 100 nodes). See journal/measured-limits.md.
     /// A ceiling on the rate at which the node sends, in Mbit/s of IP packets. It measures what
     /// its line can carry, so this is needed only to leave some of the line to others.
     pub uplink_mbit: Option<u32>,
@@ -94,8 +103,15 @@ pub struct Config {
     pub publish_copies: usize,
     /// Threads for checking, decoding and committing.
     pub workers: usize,
+    // A judge keeps a producer from taking heights that it does not lead, as one validator did under random leaders. It
+    // is off because only the host knows the leaders. Set it when the roster's schedule cannot name them. The gain is a
+    // stall avoided, and was not measured as a time. See journal/embedding.md.
     /// Decides which headers' blocks are carried. Without one, all that the roster allows are.
     pub judge: Option<Arc<dyn Judge>>,
+    // This gives a client in another language a judge's protection from producers that do not lead. It is off because
+    // no block is taken until a client answers, and the client's delay adds to every hop. Turn it on when the roster's
+    // schedule cannot name the leaders. Neither the gain nor that delay was measured. journal/embedding.md says why
+    // there is a judge, and journal/bugs/u05-judge-that-was-away-starves.md how the questions are kept.
     /// Whether a header that the `judge` lets pass also waits for the client to
     /// [answer](crate::Node::answer) a question about it.
     pub client_judges: bool,

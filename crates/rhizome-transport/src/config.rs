@@ -23,11 +23,17 @@ pub struct TransportConfig {
     pub identity: Identity,
     /// The network. A node that is not in it is a follower.
     pub roster: Arc<Roster>,
+    // Pins give followers and hidden members their links: behind a firewall and without pins, five of ten members among
+    // 1,000 got no block. There are none by default because both operators must agree on each. Set them for sentries
+    // and followers. See journal/pins.md.
     /// The peers that the node keeps a link with, whatever else happens. They are the only
     /// neighbours of a follower, or of a member that has no address in the roster.
     pub pins: Vec<Pin>,
     /// The UDP address to bind, if not that of the roster.
     pub listen: Option<SocketAddr>,
+    // The two ceilings leave the rest of a shared line to others. They are off because a node measures its rates
+    // itself. Set them where the line is shared or metered. What other traffic gains was not measured; true ceilings
+    // changed the p99 by -14 ± 5 ms at the target's links (simulated, 100 nodes). See journal/measured-limits.md.
     /// A ceiling on the rate at which it sends, in Mbit/s of IP packets. It measures what its line can
     /// carry, so this is needed only to leave some of the line to others.
     pub uplink_mbit: Option<u32>,
@@ -42,14 +48,23 @@ pub struct TransportConfig {
     pub publish_copies: usize,
     /// Threads for verifying, decoding and committing. By default two, and up to six on a producer.
     pub workers: Option<usize>,
+    // A judge keeps a producer from taking heights that it does not lead, as one validator did under random leaders. It
+    // is off because only the host knows the leaders. Set it when the roster's schedule cannot name them. The gain is a
+    // stall avoided, and was not measured as a time. See journal/embedding.md.
     /// Decides which headers' blocks are carried. Without one, all that the roster allows are.
     pub judge: Option<Arc<dyn Judge>>,
+    // An archive lets a validator catch up after it has been away for longer than the window; without one, 30 s away
+    // was fatal to the simplex example. It is off because the store is the program's. Set it under any consensus that
+    // needs old blocks. Its gain was not measured as a time. See journal/embedding.md.
     /// Where a [`Memory`](crate::Memory) looks for older blocks, when any node asks for one by hash.
     pub archive: Option<Arc<dyn Archive>>,
     /// Where a [`Memory`](crate::Memory) keeps its cut-offs, so that a restart does not lift them. It
     /// is written only when they change. By default it is named after the network and the key, in
     /// `rhizome/` under `$STATE_DIRECTORY`, `$XDG_STATE_HOME` or `~/.local/state`.
     pub cut_off_file: PathBuf,
+    // Saved traces explain a late block after a restart. This is off because it takes up to 32 MiB of a disk that the
+    // program must choose. Set it in production. The gain was not measured, and the setting has no journal entry;
+    // journal/explain.md is about the recorder, which runs either way.
     /// Where the [trace](crate::Transport::trace) is saved after a late block, in at most 8 files of 4 MiB.
     pub trace_dir: Option<PathBuf>,
     /// What only the lab has reason to change.

@@ -17,12 +17,14 @@ pub struct Options {
     /// The TCP address of the HTTP API. Any but loopback needs a token.
     #[arg(long, env = "RHIZOME_API", value_name = "IP:PORT")]
     api: Option<SocketAddr>,
+    // Off by default. `Settings::api_token_file` in rhizome-node says why, and when to set it.
     /// A file with the bearer token that API clients must show.
     #[arg(long, env = "RHIZOME_API_TOKEN_FILE", value_name = "FILE")]
     api_token_file: Option<PathBuf>,
     /// Where to keep blocks and the delivery log.
     #[arg(long, env = "RHIZOME_DATA_DIR", value_name = "DIR")]
     data_dir: Option<PathBuf>,
+    // The ceilings are off by default. `Config::uplink_mbit` in rhizome-node says why, from journal/measured-limits.md.
     /// A ceiling on the rate to send at. Below it the node finds the rate itself.
     #[arg(long, env = "RHIZOME_UPLINK_MBIT", value_name = "MBIT/S")]
     uplink_mbit: Option<u32>,

@@ -23,6 +23,9 @@ pub struct Conditions {
     pub calm_loss: f64,
     /// Which links have their bursts at the same moments.
     pub burst_on: BurstScope,
+    // This tests the rate limits against loss that looks like congestion; it once held a line of 1,000 Mbit/s at 21. It
+    // is off because the target's loss hits all packets alike. Turn it on when you change those limits. There is no
+    // gain to measure. See journal/limits.md.
     /// Bit errors cause the loss: the shares above apply to a packet as large as the MTU, and a
     /// smaller packet is lost less often.
     pub loss_by_size: bool,

@@ -37,6 +37,9 @@ pub struct Scenario {
     pub seed: u64,
     /// The largest IP packet.
     pub mtu: usize,
+    // This is truer to machines without receive offload. It is off because it costs a relay 4 to 17 ms of CPU a block,
+    // and the shaper more threads. Turn it on to predict CPU on such machines. How much truer it is was not measured.
+    // See journal/stand-in.md.
     /// Whether nodes get their datagrams one by one, as from a tunnel or a card without receive
     /// offload. That costs more CPU than runs do.
     pub single_datagrams: bool,

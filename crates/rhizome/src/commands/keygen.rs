@@ -29,6 +29,9 @@ pub struct Args {
     /// [default: 127.0.0.1:7400, and none in a pin]
     #[arg(long)]
     address: Option<MemberAddress>,
+    // This keeps a member's address from attackers. It is off because the member then needs sentries, and is slower: a
+    // producer behind two had a p99 of 715 ms against 636 (simulated, 300 nodes). Give it for a validator that has
+    // sentries. The protection was not measured. See journal/pins.md.
     /// Leave the address out, for a node that dials its pins and is not dialled.
     #[arg(long, conflicts_with = "address")]
     hidden: bool,

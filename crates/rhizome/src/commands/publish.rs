@@ -19,6 +19,9 @@ pub struct Args {
     /// The block's height [default: the one after the newest that the node knows of].
     #[arg(long)]
     height: Option<u64>,
+    // This lets a producer sign a height more than 2^20 above the last known one. It is off because a time or a hash
+    // that is passed as a height would end that producer for good. Give it for a leap that is meant, as at the start of
+    // an epoch. There is no gain to measure. See "Absurd heights" in journal/window.md.
     /// Sign even if the height is more than 2^20 above the last known one. No lower height can
     /// ever be signed afterwards.
     #[arg(long, requires = "height")]

@@ -32,13 +32,19 @@ pub struct Args {
     /// How much to log to standard error: error, warn, info, debug or trace.
     #[arg(long, env = "RHIZOME_LOG", value_name = "LEVEL", default_value = "info")]
     log: LevelFilter,
+    // JSON lets a collector read the log's fields. It is off because people read plain lines more easily. Turn it on
+    // where logs are collected. No gain was measured. It has no journal entry.
     /// Log one JSON object to a line.
     #[arg(long, env = "RHIZOME_LOG_JSON")]
     log_json: bool,
+    // This shows how a node does on a slow disk. It is off because it only slows the node, and is for the devnet alone
+    // to give. There is no gain to measure. The flag has no journal entry.
     /// Make every sync take this much longer. The devnet plays slow disks this way.
     #[cfg(feature = "lab")]
     #[arg(long, hide = true)]
     sync_delay_us: Option<u64>,
+    // This lets a test play an upgrade before there is a next release. It is off because the node then claims a version
+    // that it does not have. Give it only in such tests. There is no gain to measure. See journal/upgrades.md.
     /// Offer protocol versions up to this one, as a later release would. Tests of upgrades do so.
     #[cfg(feature = "lab")]
     #[arg(long, hide = true)]

@@ -106,6 +106,8 @@ fn a_network_is_upgraded_and_rolled_back_one_node_at_a_time_while_blocks_flow() 
     let old = Offer::CURRENT.newest;
     let start = |node: &mut Node, is_new: bool| {
         let mut command = node.command();
+        // This variable makes the test upgrade from a real release. It is unset because a checkout has no such binary.
+        // Set it before a release. There is no gain to measure. See journal/upgrades.md.
         match env::var_os("RHIZOME_PREVIOUS") {
             _ if is_new => _ = command.arg(format!("--newest-protocol={}", old + 1)),
             Some(previous) => {

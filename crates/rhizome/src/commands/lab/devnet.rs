@@ -22,6 +22,8 @@ const INTERRUPTED: u8 = 130;
 pub struct Args {
     #[command(flatten)]
     options: Options,
+    // This gives a client a mesh to try itself on. It is off so that a run ends and cleans up by itself. Give it while
+    // you develop a client. There is no gain to measure. It has no journal entry.
     /// Leave the nodes running for clients, until Ctrl-C.
     #[arg(long)]
     keep: bool,

@@ -35,12 +35,20 @@ pub struct Args {
     /// How many threads to use; by default one for each core. The run is the same on any number
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    // This can show a trapdoor forgery or wrong bytes, which a hollow run cannot. It is off because real arithmetic
+    // costs each node a tenth of a second a block. Give it to judge `right-bytes` and `clean` on a large mesh. The gain
+    // was not measured as a figure. See journal/simulator.md.
     /// Use real payloads and cryptography, as small runs do by default
     #[arg(long, group = "arithmetic")]
     full_crypto: bool,
+    // This saves a tenth of a second for each node and block, and among honest nodes gives the same run. It is off
+    // because small runs can afford to judge `right-bytes` and `clean`. Give it for sweeps of many small runs. See
+    // journal/simulator.md.
     /// Leave payloads and cryptography out and charge their time, as large runs do by default
     #[arg(long, group = "arithmetic")]
     hollow: bool,
+    // This shows what the check is worth: without it, six polluters among 300 nodes made 63 % of deliveries late. It is
+    // off because no real node runs so. Give it only for that comparison. See journal/hostile-peers.md.
     /// As --hollow, and let every piece pass its check, to see what the check prevents
     #[arg(long, group = "arithmetic")]
     unchecked: bool,

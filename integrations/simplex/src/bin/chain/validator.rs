@@ -68,18 +68,27 @@ pub struct Args {
     /// How many blocks Rhizome keeps in memory.
     #[arg(long, default_value_t = 32)]
     retain_blocks: usize,
+    // This leaves the rest of a shared line to others. It is off because Rhizome measures the line. Give it where the
+    // line is shared. The gain was not measured for this chain; journal/measured-limits.md has what a ceiling costs.
     /// A ceiling on Rhizome's rate in each direction. Without one it measures the line.
     #[arg(long)]
     mbit: Option<u32>,
+    // With this nobody can aim at a leader ahead of its view. It is off because no leader's trees can then be made
+    // ready. Give it to try the judge, or a chain that elects so. The gain was not measured. See journal/embedding.md.
     /// Elect leaders by threshold randomness, so that each is known only as its view begins.
     #[arg(long)]
     random_leaders: bool,
     /// How long a leader has for its proposal, in milliseconds. Its block has twice as long.
     #[arg(long, default_value_t = 1000)]
     timeout_ms: u64,
+    // This gains only a comparison. It is off because it is slower: at 30 % loss seven validators finalised 8 MiB every
+    // 1.7 to 2.2 s, against 0.74 s. Give it to repeat that measurement. See journal/votes.md.
     /// For comparison: send votes over the engine's own network.
     #[arg(long)]
     tcp_votes: bool,
+    // This gains only a comparison. It is off because it is slower: 1.85 s a block against 0.55 without loss, and no
+    // block in 300 s at 30 %. Give it to repeat that measurement. The figures are in this crate's README, to which
+    // journal/embedding.md refers.
     /// For comparison: send blocks over it too, and do not start Rhizome.
     #[arg(long)]
     without_rhizome: bool,
