@@ -264,6 +264,7 @@ impl Neighbours {
             | Frame::Query(_)
             | Frame::Adverts(_)
             | Frame::Inventory(_)
+            | Frame::Fingerprints(_)
             | Frame::Unknown { .. } => true,
         }
     }
