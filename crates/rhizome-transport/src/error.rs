@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use rhizome_mesh::{NoBlock, BlockHash, Height, PublicKey};
+use rhizome_mesh::{BlockHash, Height, NoBlock, PublicKey};
 
 /// Why the settings cannot be used.
 #[derive(Debug, thiserror::Error)]

@@ -43,9 +43,7 @@ impl Asker {
 
     pub fn answered<B: Backend>(&mut self, now: Time, Fetched { name, block }: Fetched) {
         let answer = match block {
-            Ok(block) if B::matches(&block.chunks, &name.hash) => {
-                Answer::Bytes(Hash(name.hash.0))
-            }
+            Ok(block) if B::matches(&block.chunks, &name.hash) => Answer::Bytes(Hash(name.hash.0)),
             Ok(block) => Answer::Bytes(Hash::of(&block.bytes())),
             Err(NoBlock::NotFound) => Answer::Error(404),
             Err(NoBlock::Arriving | NoBlock::Unknown) => Answer::Error(503),

@@ -1,10 +1,14 @@
 //! Searches for a block by its hash.
 
+use std::num::NonZeroU64;
+
 use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{BlockHash, BlockName, Height, NoBlock, Schedule};
 
 use crate::chain;
 use crate::net::{Net, TURNS, bytes, members, roster};
+
+const HORIZON: NonZeroU64 = NonZeroU64::new(4).unwrap();
 
 /// Four nodes that keep 8 blocks of 20. Node 1 has the rest in its archive.
 fn with_an_archive() -> Net {
@@ -85,7 +89,7 @@ fn searches_for_blocks_that_nobody_has_do_not_hold_up_another_for_long() {
 /// The blocks are beyond the others' horizon, so no neighbour takes them unasked.
 #[test]
 fn blocks_that_only_their_producer_holds_come_by_hash_at_once() {
-    let mut net = Net::new(7, roster(members(7, 1), Schedule::Any).with_horizon(4));
+    let mut net = Net::new(7, roster(members(7, 1), Schedule::Any).with_horizon(HORIZON));
     net.nodes[0].config.publish_copies = 0;
     net.start_all();
     net.tell(1..7, 0);
@@ -106,7 +110,7 @@ fn blocks_that_only_their_producer_holds_come_by_hash_at_once() {
 /// The header reaches node 3 only after the call, and then waits in its gate.
 #[test]
 fn a_block_that_is_cancelled_before_its_header_is_listed_comes_only_by_hash() {
-    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any).with_horizon(4));
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any).with_horizon(HORIZON));
     net.start_all();
     net.tell(0..4, 0);
     net.nodes[3].side = 1;

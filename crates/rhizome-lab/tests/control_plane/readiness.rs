@@ -40,7 +40,7 @@ fn one_equivocation_does_not_keep_a_node_unready() {
     let (now, name) = (net.now, net.mesh(0).header(Height(4)).unwrap().name());
     net.mesh(7).fetch(now, name);
     chain(&mut net, 5..=20, 2000, &range(0..8));
-    assert_eq!((net.undelivered(7, 1..=20), &net.nodes[7].fetched[..]), (0, &[(name, true)][..]));
+    assert_eq!((net.undelivered(7, 1..=20), &net.nodes[7].fetched[..]), (0, &[(name, Ok(()))][..]));
     assert!(net.run_until(600_000, |net| net.is_ready(7)), "it has every block, and is not ready");
 }
 

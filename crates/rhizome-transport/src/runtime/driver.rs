@@ -9,7 +9,8 @@ use bytes::Bytes;
 use rhizome_link::Time;
 use rhizome_mesh::Height;
 use rhizome_mesh::{
-    Allowance, Block, BlockName, Done, Event, Fetched, Job, NoBlock, Pin, Ristretto, Roster, Standing,
+    Allowance, Block, BlockName, Done, Event, Fetched, Job, NoBlock, Pin, Ristretto, Roster,
+    Standing,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
