@@ -21,6 +21,7 @@
 
 // Formats, settings and plain data.
 pub mod backend;
+mod backlists;
 mod config;
 mod event;
 mod header;

@@ -65,6 +65,8 @@ struct Rations {
     offers: Budget,
     /// Each is queued for the host.
     messages: Budget,
+    /// Each is merged into a long list.
+    backlists: Budget,
 }
 
 impl Default for Rations {
@@ -76,6 +78,7 @@ impl Default for Rations {
             headers: Budget::per_second(2_000, 2_000),
             offers: replies,
             messages: replies,
+            backlists: Budget::per_second(40, 40),
         }
     }
 }
@@ -145,13 +148,20 @@ impl Neighbours {
         self.iter().filter(|(_, neighbour)| neighbour.is_source())
     }
 
-    /// Whether a neighbour's frame is read at all. A member's follower can only ask for things.
-    pub fn heeds(&self, slot: Slot, frame: &Frame<'_>) -> bool {
+    pub fn is_source(&self, slot: Slot) -> bool {
         self.get(slot).is_some_and(Neighbour::is_source)
+    }
+
+    /// Whether a neighbour's frame is read at all. A member's follower can only ask for things, and say what
+    /// it lacks.
+    pub fn heeds(&self, slot: Slot, frame: &Frame<'_>) -> bool {
+        self.is_source(slot)
             || matches!(
                 frame,
                 Frame::Feedback(_)
                     | Frame::Adverts(_)
+                    | Frame::Inventory(_)
+                    | Frame::Backlist(_)
                     | Frame::HeaderRequest(_)
                     | Frame::Query(_)
                     | Frame::GeneratorsRequest(_)
@@ -256,6 +266,7 @@ impl Neighbours {
             Frame::Header { .. } => rations.headers.take(now),
             Frame::Offer { .. } | Frame::Generators(..) => rations.offers.take(now),
             Frame::Message(_) | Frame::Forward(_) => rations.messages.take(now),
+            Frame::Backlist(_) => rations.backlists.take(now),
             // The verifier rations what these cost. A dropped piece could be a bad one that goes unseen.
             Frame::Piece(..) | Frame::Manifest { .. } => true,
             // These cost little more than their decryption, and what they start has its own ration.

@@ -6,7 +6,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_codec::{Geometry, Share, make_parity};
 use rhizome_mesh::wire::{
-    Advert, Advertised, Feedback, Flood, Frame, Inventory, PieceHead, Query, RankReport, STRIPES,
+    Advert, Advertised, Backlist, Feedback, Flood, Frame, Inventory, PieceHead, Query, RankReport,
+    STRIPES,
 };
 use rhizome_mesh::{Header, Height, Identity, Manifest, Ristretto, SignedHeader};
 
@@ -94,6 +95,10 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ),
         ("advert", Frame::Adverts(vec![advert])),
         ("inventory", Frame::Inventory(Inventory { synced: true, position: None, heights })),
+        (
+            "backlist",
+            Frame::Backlist(Backlist::fitting(Height(1), [(Height(2), true)].into_iter())),
+        ),
         ("header-request", Frame::HeaderRequest(vec![Height(7), Height(2)])),
         ("query", Frame::Query(Query { name: header.name(), flood: None })),
         ("flooded", Frame::Query(Query { name: header.name(), flood: Some(flood) })),
@@ -188,6 +193,23 @@ fn whatever_parses_is_written_back_with_the_same_meaning() {
                 assert_eq!(Frame::parse(&frame.to_vec()), Ok(frame));
             }
         }
+    }
+}
+
+#[test]
+fn the_pages_of_a_scattered_backlist_fit_the_smallest_datagram_and_leave_nothing_out() {
+    for shift in [0, 8, 52] {
+        let all: Vec<_> = (1..=4000u64).map(|i| (Height(i << shift), i % 3 == 0)).collect();
+        let (mut first, mut told) = (Some(Height::ZERO), Vec::new());
+        while let Some(from) = first {
+            let page = Backlist::fitting(from, all.iter().copied().filter(|entry| entry.0 >= from));
+            let bytes = Frame::Backlist(page.clone()).to_vec();
+            assert!(bytes.len() + rhizome_link::CONTROL_OVERHEAD + 48 <= 1280);
+            assert_eq!(Frame::parse(&bytes), Ok(Frame::Backlist(page.clone())));
+            first = page.range.end().0.checked_add(1).map(Height);
+            told.extend(page.heights.into_iter().rev());
+        }
+        assert_eq!(told, all);
     }
 }
 

@@ -3,10 +3,10 @@
 use std::num::NonZeroU64;
 
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{BlockHash, BlockName, Height, NoBlock, Schedule};
+use rhizome_mesh::{BlockHash, BlockName, Height, NoBlock, Schedule, SignedHeader};
 
 use crate::chain;
-use crate::net::{Net, TURNS, bytes, members, roster};
+use crate::net::{Net, TURNS, bytes, members, pin, roster};
 
 const HORIZON: NonZeroU64 = NonZeroU64::new(4).unwrap();
 
@@ -73,6 +73,45 @@ fn a_node_denies_only_the_blocks_for_which_it_could_ask_the_whole_mesh() {
     let count = |why| net.nodes[3].fetched.iter().filter(|(_, answer)| *answer == Err(why)).count();
     assert!((16..=28).contains(&count(NoBlock::NotFound)));
     assert_eq!(count(NoBlock::NotFound) + count(NoBlock::Unknown), 100);
+}
+
+/// The followers share their pin's budget for floods, and only a member that is not that pin has the blocks.
+#[test]
+fn followers_do_not_deny_blocks_for_which_their_pin_could_not_ask() {
+    let mut net = Net::new(6, roster(members(4, 1), Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+    net.nodes[1].has_archive = true;
+    net.nodes[2].config.pins = vec![pin(4), pin(5)];
+    (4..6).for_each(|follower| net.nodes[follower].config.pins = vec![pin(2)]);
+    net.start_all();
+    chain(&mut net, 1..=32, 700, &[]);
+    net.run(6000);
+    for index in 0..24 {
+        let (now, name) = (net.now, net.signed[index].name());
+        net.mesh(4 + index % 2).fetch(now, name);
+    }
+    net.run(5100);
+    let answers: Vec<_> = net.nodes.iter().flat_map(|node| &node.fetched).collect();
+    let count = |expected| answers.iter().filter(|(_, answer)| *answer == expected).count();
+    assert!(answers.len() == 24 && count(Ok(())) >= 4 && count(Err(NoBlock::NotFound)) == 0);
+}
+
+#[test]
+fn a_cancelled_block_stops_coming_although_the_first_word_of_it_is_lost() {
+    let mut net = Net::new(3, roster(members(3, 1), Schedule::Any));
+    net.nodes[2].config.downlink_mbit = Some(20);
+    net.start_all();
+    assert_eq!(net.publish(0, 1, bytes(1, 8 << 20, 0)), Ok(()));
+    net.run(900);
+    let (now, name) = (net.now, net.signed[0].name());
+    net.mesh(2).cancel(now, name);
+    net.nodes[2].side = 1;
+    net.run(2);
+    net.nodes[2].side = 0;
+    net.run(300);
+    let dropped = net.mesh(2).counters().dropped_pieces;
+    net.run(2000);
+    assert_eq!(net.mesh(2).counters().dropped_pieces, dropped);
 }
 
 #[test]
@@ -148,6 +187,7 @@ fn old_blocks_come_by_hash_from_the_holders_of_a_fast_chain() {
             net.run(1);
             if height >= 500 && net.nodes[4].fetched.len() == asked && asked < 400 {
                 let took = (net.now - asked_at).as_millis();
+                eprint!("{took} ");
                 slow.extend((asked > 0 && took > 1000).then_some(took));
                 let (now, name): (_, BlockName) = (net.now, net.signed[asked].name());
                 net.mesh(4).fetch(now, name);
@@ -160,11 +200,9 @@ fn old_blocks_come_by_hash_from_the_holders_of_a_fast_chain() {
     assert_eq!((found, slow), (400, vec![]), "blocks in 30 s, and the ms of the slow ones");
 }
 
-/// One member in fifty answers each query with a header of its own for the hash, and sends nothing.
-/// One relay holds the blocks.
-#[test]
-#[should_panic(expected = "requests of 10 that took over 3 s")]
-fn a_false_offer_does_not_hide_a_far_holder() {
+/// One member in fifty offers a `lie` for each block that is asked for, and sends nothing. One relay holds the
+/// blocks. Each must come within 3 s.
+fn search_among_liars(lie: impl Fn(&Net, usize, usize) -> SignedHeader) {
     const NODES: usize = 100;
     let mut net = Net::new(NODES, roster(members(NODES, 1), Schedule::Any));
     for (index, node) in net.nodes.iter_mut().enumerate() {
@@ -175,22 +213,30 @@ fn a_false_offer_does_not_hide_a_far_holder() {
     chain(&mut net, 1..=28, 700, &[]);
     net.loss = 0.2;
     net.run(6000);
-    let (liars, mut failed) = ([50, 98], [0, 0]);
     for height in 1..=20 {
-        let (now, asker, lie) = (net.now, 4 * height + 11, height % 2 == 0);
-        let name = net.signed[height - 1].name();
+        let (now, asker, name) = (net.now, 4 * height + 11, net.signed[height - 1].name());
         net.mesh(asker).fetch(now, name);
         for _ in 0..100 {
-            for liar in liars.into_iter().filter(|_| lie) {
-                let header = net.dud(liar, height as u64, 0);
+            for liar in [50, 98].into_iter().filter(|_| height % 2 == 0) {
+                let header = lie(&net, liar, height);
                 for node in net.neighbours(liar) {
                     net.inject(liar, node, &Frame::Offer { hops: 0, header: header.as_bytes() });
                 }
             }
             net.run(30);
         }
-        failed[usize::from(lie)] += u32::from(net.nodes[asker].fetched != [(name, Ok(()))]);
+        assert_eq!(net.nodes[asker].fetched, [(name, Ok(()))], "block {height} took over 3 s");
         net.run(2500);
     }
-    assert_eq!(failed, [0, 0], "requests of 10 that took over 3 s, without lies and with them");
+}
+
+#[test]
+fn a_false_offer_does_not_hide_a_far_holder() {
+    search_among_liars(|net, liar, height| net.dud(liar, height as u64, 0));
+}
+
+#[test]
+#[should_panic(expected = "took over 3 s")]
+fn a_false_offer_of_the_true_header_does_not_hide_a_far_holder() {
+    search_among_liars(|net, _, height| net.signed[height - 1].clone());
 }

@@ -61,7 +61,6 @@ fn a_validator_behind_plain_sentries_catches_up_after_a_restart() {
 /// A third of the turns belong to hostile producers, and one neighbour of seven is hostile. It holds their
 /// blocks, and sends only one generation of each.
 #[test]
-#[should_panic(expected = "honest blocks among the newest 64 took")]
 fn hostile_producers_blocks_do_not_starve_catch_up() {
     const HOSTILE: std::ops::Range<usize> = 8..40;
     let mut all = members(40, 40);
@@ -113,7 +112,6 @@ fn hostile_producers_blocks_do_not_starve_catch_up() {
 }
 
 #[test]
-#[should_panic(expected = "it misses the oldest")]
 fn a_node_that_is_away_for_fewer_than_retain_blocks_misses_nothing() {
     let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
     net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 1000);
@@ -124,4 +122,52 @@ fn a_node_that_is_away_for_fewer_than_retain_blocks_misses_nothing() {
     net.start(4);
     net.run(120_000);
     assert_eq!((net.undelivered(4, 1..=410), net.get(4, 11)), (0, "200"), "it misses the oldest");
+}
+
+/// The heights are so scattered that they fill frames.
+#[test]
+fn a_node_with_the_largest_window_catches_up_through_loss_and_denies_no_block_meanwhile() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 4096);
+    net.start_all();
+    net.stop(3);
+    let heights = |range: std::ops::RangeInclusive<u64>| range.map(|index| index << 16);
+    chain(&mut net, heights(1..=1500), 10, &[]);
+    net.loss = 0.3;
+    net.start(3);
+    let is_done = net.run_until(120_000, |net| {
+        assert!([1, 700, 1200].iter().all(|index| net.get(3, index << 16) != "404"));
+        net.nodes[3].disk.delivered.len() == 1500
+    });
+    assert!(is_done, "it lacks {}", net.undelivered(3, heights(1..=1500)));
+    assert_eq!(net.get(3, 700 << 16 | 1), "404");
+}
+
+/// How many blocks node 4 never gets, if it is away for 120 and its downlink brings a little over two in
+/// the time that the chain takes for one.
+fn lost_by_a_slow_return(mut net: Net) -> usize {
+    net.nodes[4].config.downlink_mbit = Some(28);
+    net.start_all();
+    net.stop(4);
+    for height in 1..=320 {
+        assert_eq!(net.publish(0, height, bytes(height, 512 << 10, 0)), Ok(()));
+        net.run(500);
+        if height == 120 {
+            net.start(4);
+        }
+    }
+    net.undelivered(4, 1..=320)
+}
+
+#[test]
+fn a_returning_member_fetches_the_oldest_blocks_before_they_are_pruned() {
+    assert_eq!(lost_by_a_slow_return(Net::new(5, roster(members(5, 1), Schedule::Any))), 0);
+}
+
+#[test]
+fn pins_keep_the_oldest_blocks_for_a_returning_follower() {
+    let mut net = Net::new(5, roster(members(4, 1), Schedule::Any));
+    net.nodes[4].config.pins = vec![pin(2), pin(3)];
+    (2..4).for_each(|member| net.nodes[member].config.pins = vec![pin(4)]);
+    assert_eq!(lost_by_a_slow_return(net), 0);
 }

@@ -62,9 +62,9 @@ impl Floods {
         self.own_clock = Reading { ms: unix_time.as_millis() as u64, at: now };
     }
 
-    /// Signs a query for this node's host, if the neighbours would pass it on. A block's first query may
+    /// Signs a query of this node's own, if the neighbours would pass it on. A block's first query may
     /// use up the budget, and a later one only half of it.
-    pub fn sign_own<B: Backend>(
+    pub fn sign<B: Backend>(
         &mut self,
         now: Time,
         config: &Config,
@@ -75,14 +75,13 @@ impl Floods {
         let budget = self.own_budget.get_or_insert(full_budget(share));
         let (mut rest, reserve) = (*budget, if is_first { 0 } else { FLOOD_BURST / share / 2 });
         let is_paid = (0..=reserve).all(|_| rest.take(now)) && budget.take(now);
-        is_paid.then(|| self.sign::<B>(now, config, name))
-    }
-
-    fn sign<B: Backend>(&self, now: Time, config: &Config, name: BlockName) -> Flood {
+        if !is_paid {
+            return None;
+        }
         let asked_ms = self.own_clock.ms_at(now);
         let digest = Query::digest(&config.roster.network_id(), name, asked_ms);
         let signature = B::sign(config.identity.signing_key(), &digest);
-        Flood { asker: config.identity.key(), asked_ms, signature }
+        Some(Flood { asker: config.identity.key(), asked_ms, signature })
     }
 
     /// Charges a neighbour's flooded query, and returns what to pass on. That is nothing if the
@@ -119,8 +118,9 @@ impl Floods {
         if age_ms == 0 {
             self.clocks.insert(asker, Reading { ms: flood.asked_ms, at: now });
         }
-        Ok(is_paid
-            .then(|| if member.is_some() { flood } else { self.sign::<B>(now, config, name) }))
+        let pass_on =
+            || if member.is_some() { Some(flood) } else { self.sign::<B>(now, config, name, true) };
+        Ok(is_paid.then(pass_on).flatten())
     }
 }
 

@@ -38,9 +38,17 @@ const STARTS_WITHIN: Duration = Duration::from_millis(800);
 /// How long a transfer that is on course takes for the whole block, after [`STARTS_WITHIN`].
 const DONE_WITHIN: Duration = Duration::from_secs(2);
 
-pub(super) struct Offer {
+/// How good an offer is. The least is the best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    /// The roster does not admit the header. Any member can sign such a one for any hash.
+    pub is_foreign: bool,
     /// How many nodes would have to fetch the block first: 0 if the neighbour holds it.
     pub hops: u8,
+}
+
+pub(super) struct Offer {
+    pub rank: Rank,
     /// The block's header, whose signature has been verified.
     pub header: SignedHeader,
     /// The generators that the header names, from the roster or else from the neighbour.
@@ -267,11 +275,12 @@ impl Search {
 
     // ---- Offers ----
 
-    /// Whether an offer is wanted. One must have fewer hops than the same neighbour's last, which
+    /// Whether an offer is wanted. One must rank better than the same neighbour's last, which
     /// bounds the signatures that a neighbour can have verified.
-    pub fn takes_offer(&self, slot: Slot, hops: u8) -> bool {
+    pub fn takes_offer(&self, slot: Slot, rank: Rank) -> bool {
         (self.own.is_some() || self.is_flooded())
-            && hops < self.offers.get(slot).map_or(MAX_HOPS, |offer| offer.hops)
+            && rank.hops < MAX_HOPS
+            && self.offers.get(slot).is_none_or(|offer| rank < offer.rank)
     }
 
     pub fn knows(&self, header: &SignedHeader) -> bool {
@@ -279,7 +288,16 @@ impl Search {
     }
 
     pub fn add_offer(&mut self, slot: Slot, offer: Offer) {
+        // Whatever was passed on or tried for foreign headers must not delay one that the roster admits.
+        if !offer.rank.is_foreign && self.best().is_some_and(|best| best.rank.is_foreign) {
+            (self.unanswered, self.offers_left) = (self.askers, REPEATS);
+            (self.upstream, self.pulling_since, self.widened_at) = Default::default();
+        }
         self.offers.insert(slot, offer);
+    }
+
+    fn best(&self) -> Option<&Offer> {
+        self.offers.values().min_by_key(|offer| offer.rank)
     }
 
     /// The generators of the offered headers, as far as they are known.
@@ -312,12 +330,11 @@ impl Search {
     }
 
     pub fn send_offers(&mut self, now: Time, neighbours: &Neighbours, uplink: &mut Uplink) {
-        let nearest = self.offers.values().min_by_key(|offer| offer.hops);
-        let held = self.held.as_ref().map(|header| (0, header));
-        let Some((hops, header)) = held.or(nearest.map(|offer| (offer.hops + 1, &offer.header)))
-        else {
-            return;
-        };
+        let best = self.offers.values().min_by_key(|offer| offer.rank);
+        let relayed =
+            best.map(|Offer { rank, header, .. }| (Rank { hops: rank.hops + 1, ..*rank }, header));
+        let held = self.held.as_ref().map(|header| (Rank { is_foreign: false, hops: 0 }, header));
+        let Some((rank @ Rank { hops, .. }, header)) = held.or(relayed) else { return };
         let mut to = std::mem::take(&mut self.unanswered);
         if self.offers_left > 0 && now >= self.offer_at {
             (to, self.offer_at) = (self.askers, now + REPEAT_EVERY);
@@ -325,7 +342,7 @@ impl Search {
         }
         for (slot, neighbour) in neighbours.iter().filter(|&(slot, _)| to.contains(slot)) {
             // Split horizon: whoever is nearer to the block has no use for this node.
-            let is_nearer = self.offers.get(slot).is_some_and(|offer| offer.hops < hops);
+            let is_nearer = self.offers.get(slot).is_some_and(|offer| offer.rank < rank);
             if !is_nearer && uplink.allow_reply(now, slot) {
                 uplink
                     .queue_control(neighbour.id, &Frame::Offer { hops, header: header.as_bytes() });
@@ -360,7 +377,7 @@ impl Search {
         if self.is_held() || !(is_own || self.relaying_for(now).is_some()) {
             return Vec::new();
         }
-        if self.offers.values().any(|offer| offer.hops == 0) {
+        if self.best().is_some_and(|best| best.rank.hops == 0) {
             self.widened_at.get_or_insert(now);
         }
         // Every node on a slow path sees it as slow, so only the node whose host asked tries
@@ -374,15 +391,15 @@ impl Search {
         let untried = self
             .offers
             .iter()
-            .filter(|&(slot, offer)| offer.hops > 0 && !self.upstream.contains(slot));
-        if let Some((slot, _)) = untried.min_by_key(|(_, offer)| offer.hops).filter(|_| may_add) {
+            .filter(|&(slot, offer)| offer.rank.hops > 0 && !self.upstream.contains(slot));
+        if let Some((slot, _)) = untried.min_by_key(|(_, offer)| offer.rank).filter(|_| may_add) {
             self.upstream.insert(slot);
             self.widened_at = Some(now);
         }
         let chosen = self
             .offers
             .iter()
-            .filter(|&(slot, offer)| offer.hops == 0 || self.upstream.contains(slot));
+            .filter(|&(slot, offer)| offer.rank.hops == 0 || self.upstream.contains(slot));
         let pull = |(slot, offer): (Slot, &Offer)| {
             let from = self.seekers.iter().chain([slot]).collect();
             let (header, generators) = (offer.header.clone(), offer.generators.clone()?);

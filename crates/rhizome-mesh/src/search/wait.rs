@@ -1,6 +1,6 @@
 //! The host's wait for one block: its place in line, and what the node may say if the block does not come.
 //!
-//! Invariant: silence counts as "not found" only if the query was flooded, and the node was listening.
+//! Invariant: silence counts as "not found" only if neighbours passed the query on, and the node was listening.
 
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use rhizome_link::Time;
 
 use super::GIVE_UP_AFTER;
 use super::one::KEPT_FOR;
+use crate::slot::{Slot, SlotSet};
 use crate::wire::Flood;
 
 /// How long a node asks only its store and its neighbours, before it floods the query to the whole
@@ -23,7 +24,11 @@ pub(super) struct Wait {
     /// When the search first had its turn. Only in its turn does it ask and pull.
     first_turn_at: Option<Time>,
     has_turn: bool,
-    first_flood_at: Option<Time>,
+    has_flooded: bool,
+    /// The neighbours that have passed a query for the block on, as they do to its asker too.
+    echoed: SlotSet,
+    /// When half of the neighbours had.
+    echoed_at: Option<Time>,
     /// The query that the node has signed last, and when.
     flood: Option<(Flood, Time)>,
     /// The node may have missed an offer.
@@ -37,7 +42,9 @@ impl Wait {
             place,
             first_turn_at: None,
             has_turn: false,
-            first_flood_at: None,
+            has_flooded: false,
+            echoed: SlotSet::default(),
+            echoed_at: None,
             flood: None,
             is_in_doubt: false,
         }
@@ -73,10 +80,21 @@ impl Wait {
     /// forgotten it, so the node pays as often: `sign` is told whether this is the first, and may refuse.
     pub fn flood(&mut self, now: Time, sign: impl FnOnce(bool) -> Option<Flood>) -> Option<Flood> {
         if self.is_flooding(now) && self.flood.is_none_or(|(_, at)| now - at >= KEPT_FOR) {
-            self.flood = sign(self.first_flood_at.is_none()).map(|flood| (flood, now));
-            self.first_flood_at = self.first_flood_at.or(self.flood.map(|_| now));
+            self.flood = sign(!self.has_flooded).map(|flood| (flood, now));
+            self.has_flooded |= self.flood.is_some();
         }
         self.flood.map(|(flood, _)| flood)
+    }
+
+    pub fn record_echo(&mut self, slot: Slot) {
+        self.echoed.insert(slot);
+    }
+
+    /// Notes when half of the `sources` have passed the query on. A neighbour drops it in silence if the
+    /// budget that pays for it is used up, which followers share.
+    pub fn count_echoes(&mut self, now: Time, sources: SlotSet) {
+        let echoed = sources.iter().filter(|&slot| self.echoed.contains(slot)).count();
+        self.echoed_at = self.echoed_at.or((echoed * 2 >= sources.len()).then_some(now));
     }
 
     pub fn record_doubt(&mut self) {
@@ -85,6 +103,6 @@ impl Wait {
 
     /// Whether any holder in reach would have been heard by now.
     pub fn is_conclusive(&self, now: Time) -> bool {
-        !self.is_in_doubt && self.first_flood_at.is_some_and(|at| now - at >= ANSWERED_WITHIN)
+        !self.is_in_doubt && self.echoed_at.is_some_and(|at| now - at >= ANSWERED_WITHIN)
     }
 }

@@ -16,7 +16,8 @@ use rhizome_codec::payload_len;
 
 pub use advert::{Advert, Advertised, MAX_ADVERTS, STRIPES};
 pub use feedback::{Feedback, MAX_REPORTS, RankReport};
-pub use inventory::{Inventory, MAX_HEIGHTS};
+pub(crate) use inventory::find;
+pub use inventory::{Backlist, Inventory, MAX_HEIGHTS};
 pub use search::{Flood, Query};
 
 const HEADER: u8 = 0x10;
@@ -30,6 +31,7 @@ const QUERY: u8 = 0x17;
 const OFFER: u8 = 0x18;
 const GENERATORS: u8 = 0x19;
 const GENERATORS_REQUEST: u8 = 0x1a;
+const BACKLIST: u8 = 0x1d;
 const MESSAGE: u8 = 0x1e;
 const FORWARD: u8 = 0x1f;
 const FINGERPRINTS: u8 = 0x20;
@@ -94,6 +96,8 @@ pub enum Frame<'a> {
     Adverts(Vec<Advert>),
     /// The heights that the sender knows of.
     Inventory(Inventory),
+    /// A page of the heights that the sender knows of, when they are too many for its inventory.
+    Backlist(Backlist),
     /// A request for the headers at these heights.
     HeaderRequest(Vec<Height>),
     /// The blocks that the sender goes by at up to [`MAX_ASKED`] heights.
@@ -176,6 +180,7 @@ impl<'a> Frame<'a> {
             FEEDBACK => Frame::Feedback(Feedback::parse(rest)?),
             ADVERT => Frame::Adverts(Advert::parse_all(rest)?),
             INVENTORY => Frame::Inventory(Inventory::parse(rest)?),
+            BACKLIST => Frame::Backlist(Backlist::parse(rest)?),
             HEADER_REQUEST if rest.len() <= MAX_ASKED * 8 => Frame::HeaderRequest(
                 std::iter::from_fn(|| rest.try_get_u64().ok().map(Height)).collect(),
             ),
@@ -235,6 +240,10 @@ impl<'a> Frame<'a> {
             Frame::Inventory(inventory) => {
                 out.put_u8(INVENTORY);
                 inventory.write(out);
+            }
+            Frame::Backlist(backlist) => {
+                out.put_u8(BACKLIST);
+                backlist.write(out);
             }
             Frame::Generators(name, generators) => {
                 put_named(out, GENERATORS, name);

@@ -49,11 +49,16 @@ const MAX_HEDGES: usize = 4;
 /// From this long after the producer should have finished sending, and until the deadline, a late
 /// request is kept as a hedge when a new one is made.
 const HEDGE_AFTER: Duration = Duration::from_millis(150);
+/// A pull that is older than this takes no place in its sender's window, so that a block which the sender
+/// cannot supply does not hold up the others.
+const IN_WINDOW_FOR: Duration = Duration::from_millis(1500);
 
 /// What the reviews of all blocks share.
 pub(crate) struct Review<'a> {
     /// Paces pulls to the downlink's rate, because the pieces of each arrive all at once.
     pub downlink: &'a mut Pacer,
+    /// How many more generations of blocks that are not live may be pulled from each neighbour.
+    pub windows: PerSlot<usize>,
     pub counters: &'a mut Counters,
 }
 
@@ -63,6 +68,8 @@ pub(super) struct Download {
     first: usize,
     /// When a generation first had to wait because enough others were being pulled.
     pulled_enough_at: Option<Time>,
+    /// When other blocks last filled a peer's window, and this one had no request.
+    deferred_at: Time,
     senders: PerSlot<SenderRecord>,
     lags: Lags,
     feedback: FeedbackTimers,
@@ -74,6 +81,7 @@ impl Download {
             generations: vec![Pending::default(); generations],
             first: 0,
             pulled_enough_at: None,
+            deferred_at: Time::ZERO,
             senders: PerSlot::default(),
             lags: Lags::default(),
             feedback: FeedbackTimers::default(),
@@ -82,6 +90,10 @@ impl Download {
 
     pub fn begin_at(&mut self, generation: usize) {
         self.first = generation;
+    }
+
+    pub fn deferred_at(&self) -> Time {
+        self.deferred_at
     }
 
     pub fn is_requested_from(&self, slot: Slot, generation: usize) -> bool {
@@ -241,6 +253,9 @@ impl Download {
     /// Looks at each generation that is not complete, and requests it elsewhere if that is better.
     pub fn review<B: Backend>(&mut self, view: &View<'_, B>, review: &mut Review<'_>) {
         debug_assert!(self.is_consistent(view));
+        if !view.is_live() {
+            self.take_windows(view, &mut review.windows);
+        }
         // Catch-up requests no parity: it only saves time, and peers do not store it.
         let with_parity = view.is_live() && !view.block.has_false_parity();
         let count = if with_parity { self.generations.len() } else { view.block.sources() };
@@ -267,6 +282,18 @@ impl Download {
                     self.pulled_enough_at.get_or_insert(view.now);
                 }
             }
+        }
+    }
+
+    /// Counts the open pulls against their senders' windows.
+    fn take_windows<B: Backend>(&mut self, view: &View<'_, B>, windows: &mut PerSlot<usize>) {
+        let is_shut_out = |slot| windows[slot] == 0 && view.peers.has_enough(slot);
+        let mut requests = self.generations.iter().filter_map(|pending| pending.request).peekable();
+        if requests.peek().is_none() && view.peers.peers().iter().any(is_shut_out) {
+            self.deferred_at = view.now;
+        }
+        for request in requests.filter(|request| view.now - request.at < IN_WINDOW_FOR) {
+            windows[request.sender] = windows[request.sender].saturating_sub(1);
         }
     }
 
@@ -299,9 +326,9 @@ impl Download {
         generation: usize,
         review: &mut Review<'_>,
     ) {
-        let pending = &self.generations[generation];
+        let (pending, senders) = (&self.generations[generation], (&self.senders, &review.windows));
         let Some(request) = pending.request else {
-            if let Some(source) = best_source(view, generation, pending, &self.senders, false) {
+            if let Some(source) = best_source(view, generation, pending, senders, false) {
                 self.pull(view, generation, source, false, review);
             }
             return;
@@ -312,7 +339,7 @@ impl Download {
         let Some((remaining, delay)) = lateness.forecast() else { return };
         // The last pieces are not sought from a peer that is still waiting itself.
         let must_be_complete = delay == Delay::Repair || view.block.lacking() <= TAIL;
-        let source = best_source(view, generation, pending, &self.senders, must_be_complete);
+        let source = best_source(view, generation, pending, senders, must_be_complete);
         let source = source.filter(|source| source.wait_ms < in_ms(remaining));
         let Some(source) = source else { return };
         if let Some(to) = view.neighbours.get(source.slot) {
@@ -394,6 +421,7 @@ impl Download {
         let datagrams = state.shape().pieces - state.rank() + 3;
         let bytes = datagrams * piece_wire_bytes(state.shape().width);
         let headroom = if view.is_live() { 1.0 } else { CATCH_UP_HEADROOM };
+        review.windows[source.slot] -= usize::from(!view.is_live());
         review.downlink.spend(view.now, (bytes as f32 * headroom) as usize);
         self.request(view, generation, source.slot, Kind::Pull { failed });
     }

@@ -1,0 +1,140 @@
+//! The heights that do not fit an inventory, for nodes that keep many blocks.
+//!
+//! A node whose inventory is [full](Inventory::is_full) also sends all its heights, a page at a time,
+//! from the oldest up and round again. Neighbours ask for the headers that they lack, and fetch the
+//! blocks as they do any others.
+//!
+//! Invariant: a backlist is a hint like an inventory, and plays no part in being synced.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+use rhizome_link::Time;
+
+use crate::names::Height;
+use crate::neighbours::Neighbours;
+use crate::slot::{Slot, Slots};
+use crate::uplink::Uplink;
+use crate::wire::{Backlist, Frame, Inventory, MAX_ASKED, find};
+
+const PAGE_EVERY: Duration = Duration::from_millis(100);
+/// The pause after the last page.
+const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
+/// The most heights that are remembered of one neighbour. It is more than the largest window has.
+const MAX_LISTED: usize = 16_384;
+/// The most pages whose ranges are remembered of one neighbour: several rounds of the longest backlist.
+const MAX_PAGES: usize = 512;
+
+/// What one neighbour's pages have said.
+#[derive(Default)]
+struct Pages {
+    /// Newest first, each with whether it is held.
+    heights: Vec<(Height, bool)>,
+    /// The ranges of the latest pages.
+    ranges: VecDeque<RangeInclusive<Height>>,
+    /// The heights whose headers have not been asked for since their page came.
+    to_ask: Vec<Height>,
+}
+
+#[derive(Default)]
+pub(crate) struct Backlists {
+    heard: Slots<Pages>,
+    /// Where this node's next page begins.
+    next: Height,
+    send_at: Time,
+}
+
+impl Backlists {
+    pub fn join(&mut self, slot: Slot) {
+        self.heard.insert(slot, Pages::default());
+        self.send_at = Time::ZERO;
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.heard.remove(slot);
+    }
+
+    /// An inventory that is not full says all that there is to say.
+    pub fn handle_inventory(&mut self, slot: Slot, inventory: &Inventory) {
+        if !inventory.is_full() {
+            self.heard.insert(slot, Pages::default());
+        }
+    }
+
+    /// Takes a follower's inventory as a page, since it counts only for [`Self::is_lacked`].
+    pub fn handle_follower(&mut self, slot: Slot, inventory: Inventory) {
+        let lowest = inventory.heights.last().filter(|_| inventory.is_full());
+        let range = lowest.map_or(Height::ZERO, |&(height, _)| height)..=Height::MAX;
+        self.handle_page(slot, Backlist { range, heights: inventory.heights }, |_| false);
+    }
+
+    /// Takes in a neighbour's page. The headers that the node `lacks` will be asked for.
+    pub fn handle_page(&mut self, slot: Slot, page: Backlist, lacks: impl Fn(Height) -> bool) {
+        let (Some(pages), Backlist { range, heights }) = (self.heard.get_mut(slot), page) else {
+            return;
+        };
+        pages.to_ask.retain(|height| !range.contains(height));
+        pages
+            .to_ask
+            .extend(heights.iter().map(|&(height, _)| height).filter(|&height| lacks(height)));
+        pages.to_ask.truncate(MAX_LISTED);
+        let from = pages.heights.partition_point(|(height, _)| height > range.end());
+        let to = pages.heights.partition_point(|(height, _)| height >= range.start());
+        pages.heights.splice(from..to, heights);
+        pages.heights.truncate(MAX_LISTED);
+        pages.ranges.push_front(range);
+        pages.ranges.truncate(MAX_PAGES);
+    }
+
+    /// Whether a neighbour's pages say that it holds a block.
+    pub fn holds(&self, slot: Slot, height: Height) -> bool {
+        self.heard.get(slot).is_some_and(|pages| find(&pages.heights, height) == Some(true))
+    }
+
+    /// Whether a page of this neighbour's has spoken of a height.
+    pub fn covers(&self, slot: Slot, height: Height) -> bool {
+        let pages = self.heard.get(slot);
+        pages.is_some_and(|pages| pages.ranges.iter().any(|range| range.contains(&height)))
+    }
+
+    /// Whether any neighbour's pages list a block that it does not hold.
+    pub fn is_lacked(&self, height: Height) -> bool {
+        self.heard.values().any(|pages| find(&pages.heights, height) == Some(false))
+    }
+
+    /// Sends the next page, if it is time. `heights_from` gives this node's heights, lowest first.
+    pub fn send<I: Iterator<Item = (Height, bool)>>(
+        &mut self,
+        now: Time,
+        heights_from: impl FnOnce(Height) -> I,
+        neighbours: &Neighbours,
+        uplink: &mut Uplink,
+    ) {
+        if now < self.send_at {
+            return;
+        }
+        let page = Backlist::fitting(self.next, heights_from(self.next));
+        (self.next, self.send_at) = match *page.range.end() {
+            Height::MAX => (Height::ZERO, now + BETWEEN_ROUNDS),
+            last => (last.plus(1), now + PAGE_EVERY),
+        };
+        let frame = Frame::Backlist(page);
+        neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &frame));
+    }
+
+    /// Draws a few heights whose headers to ask a neighbour for, so that neighbours share the work.
+    /// Those that the node no longer `wants`, and those that do not come, wait for their next page.
+    pub fn poll_request(
+        &mut self,
+        slot: Slot,
+        wants: impl Fn(Height) -> bool,
+        rng: &mut impl Rng,
+    ) -> Vec<Height> {
+        let Some(Pages { to_ask, .. }) = self.heard.get_mut(slot) else { return Vec::new() };
+        let draw =
+            || (!to_ask.is_empty()).then(|| to_ask.swap_remove(rng.random_range(0..to_ask.len())));
+        std::iter::from_fn(draw).filter(|&height| wants(height)).take(MAX_ASKED).collect()
+    }
+}
