@@ -294,6 +294,13 @@ mod tests {
     }
 
     #[test]
+    fn a_neighbour_gets_only_so_many_replies() {
+        let mut uplink = uplink_with(&[]);
+        let mut replies = |ms, slot| (0..1000).filter(|_| uplink.allow_reply(at(ms), slot)).count();
+        assert_eq!([replies(0, 0), replies(100, 0), replies(100, 1)], [200, 50, 200]);
+    }
+
+    #[test]
     fn nothing_more_goes_until_what_was_sent_has_had_its_time() {
         let mut uplink = uplink_with(&[(0, Priority::Live(0))]);
         uplink.record_sent(at(100), 230_000);
