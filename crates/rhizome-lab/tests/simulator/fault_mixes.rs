@@ -210,5 +210,5 @@ fn the_fifth_edition_seats_its_attackers_beside_one_victim_and_never_changes() {
         assert!((1..=roles.len().div_ceil(10)).contains(&hostile), "seed {seed}");
         hasher.update(format!("{:?}", (roles, &plan.blocks, &plan.steps)).as_bytes());
     }
-    assert_eq!(&hasher.finalize().to_hex()[..8], "DIGEST");
+    assert_eq!(&hasher.finalize().to_hex()[..8], "ea1b8746");
 }
