@@ -1,0 +1,100 @@
+//! Which headers enter, and the disputes between them.
+
+use rhizome_lab::sim::Hollow;
+use rhizome_mesh::{Header, Height, Schedule};
+
+use crate::net::{Net, TURNS, bytes, identity, members, roster};
+use crate::{chain, range};
+
+/// Every node has the position, and the roster changes as `docs/operating.md` says.
+#[test]
+fn a_retired_producer_takes_no_height_with_headers_that_were_waiting() {
+    let mut all = members(8, 4);
+    let mut net = Net::new(8, roster(all.clone(), TURNS));
+    net.start_all();
+    net.tell(0..8, 0);
+    // These are far beyond the horizon, so they wait.
+    for height in (44..=200).step_by(4) {
+        let dud = net.dud(3, height, 7);
+        (0..8).filter(|&node| node != 3).for_each(|node| net.show(3, node, &dud));
+        net.run(2);
+    }
+    all[3].last_height = Some(20);
+    net.reload(&roster(all, TURNS));
+    let mut refused = Vec::new();
+    for height in 1..=100 {
+        let result = net.publish(net.owner(height), height, bytes(height, 1000, 0));
+        refused.extend(result.is_err().then_some(height));
+        net.run(2000);
+        net.tell(0..8, height);
+    }
+    net.stop(7);
+    net.start(7);
+    net.tell([7], 100);
+    let is_ready = net.run_until(60_000, |net| net.is_ready(7));
+    assert_eq!((refused, is_ready), (vec![], true), "refused turns, and a restarted relay");
+}
+
+/// The producer first shows each node two headers for one block, and only then the other block's.
+#[test]
+fn a_second_header_for_the_same_bytes_does_not_hide_an_equivocation() {
+    let mut net = Net::new(6, roster(members(6, 1), Schedule::Any));
+    net.start_all();
+    for note in [&b"a"[..], b"b"] {
+        for node in 1..6 {
+            let header = Header { note: note.into(), ..net.draft(0, 1, node as u64 % 2) };
+            net.show(0, node, &header.sign::<Hollow>(&identity(0)));
+        }
+    }
+    net.run(1000);
+    // Each node is even shown both blocks' headers.
+    for (node, variant) in (1..6).flat_map(|node| [(node, 0), (node, 1)]) {
+        net.show(0, node, &net.dud(0, 1, variant));
+    }
+    net.run(10_000);
+    let [one, other] = [1, 2].map(|node| net.mesh(node).header(Height(1)).unwrap().hash());
+    assert_ne!(one, other);
+    assert_eq!(
+        (1..6).filter(|&node| net.nodes[node].disk.disputed == [1]).count(),
+        5,
+        "nodes that report the dispute"
+    );
+}
+
+#[test]
+fn a_retired_producer_takes_no_height_with_a_header_that_was_listed_or_being_verified() {
+    let mut all = members(6, 4);
+    let mut net = Net::new(6, roster(all.clone(), TURNS));
+    net.start_all();
+    net.tell(0..6, 0);
+    net.show(3, 5, &net.dud(3, 4, 7));
+    net.run(20);
+    net.nodes[5].held_jobs = Some(Vec::new());
+    net.show(3, 5, &net.dud(3, 8, 7));
+    net.run(20);
+    let (now, jobs) = (net.now, net.nodes[5].held_jobs.take().unwrap());
+    assert!(net.mesh(5).header(Height(4)).is_some() && !jobs.is_empty());
+
+    all[3].last_height = Some(3);
+    net.reload(&roster(all, TURNS));
+    jobs.into_iter().for_each(|job| net.mesh(5).handle_done(now, job.run()));
+    chain(&mut net, 1..=8, 500, &range(0..6));
+    assert_eq!((net.undelivered(5, 1..=8), &net.nodes[5].disk.disputed[..]), (0, &[][..]));
+}
+
+#[test]
+fn two_sides_of_a_partition_that_have_different_blocks_for_a_height_find_that_out() {
+    let mut net = Net::new(8, roster(members(8, 2), Schedule::Any));
+    net.start_all();
+    net.tell(0..8, 0);
+    (0..8).for_each(|node| net.nodes[node].side = node as u8 % 2);
+    net.run(3000);
+    for producer in 0..2 {
+        assert_eq!(net.publish(producer, 1, bytes(1, 1000, producer as u64)), Ok(()));
+    }
+    net.run(1000);
+    crate::chain(&mut net, 2..=100, 100, &crate::range(0..8));
+    net.nodes.iter_mut().for_each(|node| node.side = 0);
+    let is_known = |net: &Net| net.nodes.iter().all(|node| node.disk.disputed == [1]);
+    assert!(net.run_until(30_000, is_known), "some node never says `disputed`");
+}
