@@ -63,19 +63,15 @@ struct Rations {
     headers: Budget,
     /// Each may cost the check of a signature on the packet thread, or a hash.
     offers: Budget,
-    /// Each is queued for the host.
-    messages: Budget,
 }
 
 impl Default for Rations {
     fn default() -> Rations {
-        // A neighbour sends at most 500 replies a second, which offers, generators and messages are.
-        let replies = Budget::per_second(1_000, 1_000);
         Rations {
             feedback: Budget::per_second(4_000, 4_000),
             headers: Budget::per_second(2_000, 2_000),
-            offers: replies,
-            messages: replies,
+            // A neighbour sends at most 500 replies a second, which these are.
+            offers: Budget::per_second(1_000, 1_000),
         }
     }
 }
@@ -255,7 +251,8 @@ impl Neighbours {
             Frame::Feedback(_) => rations.feedback.take(now),
             Frame::Header { .. } => rations.headers.take(now),
             Frame::Offer { .. } | Frame::Generators(..) => rations.offers.take(now),
-            Frame::Message(_) => rations.messages.take(now),
+            // The module `messages` rations these.
+            Frame::Message(_) | Frame::Forward(_) => true,
             // The verifier rations what these cost. A dropped piece could be a bad one that goes unseen.
             Frame::Piece(..) | Frame::Manifest { .. } => true,
             // These cost little more than their decryption, and what they start has its own ration.
@@ -264,6 +261,7 @@ impl Neighbours {
             | Frame::Query(_)
             | Frame::Adverts(_)
             | Frame::Inventory(_)
+            | Frame::Fingerprints(_)
             | Frame::Unknown { .. } => true,
         }
     }
@@ -289,7 +287,6 @@ mod tests {
         let frames = [
             (Frame::Header { age: None, header: &[] }, 2_000),
             (Frame::Offer { hops: 0, header: &[] }, 1_000),
-            (Frame::Message(&[]), 1_000),
         ];
         for (ms, slot) in [(0, 0), (0, 1), (1000, 0)] {
             for (frame, ration) in &frames {
