@@ -299,6 +299,15 @@ mod tests {
     }
 
     #[test]
+    fn a_neighbour_has_only_so_many_messages_passed_to_the_host() {
+        let (mut messages, config) = (Messages::default(), config(ME));
+        let taken = [0, 100].map(|ms| {
+            (0..1000).filter_map(|_| messages.handle_frame(at(ms), PRODUCER, &[7], &config)).count()
+        });
+        assert_eq!(taken, [200, 50]);
+    }
+
+    #[test]
     fn only_a_producers_own_request_is_taken() {
         let genuine = request(&mut Messages::default(), PRODUCER);
         let of_a_relay = request(&mut Messages::default(), PeerId(2));
