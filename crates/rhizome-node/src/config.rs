@@ -178,15 +178,8 @@ impl Settings {
 
     /// Reads the key, the roster and the token, fills in the defaults and checks the whole.
     pub fn resolve(self) -> Result<Config, ConfigError> {
-        let identity = Identity::parse(&Zeroizing::new(read(&self.key)?))
-            .map_err(|error| ConfigError::Key(self.key, error))?;
-        let roster = read_roster(&self.roster)?;
-        let token = self
-            .api_token_file
-            .as_deref()
-            .map(read)
-            .transpose()?
-            .map(|text| text.trim().to_owned());
+        let (identity, roster) = (self.identity()?, read_roster(&self.roster)?);
+        let token = self.usual_api()?.token;
         let default = Config::with_pins(identity, Arc::new(roster), self.data_dir, self.pins)?;
         let listen = self.listen.unwrap_or(default.listen);
         let api = match default.roster.standing_of(&default.identity.key()) {
@@ -209,6 +202,20 @@ impl Settings {
         };
         config.check()?;
         Ok(config)
+    }
+
+    /// Reads the key file.
+    pub fn identity(&self) -> Result<Identity, ConfigError> {
+        Identity::parse(&Zeroizing::new(read(&self.key)?))
+            .map_err(|error| ConfigError::Key(self.key.clone(), error))
+    }
+
+    /// The API as far as these settings say without the roster. Unless `api` is set, the address is a guess.
+    pub fn usual_api(&self) -> Result<ApiConfig, ConfigError> {
+        let guess = default_api_address(&self.listen.map(Into::into).unwrap_or_default());
+        let token = self.api_token_file.as_deref().map(read).transpose()?;
+        let token = token.map(|text| text.trim().to_owned());
+        Ok(ApiConfig { address: self.api.unwrap_or(guess), token })
     }
 }
 

@@ -256,3 +256,64 @@ fn init_does_not_quote_a_key_file_or_a_token_that_is_given_as_the_addresses() {
         assert!(said.contains(", line ") && !said.contains(secret), "{said}");
     }
 }
+
+#[test]
+fn a_large_upload_with_the_wrong_token_is_told_so() {
+    let mut network = Network::laid_out(1, |layout| {
+        layout.nodes[0].settings.api_token_file = Some("token".into())
+    });
+    let file = network.dir.path().join("block");
+    let node = &mut network.nodes[0];
+    fs::write(node.files.config.with_file_name("token"), "sixteen-letters-or-more").unwrap();
+    fs::write(&file, vec![7; 16 << 20]).unwrap();
+    node.start();
+    assert_refused(client(node, &["publish", "--height", "1"]).arg(&file), "unauthorized");
+}
+
+#[test]
+fn a_bad_roster_file_hides_no_node_from_its_clients_and_leads_them_to_no_other() {
+    let network = Network::laid_out(2, |layout| {
+        let [first, second] = &mut layout.nodes[..] else { unreachable!() };
+        first.settings.listen = first.address.single();
+        second.settings.listen = second.address.single();
+    });
+    let network = network.start();
+    let [first, second] = &network.nodes[..] else { unreachable!() };
+    fs::write(network.dir.path().join("roster.toml"), "not a roster").unwrap();
+    let status = |node: &Node| {
+        let mut command = rhizome(["status", "--json", "--config"]);
+        command.arg(&node.files.config);
+        command
+    };
+    assert!(text(&mut status(second)).contains(&second.files.key.to_string()));
+
+    // Its settings now suggest the other node's address.
+    let settings = fs::read_to_string(&second.files.config).unwrap();
+    let settings = settings.replace(&second.address.to_string(), &first.address.to_string());
+    fs::write(&second.files.config, settings).unwrap();
+    assert_refused(&mut status(second), "give `--api`");
+}
+
+#[test]
+fn a_publish_that_gets_no_answer_names_its_height() {
+    let (network, dir) = (Network::ready(1), tempfile::tempdir().unwrap());
+    network.spread([1]);
+    fs::write(dir.path().join("block"), block(2)).unwrap();
+    // It passes the request for the status on, and then breaks the connection of the upload.
+    let (status, proxy) =
+        (network.nodes[0].get("/v1/status").body, TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut publish = rhizome(["publish", "--api", &proxy.local_addr().unwrap().to_string()]);
+    std::thread::spawn(move || {
+        let (mut asker, _) = proxy.accept().unwrap();
+        BufReader::new(&asker).lines().map_while(Result::ok).find(String::is_empty);
+        write!(
+            asker,
+            "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
+            status.len()
+        )
+        .unwrap();
+        asker.write_all(&status).unwrap();
+        drop(proxy.accept());
+    });
+    assert_refused(publish.arg(dir.path().join("block")), "give `--height 2`");
+}
