@@ -63,7 +63,7 @@ pub enum NotReady {
     Disk(String),
 }
 
-/// Why a block was not published. `Leap`, `NotReady`, `Unconfirmed` and `Disk` come only from a
+/// Why a block was not published. `Leap`, `NotReady`, `Unconfirmed`, `Disk` and `InDoubt` come only from a
 /// [`Host`](crate::Host) that keeps what it has signed, such as a node's.
 #[derive(Debug, thiserror::Error)]
 pub enum PublishError {
@@ -121,6 +121,11 @@ pub enum PublishError {
     /// The block could not be synced, so it was not sent.
     #[error("cannot store the block, so it was not sent: {0}")]
     Disk(io::Error),
+    /// The disk failed, but may have kept the signed block. If so, the block is sent after a restart.
+    #[error(
+        "cannot tell whether the block is stored, and it may yet be sent: {0}; put the same bytes again"
+    )]
+    InDoubt(io::Error),
     /// The node stopped. It may have signed the block, and then it sends it when it starts again.
     #[error(transparent)]
     Stopped(#[from] Stopped),
@@ -133,6 +138,10 @@ pub enum FetchError {
     /// for a moment, so asking again at once loses nothing.
     #[error("no node in reach has supplied this block")]
     NotFound,
+    /// A node's disk has failed to store the block, or to read it. A [`Transport`](crate::Transport) has
+    /// no disk, and never says this.
+    #[error("the disk cannot store or read this block just now")]
+    Disk,
     /// The node stopped.
     #[error(transparent)]
     Stopped(#[from] Stopped),

@@ -136,7 +136,9 @@ impl BlockRelay {
         loop {
             match self.transport.fetch(name).await {
                 Ok(block) => return Ok(block),
-                Err(FetchError::NotFound) => warn!(%round, %name.hash, "still waiting for a block"),
+                Err(FetchError::NotFound | FetchError::Disk) => {
+                    warn!(%round, %name.hash, "still waiting for a block")
+                }
                 Err(FetchError::Stopped(stopped)) => return Err(stopped),
             }
         }

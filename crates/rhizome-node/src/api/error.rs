@@ -74,6 +74,7 @@ impl From<PublishError> for Refusal {
                     .with("needed", *needed)
             }
             PublishError::Disk(_) => refusal(StatusCode::INSUFFICIENT_STORAGE, "disk"),
+            PublishError::InDoubt(_) => refusal(StatusCode::SERVICE_UNAVAILABLE, "in_doubt"),
             PublishError::Stopped(stopped) => (*stopped).into(),
         }
     }
@@ -99,6 +100,7 @@ impl From<FetchError> for Refusal {
     fn from(error: FetchError) -> Self {
         match error {
             FetchError::NotFound => Self::new(StatusCode::NOT_FOUND, "not_found", error),
+            FetchError::Disk => Self::new(StatusCode::SERVICE_UNAVAILABLE, "disk", error),
             FetchError::Stopped(stopped) => stopped.into(),
         }
     }

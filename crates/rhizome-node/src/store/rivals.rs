@@ -44,7 +44,9 @@ impl Store {
             // A record whose sync failed may be durable all the same, and may rely on the file.
             self.make_room(&mut self.log.lock())?;
             files.insert(name);
-            Draft::create(&self.disk, &file_name(name))?.finish(header, chunks, manifests)?;
+            self.reserve.keep(&*self.disk).and_then(|_reserve| {
+                Draft::create(&self.disk, &file_name(name))?.finish(header, chunks, manifests)
+            })?;
             self.commit(|staged| {
                 if staged.ledger().admits_rival(header) {
                     staged.push(Fact::Rival(header.clone()));

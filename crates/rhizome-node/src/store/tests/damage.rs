@@ -4,12 +4,13 @@ use std::io;
 
 use rhizome_mesh::CutOff;
 
+use super::fake_disk::{Failure, Survivors};
 use super::{HISTORY, TestBlock, delivered, entries, open, story, try_open};
 use crate::entry::CursorError;
 use crate::store::disk::Disk;
 use crate::store::log::{LOG, MIRROR};
 use crate::store::record::SLOT;
-use crate::store::{Directory, Label, OpenError, ReadError, Store};
+use crate::store::{Condition, Directory, Label, OpenError, ReadError, Store};
 
 #[test]
 fn damage_anywhere_in_one_copy_of_the_log_changes_nothing() {
@@ -172,4 +173,65 @@ fn damage_to_both_copies_inside_the_last_batch_spares_the_rest_of_it() {
         disk.tamper(name, |file| file[2 * SLOT + 40] ^= 1);
     }
     assert_eq!(story(&open(&disk)), "gap(1-3) gap(6-7)");
+}
+
+#[test]
+fn a_block_is_sound_only_once_it_has_been_written_or_read_since_the_start() {
+    let (disk, store) = delivered([1]);
+    let name = TestBlock::at(1).header.name();
+    assert_eq!(store.condition(name), Some(Condition::Sound));
+    assert_eq!(store.condition(TestBlock::version(1, 1).header.name()), None);
+
+    let store = open(&disk);
+    assert_eq!(store.condition(name), Some(Condition::Unread));
+    disk.spoil_sectors("blocks/1", 0..1);
+    assert!(matches!(store.read(1), Err(ReadError::Failed(_))));
+    assert_eq!(store.condition(name), Some(Condition::Damaged));
+    disk.spoil_sectors("blocks/1", 0..0);
+    TestBlock::at(1).assert_held(&store);
+    assert_eq!(store.condition(name), Some(Condition::Sound));
+}
+
+/// What a failed sync leaves behind can be read, so a read alone would vouch for it.
+#[test]
+fn a_block_that_can_be_read_after_a_failed_repair_is_durable() {
+    for (at, restarts) in (0..20).flat_map(|at| [(at, false), (at, true)]) {
+        let (disk, store) = delivered([1]);
+        disk.tamper("blocks/1", |file| file[0] ^= 1);
+        store.read(1).unwrap_err();
+        disk.fail_after(at, Failure::Once);
+        let _ = TestBlock::at(1).deliver(&store);
+        disk.heal();
+        let is_read = if restarts { open(&disk) } else { store }.read(1).is_ok();
+        disk.lose_power(Survivors::None);
+        assert_eq!(open(&disk).read(1).is_ok(), is_read, "{at}");
+    }
+}
+
+#[test]
+fn a_bad_sector_in_either_copy_of_the_log_changes_nothing_after_a_clean_stop() {
+    for (name, slot) in [LOG, MIRROR].into_iter().flat_map(|name| (0..7).map(move |at| (name, at)))
+    {
+        let (disk, store) = delivered(1..=3);
+        store.close().unwrap();
+        disk.spoil_sectors(name, slot * SLOT..(slot + 1) * SLOT);
+        assert_eq!(entries(&open(&disk), None), entries(&store, None));
+        assert_eq!(disk.read(LOG, usize::MAX).unwrap(), disk.read(MIRROR, usize::MAX).unwrap());
+    }
+}
+
+/// The mirror lacks the last record, which a client has seen.
+#[test]
+fn after_a_crash_a_bad_sector_in_the_log_stops_the_start_only_if_it_may_hide_a_record() {
+    let starts = (0..7).map(|slot| {
+        let (disk, store) = delivered(1..=3);
+        store.close().unwrap();
+        let store = open(&disk);
+        store.record(|changes| changes.prune(9, 9)).unwrap();
+        disk.lose_power(Survivors::None);
+        disk.spoil_sectors(LOG, slot * SLOT..(slot + 1) * SLOT);
+        let started = try_open(&disk).map(|(again, _)| entries(&again, None));
+        started.map(|again| assert_eq!(again, entries(&store, None))).is_ok()
+    });
+    assert_eq!(Vec::from_iter(starts), [true, true, true, false, false, false, true]);
 }

@@ -41,6 +41,7 @@ struct State {
     operations: u64,
     failure: Option<(u64, Failure)>,
     full: bool,
+    capacity: Option<usize>,
 }
 
 #[derive(Default)]
@@ -48,6 +49,7 @@ struct File {
     visible: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<(usize, Vec<u8>)>,
+    unreadable: Range<usize>,
 }
 
 struct Handle(FakeDisk, usize);
@@ -70,6 +72,18 @@ impl FakeDisk {
     /// On a full disk no file can grow.
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
+    }
+
+    /// The files may take this many bytes together, so removing one makes room.
+    pub fn set_capacity(&self, bytes: usize) {
+        self.0.lock().capacity = Some(bytes);
+    }
+
+    /// Every read of these bytes fails, until another file takes the name.
+    pub fn spoil_sectors(&self, name: &str, bytes: Range<usize>) {
+        let mut state = self.0.lock();
+        let id = state.names[name];
+        state.files[id].unreadable = bytes;
     }
 
     pub fn lose_power(&self, survivors: Survivors) {
@@ -107,7 +121,7 @@ impl FakeDisk {
         let copy = |file: &File| File {
             visible: file.visible.clone(),
             durable: file.visible.clone(),
-            unsynced: vec![],
+            ..File::default()
         };
         let (files, names) = (state.files.iter().map(copy).collect(), state.names.clone());
         Self(Arc::new(Mutex::new(State {
@@ -119,8 +133,7 @@ impl FakeDisk {
     }
 
     pub fn bytes_used(&self) -> usize {
-        let state = self.0.lock();
-        state.names.values().map(|&id| state.files[id].visible.len()).sum()
+        self.0.lock().used()
     }
 
     fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
@@ -133,6 +146,12 @@ impl FakeDisk {
             }
             _ => Ok(state),
         }
+    }
+}
+
+impl State {
+    fn used(&self) -> usize {
+        self.names.values().map(|&id| self.files[id].visible.len()).sum()
     }
 }
 
@@ -153,6 +172,10 @@ impl Disk for FakeDisk {
     fn read_parts(&self, name: &str, parts: &[Range<usize>]) -> io::Result<Vec<u8>> {
         let state = self.0.lock();
         let id = *state.names.get(name).ok_or(io::ErrorKind::NotFound)?;
+        let bad = &state.files[id].unreadable;
+        if parts.iter().any(|part| part.start < bad.end && bad.start < part.end) {
+            return Err(io::Error::other("bad sector"));
+        }
         let read = |part: &Range<_>| state.files[id].visible.iter().take(part.end).skip(part.start);
         Ok(parts.iter().flat_map(read).copied().collect())
     }
@@ -190,8 +213,10 @@ impl Disk for FakeDisk {
 impl Writable for Handle {
     fn write_at(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
         let state = &mut *self.0.operate()?;
+        let free = state.capacity.map_or(usize::MAX, |all| all.saturating_sub(state.used()));
         let file = &mut state.files[self.1];
-        if state.full && offset + bytes.len() > file.visible.len() {
+        let growth = (offset + bytes.len()).saturating_sub(file.visible.len());
+        if growth > free || (state.full && growth > 0) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         put(&mut file.visible, offset, bytes);

@@ -1,10 +1,11 @@
-//! A directory of the first release, whose block headers no longer parse.
+//! The directories of earlier releases. The block headers of the first no longer parse.
 
 use rhizome_mesh::CutOff;
 
 use super::fake_disk::{Failure, FakeDisk, Survivors};
 use super::{HISTORY, TestBlock, entries, story, try_open};
-use crate::store::{BLOCKS, Disk, Label, OpenError, Store};
+use crate::store::record::Record;
+use crate::store::{BLOCKS, Disk, Fact, Label, Ledger, OpenError, Store};
 
 #[test]
 fn a_migration_cut_short_anywhere_keeps_the_log_and_lets_no_height_be_used_again() {
@@ -40,4 +41,21 @@ fn a_migration_cut_short_anywhere_keeps_the_log_and_lets_no_height_be_used_again
             return assert!(operations > 4);
         }
     }
+}
+
+#[test]
+fn a_gap_that_an_earlier_release_reported_above_the_floor_is_not_reported_again() {
+    let gap = |from, to| Fact::Gap { from, to };
+    let old = [gap(3, 5), gap(4, 4), gap(8, 12)].into_iter().zip(1..);
+    let old = old.map(|(fact, index)| Record { index, seq: 0, chain: index, floor: 0, fact });
+    let (mut ledger, _) = Ledger::replay(old.collect(), HISTORY, [0; 32]);
+    for key in 0..40 {
+        ledger.push(ledger.next(Fact::Lifted { key: [key; 32].into() }));
+    }
+    let (mut ledger, _) = Ledger::replay(ledger.records(), HISTORY, [0; 32]);
+
+    let facts = ledger.pruning(9, 9);
+    assert_eq!(facts, [gap(1, 2), gap(6, 7), Fact::Pruned { height: 9 }]);
+    facts.into_iter().for_each(|fact| ledger.push(ledger.next(fact)));
+    assert_eq!(ledger.pruning(14, 14), [gap(13, 14)]);
 }

@@ -3,6 +3,8 @@
 mod crashes;
 mod damage;
 mod fake_disk;
+#[cfg(test)]
+mod full_disk;
 pub mod fuzz;
 #[cfg(test)]
 mod migration;

@@ -92,3 +92,36 @@ fn a_dispute_is_told_once_and_outlives_a_restart() {
     dispute(&store);
     assert_eq!(story(&store), "1 disputed(1)");
 }
+
+#[test]
+fn a_promoted_rival_is_its_heights_own_after_a_power_loss_and_is_delivered_once() {
+    for (at, seed) in (0..24).flat_map(|at| (0..4).map(move |seed| (at, seed))) {
+        let ((disk, store), block) = (delivered([]), TestBlock::at(1));
+        block.deliver_rival(&store);
+        disk.fail_after(at, Failure::Forever);
+        let is_promoted = block.deliver(&store).is_ok();
+        assert!(is_promoted || at < 23, "the last try meets no failure");
+        disk.lose_power(Survivors::Drawn(seed));
+        disk.heal();
+
+        let (store, found) = try_open(&disk).unwrap();
+        assert!(found.held == [block.header.clone()] || (found.held.is_empty() && !is_promoted));
+        assert!(block.is_served(&store));
+        assert_eq!((story(&store), store.ledger().seq()), ("1".into(), 1));
+        assert_eq!(disk.list("blocks").unwrap().len(), 1);
+    }
+}
+
+#[test]
+fn a_promoted_rival_keeps_its_delivery_and_its_place_beyond_the_history() {
+    let (disk, store) = delivered([]);
+    let [first, second] = [TestBlock::at(1), TestBlock::version(1, 1)];
+    [&first, &second].into_iter().for_each(|block| block.deliver_rival(&store));
+    let deliveries = entries(&store, None).unwrap();
+    first.deliver(&store).unwrap();
+    (0..40).for_each(|key| store.lift_cut_off([key; 32].into()).unwrap());
+
+    let store = open(&disk);
+    assert_eq!(store.ledger().first(1), Some(&first.header));
+    assert_eq!(Vec::from_iter(store.ledger().kept_entries()), deliveries);
+}
