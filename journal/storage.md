@@ -148,6 +148,8 @@ Signed headers, gaps and cut-offs are records in the same log. They get its mirr
 space, so a full disk can still record a cut-off. The log keeps its newest 4,096 records and any
 older one that is still in force, and is rewritten every 2,048.
 
+Those spare slots were not enough, since the rewrite needs space too. [A reserve](bugs/s03-full-disk-is-final.md) now provides it.
+
 ## Retention
 
 The mesh says which blocks leave ([the window](window.md)). The store writes a record of that before it

@@ -81,7 +81,6 @@ fn a_producer_with_one_neighbour_settles_for_its_copy() {
 }
 
 #[test]
-#[should_panic(expected = "right: 409")]
 fn a_confirmed_block_that_its_holders_fetched_by_hash_outlives_its_producers_disk() {
     let mut network = Network::laid_out(3, |layout| {
         layout.nodes[1..].iter_mut().for_each(|node| node.settings.client_judges = true);

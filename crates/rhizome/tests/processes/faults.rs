@@ -336,28 +336,3 @@ fn sigterm_ends_the_streams_and_the_process_cleanly() {
     node.start();
     assert_eq!(node.assert_delivered_once([1]), seen);
 }
-
-#[test]
-fn a_confirmed_block_that_its_holders_fetched_by_hash_outlives_its_producers_disk() {
-    let mut network = Network::laid_out(3, |layout| {
-        layout.nodes[1..].iter_mut().for_each(|node| node.settings.client_judges = true);
-    })
-    .start();
-    thread::scope(|scope| {
-        let put = scope.spawn(|| network.nodes[0].publish(1, &block(1)).status);
-        for node in &network.nodes[1..] {
-            // A vote names the block before the client has judged its header.
-            let question = node.questions().next().unwrap();
-            let [id, hash] = ["id", "hash"].map(|field| question[field].as_str().unwrap());
-            assert_eq!(node.get(&format!("/v1/blocks/1?hash={hash}")).status, 200);
-            node.await_blocks([1]);
-            node.request("PUT", &format!("/v1/headers/{id}"), &[], br#"{"relay": true}"#);
-        }
-        assert_eq!(put.join().unwrap(), 201);
-    });
-    network.nodes.iter_mut().for_each(Node::kill);
-    fs::remove_dir_all(&network.nodes[0].files.data_dir).unwrap();
-    let network = network.start();
-    network.nodes[0].put(1, b"another block").assert_error(409, "conflict");
-    network.nodes[0].await_blocks([1]);
-}
