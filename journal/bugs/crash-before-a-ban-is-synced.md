@@ -6,7 +6,7 @@
 
 **Cause.** The ban can be written only after the bad piece has been examined.
 
-**Fix.** None for the window itself. [S3](s03-full-disk-is-final.md) removed what could make it last for hours: a full disk, and a failed note that held back later ones. It now lasts for the log's next sync, and for the mirror's if one is under way.
+**Fix.** None for the window itself. [S3](s03-full-disk-is-final.md) removed what could make it last for hours: a full disk, and a failed note that held back later ones. It now lasts for the log's next sync, and for any other write that the same thread has under way.
 
 **Test.** The story `cut_off_while_the_log_hangs` of `audit/power_cases.py`, which CI runs and expects to break. It broke in 3 of 3 runs on real processes.
 

@@ -3,11 +3,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_mesh::{Block, BlockName, Event, Height, Time};
 use rhizome_transport::{Holdings, Host, Mesh, Publish};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tracing::warn;
 
 use super::checks::Checks;
@@ -24,6 +25,8 @@ pub type Verdict = watch::Receiver<Option<Confirmation>>;
 pub struct NodeHost {
     pub shared: Arc<Shared>,
     pub own_copies: OwnCopies,
+    /// Timers for callers, whose executor may have none. Each ends when its sender is dropped.
+    alarms: Vec<(Time, oneshot::Sender<()>)>,
     checks: Checks,
     requests: Requests,
     receipts: Receipts,
@@ -33,9 +36,9 @@ pub struct NodeHost {
 
 impl NodeHost {
     pub fn new(shared: Arc<Shared>) -> Self {
-        let (own_copies, checks) = Default::default();
+        let (own_copies, alarms, checks) = Default::default();
         let (requests, receipts, confirming) = Default::default();
-        Self { shared, own_copies, checks, requests, receipts, confirming }
+        Self { shared, own_copies, alarms, checks, requests, receipts, confirming }
     }
 
     pub fn store(&self) -> &Store {
@@ -46,6 +49,11 @@ impl NodeHost {
     pub fn confirm(driver: &mut Driver, height: Height) -> Verdict {
         driver.host.receipts.confirm(driver.now(), &mut driver.mesh, height);
         driver.host.confirming.entry(height).or_default().subscribe()
+    }
+
+    /// Drops `alarm` in the first turn after `wait`.
+    pub fn set_alarm(driver: &mut Driver, wait: Duration, alarm: oneshot::Sender<()>) {
+        driver.host.alarms.push((driver.now() + wait, alarm));
     }
 
     /// The disk has synced a block, or has refused it.
@@ -155,6 +163,7 @@ impl Host for NodeHost {
     }
 
     fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh) {
+        self.alarms.retain(|(at, alarm)| now < *at && !alarm.is_closed());
         self.checks.handle_timeout(now, mesh, &self.shared);
         self.own_copies.handle_timeout(now, &self.shared);
         self.receipts.handle_timeout(now, mesh);
