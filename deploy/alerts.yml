@@ -32,7 +32,8 @@ groups:
           summary: "{{ $labels.instance }} gets over 5 % of its blocks later than 1.5 s"
 
       - alert: RhizomeGap
-        expr: increase(rhizome_gaps_total[15m]) > 0
+        # The counter starts at 0 with the process, and may rise before the first scrape.
+        expr: increase(rhizome_gaps_total[15m]) > 0 or (rhizome_gaps_total > 0 and rhizome_uptime_seconds < 900)
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has given up heights that it never delivered"

@@ -14,6 +14,9 @@ use super::ledger::Ledger;
 use super::log::Log;
 use super::record::Label;
 
+/// The blocks of this format and later ones can still be used.
+const BLOCKS_KEPT_FROM: u32 = 5;
+
 /// What a node does with its data directory when it starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Opening {
@@ -45,6 +48,11 @@ impl fmt::Display for Opening {
         match self {
             Opening::Create => write!(f, "is new, and will be in format {to}"),
             Opening::Use => write!(f, "is in format {to}, and will be used as it is"),
+            Opening::Migrate { from } if *from >= BLOCKS_KEPT_FROM => write!(
+                f,
+                "will be migrated from format {from} to {to}: blocks, cursors and cut-offs are \
+                 kept, and the earlier release can no longer use it"
+            ),
             Opening::Migrate { from } => write!(
                 f,
                 "will be migrated from format {from} to {to}: cursors and cut-offs are kept, its \
@@ -54,9 +62,12 @@ impl fmt::Display for Opening {
     }
 }
 
-/// The blocks of earlier formats have headers that no node takes any more. Pruning them keeps their
+/// The blocks of formats before [`BLOCKS_KEPT_FROM`] have headers that no node takes any more. Pruning them keeps their
 /// heights from being delivered or signed again.
-pub(super) fn migrate(ledger: &mut Ledger) {
+pub(super) fn migrate(from: u32, ledger: &mut Ledger) {
+    if from >= BLOCKS_KEPT_FROM {
+        return;
+    }
     let signed = ledger.unfinished().map(|header| header.height).max();
     let delivered = ledger.heights().next_back();
     let Some(height) = delivered.max(signed) else { return };

@@ -273,9 +273,8 @@ fn a_large_upload_with_the_wrong_token_is_told_so() {
 #[test]
 fn a_bad_roster_file_hides_no_node_from_its_clients_and_leads_them_to_no_other() {
     let network = Network::laid_out(2, |layout| {
-        let [first, second] = &mut layout.nodes[..] else { unreachable!() };
-        first.settings.listen = first.address.single();
-        second.settings.listen = second.address.single();
+        let second = &mut layout.nodes[1];
+        (second.settings.listen, second.settings.api) = (second.address.single(), None);
     });
     let network = network.start();
     let [first, second] = &network.nodes[..] else { unreachable!() };

@@ -43,6 +43,34 @@ fn a_migration_cut_short_anywhere_keeps_the_log_and_lets_no_height_be_used_again
     }
 }
 
+/// Release 0.2.0 cannot serve the blocks that this one stores, so it must not take the directory back.
+#[test]
+fn a_directory_of_format_5_keeps_its_blocks_and_is_closed_to_its_release() {
+    let label = Label { format: 5, ..Label::new([1; 32], [2; 32].into()) };
+    let open_as_old = |disk: &FakeDisk| Store::open(disk.clone(), label, HISTORY, [0; 32]);
+    for operations in 0.. {
+        let disk = FakeDisk::default();
+        let (old, _) = open_as_old(&disk).unwrap();
+        [1, 3].into_iter().for_each(|height| TestBlock::at(height).deliver(&old).unwrap());
+        let cursor = entries(&old, None).unwrap()[0].cursor();
+        drop(old);
+
+        let before = disk.operations();
+        disk.fail_after(operations, Failure::Forever);
+        let was_whole = try_open(&disk).is_ok() && disk.operations() - before < operations;
+        disk.lose_power(Survivors::Drawn(operations as u64));
+        disk.heal();
+
+        let (store, _) = try_open(&disk).unwrap();
+        [1, 3].into_iter().for_each(|height| TestBlock::at(height).assert_held(&store));
+        assert_eq!(entries(&store, Some(cursor)).unwrap().len(), 1);
+        assert!(matches!(open_as_old(&disk), Err(OpenError::Format(6))));
+        if was_whole {
+            return;
+        }
+    }
+}
+
 #[test]
 fn a_gap_that_an_earlier_release_reported_above_the_floor_is_not_reported_again() {
     let gap = |from, to| Fact::Gap { from, to };

@@ -1,0 +1,17 @@
+# P1 = S1, C13. An honest producer gets a 201 for two blocks at one height
+
+**Status:** fixed. **Found by:** outside review.
+
+**How it showed.** A block was confirmed, and its producer restarted with an empty or old disk beside nodes that had missed it, or beside three liars that answered first. Other bytes at that height got a 201 too, and nodes disagreed for good.
+
+**Cause.** Any two neighbours confirmed a block, and any three synced a restarted producer. The two sets need not meet.
+
+**Fix.** A fixed set of [witnesses](../../docs/witnesses.md), with quorums that overlap in more members than may be faulty. Plain majorities fail with one lying or wiped witness,
+a public lot can be ground, and more neighbours still need not meet.
+
+**Test.** `no_height_is_confirmed_twice_and_no_confirmed_block_is_lost` in `crates/rhizome-lab/tests/control_plane/lost_disks.rs` draws kills, partitions, liars and lost disks among 2 to 100 simulated nodes. DRAWRESULT
+`crates/rhizome-lab/tests/control_plane/witnesses.rs` has the single rules, and `a_wiped_producer_signs_nothing_beside_only_the_nodes_that_missed_its_last_block` in `crates/rhizome/tests/processes/copies.rs` real processes. REALRESULT
+
+**Cost.** COSTRESULT
+A minority confirms nothing, and a producer that starts in one sends nothing. Three nodes must all be up for the producer to start. Members that embed only the transport count as down, and so do those that the producer reaches only through others.
+The wire has two new datagrams and a frame, the roster a field, and the log keeps one more record for each producer.
