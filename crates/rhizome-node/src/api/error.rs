@@ -74,6 +74,7 @@ impl From<PublishError> for Refusal {
                     .with("needed", *needed)
             }
             PublishError::Disk(_) => refusal(StatusCode::INSUFFICIENT_STORAGE, "disk"),
+            PublishError::InDoubt(_) => refusal(StatusCode::SERVICE_UNAVAILABLE, "in_doubt"),
             PublishError::Stopped(stopped) => (*stopped).into(),
         }
     }
@@ -101,6 +102,7 @@ impl From<FetchError> for Refusal {
             FetchError::NotFound => Self::new(StatusCode::NOT_FOUND, "not_found", error),
             FetchError::Arriving => Self::new(StatusCode::SERVICE_UNAVAILABLE, "fetching", error),
             FetchError::Unknown => Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", error),
+            FetchError::Disk => Self::new(StatusCode::SERVICE_UNAVAILABLE, "disk", error),
             FetchError::Stopped(stopped) => stopped.into(),
         }
     }
