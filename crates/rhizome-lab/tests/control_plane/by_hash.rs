@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{BlockHash, BlockName, Height, NoBlock, Schedule, SignedHeader};
+use rhizome_mesh::{BlockHash, BlockName, Height, MemberAddress, NoBlock, Schedule, SignedHeader};
 
 use crate::chain;
 use crate::net::{Net, TURNS, bytes, members, pin, roster};
@@ -98,7 +98,10 @@ fn followers_do_not_deny_blocks_for_which_their_pin_could_not_ask() {
 
 #[test]
 fn a_cancelled_block_stops_coming_although_the_first_word_of_it_is_lost() {
-    let mut net = Net::new(3, roster(members(3, 1), Schedule::Any));
+    let mut all = members(3, 1);
+    all[2].address = MemberAddress::default();
+    let mut net = Net::new(3, roster(all, Schedule::Any));
+    (net.nodes[1].config.pins, net.nodes[2].config.pins) = (vec![pin(2)], vec![pin(1)]);
     net.nodes[2].config.downlink_mbit = Some(20);
     net.start_all();
     assert_eq!(net.publish(0, 1, bytes(1, 8 << 20, 0)), Ok(()));
@@ -187,7 +190,6 @@ fn old_blocks_come_by_hash_from_the_holders_of_a_fast_chain() {
             net.run(1);
             if height >= 500 && net.nodes[4].fetched.len() == asked && asked < 400 {
                 let took = (net.now - asked_at).as_millis();
-                eprint!("{took} ");
                 slow.extend((asked > 0 && took > 1000).then_some(took));
                 let (now, name): (_, BlockName) = (net.now, net.signed[asked].name());
                 net.mesh(4).fetch(now, name);
