@@ -6,7 +6,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use rhizome_mesh::SlotClock;
+use rhizome_mesh::{Positions, SlotClock};
 use serde::Deserialize;
 
 use crate::plan::{BlockPlan, NodeId};
@@ -42,6 +42,11 @@ pub struct PositionPlan {
 }
 
 impl PositionPlan {
+    /// What the roster says.
+    pub fn positions(&self) -> Positions {
+        if self.source == Source::None { Positions::Trusted } else { Positions::Given }
+    }
+
     /// What a node's client says at a time of the run.
     pub fn told(&self, blocks: &[BlockPlan], node: NodeId, at: Duration) -> u64 {
         let at = at.saturating_sub(self.lag(node));

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use rhizome_link::{Offer, PeerId};
 use rhizome_overlay::{
-    Identity, MAX_NEIGHBOURS, MemberAddress, OverlayTuning, Pin, PublicKey, Roster, Standing,
-    SuccessionError,
+    Identity, MAX_NEIGHBOURS, MemberAddress, OverlayTuning, Pin, Positions, PublicKey, Roster,
+    Standing, SuccessionError,
 };
 use serde::{Deserialize, Serialize};
 
-/// The most blocks that are kept above the position, besides one of each producer.
+/// The places that only blocks above the position may take.
 pub(crate) const EARLY_BLOCKS: usize = 64;
 /// The most blocks that are kept below the newest [`Config::retain_blocks`], while those are still
 /// spreading, or a node that is catching up has yet to get them.
@@ -109,9 +109,10 @@ impl Default for Tuning {
 impl Config {
     /// The most blocks that a node keeps, unless its host is behind the mesh.
     pub fn most_blocks_kept(&self) -> usize {
-        let early = self.roster.reach().min((EARLY_BLOCKS + self.roster.producers().len()) as u64);
-        let has_several = self.roster.producers().len() > 1;
-        self.retain_blocks + SPREADING_BLOCKS + if has_several { early as usize } else { 0 }
+        let shares = EARLY_BLOCKS.max(self.roster.producers().len());
+        let unentered = self.retain_blocks + EARLY_BLOCKS + shares;
+        let is_given = self.roster.positions() == Positions::Given;
+        self.retain_blocks + SPREADING_BLOCKS + if is_given { unentered } else { 0 }
     }
 
     /// How many nodes this node could ever take a block from.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::header::SignedHeader;
 use crate::names::{BlockHash, BlockName, Height};
+use crate::spans::Span;
 
 /// A whole block, with all that is needed to serve it to another node.
 #[derive(Clone, Debug)]
@@ -109,6 +110,8 @@ pub struct Recovered {
     pub floor: Height,
     /// The host has given a position before, so the node prunes nothing until the host gives one again.
     pub was_given_position: bool,
+    /// The last [`Event::Entered`].
+    pub entered: Vec<Span>,
     /// Blocks that this node signed but has not delivered to itself.
     pub unfinished: Vec<(SignedHeader, Bytes)>,
     /// Peers that stay cut off.
@@ -195,6 +198,9 @@ pub enum Event {
     /// The host has given its first position since the start. Remember that as
     /// [`Recovered::was_given_position`].
     GivenPosition,
+    /// The delivered blocks whose heights the consensus has entered, highest first. After a restart
+    /// they show where the chain was. An older list will do, so it need not be synced.
+    Entered(Vec<Span>),
     /// A neighbour's host has [sent](crate::Mesh::send_message) this node's host some bytes.
     Message {
         /// The neighbour.

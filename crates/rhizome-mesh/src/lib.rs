@@ -28,6 +28,7 @@ mod judge;
 mod manifest;
 mod names;
 mod report;
+mod spans;
 mod time;
 pub mod wire;
 
@@ -57,6 +58,7 @@ mod table;
 
 // What puts blocks into the table, and fills them.
 mod answers;
+mod bulletins;
 mod fetcher;
 mod gate;
 mod intake;
@@ -89,8 +91,9 @@ pub use rhizome_codec::prepare_parity;
 pub use rhizome_link::{Offer, PeerId, Time};
 pub use rhizome_overlay::{
     AddressError, Identity, KeyFileError, Member, MemberAddress, MemberFault, Pin, Place,
-    PublicKey, Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError,
+    Positions, PublicKey, Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError,
 };
+pub use spans::Span;
 pub use table::Hold;
 pub use uplink::{Outgoing, Transmit};
 pub use wire::{Binding, Tag};

@@ -128,6 +128,7 @@ impl Neighbours {
                 Frame::Feedback(_)
                     | Frame::Adverts(_)
                     | Frame::HeaderRequest(_)
+                    | Frame::BulletinRequest(_)
                     | Frame::Query(_)
                     | Frame::GeneratorsRequest(_)
             )

@@ -6,7 +6,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_codec::{Geometry, Share, make_parity};
 use rhizome_mesh::wire::{
-    Advert, Advertised, Feedback, Flood, Frame, Inventory, PieceHead, Query, RankReport, STRIPES,
+    Advert, Advertised, Bulletin, BulletinRequest, Feedback, Flood, Frame, Inventory, PieceHead,
+    Query, RankReport, STRIPES,
 };
 use rhizome_mesh::{Header, Height, Identity, Manifest, Ristretto, SignedHeader};
 
@@ -65,6 +66,8 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         .map(|(height, held)| (Height(height), held))
         .to_vec();
     let flood = Flood { asker: [6; 32].into(), asked_ms: 8, signature: [7; 64] };
+    let spans = [Height(512)..=Height(513), Height(256)..=Height(256)];
+    let bulletin = Bulletin::sign::<Ristretto>(&producer(), &[2; 32], 3, spans);
     let frames = [
         (
             "header",
@@ -99,6 +102,11 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ("flooded", Frame::Query(Query { name: header.name(), flood: Some(flood) })),
         ("offer", Frame::Offer { hops: 2, header: &[0xee; 4] }),
         ("message", Frame::Message(&[5; 4])),
+        ("bulletins", Frame::Bulletins(vec![bulletin])),
+        (
+            "bulletin-request",
+            Frame::BulletinRequest(BulletinRequest { keepers: [6; 8], numbers: vec![0, 3, 300] }),
+        ),
     ];
     let written = frames.map(|(name, frame)| {
         let bytes = frame.to_vec();

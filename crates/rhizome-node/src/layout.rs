@@ -8,8 +8,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use rhizome_mesh::{
-    Identity, Member, MemberAddress, Pin, PublicKey, Roster, RosterError, Schedule, SlotClock,
-    Standing,
+    Identity, Member, MemberAddress, Pin, Positions, PublicKey, Roster, RosterError, Schedule,
+    SlotClock, Standing,
 };
 
 use crate::config::{Settings, default_api_address};
@@ -29,6 +29,8 @@ pub struct Layout {
     pub horizon: NonZeroU64,
     /// See [`Roster::with_clock`].
     pub clock: Option<SlotClock>,
+    /// See [`Roster::with_positions`].
+    pub positions: Option<Positions>,
     /// The nodes. Those that are members are in roster order.
     pub nodes: Vec<NodePlan>,
 }
@@ -103,6 +105,7 @@ impl Layout {
             schedule: Schedule::Any,
             horizon: Roster::DEFAULT_HORIZON,
             clock: None,
+            positions: None,
             nodes: addresses.into_iter().enumerate().map(plan).collect(),
         }
     }
@@ -132,6 +135,7 @@ impl Layout {
         let members = members.map(member).collect::<Result<_, _>>()?;
         let roster =
             Roster::new(&self.network, self.mtu, self.max_block_size, self.schedule, members)?;
+        let roster = self.positions.into_iter().fold(roster, Roster::with_positions);
         Ok(self.clock.into_iter().fold(roster.with_horizon(self.horizon), Roster::with_clock))
     }
 

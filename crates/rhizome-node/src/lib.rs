@@ -55,8 +55,8 @@ pub use node::{Deliveries, Node};
 pub use prometheus_client;
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, Header, Height, Identity, Judge, Member, MemberAddress,
-    MemberFault, PeerStatus, Pin, PublicKey, Roster, RosterError, Schedule, SignedHeader,
-    SlotClock, Standing,
+    MemberFault, PeerStatus, Pin, Positions, PublicKey, Roster, RosterError, Schedule,
+    SignedHeader, SlotClock, Standing,
 };
 pub use rhizome_trace::Trace;
 pub use rhizome_transport::{

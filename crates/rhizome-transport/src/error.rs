@@ -55,9 +55,6 @@ pub enum NotReady {
     /// The node lacks neighbours, or has not caught up.
     #[error(transparent)]
     Mesh(#[from] rhizome_mesh::NotReady),
-    /// The node cannot tell whether a height is too old until it has been given the position.
-    #[error("waiting to be told the position")]
-    NoPosition,
     /// The host could not store the last block, or the disk does not answer. The node goes on relaying.
     #[error("cannot store blocks: {0}")]
     Disk(String),

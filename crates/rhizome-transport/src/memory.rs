@@ -174,6 +174,7 @@ impl Host for Memory {
             FromMesh::Chunk { .. }
             | FromMesh::Discard { .. }
             | FromMesh::GivenPosition
+            | FromMesh::Entered(_)
             | FromMesh::Message { .. }
             | FromMesh::Neighbours(_)
             | FromMesh::Rates(_) => {}

@@ -1,6 +1,6 @@
 //! What a node says about itself.
 
-use rhizome_mesh::{CutOff, MemberAddress, PeerStatus, PublicKey, Standing, Time};
+use rhizome_mesh::{CutOff, MemberAddress, PeerStatus, Positions, PublicKey, Standing, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{Driver, Holdings, Host, Publish};
@@ -136,11 +136,18 @@ impl Status {
 
 /// Only a chain that has had blocks shows either fault.
 fn position_warning<H: Host>(driver: &Driver<H>) -> Option<String> {
-    let (status, producers) = (driver.mesh.status(), driver.mesh.roster().producers().len());
+    let (status, roster) = (driver.mesh.status(), driver.mesh.roster());
+    let producers = roster.producers().len();
     match (status.position, status.newest_known?) {
+        (None, _) if roster.positions() == Positions::Given => Some(
+            "it has no position, and takes no block beyond the horizon until it or enough producers are given one".into(),
+        ),
         (None, _) if producers > 1 => Some(format!(
             "it has {producers} producers and no position, so any of them can stop the rest"
         )),
+        _ if status.is_crowded => Some(
+            "it is full of blocks at heights that no position has named; a rise of over 64 names only its end".into(),
+        ),
         (Some(position), newest) if position > newest.plus(Publish::MAX_STEP) => Some(format!(
             "its position is {position}, far above the newest block, {newest}; only a restart lowers it"
         )),

@@ -95,6 +95,7 @@ impl<'a> Devnet<'a> {
         layout.mtu = plan.mtu;
         layout.max_block_size = layout.max_block_size.max(plan.max_block_size());
         layout.schedule = plan.turn.map_or(Schedule::Any, |length| Schedule::Turns { length });
+        layout.positions = Some(plan.position.positions());
         layout.horizon = plan.position.horizon;
         layout.clock = plan.position.clock(&plan.blocks, UNIX_EPOCH.elapsed().unwrap_or_default());
         for ((node, planned), addresses) in layout.nodes.iter_mut().zip(&plan.nodes).zip(&addresses)

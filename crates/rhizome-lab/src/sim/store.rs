@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use rhizome_mesh::{Block, BlockName, CutOff, PublicKey, Rates, Recovered, SignedHeader};
+use rhizome_mesh::{Block, BlockName, CutOff, PublicKey, Rates, Recovered, SignedHeader, Span};
 use rhizome_node::Entry;
 use rhizome_node::sans_io::{
     self as node, Found, Header, Ledger, Note, RECORDS_KEPT, Request, Write,
@@ -31,6 +31,7 @@ pub(super) struct Store {
     pub neighbours: Vec<PublicKey>,
     rates: Rates,
     was_given_position: bool,
+    entered: Vec<Span>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,6 +65,7 @@ impl Store {
             neighbours: Vec::new(),
             rates: Rates::default(),
             was_given_position: false,
+            entered: Vec::new(),
         }
     }
 
@@ -89,8 +91,16 @@ impl Store {
             |header: &Header| Some((header.clone(), self.signed.get(&header.height)?.clone()));
         let unfinished = self.ledger.unfinished().filter_map(with_bytes).collect();
         let (neighbours, rates) = (self.neighbours.clone(), self.rates);
-        let was_given_position = self.was_given_position;
-        self.ledger.recover(Found { held, lost, unfinished, neighbours, rates, was_given_position })
+        let (was_given_position, entered) = (self.was_given_position, self.entered.clone());
+        self.ledger.recover(Found {
+            held,
+            lost,
+            unfinished,
+            neighbours,
+            rates,
+            was_given_position,
+            entered,
+        })
     }
 
     /// Spoils about half of the blocks, some visibly and some not.
@@ -184,6 +194,7 @@ impl Store {
             Write::GivenPosition => self.was_given_position = true,
             Write::Note(Note::CutOff(cut_off)) => self.record_cut_off(cut_off),
             Write::Neighbours(keys) => self.neighbours = keys,
+            Write::Entered(spans) => self.entered = spans,
             Write::Rates(rates) => self.rates = rates,
             Write::Ahead(_) | Write::Discard { .. } | Write::Note(Note::Evidence(_)) => {}
         }

@@ -1,7 +1,7 @@
 //! Which headers enter, and the disputes between them.
 
 use rhizome_lab::sim::Hollow;
-use rhizome_mesh::{Header, Height, Schedule};
+use rhizome_mesh::{Header, Height, Roster, Schedule};
 
 use crate::net::{Net, TURNS, bytes, identity, members, roster};
 use crate::{chain, range};
@@ -80,4 +80,20 @@ fn a_retired_producer_takes_no_height_with_a_header_that_was_listed_or_being_ver
     jobs.into_iter().for_each(|job| net.mesh(5).handle_done(now, job.run()));
     chain(&mut net, 1..=8, 500, &range(0..6));
     assert_eq!((net.undelivered(5, 1..=8), &net.nodes[5].disk.disputed[..]), (0, &[][..]));
+}
+
+#[test]
+fn a_node_that_reloads_its_roster_late_keeps_its_neighbours_and_catches_up() {
+    let all = members(20, 1);
+    let small = Roster::new("control", 1500, 1000, Schedule::Any, all.clone()).unwrap();
+    let large = roster(all, Schedule::Any);
+    let mut net = Net::new(20, large.clone());
+    net.nodes[19].config.roster = small.into();
+    net.start_all();
+    for height in 1..=20 {
+        assert_eq!(net.publish(0, height, bytes(height, 200_000, 0)), Ok(()));
+        net.run(2000);
+    }
+    net.reload(&large);
+    assert!(net.run_until(10_000, |net| net.undelivered(19, 1..=20) == 0), "it is shunned");
 }

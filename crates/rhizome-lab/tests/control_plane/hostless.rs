@@ -1,11 +1,12 @@
 //! Relays and followers, which no host tells where the chain is.
 
+use rhizome_mesh::{Height, Positions};
+
 use crate::net::{Net, TURNS, members, pin, roster};
 use crate::{chain, range};
 
 /// Nobody is hostile, and nothing fails.
 #[test]
-#[should_panic(expected = "gaps:")]
 fn a_follower_without_a_position_keeps_up_with_a_fast_chain() {
     let mut net = Net::new(7, roster(members(6, 3), TURNS));
     net.nodes[6].config.pins = vec![pin(4), pin(5)];
@@ -19,7 +20,6 @@ fn a_follower_without_a_position_keeps_up_with_a_fast_chain() {
 }
 
 #[test]
-#[should_panic(expected = "gaps:")]
 fn one_hostile_pin_of_two_cannot_stop_a_follower() {
     let mut net = Net::new(7, roster(members(6, 3), TURNS));
     net.nodes[6].config.pins = vec![pin(4), pin(5)];
@@ -34,7 +34,6 @@ fn one_hostile_pin_of_two_cannot_stop_a_follower() {
 
 /// Most nodes are plain relays, and one producer is hostile. It needs no accomplice.
 #[test]
-#[should_panic(expected = "floors:")]
 fn a_hostile_producer_cannot_erase_the_relays_that_have_no_position() {
     let mut net = Net::new(12, roster(members(12, 4), TURNS));
     net.start_all();
@@ -49,4 +48,94 @@ fn a_hostile_producer_cannot_erase_the_relays_that_have_no_position() {
     let kept: Vec<_> = net.nodes.iter().map(|node| node.disk.blocks.len()).collect();
     let floors: Vec<_> = net.nodes.iter().map(|node| node.disk.floor).collect();
     assert_eq!(kept, [20; 12], "floors: {floors:?}");
+}
+
+#[test]
+fn a_third_of_the_producers_lead_no_relay_astray_and_do_not_stop_its_pruning() {
+    let mut net = Net::new(12, roster(members(12, 6), TURNS));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 16);
+    net.loss = 0.2;
+    net.start_all();
+    net.tell(0..4, 0);
+    let honest: Vec<_> = (1..=90).filter(|&height| net.owner(height) < 4).collect();
+    for (&height, step) in honest.iter().zip(0..) {
+        let far = (1 << 40) + 60 * step;
+        net.tell(4..6, far);
+        for turn in (far - 60..far).filter(|turn| (turn - 1) % 6 == 4) {
+            net.show(4, 11, &net.dud(4, turn, 0));
+        }
+        chain(&mut net, [height], 500, &range(0..4));
+    }
+    net.run(5000);
+    assert_eq!(net.undelivered(11, honest.iter().copied()), 0);
+    assert!(net.nodes[11].disk.blocks.keys().eq(&honest[honest.len() - 16..]));
+}
+
+/// The keepers are drawn by lot, and over half of them must speak.
+#[test]
+fn relays_follow_a_crowd_of_producers_of_which_a_third_is_silent() {
+    let mut net = Net::new(160, roster(members(160, 150), TURNS));
+    net.loss = 0.3;
+    net.start_all();
+    for height in 1..=8 {
+        net.tell(0..100, 2 * height);
+        net.run(1000);
+    }
+    net.run(7000);
+    for relay in 150..160 {
+        assert_eq!(net.mesh(relay).status().position, Some(Height(16)));
+    }
+}
+
+#[test]
+fn producers_that_are_trusted_need_no_position_and_a_new_node_takes_every_block() {
+    let mut net = Net::new(6, roster(members(6, 4), TURNS).with_positions(Positions::Trusted));
+    net.start_all();
+    chain(&mut net, 1..=130, 20, &[]);
+    net.wipe(5);
+    net.start(5);
+    chain(&mut net, 131..=330, 30, &[]);
+    net.run(500);
+    assert_eq!(net.undelivered(5, 67..=330), 0);
+}
+
+#[test]
+#[ignore = "TEMP"]
+fn temp_spread() {
+    let n: usize = std::env::var("N").unwrap().parse().unwrap();
+    let p: usize = std::env::var("P").unwrap().parse().unwrap();
+    let mut net = Net::new(n, roster(members(n, p), TURNS));
+    for (i, node) in net.nodes.iter_mut().enumerate() {
+        node.delay_ms = 5 + (i as u64 * 7) % 70;
+    }
+    net.loss = 0.3;
+    net.start_all();
+    let bytes = |net: &mut Net| {
+        (p..n).map(|i| net.mesh(i).counters().control_bytes).sum::<u64>() / (n - p) as u64
+    };
+    let mut lag = Vec::new();
+    let mut seen = vec![0; n];
+    let (t0, b0) = (net.now, bytes(&mut net));
+    for height in 1..=12u64 {
+        net.tell(0..p, height);
+        for _ in 0..10 {
+            net.run(200);
+            for i in p..n {
+                let at = net.mesh(i).status().position.map_or(0, |h| h.0);
+                for h in seen[i] + 1..=at {
+                    lag.push((net.now - t0).as_millis() as u64 - (h - 1) * 2000);
+                }
+                seen[i] = at;
+            }
+        }
+    }
+    lag.sort();
+    println!(
+        "lag ms p50 {} p99 {} max {}; lowest position {:?}; control B/s {}",
+        lag[lag.len() / 2],
+        lag[lag.len() * 99 / 100],
+        lag[lag.len() - 1],
+        seen[p..].iter().min(),
+        (bytes(&mut net) - b0) / 24
+    );
 }

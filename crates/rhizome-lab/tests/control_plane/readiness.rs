@@ -1,13 +1,14 @@
 //! When a node says that it is ready, or that a block is coming.
 
+use std::sync::Arc;
+
 use rhizome_mesh::wire::{Frame, Inventory};
-use rhizome_mesh::{Height, Schedule};
+use rhizome_mesh::{Admission, Header, Height, Schedule};
 
 use crate::net::{Net, TURNS, bytes, members, roster};
 use crate::{chain, is_inventory, range};
 
 #[test]
-#[should_panic(expected = "it was ready, and denied a block")]
 fn a_node_that_resumes_is_not_ready_before_it_has_caught_up() {
     let mut net = Net::new(12, roster(members(12, 3), TURNS));
     (0..11).for_each(|node| net.nodes[node].delay_ms = 5 + 12 * node as u64);
@@ -28,7 +29,6 @@ fn a_node_that_resumes_is_not_ready_before_it_has_caught_up() {
 
 /// One producer shows one neighbour a dud for its turn, and then publishes properly.
 #[test]
-#[should_panic(expected = "it has every block, and is not ready")]
 fn one_equivocation_does_not_keep_a_node_unready() {
     let mut net = Net::new(8, roster(members(8, 4), TURNS));
     net.start_all();
@@ -98,4 +98,77 @@ fn a_node_that_is_cut_off_with_a_few_others_soon_stops_saying_fetching() {
         worst = worst.max((net.now - cut_at).as_millis());
     }
     assert!(worst <= 5000, "it said so for {worst} ms");
+}
+
+#[test]
+fn a_node_whose_position_is_far_behind_a_sole_producer_is_not_ready_and_denies_no_block() {
+    let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
+    net.start_all();
+    net.tell([4], 0);
+    chain(&mut net, 1..=40, 100, &[]);
+    net.run(1000);
+    assert_eq!((net.is_ready(4), net.get(4, 40)), (false, "fetching"));
+    net.tell([4], 40);
+    assert!(net.run_until(5000, |net| net.is_ready(4)) && net.undelivered(4, 1..=40) == 0);
+}
+
+#[test]
+fn a_block_whose_header_waits_for_the_judge_is_not_denied() {
+    let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
+    net.start_all();
+    let judge = |header: &Header| match header.height.0 {
+        1 => Admission::Later,
+        _ => Admission::Ignore,
+    };
+    net.mesh(4).set_judge(Arc::new(judge));
+    chain(&mut net, 1..=2, 1000, &[]);
+    assert_eq!([1, 2, 3].map(|height| net.get(4, height)), ["fetching", "404", "404"]);
+    assert!(net.is_ready(4));
+}
+
+#[test]
+fn a_node_that_has_lost_its_block_files_is_not_ready_before_it_has_them_again() {
+    let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
+    net.start_all();
+    chain(&mut net, 1..=64, 100, &[]);
+    let disk = &mut net.nodes[4].disk;
+    disk.lost = std::mem::take(&mut disk.blocks).into_values().map(|block| block.header).collect();
+    net.start(4);
+    assert!(net.run_until(60_000, |net| net.is_ready(4)));
+    assert_eq!(net.nodes[4].disk.blocks.len(), 64);
+}
+
+#[test]
+fn a_node_that_resumes_after_a_short_absence_denies_no_block_once_it_has_a_new_inventory() {
+    let mut net = Net::new(8, roster(members(8, 1), Schedule::Any));
+    net.loss = 0.3;
+    net.start_all();
+    net.nodes[7].is_paused = true;
+    chain(&mut net, 1..=30, 100, &[]);
+    net.nodes[7].is_paused = false;
+    net.run_until(10_000, |net| {
+        assert!(net.get(7, 20) != "404");
+        net.undelivered(7, 1..=30) == 0
+    });
+}
+
+#[test]
+#[should_panic(expected = "it denies a confirmed block")]
+fn nodes_that_are_cut_off_together_deny_no_confirmed_block() {
+    let mut net = Net::new(8, roster(members(8, 1), Schedule::Any));
+    net.start_all();
+    (net.nodes[6].side, net.nodes[7].side) = (1, 1);
+    chain(&mut net, 1..=10, 2000, &[]);
+    assert_ne!(net.get(7, 1), "404", "it denies a confirmed block");
+}
+
+#[test]
+#[should_panic(expected = "it denies a block of a second ago")]
+fn a_node_that_was_frozen_for_a_second_denies_no_block() {
+    let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
+    net.start_all();
+    net.nodes[4].is_paused = true;
+    chain(&mut net, 1..=1, 1200, &[]);
+    net.nodes[4].is_paused = false;
+    assert_ne!(net.get(4, 1), "404", "it denies a block of a second ago");
 }

@@ -1,14 +1,13 @@
 //! Nodes that come back, while their hosts are behind the chain.
 
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{MemberAddress, Schedule};
+use rhizome_mesh::{MemberAddress, NotReady, Schedule};
 
 use crate::net::{Net, TURNS, bytes, identity, members, pin, roster};
 use crate::{chain, range};
 
 /// The island's consensus has no quorum, so it stands still, and needs blocks to move on.
 #[test]
-#[should_panic(expected = "the island stays behind")]
 fn a_minority_island_catches_up_when_the_partition_heals() {
     let mut net = Net::new(12, roster(members(12, 3), TURNS));
     net.start_all();
@@ -38,7 +37,6 @@ fn a_lone_node_catches_up_when_the_partition_heals() {
 
 /// Sentries are ordinary relays, and have no consensus that could give them the position.
 #[test]
-#[should_panic(expected = "the validator stays behind")]
 fn a_validator_behind_plain_sentries_catches_up_after_a_restart() {
     let mut all = members(10, 3);
     all[9].address = MemberAddress::default();
@@ -66,7 +64,8 @@ fn hostile_producers_blocks_do_not_starve_catch_up() {
     const HOSTILE: std::ops::Range<usize> = 8..40;
     let mut all = members(40, 40);
     all[1..8].clone_from_slice(&members(8, 0)[1..]);
-    let owner = |height: u64| if height % 3 == 0 { 8 + (height as usize / 3) % 32 } else { 0 };
+    let owner =
+        |height: u64| if height.is_multiple_of(3) { 8 + (height as usize / 3) % 32 } else { 0 };
     let keys: Vec<_> = (0..40).map(|node| identity(node).key()).collect();
     let roster = roster(all, TURNS).with_schedule(move |height| Some(keys[owner(height)]));
     let mut net = Net::new(40, roster);
@@ -121,4 +120,39 @@ fn a_node_that_is_away_for_fewer_than_retain_blocks_misses_nothing() {
     net.start(4);
     net.run(120_000);
     assert_eq!((net.undelivered(4, 1..=410), net.get(4, 11)), (0, "200"), "it misses the oldest");
+}
+
+#[test]
+fn a_wiped_node_catches_up_after_all_have_restarted_with_position_0() {
+    let mut net = Net::new(8, roster(members(8, 4), TURNS));
+    net.start_all();
+    net.tell(0..8, 0);
+    chain(&mut net, 1..=280, 100, &range(0..8));
+    net.run(2000);
+    [0, 7].into_iter().for_each(|node| net.wipe(node));
+    (0..8).for_each(|node| net.start(node));
+    net.tell(0..8, 0);
+    for node in [0, 7] {
+        assert!(net.run_until(60_000, |net| net.is_ready(node)));
+        assert_eq!(net.undelivered(node, 217..=280), 0);
+    }
+    assert!(net.publish(0, 1, bytes(1, 1000, 1)).is_err());
+}
+
+#[test]
+fn a_node_whose_host_stands_still_keeps_its_blocks_and_says_when_it_is_full() {
+    let mut net = Net::new(6, roster(members(6, 3), TURNS));
+    net.start_all();
+    net.tell(0..6, 0);
+    chain(&mut net, 1..=10, 100, &range(0..6));
+    chain(&mut net, 11..=200, 100, &range(0..5));
+    assert_eq!((net.undelivered(5, 1..=200), net.is_ready(5)), (0, true));
+    chain(&mut net, 201..=400, 100, &range(0..5));
+    let now = net.now;
+    assert_eq!(net.mesh(5).readiness(now), Err(NotReady::HostBehind));
+    assert!(net.get(5, 1) == "200" && net.nodes[5].disk.blocks.len() <= 10 + 192 + 16);
+
+    net.tell([5], 400);
+    assert!(net.run_until(60_000, |net| net.is_ready(5)));
+    assert_eq!(net.undelivered(5, 337..=400), 0);
 }

@@ -2,14 +2,13 @@
 
 use std::num::NonZeroU64;
 
-use rhizome_mesh::Schedule;
+use rhizome_mesh::{Positions, Schedule};
 
 use crate::net::{Net, TURNS, members, roster};
 use crate::{chain, range};
 
 /// All nodes are given the position. After a common restart their hosts take 25 s to say it.
 #[test]
-#[should_panic(expected = "its floor is")]
 fn a_hostile_producer_cannot_close_the_heights_of_a_wiped_node_after_a_common_restart() {
     let mut net = Net::new(8, roster(members(8, 4), TURNS));
     net.start_all();
@@ -50,7 +49,6 @@ fn a_new_key_cures_a_sole_producers_wrong_leap() {
 
 /// Every node has the position. The layout is `epoch << 40 | view`, from `docs/position.md`.
 #[test]
-#[should_panic(expected = "blocks kept")]
 fn a_hostile_producer_cannot_erase_the_last_epoch_after_a_leap() {
     let mut net = Net::new(8, roster(members(8, 4), TURNS));
     net.start_all();
@@ -70,7 +68,6 @@ fn a_hostile_producer_cannot_erase_the_last_epoch_after_a_leap() {
 
 /// Every node has the position. The layout is `height * 256 + round`, from `docs/position.md`.
 #[test]
-#[should_panic(expected = "blocks kept")]
 fn a_hostile_producer_cannot_shrink_the_window_with_rounds_that_never_began() {
     let horizon = NonZeroU64::new(512).unwrap();
     let mut net = Net::new(8, roster(members(8, 3), TURNS).with_horizon(horizon));
@@ -149,4 +146,17 @@ fn the_highest_heights_work() {
         net.run(20_000);
         assert_eq!(net.undelivered(4, u64::MAX - 7..=u64::MAX), 0);
     }
+}
+
+#[test]
+fn a_sole_producer_cannot_erase_a_wiped_node_before_its_host_speaks_where_positions_are_given() {
+    let mut net = Net::new(4, roster(members(4, 1), TURNS).with_positions(Positions::Given));
+    net.start_all();
+    net.tell([0], 1 << 40);
+    for height in (1 << 40) + 1..(1 << 40) + 170 {
+        net.tell([0], height);
+        net.show(0, 3, &net.dud(0, height, 0));
+        net.run(100);
+    }
+    assert_eq!(net.nodes[3].disk.floor, 0);
 }

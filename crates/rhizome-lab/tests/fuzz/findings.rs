@@ -7,8 +7,8 @@ use bytes::Bytes;
 use rhizome_lab::{hostile::LabBackend, sim::Hollow};
 use rhizome_mesh::wire::{Flood, Frame, Inventory, Query, RankReport};
 use rhizome_mesh::{
-    Header, Identity, Member, NotReady, PeerId, PublishError, Ristretto, Roster, Schedule,
-    SignedHeader,
+    Header, Identity, Member, NotReady, PeerId, Positions, PublishError, Ristretto, Roster,
+    Schedule, SignedHeader,
 };
 use rhizome_node::{Height, PublishError as Refused};
 
@@ -383,6 +383,7 @@ fn a_block_is_not_given_up_on_soon_if_its_holder_has_sent_some_nor_ever_if_most_
 #[test]
 fn a_runaway_gets_no_turn_refused_for_good_before_the_host_has_spoken() {
     let mut world = World::<Hollow>::new(8);
+    world.roster = Roster::clone(&ROSTER).with_positions(Positions::Given).into();
     world.restart(0, false);
     world.run(3000);
     for (which, position) in [(0, None), (1, Some(Height::ZERO))] {
@@ -396,7 +397,7 @@ fn a_runaway_gets_no_turn_refused_for_good_before_the_host_has_spoken() {
     let publish = |world: &mut World<Hollow>| {
         world.nodes[0].mesh.publish(world.now, Height(1), draft::<Hollow>(0, 1, 1000).1)
     };
-    assert!(matches!(world.check_signing(0, 1), Err(Refused::NotReady(_))));
+    world.check_signing(0, 1).unwrap();
     world.set_position(0);
     world.run(100);
     world.check_signing(0, 1).unwrap();
@@ -537,7 +538,7 @@ fn a_wiped_producer_among_a_crowd_never_signs_below_the_window_whatever_its_neig
     let turns = Schedule::Turns { length: 1 };
     let roster = Roster::new("fuzz", ROSTER.mtu(), MIB, turns, members.clone()).unwrap();
     let mut world = World::<Hollow>::new(128);
-    (world.roster, world.publish_quorum) = (roster.into(), 2);
+    (world.roster, world.publish_quorum) = (roster.with_positions(Positions::Trusted).into(), 2);
     world.restart(0, false);
     world.nodes[1].deaf = true;
     world.run(5000);

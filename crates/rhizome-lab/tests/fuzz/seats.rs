@@ -11,7 +11,8 @@ use rhizome_link::Class;
 use rhizome_mesh::Height;
 use rhizome_mesh::wire::{Advert, Advertised, Feedback, Frame, Inventory, RankReport, STRIPES};
 use rhizome_mesh::{
-    Block, Config, Event, Identity, Member, Mesh, PeerId, Recovered, SignedHeader, Time,
+    Block, Config, Event, Identity, Member, Mesh, PeerId, Positions, Recovered, Roster,
+    SignedHeader, Time,
 };
 use rhizome_overlay::Overlay;
 
@@ -43,7 +44,8 @@ impl Star {
         let member = |node| {
             Member::producer(&identity(node), address(node), ROSTER.mtu()).expect("a fit MTU")
         };
-        let (now, roster) = (Time::ZERO, roster_of((0..=OTHERS).map(member).collect()));
+        let roster = Roster::clone(&roster_of((0..=OTHERS).map(member).collect()));
+        let (now, roster) = (Time::ZERO, Arc::new(roster.with_positions(Positions::Given)));
         let other = |node: u8| {
             let (me, roster) = (PeerId(node.into()), Arc::clone(&roster));
             let mut it = Overlay::new(now, &identity(node), me, roster, &[HUB], [node; 32]);

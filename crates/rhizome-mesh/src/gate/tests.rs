@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::*;
 use crate::fixtures::{ME, config, header, neighbourhood, peer};
 use crate::inventories::Inventories;
-use crate::table::Change;
+use crate::table::{Change, retention};
 use crate::uplink::Uplink;
 use crate::wire::Frame;
 use crate::{Event, Header, Identity, Member, Recovered, Ristretto, Roster, Schedule};
@@ -270,7 +270,7 @@ fn the_judge_is_asked_again_about_what_it_put_off_and_an_ignored_height_stays_op
 fn among_sparse_heights_one_producer_cannot_take_all_the_room_above_the_position() {
     let mut node = Node::with(&settings(2, 8, 1 << 20), &Recovered::default());
     let taken = (1000..2000).filter(|&height| node.hear(signed(1, height), State::Held));
-    assert_eq!(taken.count(), EARLY_BLOCKS);
+    assert_eq!(taken.count(), 8 + EARLY_BLOCKS);
     assert!(node.hear(signed(0, 256), State::Held));
 
     let (heights, position) = (node.table.heights(), Some(Height::MAX));
@@ -279,18 +279,48 @@ fn among_sparse_heights_one_producer_cannot_take_all_the_room_above_the_position
 }
 
 #[test]
-fn lying_neighbours_close_no_height() {
+fn lying_keepers_close_no_height_at_a_node_that_has_a_host() {
     let mut node = Node::new(8);
     (1..=20).for_each(|height| node.publish(height));
-    node.table.borrow_position(node.now, &[Some(Height(5000)); 3], false);
+    node.table.enter(vec![Height(1)..=Height(5000)]);
     let taken = (4000..5000).filter(|&height| node.hear(signed(1, height), State::Fetching));
     assert_eq!(taken.count(), 8 + EARLY_BLOCKS - 1);
     node.reach(19);
     assert_eq!(node.table.floor(), Height(11), "the eight blocks up to the host's position stay");
-
-    node.table.borrow_position(node.now, &[Some(Height(19)); 3], true);
+    assert!(retention::is_host_behind(&node.table));
     node.publish(21);
-    assert_eq!(node.table.newest(), Some(Height(21)));
+}
+
+#[test]
+fn a_node_whose_host_stands_still_stops_although_every_block_comes_early() {
+    let mut node = Node::new(8);
+    for height in 1..=500 {
+        node.hear(signed(height % 2, height), State::Held);
+        node.table.enter(vec![Height(1)..=Height(height)]);
+    }
+    assert_eq!(node.table.newest_first().count(), 8 + EARLY_BLOCKS);
+}
+
+#[test]
+fn blocks_at_skipped_heights_take_only_their_own_places_and_crowd_no_inventory() {
+    let mut node = Node::with(&settings(2, 200, 512), &Recovered::default());
+    for height in (1..=150).map(|at| at * 256) {
+        node.reach(height);
+        assert!(node.hear(signed(0, height), State::Held));
+        (height + 1..height + 5).for_each(|unused| _ = node.hear(signed(1, unused), State::Held));
+    }
+    assert_eq!(node.table.newest_first().count(), 150 + 200 + EARLY_BLOCKS);
+    let told = node.table.heights();
+    assert!((1..=150).all(|at| told.contains(&(Height(at * 256), true))));
+    assert!(node.hear(signed(0, 151 * 256), State::Held), "an honest block still comes early");
+}
+
+#[test]
+fn a_window_of_which_the_disk_does_not_say_that_it_was_entered_holds_up_no_block() {
+    let held = (1..=100).map(|height| signed(height % 2, height)).collect();
+    let mut node = Node::with(&settings(2, 8, 16), &Recovered { held, ..Recovered::default() });
+    (101..=120).for_each(|height| node.publish(height));
+    assert_eq!(node.table.floor(), Height(111));
 }
 
 #[test]
@@ -428,21 +458,15 @@ fn among_several_producers_no_header_excludes_a_height() {
     assert!(gaps.eq((1..=31).step_by(2)));
 }
 
-/// Two of the first three neighbours to answer claim 2^41, and send headers near 2^40.
 #[test]
-fn a_borrowed_position_pushes_out_no_block_whether_or_not_the_host_has_spoken() {
+fn far_headers_push_out_no_block_whether_or_not_the_host_has_spoken() {
     let held = (1..=6).map(|height| signed(0, height)).collect();
     let (config, disk) = (settings(2, 8, 16), Recovered { held, ..Recovered::default() });
-    for told in [None, Some(0), Some(6)] {
+    for told in [None, Some(0), Some(6), Some(1 << 41)] {
         let mut node = Node::without_position(&config, &disk);
         told.into_iter().for_each(|height| _ = node.table.set_position(Height(height)));
-        node.table.borrow_position(
-            node.now,
-            &[Some(Height(6)), Some(Height(1 << 41)), Some(Height(1 << 41))],
-            false,
-        );
         (0..250).for_each(|step| _ = node.hear(signed(1, (1 << 40) + step), State::Fetching));
-        node.now += SLOT_TIME;
+        node.now += 30 * SLOT_TIME;
         node.trim();
         assert_eq!(node.table.floor(), Height::ZERO, "told {told:?}");
     }

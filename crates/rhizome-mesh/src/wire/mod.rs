@@ -3,6 +3,7 @@
 //! None is acknowledged. Each says how things stand, so it can be lost, repeated or overtaken.
 
 mod advert;
+mod bulletin;
 mod feedback;
 mod inventory;
 mod search;
@@ -15,6 +16,7 @@ use bytes::{Buf, BufMut, TryGetError};
 use rhizome_codec::payload_len;
 
 pub use advert::{Advert, Advertised, MAX_ADVERTS, STRIPES};
+pub use bulletin::{Bulletin, BulletinRequest};
 pub use feedback::{Feedback, MAX_REPORTS, RankReport};
 pub use inventory::{Inventory, MAX_HEIGHTS};
 pub use search::{Flood, Query};
@@ -30,6 +32,8 @@ const QUERY: u8 = 0x17;
 const OFFER: u8 = 0x18;
 const GENERATORS: u8 = 0x19;
 const GENERATORS_REQUEST: u8 = 0x1a;
+const BULLETINS: u8 = 0x1b;
+const BULLETIN_REQUEST: u8 = 0x1c;
 const MESSAGE: u8 = 0x1e;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
 const OPTIONAL: RangeInclusive<u8> = 0x40..=0x7f;
@@ -104,6 +108,10 @@ pub enum Frame<'a> {
     GeneratorsRequest(BlockName),
     /// The generators that a header of this block names.
     Generators(BlockName, &'a [u8]),
+    /// What keepers have signed of where the chain is.
+    Bulletins(Vec<Bulletin>),
+    /// Asks for newer bulletins.
+    BulletinRequest(BulletinRequest),
     /// Bytes from the sender's host to the receiver's.
     Message(&'a [u8]),
     /// A frame of a later release, which is ignored.
@@ -174,6 +182,8 @@ impl<'a> Frame<'a> {
             OFFER => Frame::Offer { hops: rest.try_get_u8()?, header: std::mem::take(rest) },
             GENERATORS => Frame::Generators(take_name(rest)?, std::mem::take(rest)),
             GENERATORS_REQUEST => Frame::GeneratorsRequest(take_name(rest)?),
+            BULLETINS => Frame::Bulletins(Bulletin::parse_all(rest)?),
+            BULLETIN_REQUEST => Frame::BulletinRequest(BulletinRequest::parse(rest)?),
             MESSAGE => Frame::Message(std::mem::take(rest)),
             kind if OPTIONAL.contains(&kind) => {
                 Frame::Unknown { kind, fields: std::mem::take(rest) }
@@ -227,6 +237,14 @@ impl<'a> Frame<'a> {
                 out.put_slice(generators);
             }
             Frame::GeneratorsRequest(name) => put_named(out, GENERATORS_REQUEST, name),
+            Frame::Bulletins(bulletins) => {
+                out.put_u8(BULLETINS);
+                bulletins.iter().for_each(|bulletin| bulletin.write(out));
+            }
+            Frame::BulletinRequest(request) => {
+                out.put_u8(BULLETIN_REQUEST);
+                request.write(out);
+            }
             Frame::Message(bytes) => {
                 out.put_u8(MESSAGE);
                 out.put_slice(bytes);

@@ -7,7 +7,7 @@
 
 use rhizome_mesh::{Backend, Height, Mesh, Time};
 
-use crate::{Node, NotReady, PublishError};
+use crate::{Node, PublishError};
 
 /// Checks a height for which the mesh knows no header.
 pub fn check_signing<B: Backend>(
@@ -20,14 +20,12 @@ pub fn check_signing<B: Backend>(
     let previous = mesh.step_from(height);
     if height > previous.plus(Node::MAX_STEP) && !may_leap {
         Err(PublishError::Leap { previous })
-    } else if Some(height) <= mesh.newest_signed() || mesh.is_closed(height) {
+    } else if Some(height) <= mesh.newest_signed()
+        || mesh.is_closed(height)
+        || mesh.is_left_behind(height)
+    {
         Err(PublishError::TooOld)
-    } else if !mesh.is_left_behind(height) {
-        Ok(())
-    } else if mesh.awaits_position() {
-        // Until the position is known, the later headers may be a runaway's.
-        Err(PublishError::NotReady(NotReady::NoPosition))
     } else {
-        Err(PublishError::TooOld)
+        Ok(())
     }
 }

@@ -1,7 +1,9 @@
 //! What the disk must do for each event of the mesh.
 
 use bytes::Bytes;
-use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, Event, PublicKey, Rates, SignedHeader};
+use rhizome_mesh::{
+    Block, BlockHash, BlockName, CutOff, Event, PublicKey, Rates, SignedHeader, Span,
+};
 use tracing::{debug, warn};
 
 use super::batches::{Batch, Batches};
@@ -48,6 +50,8 @@ pub enum Write {
     Rates(Rates),
     /// After a restart, wait for the host's position before pruning.
     GivenPosition,
+    /// Where the chain was, for after a restart.
+    Entered(Vec<Span>),
 }
 
 /// Something to record, in the order in which the mesh reported it.
@@ -109,6 +113,7 @@ impl Requests {
                 (Live, Write::Note(Note::Prune { height: height.0, last_block: last_block.0 }))
             }
             Event::GivenPosition => (CatchUp, Write::GivenPosition),
+            Event::Entered(spans) => (CatchUp, Write::Entered(spans)),
             Event::CutOff(cut_off) => {
                 warn!(
                     peer = %cut_off.key,

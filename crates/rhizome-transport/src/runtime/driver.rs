@@ -192,7 +192,7 @@ impl<H: Host> Driver<H> {
         let mut readable = true;
         loop {
             let (now, unix_time) = (self.now(), UNIX_EPOCH.elapsed().unwrap_or_default());
-            self.dispatcher.handle_clock(now, &mut self.mesh, unix_time);
+            self.mesh.handle_clock(now, unix_time);
 
             let more = readable && self.receive(now, unix_time);
             if !more {

@@ -8,8 +8,6 @@
 //! - What a job makes ready is sent before the next job starts.
 //! - Every call to publish is answered once, unless the process ends first.
 
-use std::time::Duration;
-
 use rhizome_link::Time;
 use rhizome_mesh::{Allowance, Backend, Event, Height, Mesh};
 
@@ -103,14 +101,6 @@ impl<R> Dispatcher<R> {
         mesh.handle_stored(now, height, stored);
     }
 
-    /// Gives the mesh the time of day, and the position that follows from it if the roster has a clock.
-    pub fn handle_clock<B: Backend>(&self, now: Time, mesh: &mut Mesh<B>, unix_time: Duration) {
-        mesh.handle_clock(now, unix_time);
-        if let Some(clock) = mesh.roster().clock() {
-            mesh.set_position(now, Height(clock.position(unix_time)));
-        }
-    }
-
     /// Does everything that is due.
     pub fn turn(&mut self, env: &mut impl Environment) {
         let now = env.now();
@@ -165,6 +155,8 @@ impl<R> Dispatcher<R> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use bytes::Bytes;
     use rhizome_mesh::{
         BlockHash, Done, Identity, Job, Member, Recovered, Ristretto, Roster, Schedule,

@@ -83,7 +83,6 @@ fn a_node_whose_client_knows_nothing_yet_catches_up_by_its_neighbours_position()
 }
 
 #[test]
-#[should_panic(expected = "the follower goes on")]
 fn a_follower_goes_on_when_the_validator_beside_one_of_its_pins_stops() {
     let network = Network::laid_out(6, |layout| {
         (layout.nodes[1].producer, layout.schedule) = (true, Schedule::Turns { length: 1 });

@@ -236,3 +236,14 @@ fn damaged_rates_are_forgotten() {
     disk.tamper("rates", |bytes| bytes[1] ^= 1);
     assert_eq!(try_open(&disk).unwrap().1.rates, rhizome_mesh::Rates::default());
 }
+
+#[test]
+fn the_entered_blocks_are_remembered_unless_their_file_is_damaged() {
+    let (disk, store) = delivered([]);
+    let spans = [(9, 12), (4, 4), (1, 2)].map(|(first, last)| first.into()..=last.into());
+    store.remember_entered(&spans).unwrap();
+    store.remember_entered(&spans[..2]).unwrap();
+    assert_eq!(store.remembered_entered(), spans[..2]);
+    disk.open("entered").unwrap().write_at(48, &[0xff]).unwrap();
+    assert_eq!(store.remembered_entered(), []);
+}

@@ -1,0 +1,345 @@
+//! Learning where the chain is without a host, from the [`Bulletin`]s that the keepers sign.
+//!
+//! A keeper sends each of its bulletins to its neighbours. From there they spread by pull gossip
+//! (Demers et al., 1987): a node asks one neighbour after another for those that are newer than its
+//! own, so it gets each about once. A bulletin stays true, so it needs no date.
+//!
+//! Invariants:
+//! - A keeper signs only what its own host has named, so a wrong position does not sustain itself.
+//! - Each signature that is checked is charged to the link, and a false one ends the link.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rhizome_link::{Budget, Time};
+use rhizome_overlay::{Positions, PublicKey, Roster};
+
+use crate::backend::Backend;
+use crate::config::Config;
+use crate::neighbours::Neighbours;
+use crate::search::Forged;
+use crate::slot::{Sender, Slot, Slots};
+use crate::spans::{self, Span};
+use crate::table::Position;
+use crate::uplink::Uplink;
+use crate::wire::{Bulletin, BulletinRequest, Frame};
+
+const ASK_EVERY: Duration = Duration::from_millis(100);
+/// A keeper signs at most once in this time for each keeper that there is, or in [`ASK_EVERY`] if
+/// that is longer. So all keepers together sign at most 100 bulletins a second.
+const SIGNING_SHARE: Duration = Duration::from_millis(10);
+/// A keeper waits this many times as long while its last bulletin is within a quarter of the horizon.
+const LEISURE: u32 = 4;
+/// The most bytes of bulletins in a frame, so that it fits the smallest MTU.
+const FRAME_BYTES: usize = 1100;
+/// The most frames in one answer.
+const ANSWER_FRAMES: usize = 4;
+
+/// What a neighbour can make this node do.
+struct Rations {
+    checks: Budget,
+    answers: Budget,
+}
+
+#[derive(Default)]
+pub(crate) struct Bulletins {
+    /// The newest bulletin of each keeper.
+    newest: BTreeMap<PublicKey, Bulletin>,
+    /// The bulletins have changed since they were last counted.
+    has_news: bool,
+    signed_at: Option<Time>,
+    ask_at: Time,
+    requests_sent: usize,
+    /// Answers begin after this keeper, so that those which do not fit one get their turn.
+    answered_up_to: PublicKey,
+    rations: Slots<Rations>,
+}
+
+impl Bulletins {
+    pub fn join(&mut self, slot: Slot) {
+        let (checks, answers) = (Budget::per_second(128, 256), Budget::per_second(12, 4));
+        self.rations.insert(slot, Rations { checks, answers });
+    }
+
+    pub fn handle_roster(&mut self, roster: &Roster) {
+        self.newest.retain(|keeper, _| roster.keepers().contains(keeper));
+        self.has_news = true;
+    }
+
+    /// Takes in a neighbour's bulletins.
+    pub fn handle_bulletins<B: Backend>(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        bulletins: Vec<Bulletin>,
+        roster: &Roster,
+    ) -> Result<(), Forged> {
+        for bulletin in bulletins {
+            let keeper = bulletin.keeper();
+            // The sender may hold another roster.
+            let is_news =
+                roster.keepers().contains(&keeper) && bulletin.number() > self.number(&keeper);
+            if is_news && self.rations.get_mut(slot).is_some_and(|link| link.checks.take(now)) {
+                if !bulletin.is_signed::<B>(&roster.network_id()) {
+                    return Err(Forged);
+                }
+                self.newest.insert(keeper, bulletin);
+                self.has_news = true;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends a neighbour the bulletins that it lacks. One that has other keepers may lack any.
+    pub fn handle_request(
+        &mut self,
+        now: Time,
+        from: Sender,
+        request: &BulletinRequest,
+        roster: &Roster,
+        uplink: &mut Uplink,
+    ) {
+        if !self.rations.get_mut(from.slot).is_some_and(|link| link.answers.take(now)) {
+            return;
+        }
+        let keepers = roster.keepers();
+        let known = if request.keepers == keepers.digest() { &request.numbers[..] } else { &[] };
+        let newer = keepers.keys().iter().enumerate().filter_map(|(seat, keeper)| {
+            let known = known.get(seat).copied().unwrap_or(0);
+            self.newest.get(keeper).filter(|bulletin| bulletin.number() > known)
+        });
+        let mut newer: Vec<_> = newer.collect();
+        let passed = newer.partition_point(|bulletin| bulletin.keeper() <= self.answered_up_to);
+        newer.rotate_left(passed);
+
+        let mut newer = newer.into_iter().peekable();
+        for _ in 0..ANSWER_FRAMES {
+            let mut len = 0;
+            let mut fits = |bulletin: &&Bulletin| {
+                len += bulletin.encoded_len();
+                len <= FRAME_BYTES
+            };
+            let frame: Vec<_> = std::iter::from_fn(|| newer.next_if(&mut fits).cloned()).collect();
+            let Some(last) = frame.last() else { break };
+            self.answered_up_to = last.keeper();
+            uplink.queue_control(from.id, &Frame::Bulletins(frame));
+        }
+    }
+
+    /// Signs and asks, if it is time. Returns the heights that enough keepers name, if they may have changed.
+    pub fn handle_upkeep<B: Backend>(
+        &mut self,
+        now: Time,
+        config: &Config,
+        position: &Position,
+        neighbours: &Neighbours,
+        uplink: &mut Uplink,
+    ) -> Vec<Span> {
+        let (roster, keepers) = (&config.roster, config.roster.keepers());
+        let is_led = roster.positions() == Positions::Given || position.has_host();
+        if !is_led || roster.clock().is_some() {
+            return Vec::new();
+        }
+        if let Some(bulletin) = self.sign::<B>(now, config, position) {
+            let frame = Frame::Bulletins(vec![bulletin]);
+            neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &frame));
+        }
+        if now >= self.ask_at {
+            self.ask(now, roster, neighbours, uplink);
+        }
+        if !std::mem::take(&mut self.has_news) {
+            return Vec::new();
+        }
+        // A sole keeper may lead a node whose host stands between it and the watermark.
+        let enough =
+            if position.has_host() && keepers.keys().len() == 1 { 1 } else { keepers.enough() };
+        spans::shared_by(enough, self.newest.values().flat_map(Bulletin::spans))
+    }
+
+    /// Signs a bulletin, if this node is a keeper and has news. A keeper that has restarted gets its
+    /// last bulletin from its neighbours, and then goes on from that number.
+    fn sign<B: Backend>(
+        &mut self,
+        now: Time,
+        config: &Config,
+        position: &Position,
+    ) -> Option<Bulletin> {
+        let (me, roster) = (config.identity.key(), &config.roster);
+        let highest = position.named().highest().filter(|_| roster.keepers().contains(&me))?;
+        let last = self.newest.get(&me).map_or(&[][..], Bulletin::spans);
+        let is_near = |span: &Span| highest < span.end().plus(roster.reach() / 4);
+        let pause = ASK_EVERY.max(SIGNING_SHARE * roster.keepers().keys().len() as u32);
+        let pause = if last.first().is_some_and(is_near) { pause * LEISURE } else { pause };
+        if self.signed_at.is_some_and(|at| now - at < pause) {
+            return None;
+        }
+        let spans = Some(Bulletin::fitting(position.named().highest_first()));
+        let (spans, number) =
+            (spans.filter(|spans| spans != last)?, self.number(&me).checked_add(1)?);
+        let bulletin = Bulletin::sign::<B>(&config.identity, &roster.network_id(), number, spans);
+        self.newest.insert(me, bulletin.clone());
+        (self.signed_at, self.has_news) = (Some(now), true);
+        Some(bulletin)
+    }
+
+    fn ask(&mut self, now: Time, roster: &Roster, neighbours: &Neighbours, uplink: &mut Uplink) {
+        let turn = self.requests_sent.checked_rem(neighbours.sources().count());
+        let Some((_, neighbour)) = turn.and_then(|turn| neighbours.sources().nth(turn)) else {
+            return;
+        };
+        let keepers = roster.keepers();
+        let numbers = keepers.keys().iter().map(|keeper| self.number(keeper)).collect();
+        let request = BulletinRequest { keepers: keepers.digest(), numbers };
+        uplink.queue_control(neighbour.id, &Frame::BulletinRequest(request));
+        (self.ask_at, self.requests_sent) = (now + ASK_EVERY, self.requests_sent.wrapping_add(1));
+    }
+
+    fn number(&self, keeper: &PublicKey) -> u32 {
+        self.newest.get(keeper).map_or(0, Bulletin::number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+    use std::sync::Arc;
+
+    use rhizome_link::PeerId;
+    use rhizome_overlay::{Member, Schedule};
+
+    use super::*;
+    use crate::fixtures::{ME, at, config, identity, neighbourhood, peer};
+    use crate::table::Table;
+    use crate::{Height, Recovered, Ristretto};
+
+    /// A keeper with one neighbour.
+    struct Node {
+        bulletins: Bulletins,
+        config: Config,
+        table: Table<Ristretto>,
+        uplink: Uplink,
+    }
+
+    impl Node {
+        fn among(producers: u32) -> Node {
+            let member = |id| {
+                let address = SocketAddr::from(([127, 0, 0, 1], 1 + id as u16));
+                Member::producer(&identity(PeerId(id)), address, 1280).unwrap()
+            };
+            let members = (0..producers).map(member).collect();
+            let roster = Arc::new(Roster::new("test", 1280, 1, Schedule::Any, members).unwrap());
+            let config = Config { roster, ..config(ME) };
+            let table = Table::new(at(0), &Recovered::default(), &config);
+            let mut bulletins = Bulletins::default();
+            bulletins.join(0);
+            Node { bulletins, config, table, uplink: Uplink::new(1) }
+        }
+
+        fn signed(&self, keeper: u32, number: u32, spans: &[(u64, u64)]) -> Bulletin {
+            let spans = spans.iter().map(|&(first, last)| Height(first)..=Height(last));
+            let network = self.config.roster.network_id();
+            Bulletin::sign::<Ristretto>(&identity(PeerId(keeper)), &network, number, spans)
+        }
+
+        fn hear(&mut self, bulletin: Bulletin) -> bool {
+            let roster = &self.config.roster;
+            self.bulletins.handle_bulletins::<Ristretto>(at(0), 0, vec![bulletin], roster).is_ok()
+        }
+
+        fn upkeep(&mut self, ms: u64) -> Vec<Span> {
+            let Node { bulletins, config, table, uplink } = self;
+            let neighbours = neighbourhood(ME, &[10]).neighbours;
+            bulletins.handle_upkeep::<Ristretto>(
+                at(ms),
+                config,
+                table.position(),
+                &neighbours,
+                uplink,
+            )
+        }
+
+        fn answer(&mut self, ms: u64, request: &BulletinRequest) -> Vec<Bulletin> {
+            let (from, roster) = (Sender { slot: 0, id: peer(0) }, &self.config.roster);
+            self.bulletins.handle_request(at(ms), from, request, roster, &mut self.uplink);
+            self.sent()
+        }
+
+        fn sent(&mut self) -> Vec<Bulletin> {
+            let frames = std::iter::from_fn(|| self.uplink.poll_control());
+            let bulletins = frames.flat_map(|sent| match Frame::parse(&sent.frames).unwrap() {
+                Frame::Bulletins(bulletins) => bulletins,
+                _ => Vec::new(),
+            });
+            bulletins.collect()
+        }
+    }
+
+    #[test]
+    fn over_a_third_of_the_keepers_and_at_least_two_must_name_a_height() {
+        for (producers, enough) in [(2, 2), (3, 2), (4, 2), (6, 3), (7, 3), (30, 11)] {
+            let mut node = Node::among(producers);
+            // Neither a second bulletin nor a stranger's is a further vote.
+            for keeper in (0..enough - 1).chain([200]) {
+                assert!((1..=2).all(|number| node.hear(node.signed(keeper, number, &[(5, 900)]))));
+            }
+            assert_eq!(node.upkeep(0), []);
+            assert!(node.hear(node.signed(enough - 1, 1, &[(1, 7)])));
+            assert_eq!(node.upkeep(0), [Height(5)..=Height(7)]);
+        }
+    }
+
+    #[test]
+    fn a_bulletin_of_another_network_is_forged_and_an_old_one_replaces_nothing() {
+        let (mut node, keeper) = (Node::among(4), identity(PeerId(2)));
+        assert!(!node.hear(Bulletin::sign::<Ristretto>(&keeper, &[0; 32], 1, [])));
+        assert!([9, 8].into_iter().all(|number| node.hear(node.signed(2, number, &[]))));
+        assert_eq!(node.bulletins.number(&keeper.key()), 9);
+    }
+
+    #[test]
+    fn spans_that_overlap_are_malformed() {
+        let node = Node::among(2);
+        let is_read = [4, 5].map(|last| {
+            let frame = Frame::Bulletins(vec![node.signed(0, 1, &[(5, 9), (1, last)])]);
+            Frame::parse(&frame.to_vec()).is_ok()
+        });
+        assert_eq!(is_read, [true, false]);
+    }
+
+    #[test]
+    fn a_neighbour_gets_only_so_many_checks_and_answers() {
+        let mut node = Node::among(4);
+        assert!((1..=400).all(|number| node.hear(node.signed(2, number, &[]))));
+        assert_eq!(node.bulletins.number(&identity(PeerId(2)).key()), 256);
+        let request = BulletinRequest { keepers: [0; 8], numbers: Vec::new() };
+        assert_eq!((0..1000).flat_map(|ms| node.answer(ms, &request)).count(), 15);
+    }
+
+    #[test]
+    fn the_largest_bulletins_take_turns_and_none_is_sent_to_a_neighbour_that_has_it() {
+        let mut node = Node::among(24);
+        let scattered: Vec<_> = (1..=200).rev().map(|at| (at << 56, at << 56)).collect();
+        assert!((0..24).all(|keeper| node.hear(node.signed(keeper, 1, &scattered))));
+        let keepers = node.config.roster.keepers().digest();
+        let request = BulletinRequest { keepers, numbers: vec![0; 24] };
+        let sent: BTreeMap<_, _> = (0..3)
+            .flat_map(|second| node.answer(second * 1000, &request))
+            .map(|bulletin| (bulletin.keeper(), bulletin))
+            .collect();
+        assert_eq!(sent.len(), 24);
+        assert_eq!(node.answer(4000, &BulletinRequest { keepers, numbers: vec![1; 24] }), []);
+    }
+
+    #[test]
+    fn a_keeper_signs_only_news_of_its_host_and_goes_on_from_its_number_of_before_a_restart() {
+        let mut node = Node::among(4);
+        node.table.enter(vec![Height(1)..=Height(500)]);
+        node.table.set_position(Height(7));
+        node.upkeep(0);
+        node.upkeep(1000);
+        assert_eq!(node.sent(), [node.signed(ME.0, 1, &[(1, 7)])]);
+        assert!(node.hear(node.signed(ME.0, 900, &[(1, 3)])));
+        node.upkeep(2000);
+        assert_eq!(node.sent(), [node.signed(ME.0, 901, &[(1, 7)])]);
+    }
+}
