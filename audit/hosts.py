@@ -257,7 +257,10 @@ def epoch_leap():
     """Node 3's client is hostile."""
     net = Net(8, 4, turn=1)
     net.form(range(8)), net.tell(range(8), 0), net.chain(range(1, 21), range(8))
-    net.tell(range(8), 1 << 40), net.chain(range(1000, 1000 + 4 * 135, 4))
+    net.tell(range(8), 1 << 40)
+    for height in range(1000, 1000 + 4 * 135, 4):
+        if net.put(3, height) != 201:
+            break  # Its own node has no room for more.
     return erased(net, [0, 1, 2, 4, 5, 6, 7], range(1, 21))
 
 
@@ -269,7 +272,8 @@ def plain_relays():
     net.form(range(12)), net.tell(range(4), 0), net.chain(range(1, 21), range(4)), time.sleep(21)
     net.tell([3], 1 << 41)
     for turn in range(135):
-        net.put(3, (1 << 40) + 4 * turn, query="?leap=true")
+        if net.put(3, (1 << 40) + 4 * turn, query="?leap=true") != 201:
+            break
     was_erased = erased(net, range(4, 12), range(1, 21))
     print(f"the next honest PUT, of 21, gives {net.put(0, 21)}; GET 21 at node 11: {net.get(11, 21)}")
     return was_erased

@@ -47,6 +47,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
         leader.ready().await?;
         leader.publish(height, format!("block {height}")).await?;
         other.delivered(height).await?;
+        for node in &nodes {
+            node.set_position(height).await?;
+        }
     }
 
     for node in &nodes {

@@ -242,6 +242,17 @@ fn however_many_headers_wait_the_nearest_are_kept() {
 }
 
 #[test]
+fn old_headers_that_the_judge_has_put_off_make_room_for_new_ones() {
+    let mut node = Node::new(8);
+    node.gate.set_judge(Arc::new(|_: &Header| Admission::Later));
+    for height in 1..=400 {
+        node.table.set_position(Height(height));
+        node.hear(signed(1, height), State::Held);
+    }
+    assert!(node.gate.put_off().eq((401 - MAX_HEIGHTS as u64..=400).map(Height)));
+}
+
+#[test]
 fn the_judge_is_asked_again_about_what_it_put_off_and_an_ignored_height_stays_open() {
     let (mut node, knows) = (Node::new(8), Arc::new(AtomicBool::new(false)));
     let knows_leader = Arc::clone(&knows);
