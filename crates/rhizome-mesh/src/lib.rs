@@ -46,6 +46,7 @@ mod socket_lag;
 mod trees;
 
 // What goes out next.
+mod messages;
 mod output;
 mod uplink;
 
@@ -59,6 +60,7 @@ mod table;
 // What puts blocks into the table, and fills them.
 mod answers;
 mod bulletins;
+mod comparisons;
 mod fetcher;
 mod gate;
 mod intake;
@@ -79,7 +81,7 @@ mod fixtures;
 pub use allowance::Allowance;
 pub use backend::{Backend, Ristretto};
 pub use config::{Config, ConfigError, Tuning};
-pub use event::{Block, CutOff, Event, Fetched, Rates, Recovered};
+pub use event::{Block, CutOff, Event, Fetched, Message, Rates, Recovered};
 pub use header::{Header, Hub, SignedHeader};
 pub use job::{Done, Job, Work};
 pub use judge::{Admission, Judge};

@@ -107,6 +107,8 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
             "bulletin-request",
             Frame::BulletinRequest(BulletinRequest { keepers: [6; 8], numbers: vec![0, 3, 300] }),
         ),
+        ("fingerprints", Frame::Fingerprints(vec![(Height(7), [6; 8])])),
+        ("forward", Frame::Forward(&[11; 4])),
     ];
     let written = frames.map(|(name, frame)| {
         let bytes = frame.to_vec();
@@ -131,7 +133,7 @@ fn frames_are_as_the_document_says() {
 fn frames_change_only_with_the_version() {
     let frames: Vec<u8> = vectors().into_iter().flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
-    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (6, "81a11c25ce8a54cc"));
+    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (7, "c6056084fee9ee2d"));
 }
 
 /// Another version of the erasure code's crate must not change them unnoticed.

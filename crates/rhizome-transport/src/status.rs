@@ -145,12 +145,12 @@ fn position_warning<H: Host>(driver: &Driver<H>) -> Option<String> {
         (None, _) if producers > 1 => Some(format!(
             "it has {producers} producers and no position, so any of them can stop the rest"
         )),
-        _ if status.is_crowded => Some(
-            "it is full of blocks at heights that no position has named; a rise of over 64 names only its end".into(),
-        ),
         (Some(position), newest) if position > newest.plus(Publish::MAX_STEP) => Some(format!(
             "its position is {position}, far above the newest block, {newest}; only a restart lowers it"
         )),
+        _ if status.is_crowded => Some(
+            "it is full of blocks at heights that no position has named; a rise of over 64 names only its end".into(),
+        ),
         _ => None,
     }
 }
