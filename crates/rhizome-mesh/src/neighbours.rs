@@ -159,6 +159,7 @@ impl Neighbours {
                     | Frame::Inventory(_)
                     | Frame::Backlist(_)
                     | Frame::HeaderRequest(_)
+                    | Frame::BulletinRequest(_)
                     | Frame::Query(_)
                     | Frame::GeneratorsRequest(_)
             )
@@ -273,6 +274,8 @@ impl Neighbours {
             | Frame::Adverts(_)
             | Frame::Inventory(_)
             | Frame::Fingerprints(_)
+            | Frame::Bulletins(_)
+            | Frame::BulletinRequest(_)
             | Frame::Unknown { .. } => true,
         }
     }

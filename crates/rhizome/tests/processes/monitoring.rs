@@ -6,9 +6,10 @@ use std::net::UdpSocket;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixDatagram;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rhizome_node::{Schedule, Settings};
+use rhizome_mesh::{Mesh, Ristretto, Time};
+use rhizome_node::{Config, Schedule, Settings};
 use rustix::process::Signal;
 
 use crate::bad_input::assert_refused;
@@ -101,8 +102,49 @@ fn the_dashboard_the_alerts_and_the_guide_name_only_series_that_a_node_has() {
     }
 }
 
+/// Keeps a node's links up and sends its inventories, but reads no frame, until `is_over`.
+fn play_deaf(node: &Node, is_over: impl Fn() -> bool) {
+    let config = Config::load(&node.files.config).unwrap().for_transport().for_mesh();
+    let (socket, began) = (UdpSocket::bind(node.address).unwrap(), Instant::now());
+    socket.set_read_timeout(Some(Duration::from_millis(5))).unwrap();
+    let mut mesh = Mesh::<Ristretto>::new(Time::ZERO, config, Default::default(), [1; 32]).unwrap();
+    let (mut datagram, mut out) = ([0; 2000], Vec::new());
+    while !is_over() {
+        let now = Time::ZERO + began.elapsed();
+        if let Ok((len, from)) = socket.recv_from(&mut datagram) {
+            mesh.open(now, from, &mut datagram[..len]);
+        }
+        mesh.handle_timeout(now);
+        while let Some(transmit) = mesh.poll_transmit(now, &mut out) {
+            for datagram in out.chunks(transmit.segment_size) {
+                let _ = socket.send_to(datagram, transmit.to);
+            }
+        }
+    }
+}
+
 #[test]
-fn status_names_the_neighbour_to_blame_and_that_one_says_why() {
+fn status_names_the_neighbour_to_blame() {
+    let mut network =
+        Network::laid_out(2, |layout| layout.nodes[0].settings.publish_copies = Some(0));
+    network.nodes[0].start();
+    let [producer, deaf] = &network.nodes[..] else { unreachable!() };
+    let (mut heights, blamed) = (1.., format!("problem  neighbour {} is late", deaf.address));
+    thread::scope(|scope| {
+        let blaming = scope.spawn(|| {
+            eventually("the producer blames its neighbour", || {
+                producer.publish(heights.next()?, b"unwanted");
+                thread::sleep(Duration::from_millis(300));
+                let status = client(producer, &["status"]).output().unwrap().stdout;
+                String::from_utf8(status).unwrap().contains(&blamed).then_some(())
+            })
+        });
+        play_deaf(deaf, || blaming.is_finished());
+    });
+}
+
+#[test]
+fn status_says_that_the_roster_refuses_what_neighbours_send() {
     let (mut network, members) = laid_out(3, |layout| {
         layout.nodes[1].producer = true;
         // Its only neighbour is going to refuse its blocks.
@@ -125,13 +167,8 @@ fn status_names_the_neighbour_to_blame_and_that_one_says_why() {
     let mut wrong = members.clone();
     wrong[0].last_height = Some(1);
     reload(stale, &roster(Schedule::Any, &wrong, &[0, 1, 2]));
-    let (mut heights, blamed) = (2.., format!("problem  neighbour {} is late", stale.address));
-    eventually("the producer blames its neighbour", || {
-        producer.publish(heights.next()?, b"unwanted");
-        thread::sleep(Duration::from_millis(300));
-        status(producer).contains(&blamed).then_some(())
-    });
-    assert!(status(stale).contains("its roster does not allow"), "{}", status(stale));
+    assert_eq!(producer.publish(2, b"unwanted").status, 201);
+    eventually("it says why", || status(stale).contains("its roster does not allow").then_some(()));
 }
 
 #[test]
