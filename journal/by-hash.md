@@ -191,5 +191,4 @@ was not found three times. Starting the new node 4 to 10 s later showed the step
 3. A holder that has evicted the block takes another's offer, and opens a pull. When its own store answered, that copy was dropped, since a transfer was open.
 
 Step 3 is cured. With the late start, two of three runs had a block not found before, and none of five shorter runs after. That the stall in CI had this cause is inferred: it left no log.
-Steps 1 and 2 remain, and cost about 2.5 s every few dozen blocks, so a node that starts hundreds of blocks behind such a chain does not catch up.
-Two cures are untried: evict stored blocks by their last use alone, and let feedback make a holder read again.
+Steps 1 and 2 were [cured later](bugs/c15-sync-by-hash-never-catches-up.md).

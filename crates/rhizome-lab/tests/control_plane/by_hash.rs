@@ -149,6 +149,30 @@ fn blocks_that_only_their_producer_holds_come_by_hash_at_once() {
     assert_eq!(net.nodes[3].fetched.iter().filter(|(_, answer)| answer.is_ok()).count(), 16);
 }
 
+#[test]
+fn many_blocks_from_a_slow_holder_come_one_after_another_and_by_no_detour() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+    (net.nodes[1].has_archive, net.nodes[1].config.uplink_mbit) = (true, Some(50));
+    net.start_all();
+    for height in 1..=24 {
+        assert_eq!(net.publish(0, height, bytes(height, 1 << 20, 0)), Ok(()));
+        net.run(700);
+    }
+    net.run(6000);
+    for index in 0..16 {
+        let (now, name) = (net.now, net.signed[index].name());
+        net.mesh(3).fetch(now, name);
+    }
+    // The holder's line carries five blocks in a second.
+    let came = [(); 4].map(|()| {
+        net.run(1000);
+        net.nodes[3].fetched.iter().filter(|(_, answer)| answer.is_ok()).count()
+    });
+    assert!(came[0] >= 3 && came[3] == 16, "{came:?}");
+    assert_eq!([0, 2].map(|node| net.mesh(node).counters().blocks_relayed_by_hash), [0, 0]);
+}
+
 /// The header reaches node 3 only after the call, and then waits in its gate.
 #[test]
 fn a_block_that_is_cancelled_before_its_header_is_listed_comes_only_by_hash() {

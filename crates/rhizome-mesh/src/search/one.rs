@@ -34,7 +34,7 @@ const LONGEST_RELAY: Duration = Duration::from_secs(6);
 const MAX_UPSTREAM: usize = 2;
 /// How long a transfer may go without progress before another path is tried. It allows for a chain
 /// of relays, since a second path would only share the holder's uplink with the first.
-const STARTS_WITHIN: Duration = Duration::from_millis(800);
+pub(super) const STARTS_WITHIN: Duration = Duration::from_millis(800);
 /// How long a transfer that is on course takes for the whole block, after [`STARTS_WITHIN`].
 const DONE_WITHIN: Duration = Duration::from_secs(2);
 
