@@ -3,11 +3,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_mesh::{Block, BlockName, Event, Height, Time};
 use rhizome_transport::{Holdings, Host, Mesh, Publish};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tracing::warn;
 
 use super::checks::Checks;
@@ -24,6 +25,8 @@ pub type Verdict = watch::Receiver<Option<Confirmation>>;
 pub struct NodeHost {
     pub shared: Arc<Shared>,
     pub own_copies: OwnCopies,
+    /// Timers for callers, whose executor may have none. Each ends when its sender is dropped.
+    alarms: Vec<(Time, oneshot::Sender<()>)>,
     checks: Checks,
     requests: Requests,
     chain: Chain,
@@ -33,8 +36,8 @@ pub struct NodeHost {
 
 impl NodeHost {
     pub fn new(shared: Arc<Shared>, chain: Chain) -> Self {
-        let (own_copies, checks, requests, confirming) = Default::default();
-        Self { shared, own_copies, checks, requests, chain, confirming }
+        let (own_copies, alarms, checks, requests, confirming) = Default::default();
+        Self { shared, own_copies, alarms, checks, requests, chain, confirming }
     }
 
     pub fn store(&self) -> &Store {
@@ -51,6 +54,11 @@ impl NodeHost {
     pub fn vouch(driver: &mut Driver, highest: Height) {
         warn!(highest = highest.0, "taking the operator's word for what this node has signed");
         driver.host.chain.vouch(&mut driver.mesh, highest);
+    }
+
+    /// Drops `alarm` in the first turn after `wait`.
+    pub fn set_alarm(driver: &mut Driver, wait: Duration, alarm: oneshot::Sender<()>) {
+        driver.host.alarms.push((driver.now() + wait, alarm));
     }
 
     /// The disk has synced a block, or has refused it.
@@ -158,6 +166,7 @@ impl Host for NodeHost {
     }
 
     fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh) {
+        self.alarms.retain(|(at, alarm)| now < *at && !alarm.is_closed());
         self.checks.handle_timeout(now, mesh, &self.shared);
         self.own_copies.handle_timeout(now, &self.shared);
         self.chain.handle_timeout(now, mesh);
