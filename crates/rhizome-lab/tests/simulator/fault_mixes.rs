@@ -124,6 +124,12 @@ fn the_first_mixes_with_producers_that_sign_out_of_turn_break_no_promise() {
 }
 
 #[test]
+#[ignore = "takes a minute of CPU time; .ci/run includes it"]
+fn the_first_mixes_with_members_that_spend_a_victims_resources_break_no_promise() {
+    assert_all_hold(Edition::Fifth, 1..=4);
+}
+
+#[test]
 fn every_seed_gives_a_valid_plan_with_a_fault() {
     for (edition, seed) in EDITIONS.into_iter().flat_map(|it| repeat(it).zip(1..=2_000)) {
         let plan = fault_mix(edition, seed).resolve(Map::built_in()).unwrap();
