@@ -16,8 +16,7 @@ Second manifests of such a block are not checked.
 **Test.** `blocks_that_are_relayed_for_a_neighbour_do_not_push_a_live_one_out_of_memory` and four more tests of relayed blocks in
 `crates/rhizome-lab/tests/fuzz/busy.rs`, and `empty_blocks_under_sixty_keys_make_no_block_late` in `crates/rhizome-lab/tests/attacks.rs`. Simulated,
 `lodger.toml` kept every promise on 8 of 8 seeds, with a p99 of at most 1.03 times that without the attack.
-Only
-the simulator shares keys, so it has no real-process case. One run of a lodger with a single key kept every promise.
+Only the simulator shares keys, so it has no real-process case. One run of a lodger with a single key kept every promise.
 
 **Cost.** Availability: a relay that hears no request for 1.5 s starts the block afresh, and a host that fetches over 80 MiB by hash at once loses
 some of that first when memory is full. Not measured.
