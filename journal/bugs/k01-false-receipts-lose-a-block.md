@@ -6,7 +6,7 @@
 
 **Cause.** A 201 rested on any two neighbours, and an attacker could choose to be those.
 
-**Fix.** It rests on a quorum of witnesses, which the attacker cannot choose ([P1](p01-two-confirmations-at-one-height.md)). Losing a block now takes 7 liars of 11, or 40 of 64. Among two or three nodes one still suffices, since there is no other to ask.
+**Fix.** It rests on a quorum of witnesses, which the attacker cannot choose ([P1](p01-two-confirmations-at-one-height.md)). Losing a block now takes 8 liars of 11, or 40 of 64. Among two or three nodes one still suffices, since there is no other to ask.
 
 **Test.** `two_hostile_receipts_do_not_confirm_a_block_that_has_not_left` in `crates/rhizome-lab/tests/control_plane/receipts.rs`.
 

@@ -40,11 +40,7 @@ fn had_its_copies(history: &History, height: u64, call: &Call) -> bool {
         id != call.producer && has_it(node) && history.joined(call.producer, id, &wait)
     });
     let needed = COPIES.min(history.nodes.len() - 1).max(1);
-    let first = history.blocks[&height].signed().next().map_or(call.at, |first| first.at);
-    let mut starts = history.nodes.get(&call.producer).into_iter().flat_map(|node| &node.starts);
-    let is_from_before = starts.any(|&(at, _)| (first..=call.at).contains(&at));
-    let quorum = if is_from_before { Quorum::Ask } else { Quorum::Confirm };
     wait.end <= history.end
         && holders.count() >= needed
-        && has_quorum(history, (call.producer, quorum), &wait, has_it)
+        && has_quorum(history, (call.producer, Quorum::Confirm), &wait, has_it)
 }

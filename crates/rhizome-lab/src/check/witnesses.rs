@@ -13,9 +13,9 @@ const MISSING_SHARE: f64 = 0.15;
 /// What witnesses are needed for.
 #[derive(Clone, Copy)]
 pub(super) enum Quorum {
-    /// To confirm a block that was signed since the start.
+    /// To confirm a block.
     Confirm,
-    /// To sign after a start, and to confirm a block from before it.
+    /// To sign after a start.
     Ask,
 }
 
@@ -39,8 +39,9 @@ pub(super) fn has_quorum(
     let witnesses = candidates.min(MOST);
     let both = witnesses + (witnesses.saturating_sub(1) / 3).min(15) + 1;
     let needed = match quorum {
-        Quorum::Confirm => both / 2,
-        Quorum::Ask => both.div_ceil(2),
+        _ if witnesses == 2 => 2,
+        Quorum::Confirm => both.div_ceil(2),
+        Quorum::Ask => both / 2,
     };
     missing <= witnesses.saturating_sub(needed)
         || (candidates > MOST && missing as f64 <= MISSING_SHARE * candidates as f64)

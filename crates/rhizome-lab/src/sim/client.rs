@@ -31,8 +31,6 @@ struct Call {
     hash: Hash,
     /// The bytes on their way to the node, and when they will be there.
     upload: Option<(Time, Bytes)>,
-    /// The node had signed these bytes before the call.
-    is_repeat: bool,
 }
 
 impl Client {
@@ -64,7 +62,7 @@ impl Client {
         self.signing = self.to_do.pop_first().map(|(_, block)| {
             let (bytes, hash) = world.block(&block);
             let upload = Some((now + costs::upload(block.size), bytes));
-            Call { block, began: now, hash, upload, is_repeat: false }
+            Call { block, began: now, hash, upload }
         });
     }
 
@@ -78,17 +76,6 @@ impl Client {
         let call = self.signing.as_mut()?;
         let (_, bytes) = call.upload.take_if(|(arrives, _)| *arrives <= now)?;
         Some((call.block, call.hash, bytes))
-    }
-
-    /// The node has signed the call's bytes before.
-    pub fn repeats(&mut self) {
-        if let Some(call) = &mut self.signing {
-            call.is_repeat = true;
-        }
-    }
-
-    pub fn is_repeat(&self) -> bool {
-        self.signing.as_ref().is_some_and(|call| call.is_repeat)
     }
 
     /// The block is on the producer's disk, so the next call may begin.

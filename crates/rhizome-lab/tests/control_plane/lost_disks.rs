@@ -42,7 +42,7 @@ impl Draw {
             _ => rng.random_range(2..=13),
         };
         let mut net = Net::new(count, roster(members(count, 1), Schedule::Any)).with_seed(seed);
-        net.loss = *[0.0, 0.0, 0.1, 0.3].choose(&mut rng).unwrap();
+        net.loss = *[0.0, 0.0, 0.1, 0.3].choose(&mut rng).expect("a choice");
         let faults = Quorums::of((count - 1).min(64)).faults;
         let faulty: Vec<_> = Vec::from_iter(1..count).sample(&mut rng, faults).copied().collect();
         for &node in faulty.iter().filter(|_| rng.random()) {
@@ -88,7 +88,7 @@ impl Draw {
             _ => {}
         }
         for _ in 0..2 {
-            let ms = *[5, 100, 1200, 2500].choose(&mut self.rng).unwrap();
+            let ms = *[5, 100, 1200, 2500].choose(&mut self.rng).expect("a choice");
             self.run(ms);
             self.put();
         }

@@ -54,7 +54,7 @@ fn a_producer_that_was_running_when_it_was_cut_off_still_sends_to_its_own_side()
     let mut net = running(12);
     cut_off(&mut net, 0..3);
     net.run(8000);
-    assert_eq!(put(&mut net, 1, 0).unwrap_err(), "Unconfirmed { copies: 2, needed: 7 }");
+    assert_eq!(put(&mut net, 1, 0).unwrap_err(), "Unconfirmed { copies: 2, needed: 8 }");
     assert_eq!([net.get(1, 1), net.get(2, 1)], ["200"; 2]);
 }
 
@@ -72,8 +72,7 @@ fn a_wiped_producer_learns_its_highest_header_from_one_witness_that_is_no_neighb
     assert_eq!(put(&mut net, 4, 0), Ok(()));
 }
 
-#[test]
-fn a_hidden_producer_reaches_its_witnesses_through_either_sentry() {
+fn behind_two_sentries() -> Net {
     let mut members = members(20, 1);
     members[0].address = MemberAddress::default();
     let mut net = Net::new(20, roster(members, Schedule::Any));
@@ -81,6 +80,12 @@ fn a_hidden_producer_reaches_its_witnesses_through_either_sentry() {
     for sentry in [1, 2] {
         net.nodes[sentry].config.pins = vec![Pin::of(&identity(0), MemberAddress::default())];
     }
+    net
+}
+
+#[test]
+fn a_hidden_producer_reaches_its_witnesses_through_either_sentry() {
+    let mut net = behind_two_sentries();
     net.start_all();
     // This sentry passes on nothing that the witnesses say.
     net.nodes[1].filter = Some(Box::new(|_| false));
@@ -120,7 +125,7 @@ fn the_operators_word_lets_a_producer_sign_but_confirms_nothing() {
     assert!(put(&mut net, 8, 0).unwrap_err().starts_with("NotReady(Witnesses"));
     net.vouch(0, 7);
     assert_eq!(put(&mut net, 7, 0).unwrap_err(), "TooOld");
-    assert_eq!(put(&mut net, 8, 0).unwrap_err(), "Unconfirmed { copies: 4, needed: 7 }");
+    assert_eq!(put(&mut net, 8, 0).unwrap_err(), "Unconfirmed { copies: 4, needed: 8 }");
 }
 
 /// Block 1 reaches only node 1, which is then down. The producer loses its disk and puts another.
@@ -164,19 +169,74 @@ fn a_block_from_an_old_disk_is_refused_once_the_witnesses_have_another() {
     );
 }
 
-/// With two witnesses one receipt confirms a new block. Each could so confirm a block of its own.
-#[test]
-fn a_block_from_an_old_disk_needs_the_larger_quorum() {
-    let mut net = running(3);
-    cut_off(&mut net, [2]);
+/// The old key's block 1 is at all but the last `lacking` witnesses. A new key then takes its place, which can reach all the
+/// witnesses but the first `away`, and one holder has lost its disk if so many members allow for that.
+fn put_under_a_new_key(count: usize, lacking: usize, away: usize) -> Result<(), String> {
+    let mut all = members(count + 1, count + 1);
+    all[1..count].clone_from_slice(&members(count, 0)[1..]);
+    let mut net = Net::new(count + 1, roster(all[..count].to_vec(), Schedule::Any));
+    (0..count).for_each(|node| net.start(node));
+    net.run(10_000);
+    (count - lacking..count).for_each(|node| net.stop(node));
+    put(&mut net, 1, 0)?;
+    net.stop(0);
+    net.reload(&roster(all[1..].to_vec(), Schedule::Any));
+    if count >= 5 {
+        net.wipe(away + 1);
+        net.start(away + 1);
+    }
+    (count - lacking..=count).for_each(|node| net.start(node));
+    net.run(10_000);
+    (1..=away).for_each(|node| net.stop(node));
     net.run(3000);
+    net.publish(count, 1, bytes(1, 1000, 1))?;
+    net.run(10);
+    net.confirm(count, 1).result().map_err(|error| format!("{error:?}"))
+}
+
+#[test]
+fn a_new_key_confirms_no_height_that_the_old_one_has_confirmed() {
+    for (count, lacking, away) in
+        [(3, 1, 0), (3, 1, 1), (6, 2, 0), (6, 1, 0), (6, 1, 1), (12, 4, 0), (12, 3, 3)]
+    {
+        assert!(put_under_a_new_key(count, lacking, away).is_err(), "{count}, {lacking}, {away}");
+    }
+}
+
+#[test]
+fn a_new_key_signs_none_of_the_old_ones_heights_however_sparse() {
+    let all = members(6, 2);
+    let mut net = Net::new(6, roster([&all[..1], &all[2..]].concat(), Schedule::Any));
+    [0, 2, 3, 4, 5].into_iter().for_each(|node| net.start(node));
+    net.run(10_000);
+    (1..=20).for_each(|step| put(&mut net, 2 * step, 0).unwrap());
+    net.stop(0);
+    net.reload(&roster(all[1..].to_vec(), Schedule::Any));
+    net.start(1);
+    net.run(10_000);
+    for height in (2..=40).step_by(2) {
+        assert_eq!(net.publish(1, height, bytes(height, 1000, 1)).unwrap_err(), "TooOld");
+    }
+    assert_eq!(net.publish(1, 41, bytes(41, 1000, 1)), Ok(()));
+}
+
+#[test]
+fn a_confirmed_block_is_confirmed_again_after_a_restart_by_the_same_witnesses() {
+    let mut net = running(12);
+    cut_off(&mut net, 9..12);
     assert_eq!(put(&mut net, 1, 0), Ok(()));
     net.start(0);
-    net.run(3000);
-    assert!(matches!(
-        net.confirm(0, 1).result(),
-        Err(PublishError::Unconfirmed { copies: 1, needed: 2 })
-    ));
+    net.run(5000);
+    assert!(net.confirm(0, 1).is_safe());
+}
+
+#[test]
+fn a_hidden_producer_gets_as_many_copies_as_it_asks_for() {
+    let mut net = behind_two_sentries();
+    net.nodes[0].config.publish_copies = 16;
+    net.start_all();
+    cut_off(&mut net, 16..20);
+    assert_eq!(put(&mut net, 1, 0).unwrap_err(), "Unconfirmed { copies: 15, needed: 16 }");
 }
 
 #[test]
@@ -192,4 +252,34 @@ fn a_wiped_producer_neither_signs_again_nor_denies_the_blocks_that_a_new_roster_
     assert_eq!(put(&mut net, 4, 1).unwrap_err(), "TooOld");
     assert_eq!(put(&mut net, 9, 0), Ok(()));
     assert_eq!(net.signed.last().unwrap().fields().previous, Height(4));
+}
+
+/// With two witnesses one receipt confirms a new block. Each could so confirm a block of its own.
+#[test]
+fn of_two_witnesses_one_confirms_only_a_height_that_neither_had_used_at_the_start() {
+    let mut net = running(3);
+    cut_off(&mut net, [2]);
+    net.run(3000);
+    assert_eq!(put(&mut net, 1, 0), Ok(()));
+    assert!(net.confirm(0, 1).is_safe(), "the same bytes are put again");
+
+    net.start(0);
+    net.run(3000);
+    let answer = net.confirm(0, 1).result();
+    assert!(
+        matches!(answer, Err(PublishError::Unconfirmed { copies: 1, needed: 2 })),
+        "{answer:?}"
+    );
+}
+
+#[test]
+fn a_quorum_of_witnesses_is_not_enough_for_a_producer_that_asks_for_more_copies() {
+    for (count, copies, down) in [(3, 3, 1), (4, 3, 1), (8, 7, 1)] {
+        let mut net = Net::new(count, roster(members(count, 1), Schedule::Any));
+        net.nodes[0].config.publish_copies = copies;
+        net.start_all();
+        (count - down..count).for_each(|node| net.stop(node));
+        net.run(3000);
+        assert!(put(&mut net, 1, 0).unwrap_err().starts_with("Unconfirmed"), "among {count}");
+    }
 }

@@ -17,6 +17,7 @@ mod receipts;
 mod wire;
 mod witnesses;
 
+use std::cmp::Reverse;
 use std::ops::{Deref, RangeInclusive};
 
 use rhizome_mesh::{Backend, BlockName, Config, Height, Mesh, Message, Time};
@@ -105,17 +106,12 @@ impl Chain {
         }
     }
 
-    /// Starts to wait until enough other nodes have stored a block. It `is_new` if this very call has had it
-    /// signed. One [confirmation](Self::poll_confirmation) answers all the calls that were made meanwhile.
-    pub fn confirm<B: Backend>(
-        &mut self,
-        now: Time,
-        mesh: &mut Mesh<B>,
-        name: BlockName,
-        is_new: bool,
-    ) {
+    /// Starts to wait until enough other nodes have stored a block. One
+    /// [confirmation](Self::poll_confirmation) answers all the calls that were made meanwhile.
+    pub fn confirm<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>, name: BlockName) {
         self.follow_roster(mesh);
-        self.receipts.confirm(now, mesh, &self.witnesses, (name, is_new));
+        let quorum = self.recall.quorum_at(name.height, &self.witnesses);
+        self.receipts.confirm(now, mesh, &self.witnesses, (name, quorum));
     }
 
     /// The next wait that has ended, with enough copies or not.
@@ -166,7 +162,11 @@ impl Chain {
             Some(Said::HistoryRequest(nonce)) => {
                 let ledger = &*records.ledger();
                 let header = ledger.highest(&from).map_or(&[][..], |header| &header.signed);
-                let history = History { floor: ledger.floor(), runs: newest_runs(ledger), header };
+                let history = History {
+                    floor: ledger.floor(),
+                    runs: runs_of(mesh.disowned_heights()),
+                    header,
+                };
                 mesh.reply(now, message, &Said::History(nonce, history).to_vec());
             }
             None => {}
@@ -202,17 +202,25 @@ fn held<B: Backend>(mesh: &Mesh<B>, height: Height) -> Option<BlockName> {
     mesh.header(height).map(|header| header.name()).filter(|&name| mesh.holds(name))
 }
 
-/// The newest runs of consecutive heights that are delivered and still kept.
-fn newest_runs(ledger: &Ledger) -> Vec<RangeInclusive<u64>> {
-    let mut runs = Vec::<RangeInclusive<u64>>::new();
-    for height in ledger.heights().rev() {
-        if let Some(run) = runs.last_mut().filter(|run| *run.start() == height + 1) {
-            *run = height..=*run.end();
-        } else if runs.len() < MAX_RUNS {
-            runs.push(height..=height);
-        } else {
-            break;
-        }
+/// At most [`MAX_RUNS`] runs that cover these rising heights. The widest gaps stay open.
+fn runs_of(heights: Vec<Height>) -> Vec<RangeInclusive<u64>> {
+    let width = |pair: &[Height]| pair[1].0 - pair[0].0;
+    let mut gaps: Vec<_> = heights.windows(2).filter(|pair| width(pair) > 1).collect();
+    gaps.sort_by_key(|pair| Reverse(width(pair)));
+    gaps.truncate(MAX_RUNS - 1);
+    let runs = heights.chunk_by(|below, _| gaps.iter().all(|gap| gap[0] != *below));
+    runs.map(|run| run[0].0..=run[run.len() - 1].0).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_cover_every_height_and_leave_the_widest_gaps_open() {
+        let runs = |heights: &[u64]| runs_of(heights.iter().copied().map(Height).collect());
+        assert_eq!([runs(&[]), runs(&[1, 2, 3, 7])], [vec![], vec![1..=3, 7..=7]]);
+        let sparse = runs(&[2, 4, 6, 8, 10, 12, 14, 16, 18, 20, u64::MAX]);
+        assert_eq!(sparse[5..], [12..=12, 14..=20, u64::MAX..=u64::MAX]);
     }
-    runs
 }

@@ -60,7 +60,15 @@ impl Recall {
         let has_used =
             |used: &[RangeInclusive<u64>]| used.iter().any(|run| run.contains(&height.0));
         let against = self.answers.iter().filter(|(_, used)| has_used(used));
-        height <= self.highest || witnesses.is_ruled_out(against.map(|(witness, _)| witness))
+        let left = witnesses.besides(against.map(|(witness, _)| witness));
+        height <= self.highest || left < witnesses.quorums().confirm_again()
+    }
+
+    /// How many witnesses must have stored a block at this height.
+    pub fn quorum_at(&self, height: Height, witnesses: &Witnesses) -> usize {
+        let quorums = witnesses.quorums();
+        let is_new = self.is_over && !self.is_used_up(height, witnesses);
+        if is_new { quorums.confirm } else { quorums.confirm_again() }
     }
 
     /// Takes the operator's word in place of the witnesses'.

@@ -37,7 +37,8 @@ pub enum Said<'a> {
 pub struct History<'a> {
     /// The witness has closed all heights up to this one.
     pub floor: u64,
-    /// The newest heights above the floor at which it has delivered anyone's block.
+    /// These cover the heights above the floor at which it has a block that the roster disowns, and that
+    /// no inventory shows.
     pub runs: Vec<RangeInclusive<u64>>,
     /// The asker's highest header that the witness has ever delivered, or nothing.
     pub header: &'a [u8],

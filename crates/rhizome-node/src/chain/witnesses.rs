@@ -1,7 +1,7 @@
 //! Who confirms a producer's blocks, who is asked after its start, and how many of each it takes.
 //!
-//! These are Byzantine quorums (Malkhi and Reiter, 1998) for data that is signed: any `confirm` and any
-//! `ask` of the witnesses have more than `faults` in common. A *fault* is a witness that lies, loses
+//! These are Byzantine quorums (Malkhi and Reiter, 1998) for data that is signed: any `confirm` of the witnesses
+//! have more than `faults` in common with any `ask`. A *fault* is a witness that lies, loses
 //! its disk, joins or leaves, at any time since a block was signed.
 
 use std::sync::Arc;
@@ -24,11 +24,21 @@ pub struct Quorums {
 }
 
 impl Quorums {
-    /// The quorums of so many witnesses. If the two differ, `ask` is the larger, since starts are rare.
+    /// The quorums of so many witnesses. If the two differ, `confirm` is the larger, so that two blocks
+    /// which an old disk, a second process or a new key has signed at one height cannot both get one.
+    ///
+    /// Two witnesses are the exception, or three nodes could not spare one. Both are asked, so the producer
+    /// knows every height that either has used. Only above those does one receipt suffice.
     pub fn of(witnesses: usize) -> Quorums {
         let faults = (witnesses.saturating_sub(1) / 3).min(MAX_FAULTS);
         let both = if witnesses == 0 { 0 } else { witnesses + faults + 1 };
-        Quorums { confirm: both / 2, ask: both.div_ceil(2), faults }
+        let confirm = if witnesses == 2 { 1 } else { both.div_ceil(2) };
+        Quorums { confirm, ask: both - confirm, faults }
+    }
+
+    /// How many witnesses must have stored a block at a height that may have been used before the start.
+    pub fn confirm_again(self) -> usize {
+        self.confirm.max(self.ask)
     }
 }
 
@@ -72,9 +82,9 @@ impl Witnesses {
         members.filter(|member| self.keys.contains(member)).count()
     }
 
-    /// Whether too few witnesses are left to confirm a block if these members cannot take it.
-    pub fn is_ruled_out<'a>(&self, members: impl Iterator<Item = &'a PublicKey>) -> bool {
-        self.keys.len() - self.count(members) < self.quorums().confirm
+    /// How many witnesses are not among these members.
+    pub fn besides<'a>(&self, members: impl Iterator<Item = &'a PublicKey>) -> usize {
+        self.keys.len() - self.count(members)
     }
 }
 
@@ -87,7 +97,11 @@ mod tests {
         for witnesses in 1..=64 {
             let Quorums { confirm, ask, faults } = Quorums::of(witnesses);
             assert!(confirm + ask > witnesses + faults && confirm > faults, "{witnesses}");
-            assert!(confirm <= ask && ask <= witnesses - faults, "{witnesses}");
+            let again = Quorums::of(witnesses).confirm_again();
+            assert!(
+                confirm + again > witnesses + faults && again <= witnesses - faults,
+                "{witnesses}"
+            );
         }
     }
 
@@ -96,7 +110,7 @@ mod tests {
         let rows = [0, 1, 2, 3, 4, 11, 64].map(Quorums::of);
         assert_eq!(
             rows.map(|row| (row.confirm, row.ask, row.faults)),
-            [(0, 0, 0), (1, 1, 0), (1, 2, 0), (2, 2, 0), (3, 3, 1), (7, 8, 3), (40, 40, 15)]
+            [(0, 0, 0), (1, 1, 0), (1, 2, 0), (2, 2, 0), (3, 3, 1), (8, 7, 3), (40, 40, 15)]
         );
     }
 }

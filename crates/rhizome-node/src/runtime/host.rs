@@ -45,8 +45,8 @@ impl NodeHost {
     }
 
     /// See [`Chain::confirm`].
-    pub fn confirm(driver: &mut Driver, name: BlockName, is_new: bool) -> Verdict {
-        driver.host.chain.confirm(driver.now(), &mut driver.mesh, name, is_new);
+    pub fn confirm(driver: &mut Driver, name: BlockName) -> Verdict {
+        driver.host.chain.confirm(driver.now(), &mut driver.mesh, name);
         driver.host.confirming.entry(name.height).or_default().subscribe()
     }
 
