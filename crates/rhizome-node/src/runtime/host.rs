@@ -14,7 +14,7 @@ use tracing::warn;
 use super::checks::Checks;
 use super::own_copies::OwnCopies;
 use super::{Driver, Shared};
-use crate::chain::{Confirmation, Receipts, check_signing};
+use crate::chain::{Chain, Confirmation};
 use crate::sans_io::{Priority, Request, Requests};
 use crate::store::Store;
 use crate::{BlockError, NotReady, PublishError};
@@ -29,26 +29,31 @@ pub struct NodeHost {
     alarms: Vec<(Time, oneshot::Sender<()>)>,
     checks: Checks,
     requests: Requests,
-    receipts: Receipts,
-    /// The callers who wait for copies, of as many heights as `receipts` waits for.
+    chain: Chain,
+    /// The callers who wait for copies, of as many heights as `chain` waits for.
     confirming: BTreeMap<Height, watch::Sender<Option<Confirmation>>>,
 }
 
 impl NodeHost {
-    pub fn new(shared: Arc<Shared>) -> Self {
-        let (own_copies, alarms, checks) = Default::default();
-        let (requests, receipts, confirming) = Default::default();
-        Self { shared, own_copies, alarms, checks, requests, receipts, confirming }
+    pub fn new(shared: Arc<Shared>, chain: Chain) -> Self {
+        let (own_copies, alarms, checks, requests, confirming) = Default::default();
+        Self { shared, own_copies, alarms, checks, requests, chain, confirming }
     }
 
     pub fn store(&self) -> &Store {
         &self.shared.store
     }
 
-    /// Starts to wait until other nodes have stored the block at a height.
-    pub fn confirm(driver: &mut Driver, height: Height) -> Verdict {
-        driver.host.receipts.confirm(driver.now(), &mut driver.mesh, height);
-        driver.host.confirming.entry(height).or_default().subscribe()
+    /// See [`Chain::confirm`].
+    pub fn confirm(driver: &mut Driver, name: BlockName, is_new: bool) -> Verdict {
+        driver.host.chain.confirm(driver.now(), &mut driver.mesh, name, is_new);
+        driver.host.confirming.entry(name.height).or_default().subscribe()
+    }
+
+    /// See [`Chain::vouch`].
+    pub fn vouch(driver: &mut Driver, highest: Height) {
+        warn!(highest = highest.0, "taking the operator's word for what this node has signed");
+        driver.host.chain.vouch(&mut driver.mesh, highest);
     }
 
     /// Drops `alarm` in the first turn after `wait`.
@@ -59,13 +64,13 @@ impl NodeHost {
     /// The disk has synced a block, or has refused it.
     pub fn handle_stored(driver: &mut Driver, height: Height, stored: bool) {
         driver.handle_stored(height, stored);
-        driver.host.receipts.handle_stored(driver.now(), &mut driver.mesh, height);
+        driver.host.chain.handle_stored(driver.now(), &mut driver.mesh, height);
     }
 
     /// The disk has read a block, or has found it missing or damaged.
     pub fn handle_loaded(driver: &mut Driver, name: BlockName, block: Option<Block>) {
         if block.is_none() {
-            driver.host.receipts.handle_damaged(&driver.mesh, name);
+            driver.host.chain.handle_damaged(driver.now(), &driver.mesh, name);
         }
         driver.mesh.handle_loaded(driver.now(), name, block);
     }
@@ -102,7 +107,7 @@ impl NodeHost {
     }
 
     fn answer_callers(&mut self) {
-        while let Some(ended) = self.receipts.poll_confirmation() {
+        while let Some(ended) = self.chain.poll_confirmation() {
             let Confirmation { height, copies, needed, .. } = ended;
             if !ended.is_safe() {
                 warn!(
@@ -119,10 +124,8 @@ impl NodeHost {
 
 impl Host for NodeHost {
     fn handle_event(&mut self, now: Time, mesh: &mut Mesh, event: Event) {
-        if let Event::Message { from, bytes } = event {
-            if Receipts::requested(&bytes).is_none_or(|name| self.shared.vouches_for(name)) {
-                self.receipts.handle_message(now, mesh, from, &bytes);
-            }
+        if let Event::Message(message) = event {
+            self.chain.handle_message(now, mesh, &*self.shared, &message);
             self.answer_callers();
         } else if let Some(request) = self.requests.for_event(event, Bytes::len) {
             self.submit(request);
@@ -154,7 +157,7 @@ impl Host for NodeHost {
         mesh: &Mesh,
         call: &Publish,
     ) -> Result<(), PublishError> {
-        check_signing(now, mesh, call.height, call.may_leap)
+        self.chain.check_signing(now, mesh, call.height, call.may_leap)
     }
 
     fn handle_accepted(&mut self, height: Height, bytes: Bytes) {
@@ -166,16 +169,18 @@ impl Host for NodeHost {
         self.alarms.retain(|(at, alarm)| now < *at && !alarm.is_closed());
         self.checks.handle_timeout(now, mesh, &self.shared);
         self.own_copies.handle_timeout(now, &self.shared);
-        self.receipts.handle_timeout(now, mesh);
+        self.chain.handle_timeout(now, mesh);
         self.answer_callers();
     }
 
     fn poll_timeout(&self) -> Time {
-        self.receipts.poll_timeout()
+        self.chain.poll_timeout()
     }
 
     fn readiness(&self) -> Result<(), NotReady> {
-        self.shared.trouble().map_or(Ok(()), |error| Err(NotReady::Disk(error)))
+        self.shared
+            .trouble()
+            .map_or_else(|| self.chain.readiness(), |error| Err(NotReady::Disk(error)))
     }
 }
 
