@@ -58,7 +58,7 @@ fn a_directory_of_format_5_keeps_its_blocks_and_is_closed_to_its_release() {
         let before = disk.operations();
         disk.fail_after(operations, Failure::Forever);
         let was_whole = try_open(&disk).is_ok() && disk.operations() - before < operations;
-        disk.lose_power(Survivors::Drawn(operations as u64));
+        disk.lose_power(Survivors::Drawn(operations));
         disk.heal();
 
         let (store, _) = try_open(&disk).unwrap();
