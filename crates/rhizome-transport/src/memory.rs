@@ -195,6 +195,7 @@ impl Host for Memory {
             FromMesh::Chunk { .. }
             | FromMesh::Discard { .. }
             | FromMesh::GivenPosition
+            | FromMesh::Entered(_)
             | FromMesh::Message(_)
             | FromMesh::Neighbours(_)
             | FromMesh::Rates(_) => {}

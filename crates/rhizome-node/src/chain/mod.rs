@@ -94,15 +94,11 @@ impl Chain {
         } else if Some(height) <= mesh.newest_signed()
             || mesh.is_closed(height)
             || self.recall.is_used_up(height, &self.witnesses)
+            || mesh.is_left_behind(height)
         {
             Err(PublishError::TooOld)
-        } else if !mesh.is_left_behind(height) {
-            Ok(())
-        } else if mesh.awaits_position() {
-            // Until the position is known, the later headers may be a runaway's.
-            Err(PublishError::NotReady(NotReady::NoPosition))
         } else {
-            Err(PublishError::TooOld)
+            Ok(())
         }
     }
 
