@@ -20,6 +20,11 @@ impl Addresses {
     pub fn contains(&self, address: SocketAddr) -> bool {
         self.0.contains(&Some(address))
     }
+
+    /// Whether one of them is on the same host, at any port.
+    pub(crate) fn has_host_of(&self, address: SocketAddr) -> bool {
+        self.iter().any(|listed| listed.ip() == address.ip())
+    }
 }
 
 /// Takes the first [`Addresses::MAX`] different addresses.

@@ -8,6 +8,7 @@ use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
+use zeroize::Zeroizing;
 
 use crate::Offer;
 use crate::wire::{ANSWER_LEN, CALL_LEN, Index, Key, VERSION};
@@ -34,7 +35,7 @@ pub(crate) struct Session {
 
 /// A node's side of every handshake.
 pub(crate) struct Noise {
-    secret: zeroize::Zeroizing<[u8; 32]>,
+    secret: Zeroizing<[u8; 32]>,
     prologue: Vec<u8>,
     offer: Offer,
 }
@@ -80,6 +81,16 @@ impl Noise {
         let mut answer = [0; ANSWER_LEN];
         state.write_message(&[&index[..], &self.offer.to_bytes()].concat(), &mut answer).ok()?;
         Some((split(&mut state, [i0, i1, i2], offer), greeting, answer))
+    }
+
+    /// The secret behind the passes of this node and `peer`.
+    pub fn pass_secret(&self, peer: &Key) -> Option<Zeroizing<[u8; 32]>> {
+        let mut curve = DefaultResolver.resolve_dh(&DHChoice::Curve25519)?;
+        let mut shared = Zeroizing::new([0; 32]);
+        curve.set(&*self.secret);
+        curve.dh(peer, &mut *shared).ok()?;
+        let mut hasher = blake3::Hasher::new_derive_key("rhizome link 1 pass");
+        Some(Zeroizing::new(hasher.update(&*shared).update(&self.prologue).finalize().into()))
     }
 
     fn builder<'a>(&'a self, peer: &'a Key, ephemeral: [u8; 32]) -> Option<Builder<'a>> {

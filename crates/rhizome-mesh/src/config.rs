@@ -53,9 +53,7 @@ pub enum ConfigError {
     #[error("there are {0} pins, but a node has only {MAX_NEIGHBOURS} neighbours")]
     TooManyPins(usize),
     /// A pin cannot be used.
-    #[error(
-        "the pin of {0} is this node itself, is there twice, or disagrees with the roster's keys"
-    )]
+    #[error("the pin of {0} is this node itself, or is there twice")]
     Pin(PublicKey),
     /// A setting that must be positive is not.
     #[error("{0} must be at least 1")]
@@ -161,8 +159,7 @@ impl Config {
         matches!(*self.roster.producers(), [only] if self.roster.member(only).key == self.identity.key())
     }
 
-    /// These settings with other members and pins. Only a new pin must agree with the roster, or a
-    /// pinned member could make this node refuse every roster by writing a bad entry of its own.
+    /// These settings with other members and pins.
     pub(crate) fn succeeded_by(
         &self,
         next: &Roster,
@@ -170,23 +167,17 @@ impl Config {
     ) -> Result<Config, ConfigError> {
         let roster = Arc::new(self.roster.succeeded_by(next)?);
         let mut config = Config { roster, pins, ..self.clone() };
-        config.validate_trusting(&self.pins)?;
+        config.validate()?;
         Ok(config)
     }
 
     /// Checks the settings, and has the roster give an id to each follower among this node and its
     /// pins. Returns this node's.
     pub fn validate(&mut self) -> Result<PeerId, ConfigError> {
-        self.validate_trusting(&[])
-    }
-
-    fn validate_trusting(&mut self, trusted: &[Pin]) -> Result<PeerId, ConfigError> {
         let own = self.identity.key();
         let mut keys = BTreeMap::from([(own, self.identity.link_key())]);
-        for pin @ &Pin { key, link_key, .. } in &self.pins {
-            let listed = self.roster.find(&key).map(|id| self.roster.member(id).link_key);
-            let agrees = listed.is_none_or(|listed| listed == link_key) || trusted.contains(pin);
-            if !agrees || keys.insert(key, link_key).is_some() {
+        for &Pin { key, link_key, .. } in &self.pins {
+            if keys.insert(key, link_key).is_some() {
                 return Err(ConfigError::Pin(key));
             }
         }

@@ -43,7 +43,7 @@ pub(super) struct Guard {
     proven: Budget,
     /// The same, from any other host.
     unlisted: Budget,
-    /// Cookies sent. With the limit on echoes, strangers can make us send about 13 Mbit/s at most.
+    /// Cookies sent. With the limit on echoes, strangers can make us send about 15 Mbit/s at most.
     challenges: Budget,
     /// Who was served on a cookie within the last [`PEER_INTERVAL`]; the budgets bound its length.
     served: VecDeque<(Time, Caller)>,
@@ -88,7 +88,7 @@ impl Guard {
             return if affordable { Admission::Challenge { cookie } } else { Admission::Ignore };
         }
         while self.served.pop_front_if(|(at, _)| now - *at >= PEER_INTERVAL).is_some() {}
-        let is_listed = contact.addresses.iter().any(|listed| listed.ip() == from.ip());
+        let is_listed = contact.addresses.has_host_of(from);
         let (caller, budget) = if is_listed {
             (Caller::Member(contact.peer), &mut self.proven)
         } else {
@@ -123,7 +123,8 @@ mod tests {
         while guard.unproven.take(now) {}
         let contact = Contact { peer: PeerId(1), addresses: HOME.into(), link_key: [1; 32] };
         let (mac1, mac2) = ([2; 16], guard.mac2(&cookie, &[2; 16]));
-        let initiation = Initiation { sender: [1; 32], call: [0; CALL_LEN], mac1, mac2 };
+        let initiation =
+            Initiation { sender: [1; 32], call: [0; CALL_LEN], mac1, mac2, pass: None };
         guard.admit(now, from, &contact, &initiation)
     }
 

@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use crate::wire::{Message, NetworkTag};
+use crate::wire::{Message, NetworkTag, is_reply};
 
-const CAPACITY: usize = 512;
+const CAPACITY: usize = 1024;
+/// Replies go to sources that anyone can forge, so they leave the rest of the queue to the links.
+const CAPACITY_FOR_REPLIES: usize = CAPACITY / 2;
 
 struct Queued {
     to: SocketAddr,
@@ -29,7 +31,8 @@ impl Outbox {
 
     /// A full outbox drops the datagram, as the network might have.
     pub fn send(&mut self, to: SocketAddr, datagram: Vec<u8>, copies: u8) {
-        if self.queue.len() < CAPACITY && copies > 0 {
+        let capacity = if is_reply(&datagram) { CAPACITY_FOR_REPLIES } else { CAPACITY };
+        if self.queue.len() < capacity && copies > 0 {
             self.queue.push_back(Queued { to, datagram, copies });
         }
     }
@@ -44,5 +47,22 @@ impl Outbox {
             self.queue.pop_front();
         }
         Some(to)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replies_leave_room_for_a_links_packets() {
+        let (mut outbox, [stranger, peer]) =
+            (Outbox::new([0; 6]), [1, 2].map(|host| ([192, 0, 2, host], 1).into()));
+        for _ in 0..10 * CAPACITY {
+            outbox.send_message(stranger, Message::Cookie { mac1: [0; 16], cookie: [0; 16] }, 1);
+        }
+        (0..500).for_each(|_| outbox.send(peer, vec![0x41; 100], 1));
+        let sent = std::iter::from_fn(|| outbox.pop(&mut Vec::new()));
+        assert_eq!(sent.filter(|&to| to == peer).count(), 500);
     }
 }

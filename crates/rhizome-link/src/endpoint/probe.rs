@@ -14,17 +14,29 @@ const TICKET_LIFETIME: Duration = Duration::from_secs(2);
 
 pub(super) struct Prober {
     secret: [u8; 32],
+    /// Echoes to anyone.
     echoes: Budget,
+    /// Further echoes to hosts that are listed for the key that they name.
+    listed: Budget,
+    /// Further echoes to pins that show their pass.
+    pinned: Budget,
 }
 
 impl Prober {
     pub fn new(secret: [u8; 32]) -> Prober {
-        Prober { secret, echoes: Budget::per_second(5000, 256) }
+        Prober {
+            secret,
+            echoes: Budget::per_second(5000, 256),
+            listed: Budget::per_second(2500, 64),
+            pinned: Budget::per_second(500, 64),
+        }
     }
 
     /// Whether the rate limit allows answering one more probe. If so, it is counted.
-    pub fn may_echo(&mut self, now: Time) -> bool {
+    pub fn may_echo(&mut self, now: Time, is_listed: bool, has_pass: bool) -> bool {
         self.echoes.take(now)
+            || (is_listed && self.listed.take(now))
+            || (has_pass && self.pinned.take(now))
     }
 
     pub fn ticket(&self, sent: Time, probed: &Key) -> Ticket {

@@ -1,9 +1,10 @@
 //! Links coming up, or rightly not.
 
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rand::RngExt;
-use rhizome_link::{CloseReason, Config, Dropped, Endpoint, Event, VERSION};
+use rhizome_link::{CloseReason, Config, Dropped, Endpoint, Event, Offer, Time, VERSION};
 
-use crate::net::{Net, config, contact, id, ms, quantile};
+use crate::net::{Net, address, config, contact, id, ms, quantile};
 
 #[test]
 fn a_link_comes_up_in_little_over_two_round_trips_at_heavy_loss() {
@@ -115,4 +116,42 @@ fn a_probe_gives_the_round_trip_and_the_note_without_a_session() {
     };
     assert_eq!((peer, rtt.as_millis()), (id(1), 80));
     assert_eq!(net.nodes[1].endpoint.counters().handshakes, 0);
+}
+
+/// The responder has the keys a whole round trip before the dialler's first sealed packet reaches it.
+#[test]
+fn a_responder_that_does_not_wait_for_the_dialler_cannot_shorten_the_handshakes_round_trip() {
+    let (ours, theirs, rtt) = (config(0, [1; 32]), config(1, [2; 32]), ms(300));
+    let mut endpoint = Endpoint::new(Time::ZERO, ours.clone());
+    assert!(endpoint.dial(Time::ZERO, &contact(1), 0));
+    let mut initiation = Vec::new();
+    endpoint.poll_transmit(Time::ZERO, &mut initiation);
+
+    let prologue = [&b"rhizome link"[..], &[VERSION], &ours.network_id].concat();
+    let dialler = contact(0).link_key;
+    let mut noise = snow::Builder::new("Noise_KK_25519_AESGCM_SHA256".parse().unwrap())
+        .fixed_ephemeral_key_for_testing_only(&[9; 32])
+        .prologue(&prologue)
+        .and_then(|builder| builder.local_private_key(&theirs.link_secret))
+        .and_then(|builder| builder.remote_public_key(&dialler))
+        .and_then(snow::Builder::build_responder)
+        .unwrap();
+    let (mut call, mut answer) = ([0; 10], [0; 57]);
+    noise.read_message(&initiation[40..98], &mut call).unwrap();
+    let Offer { oldest, newest, .. } = Offer::CURRENT;
+    noise.write_message(&[1, 2, 3, oldest, newest, 0, 0, 0, 0], &mut answer).unwrap();
+    let response = [&[4], &initiation[98..114], &answer[..]].concat();
+
+    let key = blake3::derive_key("rhizome link 1 packet key", &noise.dangerously_get_raw_split().1);
+    let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).unwrap());
+    let (header, mut report) = ([6, call[0], call[1], call[2], 0, 0, 0, 0], vec![0; 30]);
+    report[12..14].fill(0xff);
+    let nonce = Nonce::assume_unique_for_key([0; 12]);
+    key.seal_in_place_append_tag(nonce, Aad::from(header), &mut report).unwrap();
+
+    for mut datagram in [response, [&header[..], &report].concat()] {
+        endpoint.handle_datagram(Time::ZERO + rtt, address(1), &mut datagram, |_| None);
+    }
+    let measured = endpoint.handshake_rtt(id(1)).expect("a link");
+    assert!(measured >= rtt, "a peer that is {rtt:?} away was measured at {measured:?}");
 }

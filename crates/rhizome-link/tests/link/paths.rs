@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use rhizome_link::{CloseReason, Event};
+use rhizome_link::{CloseReason, Dropped, Event};
 
 use crate::net::{NOBODY, Net, STRANGER, address, contact, id, ms};
 
@@ -235,4 +235,25 @@ fn callers_from_unlisted_hosts_cannot_use_up_a_members_handshakes() {
     }
     assert!(net.linked(0, 1));
     assert!((150..250).contains(&net.nodes[1].endpoint.counters().handshakes));
+}
+
+/// Every path packet is lost while the path is narrow, and their keys step on all the same.
+#[test]
+fn a_path_that_was_narrow_for_a_day_is_found_wide_again() {
+    let mut net = Net::new(2, ms(40), 0.0, 1);
+    net.nodes.iter_mut().for_each(|node| node.mtu = 1280);
+    net.dial(0, 1);
+    net.run(ms(3000));
+    let busy = |net: &mut Net, seconds: u64| {
+        for _ in 0..seconds * 10 {
+            net.send(0, 1, 1);
+            net.run(ms(100));
+            net.nodes[1].received.clear();
+        }
+    };
+    busy(&mut net, 24 * 3600);
+    net.nodes.iter_mut().for_each(|node| node.mtu = 1500);
+    busy(&mut net, 600);
+    let forged = net.nodes[1].endpoint.counters().dropped(Dropped::Forged);
+    assert_eq!((net.stats(0, 1).path.mtu, forged), (1500, 0));
 }

@@ -87,6 +87,14 @@ impl Pins {
         self.peers().any(|pinned| pinned == peer)
     }
 
+    /// The pins whose link keys are not the roster's. That is no error, or a pinned member could stop
+    /// this node by writing a bad entry of its own.
+    pub fn disagreeing(&self, roster: &Roster) -> impl Iterator<Item = PublicKey> {
+        let disagrees =
+            |pinned: &&Pinned| roster.member(pinned.peer).link_key != pinned.pin.link_key;
+        self.0.iter().filter(disagrees).map(|pinned| pinned.pin.key)
+    }
+
     /// What a pinned peer is to `me`.
     pub fn role(roster: &Roster, me: PeerId, peer: PeerId) -> Role {
         let follows = |id| roster.standing(id) == Standing::Follower;

@@ -91,7 +91,10 @@ fn a_node_with_only_false_neighbours_learns_from_strangers_that_blocks_flow() {
     let others = || (0..HONEST).filter(|&node| node != victim);
     let mut world = World::new(HONEST + 12, 0.3, 1, |node| node as u32);
     (HONEST..HONEST + 12).for_each(|node| world.corrupt(node));
+    // With slots that go by lot, the victim would find the others whether or not blocks flow.
+    world.tuning.random = 0;
     world.start(victim, &[]);
+    world.tuning = Default::default();
     for node in others() {
         world.nodes[node].side = 1;
         world.start(node, &[]);

@@ -221,3 +221,41 @@ fn new_pins_take_slots_from_a_full_node_and_give_them_back() {
     assert_eq!(count(&world, Role::Pinned), 0);
     world.run_until(ms(10_000), |world| count(world, Role::Matched) >= MAX_NEIGHBOURS - 2);
 }
+
+/// Runs the world while every node gets blocks, as if each side of a partition had a producer.
+fn run_with_blocks(world: &mut World, seconds: u64) {
+    for _ in 0..seconds / 2 {
+        for node in 0..world.nodes.len() {
+            world.act(node, |overlay, now| overlay.record_live_block(now));
+        }
+        world.run(ms(2000));
+    }
+}
+
+#[test]
+fn a_partition_of_over_ten_minutes_heals_although_both_sides_get_blocks() {
+    for seed in [2, 6] {
+        let mut world = World::formed(40, 0.3, seed);
+        world.nodes[20..].iter_mut().for_each(|node| node.side = 1);
+        run_with_blocks(&mut world, 660);
+        world.nodes.iter_mut().for_each(|node| node.side = 0);
+        run_with_blocks(&mut world, 6);
+        assert!(world.depth().is_some(), "seed {seed}");
+    }
+}
+
+/// No node has lost a neighbour, as after restarts during a partition, and each has as many as it wants.
+#[test]
+fn two_halves_that_have_never_met_join_although_both_get_blocks() {
+    for seed in 1..=6 {
+        let mut world = World::new(24, 0.3, seed, |node| node as u32);
+        for node in 0..24 {
+            world.nodes[node].side = (node % 2) as u8;
+            world.start(node, &[]);
+        }
+        run_with_blocks(&mut world, 60);
+        world.nodes.iter_mut().for_each(|node| node.side = 0);
+        run_with_blocks(&mut world, 6);
+        assert!(world.depth().is_some(), "seed {seed}");
+    }
+}
