@@ -120,7 +120,7 @@ impl Neighbours {
         self.iter().filter(|(_, neighbour)| neighbour.is_source())
     }
 
-    /// Whether a neighbour's frame is read at all. A member's follower can only ask for things.
+    /// Whether a neighbour's frame is always read. A member's follower can only ask for things.
     pub fn heeds(&self, slot: Slot, frame: &Frame<'_>) -> bool {
         self.get(slot).is_some_and(Neighbour::is_source)
             || matches!(

@@ -54,6 +54,8 @@ pub(super) struct Pull {
     pub header: SignedHeader,
     pub generators: Bytes,
     pub from: SlotSet,
+    /// The one of them that has offered it.
+    pub offerer: Slot,
 }
 
 /// Whether the host's store has been asked, and for which neighbour if not for the host.
@@ -362,7 +364,12 @@ impl Search {
             .filter(|&(slot, offer)| offer.hops == 0 || self.upstream.contains(slot));
         let pull = |(slot, offer): (Slot, &Offer)| {
             let from = self.seekers.iter().chain([slot]).collect();
-            Some(Pull { header: offer.header.clone(), generators: offer.generators.clone()?, from })
+            Some(Pull {
+                header: offer.header.clone(),
+                generators: offer.generators.clone()?,
+                from,
+                offerer: slot,
+            })
         };
         let pulls = chosen.filter_map(pull).collect();
         self.pulling_since = self.pulling_since.or(self.widened_at);

@@ -28,6 +28,8 @@ pub(crate) struct Availability {
     peers: SlotSet,
     /// Those that are sure to have a place for this node among their own peers.
     expecting: SlotSet,
+    /// Those whose offer of the block a search has taken. Even a follower is then a source of it.
+    offerers: SlotSet,
     generations: Vec<Holders>,
     sources: usize,
     /// The packet number of each peer's newest feedback.
@@ -48,6 +50,7 @@ impl Availability {
         Availability {
             peers: SlotSet::default(),
             expecting: SlotSet::default(),
+            offerers: SlotSet::default(),
             generations: (0..geometry.generations()).map(holders).collect(),
             sources: geometry.sources(),
             newest: PerSlot::default(),
@@ -66,6 +69,16 @@ impl Availability {
 
     pub fn set_expecting(&mut self, peers: SlotSet) {
         self.expecting = peers;
+    }
+
+    pub fn has_offered(&self, slot: Slot) -> bool {
+        self.offerers.contains(slot)
+    }
+
+    pub fn record_offer(&mut self, slot: Slot) {
+        if self.peers.contains(slot) {
+            self.offerers.insert(slot);
+        }
     }
 
     pub fn report(&self, slot: Slot, generation: usize) -> RankReport {
@@ -126,6 +139,7 @@ impl Availability {
     pub fn leave(&mut self, slot: Slot) {
         self.peers.remove(slot);
         self.expecting.remove(slot);
+        self.offerers.remove(slot);
         (self.newest[slot], self.complete[slot]) = (None, 0);
         for holders in &mut self.generations {
             holders.reports[slot] = RankReport::default();

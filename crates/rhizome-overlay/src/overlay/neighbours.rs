@@ -34,7 +34,8 @@ pub enum Role {
     /// The operator pinned the neighbour.
     Pinned,
     /// The operator pinned the neighbour, which is not a member although this node is. This node
-    /// serves it last, takes nothing from it and trusts none of its reports.
+    /// serves it last and trusts none of its reports. It takes from it only a block that the host has
+    /// asked for by hash, and that no member supplies.
     Follower,
 }
 

@@ -11,11 +11,11 @@ use std::time::Duration;
 use rhizome_link::{Addresses, Budget, PeerId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::neighbours::Role;
-use super::pool::session_budget;
+use super::neighbours::{MAX_NEIGHBOURS, Role};
+use super::pool::{eligible, lot, session_budget};
 use crate::identity::Identity;
 use crate::names::PublicKey;
-use crate::roster::{MemberAddress, Roster, Standing};
+use crate::roster::{Member, MemberAddress, Roster, Standing};
 
 /// How often a pin that has no link is probed.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -39,6 +39,21 @@ impl Pin {
     /// The pin by which others name the node with these keys.
     pub fn of(identity: &Identity, address: impl Into<MemberAddress>) -> Pin {
         Pin { address: address.into(), key: identity.key(), link_key: identity.link_key() }
+    }
+
+    /// Pins of the members that are likeliest to give the public member with `key` a slot although they
+    /// have not pinned it, best first. A member that syncs with older rosters than `present` can take
+    /// four of these. Most other members of a large roster ignore it.
+    pub fn likeliest(present: &Roster, key: &PublicKey) -> Vec<Pin> {
+        let Some(me) = present.find(key) else { return Vec::new() };
+        let mut peers: Vec<_> = present.ids().filter(|&peer| eligible(present, me, peer)).collect();
+        // The lowest lots win the random slots, at both ends.
+        peers.sort_by_cached_key(|&peer| lot(present, me, peer).to_bits());
+        let pin = |peer| {
+            let Member { ref address, key, link_key, .. } = *present.member(peer);
+            Pin { address: address.clone(), key, link_key }
+        };
+        peers.into_iter().take(MAX_NEIGHBOURS).map(pin).collect()
     }
 }
 

@@ -57,7 +57,7 @@ pub enum MemberFault {
     Duplicate {
         /// The field's name.
         field: &'static str,
-        /// The earlier member that has the same value.
+        /// The member that has the same value.
         other: u32,
     },
     /// The address is a wildcard, a group or port 0.

@@ -91,12 +91,14 @@ impl Nodes {
         }
     }
 
-    pub fn roster(&self, committee: Committee) -> Result<Roster> {
+    /// With the `last` epoch's roster, no copy of a validator's entry can displace it. A node that starts
+    /// has none, which does no harm while the entries are fixed. A real chain keeps it in its state.
+    pub fn roster(&self, committee: Committee, last: Option<&Roster>) -> Result<Roster> {
         let mtu = Roster::DEFAULT_MTU;
         let entry = |node| Member::producer(&identity(node), self.addresses[node], mtu);
         let mut entries = committee.iter().map(entry).collect::<Result<_, _>>()?;
-        for (seat, fault) in Roster::sift(&mut entries, mtu) {
-            tracing::warn!(seat, %fault, "a validator with a bad entry gets no blocks");
+        for (seat, fault) in Roster::sift(&mut entries, mtu, last) {
+            tracing::warn!(seat, %fault, "a validator's entry is bad, or clashes with another");
         }
         Ok(Roster::new(NAMESPACE, mtu, 16 << 20, Schedule::Any, entries)?)
     }

@@ -173,8 +173,8 @@ impl Node {
                 failed = vote => return failed,
             };
             engine.inspect(Handle::abort);
-            let (roster, pins) =
-                (nodes.roster(progress.committee)?, nodes.pins(progress.committee));
+            let roster = nodes.roster(progress.committee, Some(&relay.transport().roster()))?;
+            let pins = nodes.pins(progress.committee);
             let standing = relay.transport().set_peers(Some(roster), Some(pins)).await?.standing;
             println!("epoch {} begins, and this node is {standing:?}", progress.epoch);
         }
@@ -362,7 +362,7 @@ fn transport_config(args: &Args, committee: Committee, is_twin: bool) -> Result<
         _ => args.addresses[other],
     };
     let nodes = Nodes::new(me, (0..args.addresses.len()).map(address).collect());
-    let mut config = TransportConfig::new(identity(me), nodes.roster(committee)?);
+    let mut config = TransportConfig::new(identity(me), nodes.roster(committee, None)?);
     (config.pins, config.listen) = (nodes.pins(committee), Some(nodes.addresses[me]));
     config.retain_blocks = args.retain_blocks;
     (config.uplink_mbit, config.downlink_mbit) = (args.mbit, args.mbit);

@@ -1,0 +1,44 @@
+//! Making a roster of entries that strangers wrote.
+
+use rhizome_link::PeerId;
+
+use super::{Claims, Member, MemberFault, Roster};
+
+impl Roster {
+    /// Leaves only entries that [`Self::new`] takes, and returns the former positions and faults of the
+    /// others. `last` is the roster before this one, which only a network's first lacks.
+    ///
+    /// A member of `last` that still has an entry keeps its link key and address, so no copy of them
+    /// displaces it. If the new ones that it writes are taken, it stays in with its old ones. Other
+    /// entries that clash are removed, and the earlier stays.
+    pub fn sift(
+        members: &mut Vec<Member>,
+        mtu: usize,
+        last: Option<&Roster>,
+    ) -> Vec<(usize, MemberFault)> {
+        let former =
+            |member: &Member| last.and_then(|last| Some(last.member(last.find(&member.key)?)));
+        let (mut claims, mut faults) = (Claims::default(), Vec::new());
+        // Backwards, so that of two entries with one key the first holds the claims.
+        for (index, member) in members.iter().enumerate().rev() {
+            if let Some(former) = former(member) {
+                claims.reserve(PeerId(index as u32), former);
+            }
+        }
+        for (index, mut member) in std::mem::take(members).into_iter().enumerate() {
+            let id = PeerId(index as u32);
+            let Err(fault) = claims.admit(id, &member, mtu) else {
+                members.push(member);
+                continue;
+            };
+            if let (MemberFault::Duplicate { .. }, Some(former)) = (&fault, former(&member)) {
+                (member.address, member.link_key) = (former.address.clone(), former.link_key);
+                if claims.admit(id, &member, mtu).is_ok() {
+                    members.push(member);
+                }
+            }
+            faults.push((index, fault));
+        }
+        faults
+    }
+}
