@@ -222,3 +222,17 @@ fn a_fresh_query_that_is_replayed_at_once_costs_its_signer_one_flood() {
     node.hear(0, node.flooded(peer(5), name(2)));
     assert!(node.run(0).0.contains(&2));
 }
+
+#[test]
+fn a_followers_offer_is_read_only_for_a_block_that_members_have_kept_the_host_waiting_for() {
+    let (mut node, [sought, relayed]) = (Node::new(), [1, 2].map(|height| header(height, 1000)));
+    node.searches.begin(at(0), sought.name());
+    node.hear(0, node.flooded(peer(5), relayed.name()));
+    let is_read = |ms, header: &SignedHeader, neighbours| {
+        let offer = Frame::Offer { hops: 0, header: header.as_bytes() };
+        node.searches.heeds_follower(at(ms), 3, &offer, &node.table, neighbours)
+    };
+    let (members, none) = (&node.around.neighbours, &Neighbours::default());
+    assert_eq!([1999, 2000].map(|ms| is_read(ms, &sought, members)), [false, true]);
+    assert!(is_read(0, &sought, none) && !is_read(2000, &relayed, none));
+}

@@ -1,7 +1,7 @@
 //! A network that starts from nothing.
 
 use rhizome_link::Class;
-use rhizome_overlay::{OverlayTuning, lot};
+use rhizome_overlay::{OverlayTuning, Pin, lot};
 
 use crate::graph::mean;
 use crate::world::{CONTINENTS, World, id, ms};
@@ -148,5 +148,24 @@ fn payloads_pass_except_those_reserved_for_the_overlay() {
                 passes.then_some((id(0), payload.into()))
             );
         });
+    }
+}
+
+#[test]
+fn most_of_a_members_likeliest_pins_give_it_a_slot_in_a_settled_graph() {
+    let mut world = World::new(64, 0.0, 1, |node| node as u32);
+    world.tuning.target = rhizome_overlay::MAX_NEIGHBOURS;
+    (0..60).for_each(|node| world.start(node, &[]));
+    world.run(ms(10_000));
+    for node in 60..64 {
+        world.corrupt(node);
+        let pins = Pin::likeliest(&world.roster, &world.roster.member(id(node)).key);
+        for pin in &pins[..4] {
+            let contact = world.contact(world.roster.find(&pin.key).expect("a member").0 as usize);
+            world.attack(node, |endpoint, now| assert!(endpoint.dial(now, &contact, 0)));
+        }
+        world.run(ms(2000));
+        let slots = (0..60).filter(|&other| world.nodes[other].joined.contains(&node)).count();
+        assert!(slots >= 2, "node {node} has {slots}");
     }
 }
