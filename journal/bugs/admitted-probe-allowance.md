@@ -8,7 +8,7 @@
 
 **Fix.** Pins that show their pass have an allowance of their own, and so have hosts that the roster lists for the key that they name.
 
-**Test.** `no_flood_of_probes_keeps_a_pin_from_its_echo` and `a_flood_of_probes_from_an_unlisted_host_keeps_no_member_from_its_echo` in `crates/rhizome-overlay/tests/overlay/strangers.rs`. Real processes: `audit/links.py pins`, PINS_RUNS.
+**Test.** `no_flood_of_probes_keeps_a_pin_from_its_echo` and `a_flood_of_probes_from_an_unlisted_host_keeps_no_member_from_its_echo` in `crates/rhizome-overlay/tests/overlay/strangers.rs`. Real processes: `audit/links.py pins`, 4 of 4, with the first link within 0.4 s of each of 20 restarts. Before, one of five took 5.4 s.
 
 **Cost.** A forged source can have about 15 Mbit/s reflected, where it was 13 (calculated).
 

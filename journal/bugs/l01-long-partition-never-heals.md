@@ -8,6 +8,6 @@
 
 **Fix.** A node also probes, for ever, the absent members whose lot would win one of its random slots. Both ends compute the lot from the roster, so nothing has to be remembered. Probing every such member, absent or not, was tried first: it kept a healthy graph churning.
 
-**Test.** `a_partition_of_over_ten_minutes_heals_although_both_sides_get_blocks` and `two_halves_that_have_never_met_join_although_both_get_blocks` in `crates/rhizome-overlay/tests/overlay/healing.rs`. Real processes: `audit/links.py partition`, PARTITION_RUNS.
+**Test.** `a_partition_of_over_ten_minutes_heals_although_both_sides_get_blocks` and `two_halves_that_have_never_met_join_although_both_get_blocks` in `crates/rhizome-overlay/tests/overlay/healing.rs`. Real processes: `audit/links.py partition`, 4 of 4.
 
 **Cost.** A member that is down gets up to four probes in 600 ms from each of the few members at which its lot wins. Not measured.

@@ -23,6 +23,15 @@ pub fn link_key(secret: &[u8; 32]) -> [u8; 32] {
     curve.pubkey().try_into().expect("X25519 keys have 32 bytes")
 }
 
+/// The X25519 secret of two keys, unless `theirs` is of low order and so makes it public.
+pub(crate) fn shared_secret(secret: &[u8; 32], theirs: &Key) -> Option<Zeroizing<[u8; 32]>> {
+    let mut curve = DefaultResolver.resolve_dh(&DHChoice::Curve25519)?;
+    let mut shared = Zeroizing::new([0; 32]);
+    curve.set(secret);
+    curve.dh(theirs, &mut *shared).ok()?;
+    (*shared != [0; 32]).then_some(shared)
+}
+
 /// What a finished handshake leaves with one end.
 pub(crate) struct Session {
     pub send: [u8; 32],
@@ -85,10 +94,7 @@ impl Noise {
 
     /// The secret behind the passes of this node and `peer`.
     pub fn pass_secret(&self, peer: &Key) -> Option<Zeroizing<[u8; 32]>> {
-        let mut curve = DefaultResolver.resolve_dh(&DHChoice::Curve25519)?;
-        let mut shared = Zeroizing::new([0; 32]);
-        curve.set(&*self.secret);
-        curve.dh(peer, &mut *shared).ok()?;
+        let shared = shared_secret(&self.secret, peer)?;
         let mut hasher = blake3::Hasher::new_derive_key("rhizome link 1 pass");
         Some(Zeroizing::new(hasher.update(&*shared).update(&self.prologue).finalize().into()))
     }

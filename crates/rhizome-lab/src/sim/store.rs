@@ -7,9 +7,7 @@ use bytes::Bytes;
 use rand::{Rng, RngExt};
 use rhizome_mesh::{Block, BlockName, CutOff, PublicKey, Rates, Recovered, SignedHeader};
 use rhizome_node::Entry;
-use rhizome_node::sans_io::{
-    self as node, Found, Header, Ledger, Note, RECORDS_KEPT, Request, Write,
-};
+use rhizome_node::sans_io::{self as node, Found, Header, Ledger, Note, Request, Write};
 
 use super::LabBackend;
 use super::world::World;
@@ -55,7 +53,7 @@ impl Store {
     pub fn new(node: NodeId) -> Self {
         Self {
             node,
-            ledger: Ledger::replay(Vec::new(), RECORDS_KEPT, [0; 32]).0,
+            ledger: Ledger::default(),
             blocks: BTreeMap::new(),
             signed: BTreeMap::new(),
             log: Vec::new(),
@@ -215,15 +213,11 @@ impl Store {
     /// pruned height. This one delivers it, so that the checker finds out a mesh that offers one.
     fn deliver(&mut self, block: Arc<Block>) -> bool {
         let header = Header::from(&block.header);
-        if self.ledger.rival(header.name()).is_some() {
-            self.deliver_rival(block);
-            return true;
-        }
         let Ok(is_new) = self.ledger.check_delivery(&header) else { return false };
         self.signed.remove(&header.height);
         self.blocks.insert(header.name(), (block, Health::Sound));
         if is_new {
-            self.append(node::Fact::Delivered(header));
+            self.append(self.ledger.delivery(header));
         }
         true
     }

@@ -10,8 +10,10 @@ use rhizome_transport::{Holdings, Host, Mesh, Publish};
 use tokio::sync::watch;
 use tracing::warn;
 
-use super::{Driver, Read, Shared};
-use crate::chain::{Confirmation, Receipts, check_signing};
+use super::checks::Checks;
+use super::own_copies::OwnCopies;
+use super::{Driver, Shared};
+use crate::chain::{Chain, Confirmation};
 use crate::sans_io::{Priority, Request, Requests};
 use crate::store::Store;
 use crate::{BlockError, NotReady, PublishError};
@@ -21,38 +23,46 @@ pub type Verdict = watch::Receiver<Option<Confirmation>>;
 
 pub struct NodeHost {
     pub shared: Arc<Shared>,
+    pub own_copies: OwnCopies,
+    checks: Checks,
     requests: Requests,
-    receipts: Receipts,
-    /// The callers who wait for copies, of as many heights as `receipts` waits for.
+    chain: Chain,
+    /// The callers who wait for copies, of as many heights as `chain` waits for.
     confirming: BTreeMap<Height, watch::Sender<Option<Confirmation>>>,
 }
 
 impl NodeHost {
-    pub fn new(shared: Arc<Shared>) -> Self {
-        let (requests, receipts, confirming) = Default::default();
-        Self { shared, requests, receipts, confirming }
+    pub fn new(shared: Arc<Shared>, chain: Chain) -> Self {
+        let (own_copies, checks, requests, confirming) = Default::default();
+        Self { shared, own_copies, checks, requests, chain, confirming }
     }
 
     pub fn store(&self) -> &Store {
         &self.shared.store
     }
 
-    /// Starts to wait until other nodes have stored the block at a height.
-    pub fn confirm(driver: &mut Driver, height: Height) -> Verdict {
-        driver.host.receipts.confirm(driver.now(), &mut driver.mesh, height);
-        driver.host.confirming.entry(height).or_default().subscribe()
+    /// See [`Chain::confirm`].
+    pub fn confirm(driver: &mut Driver, name: BlockName, is_new: bool) -> Verdict {
+        driver.host.chain.confirm(driver.now(), &mut driver.mesh, name, is_new);
+        driver.host.confirming.entry(name.height).or_default().subscribe()
+    }
+
+    /// See [`Chain::vouch`].
+    pub fn vouch(driver: &mut Driver, highest: Height) {
+        warn!(highest = highest.0, "taking the operator's word for what this node has signed");
+        driver.host.chain.vouch(&mut driver.mesh, highest);
     }
 
     /// The disk has synced a block, or has refused it.
     pub fn handle_stored(driver: &mut Driver, height: Height, stored: bool) {
         driver.handle_stored(height, stored);
-        driver.host.receipts.handle_stored(driver.now(), &mut driver.mesh, height);
+        driver.host.chain.handle_stored(driver.now(), &mut driver.mesh, height);
     }
 
     /// The disk has read a block, or has found it missing or damaged.
     pub fn handle_loaded(driver: &mut Driver, name: BlockName, block: Option<Block>) {
         if block.is_none() {
-            driver.host.receipts.handle_damaged(&driver.mesh, name);
+            driver.host.chain.handle_damaged(driver.now(), &driver.mesh, name);
         }
         driver.mesh.handle_loaded(driver.now(), name, block);
     }
@@ -84,12 +94,12 @@ impl NodeHost {
         match request {
             Request::Write(Priority::Live, write) => shared.live.push(shared, write),
             Request::Write(Priority::CatchUp, write) => shared.catch_up.push(shared, write),
-            Request::Load { name } => shared.reads.push(Read::ForMesh { name }),
+            Request::Load { name } => shared.reader.load(name),
         }
     }
 
     fn answer_callers(&mut self) {
-        while let Some(ended) = self.receipts.poll_confirmation() {
+        while let Some(ended) = self.chain.poll_confirmation() {
             let Confirmation { height, copies, needed, .. } = ended;
             if !ended.is_safe() {
                 warn!(
@@ -106,8 +116,8 @@ impl NodeHost {
 
 impl Host for NodeHost {
     fn handle_event(&mut self, now: Time, mesh: &mut Mesh, event: Event) {
-        if let Event::Message { from, bytes } = event {
-            self.receipts.handle_message(now, mesh, from, &bytes);
+        if let Event::Message(message) = event {
+            self.chain.handle_message(now, mesh, &*self.shared, &message);
             self.answer_callers();
         } else if let Some(request) = self.requests.for_event(event, Bytes::len) {
             self.submit(request);
@@ -115,9 +125,9 @@ impl Host for NodeHost {
     }
 
     fn holdings(&self) -> Holdings {
-        let Shared { store, reads, live, catch_up, .. } = &*self.shared;
+        let Shared { store, reader, live, catch_up, .. } = &*self.shared;
         // Each of these takes a lock of its own, so none is called while the ledger's is held.
-        let (damaged, reads_waiting) = (store.damaged(), reads.len());
+        let (damaged, reads_waiting) = (store.damaged(), reader.waiting());
         let (live_bytes_waiting, catch_up_bytes_waiting) =
             (live.waiting_bytes(), catch_up.waiting_bytes());
         let ledger = store.ledger();
@@ -139,7 +149,7 @@ impl Host for NodeHost {
         mesh: &Mesh,
         call: &Publish,
     ) -> Result<(), PublishError> {
-        check_signing(now, mesh, call.height, call.may_leap)
+        self.chain.check_signing(now, mesh, call.height, call.may_leap)
     }
 
     fn handle_accepted(&mut self, height: Height, bytes: Bytes) {
@@ -148,23 +158,27 @@ impl Host for NodeHost {
     }
 
     fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh) {
-        self.receipts.handle_timeout(now, mesh);
+        self.checks.handle_timeout(now, mesh, &self.shared);
+        self.own_copies.handle_timeout(now, &self.shared);
+        self.chain.handle_timeout(now, mesh);
         self.answer_callers();
     }
 
     fn poll_timeout(&self) -> Time {
-        self.receipts.poll_timeout()
+        self.chain.poll_timeout()
     }
 
     fn readiness(&self) -> Result<(), NotReady> {
-        self.shared.trouble().map_or(Ok(()), |error| Err(NotReady::Disk(error)))
+        self.shared
+            .trouble()
+            .map_or_else(|| self.chain.readiness(), |error| Err(NotReady::Disk(error)))
     }
 }
 
 /// The transport has stopped, so the threads that serve it should.
 impl Drop for NodeHost {
     fn drop(&mut self) {
-        self.shared.reads.close(|_| false);
+        self.shared.reader.close();
         self.shared.live.close();
         self.shared.catch_up.close();
         self.shared.notes.close();

@@ -19,6 +19,9 @@ pub struct Args {
     /// The block's height [default: the one after the newest that the node knows of].
     #[arg(long)]
     height: Option<u64>,
+    // This lets a producer sign a height more than 2^20 above the last known one. It is off because a time or a hash
+    // that is passed as a height would end that producer for good. Give it for a leap that is meant, as at the start of
+    // an epoch. There is no gain to measure. See "Absurd heights" in journal/window.md.
     /// Sign even if the height is more than 2^20 above the last known one. No lower height can
     /// ever be signed afterwards.
     #[arg(long, requires = "height")]
@@ -41,13 +44,18 @@ pub fn run(Args { file, height, leap, client }: Args) -> anyhow::Result<ExitCode
     let answer = client.send(Method::PUT, &format!("/v1/blocks/{height}?leap={leap}"), &bytes);
     let answer = answer.map_err(|error| match error.downcast_ref::<Refusal>() {
         // Without the height, a second try would publish the same bytes as another block.
-        Some(refusal) if refusal.error == "unconfirmed" => error.context(format!(
-            "block {height} is not confirmed; to try again, give `--height {height}`"
-        )),
+        Some(refusal) if ["unconfirmed", "slow_disk", "stopped"].contains(&&*refusal.error) => {
+            error.context(format!(
+                "block {height} is not confirmed; to try again, give `--height {height}`"
+            ))
+        }
         Some(refusal) if refusal.error == "leap" => {
             error.context(format!("if you do mean height {height}, give `--leap`"))
         }
-        _ => error,
+        Some(_) => error,
+        None => error.context(format!(
+            "no answer came for block {height}; to try again, give `--height {height}`"
+        )),
     });
     writeln!(stdout(), "{}", answer?.read_to_string()?)?;
     Ok(ExitCode::SUCCESS)

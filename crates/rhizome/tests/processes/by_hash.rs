@@ -18,10 +18,11 @@ fn a_node_that_delivered_one_block_of_a_height_gets_the_other_by_its_hash_and_on
     let [producer, victim, other] = &mut network.nodes[..] else { unreachable!() };
     let blocks = [1, 2].map(|seed| noise(seed, 300_000));
     let hashes = blocks.each_ref().map(|block| BlockHash::of(block));
-    // With an empty disk and nobody to remind it, the producer signs the height again.
+    // With an empty disk and its operator's false word, the producer signs the height again.
     for (node, block) in [&mut *victim, &mut *other].into_iter().zip(&blocks) {
         node.start();
         producer.start();
+        producer.do_without_witnesses();
         assert_eq!(producer.publish(1, block).status, 201);
         node.await_bytes(1, block);
         producer.kill();
@@ -58,7 +59,6 @@ fn a_node_that_delivered_one_block_of_a_height_gets_the_other_by_its_hash_and_on
 }
 
 #[test]
-#[should_panic(expected = "left: 503\n right: 200")]
 fn requests_for_hashes_that_nobody_has_do_not_hold_up_a_delivered_block() {
     let (network, bytes) = (Network::ready(2), noise(1, 8 << 20));
     let [producer, relay] = &network.nodes[..] else { unreachable!() };
