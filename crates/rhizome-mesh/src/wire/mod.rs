@@ -179,7 +179,7 @@ impl<'a> Frame<'a> {
             HEADER_REQUEST if rest.len() <= MAX_ASKED * 8 => Frame::HeaderRequest(
                 std::iter::from_fn(|| rest.try_get_u64().ok().map(Height)).collect(),
             ),
-            FINGERPRINTS if rest.len() <= MAX_ASKED * 16 && rest.len() % 16 == 0 => {
+            FINGERPRINTS if rest.len() <= MAX_ASKED * 16 && rest.len().is_multiple_of(16) => {
                 let next = || Some((Height(rest.try_get_u64().ok()?), take(rest).ok()?));
                 Frame::Fingerprints(std::iter::from_fn(next).collect())
             }
