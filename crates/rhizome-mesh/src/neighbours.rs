@@ -254,6 +254,8 @@ impl Neighbours {
             Frame::Offer { .. } | Frame::Generators(..) => rations.offers.take(now),
             // The module `messages` rations these.
             Frame::Message(_) | Frame::Forward(_) => true,
+            // The module `bulletins` rations the checks and the answers.
+            Frame::Bulletins(_) | Frame::BulletinRequest(_) => true,
             // The verifier rations what these cost. A dropped piece could be a bad one that goes unseen.
             Frame::Piece(..) | Frame::Manifest { .. } => true,
             // These cost little more than their decryption, and what they start has its own ration.
