@@ -5,6 +5,8 @@ import sys
 from pathlib import Path
 
 import check
+import further
+import strict
 from history import History, load
 
 
@@ -171,13 +173,61 @@ def about_erasers(h):
     ]
 
 
+def about_story(h):
+    """The lies for each of the further checks that the programme has, and one for each of its stated outcomes."""
+    newest = lambda kind, field: max(record[field] for record in h.of[kind])
+    lies = {
+        further.told: lambda: [("the story broke off", change("told", {}, drop))],
+        strict.cases: lambda: [(name[:34], change("case", {"name": name}, to(got="a lie")), "a lie")
+                               for name in list(dict.fromkeys(case["name"] for case in h.of["case"]))[-25:]],
+        further.links_follow: lambda: [
+            ("a link follows after 2.1 s", change("moved", {}, to(took={"1": 2.1}))),
+            ("a link never follows", change("moved", {}, to(took={"1": None}))),
+            ("a mover without links", change("moved", {}, to(took={})))],
+        further.ceilings: lambda: [
+            (f"{name} is 10 % over", change("carried", {}, lambda r, name=name, mbit=mbit: [
+                {**r, "bytes": {**r["bytes"], name: (r["t"] - h.zero) * 1.1 * mbit / 8e-6}}], False), name)
+            for name, mbit in h.of["ceilings"][0]["mbit"].items()],
+        further.positions: lambda: [
+            ("the position goes back", change("position", {"node": 7}, plus("position", -2)), "went back"),
+            ("a clock is not read", change("position", {"node": 5}, to(position=0), False), "its clock"),
+            ("the position runs ahead", change("position", {"node": 5}, plus("position", 2)), "its clock")],
+        further.horizon: lambda: [
+            ("a block comes a slot too early", change("event", {"event": "delivered", "node": 5}, lambda r: [
+                {**r, "height": further.clock_position(h, 5, r["t"]) + 28}])),
+            ("nobody ran ahead", change("put", {"why": "hostile"}, drop, False))],
+        further.kept: lambda: [("one block too many", change("kept", {}, to(files=newest("kept", "most") + 1)))],
+        further.replies: lambda: [
+            ("two replies", change("replies", {}, to(sizes=[(130, [33, 33])])), "got replies"),
+            ("a larger reply", change("replies", {}, to(sizes=[(56, [57])])), "got replies"),
+            ("no datagram was well made", change("replies", {}, to(sizes=[(56, [])]), False)),
+            ("16 Mbit/s of replies", change("flood", {}, lambda r: [{**r, "replied": 2e6 * r["seconds"]}]))],
+        further.secrets: lambda: [
+            ("a block in the clear", change("searched", {"place": "the wire"}, to(found=["a block's bytes"]))),
+            ("a search that finds nothing", change("searched", {"control": True}, to(found=[])))],
+        further.attackers_met: lambda: [("nobody met an attacker", change("peers", {}, to(neighbours=[], cut_off={}), False))],
+        further.cancelled: lambda: [("the block goes on", change("cancelled", {}, to(bytes=600_000)))],
+        further.gaps_once: lambda: [("a gap twice", change("event", {"event": "delivered", "node": 1}, lambda r: [
+            r, *[{**r, "event": "gap", "from": r["height"] + 1, "to": r["height"] + 1}] * 2]))],
+        further.fetches: lambda: [
+            ("a block in reach is not found", change("fetched", {}, to(got="NotFound", took=5))),
+            ("other bytes", change("fetched", {}, to(got="0"))),
+            ("given up at once", change("fetched", {"got": "NotFound"}, to(took=1)))],
+        further.messages: lambda: [
+            ("a message twice", change("messages", {}, lambda r: [{**r, "got": r["got"] + r["got"][:1]}]), "twice"),
+            ("one in a hundred is lost", change("messages", {"quota": 1000}, lambda r: [{**r, "got": r["got"][50:]}]), "lost"),
+            ("the quota is not kept", change("messages", {"quota": 1000}, to(quota=100)), "quota")],
+    }
+    return [(judged, *lie) for judged in check.CHECKS[h.programme] if judged in lies for lie in lies[judged]()]
+
+
 LIES = {"faults": about_faults, "producers": about_producers, "erasers": about_erasers, "lines": about_lines, "upgrade": about_upgrade}
 
 
 def main():
     records = load(Path(sys.argv[1]))
     history, missed = History(records), 0
-    for judged, name, lie, *words in LIES[history.programme](history):
+    for judged, name, lie, *words in LIES.get(history.programme, about_story)(history):
         new = set(check.judge(judged, History(lie(records)))[0]) - set(check.judge(judged, history)[0])
         new = {breach for breach in new if all(word in breach for word in words)}
         missed += not new

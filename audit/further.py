@@ -1,0 +1,169 @@
+"""Checks of what the documents promise besides delivery. Each is like those of check.py."""
+
+import math
+from collections import Counter, defaultdict
+
+HORIZON = 16
+
+
+def told(h):
+    """A story that ended early has not put its questions."""
+    if not h.of["told"]:
+        yield "the story did not reach its end"
+    return f"{len(h.of['phase'])} phases"
+
+
+def links_follow(h):
+    """ "About a second" is read as two."""
+    for move in h.of["moved"]:
+        if late := {node: took and round(took, 1) for node, took in move["took"].items() if took is None or took > 2}:
+            yield f"{h.when(move)} had moved, and of {len(move['took'])} links these did not follow within 2 s: {late}"
+        if not move["took"]:
+            yield f"{h.when(move)} had no links"
+    return "; ".join(f"node {move['node']}: {len(move['took'])} links in {max((took or math.inf for took in move['took'].values()), default=0):.2f} s"
+                     for move in h.of["moved"])
+
+
+def ceilings(h):
+    """IP bytes in any span of a second, with 5 % of grace."""
+    samples, peaks = h.of["carried"], []
+    for name, mbit in h.of["ceilings"][0]["mbit"].items():
+        worst = defaultdict(float)
+        for i, first in enumerate(samples):
+            if last := next((sample for sample in samples[i:] if sample["t"] >= first["began"] + 1), None):
+                phase = h.phase_at(last["t"]) if last["t"] > h.of["phase"][0]["t"] else "start"
+                worst[phase] = max(worst[phase], (last["bytes"][name] - first["bytes"][name]) * 8e-6 / (last["t"] - first["began"]))
+        for phase, rate in worst.items():
+            if rate > 1.05 * mbit:
+                yield f"[{phase}] {name} carried {rate:.0f} Mbit/s for a second, with a ceiling of {mbit}"
+        peaks.append(f"{name}: {max(worst.values()):.0f} of {mbit}")
+    return ", ".join(peaks)
+
+
+def clock_position(h, node, t):
+    """The highest position that a node's clock has shown since it started."""
+    clock, start = h.of["clock"][0], h.starts(node, t)[-1]["t"]
+    skews = [skew for skew in h.of["skew"] if skew["node"] == node and skew["t"] <= t]
+    ends = [skew["t"] for skew in skews[1:]] + [t]
+    return max(0, *(math.floor((end + skew["seconds"] - clock["genesis"]) / clock["slot"]) for skew, end in zip(skews, ends) if end >= start))
+
+
+def highest_position(h, node, t):
+    """A node that has restarted may go by its neighbours' clocks until its own has caught up."""
+    return max(clock_position(h, other, t) for other in (h.honest if len(h.starts(node, t)) > 1 else [node]))
+
+
+def positions(h):
+    """The position is the clock's, a second late at most, and does not go back with it."""
+    last = {}
+    for said in h.of["position"]:
+        node, position = said["node"], said["position"]
+        process = node, len(h.starts(node, said["t"]))
+        if position < last.get(process, 0):
+            yield f"{h.when(said)} went back from {last[process]} to {position}"
+        last[process] = position
+        if h.is_running(node, said["began"] - 1, said["t"]) \
+                and not clock_position(h, node, said["began"] - 1) <= position <= highest_position(h, node, said["t"]):
+            yield f"{h.when(said)} said {position}, and its clock {clock_position(h, node, said['t'])}"
+    return f"{len(h.of['position'])} answers"
+
+
+def horizon(h):
+    """Nothing is delivered beyond the horizon, which a clock widens by a slot and 5 s."""
+    reach = HORIZON + 1 + math.ceil(5 / h.of["clock"][0]["slot"])
+    ahead = [(event["height"] - highest_position(h, event["node"], event["t"]), event) for event in h.of["event"] if event["event"] == "delivered"]
+    for lead, event in ahead:
+        if lead > reach:
+            yield f"{h.when(event)} delivered {event['height']}, which was {lead} beyond its position"
+    early = sum(put["why"] == "hostile" and put["status"] == 201 for put in h.of["put"])
+    if not early:
+        yield "no block was signed early"
+    return f"{early} blocks were signed early; deliveries were at most {max(lead for lead, _ in ahead)} ahead, of {reach}"
+
+
+def kept(h):
+    worst = {}
+    for count in h.of["kept"]:
+        if count["files"] > worst.get(count["node"], {"files": 0})["files"]:
+            worst[count["node"]] = count
+    for count in worst.values():
+        if count["files"] > count["most"]:
+            yield f"{h.when(count)} had {count['files']} blocks on its disk"
+    return f"at most {max(count['files'] for count in worst.values())} blocks on a disk"
+
+
+def replies(h):
+    """ "About 13 Mbit/s" is read as 15."""
+    lines = []
+    for batch in h.of["replies"]:
+        for size, sizes in batch["sizes"]:
+            if len(sizes) > 1 or sum(sizes) > size:
+                yield f"{batch['name']}: {size} bytes got replies of {sizes}"
+        lines.append(f"{batch['name']}: {sum(bool(sizes) for _, sizes in batch['sizes'])} of {len(batch['sizes'])} answered")
+    if not any(sizes for batch in h.of["replies"] for _, sizes in batch["sizes"]):
+        yield "nothing was answered, so no datagram was well made"
+    for flood in h.of["flood"]:
+        sent, replied = (flood[field] * 8e-6 / flood["seconds"] for field in ("sent", "replied"))
+        lines.append(f"{flood['name']}: {replied:.1f} Mbit/s for {sent:.0f}")
+        if replied > min(15, sent):
+            yield lines[-1]
+    return "; ".join(lines)
+
+
+def secrets(h):
+    """The API has no TLS, so the search must find blocks in its traffic."""
+    for search in h.of["searched"]:
+        if bool(search["found"]) != search["control"]:
+            yield f"{search['place']} shows {search['found']}"
+    return f"{len(h.of['searched'])} places, {sum(search['size'] for search in h.of['searched']) >> 20} MiB"
+
+
+def attackers_met(h):
+    """Shows that the attackers had links while they attacked. It asks for one in each round, since nodes may shun them."""
+    met, rounds = [], [pair for pair in zip(h.of["phase"][1:], h.of["phase"][2:])]
+    for phase, following in rounds:
+        listed = {peer for node in h.honest for some in h.neighbours(node, phase["t"] + 4, following["t"] - 1) for peer in some}
+        listed |= {h.keys.index(key) for peers in h.of["peers"] if phase["t"] < peers["t"] < following["t"] for key in peers["cut_off"]}
+        met += [kind for node, kind in zip(h.hostile, phase["name"].split()) if node in listed]
+        if not listed & set(h.hostile):
+            yield f"no honest node had a link to {phase['name']}"
+    return f"{len(met)} of {len(rounds) * len(h.hostile)} kinds had a link to an honest node"
+
+
+def cancelled(h):
+    """From a second after the cancel, the node's line is idle: under a tenth of the 20 Mbit/s that the block would take."""
+    for cancel in h.of["cancelled"]:
+        if cancel["bytes"] * 8e-6 / cancel["seconds"] > 2:
+            yield f"{h.when(cancel)} had cancelled {cancel['height']}, and its line carried {cancel['bytes']} bytes"
+    return f"bytes in 2 s: {[cancel['bytes'] for cancel in h.of['cancelled']]}"
+
+
+def gaps_once(h):
+    """The part of `watermark` that holds across releases whose retention differs."""
+    for disk, events in h.streamed.items():
+        counts = Counter(height for event in events if event["event"] == "gap" for height in h.heights_of(event))
+        if twice := [height for height, count in counts.items() if count > 1 or height in h.delivered[disk]]:
+            yield f"disk {disk} has a second gap, or a delivery too, for {len(twice)} heights from {min(twice)}"
+    return f"{sum(event['event'] == 'gap' for event in h.of['event'])} gap events"
+
+
+def fetches(h):
+    for fetch in h.of["fetched"]:
+        if fetch["got"] != fetch["expected"] or not (4.5 < fetch["took"] < 6 if fetch["got"] == "NotFound" else fetch["took"] < 3):
+            yield f"{fetch['name']}: {fetch['got'][:8]} after {fetch['took']:.1f} s"
+    return f"seconds: {[round(fetch['took'], 1) for fetch in h.of['fetched']]}"
+
+
+def messages(h):
+    """ "About 999 in 1,000" is read as 995. A second's quota may come at once."""
+    lines = []
+    for batch in h.of["messages"]:
+        got, taken = batch["got"], set(batch["taken"])
+        lines.append(f"{len(got)} of {len(taken)} in bursts of {batch['sending'][1]} at {batch['loss']:.0%} loss")
+        if len(got) > len(set(got)) or set(got) - taken:
+            yield f"{lines[-1]}: some came twice, or were never sent"
+        if len(got) > batch["quota"] * (batch["seconds"] + 1.1):
+            yield f"{lines[-1]}: over the quota"
+        if not taken or len(taken - set(got)) > max(2, 0.005 * len(taken)):
+            yield f"{lines[-1]}: too many were lost"
+    return "; ".join(lines)
