@@ -14,7 +14,7 @@ from client import events, spawn
 from operating import Operated
 from programme import MIB
 from story import PRODUCER
-from testbed import CAP_FIELDS, CAPS, DELAY, OFFERED
+from testbed import DELAY
 
 
 class Marathon(Operated):
@@ -74,7 +74,7 @@ class Chores(Operated):
     """Blocks are cancelled in flight, a late one is explained, and a producer reaches too few members."""
 
     nodes, honest, first_loss, FOLLOWERS = 8, range(8), 0.1, (6, 7)
-    unprompted = [3]  # It cancels a block, and may then deny it.
+    unprompted = [3, 4, 5]  # Each cancels a block, and may then deny it.
 
     def __init__(self, bed, journal):
         super().__init__(bed, journal)
@@ -83,23 +83,28 @@ class Chores(Operated):
             for member in PRODUCER, 1:
                 self.pin(follower, member)
 
-    def carried(self, node):
-        return sum(self.bed.caps[CAPS.index(f"{way} {node}") * CAP_FIELDS + OFFERED] for way in ("uplink", "downlink"))
+    def count(self, metric, node):
+        lines = [line.split() for line in self.clients[node].ask("GET", "/metrics")[1].decode().splitlines()]
+        return sum(float(line[1]) for line in lines if line[0] == f"rhizome_{metric}_total")
 
-    def cancel(self, node, asker):
-        """At 20 Mbit/s the block takes four seconds, and it is cancelled in the first."""
+    def cancel(self, node, asker, loss):
+        """At 20 Mbit/s the block takes four seconds, and it is cancelled in the first. The wire cannot tell pieces from padding,
+        so they are counted by the node's word."""
         self.phase(f"node {node} cancels")
         self.bed.throttle(20, [node])
+        self.bed.loss(loss)
         height, block = self.next_block(8 * MIB)
         put = spawn(lambda: self.clients[PRODUCER].put(height, block, why="publish", timed=False))
         time.sleep(0.9)
         self.expect("cancel", [204], self.call(node, "POST", f"/v1/blocks/{height}/cancel", json.dumps({"hash": self.hashes[height]})))
         time.sleep(1)
-        before = self.carried(node)
+        moved = lambda: sum(self.count(metric, node) for metric in ("dropped_pieces", "pieces_relayed", "pieces_produced"))
+        before = moved()
         time.sleep(2)
-        self.journal.note("cancelled", node=node, height=height, seconds=2, bytes=self.carried(node) - before)
+        self.journal.note("cancelled", node=node, height=height, loss=loss, pieces=moved() - before)
         self.bed.throttle(300, [node])
-        time.sleep(6)
+        self.bed.loss(self.first_loss)
+        time.sleep(3)
         self.clients[asker].get(height, self.hashes[height])
         put.join()
 
@@ -130,7 +135,8 @@ class Chores(Operated):
             watch = subprocess.run([bed.binary, "watch", "--count", "1", *api(3)], stdout=full, stderr=subprocess.DEVNULL, timeout=20)
         self.expect("`watch` fails if it cannot write", True, watch.returncode != 0)
 
-        self.cancel(3, asker=3)
+        for node in self.unprompted:
+            self.cancel(node, asker=node, loss=0.3)
         self.put_among("only followers are in reach", self.FOLLOWERS)
         self.put_among("one member and the followers are in reach", [2, *self.FOLLOWERS])
         self.kill([PRODUCER])
@@ -142,7 +148,7 @@ class Chores(Operated):
         self.cut()
         time.sleep(5)
         self.put_among("five copies are wanted, and one member is in reach", [2])
-        self.cancel(PRODUCER, asker=4)
+        self.cancel(PRODUCER, asker=4, loss=0.1)
 
 
 class Terms(Operated):
@@ -245,6 +251,8 @@ class Migration(Operated):
         cut_offs, last = self.cut_offs(), self.newest.value
         if self.command("peer", "--help") == 0:  # Release 0.1.0 has no polluter to play.
             self.expect("the old release has cut the polluter off", True, any(cut_offs))
+        held = [[height for height in range(last - 63, last + 1) if self.call(node, "GET", f"/v1/blocks/{height}") == [200]] for node in self.honest]
+        self.expect("the old release has left most nodes with 64 blocks", True, sum(len(some) == 64 for some in held) > len(held) / 2)
         self.phase("the new release")
         for node in self.honest:
             bed.kill(node, signal.SIGTERM if node % 2 else signal.SIGKILL)
@@ -260,8 +268,8 @@ class Migration(Operated):
         self.expect("cut-offs are kept", cut_offs, self.cut_offs())
         self.expect("an old height is not signed again", 409, self.put_until_answered(PRODUCER, last, b"a rival", why="rival"))
         for node in self.honest:
-            statuses = {self.clients[node].get(height, why="migrated") for height in range(last - 63, last + 1)}
-            self.expect(f"the old blocks at {node}", [410 if loses_blocks else 200], sorted(statuses))
+            statuses = {self.clients[node].get(height, why="migrated") for height in held[node]}
+            self.expect(f"the old blocks at {node}", [410 if loses_blocks else 200] * bool(held[node]), sorted(statuses))
         self.fill(3, 8 * MIB)
         self.kill([3])
         self.start([3], "empty")

@@ -131,11 +131,11 @@ def attackers_met(h):
 
 
 def cancelled(h):
-    """From a second after the cancel, the node's line is idle: under a tenth of the 20 Mbit/s that the block would take."""
+    """From a second after the cancel, which is several round trips, no more pieces come or go than a queue may still hold."""
     for cancel in h.of["cancelled"]:
-        if cancel["bytes"] * 8e-6 / cancel["seconds"] > 2:
-            yield f"{h.when(cancel)} had cancelled {cancel['height']}, and its line carried {cancel['bytes']} bytes"
-    return f"bytes in 2 s: {[cancel['bytes'] for cancel in h.of['cancelled']]}"
+        if cancel["pieces"] > 50:
+            yield f"{h.when(cancel)} had cancelled {cancel['height']}, and {cancel['pieces']:.0f} pieces still came or went"
+    return f"pieces from 1 to 3 s after: {[round(cancel['pieces']) for cancel in h.of['cancelled']]}"
 
 
 def gaps_once(h):

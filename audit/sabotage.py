@@ -206,7 +206,7 @@ def about_story(h):
             ("a block in the clear", change("searched", {"place": "the wire"}, to(found=["a block's bytes"]))),
             ("a search that finds nothing", change("searched", {"control": True}, to(found=[])))],
         further.attackers_met: lambda: [("nobody met an attacker", change("peers", {}, to(neighbours=[], cut_off={}), False))],
-        further.cancelled: lambda: [("the block goes on", change("cancelled", {}, to(bytes=600_000)))],
+        further.cancelled: lambda: [("the block goes on", change("cancelled", {}, to(pieces=51)))],
         further.gaps_once: lambda: [("a gap twice", change("event", {"event": "delivered", "node": 1}, lambda r: [
             r, *[{**r, "event": "gap", "from": r["height"] + 1, "to": r["height"] + 1}] * 2]))],
         further.fetches: lambda: [
