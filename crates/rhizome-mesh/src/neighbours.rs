@@ -141,7 +141,7 @@ impl Neighbours {
         self.iter().filter(|(_, neighbour)| neighbour.is_source())
     }
 
-    /// Whether a neighbour's frame is read at all. A member's follower can only ask for things.
+    /// Whether a neighbour's frame is always read. A member's follower can only ask for things.
     pub fn heeds(&self, slot: Slot, frame: &Frame<'_>) -> bool {
         self.get(slot).is_some_and(Neighbour::is_source)
             || matches!(
@@ -149,6 +149,7 @@ impl Neighbours {
                 Frame::Feedback(_)
                     | Frame::Adverts(_)
                     | Frame::HeaderRequest(_)
+                    | Frame::BulletinRequest(_)
                     | Frame::Query(_)
                     | Frame::GeneratorsRequest(_)
             )
@@ -253,6 +254,8 @@ impl Neighbours {
             Frame::Offer { .. } | Frame::Generators(..) => rations.offers.take(now),
             // The module `messages` rations these.
             Frame::Message(_) | Frame::Forward(_) => true,
+            // The module `bulletins` rations the checks and the answers.
+            Frame::Bulletins(_) | Frame::BulletinRequest(_) => true,
             // The verifier rations what these cost. A dropped piece could be a bad one that goes unseen.
             Frame::Piece(..) | Frame::Manifest { .. } => true,
             // These cost little more than their decryption, and what they start has its own ration.

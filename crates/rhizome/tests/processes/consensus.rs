@@ -3,7 +3,7 @@
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use rhizome_node::BlockHash;
+use rhizome_node::{BlockHash, Positions};
 use serde_json::{Value, json};
 
 use crate::commands::text;
@@ -71,7 +71,10 @@ fn a_cancelled_block_stops_coming() {
 
 #[test]
 fn producers_that_must_trust_each_other_and_an_absurd_position_draw_warnings() {
-    let network = Network::laid_out(3, |layout| layout.nodes[1].producer = true).start();
+    let network = Network::laid_out(3, |layout| {
+        (layout.nodes[1].producer, layout.positions) = (true, Some(Positions::Trusted));
+    });
+    let network = network.start();
     let relay = &network.nodes[2];
     let check = rhizome(["config", "check", "--config"]).arg(&relay.files.config).output().unwrap();
     for said in [String::from_utf8(check.stderr).unwrap(), relay.log()] {
@@ -84,6 +87,20 @@ fn producers_that_must_trust_each_other_and_an_absurd_position_draw_warnings() {
     assert!(status(relay).contains("\nposition 1\n") && !status(relay).contains("no position"));
     send(relay, "PUT", "/v1/position", json!({ "height": u64::MAX }));
     assert!(status(relay).contains("far above the newest block"), "{}", status(relay));
+}
+
+#[test]
+fn a_missing_position_and_blocks_that_no_position_has_named_draw_warnings() {
+    let network = Network::laid_out(3, |layout| {
+        layout.nodes[1].producer = true;
+        layout.nodes[2].settings.retain_blocks = Some(4);
+    });
+    let network = network.start();
+    let relay = &network.nodes[2];
+    network.spread(1..=4);
+    assert!(status(relay).contains("it has no position, and takes no block"), "{}", status(relay));
+    send(relay, "PUT", "/v1/position", json!({ "height": 100 }));
+    assert!(status(relay).contains("that no position has named"), "{}", status(relay));
 }
 
 #[test]

@@ -261,7 +261,8 @@ fn a_header_that_waited_does_not_enter_once_its_producer_has_been_retired() {
         set_position(node, 100);
     }
     thread::sleep(Duration::from_secs(2));
-    assert_eq!(relay.block(101).status, 404, "it delivered a block that its roster forbids");
+    // The retired node still offers its block, so the relay cannot say that there is none.
+    assert_eq!(relay.block(101).status, 503, "it delivered a block that its roster forbids");
     honest.put(101, &block(101));
     relay.await_blocks([101]);
 }
