@@ -8,6 +8,7 @@ use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
+use zeroize::Zeroizing;
 
 use crate::Offer;
 use crate::wire::{ANSWER_LEN, CALL_LEN, Index, Key, VERSION};
@@ -23,12 +24,9 @@ pub fn link_key(secret: &[u8; 32]) -> [u8; 32] {
 }
 
 /// The X25519 secret of two keys, unless `theirs` is of low order and so makes it public.
-pub(crate) fn shared_secret(
-    secret: &[u8; 32],
-    theirs: &Key,
-) -> Option<zeroize::Zeroizing<[u8; 32]>> {
+pub(crate) fn shared_secret(secret: &[u8; 32], theirs: &Key) -> Option<Zeroizing<[u8; 32]>> {
     let mut curve = DefaultResolver.resolve_dh(&DHChoice::Curve25519)?;
-    let mut shared = zeroize::Zeroizing::new([0; 32]);
+    let mut shared = Zeroizing::new([0; 32]);
     curve.set(secret);
     curve.dh(theirs, &mut *shared).ok()?;
     (*shared != [0; 32]).then_some(shared)
@@ -46,7 +44,7 @@ pub(crate) struct Session {
 
 /// A node's side of every handshake.
 pub(crate) struct Noise {
-    secret: zeroize::Zeroizing<[u8; 32]>,
+    secret: Zeroizing<[u8; 32]>,
     prologue: Vec<u8>,
     offer: Offer,
 }
@@ -92,6 +90,13 @@ impl Noise {
         let mut answer = [0; ANSWER_LEN];
         state.write_message(&[&index[..], &self.offer.to_bytes()].concat(), &mut answer).ok()?;
         Some((split(&mut state, [i0, i1, i2], offer), greeting, answer))
+    }
+
+    /// The secret behind the passes of this node and `peer`.
+    pub fn pass_secret(&self, peer: &Key) -> Option<Zeroizing<[u8; 32]>> {
+        let shared = shared_secret(&self.secret, peer)?;
+        let mut hasher = blake3::Hasher::new_derive_key("rhizome link 1 pass");
+        Some(Zeroizing::new(hasher.update(&*shared).update(&self.prologue).finalize().into()))
     }
 
     fn builder<'a>(&'a self, peer: &'a Key, ephemeral: [u8; 32]) -> Option<Builder<'a>> {

@@ -148,7 +148,7 @@ impl Neighbours {
         self.get(slot).is_some_and(Neighbour::is_source)
     }
 
-    /// Whether a neighbour's frame is read at all. A member's follower can only ask for things, and say what
+    /// Whether a neighbour's frame is always read. A member's follower can only ask for things, and say what
     /// it lacks.
     pub fn heeds(&self, slot: Slot, frame: &Frame<'_>) -> bool {
         self.is_source(slot)
@@ -265,6 +265,8 @@ impl Neighbours {
             Frame::Backlist(_) => rations.backlists.take(now),
             // The module `messages` rations these.
             Frame::Message(_) | Frame::Forward(_) => true,
+            // The module `bulletins` rations the checks and the answers.
+            Frame::Bulletins(_) | Frame::BulletinRequest(_) => true,
             // The verifier rations what these cost. A dropped piece could be a bad one that goes unseen.
             Frame::Piece(..) | Frame::Manifest { .. } => true,
             // These cost little more than their decryption, and what they start has its own ration.
@@ -274,8 +276,6 @@ impl Neighbours {
             | Frame::Adverts(_)
             | Frame::Inventory(_)
             | Frame::Fingerprints(_)
-            | Frame::Bulletins(_)
-            | Frame::BulletinRequest(_)
             | Frame::Unknown { .. } => true,
         }
     }

@@ -50,6 +50,10 @@ impl Wait {
         }
     }
 
+    pub fn since(&self) -> Time {
+        self.since
+    }
+
     pub fn place(&self) -> Time {
         self.place
     }
