@@ -76,8 +76,7 @@ fn a_node_denies_only_the_blocks_for_which_it_could_ask_the_whole_mesh() {
 }
 
 /// The followers share their pin's budget for floods, and only a member that is not that pin has the blocks.
-#[test]
-fn followers_do_not_deny_blocks_for_which_their_pin_could_not_ask() {
+fn with_two_followers() -> Net {
     let mut net = Net::new(6, roster(members(4, 1), Schedule::Any));
     net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
     net.nodes[1].has_archive = true;
@@ -86,6 +85,24 @@ fn followers_do_not_deny_blocks_for_which_their_pin_could_not_ask() {
     net.start_all();
     chain(&mut net, 1..=32, 700, &[]);
     net.run(6000);
+    net
+}
+
+#[test]
+#[should_panic(expected = "blocks in 3 s")]
+fn a_follower_gets_twelve_far_blocks_within_3_s() {
+    let mut net = with_two_followers();
+    for index in 0..12 {
+        let (now, name) = (net.now, net.signed[index].name());
+        net.mesh(4).fetch(now, name);
+    }
+    net.run(3000);
+    assert_eq!(net.nodes[4].fetched.len(), 12, "blocks in 3 s");
+}
+
+#[test]
+fn followers_do_not_deny_blocks_for_which_their_pin_could_not_ask() {
+    let mut net = with_two_followers();
     for index in 0..24 {
         let (now, name) = (net.now, net.signed[index].name());
         net.mesh(4 + index % 2).fetch(now, name);

@@ -1,0 +1,16 @@
+# C3 = P6. With few holders, catch-up takes far over 60 s
+
+**Status:** fixed. **Found by:** outside review.
+
+**How it showed.** Eight empty nodes beside one holder had 20 of 64 blocks after 60 s, at 200 Mbit/s and 30 % loss. The holder sent each block about six times.
+
+**Cause.** Each node pulled a whole copy of eight blocks at once, from holders alone, beginning at the same generation. A producer that was the only holder sent its blocks live again in whatever order they were asked for.
+
+**Fix.** Nodes that lack the same block exchange it. Each begins at a generation of its own, and prefers the others to a scarce holder. A holder sends first copies before second ones.
+All missed blocks share one window of pulls for each sender, so they finish in order. Only a producer's newest eight blocks are sent live again.
+
+One copy of 64 blocks of 8 MiB is 4.3 Gbit. With headers, 30 % loss and redundancy it is about 7.7 Gbit, or 39 s at 200 Mbit/s. So a sole holder can send one copy and a half in 60 s. Each copy of the live blocks that it relays meanwhile takes another 18 s.
+
+**Test.** `nodes_that_return_together_catch_up_from_each_other` in `crates/rhizome-lab/tests/simulator/finishing.rs`.  Not rerun on real processes.
+
+**Cost.** Simulated, one returning node took 40.4 s against 40.2 s.

@@ -1,0 +1,14 @@
+# N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come
+
+**Status:** fixed. **Found by:** outside review.
+
+**How it showed.** With 30 Mbit/s at the target load, at most two of 20 blocks arrived while they were published. The line could carry 14.
+
+**Cause.** Senders serve live blocks first, and a live block never gave way at the receiver. So each had the line for 2 s, needed 3, and was then starved.
+
+**Fix.** While a downlink of under 100 Mbit/s is full and cannot bring the live blocks within 1.5 s, the block that lacks least goes first, and the node withdraws its requests for the others.
+
+**Test.** `a_line_that_is_too_slow_for_all_blocks_still_delivers_some` and `a_slow_node_finishes_blocks_while_more_keep_coming` in `crates/rhizome-lab/tests/simulator/finishing.rs`.
+Simulated, 11 of the 20 arrive in that time, on each of two seeds. Not rerun on real processes.
+
+**Cost.** Such a node delivers out of order, and may leave a large block until smaller ones stop coming.
