@@ -227,7 +227,7 @@ fn a_fresh_query_that_is_replayed_at_once_costs_its_signer_one_flood() {
 #[test]
 fn a_followers_offer_is_read_only_for_a_block_that_members_have_kept_the_host_waiting_for() {
     let (mut node, [sought, relayed]) = (Node::new(), [1, 2].map(|height| header(height, 1000)));
-    node.searches.begin(at(0), sought.name());
+    node.searches.begin(at(0), sought.name(), &node.table);
     node.hear(0, node.flooded(peer(5), relayed.name()));
     let is_read = |ms, header: &SignedHeader, neighbours| {
         let offer = Frame::Offer { hops: 0, header: header.as_bytes() };
