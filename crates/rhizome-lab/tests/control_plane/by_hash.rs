@@ -148,16 +148,17 @@ fn searches_for_blocks_that_nobody_has_do_not_hold_up_another_for_long() {
 /// The blocks are beyond the others' horizon, so no neighbour takes them unasked.
 #[test]
 fn blocks_that_only_their_producer_holds_come_by_hash_at_once() {
-    let mut net = Net::new(7, roster(members(7, 1), Schedule::Any).with_horizon(HORIZON));
+    let mut net = Net::new(7, roster(members(7, 2), TURNS).with_horizon(HORIZON));
     net.nodes[0].config.publish_copies = 0;
     net.start_all();
     net.tell(1..7, 0);
-    for height in 20..36 {
+    for height in (21..53).step_by(2) {
         net.tell([0], height);
         assert_eq!(net.publish(0, height, bytes(height, 1 << 20, 0)), Ok(()));
         net.run(1000);
     }
     net.run(6000);
+    assert!(net.nodes[1..].iter().all(|node| node.disk.blocks.is_empty()));
     let now = net.now;
     for name in net.signed.iter().map(|header| header.name()).collect::<Vec<_>>() {
         net.mesh(3).fetch(now, name);
