@@ -20,18 +20,34 @@ fn unless_held(run: Run, promises: &[&str]) -> Vec<String> {
     Vec::from_iter((!is_held).then(|| report.to_string()))
 }
 
-/// The line carries a block in about 2.8 s, so 14 of these 20 could arrive while they are published.
+/// When a node delivers each of 20 blocks, earliest first. They are published within 40 s, and its line
+/// carries one in about 2.8 s.
+fn slow_deliveries(seed: u64) -> Vec<Duration> {
+    let mesh = "nodes = 8\nblocks = 20\nwarmup_s = 12\nlinks.loss = 0.02";
+    let run = run(seed, &format!("{mesh}\ngroup = [{{ among = 'node:5', downlink_mbit = 30 }}]"));
+    let rows = run.trace.iter().filter(|row| row.node == 5);
+    let times = rows.filter_map(|row| Some(Duration::from_secs(2 * row.height - 2) + row.latency?));
+    let mut times: Vec<_> = times.collect();
+    times.sort();
+    times
+}
+
 #[test]
 fn a_line_that_is_too_slow_for_all_blocks_still_delivers_some() {
-    let mesh = "nodes = 8\nblocks = 20\nwarmup_s = 12\nlinks.loss = 0.02";
-    let slow = "group = [{ among = 'node:5', downlink_mbit = 30 }]";
     assert_none_breaks(1..=4, |&seed| {
-        let run = run(seed, &format!("{mesh}\n{slow}"));
-        let rows = run.trace.iter().filter(|row| row.node == 5);
-        let times =
-            rows.filter_map(|row| Some(Duration::from_secs(2 * row.height - 2) + row.latency?));
-        let delivered = times.filter(|&at| at < Duration::from_secs(40)).count();
+        let delivered = slow_deliveries(seed).partition_point(|&at| at < Duration::from_secs(40));
         Vec::from_iter((delivered < 9).then(|| format!("{delivered} blocks in 40 s")))
+    });
+}
+
+/// As in the audit: a block takes 2.63 s on the wire, and each delivery may be 1.5 s late.
+#[test]
+#[should_panic(expected = "under 80 % of its line")]
+fn a_line_that_is_too_slow_for_all_blocks_delivers_steadily() {
+    assert_none_breaks(1..=4, |&seed| {
+        let due = |count| Duration::from_millis(2630 * count * 5 / 4 + 1500);
+        let is_late = slow_deliveries(seed).into_iter().zip(1..).any(|(at, count)| at > due(count));
+        Vec::from_iter(is_late.then(|| "under 80 % of its line".to_owned()))
     });
 }
 
