@@ -159,3 +159,16 @@ fn a_node_whose_host_stands_still_keeps_its_blocks_and_says_when_it_is_full() {
     assert!(net.run_until(60_000, |net| net.is_ready(5)));
     assert_eq!(net.undelivered(5, 337..=400), 0);
 }
+
+#[test]
+#[should_panic(expected = "it stays at its horizon")]
+fn a_node_that_alone_is_given_position_0_catches_up_with_a_trusted_producer() {
+    let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
+    net.start_all();
+    net.stop(4);
+    chain(&mut net, 1..=40, 100, &[]);
+    net.start(4);
+    net.tell([4], 0);
+    net.run(60_000);
+    assert_eq!(net.undelivered(4, 1..=40), 0, "it stays at its horizon");
+}

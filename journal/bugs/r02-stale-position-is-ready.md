@@ -1,0 +1,24 @@
+# R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered
+
+**Status:** partly fixed. **Found by:** a tester of the core.
+
+**How it showed.** A node whose position was stale or 0 had none of the newest 64 blocks, said that it was ready, and gave 404 for them. So
+did a node for some ms after an absence, and one whose judge had yet to answer.
+
+**Cause.** Readiness and 404 looked only at the table, and not at the gate or at the inventories.
+
+**Fix.** A node is not ready while most neighbours hold a block whose header it has not seen, or that is beyond its horizon, nor while it is
+full of blocks above its host's position. A height gives 503 while its header waits for the judge or a neighbour offers it, and beyond the
+horizon while most do.
+
+**Test.** `*_far_behind_a_sole_producer_*`, `*_waits_for_the_judge_is_not_denied` and
+`a_node_that_resumes_is_not_ready_before_it_has_caught_up` in `crates/rhizome-lab/tests/control_plane/readiness.rs`,
+`a_node_whose_host_stands_still_*` in `returning.rs` beside it, and the tester's three cases on real processes, CORE2.
+
+**Cost.** One hostile neighbour can turn a 404 within the horizon into a 503.
+
+**Still open.** The false answers are gone, but one case still does not catch up. Where the roster trusts producers that have no position
+themselves, a node that is given a stale one, or 0, stays at its horizon. It is not ready, and says why. Give it a better position or none,
+or give the producers one. Lifting the horizon in such rosters was considered and not tried: hosts use it to hold a sole producer back.
+`a_node_that_alone_is_given_position_0_catches_up_with_a_trusted_producer` in `crates/rhizome-lab/tests/control_plane/returning.rs` is
+expected to fail.
