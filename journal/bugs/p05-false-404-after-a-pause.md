@@ -9,7 +9,7 @@
 **Fix.** Once a neighbour has listed a height as held, it gives 503, and the node is unready while most hold blocks whose headers it lacks
 ([R2](r02-stale-position-is-ready.md)).
 
-**Test.** `a_node_that_resumes_after_a_short_absence_denies_no_block_once_it_has_a_new_inventory` in
+**Test.** `a_block_that_neighbours_offer_is_not_denied_before_its_header_has_come` in
 `crates/rhizome-lab/tests/control_plane/readiness.rs`. The programme `returns` was not run again.
 
 **Cost.** None.

@@ -139,17 +139,17 @@ fn a_node_that_has_lost_its_block_files_is_not_ready_before_it_has_them_again() 
 }
 
 #[test]
-fn a_node_that_resumes_after_a_short_absence_denies_no_block_once_it_has_a_new_inventory() {
-    let mut net = Net::new(8, roster(members(8, 1), Schedule::Any));
-    net.loss = 0.3;
+fn a_block_that_neighbours_offer_is_not_denied_before_its_header_has_come() {
+    let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
     net.start_all();
-    net.nodes[7].is_paused = true;
-    chain(&mut net, 1..=30, 100, &[]);
-    net.nodes[7].is_paused = false;
-    net.run_until(10_000, |net| {
-        assert!(net.get(7, 20) != "404");
-        net.undelivered(7, 1..=30) == 0
-    });
+    net.nodes[4].is_paused = true;
+    chain(&mut net, 1..=1, 500, &[]);
+    for node in &mut net.nodes {
+        node.filter = Some(Box::new(|frame| !matches!(frame, Frame::Header { .. })));
+        node.is_paused = false;
+    }
+    net.run(1500);
+    assert_eq!((net.is_ready(4), net.get(4, 1)), (false, "fetching"));
 }
 
 #[test]
