@@ -1,6 +1,6 @@
 # The position
 
-> **Partly superseded:** skips, and the borrowed position's part in pruning (see [the watermark](watermark.md)).
+> **Partly superseded:** skips (see [the watermark](watermark.md)), and the borrowed position (see [bulletins](bugs/c01-position-decides-what-a-node-learns.md)).
 
 **The host tells a node how far the consensus has got.** Headers far beyond that position wait, and no height above it is closed. That one number replaced 900
 lines of guesses.

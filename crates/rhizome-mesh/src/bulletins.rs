@@ -45,8 +45,8 @@ struct Rations {
 pub(crate) struct Bulletins {
     /// The newest bulletin of each keeper.
     newest: BTreeMap<PublicKey, Bulletin>,
-    /// The bulletins have changed since they were last counted.
-    has_news: bool,
+    /// How many keepers were enough when the bulletins were last counted, unless they have changed since.
+    counted_with: Option<usize>,
     signed_at: Option<Time>,
     ask_at: Time,
     requests_sent: usize,
@@ -63,7 +63,7 @@ impl Bulletins {
 
     pub fn handle_roster(&mut self, roster: &Roster) {
         self.newest.retain(|keeper, _| roster.keepers().contains(keeper));
-        self.has_news = true;
+        self.counted_with = None;
     }
 
     /// Takes in a neighbour's bulletins.
@@ -84,7 +84,7 @@ impl Bulletins {
                     return Err(Forged);
                 }
                 self.newest.insert(keeper, bulletin);
-                self.has_news = true;
+                self.counted_with = None;
             }
         }
         Ok(())
@@ -147,12 +147,12 @@ impl Bulletins {
         if now >= self.ask_at {
             self.ask(now, roster, neighbours, uplink);
         }
-        if !std::mem::take(&mut self.has_news) {
-            return Vec::new();
-        }
         // A sole keeper may lead a node whose host stands between it and the watermark.
         let enough =
             if position.has_host() && keepers.keys().len() == 1 { 1 } else { keepers.enough() };
+        if self.counted_with.replace(enough) == Some(enough) {
+            return Vec::new();
+        }
         spans::shared_by(enough, self.newest.values().flat_map(Bulletin::spans))
     }
 
@@ -178,7 +178,7 @@ impl Bulletins {
             (spans.filter(|spans| spans != last)?, self.number(&me).checked_add(1)?);
         let bulletin = Bulletin::sign::<B>(&config.identity, &roster.network_id(), number, spans);
         self.newest.insert(me, bulletin.clone());
-        (self.signed_at, self.has_news) = (Some(now), true);
+        (self.signed_at, self.counted_with) = (Some(now), None);
         Some(bulletin)
     }
 
@@ -286,6 +286,17 @@ mod tests {
             assert!(node.hear(node.signed(enough - 1, 1, &[(1, 7)])));
             assert_eq!(node.upkeep(0), [Height(5)..=Height(7)]);
         }
+    }
+
+    #[test]
+    fn a_sole_keeper_leads_a_node_once_that_has_a_host() {
+        let mut node = Node::among(1);
+        let roster = Roster::clone(&node.config.roster).with_positions(Positions::Given);
+        node.config.roster = Arc::new(roster);
+        assert!(node.hear(node.signed(0, 1, &[(1, 7)])));
+        assert_eq!(node.upkeep(0), []);
+        node.table.set_position(Height::ZERO);
+        assert_eq!(node.upkeep(50), [Height(1)..=Height(7)]);
     }
 
     #[test]

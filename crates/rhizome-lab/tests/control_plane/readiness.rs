@@ -146,8 +146,9 @@ fn a_block_that_neighbours_offer_is_not_denied_before_its_header_has_come() {
     chain(&mut net, 1..=1, 500, &[]);
     for node in &mut net.nodes {
         node.filter = Some(Box::new(|frame| !matches!(frame, Frame::Header { .. })));
-        node.is_paused = false;
     }
+    net.run(50);
+    net.nodes[4].is_paused = false;
     net.run(1500);
     assert_eq!((net.is_ready(4), net.get(4, 1)), (false, "fetching"));
 }
