@@ -11,7 +11,7 @@ node said that it was ready.
 position is not ready, and says why. Several producers that lose their clock have no position, which `rhizome status` says.
 
 **Test.** `a_clock_enters_every_height_and_counts_only_while_the_roster_has_it` in the mesh's `table/position.rs`, and the tester's two
-cases on real processes, OPER4.
+cases on real processes, one run each.
 
 **Cost.** `Dispatcher::handle_clock` is gone. A data directory in which an older release's clock wrote `given-position` needs that file
 deleted when the clock goes.

@@ -10,6 +10,7 @@ made an island that denied confirmed blocks.
 **Fix.** It is answered with empty ranks, as one that waits is.
 
 **Test.** `a_node_that_reloads_its_roster_late_keeps_its_neighbours_and_catches_up` in `crates/rhizome-lab/tests/control_plane/headers.rs`,
-and the tester's two cases on real processes, OPER5.
+and the tester's two cases on real processes, one run each. Nodes caught up 2 s after their reload. In the first case 2 of 18 members had
+still dropped the late one.
 
 **Cost.** Its neighbours' `status` no longer names such a node. Its own says that its roster may be out of date.

@@ -10,6 +10,6 @@ that all its neighbours held.
 **Fix.** The roster says whether the producers are trusted, so there is nothing to wait for.
 
 **Test.** `producers_that_are_trusted_need_no_position_and_a_new_node_takes_every_block` in
-`crates/rhizome-lab/tests/control_plane/hostless.rs`. The programme `untold` now says `--trusted`, UNTOLD.
+`crates/rhizome-lab/tests/control_plane/hostless.rs`. The programme `untold` now says `--trusted`, and held in 1 run of 1.
 
 **Cost.** Such a network must say `positions = "trusted"`.

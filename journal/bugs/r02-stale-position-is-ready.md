@@ -13,7 +13,8 @@ horizon while most do.
 
 **Test.** `*_far_behind_a_sole_producer_*`, `*_waits_for_the_judge_is_not_denied` and
 `a_node_that_resumes_is_not_ready_before_it_has_caught_up` in `crates/rhizome-lab/tests/control_plane/readiness.rs`,
-`a_node_whose_host_stands_still_*` in `returning.rs` beside it, and the tester's three cases on real processes, CORE2.
+`a_node_whose_host_stands_still_*` in `returning.rs` beside it, and the tester's three cases on real processes, one run each: none gave a
+false ready or 404.
 
 **Cost.** One hostile neighbour can turn a 404 within the horizon into a 503.
 

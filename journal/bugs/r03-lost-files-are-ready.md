@@ -9,6 +9,6 @@
 **Fix.** It counts those that are held.
 
 **Test.** `a_node_that_has_lost_its_block_files_is_not_ready_before_it_has_them_again` in
-`crates/rhizome-lab/tests/control_plane/readiness.rs`, and the tester's case on real processes, CORE3.
+`crates/rhizome-lab/tests/control_plane/readiness.rs`, and the tester's case on real processes, 1 run of 1.
 
 **Cost.** A node is unready while it fetches a damaged block among its newest 64 again.

@@ -124,6 +124,12 @@ fn the_first_mixes_with_producers_that_sign_out_of_turn_break_no_promise() {
 }
 
 #[test]
+#[ignore = "takes a minute of CPU time; .ci/run includes it"]
+fn the_first_mixes_with_members_that_spend_a_victims_resources_break_no_promise() {
+    assert_all_hold(Edition::Fifth, 1..=4);
+}
+
+#[test]
 fn every_seed_gives_a_valid_plan_with_a_fault() {
     for (edition, seed) in EDITIONS.into_iter().flat_map(|it| repeat(it).zip(1..=2_000)) {
         let plan = fault_mix(edition, seed).resolve(Map::built_in()).unwrap();
@@ -198,4 +204,17 @@ fn the_fourth_edition_has_up_to_a_third_of_its_producers_sign_out_of_turn_and_ne
             .update(format!("{:?}", (roles, plan.position, &plan.blocks, &plan.steps)).as_bytes());
     }
     assert_eq!(&hasher.finalize().to_hex()[..8], "1eca76f8");
+}
+
+#[test]
+fn the_fifth_edition_seats_its_attackers_beside_one_victim_and_never_changes() {
+    let mut hasher = blake3::Hasher::new();
+    for seed in 1..=200 {
+        let plan = fault_mix(Edition::Fifth, seed).resolve(Map::built_in()).unwrap();
+        let roles = Vec::from_iter(plan.nodes.iter().map(|node| &node.role));
+        let hostile = roles.iter().filter(|role| role.is_hostile()).count();
+        assert!((1..=roles.len().div_ceil(10)).contains(&hostile), "seed {seed}");
+        hasher.update(format!("{:?}", (roles, &plan.blocks, &plan.steps)).as_bytes());
+    }
+    assert_eq!(&hasher.finalize().to_hex()[..8], "ea1b8746");
 }
