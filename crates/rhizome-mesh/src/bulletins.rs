@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rhizome_link::{Budget, Time};
 use rhizome_overlay::{Positions, PublicKey, Roster};
 
@@ -34,6 +35,8 @@ const LEISURE: u32 = 4;
 const FRAME_BYTES: usize = 1100;
 /// The most frames in one answer.
 const ANSWER_FRAMES: usize = 4;
+/// How often the host is given the bulletins to keep, if they have changed.
+const SAVE_EVERY: Duration = Duration::from_secs(1);
 
 /// What a neighbour can make this node do.
 struct Rations {
@@ -47,6 +50,8 @@ pub(crate) struct Bulletins {
     newest: BTreeMap<PublicKey, Bulletin>,
     /// How many keepers were enough when the bulletins were last counted, unless they have changed since.
     counted_with: Option<usize>,
+    is_unsaved: bool,
+    save_at: Time,
     signed_at: Option<Time>,
     ask_at: Time,
     requests_sent: usize,
@@ -56,6 +61,23 @@ pub(crate) struct Bulletins {
 }
 
 impl Bulletins {
+    /// Starts from what [`Self::poll_save`] gave. Whatever is damaged is left out.
+    pub fn recover<B: Backend>(saved: &[u8], roster: &Roster) -> Bulletins {
+        let Ok(Frame::Bulletins(saved)) = Frame::parse(saved) else { return Bulletins::default() };
+        let signed = saved.into_iter().filter(|saved| saved.is_signed::<B>(&roster.network_id()));
+        let newest = signed.map(|bulletin| (bulletin.keeper(), bulletin)).collect();
+        Bulletins { newest, ..Bulletins::default() }
+    }
+
+    /// The bulletins, for the host to keep. Then a keeper's word outlives its disk, even if all nodes restart.
+    pub fn poll_save(&mut self, now: Time) -> Option<Bytes> {
+        if !self.is_unsaved || now < self.save_at {
+            return None;
+        }
+        (self.is_unsaved, self.save_at) = (false, now + SAVE_EVERY);
+        Some(Frame::Bulletins(self.newest.values().cloned().collect()).to_vec().into())
+    }
+
     pub fn join(&mut self, slot: Slot) {
         let (checks, answers) = (Budget::per_second(128, 256), Budget::per_second(12, 4));
         self.rations.insert(slot, Rations { checks, answers });
@@ -83,8 +105,7 @@ impl Bulletins {
                 if !bulletin.is_signed::<B>(&roster.network_id()) {
                     return Err(Forged);
                 }
-                self.newest.insert(keeper, bulletin);
-                self.counted_with = None;
+                self.keep(bulletin);
             }
         }
         Ok(())
@@ -177,8 +198,8 @@ impl Bulletins {
         let (spans, number) =
             (spans.filter(|spans| spans != last)?, self.number(&me).checked_add(1)?);
         let bulletin = Bulletin::sign::<B>(&config.identity, &roster.network_id(), number, spans);
-        self.newest.insert(me, bulletin.clone());
-        (self.signed_at, self.counted_with) = (Some(now), None);
+        self.keep(bulletin.clone());
+        self.signed_at = Some(now);
         Some(bulletin)
     }
 
@@ -192,6 +213,11 @@ impl Bulletins {
         let request = BulletinRequest { keepers: keepers.digest(), numbers };
         uplink.queue_control(neighbour.id, &Frame::BulletinRequest(request));
         (self.ask_at, self.requests_sent) = (now + ASK_EVERY, self.requests_sent.wrapping_add(1));
+    }
+
+    fn keep(&mut self, bulletin: Bulletin) {
+        self.newest.insert(bulletin.keeper(), bulletin);
+        (self.counted_with, self.is_unsaved) = (None, true);
     }
 
     fn number(&self, keeper: &PublicKey) -> u32 {
@@ -305,6 +331,19 @@ mod tests {
         assert!(!node.hear(Bulletin::sign::<Ristretto>(&keeper, &[0; 32], 1, [])));
         assert!([9, 8].into_iter().all(|number| node.hear(node.signed(2, number, &[]))));
         assert_eq!(node.bulletins.number(&keeper.key()), 9);
+    }
+
+    #[test]
+    fn saved_bulletins_come_back_but_for_those_that_are_damaged() {
+        let mut node = Node::among(4);
+        assert!((2..4).all(|keeper| node.hear(node.signed(keeper, 1, &[(1, 7)]))));
+        let mut saved = node.bulletins.poll_save(at(0)).unwrap().to_vec();
+        assert_eq!(node.bulletins.poll_save(at(5000)), None);
+        let recover =
+            |saved: &[u8]| Bulletins::recover::<Ristretto>(saved, &node.config.roster).newest;
+        assert_eq!(recover(&saved), node.bulletins.newest);
+        *saved.last_mut().unwrap() ^= 1;
+        assert_eq!(recover(&saved).len(), 1);
     }
 
     #[test]

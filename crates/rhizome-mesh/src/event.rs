@@ -114,6 +114,8 @@ pub struct Recovered {
     pub was_given_position: bool,
     /// The last [`Event::Entered`].
     pub entered: Vec<Span>,
+    /// The last [`Event::Bulletins`].
+    pub bulletins: Bytes,
     /// Blocks that this node signed but has not delivered to itself.
     pub unfinished: Vec<(SignedHeader, Bytes)>,
     /// Peers that stay cut off.
@@ -203,6 +205,8 @@ pub enum Event {
     /// The delivered blocks whose heights the consensus has entered, highest first. After a restart
     /// they show where the chain was. An older list will do, so it need not be synced.
     Entered(Vec<Span>),
+    /// The keepers' newest bulletins, to start from at the next start. They need no sync and no checksum.
+    Bulletins(Bytes),
     /// Another member's host has [sent](crate::Mesh::send_message) this node's host some bytes.
     Message(Message),
     /// A peer was cut off. Store this durably.

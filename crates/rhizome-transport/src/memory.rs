@@ -196,6 +196,7 @@ impl Host for Memory {
             | FromMesh::Discard { .. }
             | FromMesh::GivenPosition
             | FromMesh::Entered(_)
+            | FromMesh::Bulletins(_)
             | FromMesh::Message(_)
             | FromMesh::Neighbours(_)
             | FromMesh::Rates(_) => {}

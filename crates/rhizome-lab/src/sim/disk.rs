@@ -97,9 +97,11 @@ impl Disk {
                 self.unlogged.insert(synced, request);
             }
             Write::Note(_) => self.unlogged.insert(now, request),
-            Write::Neighbours(_) | Write::Rates(_) | Write::GivenPosition | Write::Entered(_) => {
-                self.finishing.insert(self.threads[thread].max(now), request)
-            }
+            Write::Neighbours(_)
+            | Write::Rates(_)
+            | Write::GivenPosition
+            | Write::Entered(_)
+            | Write::Bulletins(_) => self.finishing.insert(self.threads[thread].max(now), request),
         }
     }
 

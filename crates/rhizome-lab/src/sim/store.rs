@@ -30,6 +30,7 @@ pub(super) struct Store {
     rates: Rates,
     was_given_position: bool,
     entered: Vec<Span>,
+    bulletins: Bytes,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,6 +65,7 @@ impl Store {
             rates: Rates::default(),
             was_given_position: false,
             entered: Vec::new(),
+            bulletins: Bytes::new(),
         }
     }
 
@@ -98,6 +100,7 @@ impl Store {
             rates,
             was_given_position,
             entered,
+            bulletins: self.bulletins.clone(),
         })
     }
 
@@ -192,6 +195,7 @@ impl Store {
             Write::GivenPosition => self.was_given_position = true,
             Write::Note(Note::CutOff(cut_off)) => self.record_cut_off(cut_off),
             Write::Neighbours(keys) => self.neighbours = keys,
+            Write::Bulletins(bytes) => self.bulletins = bytes,
             Write::Entered(spans) => self.entered = spans,
             Write::Rates(rates) => self.rates = rates,
             Write::Ahead(_) | Write::Discard { .. } | Write::Note(Note::Evidence(_)) => {}

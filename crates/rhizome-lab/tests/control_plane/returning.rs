@@ -125,9 +125,9 @@ fn a_node_that_is_away_for_fewer_than_retain_blocks_misses_nothing() {
     assert_eq!((net.undelivered(4, 1..=410), net.get(4, 11)), (0, "200"), "it misses the oldest");
 }
 
-#[test]
-fn a_wiped_node_catches_up_after_all_have_restarted_with_position_0() {
-    let mut net = Net::new(8, roster(members(8, 4), TURNS));
+/// The first producer loses its disk, and so does a relay.
+fn restart_all_with_position_0(producers: usize) {
+    let mut net = Net::new(8, roster(members(8, producers), TURNS));
     net.start_all();
     net.tell(0..8, 0);
     chain(&mut net, 1..=280, 100, &range(0..8));
@@ -140,6 +140,16 @@ fn a_wiped_node_catches_up_after_all_have_restarted_with_position_0() {
         assert_eq!(net.undelivered(node, 217..=280), 0);
     }
     assert!(net.publish(0, 1, bytes(1, 1000, 1)).is_err());
+}
+
+#[test]
+fn a_wiped_node_catches_up_after_all_have_restarted_with_position_0() {
+    restart_all_with_position_0(4);
+}
+
+#[test]
+fn a_keepers_word_outlives_its_disk_although_all_restart() {
+    restart_all_with_position_0(2);
 }
 
 #[test]

@@ -52,6 +52,8 @@ pub enum Write {
     GivenPosition,
     /// Where the chain was, for after a restart.
     Entered(Vec<Span>),
+    /// What the keepers said of that.
+    Bulletins(Bytes),
 }
 
 /// Something to record, in the order in which the mesh reported it.
@@ -113,6 +115,7 @@ impl Requests {
                 (Live, Write::Note(Note::Prune { height: height.0, last_block: last_block.0 }))
             }
             Event::GivenPosition => (CatchUp, Write::GivenPosition),
+            Event::Bulletins(bytes) => (CatchUp, Write::Bulletins(bytes)),
             Event::Entered(spans) => (CatchUp, Write::Entered(spans)),
             Event::CutOff(cut_off) => {
                 warn!(
