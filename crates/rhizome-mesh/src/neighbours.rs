@@ -63,6 +63,8 @@ struct Rations {
     headers: Budget,
     /// Each may cost the check of a signature on the packet thread, or a hash.
     offers: Budget,
+    /// Each is merged into a long list.
+    backlists: Budget,
 }
 
 impl Default for Rations {
@@ -72,6 +74,7 @@ impl Default for Rations {
             headers: Budget::per_second(2_000, 2_000),
             // A neighbour sends at most 500 replies a second, which these are.
             offers: Budget::per_second(1_000, 1_000),
+            backlists: Budget::per_second(40, 40),
         }
     }
 }
@@ -141,13 +144,20 @@ impl Neighbours {
         self.iter().filter(|(_, neighbour)| neighbour.is_source())
     }
 
-    /// Whether a neighbour's frame is always read. A member's follower can only ask for things.
-    pub fn heeds(&self, slot: Slot, frame: &Frame<'_>) -> bool {
+    pub fn is_source(&self, slot: Slot) -> bool {
         self.get(slot).is_some_and(Neighbour::is_source)
+    }
+
+    /// Whether a neighbour's frame is always read. A member's follower can only ask for things, and say what
+    /// it lacks.
+    pub fn heeds(&self, slot: Slot, frame: &Frame<'_>) -> bool {
+        self.is_source(slot)
             || matches!(
                 frame,
                 Frame::Feedback(_)
                     | Frame::Adverts(_)
+                    | Frame::Inventory(_)
+                    | Frame::Backlist(_)
                     | Frame::HeaderRequest(_)
                     | Frame::BulletinRequest(_)
                     | Frame::Query(_)
@@ -252,6 +262,7 @@ impl Neighbours {
             Frame::Feedback(_) => rations.feedback.take(now),
             Frame::Header { .. } => rations.headers.take(now),
             Frame::Offer { .. } | Frame::Generators(..) => rations.offers.take(now),
+            Frame::Backlist(_) => rations.backlists.take(now),
             // The module `messages` rations these.
             Frame::Message(_) | Frame::Forward(_) => true,
             // The module `bulletins` rations the checks and the answers.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use rhizome_mesh::{BlockHash, Height, PublicKey};
+use rhizome_mesh::{BlockHash, Height, NoBlock, PublicKey};
 
 /// Why the settings cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -143,10 +143,16 @@ pub enum PublishError {
 /// Why a block that was asked for by hash did not come.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub enum FetchError {
-    /// No node in reach has supplied it within five seconds. If it was on its way, it goes on coming
-    /// for a moment, so asking again at once loses nothing.
-    #[error("no node in reach has supplied this block")]
+    /// The node was ready and in touch for the five seconds of its search, and no node has offered the block.
+    #[error("no node in reach has this block")]
     NotFound,
+    /// The block is on offer or on its way. Asking again within a second loses nothing.
+    #[error("this block is still arriving")]
+    Arriving,
+    /// The node cannot tell whether anyone has the block. It was not ready, paused or busy with other
+    /// fetches, or the block was cancelled.
+    #[error("the node cannot tell yet whether any node has this block")]
+    Unknown,
     /// A node's disk has failed to store the block, or to read it. A [`Transport`](crate::Transport) has
     /// no disk, and never says this.
     #[error("the disk cannot store or read this block just now")]
@@ -154,6 +160,16 @@ pub enum FetchError {
     /// The node stopped.
     #[error(transparent)]
     Stopped(#[from] Stopped),
+}
+
+impl From<NoBlock> for FetchError {
+    fn from(why: NoBlock) -> Self {
+        match why {
+            NoBlock::NotFound => FetchError::NotFound,
+            NoBlock::Arriving => FetchError::Arriving,
+            NoBlock::Unknown => FetchError::Unknown,
+        }
+    }
 }
 
 /// Why a roster or pins were not taken. The transport goes on with those that it had.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rhizome_link::Time;
 
+use super::wait::Wait;
 use crate::backend::Backend;
 use crate::header::SignedHeader;
 use crate::names::BlockName;
@@ -18,15 +19,12 @@ use crate::wire::{Flood, Frame, Query, Tag};
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
 /// How many times a node forwards another's query, and how many times it sends an offer unprompted.
 const REPEATS: u8 = 3;
-/// How long a node asks only its store and its neighbours, before it floods the query to the whole
-/// mesh.
-const FLOOD_AFTER: Duration = Duration::from_millis(200);
 /// The most hops that an offer travels. It is several times the diameter of any mesh, and stops one
 /// that goes round in a circle. A query needs no count, which anyone could falsify: it goes stale.
 const MAX_HOPS: u8 = 16;
 /// How long a search is kept after it was last of use. A flooded query that comes meanwhile is a
 /// duplicate, and is not passed on again.
-const KEPT_FOR: Duration = Duration::from_millis(1500);
+pub(super) const KEPT_FOR: Duration = Duration::from_millis(1500);
 /// How long a node goes on pulling a block for its neighbours after their last feedback on it.
 const RELAY_FOR: Duration = Duration::from_millis(600);
 /// Once a search is this old, feedback no longer prolongs the pulling for neighbours.
@@ -36,13 +34,21 @@ const LONGEST_RELAY: Duration = Duration::from_secs(6);
 const MAX_UPSTREAM: usize = 2;
 /// How long a transfer may go without progress before another path is tried. It allows for a chain
 /// of relays, since a second path would only share the holder's uplink with the first.
-const STARTS_WITHIN: Duration = Duration::from_millis(800);
+pub(super) const STARTS_WITHIN: Duration = Duration::from_millis(800);
 /// How long a transfer that is on course takes for the whole block, after [`STARTS_WITHIN`].
 const DONE_WITHIN: Duration = Duration::from_secs(2);
 
-pub(super) struct Offer {
+/// How good an offer is. The least is the best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    /// The roster does not admit the header. Any member can sign such a one for any hash.
+    pub is_foreign: bool,
     /// How many nodes would have to fetch the block first: 0 if the neighbour holds it.
     pub hops: u8,
+}
+
+pub(super) struct Offer {
+    pub rank: Rank,
     /// The block's header, whose signature has been verified.
     pub header: SignedHeader,
     /// The generators that the header names, from the roster or else from the neighbour.
@@ -72,15 +78,15 @@ pub(super) struct Search {
     used_at: Time,
     /// When the host last waited for the block, or a neighbour last requested it.
     wanted_at: Option<Time>,
-    /// Since when this node's host has been waiting.
-    own_since: Option<Time>,
+    /// The host's wait, if it is waiting.
+    own: Option<Wait>,
+    /// The place in line of the host's last wait, if the next may have it too.
+    kept_place: Option<Time>,
     lookup: Lookup,
     /// The header under which this node can supply the block itself.
     held: Option<SignedHeader>,
 
     flood: Option<Flood>,
-    /// This node has signed `flood` for its host. Another's may be one that goes no further.
-    has_signed: bool,
     query_at: Time,
     queries_left: u8,
 
@@ -111,11 +117,11 @@ impl Search {
             began: now,
             used_at: now,
             wanted_at: None,
-            own_since: None,
+            own: None,
+            kept_place: None,
             lookup: Lookup::NotYet,
             held: None,
             flood: None,
-            has_signed: false,
             query_at: now,
             queries_left: 0,
             askers: SlotSet::default(),
@@ -139,36 +145,45 @@ impl Search {
     }
 
     pub fn is_over(&self, now: Time) -> bool {
-        self.own_since.is_none() && now - self.used_at >= KEPT_FOR
+        self.own.is_none() && now - self.used_at >= KEPT_FOR
     }
 
     /// Whether an unfinished transfer of the block is of use. Queries alone keep none.
     pub fn needs_transfer(&self, now: Time) -> bool {
         let was_wanted = self.wanted_at.is_some_and(|at| now - at < KEPT_FOR);
-        self.own_since.is_some() || (was_wanted && !self.is_held())
+        self.own.is_some() || (was_wanted && !self.is_held())
     }
 
     // ---- For the host ----
 
-    pub fn own_since(&self) -> Option<Time> {
-        self.own_since
+    pub fn wait(&self) -> Option<&Wait> {
+        self.own.as_ref()
+    }
+
+    pub fn wait_mut(&mut self) -> Option<&mut Wait> {
+        self.own.as_mut()
     }
 
     pub fn begin_own(&mut self, now: Time) {
-        if self.own_since.is_none() {
-            (self.own_since, self.flood, self.lookup) = (Some(now), None, Lookup::Due(None));
+        if self.own.is_none() {
+            self.own = Some(Wait::new(now, self.kept_place.take().unwrap_or(now)));
+            (self.flood, self.lookup) = (None, Lookup::Due(None));
             (self.offers, self.upstream, self.pulling_since, self.widened_at) = Default::default();
-            self.has_signed = false;
         }
     }
 
     /// Ends the host's wait, and returns whether it was waiting. The search and its transfer are
-    /// kept for [`KEPT_FOR`], in case the host asks again.
-    pub fn end_own(&mut self, now: Time) -> bool {
-        self.own_since
-            .take()
-            .inspect(|_| (self.used_at, self.wanted_at) = (now, Some(now)))
-            .is_some()
+    /// kept for [`KEPT_FOR`], in case the host asks again. So is its place in line, if it `keeps_place`.
+    pub fn end_own(&mut self, now: Time, keeps_place: bool) -> bool {
+        let Some(wait) = self.own.take() else { return false };
+        (self.used_at, self.wanted_at) = (now, Some(now));
+        self.kept_place = keeps_place.then_some(wait.place());
+        true
+    }
+
+    /// The greatest length that an offer gives for the block.
+    pub fn offered_len(&self) -> Option<usize> {
+        self.offers.values().map(|offer| offer.header.block_len()).max()
     }
 
     // ---- This node's own copy ----
@@ -180,7 +195,7 @@ impl Search {
     /// Whether the store is to be asked now.
     pub fn begin_lookup(&mut self) -> bool {
         let Lookup::Due(asker) = self.lookup else { return false };
-        let is_needed = self.held.is_none() || asker.is_none() && self.own_since.is_some();
+        let is_needed = self.held.is_none() || asker.is_none() && self.own.is_some();
         self.lookup = if is_needed { Lookup::Running(asker) } else { Lookup::NotYet };
         is_needed
     }
@@ -236,21 +251,23 @@ impl Search {
         &mut self,
         now: Time,
         name: BlockName,
-        sign: impl FnOnce() -> Flood,
+        sign: impl FnOnce(bool) -> Option<Flood>,
         neighbours: &Neighbours,
         uplink: &mut Uplink,
     ) {
-        match self.own_since {
-            _ if now < self.query_at => return,
-            Some(_) if self.has_signed => {}
-            Some(since) if now - since >= FLOOD_AFTER => {
-                (self.flood, self.has_signed) = (Some(sign()), true)
-            }
-            Some(_) if self.lookup != Lookup::Done => return,
-            Some(_) => {}
-            None if self.queries_left == 0 || self.is_held() => return,
-            None => self.queries_left -= 1,
+        if now < self.query_at {
+            return;
         }
+        if let Some(wait) = self.own.as_mut().filter(|wait| wait.has_turn()) {
+            if !wait.is_flooding(now) && self.lookup != Lookup::Done {
+                return;
+            }
+            // Another's flood may be one that goes no further.
+            self.flood = wait.flood(now, sign).or(self.flood.filter(|_| self.queries_left > 0));
+        } else if self.queries_left == 0 || self.is_held() {
+            return;
+        }
+        self.queries_left = self.queries_left.saturating_sub(1);
         self.query_at = now + REPEAT_EVERY;
         let query = Frame::Query(Query { name, flood: self.flood });
         neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &query));
@@ -258,11 +275,12 @@ impl Search {
 
     // ---- Offers ----
 
-    /// Whether an offer is wanted. One must have fewer hops than the same neighbour's last, which
+    /// Whether an offer is wanted. One must rank better than the same neighbour's last, which
     /// bounds the signatures that a neighbour can have verified.
-    pub fn takes_offer(&self, slot: Slot, hops: u8) -> bool {
-        (self.own_since.is_some() || self.is_flooded())
-            && hops < self.offers.get(slot).map_or(MAX_HOPS, |offer| offer.hops)
+    pub fn takes_offer(&self, slot: Slot, rank: Rank) -> bool {
+        (self.own.is_some() || self.is_flooded())
+            && rank.hops < MAX_HOPS
+            && self.offers.get(slot).is_none_or(|offer| rank < offer.rank)
     }
 
     pub fn knows(&self, header: &SignedHeader) -> bool {
@@ -270,7 +288,16 @@ impl Search {
     }
 
     pub fn add_offer(&mut self, slot: Slot, offer: Offer) {
+        // Whatever was passed on or tried for foreign headers must not delay one that the roster admits.
+        if !offer.rank.is_foreign && self.best().is_some_and(|best| best.rank.is_foreign) {
+            (self.unanswered, self.offers_left) = (self.askers, REPEATS);
+            (self.upstream, self.pulling_since, self.widened_at) = Default::default();
+        }
         self.offers.insert(slot, offer);
+    }
+
+    fn best(&self) -> Option<&Offer> {
+        self.offers.values().min_by_key(|offer| offer.rank)
     }
 
     /// The generators of the offered headers, as far as they are known.
@@ -303,12 +330,11 @@ impl Search {
     }
 
     pub fn send_offers(&mut self, now: Time, neighbours: &Neighbours, uplink: &mut Uplink) {
-        let nearest = self.offers.values().min_by_key(|offer| offer.hops);
-        let held = self.held.as_ref().map(|header| (0, header));
-        let Some((hops, header)) = held.or(nearest.map(|offer| (offer.hops + 1, &offer.header)))
-        else {
-            return;
-        };
+        let best = self.offers.values().min_by_key(|offer| offer.rank);
+        let relayed =
+            best.map(|Offer { rank, header, .. }| (Rank { hops: rank.hops + 1, ..*rank }, header));
+        let held = self.held.as_ref().map(|header| (Rank { is_foreign: false, hops: 0 }, header));
+        let Some((rank @ Rank { hops, .. }, header)) = held.or(relayed) else { return };
         let mut to = std::mem::take(&mut self.unanswered);
         if self.offers_left > 0 && now >= self.offer_at {
             (to, self.offer_at) = (self.askers, now + REPEAT_EVERY);
@@ -316,7 +342,7 @@ impl Search {
         }
         for (slot, neighbour) in neighbours.iter().filter(|&(slot, _)| to.contains(slot)) {
             // Split horizon: whoever is nearer to the block has no use for this node.
-            let is_nearer = self.offers.get(slot).is_some_and(|offer| offer.hops < hops);
+            let is_nearer = self.offers.get(slot).is_some_and(|offer| offer.rank < rank);
             if !is_nearer && uplink.allow_reply(now, slot) {
                 uplink
                     .queue_control(neighbour.id, &Frame::Offer { hops, header: header.as_bytes() });
@@ -347,11 +373,11 @@ impl Search {
     /// Every pull includes the seekers, which pass on what they have so far. Otherwise each of them
     /// would take the whole block through the uplink of the same holder.
     pub fn pulls(&mut self, now: Time, pace: Pace) -> Vec<Pull> {
-        let is_own = self.own_since.is_some();
+        let is_own = self.own.as_ref().is_some_and(Wait::has_turn);
         if self.is_held() || !(is_own || self.relaying_for(now).is_some()) {
             return Vec::new();
         }
-        if self.offers.values().any(|offer| offer.hops == 0) {
+        if self.best().is_some_and(|best| best.rank.hops == 0) {
             self.widened_at.get_or_insert(now);
         }
         // Every node on a slow path sees it as slow, so only the node whose host asked tries
@@ -365,15 +391,15 @@ impl Search {
         let untried = self
             .offers
             .iter()
-            .filter(|&(slot, offer)| offer.hops > 0 && !self.upstream.contains(slot));
-        if let Some((slot, _)) = untried.min_by_key(|(_, offer)| offer.hops).filter(|_| may_add) {
+            .filter(|&(slot, offer)| offer.rank.hops > 0 && !self.upstream.contains(slot));
+        if let Some((slot, _)) = untried.min_by_key(|(_, offer)| offer.rank).filter(|_| may_add) {
             self.upstream.insert(slot);
             self.widened_at = Some(now);
         }
         let chosen = self
             .offers
             .iter()
-            .filter(|&(slot, offer)| offer.hops == 0 || self.upstream.contains(slot));
+            .filter(|&(slot, offer)| offer.rank.hops == 0 || self.upstream.contains(slot));
         let pull = |(slot, offer): (Slot, &Offer)| {
             let from = self.seekers.iter().chain([slot]).collect();
             let (header, generators) = (offer.header.clone(), offer.generators.clone()?);
