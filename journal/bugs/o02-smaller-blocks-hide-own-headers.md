@@ -10,4 +10,4 @@
 
 **Test.** `a_wiped_producer_neither_signs_again_nor_denies_the_blocks_that_a_new_roster_disowns` in `crates/rhizome-lab/tests/control_plane/witnesses.rs`.
 
-**Cost.** None.
+**Cost.** The disowned blocks still cannot be fetched by height, so the producer's client must name its next height: `rhizome publish` alone gets 409 `too_old`.

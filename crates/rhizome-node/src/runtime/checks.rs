@@ -54,3 +54,13 @@ impl Checks {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_most_blocks_that_a_default_window_keeps_are_read_within_a_minute() {
+        assert!((CHECK_A_BLOCK_EVERY * (128 + 32)).as_secs() < 60);
+    }
+}

@@ -39,10 +39,10 @@ impl Rivals {
         });
     }
 
-    /// Waits for the write of a block, if there is one. Returns whether that failed.
-    pub async fn has_failed(&self, name: BlockName) -> bool {
+    /// Waits for the write of a block, if there is one. Returns whether one has failed `since` a time.
+    pub async fn has_failed(&self, name: BlockName, since: Instant) -> bool {
         let mut all = self.0.subscribe();
         let ended = all.wait_for(|all| all.get(&name) != Some(&Progress::Writing)).await;
-        ended.is_ok_and(|all| all.contains_key(&name))
+        ended.is_ok_and(|all| matches!(all.get(&name), Some(&Progress::Failed(at)) if at >= since))
     }
 }

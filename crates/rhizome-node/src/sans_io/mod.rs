@@ -12,5 +12,5 @@ pub use crate::chain::{Chain, Confirmation, Quorums, Records};
 pub use crate::store::{Fact, Found, Header, Ledger};
 
 /// After a start every block is read once, newest first, so that damage is repaired while neighbours
-/// still have the block. At this pace that takes about a hundredth of a core.
-pub const CHECK_A_BLOCK_EVERY: Duration = Duration::from_millis(500);
+/// still have the block. At this pace the default window takes under a minute, and a sixtieth of a core.
+pub const CHECK_A_BLOCK_EVERY: Duration = Duration::from_millis(350);

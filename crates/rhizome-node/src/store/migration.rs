@@ -63,15 +63,16 @@ impl fmt::Display for Opening {
 }
 
 /// The blocks of formats before [`BLOCKS_KEPT_FROM`] have headers that no node takes any more. Pruning them keeps their
-/// heights from being delivered or signed again.
-pub(super) fn migrate(from: u32, ledger: &mut Ledger) {
+/// heights from being delivered or signed again. Returns whether the format is such a one.
+pub(super) fn migrate(from: u32, ledger: &mut Ledger) -> bool {
     if from >= BLOCKS_KEPT_FROM {
-        return;
+        return false;
     }
     let signed = ledger.unfinished().map(|header| header.height).max();
     let delivered = ledger.heights().next_back();
-    let Some(height) = delivered.max(signed) else { return };
+    let height = delivered.max(signed).unwrap_or(0);
     for fact in ledger.pruning(height, height) {
         ledger.push(ledger.next(fact));
     }
+    true
 }

@@ -44,11 +44,9 @@ pub fn run(Args { file, height, leap, client }: Args) -> anyhow::Result<ExitCode
     let answer = client.send(Method::PUT, &format!("/v1/blocks/{height}?leap={leap}"), &bytes);
     let answer = answer.map_err(|error| match error.downcast_ref::<Refusal>() {
         // Without the height, a second try would publish the same bytes as another block.
-        Some(refusal) if ["unconfirmed", "slow_disk", "stopped"].contains(&&*refusal.error) => {
-            error.context(format!(
-                "block {height} is not confirmed; to try again, give `--height {height}`"
-            ))
-        }
+        Some(refusal) if refusal.is_temporary => error.context(format!(
+            "block {height} is not confirmed; to try again, give `--height {height}`"
+        )),
         Some(refusal) if refusal.error == "leap" => {
             error.context(format!("if you do mean height {height}, give `--leap`"))
         }

@@ -1,7 +1,7 @@
 //! The commands that set a network up and talk to it.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
@@ -294,25 +294,35 @@ fn a_bad_roster_file_hides_no_node_from_its_clients_and_leads_them_to_no_other()
 }
 
 #[test]
-fn a_publish_that_gets_no_answer_names_its_height() {
+fn a_publish_whose_outcome_is_open_names_its_height() {
     let (network, dir) = (Network::ready(1), tempfile::tempdir().unwrap());
     network.spread([1]);
-    fs::write(dir.path().join("block"), block(2)).unwrap();
-    // It passes the request for the status on, and then breaks the connection of the upload.
-    let (status, proxy) =
-        (network.nodes[0].get("/v1/status").body, TcpListener::bind("127.0.0.1:0").unwrap());
-    let mut publish = rhizome(["publish", "--api", &proxy.local_addr().unwrap().to_string()]);
-    std::thread::spawn(move || {
-        let (mut asker, _) = proxy.accept().unwrap();
-        BufReader::new(&asker).lines().map_while(Result::ok).find(String::is_empty);
-        write!(
-            asker,
-            "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
-            status.len()
+    fs::write(dir.path().join("block"), "x").unwrap();
+    let status = String::from_utf8(network.nodes[0].get("/v1/status").body).unwrap();
+    let answer = |line: &str, body: &str| {
+        format!(
+            "HTTP/1.1 {line}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
         )
-        .unwrap();
-        asker.write_all(&status).unwrap();
-        drop(proxy.accept());
-    });
-    assert_refused(publish.arg(dir.path().join("block")), "give `--height 2`");
+    };
+    let in_doubt = answer("503 Service Unavailable", r#"{"error": "in_doubt", "message": ""}"#);
+    for second in [String::new(), in_doubt] {
+        // It plays the node's answer to the request for the status, and then this one to the upload.
+        let (first, node) = (answer("200 OK", &status), TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut publish = rhizome(["publish", "--api", &node.local_addr().unwrap().to_string()]);
+        std::thread::spawn(move || {
+            for (answer, last_line) in [(first, &b"\r\n\r\n"[..]), (second, b"\r\n\r\nx")] {
+                let (mut asker, mut request) =
+                    (BufReader::new(node.accept().unwrap().0), Vec::new());
+                for byte in (&mut asker).bytes().map_while(Result::ok) {
+                    request.push(byte);
+                    if request.ends_with(last_line) {
+                        break;
+                    }
+                }
+                asker.get_mut().write_all(answer.as_bytes()).unwrap();
+            }
+        });
+        assert_refused(publish.arg(dir.path().join("block")), "give `--height 2`");
+    }
 }

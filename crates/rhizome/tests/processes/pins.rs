@@ -40,6 +40,11 @@ fn a_hidden_producer_and_a_hidden_member_work_through_either_of_their_sentries()
     });
     let roster = fs::read_to_string(network.dir.path().join("roster.toml")).unwrap();
     assert!([0, 6].iter().all(|&node| !roster.contains(&network.nodes[node].address.to_string())));
+    // Of five witnesses, two could not be down. Of these three, one is at a time.
+    let witnesses = [1, 2, 5].map(|node| network.nodes[node].files.key.to_string());
+    let listed =
+        roster.replace("producer = true", &format!("producer = true\nwitnesses = {witnesses:?}"));
+    fs::write(network.dir.path().join("roster.toml"), listed).unwrap();
     let mut network = network.start();
     network.spread([1]);
     let [producer, sentry, .., other, _] = &network.nodes[..] else { unreachable!() };

@@ -235,3 +235,18 @@ fn after_a_crash_a_bad_sector_in_the_log_stops_the_start_only_if_it_may_hide_a_r
     });
     assert_eq!(Vec::from_iter(starts), [true, true, true, false, false, false, true]);
 }
+
+/// The first start cannot write a new log in the place of the one with the bad sector.
+#[test]
+fn a_start_that_fails_does_not_make_the_next_one_distrust_the_mirror() {
+    for slot in 0..7 {
+        let (disk, store) = delivered(1..=3);
+        store.close().unwrap();
+        disk.remove("reserve").unwrap();
+        disk.spoil_sectors(LOG, slot * SLOT..(slot + 1) * SLOT);
+        disk.set_full(true);
+        drop(try_open(&disk));
+        disk.set_full(false);
+        assert_eq!(entries(&open(&disk), None), entries(&store, None));
+    }
+}

@@ -72,6 +72,21 @@ fn a_directory_of_format_5_keeps_its_blocks_and_is_closed_to_its_release() {
 }
 
 #[test]
+fn a_directory_of_format_5_on_a_full_disk_opens_and_is_migrated_before_its_first_record() {
+    let label = Label { format: 5, ..Label::new([1; 32], [2; 32].into()) };
+    let open_as_old = |disk: &FakeDisk| Store::open(disk.clone(), label, HISTORY, [0; 32]);
+    let disk = FakeDisk::default();
+    TestBlock::at(1).deliver(&open_as_old(&disk).unwrap().0).unwrap();
+    disk.remove("reserve").unwrap();
+    disk.set_full(true);
+    let (store, _) = try_open(&disk).unwrap();
+    TestBlock::at(1).assert_held(&store);
+    disk.set_full(false);
+    TestBlock::at(2).deliver(&store).unwrap();
+    assert!(matches!(open_as_old(&disk.backup()), Err(OpenError::Format(6))));
+}
+
+#[test]
 fn a_gap_that_an_earlier_release_reported_above_the_floor_is_not_reported_again() {
     let gap = |from, to| Fact::Gap { from, to };
     let old = [gap(3, 5), gap(4, 4), gap(8, 12)].into_iter().zip(1..);
