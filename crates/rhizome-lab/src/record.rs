@@ -42,6 +42,9 @@ pub enum Fact {
     /// The highest mean loss and the longest burst of any link from now on. A record may also
     /// describe one burst, with the next record at its end.
     Links { loss: f64, burst_ms: f64 },
+    /// Whatever the last [`Fact::Links`] has beyond the envelope is only on links of these nodes.
+    /// Without this record it may be on any link.
+    Confined { nodes: Vec<NodeId> },
     /// Adding `offset_us` to the times in this file gives the reference clock's, to within
     /// `error_us`.
     Clock { offset_us: i64, error_us: u64 },

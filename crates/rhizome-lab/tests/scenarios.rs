@@ -159,3 +159,22 @@ fn every_attack_scenario_resolves_at_its_own_size() {
         plan(&text).unwrap_or_else(|error| panic!("{file:?}: {error}"));
     }
 }
+
+#[test]
+fn links_outside_the_envelope_belong_to_the_nodes_that_have_the_most_of_them() {
+    let owners = |rule: &str| {
+        let fault = format!("fault = [{{ do = 'links', {rule}, set = {{ loss = 0.5 }} }}]");
+        let records =
+            plan(&format!("nodes = 5\n{fault}")).unwrap().records(Setting::Simulated, false, 0);
+        let mut owners = Vec::from_iter(records.into_iter().flat_map(|record| match record.fact {
+            Fact::Confined { nodes } => nodes,
+            _ => Vec::new(),
+        }));
+        owners.sort_unstable();
+        owners
+    };
+    assert_eq!(owners("to = 'node:3'"), [3]);
+    assert_eq!(owners("from = 'all !node:1 !node:2'"), [0, 3, 4]);
+    assert_eq!(owners("from = 'node:1', to = 'node:2'"), [1, 2]);
+    assert_eq!(owners("from = 'all'"), [0, 1, 2, 3, 4]);
+}

@@ -2,8 +2,6 @@
 //! then, as long as a reachable honest node holds them. Requests get bytes or an explicit error
 //! within 5 s, and no gap is silent. [`watermark`] finds those that are false.
 
-use std::ops::Range;
-
 use super::history::{Call, History, Node, SECOND};
 use super::{finding, watermark};
 use crate::plan::NodeId;
@@ -11,7 +9,7 @@ use crate::record::{Answer, Fact};
 use crate::report::Finding;
 
 const WINDOW_BLOCKS: usize = 64;
-const DEADLINE: u64 = 60 * SECOND;
+pub(super) const DEADLINE: u64 = 60 * SECOND;
 const ANSWER_DEADLINE: u64 = 5 * SECOND;
 /// A client that follows the log has seen an event this long after it was recorded.
 const TIME_TO_READ: u64 = 2 * SECOND;
@@ -29,14 +27,7 @@ pub(super) fn judge(history: &History) -> (Finding, Option<f64>) {
     let mut breaches = watermark::breaches(history);
     let mut recoveries = Vec::new();
     for (id, node) in history.honest() {
-        let heals = history.partitions.iter().map(|(cut, _)| cut.end);
-        for at in node
-            .absences
-            .iter()
-            .map(|absence| absence.end)
-            .chain(heals)
-            .filter(|&at| at <= history.end)
-        {
+        for at in check.returns(node) {
             recoveries.extend(check.recovery(id, node, at, &mut breaches));
         }
         breaches.extend(check.silent_gap(id, node));
@@ -89,10 +80,10 @@ impl Check<'_> {
             }
             unfinished |= delivered.is_none();
             if allowed.end <= self.history.end
-                && self.steady
+                && (self.steady || self.history.load_in_envelope_during(&allowed))
                 && self.history.way_in_envelope(call, id, &allowed)
                 && self.history.retention.keeps(height, allowed.end)
-                && self.has_holder(id, height, call, &allowed)
+                && self.history.has_holder(id, height, call, &allowed)
             {
                 overdue.push(height);
             }
@@ -125,7 +116,7 @@ impl Check<'_> {
             let was_in_reach = || {
                 call.at <= last_minute.start
                     && history.retention.keeps(height, end)
-                    && self.has_holder(id, height, call, &last_minute)
+                    && self.history.has_holder(id, height, call, &last_minute)
             };
             has(height).is_none()
                 && !node.has_gap(height, disk)
@@ -168,36 +159,31 @@ impl Check<'_> {
         }
         // A node that comes back must catch up before it denies that a block exists, and must not
         // be "still fetching" a damaged block for ever.
-        let (started, _) =
-            *self.history.nodes.get(&node)?.starts.iter().rfind(|(started, _)| *started <= at)?;
-        let call = call.filter(|call| call.at + ANSWER_DEADLINE < started)?;
+        let call = call?;
+        let returns = self.returns(self.history.nodes.get(&node)?);
+        let mut returns = returns.filter(|&back| call.at + ANSWER_DEADLINE < back && back <= at);
         let is_overdue =
-            || at > started + DEADLINE && self.newest(started).any(|(newest, _)| newest == height);
-        let wrong = match answer {
-            Answer::Error(404) => "denied that there is a",
-            Answer::Error(503) if is_overdue() => "was still fetching",
-            _ => return None,
-        };
-        self.has_holder(node, height, call, &(started..at))
-            .then(|| format!("node {node} {wrong} block {height} at {}", self.history.when(at)))
+            |back| at > back + DEADLINE && self.newest(back).any(|(newest, _)| newest == height);
+        let wrong = returns.find_map(|back| {
+            let wrong = match answer {
+                Answer::Error(404) => "denied that there is a",
+                Answer::Error(503) if is_overdue(back) => "was still fetching",
+                _ => return None,
+            };
+            self.history.has_holder(node, height, call, &(back..at)).then_some(wrong)
+        })?;
+        Some(format!("node {node} {wrong} block {height} at {}", self.history.when(at)))
+    }
+
+    /// Each start or resume of a node, and each heal.
+    fn returns(&self, node: &Node) -> impl Iterator<Item = u64> {
+        let heals = self.history.partitions.iter().map(|(cut, _)| cut.end);
+        let returns = node.absences.iter().map(|absence| absence.end).chain(heals);
+        returns.filter(|&at| at <= self.history.end)
     }
 
     /// The blocks that a node must get if it comes back at a time.
     fn newest(&self, at: u64) -> impl Iterator<Item = (u64, Call)> {
         self.blocks.iter().rev().copied().filter(move |(_, call)| call.at <= at).take(WINDOW_BLOCKS)
-    }
-
-    /// Whether some honest node has a block undamaged, and can be reached from a node all through a
-    /// time.
-    fn has_holder(&self, id: NodeId, height: u64, call: Call, during: &Range<u64>) -> bool {
-        let holds = |(holder, node): (NodeId, &Node)| {
-            let disk = node.disk_since(during.start);
-            let signed = (holder == call.producer && call.at >= disk).then_some(call.at);
-            let since =
-                signed.or(node.delivered(height, disk)).filter(|&since| since <= during.start);
-            since.is_some_and(|since| !node.was_damaged(since..=u64::MAX))
-                && self.history.joined(holder, id, during)
-        };
-        self.history.runs(id, during) && self.history.honest().any(holds)
     }
 }

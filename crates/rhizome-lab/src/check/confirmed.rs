@@ -12,7 +12,7 @@ const COPIES: usize = 2;
 /// No owed delivery may take longer.
 const DELIVERED_WITHIN: u64 = 6 * SECOND;
 /// How long a producer waits for the copies.
-const WAIT: u64 = 10 * SECOND;
+pub(super) const WAIT: u64 = 10 * SECOND;
 
 pub(super) fn judge(history: &History) -> Finding {
     let (mut confirmed, mut breaches) = (0, Vec::new());

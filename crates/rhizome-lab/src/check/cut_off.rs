@@ -25,9 +25,13 @@ struct Case {
     /// The mean and variance of the number of bad pieces that arrived.
     arrived: f64,
     variance: f64,
+    /// When the pieces began that one burst could take together, and how many they are.
+    volley: (u64, f64),
+    /// The latest round trip, or the longest since `since`: what the node sent in time may wait in a
+    /// queue that grew meanwhile.
     round_trip: u64,
-    /// From then on the peer must get no pieces.
-    deadline: Option<u64>,
+    /// When the node had to react.
+    since: Option<u64>,
     breached: bool,
 }
 
@@ -44,7 +48,7 @@ pub(super) fn judge(history: &History) -> Finding {
                 if history.is_honest(to) =>
             {
                 let case = cases.entry(key(to, witness, at)).or_default();
-                case.round_trip = round_trip_us;
+                case.round_trip = round_trip_us.max(case.since.map_or(0, |_| case.round_trip));
                 let reaction = at..at + round_trip_us + REACTION;
                 if !history.runs(to, &reaction)
                     || (arrived.is_none() && history.kept_apart(witness, to, &reaction))
@@ -58,9 +62,9 @@ pub(super) fn judge(history: &History) -> Finding {
                 if calls.any(|call| history.frames(call.producer)) {
                     continue;
                 }
-                case.count(sent, arrived, history.worst_links(&reaction));
+                case.count(at, sent, arrived, history.worst_links(&reaction));
                 if case.arrived - DEVIATIONS * case.variance.sqrt() >= MAX_BAD_PIECES.into() {
-                    case.deadline.get_or_insert(reaction.end);
+                    case.since.get_or_insert(at);
                 }
             }
             Fact::CutOff { node, peer, bad_pieces } if history.is_honest(node) => {
@@ -70,13 +74,13 @@ pub(super) fn judge(history: &History) -> Finding {
                     ));
                 }
                 if let Some(case) = cases.get_mut(&key(node, peer, at)) {
-                    case.deadline.get_or_insert(at + case.round_trip + REACTION);
+                    case.since.get_or_insert(at);
                 }
             }
             Fact::PiecesReceived { witness, from, pieces: 1.., .. } => {
                 if let Some(case) = cases.get_mut(&key(from, witness, at))
                     && let Some(deadline) =
-                        case.deadline.filter(|&deadline| at > deadline && !case.breached)
+                        case.deadline().filter(|&deadline| at > deadline && !case.breached)
                 {
                     case.breached = true;
                     let late = (at - deadline) / MILLISECOND;
@@ -89,7 +93,7 @@ pub(super) fn judge(history: &History) -> Finding {
         }
     }
     breaches.dedup();
-    let due = cases.values().filter(|case| case.deadline.is_some()).count();
+    let due = cases.values().filter(|case| case.since.is_some()).count();
     finding(
         due,
         breaches,
@@ -99,11 +103,24 @@ pub(super) fn judge(history: &History) -> Finding {
 }
 
 impl Case {
-    fn count(&mut self, sent: u32, arrived: Option<u32>, (loss, burst_ms): (f64, f64)) {
+    /// From then on the peer must get no pieces.
+    fn deadline(&self) -> Option<u64> {
+        Some(self.since? + self.round_trip + REACTION)
+    }
+
+    fn count(&mut self, at: u64, sent: u32, arrived: Option<u32>, (loss, burst_ms): (f64, f64)) {
         match arrived {
             Some(arrived) => self.arrived += f64::from(arrived),
-            // An outage can swallow any number of pieces.
-            None if burst_ms > 0.0 => {}
+            None if burst_ms > 0.0 => {
+                if at > self.volley.0 + burst_ms as u64 * MILLISECOND {
+                    self.volley = (at, 0.0);
+                }
+                let (before, after) = (self.volley.1, self.volley.1 + f64::from(sent));
+                self.volley.1 = after;
+                self.arrived += f64::from(sent) * (1.0 - loss);
+                // A volley is lost or arrives as one, and may share its fate with those on either side.
+                self.variance += 3.0 * (after.powi(2) - before.powi(2)) * loss * (1.0 - loss);
+            }
             None => {
                 self.arrived += f64::from(sent) * (1.0 - loss);
                 self.variance += f64::from(sent) * loss * (1.0 - loss);

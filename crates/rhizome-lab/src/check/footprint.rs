@@ -1,11 +1,11 @@
 //! At the target load a node averages under a quarter of a core and stays under 512 MiB of memory
 //! and 2 GiB of disk. Under attack or while catching up it may take one core and 1 GiB.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::history::History;
 use super::{finding, spread};
-use crate::plan::NodeId;
+use crate::plan::{NodeId, Role};
 use crate::record::Fact;
 use crate::report::{Finding, Spread};
 
@@ -52,20 +52,20 @@ impl Usage {
 
 pub(super) fn judge(history: &History, usage: &Usage) -> Finding {
     let busy = history.busy_time();
-    let strained =
-        history.has_faults(&busy) || history.nodes.values().any(|node| node.role.is_hostile());
-    let (max_cores, max_rss_mib) = if strained { UNDER_STRAIN } else { AT_EASE };
+    let (has_faults, attacked) = (history.has_faults(&busy), attacked(history));
     let blocks: Vec<_> = history.honest_calls().map(|calls| calls[0]).collect();
     // A run may end as soon as its last block has arrived, before that block's 2 s are over.
     let span_ms = (busy.end.saturating_sub(busy.start) as f64 / 1e3)
         .max(blocks.len() as f64 * TARGET_INTERVAL_MS);
     let mut breaches = Vec::new();
     let (mut judged, mut most_cores) = (0, 0.0_f64);
-    let steady = history.load_in_envelope() && !blocks.is_empty();
+    let steady = history.load_mostly_in_envelope() && !blocks.is_empty();
     for (&node, used) in usage.0.iter().filter(|_| steady) {
         if !blocks.iter().all(|&call| history.way_in_envelope(call, node, &busy)) {
             continue;
         }
+        let is_strained = has_faults || attacked.contains(&node);
+        let (max_cores, max_rss_mib) = if is_strained { UNDER_STRAIN } else { AT_EASE };
         let cores = used.cpu_ms / span_ms;
         (judged, most_cores) = (judged + 1, most_cores.max(cores));
         let uses = [
@@ -83,4 +83,29 @@ pub(super) fn judge(history: &History, usage: &Usage) -> Finding {
         format!("the busiest node used {most_cores:.2} cores"),
         "not measured at the target load",
     )
+}
+
+/// The nodes that a hostile node aimed at or dealt with. What a hostile producer signs reaches all.
+fn attacked(history: &History) -> BTreeSet<NodeId> {
+    let mut attacked = BTreeSet::new();
+    for record in history.records {
+        match &record.fact {
+            &Fact::Published { node, .. } | &Fact::DudAnnounced { witness: node, .. }
+                if history.is_hostile(node) =>
+            {
+                return history.nodes.keys().copied().collect();
+            }
+            Fact::Node { role: Role::Hostile { target, .. }, .. } => attacked.extend(target),
+            &Fact::BadPiecesSent { witness: peer, to: node, .. }
+            | &Fact::PiecesReceived { witness: peer, from: node, .. }
+            | &Fact::CutOff { node, peer, .. } => {
+                attacked.extend(history.is_hostile(peer).then_some(node));
+            }
+            Fact::Exchanged { node, peers, .. } | Fact::Neighbours { node, peers } => {
+                attacked.extend(peers.iter().any(|&peer| history.is_hostile(peer)).then_some(node));
+            }
+            _ => {}
+        }
+    }
+    attacked
 }

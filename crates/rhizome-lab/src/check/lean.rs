@@ -67,7 +67,8 @@ pub(super) fn judge(history: &History, traffic: &Traffic) -> Finding {
     if traffic.received.spread().is_none() {
         return Finding::not_exercised("nobody counted bytes");
     }
-    let judged = history.load_in_envelope() && traffic.mean_block_size >= MIN_MEAN_BLOCK_SIZE;
+    let judged =
+        history.load_mostly_in_envelope() && traffic.mean_block_size >= MIN_MEAN_BLOCK_SIZE;
     let Some(spread) = traffic.received_in_envelope.spread().filter(|_| judged) else {
         return Finding::not_exercised("the run is outside the envelope");
     };

@@ -30,6 +30,7 @@ mod watermark;
 mod witnesses;
 
 use self::history::History;
+pub(crate) use self::history::links_in_envelope;
 pub(crate) use self::load::load_file;
 pub use self::load::{LoadError, load, save};
 use crate::record::{Fact, Record};
@@ -45,6 +46,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
     let (links, queues) = (arrives::Links::new(&history), polite::queues(&history));
     let changes = recovers::changes(&history, &links, &owed);
     recovers::excuse_aftermath(&history, &changes, &mut owed);
+    recovers::excuse_overloads(&history, &changes, &mut owed);
     let (catch_up, slowest_catch_up_ms) = catch_up::judge(&history);
 
     let (mut relayed, mut mixed, mut warnings) = (0, 0, Vec::new());

@@ -18,7 +18,7 @@ const TIME_TO_DIE: u64 = 2 * SECOND;
 /// are under `None`.
 type Peers = BTreeMap<Option<Hash>, BTreeMap<NodeId, u64>>;
 
-/// A link that died of a disturbance outside the envelope.
+/// A link that died of a disturbance outside the envelope, or that a hostile peer let die.
 struct Outage {
     peer: NodeId,
     /// A moment, or as long as the outage left the node without any neighbour.
@@ -36,7 +36,7 @@ impl Outages {
         for &Record { at_us, ref fact } in history.records {
             if let &Fact::LinkDied { node, peer, alone_us } = fact
                 && let before = (at_us.saturating_sub(TIME_TO_DIE)..at_us)
-                && history.is_disturbed(node, peer, &before)
+                && (history.is_hostile(peer) || history.is_disturbed(node, peer, &before))
             {
                 let (when, is_own) =
                     (at_us..=at_us + alone_us, history.is_disturbed(node, node, &before));
@@ -100,7 +100,7 @@ pub(super) fn judge(history: &History) -> Finding {
 }
 
 /// How many of an honest node's peers for a block no fault has touched by a time. There is no count
-/// if the node was away itself, or if a partition may have given it new neighbours.
+/// if the node was away itself, or if a partition took any of those peers from it.
 fn count_sound(
     history: &History,
     outages: &Outages,
@@ -113,14 +113,15 @@ fn count_sound(
     let node = history.nodes.get(&id).filter(|_| history.is_honest(id))?;
     let since = published..at;
     let life_ends = node.delivered(height, 0).unwrap_or(at).max(published + BLOCK_LIFE).min(at);
-    let mut cuts = history.partitions.iter().map(|(cut, _)| cut);
-    if !node.runs(&since) || cuts.any(|cut| cut.start <= life_ends && cut.end > published) {
+    let mut all_peers = peers.values().flat_map(BTreeMap::keys);
+    let is_parted = all_peers.any(|&peer| history.kept_apart(id, peer, &(published..life_ends)));
+    if !node.runs(&since) || is_parted {
         return None;
     }
     let lost = BTreeSet::from_iter(outages.of(id, since.clone()).map(|outage| outage.peer));
     let is_sound = |&(&peer, &began): &(&NodeId, &u64)| {
         let replaces = outages.of(peer, published..began).any(|outage| outage.is_own);
-        !history.is_hostile(peer)
+        node.cut_offs.get(&peer).is_none_or(|&cut_off| cut_off > at)
             && history.runs(peer, &since)
             && !lost.contains(&peer)
             && !replaces

@@ -6,9 +6,10 @@
 //! one disk each reading must agree with all before it, and reach at least as far.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use super::finding;
-use super::history::{Call, History, SECOND};
+use super::history::{Call, History, Node, SECOND};
+use super::{confirmed, finding};
 use crate::plan::{Disk, NodeId};
 use crate::record::{Fact, Hash, Outcome};
 use crate::report::Finding;
@@ -112,19 +113,33 @@ pub(super) fn judge(history: &History) -> Finding {
 }
 
 /// Whether a producer lost its disk after confirming a block that no other node then had, as far
-/// as anyone can have seen: every other disk was kept, and its log could be read at the end.
+/// as anyone can have seen.
 fn died_with_the_disk(history: &History, height: u64, call: &Call) -> bool {
-    let lost_disk = |id| {
-        let mut starts = history.nodes.get(&id).into_iter().flat_map(|node| &node.starts);
-        starts.any(|&(at, disk)| at > call.at && disk != Disk::Intact)
-    };
-    let at_the_end = history.end.saturating_sub(TIME_TO_READ)..history.end;
+    let producer = &history.nodes[&call.producer];
+    let Some(lost) = lost_disk(producer, call.at) else { return false };
+    let stops = producer.absences.iter().map(|absence| absence.start);
+    let stopped = stops.filter(|&at| at <= lost).max().unwrap_or(lost);
+    let copied = history.blocks[&height].first().at..stopped.min(call.at + confirmed::WAIT);
     let mut others = history.honest().filter(|&(id, _)| id != call.producer).peekable();
-    lost_disk(call.producer)
-        && others.peek().is_some()
-        && others.all(|(id, node)| {
-            node.delivered(height, 0).is_none() && !lost_disk(id) && node.runs(&at_the_end)
+    others.peek().is_some()
+        && others.all(|(_, node)| {
+            node.delivered(height, 0).is_none() && !may_hide_a_copy(history, node, &copied)
         })
+}
+
+/// When a node first started without all that its disk had at a time.
+fn lost_disk(node: &Node, since: u64) -> Option<u64> {
+    node.starts.iter().find(|&&(at, disk)| at > since && disk != Disk::Intact).map(|start| start.0)
+}
+
+/// Whether a node ran while copies were made, and no client could read that disk's log afterwards.
+fn may_hide_a_copy(history: &History, node: &Node, copied: &Range<u64>) -> bool {
+    let was_away =
+        node.absences.iter().any(|away| away.start <= copied.start && copied.end <= away.end);
+    let readable_until = lost_disk(node, copied.start).unwrap_or(history.end);
+    let returns = node.absences.iter().map(|away| away.end).filter(|&at| at > copied.end);
+    let mut readings = returns.chain([copied.end]).map(|at| at..at.saturating_add(TIME_TO_READ));
+    !was_away && !readings.any(|reading| reading.end <= readable_until && node.runs(&reading))
 }
 
 impl Log {

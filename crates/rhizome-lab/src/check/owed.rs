@@ -51,7 +51,6 @@ impl Owed {
 /// Every owed delivery. A producer's delivery to itself is left out, because it would flatter the
 /// figures.
 pub(super) fn deliveries(history: &History) -> Vec<Owed> {
-    let steady = history.load_in_envelope();
     let mut owed = Vec::new();
     for (&height, block) in &history.blocks {
         let is_excused = |call| {
@@ -76,9 +75,8 @@ pub(super) fn deliveries(history: &History) -> Vec<Owed> {
                 height,
                 call,
                 ms: delivered.map_or(f64::INFINITY, |at| at.saturating_sub(call.at) as f64 / 1e3),
-                promised: steady
-                    && history.way_in_envelope(call, id, &flight)
-                    && history.loss_in_envelope(&flight),
+                promised: history.way_in_envelope(call, id, &flight)
+                    && history.loss_in_envelope([call.producer, id], &flight),
                 graced: [id, call.producer]
                     .into_iter()
                     .any(|node| lost_most_neighbours(history, node, call.at)),

@@ -5,11 +5,11 @@
 //! Records show changes, and no usual state. A change for the worse begins a disturbance, and any
 //! other change ends one. The blocks between an ending and the next change are judged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::arrives::Links;
-use super::history::{History, MAX_BLOCK_SIZE, MILLISECOND, MIN_MEAN_INTERVAL, SECOND};
+use super::history::{CLIENT_JITTER, History, MILLISECOND, SECOND, overlap};
 use super::on_time::{self, P99_MS};
 use super::owed::{DEADLINE, Owed, had_to_refuse};
 use super::stable::{LEAST_SHARE, median, overhead};
@@ -18,8 +18,6 @@ use crate::record::Fact;
 use crate::report::Finding;
 
 const RECOVERY: u64 = 6 * SECOND;
-/// A real client's calls stray this far from their times.
-const CLIENT_JITTER: u64 = 100 * MILLISECOND;
 
 /// A moment at which lines, loss, load or CPU changed.
 pub(super) struct Change {
@@ -33,7 +31,8 @@ pub(super) struct Change {
 pub(super) fn changes(history: &History, links: &Links, owed: &[Owed]) -> Vec<Change> {
     let backlog = Backlog::new(history, links, owed);
     let mut moments = BTreeMap::<u64, bool>::new();
-    let instants = overloads(history).chain(due_refusals(history)).map(|at| (at, true));
+    // Each overload is a disturbance that ends at once.
+    let instants = history.overloads().chain(due_refusals(history)).map(|at| (at, true));
     for (at, is_ending) in changes_of_conditions(history).chain(instants) {
         *moments.entry(at).or_default() |= is_ending;
     }
@@ -52,9 +51,26 @@ pub(super) fn excuse_aftermath(history: &History, changes: &[Change], owed: &mut
         let recent = changes.iter().find(|change| (change.at..change.recovered).contains(&call.at));
         if let Some(change) = recent {
             let since = change.at.saturating_sub(1)..call.at;
-            *promised =
-                history.way_in_envelope(*call, *node, &since) && history.loss_in_envelope(&since);
+            *promised = history.way_in_envelope(*call, *node, &since)
+                && history.loss_in_envelope([call.producer, *node], &since);
         }
+    }
+}
+
+/// Takes out of `on-time` the deliveries around each overload, unless the whole run's load is inside
+/// the envelope.
+pub(super) fn excuse_overloads(history: &History, changes: &[Change], owed: &mut [Owed]) {
+    if history.load_in_envelope() {
+        return;
+    }
+    let overloads = BTreeSet::from_iter(history.overloads());
+    let overloads = changes.iter().filter(|change| overloads.contains(&change.at));
+    let around = Vec::from_iter(
+        overloads.map(|change| change.at.saturating_sub(DEADLINE)..change.recovered),
+    );
+    for delivery in owed {
+        let offered = history.due(delivery.height)..delivery.call.at;
+        delivery.promised &= !around.iter().any(|overload| overlap(overload, &offered));
     }
 }
 
@@ -122,7 +138,7 @@ fn deliveries_due(history: &History, owed: &[Owed], calm: &Range<u64>) -> Vec<Ow
 fn is_in_envelope(history: &History, &Owed { call, node, .. }: &Owed, during: &Range<u64>) -> bool {
     history.joined(call.producer, node, during)
         && history.way_in_envelope(call, node, during)
-        && history.loss_in_envelope(during)
+        && history.loss_in_envelope([call.producer, node], during)
 }
 
 /// Each block must be on time by itself, however many others are.
@@ -166,34 +182,13 @@ fn changes_of_conditions(history: &History) -> impl Iterator<Item = (u64, bool)>
     })
 }
 
-/// When a block was due that was larger, or came sooner, than the envelope allows. Each such block
-/// is a disturbance that ends at once.
-fn overloads(history: &History) -> impl Iterator<Item = u64> {
-    let mut offers = Vec::from_iter(
-        honest_heights(history)
-            .map(|height| (history.due(height), history.blocks[&height].first().size)),
-    );
-    offers.sort_unstable();
-    let mut previous = None;
-    offers.into_iter().filter_map(move |(due, size)| {
-        let is_early = |previous| due + CLIENT_JITTER < previous + MIN_MEAN_INTERVAL;
-        (previous.replace(due).is_some_and(is_early) || size > MAX_BLOCK_SIZE).then_some(due)
-    })
-}
-
 /// When a producer refused a call as the promises demand, for want of a quorum for example. Whatever
 /// caused that had not ended yet.
 fn due_refusals(history: &History) -> impl Iterator<Item = u64> {
-    honest_heights(history).flat_map(move |height| {
+    history.honest_heights().flat_map(move |height| {
         let calls = history.blocks[&height].calls.iter();
         calls.filter(move |call| had_to_refuse(history, height, call)).map(|call| call.at)
     })
-}
-
-fn honest_heights(history: &History) -> impl Iterator<Item = u64> {
-    let honest =
-        history.blocks.iter().filter(|(_, block)| history.is_honest(block.first().producer));
-    honest.map(|(&height, _)| height)
 }
 
 /// The heights that a publisher had to wait with: from when each was due until the producer took it.
@@ -203,7 +198,7 @@ fn waits(history: &History) -> Vec<(u64, Range<u64>)> {
         let due = history.due(height);
         (due + CLIENT_JITTER < taken).then_some((height, due..taken))
     };
-    honest_heights(history).filter_map(wait).collect()
+    history.honest_heights().filter_map(wait).collect()
 }
 
 /// The blocks that the publisher had to wait with, and those that the mesh had yet to carry.

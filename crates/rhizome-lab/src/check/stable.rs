@@ -4,7 +4,8 @@
 //!
 //! The mesh is modelled as one queue that serves each block at the rate of the way to the median
 //! node. A backlog lasts for as long as each block is offered before the last could have got
-//! through, or was due by then at a client that the mesh kept waiting. Records do not say what a CPU could have done, so only links make a backlog here.
+//! through, or was due by then at a client that the mesh kept waiting. Records do not say what a CPU could have done, so of
+//! a mesh that is starved of cores they ask only that it tells the publisher to wait.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,9 +32,7 @@ pub(super) fn judge(history: &History, links: &Links, owed: &[Owed]) -> Finding 
     let backlogs = backlogs(history, links, owed);
     let mut breaches = Vec::new();
     let mut least_share = f64::INFINITY;
-    for backlog in
-        backlogs.iter().filter(|backlog| !history.has_faults(&(backlog.began..backlog.drained)))
-    {
+    for backlog in backlogs.iter().filter(|backlog| !backlog.is_upset(history)) {
         let began = history.when(backlog.began);
         let share = backlog.share_carried();
         least_share = least_share.min(share);
@@ -49,6 +48,8 @@ pub(super) fn judge(history: &History, links: &Links, owed: &[Owed]) -> Finding 
             breaches.push(format!("in the backlog from {began} nobody was told to wait"));
         }
     }
+
+    breaches.extend(untold_while_starved(history, owed));
 
     let heights: BTreeSet<_> =
         backlogs.iter().flat_map(|backlog| backlog.heights.iter().copied()).collect();
@@ -87,6 +88,19 @@ struct Backlog {
 }
 
 impl Backlog {
+    /// Whether faults struck one of its producers, or so many nodes that the median is another.
+    fn is_upset(&self, history: &History) -> bool {
+        let during = self.began..self.drained;
+        let producers = self.heights.iter().map(|height| history.blocks[height].first().producer);
+        BTreeSet::from_iter(producers).into_iter().any(|producer| {
+            let struck = history.honest().filter(|&(id, node)| {
+                node.is_starved(&during) || !history.joined(producer, id, &during)
+            });
+            history.nodes[&producer].is_starved(&during)
+                || 3 * struck.count() > history.honest().count()
+        })
+    }
+
     /// The last block is allowed the usual deadline to cross the mesh.
     fn share_carried(&self) -> f64 {
         if self.delivered == u64::MAX {
@@ -95,6 +109,25 @@ impl Backlog {
         self.work as f64
             / self.delivered.saturating_sub(self.began + DEADLINE).max(self.work) as f64
     }
+}
+
+/// The first block that a mostly starved mesh had kept waiting for too long when it took a later one,
+/// with no refusal between them.
+fn untold_while_starved(history: &History, owed: &[Owed]) -> Option<String> {
+    owed.chunk_by(|a, b| a.height == b.height).find_map(|deliveries| {
+        let Owed { height, call, .. } = deliveries[0];
+        let delivered = median(deliveries.iter().map(Owed::delivered_at))?;
+        let too_long = call.at + LONGEST_UNTOLD..delivered.min(history.end);
+        let calls = history.blocks.range(height..).flat_map(|(_, block)| &block.calls);
+        let mut calls = calls.filter(|later| later.producer == call.producer);
+        let taken = calls.clone().find(|later| too_long.contains(&later.at))?;
+        let waited = call.at..taken.at + 1;
+        let starved =
+            history.honest().filter(|(_, node)| node.is_starved(&waited) && node.runs(&waited));
+        let is_untold = 2 * starved.count() > history.honest().count()
+            && !calls.any(|later| later.outcome == Outcome::Refused && waited.contains(&later.at));
+        is_untold.then(|| format!("block {height} waited for cores, and nobody was told to wait"))
+    })
 }
 
 fn backlogs(history: &History, links: &Links, owed: &[Owed]) -> Vec<Backlog> {

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use super::catch_up;
 use super::history::{History, SECOND};
 use crate::plan::NodeId;
 use crate::record::{Answer, Fact, Record};
@@ -110,11 +111,19 @@ pub(super) fn breaches(history: &History) -> Vec<String> {
     breaches.into_values().collect()
 }
 
-/// Whether a block's file may have been damaged, or the node was stopping as it answered.
+/// Whether the node was stopping as it answered, or a block's file may have been damaged and the node
+/// has not had a holder in reach for the time of a catch-up since.
 fn may_fail(history: &History, id: NodeId, height: u64, at: u64) -> bool {
     let published = history.blocks.get(&height).map_or(0, |block| block.first().at);
     let node = &history.nodes[&id];
-    node.was_damaged(published..=at) || !node.runs(&(at..at + SECOND))
+    let to_repair = at.saturating_sub(catch_up::DEADLINE)..at;
+    let is_overdue = || {
+        history.retention.keeps(height, at)
+            && history
+                .established(height)
+                .is_some_and(|call| history.has_holder(id, height, call, &to_repair))
+    };
+    (node.was_damaged(published..=at) && !is_overdue()) || !node.runs(&(at..at + SECOND))
 }
 
 impl Told {

@@ -89,3 +89,23 @@ fn a_queue_may_drop_a_tenth_once_three_blocks_have_passed() {
     let hostile = dropping(QueueId::Uplink(4), 500).report();
     assert_eq!(hostile.verdict("polite"), Some(Verdict::NotExercised));
 }
+
+#[test]
+fn a_backlog_is_judged_although_a_bystander_fails() {
+    let slow = || overloaded(CARRIED_S / 0.77, CARRIED_S / 0.77, true);
+    slow().kill(3, 30.0).breaks("stable", "delivered 79 %");
+    let starved = Fact::Starved { node: 0, starved: true };
+    for upset in [slow().add(30.0, starved), slow().kill(2, 30.0).kill(3, 30.0)] {
+        assert_eq!(upset.report().verdict("stable"), Some(Verdict::NotExercised));
+    }
+}
+
+#[test]
+fn a_mesh_that_is_starved_of_cores_must_tell_its_publisher_to_wait() {
+    let starve = |run: Run, node| run.add(1.0, Fact::Starved { node, starved: true });
+    let starved = || (1..5).fold(Run::new(5, 10), starve).delay(7.0, |_, height| height == 2);
+    starved().breaks("stable", "block 2 waited for cores");
+    let (size, hash, outcome) = (SIZE, hash(5), Outcome::Refused);
+    let told = starved().add(27.9, Fact::Published { node: 0, height: 5, size, hash, outcome });
+    assert_ne!(told.report().verdict("stable"), Some(Verdict::Broken));
+}

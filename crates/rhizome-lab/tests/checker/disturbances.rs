@@ -187,3 +187,10 @@ fn recorded_bursts_are_inside_the_envelope_if_they_are_short_and_their_mean_is_l
         assert_eq!(outside.report().verdict("on-time"), Some(NotExercised));
     }
 }
+
+/// Open: the checker gives `on-time` the 6 s of `recovers`. See `journal/bugs/k13-checker-passes-breaches.md`.
+#[test]
+#[should_panic(expected = "right: Some(Broken)")]
+fn a_block_that_is_published_on_healed_lines_is_owed_on_time_at_once() {
+    dip().delay(5.0, |_, height| height == 5).breaks("on-time", "5000 ms");
+}

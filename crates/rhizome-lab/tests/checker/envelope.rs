@@ -121,3 +121,44 @@ fn a_block_that_is_late_or_lost_beside_a_hostile_producer_breaks_isolated() {
         assert_eq!(among(producers).omit(lost).report().verdict("isolated"), Some(NotExercised));
     }
 }
+
+/// Of 70 blocks the last comes 1.1 s early, so the whole run's load is outside the envelope.
+fn with_an_early_block() -> Run {
+    Run::new(5, 70).edit(|record| {
+        if let Fact::Published { height: 70, .. } = record.fact {
+            record.at_us -= 1_100_000;
+        }
+    })
+}
+
+#[test]
+fn an_early_block_lifts_only_the_deadlines_around_it() {
+    with_an_early_block().delay(5.0, |_, height| height <= 40).breaks("on-time", "p99");
+    with_an_early_block().delay(5.0, |_, height| height >= 69).holds("on-time");
+}
+
+#[test]
+fn an_early_block_lifts_neither_lean_nor_the_minute_of_catch_up() {
+    let mild = with_an_early_block().add(1.0, Fact::Links { loss: 0.2, burst_ms: 0.0 });
+    let traffic = |node| Fact::Traffic { node, received_bytes: 140 * SIZE, sent_bytes: 0 };
+    (0..5).fold(mild, |run, node| run.add(200.0, traffic(node))).breaks("lean", "2.000");
+
+    let slow = with_an_early_block().delay(80.0, |node, height| node == 2 && height <= 3);
+    let paused = slow.add(19.0, Fact::Paused { node: 2 }).add(25.0, Fact::Resumed { node: 2 });
+    paused.breaks("catch-up", "lacked 3 blocks");
+}
+
+#[test]
+fn bad_links_take_only_their_own_nodes_out_of_the_envelope() {
+    for (loss, burst_ms) in [(0.55, 0.0), (0.3, 400.0)] {
+        let run = |lossy, late| {
+            Run::new(5, 10)
+                .add(1.0, Fact::Links { loss, burst_ms })
+                .add(1.0, Fact::Confined { nodes: vec![lossy] })
+                .delay(3.0, |node, _| node == late)
+        };
+        run(3, 3).holds("on-time");
+        run(3, 2).breaks("on-time", "node 2 was late");
+        assert_eq!(run(0, 2).report().verdict("on-time"), Some(NotExercised));
+    }
+}

@@ -35,10 +35,31 @@ fn a_piece_sent_to_a_polluter_over_100_ms_after_its_20th_breaks_cut_off() {
 }
 
 #[test]
+fn pieces_that_wait_in_a_growing_queue_were_not_sent_too_late() {
+    let (witness, to, height, sent, arrived) = (4, 2, 1, 0, None);
+    let slower = Fact::BadPiecesSent { witness, to, height, sent, arrived, round_trip_us: 240_000 };
+    let queued = || run().add(20.0, polluted(20, Some(20))).add(20.2, slower.clone());
+    queued().add(20.339, got(2, 0)).holds("cut-off");
+    queued().add(20.341, got(2, 0)).breaks("cut-off", "still sent pieces");
+}
+
+#[test]
 fn without_a_count_of_arrivals_only_what_loss_cannot_explain_breaks_cut_off() {
     let sent = |count| run().add(20.0, polluted(count, None)).add(30.0, got(2, 0));
     assert_eq!(sent(30).report().verdict("cut-off"), Some(NotExercised));
     sent(60).breaks("cut-off", "still sent pieces");
+}
+
+#[test]
+fn bursts_do_not_hide_a_polluter_that_is_never_cut_off() {
+    let volleys = |count, apart: f64| {
+        let bursty = run().add(1.0, Fact::Links { loss: 0.3, burst_ms: 20.0 });
+        let send = |run: Run, n| run.add(20.0 + f64::from(n) * apart, polluted(100, None));
+        (0..count).fold(bursty, send).add(40.0, got(2, 0))
+    };
+    volleys(100, 0.1).breaks("cut-off", "still sent pieces");
+    // One burst can take all of these.
+    assert_eq!(volleys(100, 0.0001).report().verdict("cut-off"), Some(NotExercised));
 }
 
 #[test]
@@ -163,4 +184,54 @@ fn an_outage_excuses_the_peer_that_was_lost_or_one_that_replaces_a_link_of_its_o
     }
     let fourteenth = Fact::Exchanged { node: 0, height: 1, hash: None, peers: vec![14] };
     outage().add(23.0, died(0, 5, 0)).add(26.0, fourteenth).breaks("neighbours", "with 13 peers");
+}
+
+#[test]
+fn a_line_that_was_always_slow_is_no_outage() {
+    let caps = Caps { uplink_mbit: 199, downlink_mbit: 300 };
+    let run = |since| {
+        let slow = thirteen_peers().add(since, Fact::Capped { node: 13, caps });
+        slow.kill(14, 21.5).add(23.0, died(13, 14, 0))
+    };
+    run(0.0).breaks("neighbours", "with 13 peers");
+    run(10.0).holds("neighbours");
+}
+
+#[test]
+fn loss_elsewhere_does_not_make_an_outage_a_nodes_own() {
+    let lossy = |node| {
+        thirteen_peers()
+            .add(1.0, Fact::Links { loss: 0.31, burst_ms: 0.0 })
+            .add(1.0, Fact::Confined { nodes: vec![node] })
+            .add(23.0, died(13, 14, 0))
+    };
+    lossy(13).holds("neighbours");
+    lossy(14).breaks("neighbours", "with 13 peers");
+    lossy(19).breaks("neighbours", "with 13 peers");
+}
+
+#[test]
+fn a_partition_between_two_other_nodes_excuses_no_thirteenth_peer() {
+    thirteen_peers()
+        .add(20.1, Fact::Partitioned { sides: vec![vec![18], vec![19]], one_way: false })
+        .add(20.2, Fact::Healed)
+        .breaks("neighbours", "with 13 peers");
+}
+
+#[test]
+fn a_hostile_peer_counts_among_the_twelve_until_it_is_cut_off_or_its_link_dies() {
+    thirteen_peers().hostile(13).breaks("neighbours", "with 13 peers");
+    for gone in [Fact::CutOff { node: 0, peer: 5, bad_pieces: 1 }, died(0, 5, 0)] {
+        thirteen_peers().hostile(5).add(24.0, gone.clone()).holds("neighbours");
+        thirteen_peers().hostile(5).add(26.0, gone).breaks("neighbours", "with 13 peers");
+    }
+}
+
+#[test]
+fn only_a_node_that_an_attacker_dealt_with_may_take_a_whole_core() {
+    let usage = |node| Fact::Usage { node, cpu_ms: 3_000.0, rss_mib: None, disk_mib: None };
+    let busy = |node| run().add(21.0, got(2, 0)).add(25.0, usage(node)).end(26.0);
+    busy(2).holds("footprint");
+    busy(3).breaks("footprint", "node 3 used 0.50 cores");
+    busy(3).add(21.0, Fact::DudAnnounced { witness: 4, height: 9 }).holds("footprint");
 }

@@ -103,3 +103,47 @@ fn a_confirmed_block_must_outlive_its_producers_disk() {
     let peers = Fact::Neighbours { node: 0, peers: vec![1, 2, 3] };
     run(9).hostile(1).hostile(2).add(published(3) + 0.05, peers).breaks("once", "was lost");
 }
+
+#[test]
+fn only_a_node_whose_log_nobody_could_read_may_hide_a_copy_of_a_confirmed_block() {
+    let lost = || Run::new(10, 3).omit(|_, height| height == 3).restart(0, 24.1, 25.0, Disk::Empty);
+    for run in [
+        lost().kill(9, 120.0),
+        lost().kill(9, 10.0),
+        lost().restart(9, 30.0, 31.0, Disk::Empty),
+        lost().restart(9, 24.1, 31.0, Disk::Intact).kill(9, 120.0),
+    ] {
+        run.breaks("once", "lost with its producer's disk");
+    }
+    lost().kill(9, 24.1).holds("once");
+}
+
+#[test]
+fn a_damaged_disk_excuses_an_error_for_a_minute_or_while_nobody_has_the_block() {
+    let fails = |at| {
+        let failed =
+            Fact::Fetched { node: 3, height: 1, took_us: 1000, answer: Answer::Error(500) };
+        let back = Run::new(4, 70).restart(3, 160.0, 161.0, Disk::Damaged);
+        back.reread(3, 161.0, &Vec::from_iter(1..=70)).add(at, failed)
+    };
+    fails(222.0).breaks("catch-up", "block 1");
+    assert!(fails(220.0).report().held());
+    assert!(fails(222.0).kill(0, 200.0).kill(1, 200.0).kill(2, 200.0).report().held());
+}
+
+#[test]
+fn a_node_that_was_paused_or_cut_off_must_not_deny_a_block_that_it_missed() {
+    let cut = Fact::Partitioned { sides: vec![vec![0, 1, 3], vec![2]], one_way: false };
+    for (away, back) in [(Fact::Paused { node: 2 }, Fact::Resumed { node: 2 }), (cut, Fact::Healed)]
+    {
+        let answers = |status| {
+            let asked =
+                Fact::Fetched { node: 2, height: 3, took_us: 0, answer: Answer::Error(status) };
+            let late =
+                Run::new(4, 3).omit(|node, height| (node, height) == (2, 3)).deliver(2, 3, 3, 41.0);
+            late.add(23.5, away.clone()).add(40.0, back.clone()).add(40.2, asked)
+        };
+        answers(503).holds("catch-up");
+        answers(404).breaks("catch-up", "denied");
+    }
+}

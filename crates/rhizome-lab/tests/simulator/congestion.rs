@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use rhizome_lab::record::Fact;
 use rhizome_lab::report::{Report, Verdict};
+use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::Arithmetic;
 
-use crate::{assert_held, play, scenario};
+use crate::{assert_held, assert_never_broken, on_many_seeds, play, scenario};
 
 /// Twelve nodes, half of them in Europe, with no random loss.
 const TWELVE: &str = r#"
@@ -22,13 +23,16 @@ fn held(text: &str, exercised: &[&str]) -> Report {
     assert_held(&scenario, &play(&scenario, Arithmetic::Hollow, 2), exercised)
 }
 
-/// Like [`held`], but judges only these promises.
+/// Like [`held`], but lets open bugs break some promises. Each has a test that is expected to fail.
 #[track_caller]
-fn assert_kept(text: &str, promises: &[&str]) {
-    let report = rhizome_lab::check::judge(play(&scenario(text), Arithmetic::Hollow, 2).records);
-    for promise in promises {
+fn held_but_for(open: &[&str], scenario: &Scenario, exercised: &[&str]) -> Report {
+    let report = rhizome_lab::check::judge(play(scenario, Arithmetic::Hollow, 2).records);
+    let is_open = |breach: &String| open.iter().any(|promise| breach.starts_with(promise));
+    assert!(report.breaches().iter().all(is_open), "{report}");
+    for promise in exercised {
         assert_eq!(report.verdict(promise), Some(Verdict::Held), "{report}");
     }
+    report
 }
 
 fn p99(report: &Report) -> f64 {
@@ -209,44 +213,100 @@ fn a_node_whose_own_line_is_too_slow_keeps_its_neighbours() {
     assert!(peers.len() <= 12, "{peers:?}");
 }
 
-/// By catch-up alone each neighbour takes a whole copy of each block from the producer.
-#[test]
-fn blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards() {
+/// The producer's line is out for 9 s.
+fn outage(seed: u64) -> Scenario {
     let outage = |way| {
         format!(
             "{{ do = 'links', at_s = 2.3, for_s = 9, {way} = 'producers', set = {{ loss = 1.0 }} }}"
         )
     };
-    let mesh = format!("nodes = 16\nblocks = 10\nfault = [{}, {}]", outage("from"), outage("to"));
+    let faults = format!("fault = [{}, {}]", outage("from"), outage("to"));
+    scenario(&format!("seed = {seed}\nnodes = 16\nblocks = 10\n{faults}"))
+}
+
+/// By catch-up the producer sent five times as much as a relay.
+#[track_caller]
+fn assert_sent_down_the_trees(report: &Report) {
+    let sent = report.sent_ratio.expect("traffic");
+    assert!(sent.max < (1.5 * sent.p50).min(3.0), "the producer sent too much\n{report}");
+}
+
+/// By catch-up alone each neighbour takes a whole copy of each block from the producer.
+#[test]
+fn blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards() {
     for seed in 1..=4 {
-        let run = play(&scenario(&format!("seed = {seed}\n{mesh}")), Arithmetic::Hollow, 2);
-        let report = rhizome_lab::check::judge(run.records);
-        assert_eq!(report.verdict("recovers"), Some(Verdict::Held), "{report}");
+        let report = held_but_for(&["stable"], &outage(seed), &["recovers"]);
         assert!(p99(&report) < 9000.0 + 8000.0, "{report}");
-        // By catch-up the producer sent five times as much as a relay.
-        let sent = report.sent_ratio.expect("traffic");
-        assert!(sent.max < (1.5 * sent.p50).min(3.0), "{report}");
+        assert_sent_down_the_trees(&report);
     }
 }
 
-/// The pause begins in the middle of a block. Twelve copies of that by catch-up held later blocks up for 4 s.
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "the producer sent too much")]
+fn blocks_of_an_outage_go_down_the_trees_on_other_seeds_too() {
+    for seed in 5..=44 {
+        let run = play(&outage(seed), Arithmetic::Hollow, 2);
+        assert_sent_down_the_trees(&rhizome_lab::check::judge(run.records));
+    }
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke stable")]
+fn a_producer_whose_line_is_out_tells_its_publisher_to_wait() {
+    assert_never_broken("stable", on_many_seeds(&[outage(1)]));
+}
+
+/// The pause begins in the middle of a block.
+fn pause(seed: u64) -> Scenario {
+    let pause = "fault = [{ do = 'pause', nodes = 'producers', at_s = 2.15, for_s = 9 }]";
+    scenario(&format!(
+        "seed = {seed}\nnodes = 12\nmbit = 220\nlinks.loss = 0.2\nblocks = 14\n{pause}"
+    ))
+}
+
+/// Twelve copies of that block by catch-up held later blocks up for 4 s.
 #[test]
 fn a_block_that_a_pause_left_half_sent_holds_up_no_later_one() {
-    let pause = "fault = [{ do = 'pause', nodes = 'producers', at_s = 2.15, for_s = 9 }]";
     for seed in 1..=2 {
-        let mesh = format!("seed = {seed}\nnodes = 12\nmbit = 220\nlinks.loss = 0.2\nblocks = 14");
-        assert_kept(&format!("{mesh}\n{pause}"), &["recovers"]);
+        held_but_for(&["on-time", "lean"], &pause(seed), &["recovers"]);
     }
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
+fn the_blocks_that_a_pause_held_up_are_on_time() {
+    assert_never_broken("on-time", on_many_seeds(&[pause(1)]));
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke lean")]
+fn a_block_that_a_pause_left_half_sent_is_lean() {
+    assert_never_broken("lean", on_many_seeds(&[pause(1)]));
+}
+
+/// The producer's uplink has 4 Mbit/s for 8 s.
+fn dip(seed: u64) -> Scenario {
+    let dip =
+        "fault = [{ do = 'caps', nodes = 'producers', at_s = 1.9, for_s = 8, uplink_mbit = 4 }]";
+    scenario(&format!("seed = {seed}\nnodes = 12\nlinks.loss = 0.05\nblocks = 11\n{dip}"))
 }
 
 #[test]
 fn a_producer_whose_line_nearly_fails_makes_its_publisher_wait_and_then_carries_the_backlog() {
-    let dip =
-        "fault = [{ do = 'caps', nodes = 'producers', at_s = 1.9, for_s = 8, uplink_mbit = 4 }]";
     for seed in 1..=2 {
-        let mesh = format!("seed = {seed}\nnodes = 12\nlinks.loss = 0.05\nblocks = 11\n{dip}");
-        assert_kept(&mesh, &["stable", "recovers"]);
+        held_but_for(&["polite"], &dip(seed), &["stable", "recovers"]);
     }
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke polite")]
+fn a_producer_whose_line_nearly_fails_does_not_flood_it() {
+    assert_never_broken("polite", on_many_seeds(&[dip(1)]));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::{Arithmetic, Settings, simulate};
 use rhizome_mesh::Tuning;
 
-use crate::assert_held;
+use crate::{assert_held, play, scenario};
 
 /// Over several seeds: the mean p99 of one block, and the pieces that its producer sent.
 fn means(attacker: Option<&str>, reserve: bool) -> (f64, f64) {
@@ -37,4 +37,13 @@ fn the_reserve_makes_up_for_a_root_that_passes_nothing_on() {
 fn among_honest_roots_it_stays_at_home() {
     let [(_, with), (_, without)] = [true, false].map(|reserve| means(None, reserve));
     assert!(with < without * 1.05, "{with} pieces with it, {without} without");
+}
+
+#[test]
+fn a_producer_with_one_neighbour_is_lean() {
+    let mesh = "nodes = 2\nblocks = 6\nlinks.loss = 0.2\ncities = ['Frankfurt', 'Tokyo']";
+    for seed in 1..=4 {
+        let scenario = scenario(&format!("seed = {seed}\nwarmup_s = 12\n{mesh}"));
+        assert_held(&scenario, &play(&scenario, Arithmetic::Hollow, 1), &["lean", "on-time"]);
+    }
 }

@@ -14,7 +14,7 @@ use rhizome_lab::check;
 use rhizome_lab::map::Map;
 use rhizome_lab::report::{Report, Verdict};
 use rhizome_lab::scenario::Scenario;
-use rhizome_lab::sim::{self, Arithmetic, Draw, Settings};
+use rhizome_lab::sim::{self, Arithmetic, Draw, Settings, SimError};
 use rhizome_mesh::Tuning;
 
 use crate::output::stdout;
@@ -88,7 +88,11 @@ pub fn sweep<T: Send>(
     let judge = |scenario: Scenario| {
         let plan = scenario.resolve(Map::built_in())?;
         let settings = Settings { tuning, ..Settings::default() };
-        Ok(check::judge(sim::simulate(&plan, arithmetic, &settings)?.records))
+        let run = match sim::simulate(&plan, arithmetic, &settings) {
+            Err(SimError::NeedsPayloads) => sim::simulate(&plan, Arithmetic::Full, &settings),
+            run => run,
+        };
+        Ok(check::judge(run?.records))
     };
     let cases = Mutex::new(cases);
     let work = |outcomes: mpsc::Sender<_>| {

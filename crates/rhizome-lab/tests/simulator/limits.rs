@@ -1,0 +1,113 @@
+//! Promises that still break, at the edges of the envelope. `journal/bugs/` has an entry for each.
+//!
+//! Any change in behaviour reshuffles a run. So each test goes on to further seeds until one breaks its
+//! promise, and stops panicking only when the bug is gone. Then it loses its `should_panic`.
+
+use rhizome_lab::scenario::Scenario;
+use rhizome_lab::sim::{Edition, fault_mix};
+
+use crate::{assert_never_broken, on_many_seeds, scenario};
+
+fn file(name: &str) -> Scenario {
+    let path = format!("{}/../../scenarios/limits/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    scenario(&std::fs::read_to_string(path).expect("a readable file"))
+}
+
+/// Plays each file on its own seed, and then on others.
+#[track_caller]
+fn assert_kept(promise: &str, names: &[&str]) {
+    let files = Vec::from_iter(names.iter().map(|name| file(name)));
+    assert_never_broken(promise, on_many_seeds(&files));
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
+fn partial_bursts_of_150_ms_make_no_block_late() {
+    assert_kept("on-time", &["partial-bursts", "draw-401436"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
+fn a_tcp_flow_on_the_producers_line_does_not_wear_its_rate_down() {
+    assert_kept("on-time", &["beside-cubic"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
+fn a_majority_of_slow_relays_does_not_make_the_others_late() {
+    assert_kept("on-time", &["slow-majority"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
+fn the_block_after_fast_lines_have_fallen_to_the_slowest_is_on_time() {
+    assert_kept("on-time", &["lines-fall"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
+fn the_backlog_after_a_pause_or_a_crash_is_on_time() {
+    assert_kept("on-time", &["draw-402522", "draw-404699", "draw-404818", "draw-401280"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke lean")]
+fn wandering_delays_are_lean() {
+    assert_kept("lean", &["jitter"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke lean")]
+fn loss_that_comes_in_partial_bursts_is_lean() {
+    assert_kept("lean", &["lean-bursts"]);
+}
+
+#[test]
+#[should_panic(expected = "broke lean")]
+fn rare_blocks_are_lean() {
+    assert_kept("lean", &["rare-blocks"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke polite")]
+fn a_policer_with_a_large_bucket_is_not_flooded() {
+    assert_kept("polite", &["large-bucket"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke polite")]
+fn random_loss_that_has_ended_does_not_excuse_a_policers_drops() {
+    assert_kept("polite", &["stale-baseline"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke neighbours")]
+fn a_stalled_block_has_twelve_peers_too() {
+    assert_kept("neighbours", &["draw-402029", "draw-400397"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke polite")]
+fn mixes_with_policers_and_shared_lines_are_polite() {
+    assert_never_broken("polite", (9300001..=9300040).map(|seed| fault_mix(Edition::Third, seed)));
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
+fn an_honest_producer_is_not_refused_after_a_restart() {
+    let fourth = [91001459, 91002075, 91004283, 91002105, 91004713, 91006721];
+    let mixes = fourth.map(|seed| fault_mix(Edition::Fourth, seed));
+    assert_never_broken("on-time", mixes.into_iter().chain([fault_mix(Edition::Second, 91008411)]));
+}
