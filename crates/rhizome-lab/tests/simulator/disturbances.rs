@@ -61,8 +61,8 @@ fn starved_nodes_are_slow_only_while_they_are_starved() {
 #[test]
 fn a_starvation_ends_when_the_scenario_says() {
     let mesh = "nodes = 5\nblocks = 6\nwarmup_s = 5\nlinks.loss = 0";
-    let starve = "do = 'starve', nodes = 'producers', cores = 0.002, at_s = 1.9, for_s = 0.2";
+    let starve = "do = 'starve', nodes = 'producers', cores = 0.01, at_s = 1.9, for_s = 0.2";
     let scenario = scenario(&format!("{mesh}\nfault = [{{ {starve} }}]"));
     let report = check::judge(play(&scenario, Arithmetic::Hollow, 1).records);
-    assert!(report.latency_ms.by_block[&2].p99 < 1_500.0, "{report}");
+    assert!(report.latency_ms.by_block[&2].p99 < 900.0, "{report}");
 }

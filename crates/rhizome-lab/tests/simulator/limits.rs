@@ -3,10 +3,12 @@
 //! Any change in behaviour reshuffles a run. So each test goes on to further seeds until one breaks its
 //! promise, and stops panicking only when the bug is gone. Then it loses its `should_panic`.
 
+use rhizome_lab::check;
+use rhizome_lab::record::QueueId;
 use rhizome_lab::scenario::Scenario;
-use rhizome_lab::sim::{Edition, fault_mix};
+use rhizome_lab::sim::{Arithmetic, Edition, fault_mix};
 
-use crate::{assert_never_broken, on_many_seeds, scenario};
+use crate::{assert_never_broken, on_many_seeds, play, scenario};
 
 fn file(name: &str) -> Scenario {
     let path = format!("{}/../../scenarios/limits/{name}.toml", env!("CARGO_MANIFEST_DIR"));
@@ -93,7 +95,7 @@ fn random_loss_that_has_ended_does_not_excuse_a_policers_drops() {
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 #[should_panic(expected = "broke neighbours")]
 fn a_stalled_block_has_twelve_peers_too() {
-    assert_kept("neighbours", &["draw-402029", "draw-400397"]);
+    assert_kept("neighbours", &["draw-400397", "draw-402029"]);
 }
 
 #[test]
@@ -110,4 +112,37 @@ fn an_honest_producer_is_not_refused_after_a_restart() {
     let fourth = [91001459, 91002075, 91004283, 91002105, 91004713, 91006721];
     let mixes = fourth.map(|seed| fault_mix(Edition::Fourth, seed));
     assert_never_broken("on-time", mixes.into_iter().chain([fault_mix(Edition::Second, 91008411)]));
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke stable")]
+fn overloaded_lines_carry_four_fifths_of_what_they_can_on_every_seed() {
+    assert_kept("stable", &["overloaded-lines"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
+fn nodes_that_share_their_cores_are_on_time() {
+    assert_kept("on-time", &["shared-cores"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
+fn a_producer_with_many_hostile_first_hops_is_on_time() {
+    assert_kept("on-time", &["hostile-first-hops"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "exceeded its ceiling")]
+fn a_downlinks_ceiling_holds_when_the_loss_ends() {
+    for scenario in on_many_seeds(&[file("ceiling")]) {
+        let report = check::judge(play(&scenario, Arithmetic::Hollow, 1).records);
+        let meter = report.queues.iter().find(|used| used.queue == QueueId::Downlink(3));
+        let dropped = meter.expect("the node's policer").later_blocks.dropped_bytes;
+        assert!(dropped == 0, "on seed {} the node exceeded its ceiling", scenario.seed);
+    }
 }

@@ -1,0 +1,33 @@
+# K13. The checker's excuses passed real breaches
+
+**Status:** partly fixed. **Found by:** outside review.
+
+**How it showed.** Eight planted breaches passed, and five more holes were found by reading.
+
+**Cause.** Each excuse was wider than its reason. Most took one fault anywhere, or one figure for the whole run, to excuse every node and block.
+
+**Fix.** Each excuse now covers only whom it touches. [The lab's page](../../docs/lab.md#how-the-checker-reads-the-promises) has the rules.
+
+| What passed | Now |
+|---|---|
+| A 13th peer that had always had 199 Mbit/s | An outage needs a rate that has fallen. |
+| A 13th peer, or any late block, if one link anywhere lost over 30 % | A `confined` record says whose links are bad. |
+| Any number of peers after any partition | It must part the node from a peer. |
+| Any number of hostile peers | They count until they are cut off or their link dies. |
+| A lost confirmed block, if any node was down at the end | That node must have been able to hide a copy. |
+| A polluter that is never cut off, under bursts | Arrivals are counted by their mean, with the variance of bursts. |
+| Every late block, `lean` and `catch-up`, if one block was early | The load is judged around each block and each recovery. |
+| An error for ever after a damaged disk | It is excused until a holder has been in reach for 60 s. |
+| A backlog with any fault | Faults must strike a producer or over a third of the nodes. |
+| A starved mesh that never says `busy` | It must refuse once a block has waited 6 s. |
+| A whole core at every node, if one was hostile | Only at nodes that an attacker dealt with. |
+| A false 404 after a resume or a heal | It is judged as after a start. |
+
+**Test.** Each row has a planted breach in `crates/rhizome-lab/tests/checker`.
+
+**Cost.** Records have one new kind, which older checkers refuse.
+
+**Still open.** `on-time` has the 6 s of grace of `recovers` after a line returns to the envelope, and the promise has none. Without it the checker would only
+report [a known bug](n05-block-after-a-change-of-lines-is-late.md) in every run with a dip, and a test asserts that grace.
+`a_block_that_is_published_on_healed_lines_is_owed_on_time_at_once` is expected to fail. Records do not say what a CPU could have carried, so `stable`'s 80 % is
+judged only for links.

@@ -1,0 +1,17 @@
+# Blocks are late on machines that are short of CPU
+
+**Status:** open. **Found by:** outside review.
+
+**How it showed.** On real processes: `recovers` broke by 37 ms among 301 crowded nodes, and `on-time` at two of 1,005. The footprint breaks on slow hosts. In
+the audit `isolated`, `by-hash` and `recovers` broke on busy machines.
+
+**Cause.** A block costs each node a fixed amount of [CPU time](../cpu.md), which the envelope does not mention. The audit's cases were not traced.
+
+**Fix.** None.
+
+**Test.** `nodes_that_share_their_cores_are_on_time` in `crates/rhizome-lab/tests/simulator/limits.rs`.
+
+**Cost.** None.
+
+**Still open.** Nodes that share cores deliver late. Give each node the cores that [the guide](../../docs/operating.md) asks for. The kernels have been made
+cheaper, and nothing more was tried. That test is expected to fail.

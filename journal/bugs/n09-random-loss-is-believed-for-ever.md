@@ -1,0 +1,16 @@
+# N9. A node that is never idle believes in random loss for ever
+
+**Status:** open. **Found by:** outside review.
+
+**How it showed.** Simulated, 4 of 4 seeds: 13 s after 25 % of loss had ended, the producer sent 328 Mbit/s into a policer of 200, which dropped 24 %.
+
+**Cause.** Random loss is measured only in pauses of 120 ms. Its only bound is the overall loss, which the policer's drops keep up: `congestion/baseline.rs`.
+
+**Fix.** None.
+
+**Test.** `random_loss_that_has_ended_does_not_excuse_a_policers_drops` in `crates/rhizome-lab/tests/simulator/limits.rs`.
+
+**Cost.** None.
+
+**Still open.** Under a load with no pauses, a policer goes on dropping as much as the links once lost. Set `uplink_mbit`. Halving the estimate for every 3 s
+without a pause gave 16 %, which still breaks `polite`. That test is expected to fail.
