@@ -1,10 +1,11 @@
-//! A directory of the first release, whose block headers no longer parse.
+//! The directories of earlier releases. The block headers of the first no longer parse.
 
 use rhizome_mesh::CutOff;
 
 use super::fake_disk::{Failure, FakeDisk, Survivors};
 use super::{HISTORY, TestBlock, entries, story, try_open};
-use crate::store::{BLOCKS, Disk, Label, OpenError, Store};
+use crate::store::record::Record;
+use crate::store::{BLOCKS, Disk, Fact, Label, Ledger, OpenError, Store};
 
 #[test]
 fn a_migration_cut_short_anywhere_keeps_the_log_and_lets_no_height_be_used_again() {
@@ -40,4 +41,49 @@ fn a_migration_cut_short_anywhere_keeps_the_log_and_lets_no_height_be_used_again
             return assert!(operations > 4);
         }
     }
+}
+
+/// Release 0.2.0 cannot serve the blocks that this one stores, so it must not take the directory back.
+#[test]
+fn a_directory_of_format_5_keeps_its_blocks_and_is_closed_to_its_release() {
+    let label = Label { format: 5, ..Label::new([1; 32], [2; 32].into()) };
+    let open_as_old = |disk: &FakeDisk| Store::open(disk.clone(), label, HISTORY, [0; 32]);
+    for operations in 0.. {
+        let disk = FakeDisk::default();
+        let (old, _) = open_as_old(&disk).unwrap();
+        [1, 3].into_iter().for_each(|height| TestBlock::at(height).deliver(&old).unwrap());
+        let cursor = entries(&old, None).unwrap()[0].cursor();
+        drop(old);
+
+        let before = disk.operations();
+        disk.fail_after(operations, Failure::Forever);
+        let was_whole = try_open(&disk).is_ok() && disk.operations() - before < operations;
+        disk.lose_power(Survivors::Drawn(operations as u64));
+        disk.heal();
+
+        let (store, _) = try_open(&disk).unwrap();
+        [1, 3].into_iter().for_each(|height| TestBlock::at(height).assert_held(&store));
+        assert_eq!(entries(&store, Some(cursor)).unwrap().len(), 1);
+        assert!(matches!(open_as_old(&disk), Err(OpenError::Format(6))));
+        if was_whole {
+            return;
+        }
+    }
+}
+
+#[test]
+fn a_gap_that_an_earlier_release_reported_above_the_floor_is_not_reported_again() {
+    let gap = |from, to| Fact::Gap { from, to };
+    let old = [gap(3, 5), gap(4, 4), gap(8, 12)].into_iter().zip(1..);
+    let old = old.map(|(fact, index)| Record { index, seq: 0, chain: index, floor: 0, fact });
+    let (mut ledger, _) = Ledger::replay(old.collect(), HISTORY, [0; 32]);
+    for key in 0..40 {
+        ledger.push(ledger.next(Fact::Lifted { key: [key; 32].into() }));
+    }
+    let (mut ledger, _) = Ledger::replay(ledger.records(), HISTORY, [0; 32]);
+
+    let facts = ledger.pruning(9, 9);
+    assert_eq!(facts, [gap(1, 2), gap(6, 7), Fact::Pruned { height: 9 }]);
+    facts.into_iter().for_each(|fact| ledger.push(ledger.next(fact)));
+    assert_eq!(ledger.pruning(14, 14), [gap(13, 14)]);
 }
