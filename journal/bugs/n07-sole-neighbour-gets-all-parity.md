@@ -8,6 +8,8 @@
 
 **Fix.** A sole neighbour is not stuck. It still fails if it is out.
 
-**Test.** `a_producer_with_one_neighbour_is_lean` in `crates/rhizome-lab/tests/simulator/reserve.rs`. REAL7
+**Test.** `a_producer_with_one_neighbour_is_lean` in `crates/rhizome-lab/tests/simulator/reserve.rs`.
+On real processes, with all cores full and the shaper up to 36 ms late, four runs gave 1.375, 1.392, 1.414 and 1.468. The same cure
+gave 1.33 in one run on quiet cores.
 
 **Cost.** None.
