@@ -51,8 +51,29 @@ pub(crate) struct Neighbour {
     order: Reordering,
     /// The number of the packet that arrived last.
     latest: u64,
-    /// A few bytes of feedback can speak of a thousand generations, so reading it is rate-limited.
+    rations: Rations,
+}
+
+/// How many frames of each kind are read. Each ration is well above what an honest neighbour sends, and
+/// a flood of one kind leaves the others alone. All of these frames are repeated or asked for again.
+struct Rations {
+    /// A few bytes of feedback can speak of a thousand generations.
     feedback: Budget,
+    /// Each may cost the check of a signature, and an answer.
+    headers: Budget,
+    /// Each may cost the check of a signature on the packet thread, or a hash.
+    offers: Budget,
+}
+
+impl Default for Rations {
+    fn default() -> Rations {
+        Rations {
+            feedback: Budget::per_second(4_000, 4_000),
+            headers: Budget::per_second(2_000, 2_000),
+            // A neighbour sends at most 500 replies a second, which these are.
+            offers: Budget::per_second(1_000, 1_000),
+        }
+    }
 }
 
 impl Neighbour {
@@ -120,7 +141,7 @@ impl Neighbours {
         self.iter().filter(|(_, neighbour)| neighbour.is_source())
     }
 
-    /// Whether a neighbour's frame is read at all. A member's follower can only ask for things.
+    /// Whether a neighbour's frame is always read. A member's follower can only ask for things.
     pub fn heeds(&self, slot: Slot, frame: &Frame<'_>) -> bool {
         self.get(slot).is_some_and(Neighbour::is_source)
             || matches!(
@@ -128,6 +149,7 @@ impl Neighbours {
                 Frame::Feedback(_)
                     | Frame::Adverts(_)
                     | Frame::HeaderRequest(_)
+                    | Frame::BulletinRequest(_)
                     | Frame::Query(_)
                     | Frame::GeneratorsRequest(_)
             )
@@ -169,7 +191,7 @@ impl Neighbours {
             run_last: 0,
             order: Reordering::default(),
             latest: 0,
-            feedback: Budget::per_second(4_000, 4_000),
+            rations: Rations::default(),
         };
         self.slots.insert(slot, neighbour);
         Some(slot)
@@ -223,9 +245,28 @@ impl Neighbours {
         }
     }
 
-    /// Whether one more feedback frame of this neighbour's may be read now.
-    pub fn allow_feedback(&mut self, now: Time, slot: Slot) -> bool {
-        self.slots.get_mut(slot).is_some_and(|neighbour| neighbour.feedback.take(now))
+    /// Whether a neighbour's frame is within the ration for its kind. If so, it is counted.
+    pub fn allow_frame(&mut self, now: Time, slot: Slot, frame: &Frame<'_>) -> bool {
+        let Some(Neighbour { rations, .. }) = self.slots.get_mut(slot) else { return false };
+        match frame {
+            Frame::Feedback(_) => rations.feedback.take(now),
+            Frame::Header { .. } => rations.headers.take(now),
+            Frame::Offer { .. } | Frame::Generators(..) => rations.offers.take(now),
+            // The module `messages` rations these.
+            Frame::Message(_) | Frame::Forward(_) => true,
+            // The module `bulletins` rations the checks and the answers.
+            Frame::Bulletins(_) | Frame::BulletinRequest(_) => true,
+            // The verifier rations what these cost. A dropped piece could be a bad one that goes unseen.
+            Frame::Piece(..) | Frame::Manifest { .. } => true,
+            // These cost little more than their decryption, and what they start has its own ration.
+            Frame::HeaderRequest(_)
+            | Frame::GeneratorsRequest(_)
+            | Frame::Query(_)
+            | Frame::Adverts(_)
+            | Frame::Inventory(_)
+            | Frame::Fingerprints(_)
+            | Frame::Unknown { .. } => true,
+        }
     }
 }
 
@@ -241,6 +282,21 @@ mod tests {
         neighbours.record_run(at(100), 0, 10, Duration::from_millis(1));
         let through = |ms| neighbours.get(0).unwrap().accounted_through(at(ms));
         assert_eq!((through(105), through(111)), (50, 60));
+    }
+
+    #[test]
+    fn a_flood_of_one_kind_of_frame_uses_up_only_its_senders_ration_of_that_kind() {
+        let mut neighbours = neighbourhood(ME, &[20, 20]).neighbours;
+        let frames = [
+            (Frame::Header { age: None, header: &[] }, 2_000),
+            (Frame::Offer { hops: 0, header: &[] }, 1_000),
+        ];
+        for (ms, slot) in [(0, 0), (0, 1), (1000, 0)] {
+            for (frame, ration) in &frames {
+                let read = (0..10_000).filter(|_| neighbours.allow_frame(at(ms), slot, frame));
+                assert_eq!(read.count(), *ration);
+            }
+        }
     }
 
     #[test]

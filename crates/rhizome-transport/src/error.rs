@@ -67,9 +67,6 @@ pub enum NotReady {
         /// How many it waits for.
         needed: usize,
     },
-    /// The node cannot tell whether a height is too old until it has been given the position.
-    #[error("waiting to be told the position")]
-    NoPosition,
     /// The host could not store the last block, or the disk does not answer. The node goes on relaying.
     #[error("cannot store blocks: {0}")]
     Disk(String),
