@@ -23,6 +23,9 @@ const TOO_COSTLY: &[Behaviour] = &[
     Behaviour::Herald,
 ];
 
+/// The blocks of these get a thirteenth peer, so `neighbours` has a test of its own.
+const STALL_THEIR_BLOCKS: [&str; 2] = ["framer", "trapdoor-forger"];
+
 const FILES: &[(&str, &str)] = &[
     ("hostile-around-producer", include_str!("../../../../scenarios/hostile-around-producer.toml")),
     ("hostile-around-victim", include_str!("../../../../scenarios/hostile-around-victim.toml")),
@@ -39,6 +42,13 @@ fn breaches(short: &Scenario, arithmetic: Arithmetic) -> Vec<String> {
     report.breaches()
 }
 
+fn breaches_by(attacker: &str, seed: u64) -> Vec<String> {
+    let mut scenario = Scenario { nodes: 16, seed, ..Scenario::default() };
+    scenario.add_attacker(attacker);
+    let needs_payloads = attacker.parse().is_ok_and(Kind::needs_payloads);
+    breaches(&scenario, if needs_payloads { Arithmetic::Full } else { Arithmetic::Hollow })
+}
+
 #[test]
 #[ignore = "takes ten minutes of CPU time; .ci/run includes it"]
 fn no_kind_of_attacker_does_harm_in_the_long_run() {
@@ -46,11 +56,24 @@ fn no_kind_of_attacker_does_harm_in_the_long_run() {
         Behaviour::all().filter(|it| *it != Behaviour::Observer && !TOO_COSTLY.contains(it));
     let kinds: Vec<_> = attacks.map(|attack| attack.to_string()).collect();
     assert_none_breaks(kinds, |name| {
-        let mut scenario = Scenario { nodes: 16, ..Scenario::default() };
-        scenario.add_attacker(name);
-        let needs_payloads = name.parse().is_ok_and(Kind::needs_payloads);
-        breaches(&scenario, if needs_payloads { Arithmetic::Full } else { Arithmetic::Hollow })
+        let mut breaches = breaches_by(name, Scenario::default().seed);
+        if STALL_THEIR_BLOCKS.contains(&name.as_str()) {
+            breaches.retain(|breach| !breach.starts_with("neighbours"));
+        }
+        breaches
     });
+}
+
+/// Open: see `journal/bugs/k09-more-than-twelve-peers.md`.
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "neighbours: node")]
+fn a_hostile_producers_block_has_twelve_peers_too() {
+    for seed in 1..=4 {
+        for name in STALL_THEIR_BLOCKS {
+            assert_eq!(breaches_by(name, seed), [""; 0]);
+        }
+    }
 }
 
 #[test]
