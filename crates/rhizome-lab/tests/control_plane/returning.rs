@@ -171,9 +171,9 @@ fn pins_keep_the_oldest_blocks_for_a_returning_follower() {
     assert_eq!(lost_by_a_slow_return(net), 0);
 }
 
-#[test]
-fn a_wiped_node_catches_up_after_all_have_restarted_with_position_0() {
-    let mut net = Net::new(8, roster(members(8, 4), TURNS));
+/// The first producer loses its disk, and so does a relay.
+fn restart_all_with_position_0(producers: usize) {
+    let mut net = Net::new(8, roster(members(8, producers), TURNS));
     net.start_all();
     net.tell(0..8, 0);
     chain(&mut net, 1..=280, 100, &range(0..8));
@@ -186,6 +186,16 @@ fn a_wiped_node_catches_up_after_all_have_restarted_with_position_0() {
         assert_eq!(net.undelivered(node, 217..=280), 0);
     }
     assert!(net.publish(0, 1, bytes(1, 1000, 1)).is_err());
+}
+
+#[test]
+fn a_wiped_node_catches_up_after_all_have_restarted_with_position_0() {
+    restart_all_with_position_0(4);
+}
+
+#[test]
+fn a_keepers_word_outlives_its_disk_although_all_restart() {
+    restart_all_with_position_0(2);
 }
 
 #[test]
@@ -204,4 +214,17 @@ fn a_node_whose_host_stands_still_keeps_its_blocks_and_says_when_it_is_full() {
     net.tell([5], 400);
     assert!(net.run_until(60_000, |net| net.is_ready(5)));
     assert_eq!(net.undelivered(5, 337..=400), 0);
+}
+
+#[test]
+#[should_panic(expected = "it stays at its horizon")]
+fn a_node_that_alone_is_given_position_0_catches_up_with_a_trusted_producer() {
+    let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
+    net.start_all();
+    net.stop(4);
+    chain(&mut net, 1..=40, 100, &[]);
+    net.start(4);
+    net.tell([4], 0);
+    net.run(60_000);
+    assert_eq!(net.undelivered(4, 1..=40), 0, "it stays at its horizon");
 }
