@@ -45,7 +45,7 @@ fn a_line_that_is_too_slow_for_all_blocks_still_delivers_some() {
 #[should_panic(expected = "under 80 % of its line")]
 fn a_line_that_is_too_slow_for_all_blocks_delivers_steadily() {
     assert_none_breaks(1..=4, |&seed| {
-        let due = |count| Duration::from_millis(2630 * count * 5 / 4 + 1500);
+        let due = |count: u64| Duration::from_millis(2630 * count * 5 / 4 + 1500);
         let is_late = slow_deliveries(seed).into_iter().zip(1..).any(|(at, count)| at > due(count));
         Vec::from_iter(is_late.then(|| "under 80 % of its line".to_owned()))
     });
