@@ -1,6 +1,6 @@
 # C3 = P6. With few holders, catch-up takes far over 60 s
 
-**Status:** fixed. **Found by:** outside review.
+**Status:** partly fixed. **Found by:** outside review.
 
 **How it showed.** Eight empty nodes beside one holder had 20 of 64 blocks after 60 s, at 200 Mbit/s and 30 % loss. The holder sent each block about six times.
 
@@ -11,6 +11,11 @@ All missed blocks share one window of pulls for each sender, so they finish in o
 
 One copy of 64 blocks of 8 MiB is 4.3 Gbit. With headers, 30 % loss and redundancy it is about 7.7 Gbit, or 39 s at 200 Mbit/s. So a sole holder can send one copy and a half in 60 s. Each copy of the live blocks that it relays meanwhile takes another 18 s.
 
-**Test.** `nodes_that_return_together_catch_up_from_each_other` in `crates/rhizome-lab/tests/simulator/finishing.rs`.  Not rerun on real processes.
+**Test.** `nodes_that_return_together_catch_up_from_each_other` in `crates/rhizome-lab/tests/simulator/finishing.rs`. Simulated, seed 1: eight empty nodes beside one holder take 50.6 s, where they lacked 45 blocks after 60 s. Five beside five, under load, take 56.2 s, where they lacked 8. 
+Twenty-one beside two holders, at 300 Mbit/s and 20 % loss, took 27.9 s with an earlier form of the fix, where they lacked 27.
 
 **Cost.** Simulated, one returning node took 40.4 s against 40.2 s.
+
+**Still open.** On real processes the 60 s were not met at 200 Mbit/s and 30 % loss. `lifeboat` in `audit/run.py` took 62 s on a machine that was half busy, and 91 and 92 s on one that was overloaded. Before, it had 46 of 64 blocks after 170 s.
+`stragglers` took 73 s on the overloaded machine. Neither has been run on an idle one. A request by hash meanwhile took up to 3.7 s. Restart few empty nodes at a time.
+The simulator keeps the 60 s, so only those two programmes show this, and no test is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** A member reads its followers' inventories and backlists for that one purpose.
 
-**Test.** `pins_keep_the_oldest_blocks_for_a_returning_follower` in `crates/rhizome-lab/tests/control_plane/returning.rs`. Not rerun on real processes.
+**Test.** `pins_keep_the_oldest_blocks_for_a_returning_follower` in `crates/rhizome-lab/tests/control_plane/returning.rs`. On real processes the tester's case lost nothing, in one run.
 
 **Cost.** A follower can make its pin keep 32 more blocks, as a member can.

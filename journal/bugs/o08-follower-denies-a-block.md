@@ -8,7 +8,7 @@
 
 **Fix.** A node denies a block only after half of its neighbours have passed the query on ([P8](p08-by-hash-denies-a-block.md)). Otherwise it says 503.
 
-**Test.** `followers_do_not_deny_blocks_for_which_their_pin_could_not_ask` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`. Not rerun on real processes.
+**Test.** `followers_do_not_deny_blocks_for_which_their_pin_could_not_ask` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`. On real processes the tester's case gave no 404 in 3 of 3 runs.
 
 **Cost.** None.
 

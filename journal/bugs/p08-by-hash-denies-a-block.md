@@ -10,6 +10,6 @@
 always had a neighbour that was not silent, and heard half of its neighbours pass the query on at least 2 s before. Otherwise it ends in `Unknown`. Over HTTP those are 503 `fetching`, 404 and 503 `not_ready`.
 
 **Test.** `a_node_that_was_paused_or_cut_off_does_not_deny_a_block`, `a_block_that_is_on_offer_is_not_denied_however_slowly_it_comes` and `a_node_denies_only_the_blocks_for_which_it_could_ask_the_whole_mesh` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`;
-`a_block_that_neighbours_hold_is_never_called_not_found` in `crates/rhizome-lab/tests/simulator/finishing.rs`. Not rerun on real processes.
+`a_block_that_neighbours_hold_is_never_called_not_found` in `crates/rhizome-lab/tests/simulator/finishing.rs`. On real processes, in one run of `returns` in `audit/run.py`, all three paused askers got 503. Three runs of `lifeboat` and two of `slow` gave no 404 by hash.
 
 **Cost.** API: two new errors, and `Fetched::block` is a `Result`. One neighbour that offers a block falsely turns a 404 into a 503. A node that asks for many blocks at once denies at most 28 in 5 s.

@@ -119,6 +119,17 @@ fn a_cancelled_block_stops_coming_although_the_first_word_of_it_is_lost() {
     all[2].address = MemberAddress::default();
     let mut net = Net::new(3, roster(all, Schedule::Any));
     (net.nodes[1].config.pins, net.nodes[2].config.pins) = (vec![pin(2)], vec![pin(1)]);
+    cancel_unheard(net);
+}
+
+#[test]
+#[should_panic(expected = "pieces keep coming")]
+fn a_cancelled_block_stops_coming_from_its_producer() {
+    cancel_unheard(Net::new(3, roster(members(3, 1), Schedule::Any)));
+}
+
+/// Node 2 cancels a block that is arriving, and what it sends at that moment is lost.
+fn cancel_unheard(mut net: Net) {
     net.nodes[2].config.downlink_mbit = Some(20);
     net.start_all();
     assert_eq!(net.publish(0, 1, bytes(1, 8 << 20, 0)), Ok(()));
@@ -131,7 +142,7 @@ fn a_cancelled_block_stops_coming_although_the_first_word_of_it_is_lost() {
     net.run(300);
     let dropped = net.mesh(2).counters().dropped_pieces;
     net.run(2000);
-    assert_eq!(net.mesh(2).counters().dropped_pieces, dropped);
+    assert_eq!(net.mesh(2).counters().dropped_pieces, dropped, "pieces keep coming");
 }
 
 #[test]
