@@ -10,6 +10,8 @@ It is **history** if it only records how we got here.
 [The glossary](../docs/glossary.md) explains the words. Older entries have some of their own: a *lane* is a stripe, a *root* a first hop, an *order* a request or a
 subscription, a *status* is feedback, *spares* are parity and a *margin* is redundancy. The files that they name may have moved.
 
+[The bugs](bugs/README.md) have an index of their own.
+
 ## Which way does a block take?
 
 | Entry | Status | Later entries |

@@ -1,0 +1,153 @@
+# The bugs
+
+One file for each bug that was found in `767bc62` or since: how it showed, its cause, the fix, the test and what the fix cost. [The README](../../README.md#known-issues) sorts the open ones by harm.
+
+A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted.
+Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching. Findings that are one bug share a file.
+
+## Open (26)
+
+| Bug | Found by |
+|---|---|
+| [Ground keys outrank everyone at a victim](admitted-ground-keys.md) | outside review |
+| [An entry need not own its link key](admitted-unowned-link-key.md) | outside review |
+| [C16. One hostile producer keeps its neighbours unready](c16-duds-keep-neighbours-unready.md) | outside review |
+| [C20, P12. `fetching` lasts over 5 s on an island](c20-fetching-outlasts-the-holders.md) | outside review |
+| [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
+| [D5. One damaged inode in the data directory stops a node until the file system is checked](d05-damaged-inode-stops-a-node.md) | a tester of the store |
+| [K5. `lean` breaks when delays wander](k05-wandering-delays-break-lean.md) | outside review |
+| [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
+| [K8. A producer whose line is out tells nobody to wait](k08-cut-off-producer-is-not-busy.md) | outside review |
+| [K9. A node exchanges pieces of one block with more than twelve peers](k09-more-than-twelve-peers.md) | outside review |
+| [K11. An honest producer is refused after a restart, and its block is late](k11-producer-is-refused-after-a-restart.md) | outside review |
+| [A block is late if many of its producer's first hops fail](late-behind-failed-first-hops.md) | outside review |
+| [Blocks are late on machines that are short of CPU](late-on-busy-machines.md) | outside review |
+| [M10. Forty-eight producers together push a block out of memory](m10-duds-evict-a-block.md) | outside review |
+| [N2 and K6. Bursts that lose most packets, but not all, cut the rate and make blocks late](n02-partial-bursts-cut-the-rate.md) | outside review |
+| [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
+| [N4. A majority of slow relays makes the nodes on good lines late](n04-slow-relays-make-others-late.md) | outside review |
+| [N5 and P10. The first blocks after lines change are late](n05-block-after-a-change-of-lines-is-late.md) | outside review |
+| [N6. `lean` breaks when the loss comes in partial bursts](n06-partial-bursts-break-lean.md) | outside review |
+| [N8, K10 and P11. Policers and narrow shared lines drop far more than a tenth](n08-policers-are-flooded.md) | outside review |
+| [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
+| [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
+| [P1, the rest. A height that was never confirmed can be signed again after a lost disk](p01-unconfirmed-height-signed-again.md) | outside review |
+| [P3. Nodes that are cut off together say ready, and deny confirmed blocks](p03-island-says-ready.md) | outside review |
+| [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
+| [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
+
+## Partly fixed (12)
+
+| Bug | Found by |
+|---|---|
+| [Anyone can use up the probes' allowance](admitted-probe-allowance.md) | outside review |
+| [Session keys are not wiped](admitted-session-keys-not-wiped.md) | outside review |
+| [C3 = P6. With few holders, catch-up takes far over 60 s](c03-catch-up-from-few-holders.md) | outside review |
+| [C21. Two hostile members hide a far holder from a search](c21-false-offers-hide-a-holder.md) | outside review |
+| [K13. The checker's excuses passed real breaches](k13-checker-passes-breaches.md) | outside review |
+| [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
+| [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
+| [O8. A follower gets 404 by hash for blocks that a reachable member holds](o08-follower-denies-a-block.md) | a tester of the operator's tools |
+| [P5. False 404 and "ready" just after a heal or a short pause](p05-false-404-after-a-pause.md) | outside review |
+| [R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered](r02-stale-position-is-ready.md) | a tester of the core |
+| [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
+| [V1. After `cancel`, one lost packet keeps the block coming](v01-cancelled-block-keeps-coming.md) | a tester of the promises |
+
+## Fixed (94)
+
+| Bug | Found by |
+|---|---|
+| [Anyone can use up the API's 512 connections](api-connections-can-be-used-up.md) | a developer |
+| [C1, C2, C7, C19, U7, P2, R1. A node whose host is absent or behind never catches up](c01-position-decides-what-a-node-learns.md) | outside review |
+| [C4. With sparse heights, one hostile producer erases every node's window](c04-skipped-heights-erase-the-window.md) | outside review |
+| [C5, K2. One hostile producer erases nodes that have no position](c05-one-producer-erases-nodes.md) | outside review |
+| [C6, U2. A retired producer takes honest producers' heights](c06-retired-producer-takes-heights.md) | outside review |
+| [C9. Hostile producers and one hostile neighbour starve catch-up](c09-hostile-blocks-starve-catch-up.md) | outside review |
+| [C10, U4. A gap is silent after a sole producer's key is replaced](c10-silent-gap-after-a-new-key.md) | outside review |
+| [C11 = U3. A higher `publish_copies` lets a 201 rest on one copy](c11-more-copies-give-fewer.md) | outside review |
+| [C12, M7. A producer can hide its equivocation from every client](c12-hidden-equivocation.md) | outside review |
+| [C15. Sync by hash never catches up on a fast chain](c15-sync-by-hash-never-catches-up.md) | outside review |
+| [C17. One equivocation keeps a node unready although it has every block](c17-equivocation-keeps-a-node-unready.md) | outside review |
+| [C22. A new key does not cure a sole producer's wrong leap](c22-new-key-does-not-cure-a-leap.md) | outside review |
+| [D1. After one write error, a request by hash gets 503 `disk` for good](d01-old-write-error-fails-a-fetch.md) | a tester of the store |
+| [D2. A node whose disk is full cannot start after the upgrade](d02-full-disk-stops-the-upgrade.md) | a tester of the store |
+| [D4. A start that fails forgets the clean stop, and the node then never starts](d04-failed-start-forgets-the-clean-stop.md) | a tester of the store |
+| [K1 = C14. Two false receipts lose a confirmed block](k01-false-receipts-lose-a-block.md) | outside review |
+| [K12 and N11. The lab reported breaches that were its own](k12-lab-raises-false-alarms.md) | outside review |
+| [L1. A long partition never heals if both sides get blocks](l01-long-partition-never-heals.md) | outside review |
+| [L2. A stranger silences a node with forged initiations](l02-replies-fill-the-send-buffer.md) | outside review |
+| [L3. Dead hosts in the same subnet stop the votes to live peers](l03-dead-hosts-stop-votes.md) | outside review |
+| [L4. A member can make its round trip zero](l04-responder-shortens-its-round-trip.md) | outside review |
+| [L5. A stranger finds a hidden validator](l05-stranger-finds-a-hidden-member.md) | outside review |
+| [L6, U9. A copied link key puts a member out of the roster](l06-copied-link-key-displaces-a-member.md) | outside review |
+| [L7. After an outage of names a node stays alone for minutes](l07-alone-after-an-outage-of-names.md) | outside review |
+| [L8. Under another rounding mode an honest node is cut off](l08-another-rounding-mode.md) | outside review |
+| [L9. One packet turns segmentation offload off until a restart](l09-one-packet-ends-offload.md) | outside review |
+| [L10. After a day on a narrow path a link can neither widen nor move](l10-narrow-path-loses-its-keys.md) | outside review |
+| [L11. Two fuzz targets do not build, and the link's reaches no report](l11-fuzz-targets-do-not-build.md) | outside review |
+| [L12. A replayed echo costs 170 times a forged one](l12-replayed-echo-is-dear.md) | outside review |
+| [M1. Valid pieces that never decode keep blocks from a node for good](m01-valid-pieces-never-decode.md) | outside review |
+| [M2. Asking for manifests takes the producer's uplink](m02-manifests-take-the-uplink.md) | outside review |
+| [M3, M4. A backlog of valid pieces holds up all other verification, and hides bad pieces](m03-two-neighbours-take-every-batch.md) | outside review |
+| [M5. A neighbour that is no producer pushes live blocks out of memory](m05-relayed-blocks-evict-live-ones.md) | outside review |
+| [M6. In a small mesh a forger is never stopped](m06-forger-in-a-small-mesh.md) | outside review |
+| [M8. Two honest nodes pass a request for parity to and fro for ever](m08-parity-request-circles.md) | outside review |
+| [M9. Three liars make a node take 300 Mbit/s for 1,835](m09-liars-raise-the-uplink.md) | outside review |
+| [M12, M13. One neighbour can take nearly all of a node's catch-up uplink, and all its disk reads](m12-catch-up-is-not-shared.md) | a developer |
+| [N7. With one neighbour the producer sends all its reserve parity](n07-sole-neighbour-gets-all-parity.md) | outside review |
+| [N12. After a deep dip a producer rations its honest neighbours](n12-dip-rations-honest-neighbours.md) | outside review |
+| [O1. A returning follower loses the oldest blocks that it missed](o01-returning-follower-loses-the-oldest.md) | a tester of the operator's tools |
+| [O2. After `max_block_size` is lowered, a wiped producer signs a confirmed height again](o02-smaller-blocks-hide-own-headers.md) | a tester of the operator's tools |
+| [O3. Rolling back to 0.2.0 strands the blocks that were stored since](o03-rollback-strands-blocks.md) | a tester of the operator's tools |
+| [O4. Taking the clock out of the roster stops the network](o04-removing-the-clock-stops-the-chain.md) | a tester of the operator's tools |
+| [O5, O6. A node that reloads its roster late is shunned by every member](o05-late-reload-is-shunned.md) | a tester of the operator's tools |
+| [O7. `rhizome publish FILE`, repeated after the producer was killed, publishes the bytes twice](o07-repeated-publish-takes-two-heights.md) | a tester of the operator's tools |
+| [O9. Clients report a wrong token as a dead node, and fail on a bad roster file](o09-clients-misreport.md) | a tester of the operator's tools |
+| [O10. `RhizomeGap` does not fire for a node that was down for over 15 minutes](o10-gap-alert-misses-a-long-outage.md) | a tester of the operator's tools |
+| [P1 = S1, C13. An honest producer gets a 201 for two blocks at one height](p01-two-confirmations-at-one-height.md) | outside review |
+| [P4. With several producers and no position, a new node takes no block for 10 s](p04-trusted-producers-wait-ten-seconds.md) | outside review |
+| [P8 = K4. By hash, 404 for a block that is arriving, or after a pause](p08-by-hash-denies-a-block.md) | outside review |
+| [P13. One of several producers still signs after it has been cut off for 5 s](p13-cut-off-producer-still-signs.md) | outside review |
+| [R3. A node that has lost its block files says ready at once](r03-lost-files-are-ready.md) | a tester of the core |
+| [R4. A returning member loses the oldest blocks that it missed](r04-returning-member-loses-the-oldest.md) | a tester of the core |
+| [R5 = D6. A client's reads stop the check of stored blocks, and the check takes over a minute](r05-reads-stop-the-check-of-files.md) | a tester of the core, and a tester of the store |
+| [R6. By hash is slow when only the producer holds the blocks](r06-by-hash-is-late-from-a-producer.md) | a tester of the core |
+| [R7. `cancel` does nothing if the header is not listed yet](r07-cancel-before-the-header.md) | a tester of the core |
+| [Two sides of a partition that have different blocks for a height never tell their clients](rivals-after-a-partition-are-silent.md) | a developer |
+| [S2 = C8. A wiped producer signs an old height again although all its neighbours are up](s02-wiped-producer-signs-an-old-height.md) | outside review, and by another way a tester of the core |
+| [S3. A full disk stops a node for good, and it forgets cut-offs](s03-full-disk-is-final.md) | outside review |
+| [S4. One failed read makes an intact block a 404 until a restart](s04-failed-read-is-final.md) | outside review |
+| [S5. A delivery is shown that is not durable, and comes twice](s05-shown-before-it-is-durable.md) | outside review |
+| [S6. A block that was refused with 507 is sent and delivered](s06-refused-block-is-sent.md) | outside review |
+| [S7. A signed block whose file is lost cannot be put again](s07-lost-signed-block-cannot-be-put.md) | outside review |
+| [S8. One failed write lets a later start prune past the position](s08-failed-write-forgets-the-host.md) | outside review |
+| [S9 = C18. A `retain_blocks` above 224 does not catch up](s09-large-window-does-not-catch-up.md) | outside review |
+| [S10. With a long window, the stream omits blocks that are kept](s10-stream-omits-kept-blocks.md) | outside review |
+| [S11. A bad sector in one copy of the log, or in one block's inode, stops the start](s11-bad-sector-stops-the-start.md) | outside review |
+| [S12. After one failed write a producer is never ready again](s12-never-ready-after-one-error.md) | outside review |
+| [S14. One failed write drops a delivery by hash](s14-failed-write-drops-a-rival.md) | outside review |
+| [S15. A repeated `PUT` gets 200 without the copies that it stands for](s15-repeated-put-without-copies.md) | outside review |
+| [S16. If the first start fails at one point, the data directory's name is never synced](s16-directory-name-is-never-synced.md) | outside review |
+| [A `Transport` forgets its cut-offs at a restart](transport-forgets-cut-offs.md) | a developer |
+| [U1 = S13. A block that came by hash first is not offered after a restart](u01-promoted-rival-is-not-recorded.md) | outside review |
+| [U5. A judging client that was away for some minutes gets next to no blocks](u05-judge-that-was-away-starves.md) | outside review |
+| [U6. Many fetches by hash at once starve each other](u06-many-fetches-starve-each-other.md) | outside review |
+| [U8. `Messenger` loses up to two thirds of the votes on a clean path](u08-votes-lost-on-a-clean-path.md) | outside review |
+| [U11. A block that its producer cancels in flight cannot be had again until a restart](u11-cancelled-block-is-lost.md) | outside review |
+| [U12. Sixteen requests for unknown hashes block every `GET` of a large block](u12-unknown-hashes-block-downloads.md) | outside review |
+| [U13. A web page can cancel blocks and reload the roster](u13-web-page-can-post.md) | outside review |
+| [U14. A new key signs heights that the old one used up](u14-new-key-signs-used-heights.md) | outside review |
+| [U15. The simplex example votes for a block that nobody can fetch](u15-simplex-votes-from-its-cache.md) | outside review |
+| [U16. The Python client syncs a small file before it writes it](u16-python-syncs-before-writing.md) | outside review |
+| [U17. A pinned member's bad entry keeps a node from starting](u17-bad-entry-stops-a-start.md) | outside review |
+| [U18. After an upgrade, an old gap is reported a second time](u18-old-gap-is-reported-again.md) | outside review |
+| [U19. With a large quota, a message's later copies are refused](u19-large-quota-loses-copies.md) | outside review |
+| [U20. The clients never end if the node is frozen](u20-clients-hang-on-a-frozen-node.md) | outside review |
+| [U21. `rhizome watch` exits with 0 when its output cannot be written](u21-watch-ignores-write-errors.md) | outside review |
+| [U22. After `cursor_too_old` the Python client skips heights in silence](u22-python-skips-heights.md) | outside review |
+| [U23. A `Messenger` whose inbox is dropped takes messages and sends nothing](u23-closed-messenger-says-ok.md) | outside review |
+| [U24. `relay: true` after `false` gets 204, and the block is not taken](u24-changed-verdict-says-204.md) | outside review |
+| [U25. `rhizome init --addresses node.key` prints the secret](u25-init-prints-a-secret.md) | outside review |
+| [W1 = W3, W5. The first rules for witnesses let a new key confirm a height again, and left confirmed blocks unconfirmed](w01-quorums-of-two-keys-need-not-meet.md) | a tester of the witnesses |
+| [W2. A new key signs the old one's heights if those are sparse](w02-history-covers-only-eight-runs.md) | a tester of the witnesses |
+| [W4. A hidden producer's `publish_copies` is capped at the number of its sentries](w04-hidden-producer-caps-its-copies.md) | a tester of the witnesses |
