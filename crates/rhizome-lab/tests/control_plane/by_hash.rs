@@ -113,6 +113,31 @@ fn followers_do_not_deny_blocks_for_which_their_pin_could_not_ask() {
     assert!(answers.len() == 24 && count(Ok(())) >= 4 && count(Err(NoBlock::NotFound)) == 0);
 }
 
+/// The first tier passes each query on in its own name, and the member then drops some.
+#[test]
+fn followers_of_followers_do_not_deny_blocks_for_which_the_member_could_not_ask() {
+    let mut net = Net::new(8, roster(members(4, 1), Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+    net.nodes[1].has_archive = true;
+    net.nodes[2].config.pins = vec![pin(4), pin(5)];
+    for follower in 4..6 {
+        net.nodes[follower].config.pins = vec![pin(2), pin(follower + 2)];
+        net.nodes[follower + 2].config.pins = vec![pin(follower)];
+    }
+    net.start_all();
+    chain(&mut net, 1..=32, 700, &[]);
+    net.run(6000);
+    for index in 0..8 {
+        let (now, name) = (net.now, net.signed[index].name());
+        net.mesh(6 + index % 2).fetch(now, name);
+    }
+    net.run(5100);
+    let answers: Vec<_> = net.nodes.iter().flat_map(|node| &node.fetched).collect();
+    let count = |expected| answers.iter().filter(|(_, answer)| *answer == expected).count();
+    assert!(answers.len() == 8 && count(Ok(())) >= 4);
+    assert_eq!(count(Err(NoBlock::NotFound)), 0, "false denials");
+}
+
 #[test]
 fn a_cancelled_block_stops_coming_although_the_first_word_of_it_is_lost() {
     let mut all = members(3, 1);
