@@ -9,7 +9,7 @@ use crate::event::Recovered;
 use crate::fixtures::{ME, at, config, header, identity, neighbourhood, peer};
 use crate::wire::{Flood, Frame};
 
-/// A node with three neighbours that holds no block.
+/// A node that holds no block, usually with three neighbours.
 struct Node {
     searches: Searches,
     config: Config,
@@ -20,14 +20,18 @@ struct Node {
 
 impl Node {
     fn new() -> Node {
+        Node::with_neighbours(3)
+    }
+
+    fn with_neighbours(count: usize) -> Node {
         let config = config(ME);
         let table = Table::new(at(0), &Recovered::default(), &config);
         let (mut searches, mut out) = (Searches::default(), Output::new(Uplink::new(1)));
-        for slot in 0..3 {
+        for slot in 0..count {
             searches.join(slot);
             out.uplink.join(slot);
         }
-        Node { searches, config, table, around: neighbourhood(ME, &[20; 3]), out }
+        Node { searches, config, table, around: neighbourhood(ME, &vec![20; count]), out }
     }
 
     fn flooded(&self, asker: PeerId, name: BlockName) -> Query {
@@ -116,6 +120,24 @@ fn a_node_pulls_for_a_neighbour_only_while_it_is_pulled_from_and_only_a_few_bloc
     }
     assert_eq!(node.run(10).1, [2; MAX_RELAYED_FOR_ONE]);
     assert_eq!(node.run(700).1, [0; 0]);
+}
+
+/// The neighbours in slots 0 to 3 offer and request blocks that never come. Those in slots 4 and 5 each
+/// request two that the one in slot 6 holds.
+#[test]
+fn neighbours_that_take_all_places_for_relays_leave_each_other_one_a_block() {
+    let mut node = Node::with_neighbours(7);
+    for (height, slot) in (1..).zip((0..6).flat_map(|slot| [slot; MAX_RELAYED_FOR_ONE])) {
+        let (header, id) = (header(height, 1000), peer(slot));
+        let (query, holder) = (node.flooded(id, header.name()), if slot < 4 { slot } else { 6 });
+        let Node { searches, config, .. } = &mut node;
+        assert!(
+            searches.handle_query::<Ristretto>(at(0), config, Sender { slot, id }, query).is_ok()
+        );
+        assert!(searches.handle_offer::<Ristretto>(config, holder, 0, header.clone()).is_ok());
+        searches.handle_feedback(at(0), slot, header.height(), header.tag());
+    }
+    assert_eq!(node.run(10).1, [0, 0, 1, 1, 2, 2, 3, 3, 4, 6, 5, 6]);
 }
 
 /// The neighbour in slot 2 holds the block. The one in slot 0 sends a query, and then an offer.
