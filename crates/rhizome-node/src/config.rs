@@ -150,6 +150,11 @@ pub enum ConfigError {
     /// The key, the roster, the pins or a number cannot be used.
     #[error(transparent)]
     Transport(#[from] rhizome_transport::ConfigError),
+    /// The node could never sign, because hidden members forward nothing to its witnesses.
+    #[error(
+        "this hidden producer cannot reach its witnesses; give it a `[[pin]]` of a public member, or list its pins as its `witnesses` in the roster"
+    )]
+    NoPublicSentry,
     /// The API would be open to the network.
     #[error("the API address {0} is not loopback, so `api_token_file` is needed")]
     TokenNeeded(SocketAddr),
@@ -304,8 +309,19 @@ impl Config {
     }
 
     pub(crate) fn check(&self) -> Result<(), ConfigError> {
-        self.for_transport().check()?;
+        let transport = self.for_transport();
+        transport.check()?;
+        check_sentries(&transport.for_mesh())?;
         self.api.check()
+    }
+}
+
+/// A transport has no witnesses, and so does not check this.
+pub(crate) fn check_sentries(config: &rhizome_mesh::Config) -> Result<(), ConfigError> {
+    if crate::chain::lacks_a_public_sentry(config) {
+        Err(ConfigError::NoPublicSentry)
+    } else {
+        Ok(())
     }
 }
 

@@ -7,7 +7,7 @@ use rhizome_mesh::{Pin, Roster};
 use tokio::sync::oneshot;
 use tracing::error;
 
-use crate::config::read_roster;
+use crate::config::{check_sentries, read_roster};
 use crate::{ConfigError, Node, ReloadError, Reloaded, Settings, Stopped};
 
 type Change = (Option<Roster>, Option<Vec<Pin>>);
@@ -40,23 +40,33 @@ impl Node {
     /// Changes to another roster of the same network. Blocks go on flowing, and cut-offs stay with
     /// their keys. Other nodes need not change at the same moment.
     pub async fn set_roster(&self, roster: Roster) -> Result<Reloaded, ReloadError> {
+        let _one_at_a_time = self.0.roster_file.lock().await;
         self.install(Ok((Some(roster), None))).await
     }
 
     /// Replaces the [pins](crate::Config::pins). Links whose pins are the same stay up.
     pub async fn set_pins(&self, pins: Vec<Pin>) -> Result<Reloaded, ReloadError> {
+        let _one_at_a_time = self.0.roster_file.lock().await;
         self.install(Ok((None, Some(pins)))).await
     }
 
     async fn install(&self, change: Result<Change, ConfigError>) -> Result<Reloaded, ReloadError> {
         let outcome = match change {
-            Ok((roster, pins)) => {
-                self.0.transport.set_peers(roster, pins).await.map_err(Into::into)
-            }
+            Ok(change) => self.set_peers(change).await,
             Err(error) => Err(ReloadError::from(error)),
         };
         let error = outcome.as_ref().err().map(ToString::to_string);
         self.0.shared.packets.tell(|driver| driver.roster_error = error);
         outcome.inspect_err(|error| error!(%error, "refused a roster or pins; the old ones stay"))
+    }
+
+    async fn set_peers(&self, (roster, pins): Change) -> Result<Reloaded, ReloadError> {
+        let transport = &self.0.transport;
+        let in_force = transport.ask(|driver| driver.mesh.config().clone()).await;
+        let mut next = in_force.map_err(rhizome_transport::ReloadError::from)?;
+        next.roster = roster.clone().map_or(next.roster, Arc::new);
+        next.pins = pins.clone().unwrap_or(next.pins);
+        check_sentries(&next)?;
+        Ok(transport.set_peers(roster, pins).await?)
     }
 }

@@ -28,6 +28,7 @@ use self::receipts::Receipts;
 use self::wire::{History, MAX_RUNS, Nonce, Said};
 pub use self::witnesses::Quorums;
 use self::witnesses::Witnesses;
+pub(crate) use self::witnesses::lacks_a_public_sentry;
 use crate::store::Ledger;
 use crate::{Node, NotReady, PublishError};
 

@@ -42,6 +42,21 @@ impl Quorums {
     }
 }
 
+/// Whether this is a hidden producer that could never reach a quorum of its witnesses. Only a public
+/// member forwards its questions, so without one among its pins it reaches only those that it pins.
+pub(crate) fn lacks_a_public_sentry(config: &Config) -> bool {
+    let is = |key: &PublicKey, standing| config.roster.standing_of(key) == standing;
+    let pinned = config.pins.iter().map(|pin| &pin.key);
+    if !is(&config.identity.key(), Standing::Hidden)
+        || pinned.clone().any(|key| is(key, Standing::Public))
+    {
+        return false;
+    }
+    let witnesses = Witnesses::new(config);
+    witnesses.count(pinned.filter(|key| is(key, Standing::Hidden)))
+        < witnesses.quorums().confirm_again()
+}
+
 /// This node's witnesses under one roster. A relay has none.
 pub(super) struct Witnesses {
     roster: Arc<Roster>,

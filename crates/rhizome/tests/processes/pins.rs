@@ -206,6 +206,35 @@ fn repin(node: &Node, pinned: &[&Member], roster: &Roster) -> String {
 }
 
 #[test]
+fn a_hidden_producer_that_could_not_reach_its_witnesses_is_refused() {
+    let (mut network, mut members) = laid_out(4, |layout| {
+        place(layout, 0, Standing::Hidden, &[2]);
+        place(layout, 1, Standing::Hidden, &[3]);
+    });
+    let all = roster(Schedule::Any, &members, &[0, 1, 2, 3]);
+    network.nodes.iter_mut().for_each(|node| start_with(node, &all));
+    network.spread([1]);
+
+    let (producer, refusal) = (&network.nodes[0], "cannot reach its witnesses");
+    let mut settings = Settings::read(&producer.files.config).unwrap();
+    let Member { address, key, link_key, .. } = members[1].clone();
+    settings.pins = vec![Pin { address, key, link_key }];
+    fs::write(&producer.files.config, toml::to_string(&settings).unwrap()).unwrap();
+    let (api, config) = (producer.files.api.to_string(), producer.files.config.to_str().unwrap());
+    let check = ["config", "check", "--config", config];
+    for args in [&["reload", "--api", &api][..], &check, &["run", "--config", config]] {
+        let said = output(args.iter().copied());
+        assert!(said.contains(refusal), "{args:?}: {said}");
+    }
+    network.spread([2]);
+
+    // It needs no forwarding to a witness that it pins.
+    members[0].witnesses = vec![key];
+    reload(producer, &roster(Schedule::Any, &members, &[0, 1, 2, 3]));
+    assert!(output(check).contains("one source"), "{}", output(check));
+}
+
+#[test]
 fn a_member_leaves_follows_and_returns_without_a_restart() {
     let (mut network, members) = laid_out(3, |_| {});
     let [all, rest] = [&[0, 1, 2][..], &[0, 1]].map(|it| roster(Schedule::Any, &members, it));
