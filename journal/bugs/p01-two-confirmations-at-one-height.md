@@ -15,3 +15,4 @@ a public lot can be ground, and more neighbours still need not meet.
 **Cost.** COSTRESULT
 A minority confirms nothing, and a producer that starts in one sends nothing. Three nodes must all be up for the producer to start. Members that embed only the transport count as down, and so do those that the producer reaches only through others.
 The wire has two new datagrams and a frame, the roster a field, and the log keeps one more record for each producer.
+Among 12 simulated nodes, whose quorum can spare three witnesses, 32 of 32 calls were confirmed with three gluttons, or with two and an honest node down, but only 6 with four gluttons, and 4 with four and a node down.

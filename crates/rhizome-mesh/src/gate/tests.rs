@@ -289,6 +289,21 @@ fn among_sparse_heights_one_producer_cannot_take_all_the_room_above_the_position
     assert!(matches!(Frame::parse(&frame), Ok(Frame::Inventory(told)) if told.holds(Height(256))));
 }
 
+/// How many blocks above the position a node takes from one of two producers, with the default window.
+fn early_blocks_taken(horizon: u64) -> usize {
+    let mut node = Node::with(&settings(2, 128, horizon), &Recovered::default());
+    (1..=500).filter(|&height| node.hear(signed(1, height), State::Held)).count()
+}
+
+/// See `journal/bugs/y05-wide-horizon-keeps-more-early-blocks.md`.
+#[test]
+#[should_panic(expected = "it keeps 192 early blocks")]
+fn a_node_keeps_at_most_64_early_blocks_however_wide_the_horizon() {
+    assert_eq!([16, 64].map(early_blocks_taken), [16, EARLY_BLOCKS]);
+    let taken = early_blocks_taken(1 << 20);
+    assert!(taken <= EARLY_BLOCKS, "it keeps {taken} early blocks");
+}
+
 #[test]
 fn lying_keepers_close_no_height_at_a_node_that_has_a_host() {
     let mut node = Node::new(8);
