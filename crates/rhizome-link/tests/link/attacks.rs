@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use rhizome_link::{Dropped, Event};
+use rhizome_link::{Dropped, Endpoint, Event, Time};
 
-use crate::net::{Net, Overheard, STRANGER, address, contact, id, ms};
+use crate::net::{Net, Overheard, STRANGER, address, config, contact, id, ms};
 
 const INITIATION: u8 = 3;
 
@@ -164,4 +164,31 @@ fn an_honest_caller_gets_through_a_flood_of_initiations() {
         assert!(counters.handshakes < 200 && counters.cookies_sent > 1000);
         assert!(matches!(net.nodes[1].events[..], [Event::Up { .. }]));
     }
+}
+
+/// Whether a sentry answers its hidden pin's initiation, after so many from a stranger who names node 2.
+fn answers_its_pin_after(flood: u16) -> bool {
+    let now = Time::ZERO + ms(10_000);
+    let [mut sentry, mut pin, mut other] =
+        [0, 1, 2].map(|node| Endpoint::new(now, config(node, [node as u8; 32])));
+    sentry.set_pins([contact(1).link_key].into_iter(), false);
+    pin.set_pins([contact(0).link_key].into_iter(), true);
+    let strangers = (0..flood).map(|port| SocketAddr::new(STRANGER.ip(), port)).collect();
+    for (caller, node, sources) in [(&mut other, 2, strangers), (&mut pin, 1, vec![address(1)])] {
+        let mut initiation = Vec::new();
+        caller.dial(now, &contact(0), 0);
+        caller.poll_transmit(now, &mut initiation);
+        for from in sources {
+            sentry.handle_datagram(now, from, &mut initiation.clone(), |_| Some(contact(node)));
+        }
+    }
+    std::iter::from_fn(|| sentry.poll_transmit(now, &mut Vec::new())).any(|to| to == address(1))
+}
+
+/// See `journal/bugs/l02-replies-fill-the-send-buffer.md`.
+#[test]
+#[should_panic(expected = "the pin got no answer")]
+fn a_flood_of_initiations_leaves_an_answer_for_a_pin_that_shows_its_pass() {
+    assert!(answers_its_pin_after(0), "the control");
+    assert!(answers_its_pin_after(1000), "the pin got no answer");
 }
