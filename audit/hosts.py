@@ -256,11 +256,11 @@ def erased(net, nodes, heights):
 def epoch_leap():
     """Node 3's client is hostile."""
     net = Net(8, 4, turn=1)
+    net.set(3, "publish_copies = 0\nretain_blocks = 1000")  # Its own node must not stop it.
     net.form(range(8)), net.tell(range(8), 0), net.chain(range(1, 21), range(8))
     net.tell(range(8), 1 << 40)
     for height in range(1000, 1000 + 4 * 135, 4):
-        if net.put(3, height) != 201:
-            break  # Its own node has no room for more.
+        assert net.put(3, height) == 201
     return erased(net, [0, 1, 2, 4, 5, 6, 7], range(1, 21))
 
 
@@ -268,12 +268,11 @@ def epoch_leap():
 def plain_relays():
     """Node 3's client is hostile. Only the four producers are given the position."""
     net = Net(12, 4, turn=1)
-    net.set(3, "publish_copies = 0")
+    net.set(3, "publish_copies = 0\nretain_blocks = 1000")  # Its own node must not stop it.
     net.form(range(12)), net.tell(range(4), 0), net.chain(range(1, 21), range(4)), time.sleep(21)
     net.tell([3], 1 << 41)
     for turn in range(135):
-        if net.put(3, (1 << 40) + 4 * turn, query="?leap=true") != 201:
-            break
+        assert net.put(3, (1 << 40) + 4 * turn, query="?leap=true") == 201
     was_erased = erased(net, range(4, 12), range(1, 21))
     print(f"the next honest PUT, of 21, gives {net.put(0, 21)}; GET 21 at node 11: {net.get(11, 21)}")
     return was_erased

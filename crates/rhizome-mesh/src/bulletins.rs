@@ -13,10 +13,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_link::{Budget, Time};
-use rhizome_overlay::{Positions, PublicKey, Roster};
+use rhizome_overlay::{Committee, Positions, PublicKey, Roster};
 
 use crate::backend::Backend;
 use crate::config::Config;
+use crate::names::Height;
 use crate::neighbours::Neighbours;
 use crate::search::Forged;
 use crate::slot::{Sender, Slot, Slots};
@@ -48,8 +49,11 @@ struct Rations {
 pub(crate) struct Bulletins {
     /// The newest bulletin of each keeper.
     newest: BTreeMap<PublicKey, Bulletin>,
-    /// How many keepers were enough when the bulletins were last counted, unless they have changed since.
+    /// How many committees could be led by a sole keeper when the bulletins were last counted, unless
+    /// they have changed since.
     counted_with: Option<usize>,
+    /// A neighbour wants bulletins, so this node fetches them even if it has no use for them itself.
+    is_asked: bool,
     is_unsaved: bool,
     save_at: Time,
     signed_at: Option<Time>,
@@ -123,6 +127,7 @@ impl Bulletins {
         if !self.rations.get_mut(from.slot).is_some_and(|link| link.answers.take(now)) {
             return;
         }
+        self.is_asked = true;
         let keepers = roster.keepers();
         let known = if request.keepers == keepers.digest() { &request.numbers[..] } else { &[] };
         let newer = keepers.keys().iter().enumerate().filter_map(|(seat, keeper)| {
@@ -158,7 +163,7 @@ impl Bulletins {
     ) -> Vec<Span> {
         let (roster, keepers) = (&config.roster, config.roster.keepers());
         let is_led = roster.positions() == Positions::Given || position.has_host();
-        if !is_led || roster.clock().is_some() {
+        if !(is_led || self.is_asked) || roster.clock().is_some() {
             return Vec::new();
         }
         if let Some(bulletin) = self.sign::<B>(now, config, position) {
@@ -168,13 +173,30 @@ impl Bulletins {
         if now >= self.ask_at {
             self.ask(now, roster, neighbours, uplink);
         }
-        // A sole keeper may lead a node whose host stands between it and the watermark.
-        let enough =
-            if position.has_host() && keepers.keys().len() == 1 { 1 } else { keepers.enough() };
-        if self.counted_with.replace(enough) == Some(enough) {
+        // A sole keeper may lead a node whose host stands between it and the watermark, once its term is near.
+        let (committees, limit) = (keepers.committees(), position.limit().0);
+        let near =
+            committees.partition_point(|it| position.has_host() && *it.heights.start() <= limit);
+        if self.counted_with.replace(near) == Some(near) {
             return Vec::new();
         }
-        spans::shared_by(enough, self.newest.values().flat_map(Bulletin::spans))
+        let named = committees.iter().enumerate().flat_map(|(index, committee)| {
+            let enough =
+                if index < near && committee.keys.len() == 1 { 1 } else { committee.enough };
+            self.named_by(enough, committee)
+        });
+        named.collect()
+    }
+
+    /// Those of a committee's heights that so many of its keepers name.
+    fn named_by(&self, enough: usize, committee: &Committee) -> Vec<Span> {
+        let (first, last) = (Height(*committee.heights.start()), Height(*committee.heights.end()));
+        let bulletins = committee.keys.iter().filter_map(|keeper| self.newest.get(keeper));
+        let within: Vec<_> = (bulletins.flat_map(Bulletin::spans))
+            .map(|span| first.max(*span.start())..=last.min(*span.end()))
+            .filter(|span| !span.is_empty())
+            .collect();
+        spans::shared_by(enough, within.iter())
     }
 
     /// Signs a bulletin, if this node is a keeper and has news. A keeper that has restarted gets its
@@ -236,7 +258,7 @@ mod tests {
     use super::*;
     use crate::fixtures::{ME, at, config, identity, neighbourhood, peer};
     use crate::table::Table;
-    use crate::{Height, Recovered, Ristretto};
+    use crate::{Recovered, Ristretto};
 
     /// A keeper with one neighbour.
     struct Node {

@@ -10,6 +10,8 @@ use rhizome_overlay::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::table::retention;
+
 /// The places that only blocks above the position may take.
 pub(crate) const EARLY_BLOCKS: usize = 64;
 /// The most blocks that are kept below the newest [`Config::retain_blocks`], while those are still
@@ -111,7 +113,8 @@ impl Default for Tuning {
 impl Config {
     /// The most blocks that a node keeps, unless its host is behind the mesh.
     pub fn most_blocks_kept(&self) -> usize {
-        let shares = EARLY_BLOCKS.max(self.roster.producers().len());
+        let producers = self.roster.producers().len();
+        let shares = producers * retention::share(self.retain_blocks, producers);
         let unentered = self.retain_blocks + EARLY_BLOCKS + shares;
         let is_given = self.roster.positions() == Positions::Given;
         self.retain_blocks + SPREADING_BLOCKS + if is_given { unentered } else { 0 }

@@ -203,9 +203,9 @@ pub enum Event {
     /// [`Recovered::was_given_position`].
     GivenPosition,
     /// The delivered blocks whose heights the consensus has entered, highest first. After a restart
-    /// they show where the chain was. An older list will do, so it need not be synced.
+    /// they show where the chain was. Store the newest list durably, though nothing need wait for that.
     Entered(Vec<Span>),
-    /// The keepers' newest bulletins, to start from at the next start. They need no sync and no checksum.
+    /// The keepers' newest bulletins, to start from at the next start. Store them as durably. They need no checksum.
     Bulletins(Bytes),
     /// Another member's host has [sent](crate::Mesh::send_message) this node's host some bytes.
     Message(Message),

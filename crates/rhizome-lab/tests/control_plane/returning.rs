@@ -56,6 +56,25 @@ fn a_validator_behind_plain_sentries_catches_up_after_a_restart() {
     assert_eq!(state, (0, true, "200"), "the validator stays behind");
 }
 
+/// The sentries trust the producer, so they need no bulletin themselves. Neither is its neighbour.
+#[test]
+fn plain_sentries_pass_a_sole_producers_bulletins_on() {
+    let mut all = members(7, 1);
+    [0, 6].into_iter().for_each(|hidden| all[hidden].address = MemberAddress::default());
+    let mut net = Net::new(7, roster(all, TURNS));
+    for (hidden, sentry) in [(0, 1), (0, 2), (6, 4), (6, 5)] {
+        net.nodes[hidden].config.pins.push(pin(sentry));
+        net.nodes[sentry].config.pins.push(pin(hidden));
+    }
+    net.start_all();
+    chain(&mut net, 1..=10, 100, &[0, 6]);
+    net.nodes[6].side = 1;
+    chain(&mut net, 11..=100, 100, &[0]);
+    net.nodes[6].side = 0;
+    net.run(60_000);
+    assert_eq!(net.undelivered(6, 1..=100), 0);
+}
+
 /// A third of the turns belong to hostile producers, and one neighbour of seven is hostile. It holds their
 /// blocks, and sends only one generation of each.
 #[test]

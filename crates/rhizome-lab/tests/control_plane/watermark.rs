@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU64;
 
-use rhizome_mesh::{Positions, Schedule};
+use rhizome_mesh::{Height, Positions, Schedule};
 
 use crate::net::{Net, TURNS, members, roster};
 use crate::{chain, range};
@@ -48,9 +48,8 @@ fn a_new_key_cures_a_sole_producers_wrong_leap() {
 }
 
 /// Every node has the position. The layout is `epoch << 40 | view`, from `docs/position.md`.
-#[test]
-fn a_hostile_producer_cannot_erase_the_last_epoch_after_a_leap() {
-    let mut net = Net::new(8, roster(members(8, 4), TURNS));
+fn fill_the_heights_of_a_leap(positions: Positions) {
+    let mut net = Net::new(8, roster(members(8, 4), TURNS).with_positions(positions));
     net.start_all();
     net.tell(0..8, 0);
     chain(&mut net, 1..=20, 2000, &range(0..8));
@@ -64,6 +63,34 @@ fn a_hostile_producer_cannot_erase_the_last_epoch_after_a_leap() {
     net.run(10_000);
     let kept: Vec<_> = net.nodes.iter().map(|node| node.disk.blocks.len()).collect();
     assert_eq!(kept, [20; 8], "blocks kept");
+}
+
+#[test]
+fn a_hostile_producer_cannot_erase_the_last_epoch_after_a_leap() {
+    fill_the_heights_of_a_leap(Positions::Given);
+}
+
+#[test]
+fn nor_can_a_trusted_one_once_the_hosts_have_spoken() {
+    fill_the_heights_of_a_leap(Positions::Trusted);
+}
+
+/// As `docs/position.md` says to do it.
+#[test]
+fn restarts_cure_a_wrong_position_that_the_keepers_were_given() {
+    let mut net = Net::new(7, roster(members(7, 3), TURNS));
+    net.start_all();
+    net.tell(0..3, 0);
+    chain(&mut net, 1..=10, 100, &range(0..3));
+    net.tell(0..3, 1 << 41);
+    net.run(3000);
+    assert_eq!(net.mesh(6).status().position, Some(Height(1 << 41)));
+    for node in (0..3).chain(0..7) {
+        net.start(node);
+        net.tell(0..(node + 1).min(3), 10);
+        net.run(10_000);
+    }
+    assert!((0..7).all(|node| net.mesh(node).status().position == Some(Height(10))));
 }
 
 /// Every node has the position. The layout is `height * 256 + round`, from `docs/position.md`.

@@ -123,7 +123,7 @@ impl Node {
     fn reach(&mut self, height: u64) -> Vec<u64> {
         self.now += SLOT_TIME;
         self.table.set_position(Height(height));
-        self.gate.reconsider(self.table.floor());
+        self.gate.reconsider(&self.table);
         let mut entered = Vec::new();
         while let Some((header, _)) = self.gate.poll_admitted(self.now, &self.table) {
             entered.push(header.height().0);
@@ -300,6 +300,37 @@ fn lying_keepers_close_no_height_at_a_node_that_has_a_host() {
     assert_eq!(node.table.floor(), Height(11), "the eight blocks up to the host's position stay");
     assert!(retention::is_host_behind(&node.table));
     node.publish(21);
+
+    // Nothing lowers the position but a restart.
+    let mut node = Node::with(&settings(2, 8, 16), &node.disk());
+    node.publish(22);
+    assert_eq!(
+        (node.table.newest(), node.table.position().get()),
+        (Some(Height(22)), Some(Height(21)))
+    );
+    assert!(!retention::is_host_behind(&node.table));
+}
+
+#[test]
+fn the_newest_headers_at_skipped_heights_get_the_places() {
+    let mut node = Node::new(8);
+    (100..200).for_each(|height| assert!(!node.hear(signed(1, height), State::Held)));
+    assert!(node.reach(200).into_iter().eq((160..200).rev()));
+}
+
+#[test]
+fn blocks_at_skipped_heights_count_only_beyond_those_of_any_third_of_the_producers() {
+    for (signers, is_pruned) in [(10, false), (11, true)] {
+        let mut node = Node::with(&settings(30, 8, 16), &Recovered::default());
+        node.publish(1);
+        node.reach(1 << 40);
+        (1000..1200)
+            .for_each(|height| _ = node.hear(signed(1 + height % signers, height), State::Held));
+        node.table.set_position(Height(1));
+        (0..6).for_each(|step| node.publish((1 << 40) + 1 + step));
+        node.reach((1 << 40) + 6);
+        assert_eq!(node.table.floor() > Height::ZERO, is_pruned);
+    }
 }
 
 #[test]

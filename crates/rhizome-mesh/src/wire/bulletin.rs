@@ -7,8 +7,8 @@ use super::{Malformed, take};
 use crate::names::Height;
 use crate::spans::Span;
 
-/// The most spans in a bulletin, which cover the newest 64 blocks however sparse their heights are.
-const MAX_SPANS: usize = 64;
+/// The most spans in a bulletin, which cover a usual window of blocks at sparse heights.
+const MAX_SPANS: usize = 128;
 /// The most bytes that they take.
 const MAX_SPAN_BYTES: usize = 400;
 

@@ -156,8 +156,11 @@ impl Member {
 
     /// Whether the member is a producer whose term includes `height`.
     pub(super) fn is_in_office(&self, height: u64) -> bool {
-        let term = self.first_height.unwrap_or(1)..=self.last_height.unwrap_or(u64::MAX);
-        self.producer && term.contains(&height)
+        self.producer && self.term().contains(&height)
+    }
+
+    pub(super) fn term(&self) -> std::ops::RangeInclusive<u64> {
+        self.first_height.unwrap_or(1)..=self.last_height.unwrap_or(u64::MAX)
     }
 
     pub(super) fn has_term(&self) -> bool {

@@ -1,5 +1,8 @@
 //! Who says where the chain is.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
 use serde::Deserialize;
 
 use super::Member;
@@ -33,36 +36,66 @@ impl Positions {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Keepers {
     keys: Vec<PublicKey>,
-    enough: usize,
+    committees: Vec<Committee>,
     digest: [u8; 8],
+}
+
+/// The keepers whose word counts for a run of heights.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Committee {
+    /// No keeper's term begins or ends within these.
+    pub heights: RangeInclusive<u64>,
+    /// The producers whose terms cover the heights, or all keepers if one of those has no seat.
+    pub keys: Vec<PublicKey>,
+    /// How many of them include an honest one, if up to a third of the producers are hostile. It is
+    /// at least two, so a sole keeper is not enough.
+    pub enough: usize,
 }
 
 impl Keepers {
     /// The most keepers. More producers draw lots.
     pub const MAX: usize = 127;
 
-    /// Producers with a last height may be long gone, so they count only if fewer than two have none.
+    /// Producers with a last height may be long gone, so they get only the seats that are left.
     pub(super) fn among(producers: &[&Member]) -> Keepers {
-        let staying = producers.iter().filter(|member| member.last_height.is_none()).count();
-        let eligible =
-            producers.iter().filter(|member| staying < 2 || member.last_height.is_none());
-        let mut keys: Vec<_> = eligible.map(|member| member.key).collect();
-        keys.sort_unstable();
+        let mut producers = producers.to_vec();
+        producers.sort_unstable_by_key(|member| member.key);
         // Every key goes into the seed, so that no member can search for a key that wins a seat.
         let mut hasher = blake3::Hasher::new_derive_key("rhizome 1 keepers");
-        for key in &keys {
-            hasher.update(&key.0);
+        for member in &producers {
+            hasher.update(&member.key.0);
         }
         let seed: [u8; 32] = hasher.finalize().into();
-        let mut enough = (keys.len() / 3 + 1).max(2);
-        if keys.len() > Self::MAX {
-            keys.sort_by_cached_key(|key| *blake3::keyed_hash(&seed, &key.0).as_bytes());
-            keys.truncate(Self::MAX);
-            keys.sort_unstable();
-            // A lot may draw more than its share of hostile producers.
-            enough = Self::MAX / 2 + 1;
-        }
-        Keepers { keys, enough, digest: std::array::from_fn(|i| seed[i]) }
+        producers.sort_by_cached_key(|member| {
+            (member.last_height.is_some(), *blake3::keyed_hash(&seed, &member.key.0).as_bytes())
+        });
+        let (seated, unseated) = producers.split_at(producers.len().min(Self::MAX));
+        let keys_of = |has_say: &dyn Fn(&Member) -> bool| {
+            let keys = seated.iter().filter(|member| has_say(member)).map(|member| member.key);
+            Vec::from_iter(keys.collect::<BTreeSet<_>>())
+        };
+        let keys = keys_of(&|_| true);
+
+        let edges = seated.iter().map(|member| member.term());
+        let edges = edges.flat_map(|term| [Some(*term.start()), term.end().checked_add(1)]);
+        let firsts = Vec::from_iter(edges.flatten().chain([1]).collect::<BTreeSet<_>>());
+        let lasts = firsts[1..].iter().map(|next| next - 1).chain([u64::MAX]);
+        let committees = firsts.iter().zip(lasts).map(|(&first, last)| {
+            let serves =
+                |member: &Member| *member.term().start() <= last && first <= *member.term().end();
+            if unseated.iter().any(|member| serves(member)) {
+                // A lot may draw more than its share of hostile producers.
+                Committee { heights: first..=last, keys: keys.clone(), enough: Self::MAX / 2 + 1 }
+            } else {
+                let keys = keys_of(&serves);
+                Committee { heights: first..=last, enough: (keys.len() / 3 + 1).max(2), keys }
+            }
+        });
+        let committees = committees.collect();
+        // Terms decide who is seated too, so the seed would not do for a digest.
+        let seats: Vec<_> = keys.iter().flat_map(|key| key.0).collect();
+        let digest = blake3::hash(&seats);
+        Keepers { keys, committees, digest: std::array::from_fn(|i| digest.as_bytes()[i]) }
     }
 
     /// The keepers' keys, in ascending order.
@@ -75,10 +108,9 @@ impl Keepers {
         self.keys.binary_search(key).is_ok()
     }
 
-    /// How many keepers include an honest one, if up to a third of the producers are hostile. It is
-    /// at least two, so a sole keeper is not enough.
-    pub fn enough(&self) -> usize {
-        self.enough
+    /// Who has a say about which heights, lowest first. Every height has one committee.
+    pub fn committees(&self) -> &[Committee] {
+        &self.committees
     }
 
     /// A short hash, by which two nodes see that they have the same keepers.

@@ -247,3 +247,13 @@ fn the_entered_blocks_are_remembered_unless_their_file_is_damaged() {
     disk.open("entered").unwrap().write_at(48, &[0xff]).unwrap();
     assert_eq!(store.remembered_entered(), []);
 }
+
+#[test]
+fn where_the_chain_was_is_remembered_through_power_loss() {
+    let ((disk, store), spans) = (delivered([]), [1.into()..=9.into()]);
+    store.remember_entered(&spans).unwrap();
+    store.remember_bulletins(b"signed").unwrap();
+    disk.lose_power(Survivors::None);
+    let recovered = try_open(&disk).unwrap().1;
+    assert_eq!((&recovered.entered[..], &recovered.bulletins[..]), (&spans[..], &b"signed"[..]));
+}

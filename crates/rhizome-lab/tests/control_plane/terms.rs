@@ -1,0 +1,103 @@
+//! Producers that come and go, as `docs/operating.md` says to do it.
+
+use rhizome_mesh::{Height, Member};
+
+use crate::net::{Net, TURNS, members, roster};
+use crate::{chain, range};
+
+/// Runs the nodes of all members but the `absent`, under a roster without those.
+fn start_without(all: &[Member], absent: std::ops::Range<usize>) -> Net {
+    let mut present = all.to_vec();
+    present.drain(absent.clone());
+    let mut net = Net::new(all.len(), roster(present, TURNS));
+    (0..all.len()).filter(|node| !absent.contains(node)).for_each(|node| net.start(node));
+    net.run(15_000);
+    net
+}
+
+#[test]
+fn plain_relays_follow_a_producers_change_of_key() {
+    let mut all = members(9, 3);
+    let mut net = start_without(&all, 2..3);
+    net.tell(0..2, 0);
+    chain(&mut net, 1..=20, 100, &[0, 1]);
+    (all[1].last_height, all[2].first_height) = (Some(99), Some(100));
+    net.reload(&roster(all, TURNS));
+    chain(&mut net, 21..=80, 100, &[0, 1]);
+    assert_eq!(net.undelivered(8, 1..=80), 0, "before the new node is up");
+
+    net.start(2);
+    net.tell([2], 0);
+    net.run(15_000);
+    chain(&mut net, 81..=99, 100, &[0, 1, 2]);
+    net.stop(1);
+    chain(&mut net, 100..=160, 100, &[0, 2]);
+    assert_eq!(net.undelivered(8, 1..=160), 0);
+}
+
+#[test]
+fn producers_in_office_lead_their_successors() {
+    let mut all = members(12, 8);
+    let mut net = start_without(&all, 4..8);
+    net.tell(0..4, 0);
+    chain(&mut net, 1..=100, 100, &range(0..4));
+    all[..4].iter_mut().for_each(|member| member.last_height = Some(120));
+    all[4..8].iter_mut().for_each(|member| member.first_height = Some(121));
+    net.reload(&roster(all, TURNS));
+    (4..8).for_each(|node| net.start(node));
+    net.tell(4..8, 0);
+    net.run(20_000);
+    assert_eq!(net.undelivered(5, 37..=100), 0);
+
+    chain(&mut net, 101..=120, 100, &range(0..8));
+    // Their word counts no longer.
+    net.tell(0..4, 1 << 40);
+    chain(&mut net, 121..=160, 100, &range(4..8));
+    net.run(2000);
+    assert_eq!(net.undelivered(11, 1..=160), 0);
+    assert_eq!(net.mesh(11).status().position, Some(Height(160)));
+}
+
+#[test]
+fn a_sole_producer_is_trusted_until_a_second_ones_term_begins() {
+    let mut all = members(7, 2);
+    let mut net = start_without(&all, 1..2);
+    chain(&mut net, 1..=40, 100, &[0]);
+    all[1].first_height = Some(100);
+    net.reload(&roster(all, TURNS));
+    chain(&mut net, 41..=99, 100, &[0]);
+    assert_eq!(net.undelivered(6, 1..=99), 0);
+
+    net.start(1);
+    net.tell([1], 0);
+    net.run(15_000);
+    let far = ((1 << 40)..(1 << 40) + 400).filter(|&height| net.owner(height) == 0);
+    for height in far.collect::<Vec<_>>() {
+        net.show(0, 6, &net.dud(0, height, 0));
+        net.run(2);
+    }
+    chain(&mut net, 100..=160, 100, &[0, 1]);
+    assert_eq!(net.undelivered(6, 1..=160), 0);
+}
+
+#[test]
+fn the_producer_that_stays_is_trusted_once_the_other_has_retired_and_no_sooner() {
+    let mut all = members(7, 2);
+    all[1].last_height = Some(60);
+    let mut net = start_without(&all, 0..0);
+    net.tell(0..3, 0);
+    chain(&mut net, 1..=20, 100, &range(0..3));
+    for height in 1000..1200 {
+        net.show(0, 6, &net.dud(0, height, 0));
+        net.run(2);
+    }
+    net.run(5000);
+    assert_eq!(net.mesh(6).status().newest_known, Some(Height(20)));
+
+    net.wipe(6);
+    net.start(6);
+    chain(&mut net, 21..=60, 100, &range(0..3));
+    net.stop(1);
+    chain(&mut net, 61..=120, 100, &[0, 2]);
+    assert_eq!(net.undelivered(6, 1..=120), 0);
+}
