@@ -10,13 +10,17 @@ use rhizome_overlay::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::table::retention;
-
 /// The places that only blocks above the position may take.
 pub(crate) const EARLY_BLOCKS: usize = 64;
 /// The most blocks that are kept below the newest [`Config::retain_blocks`], while those are still
 /// spreading, or a node that is catching up has yet to get them.
 pub(crate) const SPREADING_BLOCKS: usize = 32;
+
+/// How many blocks that are not entered each producer may have, whatever the others do. The shares make
+/// two windows and the early places, so that one window counts before they are used up.
+pub(crate) fn share(retain: usize, producers: usize) -> usize {
+    ((2 * retain + EARLY_BLOCKS) / producers).max(1)
+}
 
 /// A node's settings.
 #[derive(Clone, Debug)]
@@ -114,7 +118,7 @@ impl Config {
     /// The most blocks that a node keeps, unless its host is behind the mesh.
     pub fn most_blocks_kept(&self) -> usize {
         let producers = self.roster.producers().len();
-        let shares = producers * retention::share(self.retain_blocks, producers);
+        let shares = producers * share(self.retain_blocks, producers);
         let unentered = self.retain_blocks + EARLY_BLOCKS + shares;
         let is_given = self.roster.positions() == Positions::Given;
         self.retain_blocks + SPREADING_BLOCKS + if is_given { unentered } else { 0 }

@@ -6,8 +6,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_codec::{Geometry, Share, make_parity};
 use rhizome_mesh::wire::{
-    Advert, Advertised, Bulletin, BulletinRequest, Feedback, Flood, Frame, Inventory, PieceHead,
-    Query, RankReport, STRIPES,
+    Advert, Advertised, Backlist, Bulletin, BulletinRequest, Feedback, Flood, Frame, Inventory,
+    PieceHead, Query, RankReport, STRIPES,
 };
 use rhizome_mesh::{Header, Height, Identity, Manifest, Ristretto, SignedHeader};
 
@@ -97,6 +97,10 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ),
         ("advert", Frame::Adverts(vec![advert])),
         ("inventory", Frame::Inventory(Inventory { synced: true, position: None, heights })),
+        (
+            "backlist",
+            Frame::Backlist(Backlist::fitting(Height(1), [(Height(2), true)].into_iter())),
+        ),
         ("header-request", Frame::HeaderRequest(vec![Height(7), Height(2)])),
         ("query", Frame::Query(Query { name: header.name(), flood: None })),
         ("flooded", Frame::Query(Query { name: header.name(), flood: Some(flood) })),
@@ -133,7 +137,7 @@ fn frames_are_as_the_document_says() {
 fn frames_change_only_with_the_version() {
     let frames: Vec<u8> = vectors().into_iter().flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
-    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (7, "59498247521f0d0e"));
+    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (7, "d3626a2a7feb98c3"));
 }
 
 /// Another version of the erasure code's crate must not change them unnoticed.
@@ -196,6 +200,23 @@ fn whatever_parses_is_written_back_with_the_same_meaning() {
                 assert_eq!(Frame::parse(&frame.to_vec()), Ok(frame));
             }
         }
+    }
+}
+
+#[test]
+fn the_pages_of_a_scattered_backlist_fit_the_smallest_datagram_and_leave_nothing_out() {
+    for shift in [0, 8, 52] {
+        let all: Vec<_> = (1..=4000u64).map(|i| (Height(i << shift), i % 3 == 0)).collect();
+        let (mut first, mut told) = (Some(Height::ZERO), Vec::new());
+        while let Some(from) = first {
+            let page = Backlist::fitting(from, all.iter().copied().filter(|entry| entry.0 >= from));
+            let bytes = Frame::Backlist(page.clone()).to_vec();
+            assert!(bytes.len() + rhizome_link::CONTROL_OVERHEAD + 48 <= 1280);
+            assert_eq!(Frame::parse(&bytes), Ok(Frame::Backlist(page.clone())));
+            first = page.range.end().0.checked_add(1).map(Height);
+            told.extend(page.heights.into_iter().rev());
+        }
+        assert_eq!(told, all);
     }
 }
 
