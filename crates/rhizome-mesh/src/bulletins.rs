@@ -127,9 +127,10 @@ impl Bulletins {
         if !self.rations.get_mut(from.slot).is_some_and(|link| link.answers.take(now)) {
             return;
         }
-        self.is_asked = true;
         let keepers = roster.keepers();
-        let known = if request.keepers == keepers.digest() { &request.numbers[..] } else { &[] };
+        let has_same_keepers = request.keepers == keepers.digest();
+        self.is_asked |= has_same_keepers;
+        let known = if has_same_keepers { &request.numbers[..] } else { &[] };
         let newer = keepers.keys().iter().enumerate().filter_map(|(seat, keeper)| {
             let known = known.get(seat).copied().unwrap_or(0);
             self.newest.get(keeper).filter(|bulletin| bulletin.number() > known)
