@@ -7,7 +7,7 @@ use crate::{chain, range};
 
 /// The layout is `height * 256 + round`.
 fn with_rounds(nodes: usize, producers: usize, horizon: u64) -> Net {
-    let horizon = NonZeroU64::new(horizon).unwrap();
+    let horizon = NonZeroU64::new(horizon).expect("a horizon above 0");
     let mut net = Net::new(nodes, roster(members(nodes, producers), TURNS).with_horizon(horizon));
     net.start_all();
     net.tell(0..nodes, 0);
