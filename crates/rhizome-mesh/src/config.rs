@@ -16,6 +16,12 @@ pub(crate) const EARLY_BLOCKS: usize = 64;
 /// spreading, or a node that is catching up has yet to get them.
 pub(crate) const SPREADING_BLOCKS: usize = 32;
 
+/// How many blocks that are not entered each producer may have, whatever the others do. The shares make
+/// two windows and the early places, so that one window counts before they are used up.
+pub(crate) fn share(retain: usize, producers: usize) -> usize {
+    ((2 * retain + EARLY_BLOCKS) / producers).max(1)
+}
+
 /// A node's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -111,7 +117,8 @@ impl Default for Tuning {
 impl Config {
     /// The most blocks that a node keeps, unless its host is behind the mesh.
     pub fn most_blocks_kept(&self) -> usize {
-        let shares = EARLY_BLOCKS.max(self.roster.producers().len());
+        let producers = self.roster.producers().len();
+        let shares = producers * share(self.retain_blocks, producers);
         let unentered = self.retain_blocks + EARLY_BLOCKS + shares;
         let is_given = self.roster.positions() == Positions::Given;
         self.retain_blocks + SPREADING_BLOCKS + if is_given { unentered } else { 0 }
