@@ -63,16 +63,41 @@ fn a_block_that_is_on_offer_is_not_denied_however_slowly_it_comes() {
     assert_eq!(answer(&mut net, name, |net| net.nodes[1].filter = None), Ok(()));
 }
 
-/// A member may flood 16 queries at once, and four more in each second.
+/// A member may flood 16 queries at once, and four more in each second. A denial takes two floods.
 #[test]
 fn a_node_denies_only_the_blocks_for_which_it_could_ask_the_whole_mesh() {
-    let mut net = with_an_archive();
-    let now = net.now;
-    (1..=100).for_each(|height| net.mesh(3).fetch(now, unsigned(height)));
-    net.run(5100);
-    let count = |why| net.nodes[3].fetched.iter().filter(|(_, answer)| *answer == Err(why)).count();
-    assert!((16..=28).contains(&count(NoBlock::NotFound)));
-    assert_eq!(count(NoBlock::NotFound) + count(NoBlock::Unknown), 100);
+    for (asked, denied) in [(8, 8), (100, 0)] {
+        let mut net = with_an_archive();
+        let now = net.now;
+        (1..=asked).for_each(|height| net.mesh(3).fetch(now, unsigned(height as u64)));
+        net.run(5100);
+        let count = |why| net.nodes[3].fetched.iter().filter(|(_, said)| *said == Err(why)).count();
+        assert_eq!((count(NoBlock::NotFound), count(NoBlock::Unknown)), (denied, asked - denied));
+    }
+}
+
+/// The holder, two hops away, misses the first flood of each query.
+#[test]
+fn a_short_outage_of_the_holder_does_not_hide_its_blocks() {
+    let mut all = members(5, 1);
+    all[4].address = MemberAddress::default();
+    let mut net = Net::new(5, roster(all, Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+    net.nodes[1].has_archive = true;
+    (net.nodes[2].config.pins, net.nodes[4].config.pins) = (vec![pin(4)], vec![pin(2)]);
+    net.start_all();
+    chain(&mut net, 1..=32, 700, &[]);
+    net.run(6000);
+    for index in 0..16 {
+        let (now, name) = (net.now, net.signed[index].name());
+        net.mesh(4).fetch(now, name);
+    }
+    net.nodes[1].side = 1;
+    net.run(700);
+    net.nodes[1].side = 0;
+    net.run(4400);
+    let answers = Vec::from_iter(net.nodes[4].fetched.iter().map(|(_, answer)| *answer));
+    assert_eq!(answers, [Ok(()); 16]);
 }
 
 /// The followers share their pin's budget for floods, and only a member that is not that pin has the blocks.

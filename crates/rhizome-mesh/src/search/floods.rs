@@ -63,17 +63,18 @@ impl Floods {
     }
 
     /// Signs a query of this node's own, if the neighbours would pass it on. A block's first query may
-    /// use up the budget, and a later one only half of it.
+    /// use up the budget, its second all but one token, and a later one only half of it.
     pub fn sign<B: Backend>(
         &mut self,
         now: Time,
         config: &Config,
         name: BlockName,
-        is_first: bool,
+        earlier: u32,
     ) -> Option<Flood> {
         let share = share(config.roster.find(&config.identity.key()));
         let budget = self.own_budget.get_or_insert(full_budget(share));
-        let (mut rest, reserve) = (*budget, if is_first { 0 } else { FLOOD_BURST / share / 2 });
+        let (mut rest, reserve) =
+            (*budget, if earlier < 2 { earlier } else { FLOOD_BURST / share / 2 });
         let is_paid = (0..=reserve).all(|_| rest.take(now)) && budget.take(now);
         if !is_paid {
             return None;
@@ -119,7 +120,7 @@ impl Floods {
             self.clocks.insert(asker, Reading { ms: flood.asked_ms, at: now });
         }
         let pass_on =
-            || if member.is_some() { Some(flood) } else { self.sign::<B>(now, config, name, true) };
+            || if member.is_some() { Some(flood) } else { self.sign::<B>(now, config, name, 0) };
         Ok(is_paid.then(pass_on).flatten())
     }
 }

@@ -251,7 +251,7 @@ impl Search {
         &mut self,
         now: Time,
         name: BlockName,
-        sign: impl FnOnce(bool) -> Option<Flood>,
+        sign: impl FnOnce(u32) -> Option<Flood>,
         neighbours: &Neighbours,
         uplink: &mut Uplink,
     ) {

@@ -1,6 +1,7 @@
 //! The host's wait for one block: its place in line, and what the node may say if the block does not come.
 //!
-//! Invariant: silence counts as "not found" only if neighbours passed the query on, and the node was listening.
+//! Invariant: silence counts as "not found" only if neighbours passed the query on a second time, and the node was
+//! listening. A flood is over in 300 ms, which a holder may miss although it is in reach.
 
 use std::time::Duration;
 
@@ -24,10 +25,11 @@ pub(super) struct Wait {
     /// When the search first had its turn. Only in its turn does it ask and pull.
     first_turn_at: Option<Time>,
     has_turn: bool,
-    has_flooded: bool,
-    /// The neighbours that have passed a query for the block on, as they do to its asker too.
+    /// How many times the node has signed the query.
+    floods: u32,
+    /// The neighbours that have passed a query for the block on since the last of those times, as they do to its asker too.
     echoed: SlotSet,
-    /// When half of the neighbours had.
+    /// When half of the neighbours had, for a flood after the first.
     echoed_at: Option<Time>,
     /// The query that the node has signed last, and when.
     flood: Option<(Flood, Time)>,
@@ -42,7 +44,7 @@ impl Wait {
             place,
             first_turn_at: None,
             has_turn: false,
-            has_flooded: false,
+            floods: 0,
             echoed: SlotSet::default(),
             echoed_at: None,
             flood: None,
@@ -81,11 +83,13 @@ impl Wait {
     }
 
     /// What a query is flooded with now. Neighbours charge a flood again each time that they have
-    /// forgotten it, so the node pays as often: `sign` is told whether this is the first, and may refuse.
-    pub fn flood(&mut self, now: Time, sign: impl FnOnce(bool) -> Option<Flood>) -> Option<Flood> {
+    /// forgotten it, so the node pays as often: `sign` is told how many went before, and may refuse.
+    pub fn flood(&mut self, now: Time, sign: impl FnOnce(u32) -> Option<Flood>) -> Option<Flood> {
         if self.is_flooding(now) && self.flood.is_none_or(|(_, at)| now - at >= KEPT_FOR) {
-            self.flood = sign(!self.has_flooded).map(|flood| (flood, now));
-            self.has_flooded |= self.flood.is_some();
+            self.flood = sign(self.floods).map(|flood| (flood, now));
+            if self.flood.is_some() {
+                (self.floods, self.echoed) = (self.floods + 1, SlotSet::default());
+            }
         }
         self.flood.map(|(flood, _)| flood)
     }
@@ -98,7 +102,8 @@ impl Wait {
     /// budget that pays for it is used up, which followers share.
     pub fn count_echoes(&mut self, now: Time, sources: SlotSet) {
         let echoed = sources.iter().filter(|&slot| self.echoed.contains(slot)).count();
-        self.echoed_at = self.echoed_at.or((echoed * 2 >= sources.len()).then_some(now));
+        let is_echoed = self.floods > 1 && echoed * 2 >= sources.len();
+        self.echoed_at = self.echoed_at.or(is_echoed.then_some(now));
     }
 
     pub fn record_doubt(&mut self) {
