@@ -27,9 +27,11 @@ struct Case {
     variance: f64,
     /// When the pieces began that one burst could take together, and how many they are.
     volley: (u64, f64),
-    /// The latest round trip, or the longest since `since`: what the node sent in time may wait in a
-    /// queue that grew meanwhile.
+    /// The latest round trip before `since`.
     round_trip: u64,
+    /// The longest of those that began while the node could still send in time. What it sent then may wait
+    /// in a queue that grew meanwhile, but a queue that its late pieces build excuses nothing.
+    queued_round_trip: u64,
     /// When the node had to react.
     since: Option<u64>,
     breached: bool,
@@ -48,7 +50,7 @@ pub(super) fn judge(history: &History) -> Finding {
                 if history.is_honest(to) =>
             {
                 let case = cases.entry(key(to, witness, at)).or_default();
-                case.round_trip = round_trip_us.max(case.since.map_or(0, |_| case.round_trip));
+                case.record_round_trip(at, round_trip_us);
                 let reaction = at..at + round_trip_us + REACTION;
                 if !history.runs(to, &reaction)
                     || (arrived.is_none() && history.kept_apart(witness, to, &reaction))
@@ -105,7 +107,17 @@ pub(super) fn judge(history: &History) -> Finding {
 impl Case {
     /// From then on the peer must get no pieces.
     fn deadline(&self) -> Option<u64> {
-        Some(self.since? + self.round_trip + REACTION)
+        Some(self.since? + self.round_trip.max(self.queued_round_trip) + REACTION)
+    }
+
+    fn record_round_trip(&mut self, at: u64, round_trip: u64) {
+        match self.since {
+            None => self.round_trip = round_trip,
+            Some(since) if at.saturating_sub(round_trip) <= since + REACTION => {
+                self.queued_round_trip = self.queued_round_trip.max(round_trip);
+            }
+            Some(_) => {}
+        }
     }
 
     fn count(&mut self, at: u64, sent: u32, arrived: Option<u32>, (loss, burst_ms): (f64, f64)) {

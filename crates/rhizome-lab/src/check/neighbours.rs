@@ -77,19 +77,21 @@ pub(super) fn judge(history: &History) -> Finding {
             of_block.entry(peer).or_insert(record.at_us);
         }
         let is_news = of_block.len() > before;
-        let count =
+        let counts =
             is_news.then(|| count_sound(history, &outages, node, height, known, record.at_us));
-        let Some(count) = count.flatten() else { continue };
+        let Some((count, honest)) = counts.flatten() else { continue };
         if matches!(record.fact, Fact::Exchanged { .. }) {
             watched.insert((node, height));
         }
         most = most.max(count);
         if count > MAX_PEERS {
-            excesses.insert((node, height), count);
+            let most = excesses.entry((node, height)).or_insert((count, honest));
+            *most = (count.max(most.0), honest.max(most.1));
         }
     }
-    let breaches = excesses.into_iter().map(|((node, height), count)| {
-        format!("node {node} exchanged pieces of block {height} with {count} peers")
+    let breaches = excesses.into_iter().map(|((node, height), (count, honest))| {
+        let whom = if honest > MAX_PEERS { "" } else { ", hostile ones included" };
+        format!("node {node} exchanged pieces of block {height} with {count} peers{whom}")
     });
     finding(
         watched.len(),
@@ -99,8 +101,8 @@ pub(super) fn judge(history: &History) -> Finding {
     )
 }
 
-/// How many of an honest node's peers for a block no fault has touched by a time. There is no count
-/// if the node was away itself, or if a partition took any of those peers from it.
+/// How many of an honest node's peers for a block no fault has touched by a time, and how many of
+/// those are honest. There is no count if the node was away itself, or if a partition took any of those peers from it.
 fn count_sound(
     history: &History,
     outages: &Outages,
@@ -108,7 +110,7 @@ fn count_sound(
     height: u64,
     peers: &Peers,
     at: u64,
-) -> Option<usize> {
+) -> Option<(usize, usize)> {
     let published = history.blocks.get(&height)?.first().at;
     let node = history.nodes.get(&id).filter(|_| history.is_honest(id))?;
     let since = published..at;
@@ -128,5 +130,8 @@ fn count_sound(
     };
     // Where a height has two blocks, pieces of an unknown one count towards both.
     let sound = |hash| peers.get(hash).into_iter().flatten().filter(is_sound).map(|(peer, _)| peer);
-    peers.keys().map(|hash| BTreeSet::from_iter(sound(hash).chain(sound(&None))).len()).max()
+    let sets = peers.keys().map(|hash| BTreeSet::from_iter(sound(hash).chain(sound(&None))));
+    let honest =
+        |set: BTreeSet<&NodeId>| set.iter().filter(|&&&peer| !history.is_hostile(peer)).count();
+    Some((sets.clone().map(|set| set.len()).max()?, sets.map(honest).max()?))
 }

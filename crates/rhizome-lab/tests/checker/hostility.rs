@@ -41,6 +41,10 @@ fn pieces_that_wait_in_a_growing_queue_were_not_sent_too_late() {
     let queued = || run().add(20.0, polluted(20, Some(20))).add(20.2, slower.clone());
     queued().add(20.339, got(2, 0)).holds("cut-off");
     queued().add(20.341, got(2, 0)).breaks("cut-off", "still sent pieces");
+    // This round trip began too late to excuse a piece.
+    let round_trip_us = 900_000;
+    let later = Fact::BadPiecesSent { witness, to, height, sent, arrived, round_trip_us };
+    queued().add(21.001, later).add(21.002, got(2, 0)).breaks("cut-off", "still sent pieces");
 }
 
 #[test]
@@ -220,7 +224,7 @@ fn a_partition_between_two_other_nodes_excuses_no_thirteenth_peer() {
 
 #[test]
 fn a_hostile_peer_counts_among_the_twelve_until_it_is_cut_off_or_its_link_dies() {
-    thirteen_peers().hostile(13).breaks("neighbours", "with 13 peers");
+    thirteen_peers().hostile(13).breaks("neighbours", "with 13 peers, hostile ones included");
     for gone in [Fact::CutOff { node: 0, peer: 5, bad_pieces: 1 }, died(0, 5, 0)] {
         thirteen_peers().hostile(5).add(24.0, gone.clone()).holds("neighbours");
         thirteen_peers().hostile(5).add(26.0, gone).breaks("neighbours", "with 13 peers");

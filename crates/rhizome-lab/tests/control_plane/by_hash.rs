@@ -197,13 +197,26 @@ fn cancel_unheard(mut net: Net) {
 
 #[test]
 fn searches_for_blocks_that_nobody_has_do_not_hold_up_another_for_long() {
+    assert!(milliseconds_behind(24) < 1500);
+    assert!(milliseconds_behind(128) < 3000);
+}
+
+/// Open: see `journal/bugs/f04-absent-hashes-delay-a-block.md`.
+#[test]
+#[should_panic(expected = "over 3 s")]
+fn nor_do_two_hundred_such_searches() {
+    assert!(milliseconds_behind(200) < 3000, "over 3 s");
+}
+
+/// How long a neighbour's block takes that is asked for after so many hashes that nobody has.
+fn milliseconds_behind(absent: u64) -> u128 {
     let mut net = with_an_archive();
     let now = net.now;
-    (1..=24).for_each(|height| net.mesh(3).fetch(now, unsigned(height)));
+    (1..=absent).for_each(|height| net.mesh(3).fetch(now, unsigned(height)));
     net.run(1);
     let name = net.signed[0].name();
     assert_eq!(answer(&mut net, name, |_| {}), Ok(()));
-    assert!((net.now - now).as_millis() < 1500);
+    (net.now - now).as_millis()
 }
 
 /// The blocks are beyond the others' horizon, so no neighbour takes them unasked.

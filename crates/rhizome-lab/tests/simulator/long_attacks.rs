@@ -23,7 +23,7 @@ const TOO_COSTLY: &[Behaviour] = &[
     Behaviour::Herald,
 ];
 
-/// The blocks of these get a thirteenth peer, so `neighbours` has a test of its own.
+/// The blocks of these get a thirteenth peer if hostile ones count, which has a test of its own.
 const STALL_THEIR_BLOCKS: [&str; 2] = ["framer", "trapdoor-forger"];
 
 const FILES: &[(&str, &str)] = &[
@@ -58,7 +58,7 @@ fn no_kind_of_attacker_does_harm_in_the_long_run() {
     assert_none_breaks(kinds, |name| {
         let mut breaches = breaches_by(name, Scenario::default().seed);
         if STALL_THEIR_BLOCKS.contains(&name.as_str()) {
-            breaches.retain(|breach| !breach.starts_with("neighbours"));
+            breaches.retain(|breach| !breach.ends_with("peers, hostile ones included"));
         }
         breaches
     });
