@@ -5,7 +5,7 @@ One file for each bug that was found in `767bc62` or since: how it showed, its c
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching. Findings that are one bug share a file.
 
-## Open (26)
+## Open (29)
 
 | Bug | Found by |
 |---|---|
@@ -35,8 +35,11 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [P3. Nodes that are cut off together say ready, and deny confirmed blocks](p03-island-says-ready.md) | outside review |
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
+| [V4. A chain that begins above height 1 reports a gap below its first block](v04-gap-below-the-first-block.md) | a tester of the promises |
+| [Y4. Valid manifests of a neighbour's own blocks can take a core](y04-manifests-of-relayed-blocks-take-a-core.md) | a tester of the link and the rations |
+| [Y5. With a horizon over 64, a node keeps more than 64 early blocks](y05-wide-horizon-keeps-more-early-blocks.md) | a tester of the link and the rations |
 
-## Partly fixed (12)
+## Partly fixed (17)
 
 | Bug | Found by |
 |---|---|
@@ -44,7 +47,9 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [Session keys are not wiped](admitted-session-keys-not-wiped.md) | outside review |
 | [C3 = P6. With few holders, catch-up takes far over 60 s](c03-catch-up-from-few-holders.md) | outside review |
 | [C21. Two hostile members hide a far holder from a search](c21-false-offers-hide-a-holder.md) | outside review |
+| [F4. Requests for hashes that nobody has delay a block that a neighbour holds](f04-absent-hashes-delay-a-block.md) | a tester of fetching |
 | [K13. The checker's excuses passed real breaches](k13-checker-passes-breaches.md) | outside review |
+| [L2. A stranger silences a node with forged initiations](l02-replies-fill-the-send-buffer.md) | outside review |
 | [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
 | [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
 | [O8. A follower gets 404 by hash for blocks that a reachable member holds](o08-follower-denies-a-block.md) | a tester of the operator's tools |
@@ -52,8 +57,11 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered](r02-stale-position-is-ready.md) | a tester of the core |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
 | [V1. After `cancel`, one lost packet keeps the block coming](v01-cancelled-block-keeps-coming.md) | a tester of the promises |
+| [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
+| [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
+| [X5. With one producer, a node whose host is behind never catches up](x05-sole-producer-leads-nobody.md) | a tester of the watermark |
 
-## Fixed (94)
+## Fixed (100)
 
 | Bug | Found by |
 |---|---|
@@ -72,10 +80,11 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [D1. After one write error, a request by hash gets 503 `disk` for good](d01-old-write-error-fails-a-fetch.md) | a tester of the store |
 | [D2. A node whose disk is full cannot start after the upgrade](d02-full-disk-stops-the-upgrade.md) | a tester of the store |
 | [D4. A start that fails forgets the clean stop, and the node then never starts](d04-failed-start-forgets-the-clean-stop.md) | a tester of the store |
+| [F1. A follower of a follower gets a false 404 by hash](f01-second-tier-denies-a-block.md) | a tester of fetching |
+| [F2. A false 404 by hash after the holder has lost its packets for 0.7 s](f02-short-outage-hides-a-holder.md) | a tester of fetching |
 | [K1 = C14. Two false receipts lose a confirmed block](k01-false-receipts-lose-a-block.md) | outside review |
 | [K12 and N11. The lab reported breaches that were its own](k12-lab-raises-false-alarms.md) | outside review |
 | [L1. A long partition never heals if both sides get blocks](l01-long-partition-never-heals.md) | outside review |
-| [L2. A stranger silences a node with forged initiations](l02-replies-fill-the-send-buffer.md) | outside review |
 | [L3. Dead hosts in the same subnet stop the votes to live peers](l03-dead-hosts-stop-votes.md) | outside review |
 | [L4. A member can make its round trip zero](l04-responder-shortens-its-round-trip.md) | outside review |
 | [L5. A stranger finds a hidden validator](l05-stranger-finds-a-hidden-member.md) | outside review |
@@ -148,6 +157,11 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [U23. A `Messenger` whose inbox is dropped takes messages and sends nothing](u23-closed-messenger-says-ok.md) | outside review |
 | [U24. `relay: true` after `false` gets 204, and the block is not taken](u24-changed-verdict-says-204.md) | outside review |
 | [U25. `rhizome init --addresses node.key` prints the secret](u25-init-prints-a-secret.md) | outside review |
+| [V3. Beside one lying neighbour, a height that was skipped says `fetching` until it is pruned](v03-liar-keeps-a-height-fetching.md) | a tester of the promises |
 | [W1 = W3, W5. The first rules for witnesses let a new key confirm a height again, and left confirmed blocks unconfirmed](w01-quorums-of-two-keys-need-not-meet.md) | a tester of the witnesses |
 | [W2. A new key signs the old one's heights if those are sparse](w02-history-covers-only-eight-runs.md) | a tester of the witnesses |
 | [W4. A hidden producer's `publish_copies` is capped at the number of its sentries](w04-hidden-producer-caps-its-copies.md) | a tester of the witnesses |
+| [X4. After a common power loss an empty node catches up on nothing](x04-power-loss-forgets-the-position.md) | a tester of the watermark |
+| [X6. In a trusted roster one producer erases nodes whose hosts have spoken](x06-trusted-leap-erases-the-window.md) | a tester of the watermark |
+| [Y2. A hidden producer that pins only hidden members never signs, and its settings are accepted](y02-producer-behind-hidden-relays.md) | a tester of the link and the rations |
+| [Y3. Four neighbours take all of a node's places for relays by hash](y03-four-neighbours-take-all-relays.md) | a tester of the link and the rations |

@@ -16,7 +16,7 @@ horizon while most do.
 `a_node_whose_host_stands_still_*` in `returning.rs` beside it, and the tester's three cases on real processes, one run each: none gave a
 false ready or 404.
 
-**Cost.** One hostile neighbour can turn a 404 within the horizon into a 503.
+**Cost.** One hostile neighbour can turn a 404 within the horizon into a 503, [unless a sole producer has skipped the height](v03-liar-keeps-a-height-fetching.md).
 
 **Still open.** The false answers are gone, but one case still does not catch up. Where the roster trusts producers that have no position
 themselves, a node that is given a stale one, or 0, stays at its horizon. It is not ready, and says why. Give it a better position or none,

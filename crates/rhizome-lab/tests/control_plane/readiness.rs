@@ -44,6 +44,19 @@ fn one_equivocation_does_not_keep_a_node_unready() {
     assert!(net.run_until(600_000, |net| net.is_ready(7)), "it has every block, and is not ready");
 }
 
+#[test]
+fn a_height_that_a_sole_producer_skipped_is_denied_although_a_neighbour_offers_it() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes[2].filter = Some(Box::new(|frame| !is_inventory(frame)));
+    net.start_all();
+    chain(&mut net, 1..=2, 700, &[]);
+    chain(&mut net, 5..=5, 700, &[]);
+    let heights = (1..=5).rev().map(|height| (Height(height), true)).collect();
+    net.inject(2, 3, &Frame::Inventory(Inventory { synced: true, position: None, heights }));
+    net.run(100);
+    assert_eq!([3, 4, 5].map(|height| net.get(3, height)), ["404", "404", "200"]);
+}
+
 /// Every node has the position. One producer of three signs duds for its turns, and says that it holds them.
 #[test]
 #[should_panic(expected = "it was ready for so many ms")]
