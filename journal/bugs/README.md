@@ -5,7 +5,7 @@ One file for each bug that was found in `767bc62` or since: how it showed, its c
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching. Findings that are one bug share a file.
 
-## Open (29)
+## Open (30)
 
 | Bug | Found by |
 |---|---|
@@ -36,6 +36,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 | [V4. A chain that begins above height 1 reports a gap below its first block](v04-gap-below-the-first-block.md) | a tester of the promises |
+| [V5. On a fast chain, a node that was away for less than the window loses blocks](v05-fast-chain-outruns-catch-up.md) | a tester of the promises |
 | [Y4. Valid manifests of a neighbour's own blocks can take a core](y04-manifests-of-relayed-blocks-take-a-core.md) | a tester of the link and the rations |
 | [Y5. With a horizon over 64, a node keeps more than 64 early blocks](y05-wide-horizon-keeps-more-early-blocks.md) | a tester of the link and the rations |
 

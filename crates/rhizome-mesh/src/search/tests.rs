@@ -59,8 +59,9 @@ impl Node {
 
     fn advance(&mut self, ms: u64) -> (Vec<Query>, Vec<Slot>) {
         let Node { searches, config, table, around, out } = self;
-        let names =
-            searches.handle_upkeep(at(ms), table, &around.neighbours, &mut out.uplink).into_iter();
+        let names = searches
+            .handle_upkeep(at(ms), config, table, &around.neighbours, &mut out.uplink)
+            .into_iter();
         let pulls = names
             .flat_map(|name| {
                 searches.poll_pulls(at(ms), name, config, table, &around.neighbours, out)
