@@ -5,7 +5,7 @@ One file for each bug that was found in `767bc62` or since: how it showed, its c
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching. Findings that are one bug share a file.
 
-## Open (30)
+## Open (31)
 
 | Bug | Found by |
 |---|---|
@@ -37,6 +37,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 | [V4. A chain that begins above height 1 reports a gap below its first block](v04-gap-below-the-first-block.md) | a tester of the promises |
 | [V5. On a fast chain, a node that was away for less than the window loses blocks](v05-fast-chain-outruns-catch-up.md) | a tester of the promises |
+| [X9. One producer of four erases blocks with its old key and its new one](x09-two-keys-count-as-two-producers.md) | a tester of the watermark |
 | [Y4. Valid manifests of a neighbour's own blocks can take a core](y04-manifests-of-relayed-blocks-take-a-core.md) | a tester of the link and the rations |
 | [Y5. With a horizon over 64, a node keeps more than 64 early blocks](y05-wide-horizon-keeps-more-early-blocks.md) | a tester of the link and the rations |
 
@@ -62,7 +63,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 | [X5. With one producer, a node whose host is behind never catches up](x05-sole-producer-leads-nobody.md) | a tester of the watermark |
 
-## Fixed (100)
+## Fixed (101)
 
 | Bug | Found by |
 |---|---|
@@ -164,5 +165,6 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [W4. A hidden producer's `publish_copies` is capped at the number of its sentries](w04-hidden-producer-caps-its-copies.md) | a tester of the witnesses |
 | [X4. After a common power loss an empty node catches up on nothing](x04-power-loss-forgets-the-position.md) | a tester of the watermark |
 | [X6. In a trusted roster one producer erases nodes whose hosts have spoken](x06-trusted-leap-erases-the-window.md) | a tester of the watermark |
+| [X8. A producer whose term is far off erases every plain relay](x08-far-term-erases-plain-relays.md) | a tester of the watermark |
 | [Y2. A hidden producer that pins only hidden members never signs, and its settings are accepted](y02-producer-behind-hidden-relays.md) | a tester of the link and the rations |
 | [Y3. Four neighbours take all of a node's places for relays by hash](y03-four-neighbours-take-all-relays.md) | a tester of the link and the rations |

@@ -19,7 +19,7 @@ still broke: of its two keepers one is wiped. A node that has a host never prune
 island sentries stuck_pin fast_follower`, 3 runs of 3. On a busy machine the last reached only 9 blocks a second, so for fast chains the
 evidence is simulated. `zeroes` held in 1 run of 1. The signing half of P2 and R1 is [S2](s02-wiped-producer-signs-an-old-height.md).
 
-**Cost.** Two new frames, and two unsynced files, `entered` and `bulletins`, each written up to once a second. A trusted producer's network
+**Cost.** If over a third of the keepers are given a wrong position, nodes without a host follow it at once, where they waited 10 s, and only restarts bring them back. Two new frames, and two unsynced files, `entered` and `bulletins`, each written up to once a second. A trusted producer's network
 sends none unless hosts speak. All figures are simulated, one seed each. With 130 producers and 1 MiB every 2 s at 20 % loss, the median
 node received 1.353 times the block against 1.350 without bulletins, and used 39.4 ms of CPU a block against 38.3. At 30 % loss a relay's
 position lagged the hosts' by 0.2 s at the median and 0.8 s at worst among 12 nodes with 4 keepers, and by 3.4 s and 6.4 s among 400 with

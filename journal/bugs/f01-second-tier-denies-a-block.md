@@ -8,6 +8,6 @@
 
 **Fix.** Only members count as having passed a query on.
 
-**Test.** `followers_of_followers_do_not_deny_blocks_for_which_the_member_could_not_ask` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`.
+**Test.** `followers_of_followers_do_not_deny_blocks_for_which_the_member_could_not_ask` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`. On real processes none of 24 requests in three runs got 404. Three got 503, by [the followers' ration](o08-follower-denies-a-block.md).
 
 **Cost.** A follower that pins no member answers 503, and never 404, for a hash that nobody has.

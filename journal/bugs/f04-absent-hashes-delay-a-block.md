@@ -8,7 +8,7 @@
 
 **Fix.** Such a search holds up others for only 250 ms.
 
-**Test.** `searches_for_blocks_that_nobody_has_do_not_hold_up_another_for_long` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`.
+**Test.** `searches_for_blocks_that_nobody_has_do_not_hold_up_another_for_long` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`. On real processes the tester's case took at most 1.9 s in three runs.
 
 **Cost.** With holders over 250 ms away, more blocks may be offered at once than have a turn. Not measured.
 

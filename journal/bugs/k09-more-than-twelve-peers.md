@@ -4,7 +4,7 @@
 
 **How it showed.** Simulated: 19 peers at the producer in draw 402029, and 13 in draw 400397, which is inside the envelope.
 Once the checker counted hostile peers, the blocks of a `framer` and a `trapdoor-forger` had 13 too. The one that was read got its last peer after 14 s.
-So did a few runs of the regression suite. In the two that were read, a polluter linked to a node 6 and 9 s after a block, and was served it. The stored baseline lists those runs as breaking `neighbours`.
+So did a few runs of the regression suite. In the two that were read, a polluter linked to a node 6 and 9 s after a block, and was served it. The stored baseline lists those runs as breaking `neighbours`, so on those seeds it would miss an excess of honest peers too.
 
 **Cause.** Once a block is no longer live, rule S2 waives the limit for whoever says that it was away or is stuck. The waiver has no bound, and nobody can check
 the claim.
@@ -16,5 +16,5 @@ the claim.
 
 **Cost.** None.
 
-**Still open.** After a stall or restarts a node may serve an old block to more than twelve peers. That costs traffic only. Not tried: let such a peer take the
+**Still open.** After a stall or restarts, or if a hostile peer says that it was away, a node may serve an old block to more than twelve peers. That costs traffic only. Not tried: let such a peer take the
 place of one that has left or is idle. Those tests are expected to fail.

@@ -8,7 +8,7 @@ Four successors got no block, and a sole producer's chain stopped as soon as a s
 **Cause.** The keepers and the trust in a sole producer changed at the reload, and not at the height at which the terms change.
 
 **Fix.** Each run of heights has a committee: the producers whose terms cover it. Bulletins are counted for each committee, within its heights.
-A run with one producer is trusted as a sole producer is, but only once the position is within a horizon of it, so that it cannot erase those in office.
+A run with one producer is trusted as a sole producer is, but only once [the chain](x08-far-term-erases-plain-relays.md) is within a horizon of it, so that it cannot erase those in office.
 
 **Test.** `crates/rhizome-lab/tests/control_plane/terms.rs`, and `audit/positions.py key_change handover second_producer`, 3 runs of 3.
 

@@ -89,6 +89,9 @@ pub(super) fn judge(history: &History) -> Finding {
             *most = (count.max(most.0), honest.max(most.1));
         }
     }
+    // Those among honest peers alone come first, since a summary shows only one.
+    let mut excesses = Vec::from_iter(excesses);
+    excesses.sort_by_key(|&(_, (_, honest))| honest <= MAX_PEERS);
     let breaches = excesses.into_iter().map(|((node, height), (count, honest))| {
         let whom = if honest > MAX_PEERS { "" } else { ", hostile ones included" };
         format!("node {node} exchanged pieces of block {height} with {count} peers{whom}")

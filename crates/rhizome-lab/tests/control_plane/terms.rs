@@ -101,3 +101,67 @@ fn the_producer_that_stays_is_trusted_once_the_other_has_retired_and_no_sooner()
     chain(&mut net, 61..=120, 100, &[0, 2]);
     assert_eq!(net.undelivered(6, 1..=120), 0);
 }
+
+/// Three producers with terms that follow each other, and three plain relays.
+fn three_terms() -> Net {
+    let mut all = members(6, 3);
+    all[0].last_height = Some(59);
+    (all[1].first_height, all[1].last_height) = (Some(60), Some(99));
+    all[2].first_height = Some(100);
+    let mut net = start_without(&all, 0..0);
+    net.tell(0..3, 0);
+    net
+}
+
+#[test]
+fn a_producer_whose_term_is_far_off_erases_no_plain_relay() {
+    let mut net = three_terms();
+    chain(&mut net, 1..=20, 100, &range(0..3));
+    for height in 100..300 {
+        net.show(2, 5, &net.dud(2, height, 0));
+        net.run(2);
+    }
+    net.run(5000);
+    assert_eq!(net.get(5, 1), "200");
+}
+
+#[test]
+fn plain_relays_follow_one_term_after_another_and_remember_where_they_were() {
+    let mut net = three_terms();
+    net.nodes[5].config.retain_blocks = 8;
+    net.stop(5);
+    net.start(5);
+    net.run(5000);
+    chain(&mut net, 1..=130, 100, &range(0..3));
+    net.run(3000);
+    (0..2).chain([5]).for_each(|node| net.stop(node));
+    net.start(5);
+    net.run(5000);
+    net.start(0);
+    net.start(1);
+    net.run(5000);
+    chain(&mut net, 131..=160, 100, &range(0..3));
+    net.run(3000);
+    assert_eq!([4, 5].map(|node| net.undelivered(node, 1..=160)), [0, 0]);
+}
+
+/// Open: see `journal/bugs/x09-two-keys-count-as-two-producers.md`.
+#[test]
+#[should_panic(expected = "confirmed blocks were erased")]
+fn one_producer_of_four_erases_nothing_with_its_old_key_and_its_new_one() {
+    let mut all = members(7, 5);
+    (all[3].last_height, all[4].first_height) = (Some(9999), Some(10_000));
+    let mut net = start_without(&all, 0..0);
+    net.tell(0..7, 0);
+    chain(&mut net, 1..=120, 100, &range(0..7));
+    net.tell(0..7, 1 << 40);
+    for (key, heights) in [(3, 1000..5000), (4, 20_000..24_000)] {
+        let own = heights.filter(|&height| net.owner(height) == key).take(100);
+        for height in own.collect::<Vec<_>>() {
+            net.show(key, 6, &net.dud(key, height, 0));
+            net.run(2);
+        }
+    }
+    net.run(10_000);
+    assert_eq!(net.get(6, 1), "200", "confirmed blocks were erased");
+}
