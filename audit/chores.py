@@ -43,6 +43,7 @@ class Marathon(Operated):
         self.fill(3, 100)
         time.sleep(1)
         first, stalled = next(events(self.clients[3].open("GET", "/v1/deliveries")))["cursor"], self.stalled_reader(3)
+        stalled_at = time.time()
         self.phase("away")
         self.kill([4])
         self.fill(125, 100)
@@ -63,7 +64,10 @@ class Marathon(Operated):
             pass
         counted = [event["seq"] for event in read if "seq" in event]
         self.expect("a reader that stalled skips nothing", True, counted == list(range(1, len(counted) + 1)))
-        self.expect("it gets everything, or an error", True, len(counted) == last or read[-1]["event"] == "error")
+        # A connection that is unread for a minute is closed, so an error may come only when the reader resumes.
+        is_refused = lambda: self.call(3, "GET", f"/v1/deliveries?after={read[-1]['cursor']}") == [410, "cursor_too_old"]
+        was_closed = lambda: time.time() > stalled_at + 60 and is_refused()
+        self.expect("it gets everything, or an error", True, len(counted) == last or read[-1]["event"] == "error" or was_closed())
         self.kill([3])
         self.start([3])
         time.sleep(5)
@@ -85,7 +89,8 @@ class Chores(Operated):
 
     def count(self, metric, node):
         lines = [line.split() for line in self.clients[node].ask("GET", "/metrics")[1].decode().splitlines()]
-        return sum(float(line[1]) for line in lines if line[0] == f"rhizome_{metric}_total")
+        value, = (float(line[1]) for line in lines if line[0] == f"rhizome_{metric}")
+        return value
 
     def cancel(self, node, asker, loss):
         """At 20 Mbit/s the block takes four seconds, and it is cancelled in the first. The wire cannot tell pieces from padding,
@@ -98,7 +103,8 @@ class Chores(Operated):
         time.sleep(0.9)
         self.expect("cancel", [204], self.call(node, "POST", f"/v1/blocks/{height}/cancel", json.dumps({"hash": self.hashes[height]})))
         time.sleep(1)
-        moved = lambda: sum(self.count(metric, node) for metric in ("dropped_pieces", "pieces_relayed", "pieces_produced"))
+        taken = lambda: sum(self.count(f'received_bytes_total{{kind="{kind}"}}', node) for kind in ("innovative", "surplus")) / 1000
+        moved = lambda: taken() + sum(self.count(f"{metric}_total", node) for metric in ("dropped_pieces", "pieces_relayed", "pieces_produced"))
         before = moved()
         time.sleep(2)
         self.journal.note("cancelled", node=node, height=height, loss=loss, pieces=moved() - before)

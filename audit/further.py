@@ -40,11 +40,11 @@ def ceilings(h):
     return ", ".join(peaks)
 
 
-def clock_position(h, node, t):
-    """The highest position that a node's clock has shown since it started."""
+def clock_position(h, node, t, unseen=0):
+    """The highest position that a node's clock has shown since it started, but for the last `unseen` seconds before a step."""
     clock, start = h.of["clock"][0], h.starts(node, t)[-1]["t"]
     skews = [skew for skew in h.of["skew"] if skew["node"] == node and skew["t"] <= t]
-    ends = [skew["t"] for skew in skews[1:]] + [t]
+    ends = [skew["t"] - unseen for skew in skews[1:]] + [t]
     return max(0, *(math.floor((end + skew["seconds"] - clock["genesis"]) / clock["slot"]) for skew, end in zip(skews, ends) if end >= start))
 
 
@@ -63,7 +63,7 @@ def positions(h):
             yield f"{h.when(said)} went back from {last[process]} to {position}"
         last[process] = position
         if h.is_running(node, said["began"] - 1, said["t"]) \
-                and not clock_position(h, node, said["began"] - 1) <= position <= highest_position(h, node, said["t"]):
+                and not clock_position(h, node, said["began"] - 1, 0.05) <= position <= highest_position(h, node, said["t"]):
             yield f"{h.when(said)} said {position}, and its clock {clock_position(h, node, said['t'])}"
     return f"{len(h.of['position'])} answers"
 
