@@ -17,5 +17,5 @@ Twenty-one beside two holders, at 300 Mbit/s and 20 % loss, took 27.9 s with an 
 **Cost.** Simulated, one returning node took 40.4 s against 40.2 s. Where the only holder is the producer, catch-up is slower than before: on real processes eight empty nodes took 48 s for 64 blocks of 1 MiB at 40 Mbit/s and 20 % loss, against 23 and 25 s, in two runs each.
 
 **Still open.** On real processes the 60 s were not met at 200 Mbit/s and 30 % loss. `lifeboat` in `audit/run.py` took 62 s on a machine that was half busy, and 91 and 92 s on one that was overloaded. Before, it had 46 of 64 blocks after 170 s.
-`stragglers` took 73 s on the overloaded machine. Neither has been run on an idle one. A request by hash meanwhile took up to 3.7 s. Restart few empty nodes at a time.
+`stragglers` took 73 s on the overloaded machine. A later run of `lifeboat` took 58.8 s. Neither has been run on an idle machine. A request by hash meanwhile took up to 3.7 s. Restart few empty nodes at a time.
 The simulator keeps the 60 s, so only those two programmes show this, and no test is expected to fail.

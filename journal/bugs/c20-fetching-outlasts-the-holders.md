@@ -12,7 +12,7 @@
 
 **Cost.** None.
 
-**Still open.** A client sees 503 `fetching` for up to 2.4 s longer than promised, and should simply ask again. Ending it 1 s after the last
+**Still open.** A client sees 503 `fetching` for up to 2.9 s longer than promised, and should simply ask again. Ending it 1 s after the last
 progress was tried, and left out: until [P3](p03-island-says-ready.md) is fixed, that only turns a true 503 into a false 404 sooner.
 `a_node_that_is_cut_off_with_a_few_others_soon_stops_saying_fetching` in `crates/rhizome-lab/tests/control_plane/readiness.rs` is expected
 to fail.

@@ -14,6 +14,6 @@ half of them have a fresh list of which it lacks nothing. That has not been buil
 
 **Cost.** None.
 
-**Still open.** During a partition, a group of nodes that has no producer says ready and 404. It catches up after the heal. Do not take a
+**Still open.** During a partition, a group of nodes that has no producer, or a wiped one, says ready and 404. So do stale nodes that restart together before the rest. It catches up after the heal. Do not take a
 404 as proof that no block exists, and watch the number of neighbours. Nothing was tried beyond a model of that rule.
 `nodes_that_are_cut_off_together_deny_no_confirmed_block` in `crates/rhizome-lab/tests/control_plane/readiness.rs` is expected to fail.

@@ -14,6 +14,6 @@
 
 **Cost.** None.
 
-**Still open.** After a pause or a cut of under 5 s, a node can say ready and 404 until the first new inventory comes. Ask again after a
+**Still open.** After a pause or a cut of under 5 s, a node can say ready and 404 until the first new inventory comes, and stay ready while the blocks that it missed count as live. Ask again after a
 second. It needs the rule of [P3](p03-island-says-ready.md), with lists that are later than the node's last stall.
 `a_node_that_was_frozen_for_a_second_denies_no_block` in the same file is expected to fail.

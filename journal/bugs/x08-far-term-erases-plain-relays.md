@@ -8,6 +8,6 @@
 
 **Fix.** A term is trusted only once a named height, or a block at an entered one, is within a horizon of it. The disk remembers those blocks.
 
-**Test.** `a_producer_whose_term_is_far_off_erases_no_plain_relay` and `plain_relays_follow_one_term_after_another_and_remember_where_they_were` in `crates/rhizome-lab/tests/control_plane/terms.rs`. X8RESULT
+**Test.** `a_producer_whose_term_is_far_off_erases_no_plain_relay` and `plain_relays_follow_one_term_after_another_and_remember_where_they_were` in `crates/rhizome-lab/tests/control_plane/terms.rs`. On real processes the tester's two cases held in 3 runs of 3.
 
 **Cost.** A plain relay that has missed the whole end of one such term cannot follow into the next, since that looks just like the attack. Give it the position, or take the ended terms out of the roster. That is by reading.
