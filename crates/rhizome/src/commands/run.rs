@@ -92,12 +92,13 @@ fn warm_heap(max_block_size: usize) {
 }
 
 async fn serve(args: Args) -> anyhow::Result<ExitCode> {
+    // A large roster takes a while to check. A reload that is asked for meanwhile follows the start.
+    let hangup = signal(SignalKind::hangup())?;
     let config = args.options.clone().settings()?.resolve()?;
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // A limit on file size is then an error that the node reports, and does not end it.
     let _file_too_large = signal(SignalKind::from_raw(SIGXFSZ))?;
-    let hangup = signal(SignalKind::hangup())?;
     let api = config.api.clone();
     config.trusted_producers().inspect(|warning| warn!("{warning}"));
     warm_heap(config.roster.max_block_size());

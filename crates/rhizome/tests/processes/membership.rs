@@ -1,7 +1,9 @@
 //! Rosters that change under running nodes.
 
 use std::collections::BTreeSet;
+use std::io::Write;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
@@ -310,4 +312,22 @@ fn blocks_of_a_replaced_key_that_a_node_missed_are_a_gap() {
 fn a_new_key_is_refused_the_heights_that_the_old_one_used_up() {
     let network = after_a_stolen_key();
     assert_eq!(network.nodes[1].put(2, b"another block").status, 409, "it signed height 2");
+}
+
+/// The roster file is a pipe at first, which holds the start up while the signal is sent.
+#[test]
+fn a_sighup_while_the_start_reads_the_roster_is_a_reload_after_it() {
+    let (mut network, members) = laid_out(3, |_| {});
+    let [old, new] = [&[0, 1][..], &[0, 1, 2]].map(|it| roster(Schedule::Any, &members, it));
+    let node = &mut network.nodes[0];
+    let file = roster_file(node);
+    assert!(Command::new("mkfifo").arg(&file).status().unwrap().success());
+    node.spawn(&mut node.command());
+    let mut pipe = fs::File::options().write(true).open(&file).unwrap();
+    fs::remove_file(&file).unwrap();
+    fs::write(&file, new.to_toml()).unwrap();
+    node.signal(Signal::HUP);
+    pipe.write_all(old.to_toml().as_bytes()).expect("the node has ended");
+    drop(pipe);
+    eventually("it takes the new roster", || node.log().find("joined=1"));
 }

@@ -102,7 +102,7 @@ impl Node {
         self.spawn(&mut command);
     }
 
-    fn spawn(&mut self, command: &mut Command) {
+    pub fn spawn(&mut self, command: &mut Command) {
         assert!(self.process.is_none());
         let log = File::options().create(true).append(true).open(self.log_file()).unwrap();
         self.process = Some(command.stderr(log).spawn().unwrap());
