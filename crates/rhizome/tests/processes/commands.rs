@@ -100,6 +100,27 @@ fn flags_beat_variables_which_beat_the_file() {
 }
 
 #[test]
+fn the_settings_that_a_clients_flag_names_beat_its_variables() {
+    let mut network = Network::laid_out(2, |layout| {
+        layout.nodes[0].settings.api_token_file = Some("token".into());
+    });
+    let token = network.nodes[0].files.config.with_file_name("token");
+    fs::write(token, "a-token-of-enough-length").unwrap();
+    network.nodes.iter_mut().for_each(Node::start);
+    let [named, other] = &network.nodes[..] else { unreachable!() };
+    let is_of = |node: &Node, command: &mut Command| {
+        let status: serde_json::Value = serde_json::from_slice(&output(command)).unwrap();
+        status["status"]["key"] == node.files.key.to_string()
+    };
+    let mut command = rhizome(["status", "--json"]);
+    command.env("RHIZOME_CONFIG", &named.files.config);
+    assert!(is_of(named, &mut command));
+    assert!(is_of(other, command.env("RHIZOME_API", other.files.api.to_string())));
+    assert!(is_of(named, command.arg("--config").arg(&named.files.config)));
+    assert!(is_of(named, command.env("RHIZOME_API_TOKEN_FILE", "/dev/null")));
+}
+
+#[test]
 fn the_clients_publish_get_and_report() {
     let network = Network::ready(2);
     let [producer, relay] = &network.nodes[..] else { unreachable!() };
