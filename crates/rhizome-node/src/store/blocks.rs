@@ -146,6 +146,11 @@ pub fn read(disk: &dyn Disk, name: &str, header: &Header) -> io::Result<(Bytes, 
     Ok((checked(header, disk.read_parts(name, &places)?.into())?, manifests))
 }
 
+/// Whether the file can be read, and does not hold the block.
+pub fn is_wrong(disk: &dyn Disk, name: &str, header: &Header) -> bool {
+    read(disk, name, header).is_err_and(|error| error.kind() == io::ErrorKind::InvalidData)
+}
+
 fn checked(header: &Header, bytes: Bytes) -> io::Result<Bytes> {
     let matches = blake3::hash(&bytes) == header.hash.0;
     matches.then_some(bytes).ok_or_else(|| damaged("its bytes do not match its hash"))

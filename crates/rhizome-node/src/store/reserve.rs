@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tracing::warn;
 
-use super::disk::Disk;
+use super::disk::{Disk, is_full};
 use super::ledger::Ledger;
 use super::log::{Log, Spare};
 
@@ -37,13 +37,12 @@ impl Reserve {
 
     /// Rewrites the log, with the reserve's space if there is no other.
     pub fn rewrite(&self, disk: &dyn Disk, log: &mut Log, ledger: &Ledger) -> io::Result<()> {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
         let records = ledger.records();
         // The usual spare slots must not take the space of a reserve that has been given up.
         let is_spent = *self.held.read() == 0 && log.file_len() > 0;
         match (!is_spent).then(|| log.rewrite(disk, &records, Spare::Usual)) {
             Some(Ok(())) => {}
-            Some(Err(error)) if !matches!(error.kind(), StorageFull | QuotaExceeded) => {
+            Some(Err(error)) if !is_full(&error) => {
                 return Err(error);
             }
             _ => {

@@ -57,3 +57,25 @@ fn a_file_that_could_not_be_removed_goes_with_the_next_pruning() {
     store.prune(2).unwrap();
     assert_eq!(disk.list("blocks").unwrap().len(), 1);
 }
+
+#[test]
+fn a_block_with_wrong_bytes_is_repaired_in_their_space() {
+    let (disk, store) = delivered(1..=3);
+    disk.tamper("blocks/1", |bytes| bytes[9] ^= 1);
+    disk.set_capacity(disk.bytes_used());
+    store.read(1).unwrap_err();
+    TestBlock::at(1).deliver(&store).unwrap();
+    disk.lose_power(Survivors::None);
+    TestBlock::at(1).assert_held(&open(&disk));
+}
+
+#[test]
+fn a_block_whose_read_only_fails_does_not_make_room_for_its_repair() {
+    let (disk, store) = delivered(1..=3);
+    disk.spoil_sectors("blocks/1", 0..1);
+    disk.set_full(true);
+    store.read(1).unwrap_err();
+    assert!(!store_block(&store, 1));
+    disk.spoil_sectors("blocks/1", 0..0);
+    TestBlock::at(1).assert_held(&store);
+}
