@@ -38,7 +38,8 @@ pub struct Config {
     /// How many of the newest blocks it keeps, and fetches if it missed them.
     pub retain_blocks: usize,
     /// How many neighbours must have told it their heights before it is [synced](crate::Mesh::synced).
-    pub publish_quorum: usize,
+    /// By default three, or half of fewer sources, under the roster and the pins in force.
+    pub publish_quorum: Option<usize>,
     /// How many neighbours should hold one of this node's blocks before a later one pushes it out of the
     /// window.
     pub publish_copies: usize,
@@ -137,11 +138,6 @@ impl Config {
         }
     }
 
-    /// The default for [`publish_quorum`](Self::publish_quorum): three, or half of fewer sources.
-    pub fn usual_quorum(&self) -> usize {
-        self.possible_sources().div_ceil(2).min(3)
-    }
-
     /// Where to dial a peer: its pin's address, or else the roster's.
     pub fn address(&self, peer: PeerId) -> &MemberAddress {
         let member = self.roster.member(peer);
@@ -157,9 +153,10 @@ impl Config {
         peers.into_iter().map(|peer| (peer, self.address(peer)))
     }
 
-    /// [`publish_quorum`](Self::publish_quorum), or as many as there can be.
-    pub(crate) fn quorum(&self) -> usize {
-        self.publish_quorum.min(self.possible_sources())
+    /// [`publish_quorum`](Self::publish_quorum) or its default, and no more than there can be.
+    pub fn quorum(&self) -> usize {
+        let sources = self.possible_sources();
+        self.publish_quorum.unwrap_or(sources.div_ceil(2).min(3)).min(sources)
     }
 
     /// [`publish_copies`](Self::publish_copies), or as many as there can be.

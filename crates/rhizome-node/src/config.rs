@@ -97,7 +97,8 @@ pub struct Config {
     /// several producers, those above the position and those that are still spreading come on top.
     pub retain_blocks: usize,
     /// How many neighbours must have told a producer their newest height before it signs anything.
-    pub publish_quorum: usize,
+    /// By default 3, or half of fewer possible neighbours, under the roster and the pins in force.
+    pub publish_quorum: Option<usize>,
     /// The fewest other nodes that must have synced a block before publishing it succeeds. A quorum of the
     /// producer's [witnesses](Roster::witnesses) must in any case, so a higher number never means fewer copies.
     /// With 0 there are no witnesses: a lost disk can then lose a confirmed block, and confirm its height again.
@@ -198,7 +199,7 @@ impl Settings {
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             retain_blocks: self.retain_blocks.unwrap_or(default.retain_blocks),
-            publish_quorum: self.publish_quorum.unwrap_or(default.publish_quorum),
+            publish_quorum: self.publish_quorum,
             publish_copies: self.publish_copies.unwrap_or(default.publish_copies),
             workers: self.workers.unwrap_or(default.workers),
             client_judges: self.client_judges,
@@ -257,7 +258,7 @@ impl Config {
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             retain_blocks: self.retain_blocks,
-            publish_quorum: Some(self.publish_quorum),
+            publish_quorum: self.publish_quorum,
             publish_copies: self.publish_copies,
             workers: Some(self.workers),
             judge: self.judge.clone(),
@@ -295,7 +296,7 @@ impl Config {
             uplink_mbit: None,
             downlink_mbit: None,
             retain_blocks: DEFAULT_RETAIN_BLOCKS,
-            publish_quorum: usual.for_mesh().publish_quorum,
+            publish_quorum: None,
             publish_copies: usual.publish_copies,
             workers: usual.worker_count(),
             judge: None,

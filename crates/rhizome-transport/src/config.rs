@@ -116,19 +116,17 @@ impl TransportConfig {
 
     /// What the protocol's state machine is told of these settings.
     pub fn for_mesh(&self) -> rhizome_mesh::Config {
-        let config = rhizome_mesh::Config {
+        rhizome_mesh::Config {
             identity: self.identity.clone(),
             roster: Arc::clone(&self.roster),
             pins: self.pins.clone(),
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             retain_blocks: self.retain_blocks,
-            publish_quorum: 0,
+            publish_quorum: self.publish_quorum,
             publish_copies: self.publish_copies,
             tuning: self.tuning,
-        };
-        let publish_quorum = self.publish_quorum.unwrap_or(config.usual_quorum());
-        rhizome_mesh::Config { publish_quorum, ..config }
+        }
     }
 
     /// [`listen`](Self::listen), or its default.

@@ -64,7 +64,7 @@ impl Star {
             uplink_mbit: Some(300),
             downlink_mbit: Some(300),
             retain_blocks: 128,
-            publish_quorum: 0,
+            publish_quorum: Some(0),
             publish_copies: 0,
             tuning: Default::default(),
         };

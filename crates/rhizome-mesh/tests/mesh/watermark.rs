@@ -14,7 +14,7 @@ use crate::{address, config, identity};
 fn start(retain_blocks: usize, held: Vec<SignedHeader>) -> Mesh<Ristretto> {
     let member = Member::producer(&identity(1), address(1), 1500).unwrap();
     let roster = Arc::new(Roster::new("test", 1500, 1000, Schedule::Any, vec![member]).unwrap());
-    let config = Config { retain_blocks, publish_quorum: 0, ..config(1, &roster) };
+    let config = Config { retain_blocks, publish_quorum: Some(0), ..config(1, &roster) };
     Mesh::new(Time::ZERO, config, Recovered { held, ..Recovered::default() }, [2; 32]).unwrap()
 }
 

@@ -69,7 +69,7 @@ pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<Exit
         uplink_mbit: config.uplink_mbit,
         downlink_mbit: config.downlink_mbit,
         retain_blocks: Some(config.retain_blocks),
-        publish_quorum: Some(config.publish_quorum),
+        publish_quorum: Some(config.for_transport().for_mesh().quorum()),
         publish_copies: Some(config.publish_copies),
         workers: Some(config.workers),
         ..given
@@ -107,7 +107,7 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
         warnings.push(format!("below {ENOUGH_MBIT} Mbit/s, large blocks may be late"));
     }
     warnings.extend(config.trusted_producers());
-    if is_producer && config.publish_quorum == 0 && config.roster.len() > 1 {
+    if is_producer && config.publish_quorum == Some(0) && config.roster.len() > 1 {
         warnings.push(
             "with `publish_quorum = 0`, a lost disk could make this node sign a height twice"
                 .into(),
