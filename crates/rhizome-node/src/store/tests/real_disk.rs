@@ -1,13 +1,14 @@
 //! The real file system does what the fake one stands for.
 
+use std::path::Path;
 use std::{fs, io};
 
 use bytes::Bytes;
 use rhizome_mesh::BlockHash;
 
-use super::{HISTORY, TestBlock};
+use super::{HISTORY, TestBlock, story};
 use crate::store::disk::Disk;
-use crate::store::{Directory, Header, Label, Store};
+use crate::store::{Directory, Header, Label, OpenError, Store};
 
 /// No test can cut the power. But Linux takes any write to `/dev/null` and refuses to sync it, so
 /// the refusal shows that the kernel was asked.
@@ -76,4 +77,74 @@ fn a_block_written_in_large_batches_reads_back_whole() {
     backwards.chunks(25).take(2).for_each(|batch| store.write_ahead(1, batch));
     store.deliver(&header, &chunks, &[]).unwrap();
     assert!(store.read(1).unwrap().1 == bytes);
+}
+
+fn try_open(root: &Path) -> Result<Store, OpenError> {
+    Ok(Store::open(
+        Directory::lock(root)?.0,
+        Label::new([1; 32], [2; 32].into()),
+        HISTORY,
+        [0; 32],
+    )?
+    .0)
+}
+
+/// An inode of the wrong kind stands for a damaged one: neither can be read, removed or replaced.
+fn damage(path: &Path) {
+    if path.is_dir() {
+        fs::remove_dir_all(path).unwrap();
+        fs::write(path, "damaged").unwrap();
+    } else {
+        let _ = fs::remove_file(path);
+        fs::create_dir_all(path.join("damaged")).unwrap();
+    }
+}
+
+#[test]
+fn a_store_goes_on_and_forgets_no_delivery_whichever_inode_is_damaged() {
+    let logs = ["log", "mirror", "stopped", "log.new"].map(|end| format!("deliveries.{end}"));
+    let others = ["reserve", "blocks", "blocks/1", "blocks/2", "evidence", "entered"];
+    for name in logs.iter().map(String::as_str).chain(others) {
+        let dir = tempfile::tempdir().unwrap();
+        let store = try_open(dir.path()).unwrap();
+        TestBlock::at(1).deliver(&store).unwrap();
+        store.close().unwrap();
+        damage(&dir.path().join(name));
+
+        let store = try_open(dir.path()).expect(name);
+        assert_eq!(story(&store), "1", "{name}");
+        let _ = store.read(1);
+        (1..=2).for_each(|height| TestBlock::at(height).deliver(&store).expect(name));
+        store.remember_entered(&[]).expect(name);
+
+        let store = try_open(dir.path()).expect(name);
+        assert_eq!(story(&store), "1 2", "{name}");
+        (1..=2).for_each(|height| TestBlock::at(height).assert_held(&store));
+    }
+}
+
+#[test]
+fn a_spare_name_outlasts_the_repair_of_the_first_and_has_a_spare_itself() {
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, first) = (|| Directory::lock(dir.path()).unwrap().0, dir.path().join("blocks/7"));
+    damage(&first);
+    disk().read("blocks/7", 9).unwrap_err();
+    disk().replace("blocks/7", b"second").unwrap();
+    fs::remove_dir_all(&first).unwrap();
+    fs::write(&first, "old").unwrap();
+    assert_eq!(disk().read("blocks/7", 9).unwrap(), b"second");
+    assert_eq!(disk().list("blocks").unwrap(), [("7".to_owned(), 6)]);
+
+    damage(&dir.path().join("blocks/7.spare1"));
+    disk().replace("blocks/7", b"third").unwrap();
+    assert_eq!(disk().read("blocks/7", 9).unwrap(), b"third");
+}
+
+/// After a crash the mirror may lack the last records, which would then be delivered again.
+#[test]
+fn a_log_whose_inode_is_damaged_is_not_taken_for_a_missing_one() {
+    let dir = tempfile::tempdir().unwrap();
+    TestBlock::at(1).deliver(&try_open(dir.path()).unwrap()).unwrap();
+    damage(&dir.path().join("deliveries.log"));
+    assert!(try_open(dir.path()).is_err() && try_open(dir.path()).is_err());
 }
