@@ -197,6 +197,39 @@ def hidden(net):
 
 
 @case
+def sentries(net):
+    """A hidden producer restarts while each sentry gets 20,000 initiations and 5,000 probes a second from unused addresses in its subnet."""
+    there = net.spawn(["unshare", "-n", "sleep", "300"])
+    time.sleep(0.3)
+    net.prefixes[1] = net.prefixes[2] = ("nsenter", "-t", str(there.pid), "-n")
+    sh(f"ip link add va type veth peer name vb netns {there.pid}; ip addr add 10.9.0.1/24 dev va; ip link set va up")
+    sh(" ".join(net.prefixes[1]) + " sh -c 'ip link set lo up; ip addr add 10.9.0.2/24 dev vb; ip link set vb up'")
+    net.lay_out(["10.9.0.1:7400", "10.9.0.2:7401", "10.9.0.2:7402", "10.9.0.1:7403"])
+    net.hide(0, [1, 2])
+    producer, took = net.start_all()[0], []
+    assert wait(lambda: net.degree(0) == 2, 20) is not None
+
+    def flood():
+        sources = ["10.9.0.1" if net.is_control else f"10.9.0.{host}" for host in range(100, 200)]
+        forged = lambda sentry: 4 * [initiation(net.members[3], net.members[sentry])] + [probe(net.members[3])]
+        packets = [ip_packet(source, 9, "10.9.0.2", 7400 + sentry, datagram) for source in sources for sentry in (1, 2) for datagram in forged(sentry)]
+        out, began = raw_socket(), time.time()
+        for sent in range(50000 * 200):
+            if sent % 10 == 0:
+                time.sleep(max(0, began + sent / 50000 - time.time()))
+            out.sendto(packets[sent % len(packets)], ("10.9.0.2", 0))
+
+    net.attack(flood)
+    for _ in range(8):
+        producer.kill(), producer.wait()
+        time.sleep(2)
+        producer = net.start(0)
+        took.append(wait(lambda: net.degree(0) > 0, 20))
+    print(f"seconds to the first link after each restart (None: over 20): {took}")
+    return any(seconds is None or seconds > 4 for seconds in took)
+
+
+@case
 def pins(net):
     """A hidden producer restarts while a stranger sends each of its two sentries 200,000 probes a second."""
     net.lay_out(loopback(5))

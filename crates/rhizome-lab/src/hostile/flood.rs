@@ -85,7 +85,12 @@ impl Replay {
 impl<B: LabBackend> Tactic<B> for Replay {
     fn admit(&mut self, scene: &mut Scene<B>, from: SocketAddr, datagram: &mut [u8]) -> bool {
         if !datagram.is_empty() && scene.rng.random_ratio(1, 4) {
-            let transmit = Transmit { to: from, segment_size: datagram.len(), omitted: 0 };
+            let transmit = Transmit {
+                to: from,
+                segment_size: datagram.len(),
+                omitted: 0,
+                is_expendable: false,
+            };
             self.record(&mut scene.rng, transmit, datagram);
         }
         true

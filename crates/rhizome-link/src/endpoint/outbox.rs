@@ -3,13 +3,22 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use crate::wire::{Message, NetworkTag, is_reply};
+use crate::wire::{Message, NetworkTag};
 
 const CAPACITY: usize = 1024;
 /// Replies go to sources that anyone can forge, so they leave the rest of the queue to the links.
 const CAPACITY_FOR_REPLIES: usize = CAPACITY / 2;
 
+/// What becomes of a datagram when room is short.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Priority {
+    Kept,
+    /// A reply to a source that anyone could have forged.
+    Expendable,
+}
+
 struct Queued {
+    priority: Priority,
     to: SocketAddr,
     datagram: Vec<u8>,
     copies: u8,
@@ -29,12 +38,28 @@ impl Outbox {
         self.send(to, message.to_bytes(self.network), copies);
     }
 
-    /// A full outbox drops the datagram, as the network might have.
+    pub(super) fn reply(&mut self, to: SocketAddr, message: Message, priority: Priority) {
+        self.push(Queued { priority, to, datagram: message.to_bytes(self.network), copies: 1 });
+    }
+
     pub fn send(&mut self, to: SocketAddr, datagram: Vec<u8>, copies: u8) {
-        let capacity = if is_reply(&datagram) { CAPACITY_FOR_REPLIES } else { CAPACITY };
-        if self.queue.len() < capacity && copies > 0 {
-            self.queue.push_back(Queued { to, datagram, copies });
+        self.push(Queued { priority: Priority::Kept, to, datagram, copies });
+    }
+
+    /// A full outbox drops the datagram, as the network might have.
+    fn push(&mut self, queued: Queued) {
+        let capacity = match queued.priority {
+            Priority::Kept => CAPACITY,
+            Priority::Expendable => CAPACITY_FOR_REPLIES,
+        };
+        if self.queue.len() < capacity && queued.copies > 0 {
+            self.queue.push_back(queued);
         }
+    }
+
+    #[inline]
+    pub fn is_next_expendable(&self) -> bool {
+        self.queue.front().is_some_and(|next| next.priority == Priority::Expendable)
     }
 
     #[inline]
@@ -59,7 +84,8 @@ mod tests {
         let (mut outbox, [stranger, peer]) =
             (Outbox::new([0; 6]), [1, 2].map(|host| ([192, 0, 2, host], 1).into()));
         for _ in 0..10 * CAPACITY {
-            outbox.send_message(stranger, Message::Cookie { mac1: [0; 16], cookie: [0; 16] }, 1);
+            let cookie = Message::Cookie { mac1: [0; 16], cookie: [0; 16] };
+            outbox.reply(stranger, cookie, Priority::Expendable);
         }
         (0..500).for_each(|_| outbox.send(peer, vec![0x41; 100], 1));
         let sent = std::iter::from_fn(|| outbox.pop(&mut Vec::new()));

@@ -18,8 +18,6 @@ pub(super) struct Prober {
     echoes: Budget,
     /// Further echoes to hosts that are listed for the key that they name.
     listed: Budget,
-    /// Further echoes to pins that show their pass.
-    pinned: Budget,
 }
 
 impl Prober {
@@ -28,15 +26,12 @@ impl Prober {
             secret,
             echoes: Budget::per_second(5000, 256),
             listed: Budget::per_second(2500, 64),
-            pinned: Budget::per_second(500, 64),
         }
     }
 
     /// Whether the rate limit allows answering one more probe. If so, it is counted.
-    pub fn may_echo(&mut self, now: Time, is_listed: bool, has_pass: bool) -> bool {
-        self.echoes.take(now)
-            || (is_listed && self.listed.take(now))
-            || (has_pass && self.pinned.take(now))
+    pub fn may_echo(&mut self, now: Time, is_listed: bool) -> bool {
+        self.echoes.take(now) || (is_listed && self.listed.take(now))
     }
 
     pub fn ticket(&self, sent: Time, probed: &Key) -> Ticket {

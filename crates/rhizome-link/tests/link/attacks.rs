@@ -185,10 +185,37 @@ fn answers_its_pin_after(flood: u16) -> bool {
     std::iter::from_fn(|| sentry.poll_transmit(now, &mut Vec::new())).any(|to| to == address(1))
 }
 
-/// See `journal/bugs/l02-replies-fill-the-send-buffer.md`.
 #[test]
-#[should_panic(expected = "the pin got no answer")]
 fn a_flood_of_initiations_leaves_an_answer_for_a_pin_that_shows_its_pass() {
     assert!(answers_its_pin_after(0), "the control");
     assert!(answers_its_pin_after(1000), "the pin got no answer");
+}
+
+#[test]
+fn of_all_replies_only_a_few_to_a_pin_that_shows_its_pass_are_not_expendable() {
+    let now = Time::ZERO + ms(10_000);
+    let [mut sentry, mut pin, mut other] =
+        [0, 1, 2].map(|node| Endpoint::new(now, config(node, [node as u8; 32])));
+    sentry.set_pins([contact(1).link_key].into_iter(), false);
+    pin.set_pins([contact(0).link_key].into_iter(), true);
+    let mut kept = |caller: &mut Endpoint, node| {
+        caller.probe(now, &contact(0), 1);
+        caller.dial(now, &contact(0), 0);
+        let [mut probe, mut initiation] = [Vec::new(), Vec::new()];
+        caller.poll_transmit(now, &mut probe);
+        caller.poll_transmit(now, &mut initiation);
+        let mut kinds = Vec::new();
+        for (port, datagram) in (0..1000).zip([probe, initiation].iter().cycle()) {
+            let (from, mut reply) = (SocketAddr::new(STRANGER.ip(), port), Vec::new());
+            sentry.handle_datagram(now, from, &mut datagram.clone(), |_| Some(contact(node)));
+            let is_expendable = sentry.is_next_expendable();
+            if sentry.poll_transmit(now, &mut reply).is_some() && !is_expendable {
+                kinds.push(reply[0]);
+            }
+        }
+        kinds
+    };
+    let kinds = kept(&mut pin, 1);
+    assert_eq!((&kinds[..2], kinds.len()), (&[2, 4][..], 16), "an echo and a response come first");
+    assert_eq!(kept(&mut other, 2), []);
 }

@@ -74,6 +74,8 @@ pub struct Transmit {
     /// Bytes that a simulation's backend leaves out of each, which still count against rates. It is
     /// 0 with the real backend, [`Ristretto`](crate::Ristretto).
     pub omitted: usize,
+    /// Whether it is a reply to a source that anyone could have forged, and must leave room for the links.
+    pub is_expendable: bool,
 }
 
 struct Outlet {

@@ -291,7 +291,7 @@ impl<H: Host> Environment for Real<'_, H> {
 
     fn transmit(&mut self, now: Time) {
         while let Some(transmit) = self.mesh.poll_transmit(now, self.out) {
-            self.socket.send(transmit.to, self.out, transmit.segment_size);
+            self.socket.transmit(&transmit, self.out);
         }
     }
 
