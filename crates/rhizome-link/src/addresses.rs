@@ -21,9 +21,9 @@ impl Addresses {
         self.0.contains(&Some(address))
     }
 
-    /// Whether one of them is on the same host, at any port.
-    pub(crate) fn has_host_of(&self, address: SocketAddr) -> bool {
-        self.iter().any(|listed| listed.ip() == address.ip())
+    /// The first of them that is on the same host, at any port.
+    pub(crate) fn on_host_of(&self, address: SocketAddr) -> Option<SocketAddr> {
+        self.iter().find(|listed| listed.ip() == address.ip())
     }
 }
 

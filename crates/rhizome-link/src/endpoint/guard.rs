@@ -88,7 +88,7 @@ impl Guard {
             return if affordable { Admission::Challenge { cookie } } else { Admission::Ignore };
         }
         while self.served.pop_front_if(|(at, _)| now - *at >= PEER_INTERVAL).is_some() {}
-        let is_listed = contact.addresses.has_host_of(from);
+        let is_listed = contact.addresses.on_host_of(from).is_some();
         let (caller, budget) = if is_listed {
             (Caller::Member(contact.peer), &mut self.proven)
         } else {

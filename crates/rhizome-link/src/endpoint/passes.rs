@@ -5,7 +5,12 @@
 //! one, but has seen both addresses already.
 //!
 //! Each pin has allowances of its own, which only datagrams with its pass can use up.
+//!
+//! Other peers use passes only under a flood, because each pair costs a Diffie-Hellman. A node that has no
+//! echo left for a peer says so at the peer's listed address. The peer then shows its pass in its
+//! probes, and has an allowance of echoes too.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::outbox::Priority;
@@ -14,9 +19,15 @@ use crate::noise::Noise;
 use crate::wire::{Key, Mac};
 use crate::{Budget, Dropped, Time};
 
-#[derive(Default)]
+/// As many as the largest roster has members.
+const MAX_OTHERS: usize = 1 << 16;
+
 pub(super) struct Passes {
+    own: Key,
     pins: Vec<Pair>,
+    others: BTreeMap<Key, Other>,
+    /// New pairs with others. Each is kept, so a flood that names 3,000 keys uses this up for 3 s in all.
+    agreements: Budget,
     /// Whether a probe or an initiation without a good pass is dropped.
     are_required: bool,
 }
@@ -30,6 +41,22 @@ pub(super) struct Pair {
     replies: Budget,
     /// Handshakes that need no cookie.
     handshakes: Budget,
+}
+
+/// A peer that is not pinned.
+struct Other {
+    pair: Pair,
+    /// Whether it has said that it is busy.
+    wants_pass: bool,
+    /// How often it is told that this node is busy.
+    notices: Budget,
+}
+
+/// What a probe gets that the shared allowances do not cover.
+pub(super) enum Overflow {
+    Echo,
+    Busy,
+    Nothing,
 }
 
 impl Pair {
@@ -60,18 +87,62 @@ impl Pair {
 }
 
 impl Passes {
-    pub fn new(
-        noise: &Noise,
-        own: &Key,
-        pins: impl Iterator<Item = Key>,
-        are_required: bool,
-    ) -> Passes {
-        Passes { pins: pins.filter_map(|key| Pair::new(noise, own, key)).collect(), are_required }
+    pub fn new(own: Key) -> Passes {
+        let (others, agreements) = (BTreeMap::new(), Budget::per_second(1000, 32));
+        Passes { own, pins: Vec::new(), others, agreements, are_required: false }
     }
 
-    /// The pass to show to a peer, if it is pinned.
+    pub fn set_pins(&mut self, noise: &Noise, pins: impl Iterator<Item = Key>, are_required: bool) {
+        self.pins = pins.filter_map(|key| Pair::new(noise, &self.own, key)).collect();
+        self.are_required = are_required;
+    }
+
+    /// The pass to show to a peer, if it is pinned or has said that it is busy.
     pub fn to(&self, peer: &Key) -> Option<Mac> {
-        self.pins.iter().find(|pin| pin.key == *peer).map(|pin| pin.ours)
+        let busy =
+            || self.others.get(peer).filter(|other| other.wants_pass).map(|other| &other.pair);
+        self.pins.iter().find(|pin| pin.key == *peer).or_else(busy).map(|pair| pair.ours)
+    }
+
+    /// Notes that a peer is busy. True if it gets a pass from now on, and did not before.
+    pub fn handle_busy(&mut self, now: Time, noise: &Noise, peer: Key) -> bool {
+        if self.to(&peer).is_some() {
+            return false;
+        }
+        let Some(other) = self.other(now, noise, peer) else { return false };
+        other.wants_pass = true;
+        true
+    }
+
+    /// Decides on a probe that the shared allowances do not cover, and counts it.
+    pub fn take_overflow(
+        &mut self,
+        now: Time,
+        noise: &Noise,
+        sender: Key,
+        pass: Option<Mac>,
+    ) -> Overflow {
+        let Some(Other { pair, notices, .. }) = self.other(now, noise, sender) else {
+            return Overflow::Nothing;
+        };
+        if pair.accepts(pass) {
+            if pair.replies.take(now) { Overflow::Echo } else { Overflow::Nothing }
+        } else if notices.take(now) {
+            Overflow::Busy
+        } else {
+            Overflow::Nothing
+        }
+    }
+
+    fn other(&mut self, now: Time, noise: &Noise, key: Key) -> Option<&mut Other> {
+        if !self.others.contains_key(&key) && self.agreements.take(now) {
+            if self.others.len() == MAX_OTHERS {
+                self.others.clear();
+            }
+            let (pair, notices) = (Pair::new(noise, &self.own, key)?, Budget::per_second(2, 3));
+            self.others.insert(key, Other { pair, wants_pass: false, notices });
+        }
+        self.others.get_mut(&key)
     }
 
     /// The sender, if it is a pin that has shown its pass. It is an error if it had to, and has not.

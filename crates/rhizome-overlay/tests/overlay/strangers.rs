@@ -105,10 +105,36 @@ fn a_flood_of_probes_from_an_unlisted_host_keeps_no_member_from_its_echo() {
     assert!(echoes_after_flood(STRANGER, start(RELAY, &[]), RELAY));
 }
 
+/// No time passes, so the flood's allowances stay used up. It may name the member's port or another.
 #[test]
-#[should_panic(expected = "the member gets no echo")]
 fn a_flood_of_probes_with_a_members_forged_address_keeps_no_member_from_its_echo() {
-    assert!(echoes_after_flood(RELAY, start(RELAY, &[]), RELAY), "the member gets no echo");
+    const ECHO: u8 = 2;
+    for (port, pass) in [(7400, &[][..]), (9, &[]), (7400, &[0; 16])] {
+        let (mut sentry, mut relay) = (start(SENTRY, &[HIDDEN]), start(RELAY, &[]));
+        let (source, forged) =
+            ((address(RELAY).ip(), port).into(), [&forged_probe(RELAY), pass].concat());
+        let mut probes = vec![true_probe(&mut relay, SENTRY)];
+        for _ in 0..1000 {
+            sentry.handle_datagram(Time::ZERO, source, &mut forged.clone());
+            for reply in sent(&mut sentry, Time::ZERO, RELAY) {
+                probes.extend(replies(&mut relay, SENTRY, &reply));
+            }
+        }
+        let mut answers = probes.iter().flat_map(|probe| replies(&mut sentry, RELAY, probe));
+        assert!(answers.any(|answer| answer[0] == ECHO), "the member gets no echo");
+    }
+}
+
+#[test]
+fn a_forged_notice_that_a_peer_is_busy_costs_one_probe_and_gets_none_from_a_hidden_member() {
+    let busy = [&[13][..], &identity(SENTRY).link_key()].concat();
+    for (mut overlay, expected) in [(start(RELAY, &[]), 1), (start(HIDDEN, &[SENTRY]), 0)] {
+        for _ in 0..100 {
+            overlay.handle_datagram(Time::ZERO, address(STRANGER), &mut busy.clone());
+        }
+        let sent = std::iter::from_fn(|| overlay.poll_transmit(Time::ZERO, &mut Vec::new()));
+        assert_eq!(Vec::from_iter(sent), vec![address(SENTRY); expected]);
+    }
 }
 
 /// Whoever is probed, or overhears a probe, can send its echo any number of times for 2 s. A review
