@@ -1,15 +1,13 @@
 # An entry need not own its link key
 
-**Status:** open. **Found by:** outside review.
+**Status:** fixed. **Found by:** outside review.
 
-**How it showed.** Whoever copies the `link_key` of a pending entry, and is listed first, keeps its owner out. The owner needs a new identity.
+**How it showed.** Whoever copied the `link_key` of a pending entry, and was listed first, kept its owner out. The owner needed a new identity.
 
-**Cause.** Nothing in an entry proves that its writer holds the link key's secret.
+**Cause.** Nothing in an entry proved that its writer holds the link key's secret.
 
-**Fix.** None for newcomers. Members are safe: see [L6](l06-copied-link-key-displaces-a-member.md).
+**Fix.** New entries have a `link_proof`, a Schnorr signature of their `key` by their link key. `Roster::sift` gives a link key to the entry that proves it, even against a member. A roster neither needs nor keeps the proof, so existing files and digests are as they were.
 
-**Test.** `a_copy_of_a_pending_entrys_link_key_does_not_keep_its_owner_out` in `crates/rhizome-overlay/tests/roster.rs`.
+**Test.** `a_copy_of_a_pending_entrys_link_key_does_not_keep_its_owner_out` and the test after it in `crates/rhizome-overlay/tests/roster.rs`, and the test in `crates/rhizome-overlay/src/link_proof.rs`.
 
-**Cost.** None.
-
-**Still open.** It concerns chains that let strangers write entries, and show them before they are final. Such a chain can have writers commit to an entry before they reveal it. The cure is a signature by the link key in every entry, which changes every roster file, and was not tried. The test is expected to fail.
+**Cost.** 64 bytes in each entry that a chain keeps, and one signature check for each in `sift`. API: `Member` has a new field. An address cannot be proven, so a newcomer whose address is copied must still choose another port.

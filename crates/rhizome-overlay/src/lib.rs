@@ -7,11 +7,13 @@
 //!   seals and opens the datagrams that pass between them.
 
 mod identity;
+mod link_proof;
 mod names;
 mod overlay;
 mod roster;
 
 pub use identity::{Identity, KeyFileError, Signatures};
+pub use link_proof::LinkProof;
 pub use names::PublicKey;
 pub use overlay::{
     Beacon, Change, DialReason, MAX_NEIGHBOURS, Overlay, OverlayTuning, Pin, Role, eligible, lot,

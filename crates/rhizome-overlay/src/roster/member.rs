@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{MemberAddress, RosterError, width_at};
 use crate::identity::Identity;
+use crate::link_proof::LinkProof;
 use crate::names::PublicKey;
 
 /// One validator.
@@ -23,6 +24,9 @@ pub struct Member {
     /// The member's X25519 key, for link handshakes.
     #[serde(with = "hex")]
     pub link_key: [u8; 32],
+    /// Shows that `link_key` is this member's own. Only [`Roster::sift`](super::Roster::sift) reads it, and
+    /// a roster does not keep it.
+    pub link_proof: Option<LinkProof>,
     /// Whether the member may sign blocks.
     #[serde(default)]
     pub producer: bool,
@@ -101,7 +105,12 @@ impl Member {
 
     /// The entry of a node that only relays.
     pub fn relay(identity: &Identity, address: impl Into<MemberAddress>) -> Self {
-        Self { address: address.into(), ..Self::of_keys(identity.key(), identity.link_key()) }
+        let link_proof = Some(LinkProof::of(identity));
+        Self {
+            address: address.into(),
+            link_proof,
+            ..Self::of_keys(identity.key(), identity.link_key())
+        }
     }
 
     pub(super) fn of_keys(key: PublicKey, link_key: [u8; 32]) -> Self {
@@ -109,6 +118,7 @@ impl Member {
             address: MemberAddress::default(),
             key,
             link_key,
+            link_proof: None,
             producer: false,
             generators: Vec::new(),
             first_height: None,
@@ -139,6 +149,7 @@ impl Member {
             hex::encode(self.key),
             hex::encode(self.link_key)
         );
+        text.extend(self.link_proof.map(|proof| format!("link_proof = \"{proof}\"\n")));
         if self.producer {
             text +=
                 &format!("producer = true\ngenerators = \"{}\"\n", hex::encode(&self.generators));
@@ -196,8 +207,15 @@ impl Member {
         Ok(())
     }
 
-    /// Drops the generators that only a larger MTU needs. Those for a smaller one come first.
+    /// Whether the entry proves that its link key is its own.
+    pub(super) fn owns_link_key(&self) -> bool {
+        self.link_proof.is_some_and(|proof| proof.holds(&self.key, &self.link_key))
+    }
+
+    /// Drops what a roster has no use for: the proof, and the generators that only a larger MTU needs.
+    /// Those for a smaller one come first.
     pub(super) fn fit(&mut self, mtu: usize) {
+        self.link_proof = None;
         self.generators.truncate(self.generators_needed(mtu) * POINT_BYTES);
     }
 

@@ -8,7 +8,8 @@ impl Roster {
     /// Leaves only entries that [`Self::new`] takes, and returns the former positions and faults of the
     /// others. `last` is the roster before this one, which only a network's first lacks.
     ///
-    /// A member of `last` that still has an entry keeps its link key and address, so no copy of them
+    /// A link key goes to the entry that [proves](Member::link_proof) it to be its own. Otherwise a
+    /// member of `last` that still has an entry keeps its link key and address, so no copy of them
     /// displaces it. If the new ones that it writes are taken, it stays in with its old ones. Other
     /// entries that clash are removed, and the earlier stays.
     pub fn sift(
@@ -23,6 +24,11 @@ impl Roster {
         for (index, member) in members.iter().enumerate().rev() {
             if let Some(former) = former(member) {
                 claims.reserve(PeerId(index as u32), former);
+            }
+        }
+        for (index, member) in members.iter().enumerate().rev() {
+            if member.owns_link_key() {
+                claims.link_keys.insert(member.link_key, PeerId(index as u32));
             }
         }
         for (index, mut member) in std::mem::take(members).into_iter().enumerate() {
