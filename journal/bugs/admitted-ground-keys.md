@@ -1,15 +1,15 @@
 # Ground keys outrank everyone at a victim
 
-**Status:** open. **Found by:** outside review.
+**Status:** partly fixed. **Found by:** outside review.
 
-**How it showed.** The best four of 4,000 keys win all four of a victim's random slots among 100 members.
+**How it showed.** The best four of 4,000 keys won all four of a victim's random slots among 100 members.
 
-**Cause.** The lot is a hash of two keys and the network's name, all known before a newcomer picks its key.
+**Cause.** The lot was a hash of two keys and the network's name, all known before a newcomer picks its key.
 
-**Fix.** None.
+**Fix.** Each entry may have a `salt`, which goes into its lots. `Roster::sift` draws a newcomer's from the epoch's seed, and a member keeps its own, so no other link changes. One salt for the whole roster would reshuffle every link at each epoch, and split nodes whose rosters differ.
 
-**Test.** `keys_that_are_chosen_after_the_roster_do_not_win_all_of_a_victims_random_slots` in `crates/rhizome-overlay/tests/roster.rs`.
+**Test.** `keys_that_are_chosen_after_the_roster_do_not_win_all_of_a_victims_random_slots` and the test after it in `crates/rhizome-overlay/tests/roster.rs`.
 
-**Cost.** None.
+**Cost.** Roster: a new optional field. API: `sift` takes a seed.
 
-**Still open.** Where members join with keys of their choice, an attacker with a few seats can take a chosen node's random slots. Choose the network's name after the keys are in, and pin a few trusted peers. The cure is a salt in the roster that the chain draws after each change. That reshuffles every link at each epoch, and was not tried. The test is expected to fail.
+**Still open.** A node cannot tell whether a salt was drawn fairly. Whoever keeps a roster file by hand must draw one for each entry that a stranger sends, and the test's control shows what happens otherwise. An attacker who leaves and joins again gets one new draw for each seat.

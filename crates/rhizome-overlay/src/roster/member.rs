@@ -27,6 +27,10 @@ pub struct Member {
     /// Shows that `link_key` is this member's own. Only [`Roster::sift`](super::Roster::sift) reads it, and
     /// a roster does not keep it.
     pub link_proof: Option<LinkProof>,
+    /// Goes into the member's [lots](crate::lot), so that it cannot choose them with its key. Whoever
+    /// admits the member draws it, after the key is final, as [`Roster::sift`](super::Roster::sift) does.
+    #[serde(default, with = "hex")]
+    pub salt: [u8; 16],
     /// Whether the member may sign blocks.
     #[serde(default)]
     pub producer: bool,
@@ -102,6 +106,8 @@ pub enum MemberFault {
 impl Member {
     /// The most witnesses that a producer has.
     pub const MAX_WITNESSES: usize = 64;
+    /// The [`salt`](Self::salt) of an entry that names none.
+    pub const NO_SALT: [u8; 16] = [0; 16];
 
     /// The entry of a node that only relays.
     pub fn relay(identity: &Identity, address: impl Into<MemberAddress>) -> Self {
@@ -119,6 +125,7 @@ impl Member {
             key,
             link_key,
             link_proof: None,
+            salt: Self::NO_SALT,
             producer: false,
             generators: Vec::new(),
             first_height: None,
@@ -150,6 +157,9 @@ impl Member {
             hex::encode(self.link_key)
         );
         text.extend(self.link_proof.map(|proof| format!("link_proof = \"{proof}\"\n")));
+        if self.salt != Self::NO_SALT {
+            text += &format!("salt = \"{}\"\n", hex::encode(self.salt));
+        }
         if self.producer {
             text +=
                 &format!("producer = true\ngenerators = \"{}\"\n", hex::encode(&self.generators));

@@ -12,10 +12,14 @@ impl Roster {
     /// member of `last` that still has an entry keeps its link key and address, so no copy of them
     /// displaces it. If the new ones that it writes are taken, it stays in with its old ones. Other
     /// entries that clash are removed, and the earlier stays.
+    ///
+    /// Each newcomer gets its [salt](Member::salt) from `seed`, and members keep theirs, whatever the entries
+    /// say. All nodes need the same `seed`, which nobody must have known while entries could be written.
     pub fn sift(
         members: &mut Vec<Member>,
         mtu: usize,
         last: Option<&Roster>,
+        seed: [u8; 32],
     ) -> Vec<(usize, MemberFault)> {
         let former =
             |member: &Member| last.and_then(|last| Some(last.member(last.find(&member.key)?)));
@@ -33,6 +37,8 @@ impl Roster {
         }
         for (index, mut member) in std::mem::take(members).into_iter().enumerate() {
             let id = PeerId(index as u32);
+            member.salt =
+                former(&member).map_or_else(|| draw_salt(&seed, &member), |former| former.salt);
             let Err(fault) = claims.admit(id, &member, mtu) else {
                 members.push(member);
                 continue;
@@ -47,4 +53,9 @@ impl Roster {
         }
         faults
     }
+}
+
+fn draw_salt(seed: &[u8; 32], newcomer: &Member) -> [u8; 16] {
+    let hash = blake3::keyed_hash(seed, &newcomer.key.0);
+    std::array::from_fn(|i| hash.as_bytes()[i])
 }

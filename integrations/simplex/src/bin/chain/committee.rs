@@ -97,7 +97,9 @@ impl Nodes {
         let mtu = Roster::DEFAULT_MTU;
         let entry = |node| Member::producer(&identity(node), self.addresses[node], mtu);
         let mut entries = committee.iter().map(entry).collect::<Result<_, _>>()?;
-        for (seat, fault) in Roster::sift(&mut entries, mtu, last) {
+        // Nobody chooses a key here. A real chain takes randomness from after the epoch's entries are final.
+        let seed = [0; 32];
+        for (seat, fault) in Roster::sift(&mut entries, mtu, last, seed) {
             tracing::warn!(seat, %fault, "a validator's entry is bad, or clashes with another");
         }
         Ok(Roster::new(NAMESPACE, mtu, 16 << 20, Schedule::Any, entries)?)
