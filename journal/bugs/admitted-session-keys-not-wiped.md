@@ -8,8 +8,9 @@
 
 **Fix.** Each chain, and each key that is drawn from it, is wiped when it is dropped.
 
-**Test.** None: safe Rust cannot read freed memory.
+**Test.** `the_memory_of_an_endpoint_does_not_give_away_the_keys_of_a_handshake_that_has_ended` in `crates/rhizome-link/tests/link/attacks.rs` reads an endpoint through `/proc/self/mem`, and is expected to fail.
 
 **Cost.** Not measured.
 
-**Still open.** Copies on the stack and in the Noise library's handshake state are not wiped. Someone who can read the process's memory, or a core dump, may decrypt recorded traffic of links that have ended. Turn core dumps and swap off. No test can show it.
+**Still open.** Someone who can read a running process's memory, or a core dump, can decrypt recorded traffic of every link since its start. Ephemeral keys come from a seeded generator that keeps its seed, which is what the test finds, and so do the generators from which that seed was drawn. Copies on the stack and in the Noise library's handshake state are not wiped either.
+Turn core dumps and swap off; the shipped unit has no core dumps. A cure needs a generator that erases its key, with entropy of its own from the transport down, and a handshake that wipes its state. It was not tried.
