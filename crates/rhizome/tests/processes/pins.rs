@@ -32,12 +32,16 @@ fn status(node: &Node) -> String {
     output(["status", "--api", &node.files.api.to_string()])
 }
 
-#[test]
-fn a_hidden_producer_and_a_hidden_member_work_through_either_of_their_sentries() {
-    let network = Network::laid_out(7, |layout| {
+fn behind_sentries(nodes: usize) -> Network {
+    Network::laid_out(nodes, |layout| {
         place(layout, 0, Standing::Hidden, &[1, 2]);
         place(layout, 6, Standing::Hidden, &[3, 4]);
-    });
+    })
+}
+
+#[test]
+fn a_hidden_producer_and_a_hidden_member_work_through_either_of_their_sentries() {
+    let network = behind_sentries(7);
     let roster = fs::read_to_string(network.dir.path().join("roster.toml")).unwrap();
     assert!([0, 6].iter().all(|&node| !roster.contains(&network.nodes[node].address.to_string())));
     // Of five witnesses, two could not be down. Of these three, one is at a time.
@@ -45,9 +49,18 @@ fn a_hidden_producer_and_a_hidden_member_work_through_either_of_their_sentries()
     let listed =
         roster.replace("producer = true", &format!("producer = true\nwitnesses = {witnesses:?}"));
     fs::write(network.dir.path().join("roster.toml"), listed).unwrap();
-    let mut network = network.start();
+    assert_either_sentry_suffices(network.start());
+}
+
+/// Of seven witnesses, two may be down.
+#[test]
+fn either_sentry_suffices_with_the_default_witnesses_too() {
+    assert_either_sentry_suffices(behind_sentries(9).start());
+}
+
+fn assert_either_sentry_suffices(mut network: Network) {
     network.spread([1]);
-    let [producer, sentry, .., other, _] = &network.nodes[..] else { unreachable!() };
+    let [producer, sentry, other] = [0, 1, 5].map(|node| &network.nodes[node]);
     let seen = eventually("the sentry has its link", || peer(sentry, producer));
     assert_eq!((&seen["standing"], &seen["pinned"]), (&"hidden".into(), &true.into()));
     assert!(peer(other, producer).is_none() && status(producer).contains("hidden producer"));
