@@ -10,6 +10,8 @@ use rhizome_overlay::{
 };
 use serde::{Deserialize, Serialize};
 
+/// A node is ready once it has this many of the newest blocks.
+pub(crate) const READY_WINDOW: usize = 64;
 /// The places that only blocks above the position may take.
 pub(crate) const EARLY_BLOCKS: usize = 64;
 /// The most blocks that are kept below the newest [`Config::retain_blocks`], while those are still

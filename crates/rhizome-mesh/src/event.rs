@@ -257,6 +257,8 @@ pub(crate) enum ReplyPath {
     Direct {
         address: SocketAddr,
         ticket: u64,
+        /// The length of the request's frame, which the reply's may not exceed.
+        room: usize,
     },
     /// The message is itself the reply to a direct request.
     None,

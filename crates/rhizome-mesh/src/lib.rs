@@ -54,8 +54,9 @@ mod uplink;
 // One block in memory: pushed down the trees, and pulled when late.
 mod transfer;
 
-// The table of blocks, and what the neighbours say that they hold.
+// The table of blocks, and what the neighbours and other members say that they hold.
 mod inventories;
+mod polls;
 mod table;
 
 // What puts blocks into the table, and fills them.

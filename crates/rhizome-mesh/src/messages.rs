@@ -1,6 +1,7 @@
-//! Messages between hosts, such as a producer's questions to its witnesses.
+//! Frames between members that need not be neighbours: a producer's messages to its witnesses, and any
+//! member's [polls](crate::polls).
 //!
-//! A message to a neighbour is a frame on the link. A producer reaches any other public member with a
+//! A frame to a neighbour goes on the link. Any other public member is reached with a
 //! [direct datagram](DirectKey), which may have one reply. A hidden producer sends nothing except on its
 //! links, so its sentries forward its datagrams, which they cannot read.
 //!
@@ -19,7 +20,7 @@ use crate::config::Config;
 use crate::event::{Message, ReplyPath};
 use crate::neighbourhood::Neighbourhood;
 use crate::uplink::Uplink;
-use crate::wire::Frame;
+use crate::wire::{Frame, Poll, PollAnswer};
 
 /// The longest direct datagram. A frame with one inside fits the smallest MTU.
 const MAX_DIRECT_LEN: usize = 1024;
@@ -28,6 +29,13 @@ const MAX_QUEUED: usize = 512;
 /// How many forwarded requests a sentry remembers: those of a second, at its ration.
 const MAX_FORWARDED: usize = 4096;
 
+/// A frame that has come in a direct datagram.
+pub(crate) enum Direct {
+    Message(Message),
+    Poll(PeerId, Poll, ReplyPath),
+    PollAnswer(PeerId, PollAnswer),
+}
+
 /// What this node keeps for one member that it exchanges messages with.
 struct Correspondent {
     /// The member's link key when the direct key was derived, and that key.
@@ -35,13 +43,16 @@ struct Correspondent {
     /// The highest number of an authentic request from the member.
     newest: u64,
     messages: Budget,
+    /// A member sends at most 23 polls a second.
+    polls: Budget,
     /// How many requests for the member this node has given to its sentries, who take turns.
     forwarded: usize,
 }
 
 impl Default for Correspondent {
     fn default() -> Self {
-        Correspondent { key: None, newest: 0, messages: Budget::per_second(500, 200), forwarded: 0 }
+        let (messages, polls) = (Budget::per_second(500, 200), Budget::per_second(32, 32));
+        Correspondent { key: None, newest: 0, messages, polls, forwarded: 0 }
     }
 }
 
@@ -76,12 +87,12 @@ impl Messages {
         self.number = self.number.max(unix_time.as_micros() as u64);
     }
 
-    /// Sends a message to a member that is at these `addresses`, by the shortest way.
+    /// Sends a frame to a member that is at these `addresses`, by the shortest way.
     pub fn send(
         &mut self,
         now: Time,
         (to, addresses): (PeerId, Addresses),
-        bytes: &[u8],
+        frame: &Frame<'_>,
         config: &Config,
         around: &Neighbourhood,
         uplink: &mut Uplink,
@@ -90,11 +101,11 @@ impl Messages {
         let is_public = |peer| roster.standing(peer) == Standing::Public;
         if let Some(slot) = neighbours.slot_of(to) {
             if uplink.allow_reply(now, slot) {
-                uplink.queue_control(to, &Frame::Message(bytes));
+                uplink.queue_control(to, frame);
             }
         } else if is_public(to) && is_public(around.me) {
             for address in addresses.iter() {
-                if let Some(request) = self.request(to, bytes, config) {
+                if let Some(request) = self.request(to, frame, config) {
                     self.queue(address, request);
                 }
             }
@@ -104,36 +115,37 @@ impl Messages {
             *turn = turn.wrapping_add(1);
             let sentry = sentries.clone().nth(*turn % sentries.count().max(1));
             if let Some((_, sentry)) = sentry
-                && let Some(request) = self.request(to, bytes, config)
+                && let Some(request) = self.request(to, frame, config)
             {
                 uplink.queue_control(sentry.id, &Frame::Forward(&request));
             }
         }
     }
 
-    /// Answers a message the way that it came.
+    /// Answers a member's frame the way that it came.
     pub fn reply(
         &mut self,
         now: Time,
-        message: &Message,
-        bytes: &[u8],
+        (peer, path): (PeerId, ReplyPath),
+        frame: &Frame<'_>,
         config: &Config,
         around: &Neighbourhood,
         uplink: &mut Uplink,
     ) {
-        let Some(peer) = config.roster.id(&message.from) else { return };
-        match message.path {
+        match path {
             ReplyPath::Link if around.neighbours.slot_of(peer).is_some() => {
-                self.send(now, (peer, Addresses::default()), bytes, config, around, uplink)
+                self.send(now, (peer, Addresses::default()), frame, config, around, uplink)
             }
-            ReplyPath::Direct { address, ticket } if bytes.len() <= message.bytes.len() => {
-                let (to, from) = (message.from.0, config.identity.key().0);
+            ReplyPath::Direct { address, ticket, room } => {
+                let (to, from) = (config.roster.member(peer).key.0, config.identity.key().0);
                 let head = DirectHead { is_reply: true, to, from, number: ticket };
-                if let Some(reply) = self.key(peer, config).map(|key| key.seal(head, bytes)) {
+                let bytes = frame.to_vec();
+                if let Some(key) = self.key(peer, config).filter(|_| bytes.len() <= room) {
+                    let reply = key.seal(head, &bytes);
                     self.queue(address, reply);
                 }
             }
-            ReplyPath::Link | ReplyPath::Direct { .. } | ReplyPath::None => {}
+            ReplyPath::Link | ReplyPath::None => {}
         }
     }
 
@@ -161,7 +173,7 @@ impl Messages {
         config: &Config,
         around: &Neighbourhood,
         uplink: &mut Uplink,
-    ) -> Option<Message> {
+    ) -> Option<Direct> {
         let (roster, to) = (&config.roster, config.roster.find(&PublicKey(head.to))?);
         if roster.standing(around.me) != Standing::Public || datagram.len() > MAX_DIRECT_LEN {
             return None;
@@ -172,17 +184,26 @@ impl Messages {
             uplink.queue_control(to, &Frame::Forward(datagram));
             return None;
         }
-        let (sender, bytes) = self.open(head, datagram, config, around)?;
-        let from = PublicKey(head.from);
-        let sender = self.correspondents.entry(sender).or_default();
-        if head.is_reply {
-            return Some(Message { from, bytes, path: ReplyPath::None });
-        }
-        let ration =
-            if head.number > sender.newest { &mut sender.messages } else { &mut self.stale };
+        let (id, bytes) = self.open(head, datagram, config, around)?;
+        let (ticket, room) = (DirectHead::ticket(datagram), bytes.len());
+        let path = ReplyPath::Direct { address: source, ticket, room };
+        let message = |bytes, path| {
+            let (from, bytes) = (PublicKey(head.from), Bytes::copy_from_slice(bytes));
+            Direct::Message(Message { from, bytes, path })
+        };
+        let sender = self.correspondents.entry(id).or_default();
+        let (ration, request) = match (Frame::parse(&bytes).ok()?, head.is_reply) {
+            (Frame::Message(bytes), true) => return Some(message(bytes, ReplyPath::None)),
+            (Frame::PollAnswer(answer), true) => return Some(Direct::PollAnswer(id, answer)),
+            (Frame::Message(bytes), false) if roster.member(id).producer => {
+                (&mut sender.messages, message(bytes, path))
+            }
+            (Frame::Poll(poll), false) => (&mut sender.polls, Direct::Poll(id, poll, path)),
+            _ => return None,
+        };
+        let ration = if head.number > sender.newest { ration } else { &mut self.stale };
         sender.newest = sender.newest.max(head.number);
-        let path = ReplyPath::Direct { address: source, ticket: DirectHead::ticket(datagram) };
-        ration.take(now).then_some(Message { from, bytes, path })
+        ration.take(now).then_some(request)
     }
 
     /// Takes in a direct datagram from a neighbour: a reply that a sentry hands to this node, or a hidden
@@ -198,7 +219,9 @@ impl Messages {
         let (roster, head) = (&config.roster, DirectHead::parse(datagram)?);
         let to = roster.find(&PublicKey(head.to))?;
         if head.is_reply && to == around.me {
-            let (_, bytes) = self.open(head, datagram, config, around)?;
+            let (_, frame) = self.open(head, datagram, config, around)?;
+            let Ok(Frame::Message(bytes)) = Frame::parse(&frame) else { return None };
+            let bytes = Bytes::copy_from_slice(bytes);
             return Some(Message { from: PublicKey(head.from), bytes, path: ReplyPath::None });
         }
         let (sender, standings) = (roster.member(from), [from, around.me, to]);
@@ -224,31 +247,28 @@ impl Messages {
         Some(to)
     }
 
-    /// The sender and payload of a datagram for this node. Only producers ask, so only they get replies.
+    /// The sender and payload of a datagram for this node. Only a member that was asked may reply.
     fn open(
         &mut self,
         head: DirectHead,
         datagram: &[u8],
         config: &Config,
         around: &Neighbourhood,
-    ) -> Option<(PeerId, Bytes)> {
+    ) -> Option<(PeerId, Vec<u8>)> {
         let sender = config.roster.find(&PublicKey(head.from))?;
-        let is_expected = if head.is_reply {
-            self.correspondents.get(&sender).is_some_and(|known| known.key.is_some())
-        } else {
-            config.roster.member(sender).producer
-        };
+        let is_expected = !head.is_reply
+            || self.correspondents.get(&sender).is_some_and(|known| known.key.is_some());
         if !is_expected || sender == around.me || around.scores.is_cut_off(sender) {
             return None;
         }
-        Some((sender, self.key(sender, config)?.open(datagram)?.into()))
+        Some((sender, self.key(sender, config)?.open(datagram)?))
     }
 
-    fn request(&mut self, to: PeerId, bytes: &[u8], config: &Config) -> Option<Vec<u8>> {
+    fn request(&mut self, to: PeerId, frame: &Frame<'_>, config: &Config) -> Option<Vec<u8>> {
         self.number += 1;
         let (addressee, from) = (config.roster.member(to).key.0, config.identity.key().0);
         let head = DirectHead { is_reply: false, to: addressee, from, number: self.number };
-        Some(self.key(to, config)?.seal(head, bytes))
+        Some(self.key(to, config)?.seal(head, &frame.to_vec()))
     }
 
     /// The key is derived once for each link key, so forged datagrams cost no curve arithmetic beyond that.
@@ -279,7 +299,7 @@ mod tests {
         SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::BROADCAST), 9);
 
     fn request(sender: &mut Messages, from: PeerId) -> Vec<u8> {
-        sender.request(ME, &[7; 40], &config(from)).unwrap()
+        sender.request(ME, &Frame::Message(&[7; 40]), &config(from)).unwrap()
     }
 
     /// How many of these datagrams a witness takes, if they all come at once.
@@ -295,7 +315,9 @@ mod tests {
                 &mut uplink,
             )
         };
-        datagrams.iter().filter_map(handle).collect()
+        let message =
+            |direct| if let Direct::Message(message) = direct { Some(message) } else { None };
+        datagrams.iter().filter_map(handle).filter_map(message).collect()
     }
 
     #[test]
@@ -328,7 +350,8 @@ mod tests {
         let (config, around, mut uplink) = (config(ME), neighbourhood(ME, &[]), Uplink::new(1));
         let replies = [41, 40].map(|len| {
             let mut out = Vec::new();
-            witness.reply(at(9000), &message, &vec![0; len], &config, &around, &mut uplink);
+            let (to, bytes) = ((PRODUCER, message.path), vec![0; len]);
+            witness.reply(at(9000), to, &Frame::Message(&bytes), &config, &around, &mut uplink);
             witness.poll_transmit(&mut out).map(|to| (to, out.len()))
         });
         assert_eq!(replies, [None, Some((SOURCE, request.len()))]);
@@ -342,7 +365,9 @@ mod tests {
             1 + 64
         );
         let config = config(PRODUCER);
-        let fresh = Vec::from_iter((0..1000).filter_map(|_| producer.request(ME, &[], &config)));
+        let fresh = Vec::from_iter(
+            (0..1000).filter_map(|_| producer.request(ME, &Frame::Message(&[]), &config)),
+        );
         assert_eq!(taken(&mut witness, &fresh).len(), 200 - 1);
     }
 

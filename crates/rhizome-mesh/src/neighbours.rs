@@ -65,6 +65,8 @@ struct Rations {
     offers: Budget,
     /// Each is merged into a long list.
     backlists: Budget,
+    /// Each goes through the table of blocks.
+    polls: Budget,
 }
 
 impl Default for Rations {
@@ -75,6 +77,7 @@ impl Default for Rations {
             // A neighbour sends at most 500 replies a second, which these are.
             offers: Budget::per_second(1_000, 1_000),
             backlists: Budget::per_second(40, 40),
+            polls: Budget::per_second(64, 64),
         }
     }
 }
@@ -160,6 +163,7 @@ impl Neighbours {
                     | Frame::Backlist(_)
                     | Frame::HeaderRequest(_)
                     | Frame::BulletinRequest(_)
+                    | Frame::Poll(_)
                     | Frame::Query(_)
                     | Frame::GeneratorsRequest(_)
             )
@@ -263,6 +267,7 @@ impl Neighbours {
             Frame::Header { .. } => rations.headers.take(now),
             Frame::Offer { .. } | Frame::Generators(..) => rations.offers.take(now),
             Frame::Backlist(_) => rations.backlists.take(now),
+            Frame::Poll(_) | Frame::PollAnswer(_) => rations.polls.take(now),
             // The module `messages` rations these.
             Frame::Message(_) | Frame::Forward(_) => true,
             // The module `bulletins` rations the checks and the answers.

@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rhizome_codec::{Geometry, Share, make_parity};
 use rhizome_mesh::wire::{
     Advert, Advertised, Backlist, Bulletin, BulletinRequest, Feedback, Flood, Frame, Inventory,
-    PieceHead, Query, RankReport, STRIPES,
+    PieceHead, Poll, PollAnswer, Query, RankReport, STRIPES,
 };
 use rhizome_mesh::{Header, Height, Identity, Manifest, Ristretto, SignedHeader};
 
@@ -113,6 +113,20 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ),
         ("fingerprints", Frame::Fingerprints(vec![(Height(7), [6; 8])])),
         ("forward", Frame::Forward(&[11; 4])),
+        (
+            "poll",
+            Frame::Poll(Poll { stamp: 9, hops: 2, max_age: Duration::from_nanos(5), room: 4 }),
+        ),
+        (
+            "poll-answer",
+            Frame::PollAnswer(PollAnswer {
+                stamp: 9,
+                is_settled: true,
+                age: Duration::from_nanos(3),
+                needs: 4,
+                held: vec![Height(5)..=Height(7), Height(2)..=Height(2)],
+            }),
+        ),
     ];
     let written = frames.map(|(name, frame)| {
         let bytes = frame.to_vec();

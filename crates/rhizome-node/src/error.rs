@@ -22,8 +22,8 @@ pub enum StartError {
 /// Why a block's bytes cannot be had.
 #[derive(Debug, thiserror::Error)]
 pub enum BlockError {
-    /// The node is up to date and lacks the block, and no neighbour offers it. It may yet come.
-    #[error("no neighbour offers a block at this height")]
+    /// No block had been confirmed at this height when the call began, and no neighbour offers one. It may yet come.
+    #[error("there is no block at this height so far")]
     Unknown,
     /// The block is on its way, or is being repaired.
     #[error("this block is being fetched")]

@@ -59,7 +59,6 @@ fn a_height_that_a_sole_producer_skipped_is_denied_although_a_neighbour_offers_i
 
 /// Every node has the position. One producer of three signs duds for its turns, and says that it holds them.
 #[test]
-#[should_panic(expected = "it was ready for so many ms")]
 fn one_hostile_producer_does_not_keep_its_neighbours_unready() {
     let mut net = Net::new(8, roster(members(8, 3), TURNS));
     net.nodes[2].filter = Some(Box::new(|frame| !is_inventory(frame)));
@@ -167,7 +166,6 @@ fn a_block_that_neighbours_offer_is_not_denied_before_its_header_has_come() {
 }
 
 #[test]
-#[should_panic(expected = "it denies a confirmed block")]
 fn nodes_that_are_cut_off_together_deny_no_confirmed_block() {
     let mut net = Net::new(8, roster(members(8, 1), Schedule::Any));
     net.start_all();
@@ -177,7 +175,6 @@ fn nodes_that_are_cut_off_together_deny_no_confirmed_block() {
 }
 
 #[test]
-#[should_panic(expected = "it denies a block of a second ago")]
 fn a_node_that_was_frozen_for_a_second_denies_no_block() {
     let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
     net.start_all();

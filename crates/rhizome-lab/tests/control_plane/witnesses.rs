@@ -98,8 +98,9 @@ fn a_hidden_producer_reaches_its_witnesses_through_either_sentry() {
     });
     (0..3).for_each(|node| net.start(node));
     net.nodes[1].filter = None;
-    assert!(net.run_until(10_000, |net| net.is_ready(0)));
+    assert!(net.run_until(10_000, |net| net.has_heard_its_witnesses(0)));
     assert!(net.publish(0, 1, bytes(1, 1000, 1)).unwrap_err().starts_with("Taken"));
+    assert!(!net.is_ready(0), "it lacks a confirmed block");
 }
 
 #[test]

@@ -3,14 +3,9 @@
 use bytes::{Buf, BufMut};
 use rhizome_overlay::{Identity, Keepers, PublicKey, Signatures};
 
+use super::spans::{self, MAX_SPAN_BYTES, put_varint, take_varint};
 use super::{Malformed, take};
-use crate::names::Height;
 use crate::spans::Span;
-
-/// The most spans in a bulletin, which cover a usual window of blocks at sparse heights.
-const MAX_SPANS: usize = 128;
-/// The most bytes that they take.
-const MAX_SPAN_BYTES: usize = 400;
 
 /// A keeper's signed word on the heights that its host has entered.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,11 +44,7 @@ impl Bulletin {
     /// The first of these spans, as many as a bulletin has room for. They must go highest first, and
     /// must not overlap.
     pub fn fitting(spans: impl IntoIterator<Item = Span>) -> Vec<Span> {
-        let mut spans: Vec<_> = spans.into_iter().take(MAX_SPANS).collect();
-        while encode(&spans).len() > MAX_SPAN_BYTES {
-            spans.pop();
-        }
-        spans
+        spans::fitting(spans, MAX_SPAN_BYTES).0
     }
 
     /// Whether the keeper that the bulletin names did sign it, for this network.
@@ -86,8 +77,9 @@ impl Bulletin {
     }
 
     fn body(&self) -> Vec<u8> {
-        let count = [self.spans.len() as u8];
-        [&self.keeper.0[..], &self.number.to_be_bytes(), &count, &encode(&self.spans)].concat()
+        let mut body = [&self.keeper.0[..], &self.number.to_be_bytes()].concat();
+        spans::write(&self.spans, &mut body);
+        body
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
@@ -101,23 +93,7 @@ impl Bulletin {
 
     fn parse(rest: &mut &[u8]) -> Result<Bulletin, Malformed> {
         let (keeper, number) = (take(rest)?.into(), rest.try_get_u32()?);
-        let (count, before) = (usize::from(rest.try_get_u8()?), rest.len());
-        let mut spans = Vec::<Span>::new();
-        for _ in 0..count {
-            let step = take_varint(rest)?;
-            // Spans that overlapped would give one keeper several votes.
-            let last = match spans.last() {
-                Some(above) => above.start().0.checked_sub(step).filter(|_| step > 0),
-                None => Some(step),
-            };
-            let last = last.ok_or(Malformed)?;
-            let first = last.checked_sub(take_varint(rest)?).ok_or(Malformed)?;
-            spans.push(Height(first)..=Height(last));
-        }
-        if count > MAX_SPANS || before - rest.len() > MAX_SPAN_BYTES {
-            return Err(Malformed);
-        }
-        Ok(Bulletin { keeper, number, spans, signature: take(rest)? })
+        Ok(Bulletin { keeper, number, spans: spans::parse(rest)?, signature: take(rest)? })
     }
 }
 
@@ -136,37 +112,4 @@ impl BulletinRequest {
         }
         Ok(BulletinRequest { keepers, numbers })
     }
-}
-
-/// For each span, its last height or that height's distance below the span before, and then its
-/// length less one.
-fn encode(spans: &[Span]) -> Vec<u8> {
-    let (mut out, mut above) = (Vec::new(), None);
-    for span in spans {
-        let (first, last) = (span.start().0, span.end().0);
-        put_varint(&mut out, above.replace(first).map_or(last, |above| above - last));
-        put_varint(&mut out, last - first);
-    }
-    out
-}
-
-/// Writes LEB128.
-fn put_varint(out: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        out.put_u8(value as u8 | 0x80);
-        value >>= 7;
-    }
-    out.put_u8(value as u8);
-}
-
-fn take_varint(rest: &mut &[u8]) -> Result<u64, Malformed> {
-    let mut value = 0u128;
-    for shift in (0..u64::BITS).step_by(7) {
-        let byte = rest.try_get_u8()?;
-        value |= u128::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return value.try_into().map_err(|_| Malformed);
-        }
-    }
-    Err(Malformed)
 }

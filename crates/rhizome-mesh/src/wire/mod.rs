@@ -6,7 +6,9 @@ mod advert;
 mod bulletin;
 mod feedback;
 mod inventory;
+mod poll;
 mod search;
+mod spans;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -20,7 +22,9 @@ pub use bulletin::{Bulletin, BulletinRequest};
 pub use feedback::{Feedback, MAX_REPORTS, RankReport};
 pub(crate) use inventory::find;
 pub use inventory::{Backlist, Inventory, MAX_HEIGHTS};
+pub use poll::{Poll, PollAnswer};
 pub use search::{Flood, Query};
+pub(crate) use spans::{MAX_SPAN_BYTES, fitting as fitting_spans};
 
 const HEADER: u8 = 0x10;
 const MANIFEST: u8 = 0x11;
@@ -39,6 +43,8 @@ const BACKLIST: u8 = 0x1d;
 const MESSAGE: u8 = 0x1e;
 const FORWARD: u8 = 0x1f;
 const FINGERPRINTS: u8 = 0x20;
+const POLL: u8 = 0x21;
+const POLL_ANSWER: u8 = 0x22;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
 const OPTIONAL: RangeInclusive<u8> = 0x40..=0x7f;
 
@@ -123,6 +129,10 @@ pub enum Frame<'a> {
     Bulletins(Vec<Bulletin>),
     /// Asks for newer bulletins.
     BulletinRequest(BulletinRequest),
+    /// Asks which blocks the receiver holds.
+    Poll(Poll),
+    /// The blocks that the sender holds.
+    PollAnswer(PollAnswer),
     /// Bytes from the sender's host to the receiver's.
     Message(&'a [u8]),
     /// A sealed direct datagram between a hidden producer and a member, which a sentry passes on.
@@ -202,6 +212,8 @@ impl<'a> Frame<'a> {
             GENERATORS_REQUEST => Frame::GeneratorsRequest(take_name(rest)?),
             BULLETINS => Frame::Bulletins(Bulletin::parse_all(rest)?),
             BULLETIN_REQUEST => Frame::BulletinRequest(BulletinRequest::parse(rest)?),
+            POLL => Frame::Poll(Poll::parse(rest)?),
+            POLL_ANSWER => Frame::PollAnswer(PollAnswer::parse(rest)?),
             MESSAGE => Frame::Message(std::mem::take(rest)),
             FORWARD => Frame::Forward(std::mem::take(rest)),
             kind if OPTIONAL.contains(&kind) => {
@@ -267,6 +279,14 @@ impl<'a> Frame<'a> {
             Frame::BulletinRequest(request) => {
                 out.put_u8(BULLETIN_REQUEST);
                 request.write(out);
+            }
+            Frame::Poll(poll) => {
+                out.put_u8(POLL);
+                poll.write(out);
+            }
+            Frame::PollAnswer(answer) => {
+                out.put_u8(POLL_ANSWER);
+                answer.write(out);
             }
             Frame::Message(bytes) => {
                 out.put_u8(MESSAGE);

@@ -12,6 +12,7 @@ use tokio::sync::{oneshot, watch};
 use tracing::warn;
 
 use super::checks::Checks;
+use super::denials::Denials;
 use super::own_copies::OwnCopies;
 use super::{Driver, Shared};
 use crate::chain::{Chain, Confirmation};
@@ -28,6 +29,7 @@ pub struct NodeHost {
     /// Timers for callers, whose executor may have none. Each ends when its sender is dropped.
     alarms: Vec<(Time, oneshot::Sender<()>)>,
     checks: Checks,
+    denials: Denials,
     requests: Requests,
     chain: Chain,
     /// The callers who wait for copies, of as many heights as `chain` waits for.
@@ -36,8 +38,8 @@ pub struct NodeHost {
 
 impl NodeHost {
     pub fn new(shared: Arc<Shared>, chain: Chain) -> Self {
-        let (own_copies, alarms, checks, requests, confirming) = Default::default();
-        Self { shared, own_copies, alarms, checks, requests, chain, confirming }
+        let (own_copies, alarms, checks, denials, requests, confirming) = Default::default();
+        Self { shared, own_copies, alarms, checks, denials, requests, chain, confirming }
     }
 
     pub fn store(&self) -> &Store {
@@ -75,9 +77,18 @@ impl NodeHost {
         driver.mesh.handle_loaded(driver.now(), name, block);
     }
 
-    /// Why there are no bytes for a height, unless the store has delivered it.
-    pub fn why_not(driver: &Driver, height: Height) -> Option<BlockError> {
-        let readiness = driver.readiness();
+    /// See [`Denials::begin`]. Returns the time to give [`why_not`](Self::why_not) afterwards.
+    pub fn begin_denial(driver: &mut Driver, height: Height, done: oneshot::Sender<()>) -> Time {
+        let now = driver.now();
+        driver.host.denials.begin(now, &mut driver.mesh, height, done);
+        now
+    }
+
+    /// Why there are no bytes for a height, unless the store has delivered it. [`BlockError::Unknown`] holds
+    /// only for the time at which the members were polled, if they were.
+    pub fn why_not(driver: &Driver, height: Height, polled_at: Option<Time>) -> Option<BlockError> {
+        let is_absent = polled_at.map_or(Ok(()), |since| driver.mesh.is_absent(height, since));
+        let readiness = driver.readiness().and(is_absent.map_err(NotReady::Mesh));
         let ledger = driver.host.store().ledger();
         if ledger.first(height.0).is_some() {
             return None;
@@ -168,13 +179,14 @@ impl Host for NodeHost {
     fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh) {
         self.alarms.retain(|(at, alarm)| now < *at && !alarm.is_closed());
         self.checks.handle_timeout(now, mesh, &self.shared);
+        self.denials.handle_timeout(now, mesh);
         self.own_copies.handle_timeout(now, &self.shared);
         self.chain.handle_timeout(now, mesh);
         self.answer_callers();
     }
 
     fn poll_timeout(&self) -> Time {
-        self.chain.poll_timeout()
+        self.chain.poll_timeout().min(self.denials.poll_timeout())
     }
 
     fn readiness(&self) -> Result<(), NotReady> {

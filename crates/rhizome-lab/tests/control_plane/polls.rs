@@ -1,0 +1,235 @@
+//! Whose word makes a node ready, or lets it deny a block.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use rhizome_mesh::wire::{Frame, Inventory};
+use rhizome_mesh::{Height, MemberAddress, Pin, Schedule};
+
+use crate::net::{Net, TURNS, bytes, identity, members, pin, roster};
+use crate::{chain, is_inventory};
+
+fn running(count: usize) -> Net {
+    let mut net = Net::new(count, roster(members(count, 1), Schedule::Any));
+    net.start_all();
+    net
+}
+
+fn cut_off(net: &mut Net, nodes: impl IntoIterator<Item = usize>) {
+    nodes.into_iter().for_each(|node| net.nodes[node].side = 1);
+}
+
+fn confirm(net: &mut Net, height: u64) {
+    net.produce(height);
+    net.run(10);
+    assert!(net.confirm(net.owner(height), height).is_safe(), "{height} was not confirmed");
+}
+
+fn link(net: &mut Net, one: usize, other: usize) {
+    net.nodes[one].config.pins.push(pin(other));
+    net.nodes[other].config.pins.push(pin(one));
+}
+
+/// Twelve public members. Member 12 is hidden behind 10 and 11, and 13, 14 and 15 are followers, each behind the
+/// one before.
+fn with_a_tail(producers: usize) -> Net {
+    let mut members = members(13, producers);
+    members[12].address = MemberAddress::default();
+    let mut net = Net::new(16, roster(members, TURNS));
+    for sentry in [10, 11] {
+        net.nodes[12].config.pins.push(pin(sentry));
+        net.nodes[sentry].config.pins.push(Pin::of(&identity(12), MemberAddress::default()));
+    }
+    (12..15).for_each(|node| link(&mut net, node, node + 1));
+    net
+}
+
+#[test]
+fn a_node_denies_no_confirmed_block_however_lately_it_was_cut_off() {
+    for (count, island) in [(4, 3..4), (8, 6..8), (100, 75..100)] {
+        let mut net = running(count);
+        assert_eq!(net.request(count - 1, 1), "404");
+        cut_off(&mut net, island);
+        confirm(&mut net, 1);
+        assert!(net.is_ready(count - 1), "the node has noticed the cut, so this shows nothing");
+        assert_eq!(net.request(count - 1, 1), "not_ready", "of {count}");
+    }
+}
+
+#[test]
+fn nor_does_a_hidden_member_or_a_follower() {
+    for node in 12..16 {
+        let mut net = with_a_tail(1);
+        net.start_all();
+        assert_eq!(net.request(node, 1), "404");
+        cut_off(&mut net, 10..16);
+        confirm(&mut net, 1);
+        assert_eq!(net.request(node, 1), "not_ready", "node {node}");
+    }
+}
+
+#[test]
+fn an_island_is_not_ready_5_s_after_the_cut_and_is_again_once_it_has_caught_up() {
+    let mut net = with_a_tail(1);
+    net.start_all();
+    assert!((0..16).all(|node| net.is_ready(node)));
+    cut_off(&mut net, 9..16);
+    net.run(5000);
+    assert!((0..16).all(|node| net.is_ready(node) == (node < 9)));
+    (1..=3).for_each(|height| confirm(&mut net, height));
+    net.nodes.iter_mut().for_each(|node| node.side = 0);
+    assert!(net.run_until(30_000, |net| {
+        assert!((9..16).all(|node| !net.is_ready(node) || net.undelivered(node, 1..=3) == 0));
+        (0..16).all(|node| net.is_ready(node))
+    }));
+}
+
+#[test]
+fn stale_nodes_that_restart_first_are_not_ready_even_beside_a_wiped_producer() {
+    let mut net = running(8);
+    (6..8).for_each(|node| net.stop(node));
+    confirm(&mut net, 1);
+    (1..6).for_each(|node| net.stop(node));
+    net.wipe(0);
+    [0, 6, 7].into_iter().for_each(|node| net.start(node));
+    assert!(!net.run_until(20_000, |net| net.is_ready(6) || net.is_ready(7)));
+    (1..3).for_each(|node| net.start(node));
+    assert!(net.run_until(20_000, |net| net.is_ready(7)));
+    assert_eq!(net.get(7, 1), "200");
+}
+
+#[test]
+fn a_node_that_has_lost_its_disk_does_not_count_itself() {
+    let mut net = running(3);
+    net.stop(2);
+    net.run(2000);
+    confirm(&mut net, 1);
+    net.stop(0);
+    net.wipe(1);
+    (1..3).for_each(|node| net.start(node));
+    assert!(!net.run_until(20_000, |net| net.is_ready(1)));
+}
+
+#[test]
+fn a_majority_stays_ready_without_the_producer_and_a_minority_with_it() {
+    for stopped in [0..3, 3..7] {
+        let mut net = running(7);
+        confirm(&mut net, 1);
+        stopped.clone().for_each(|node| net.stop(node));
+        let node = if stopped.contains(&0) { 6 } else { 1 };
+        assert!(!net.run_until(20_000, |net| !net.is_ready(node)));
+        assert_eq!(net.request(node, 2), "404");
+    }
+}
+
+#[test]
+fn listed_witnesses_are_polled_in_place_of_all_members() {
+    let mut members = members(12, 1);
+    members[0].witnesses = (1..=3).map(|node| identity(node).key()).collect();
+    let mut net = Net::new(12, roster(members, Schedule::Any));
+    net.start_all();
+    cut_off(&mut net, 5..12);
+    confirm(&mut net, 1);
+    net.run(10_000);
+    assert_eq!([4, 11].map(|node| net.request(node, 2)), ["404", "not_ready"]);
+}
+
+#[test]
+fn one_producer_whose_listed_witnesses_are_silent_keeps_no_node_waiting() {
+    let mut members = members(12, 3);
+    members[2].witnesses = (9..12).map(|node| identity(node).key()).collect();
+    let mut net = Net::new(12, roster(members, TURNS));
+    (0..9).for_each(|node| net.start(node));
+    assert!(net.run_until(15_000, |net| net.is_ready(5)));
+}
+
+#[test]
+fn a_neighbour_that_repeats_an_old_answer_keeps_no_node_ready() {
+    let (mut net, last) = (running(3), Rc::new(RefCell::new(None)));
+    let seen = Rc::clone(&last);
+    net.nodes[1].filter = Some(Box::new(move |frame| {
+        if let Frame::PollAnswer(answer) = frame {
+            seen.replace(Some(answer.clone()));
+        }
+        !matches!(frame, Frame::PollAnswer(_))
+    }));
+    net.stop(0);
+    net.run(2500);
+    let answer = Frame::PollAnswer(last.take().expect("node 2 has polled"));
+    let is_ready = [(); 10].map(|()| {
+        net.inject(1, 2, &answer);
+        net.run(1000);
+        net.is_ready(2)
+    });
+    assert_eq!((is_ready[0], &is_ready[5..]), (true, &[false; 5][..]));
+}
+
+#[test]
+fn a_mesh_with_no_fault_stays_ready_through_30_percent_loss() {
+    let plain = |count| Net::new(count, roster(members(count, 1), TURNS));
+    for mut net in [plain(2), plain(4), with_a_tail(3), plain(70)] {
+        let count = net.nodes.len();
+        (0..count).for_each(|node| net.nodes[node].delay_ms = 5 + node as u64 * 37 % 70);
+        net.loss = 0.3;
+        net.start_all();
+        net.tell(0..count, 0);
+        for height in 1..=20 {
+            let size = if height % 5 == 0 { 1 << 20 } else { 1000 };
+            assert_eq!(net.publish(net.owner(height), height, bytes(height, size, 0)), Ok(()));
+            for _ in 0..40 {
+                net.run(50);
+                let now = net.now;
+                for node in 0..count {
+                    let readiness = net.mesh(node).readiness(now);
+                    assert_eq!(readiness, Ok(()), "node {node} of {count}, at height {height}");
+                }
+            }
+            net.tell(0..count, height);
+        }
+        assert_eq!(net.request(count - 1, 21), "404", "of {count}");
+    }
+}
+
+#[test]
+fn a_node_stays_ready_on_a_chain_whose_blocks_overlap() {
+    let mut net = running(5);
+    net.nodes[4].delay_ms = 150;
+    net.run(5000);
+    for height in 1..=400 {
+        chain(&mut net, [height], 25, &[]);
+        assert!(net.is_ready(4), "at height {height}");
+    }
+}
+
+#[test]
+fn a_network_that_starts_beside_a_producer_of_duds_becomes_ready() {
+    let mut net = Net::new(6, roster(members(6, 3), TURNS));
+    net.nodes[2].filter = Some(Box::new(|frame| !is_inventory(frame)));
+    (0..6).for_each(|node| net.start(node));
+    let mut heights = Vec::new();
+    for height in (3..=90).step_by(3) {
+        net.tell(0..6, height);
+        heights.insert(0, (Height(height), true));
+        let inventory = Inventory { synced: true, position: None, heights: heights.clone() };
+        for node in [0, 1, 3, 4, 5] {
+            net.show(2, node, &net.dud(2, height, 0));
+            net.inject(2, node, &Frame::Inventory(inventory.clone()));
+        }
+        net.run(1000);
+    }
+    assert!([0, 1, 3, 4, 5].into_iter().all(|node| net.is_ready(node)));
+}
+
+#[test]
+fn followers_that_pin_each_other_do_not_poll_for_ever() {
+    let mut net = with_a_tail(1);
+    net.start_all();
+    let (polls, counted) = (Rc::new(Cell::new(0)), net.nodes.len() - 1);
+    let count = Rc::clone(&polls);
+    net.nodes[counted].filter = Some(Box::new(move |frame| {
+        count.set(count.get() + u32::from(matches!(frame, Frame::Poll(_))));
+        true
+    }));
+    net.run(20_000);
+    assert!(polls.get() < 200, "{} polls in 20 s", polls.get());
+}

@@ -1,0 +1,74 @@
+//! The frames with which a node learns that it is up to date.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+
+use super::Malformed;
+use super::spans::{self, put_varint, take_varint};
+use crate::spans::Span;
+
+/// The bytes that an answer has beyond a poll with no room.
+const ANSWER_EXTRA: usize = 3;
+
+/// Asks which blocks the receiver holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Poll {
+    /// Comes back in the answer, and tells the sender when it asked.
+    pub stamp: u64,
+    /// If this is not 0, the receiver answers for all members, as of the time when it was last up to date.
+    /// If that is too long ago it polls in turn, with one less, unless none is left.
+    pub hops: u8,
+    /// The greatest [age](PollAnswer::age) that the sender can use.
+    pub max_age: Duration,
+    /// The bytes that the answer may spend on spans. The poll is padded, so that it is no shorter than an
+    /// answer with no age.
+    pub room: usize,
+}
+
+/// The blocks that the sender holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PollAnswer {
+    /// The poll's [stamp](Poll::stamp).
+    pub stamp: u64,
+    /// The sender has caught up since its start, so its disk is not an old or empty one.
+    pub is_settled: bool,
+    /// If the poll had hops: how long ago the sender was last up to date.
+    pub age: Duration,
+    /// The room that its newest blocks take. If the poll had less, the answer is incomplete.
+    pub needs: u16,
+    /// The heights, highest first.
+    pub held: Vec<Span>,
+}
+
+impl Poll {
+    pub(super) fn parse(rest: &mut &[u8]) -> Result<Poll, Malformed> {
+        let (stamp, hops) = (rest.try_get_u64()?, rest.try_get_u8()?);
+        let max_age = Duration::from_nanos(take_varint(rest)?);
+        let room = std::mem::take(rest).len().checked_sub(ANSWER_EXTRA).ok_or(Malformed)?;
+        Ok(Poll { stamp, hops, max_age, room })
+    }
+
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        out.put_u64(self.stamp);
+        out.put_u8(self.hops);
+        put_varint(out, self.max_age.as_nanos() as u64);
+        out.put_bytes(0, ANSWER_EXTRA + self.room);
+    }
+}
+
+impl PollAnswer {
+    pub(super) fn parse(rest: &mut &[u8]) -> Result<PollAnswer, Malformed> {
+        let (stamp, is_settled) = (rest.try_get_u64()?, rest.try_get_u8()? & 1 != 0);
+        let (age, needs) = (Duration::from_nanos(take_varint(rest)?), rest.try_get_u16()?);
+        Ok(PollAnswer { stamp, is_settled, age, needs, held: spans::parse(rest)? })
+    }
+
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        out.put_u64(self.stamp);
+        out.put_u8(self.is_settled.into());
+        put_varint(out, self.age.as_nanos() as u64);
+        out.put_u16(self.needs);
+        spans::write(&self.held, out);
+    }
+}

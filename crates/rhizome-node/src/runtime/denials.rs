@@ -1,0 +1,50 @@
+//! The callers who are about to be told that a height has no block, and wait until other members have said so too.
+
+use std::time::Duration;
+
+use rhizome_mesh::{Height, Time};
+use rhizome_transport::Mesh;
+use tokio::sync::oneshot;
+
+/// After this long a caller is told that the node cannot tell.
+const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+const CHECK_EVERY: Duration = Duration::from_millis(5);
+
+struct Waiting {
+    height: Height,
+    since: Time,
+    /// Dropping this ends the wait.
+    done: oneshot::Sender<()>,
+}
+
+#[derive(Default)]
+pub struct Denials {
+    waiting: Vec<Waiting>,
+    check_at: Time,
+}
+
+impl Denials {
+    /// Polls the members, and drops `done` once the mesh knows more of the height, or the time is up.
+    pub fn begin(&mut self, now: Time, mesh: &mut Mesh, height: Height, done: oneshot::Sender<()>) {
+        mesh.poll_members(now);
+        self.waiting.push(Waiting { height, since: now, done });
+    }
+
+    pub fn handle_timeout(&mut self, now: Time, mesh: &Mesh) {
+        if now < self.poll_timeout() {
+            return;
+        }
+        self.check_at = now + CHECK_EVERY;
+        self.waiting.retain(|&Waiting { height, since, ref done }| {
+            now - since < ANSWER_WITHIN
+                && !done.is_closed()
+                && mesh.header(height).is_none_or(|header| !mesh.holds(header.name()))
+                && !mesh.is_coming(now, height)
+                && mesh.is_absent(height, since).is_err()
+        });
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        if self.waiting.is_empty() { Time::MAX } else { self.check_at }
+    }
+}
