@@ -231,7 +231,7 @@ def sentries(net):
 
 @case
 def absent(net):
-    """A relay restarts while the only other node gets 100,000 probes a second in the relay's name and from its host."""
+    """A relay restarts while the only other node gets 200,000 probes a second in the relay's name and from its host."""
     net.lay_out(["127.0.0.1:7400", "127.0.0.2:7401"])
     relay, took = net.start_all()[1], []
     assert wait(lambda: net.degree(1) == 1, 20) is not None
@@ -240,9 +240,10 @@ def absent(net):
         out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         out.bind((STRANGER if net.is_control else "127.0.0.2", 0))
         out.setsockopt(socket.IPPROTO_UDP, 103, 56)  # UDP_SEGMENT
-        run, began = probe(net.members[1]) * 50, time.time()
-        for sent in range(2000 * 200):
-            time.sleep(max(0, began + sent / 2000 - time.time()))
+        run, began = probe(net.members[1]) * 10, time.time()
+        for sent in range(20000 * 200):
+            while time.time() < began + sent / 20000:
+                pass
             out.sendto(run, ("127.0.0.1", 7400))
 
     # The flooded node cannot dial, or it would find the relay itself.

@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Found by:** a developer.
 
-**How it showed.** A node started among seven members and reloaded a roster of three. With one of the other two up it stayed unready, although a restart made it ready. After growth it kept too low a number.
+**How it showed.** A node started among seven members and reloaded a roster of four. With two of the other three up it stayed unready, although a restart made it ready. After growth it kept too low a number.
 
 **Cause.** The default was worked out at the start, and then looked like a setting.
 

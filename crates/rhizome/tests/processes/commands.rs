@@ -109,8 +109,9 @@ fn the_settings_that_a_clients_flag_names_beat_its_variables() {
     network.nodes.iter_mut().for_each(Node::start);
     let [named, other] = &network.nodes[..] else { unreachable!() };
     let is_of = |node: &Node, command: &mut Command| {
-        let status: serde_json::Value = serde_json::from_slice(&output(command)).unwrap();
-        status["status"]["key"] == node.files.key.to_string()
+        // The exit status says whether the node is ready, which does not matter here.
+        let health = serde_json::from_slice::<serde_json::Value>(&command.output().unwrap().stdout);
+        health.is_ok_and(|health| health["status"]["key"] == node.files.key.to_string())
     };
     let mut command = rhizome(["status", "--json"]);
     command.env("RHIZOME_CONFIG", &named.files.config);

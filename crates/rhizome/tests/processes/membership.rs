@@ -336,11 +336,11 @@ fn a_sighup_while_the_start_reads_the_roster_is_a_reload_after_it() {
 fn the_default_quorum_follows_a_roster_that_shrinks() {
     let (mut network, members) = laid_out(7, |_| {});
     let all = roster(Schedule::Any, &members, &[0, 1, 2, 3, 4, 5, 6]);
-    network.nodes[..2].iter_mut().for_each(|node| start_with(node, &all));
-    await_neighbours(&network.nodes[1], &members, &[0]);
+    network.nodes[..3].iter_mut().for_each(|node| start_with(node, &all));
+    await_neighbours(&network.nodes[1], &members, &[0, 2]);
     assert_eq!(network.nodes[1].get("/readyz").status, 503);
-    // A node that starts with three members needs one of the other two.
-    let three = roster(Schedule::Any, &members, &[0, 1, 2]);
-    network.nodes[..2].iter().for_each(|node| drop(reload(node, &three)));
+    // A node that starts with four members needs two of the other three.
+    let four = roster(Schedule::Any, &members, &[0, 1, 2, 3]);
+    network.nodes[..3].iter().for_each(|node| drop(reload(node, &four)));
     network.nodes[1].await_ready();
 }
