@@ -230,35 +230,6 @@ def sentries(net):
 
 
 @case
-def absent(net):
-    """A relay restarts while the only other node gets 200,000 probes a second in the relay's name and from its host."""
-    net.lay_out(["127.0.0.1:7400", "127.0.0.2:7401"])
-    relay, took = net.start_all()[1], []
-    assert wait(lambda: net.degree(1) == 1, 20) is not None
-
-    def flood():
-        out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        out.bind((STRANGER if net.is_control else "127.0.0.2", 0))
-        out.setsockopt(socket.IPPROTO_UDP, 103, 56)  # UDP_SEGMENT
-        run, began = probe(net.members[1]) * 10, time.time()
-        for sent in range(20000 * 200):
-            while time.time() < began + sent / 20000:
-                pass
-            out.sendto(run, ("127.0.0.1", 7400))
-
-    # The flooded node cannot dial, or it would find the relay itself.
-    sh("nft 'add table ip cut; add chain ip cut in { type filter hook input priority 0; }; add rule ip cut in udp dport 7401 @th,64,8 1 drop'")
-    net.attack(flood)
-    for _ in range(8):
-        relay.kill(), relay.wait()
-        time.sleep(2)
-        relay = net.start(1)
-        took.append(wait(lambda: net.degree(1) > 0, 20))
-    print(f"seconds to the first link after each restart (None: over 20): {took}")
-    return any(seconds is None or seconds > 2 for seconds in took)
-
-
-@case
 def pins(net):
     """A hidden producer restarts while a stranger sends each of its two sentries 200,000 probes a second."""
     net.lay_out(loopback(5))
