@@ -123,6 +123,16 @@ def trusted_leap():
     print("hostile blocks:", n); return erased(net, [0, 1, 2, 4, 5, 6, 7], range(1, 21))
 
 @case
+def two_keys():
+    """One producer of four has changed its key. The hosts leap, and each key fills skipped heights of its term. Control: only the old one does."""
+    net = Net(7, 5, turn=1); m = net.members; net.producers = 4
+    net.roster([*m[:3], term(m[3], "last_height = 9999"), term(m[4], "first_height = 10000"), *m[5:]])
+    net.form(range(7)), net.tell(range(7), 0), net.chain(range(1, 121), range(7)); net.tell(range(7), 1 << 40)
+    for key, first in [(3, 1000), (4, 20000)][:1 if CONTROL else 2]:
+        print("hostile blocks:", sum(net.put(key, height, query="?leap=true") == 201 for height in range(first, first + 400, 4)))
+    return erased(net, [0, 1, 2, 5, 6], range(1, 121))
+
+@case
 def crowded_return():
     """height*256+round; every host names each height before its PUT. Producer 3 fills unused rounds. Node 7 is cut off for 100 blocks. Control: it does not."""
     net = Net(8, 4, turn=1); head(net, "horizon = 512"); net.set(3, "publish_copies = 0\nretain_blocks = 1000"); net.form(range(8)); net.tell(range(8), 0)

@@ -18,5 +18,5 @@ pub use overlay::{
 };
 pub use roster::{
     AddressError, Committee, Keepers, Member, MemberAddress, MemberFault, Place, Positions, Roster,
-    RosterError, Schedule, SlotClock, Standing, SuccessionError,
+    RosterError, Schedule, SlotClock, Standing, SuccessionError, Terms,
 };

@@ -145,9 +145,7 @@ fn plain_relays_follow_one_term_after_another_and_remember_where_they_were() {
     assert_eq!([4, 5].map(|node| net.undelivered(node, 1..=160)), [0, 0]);
 }
 
-/// Open: see `journal/bugs/x09-two-keys-count-as-two-producers.md`.
 #[test]
-#[should_panic(expected = "confirmed blocks were erased")]
 fn one_producer_of_four_erases_nothing_with_its_old_key_and_its_new_one() {
     let mut all = members(7, 5);
     (all[3].last_height, all[4].first_height) = (Some(9999), Some(10_000));

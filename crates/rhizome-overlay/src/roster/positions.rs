@@ -45,7 +45,8 @@ pub struct Keepers {
 pub struct Committee {
     /// No keeper's term begins or ends within these.
     pub heights: RangeInclusive<u64>,
-    /// The producers whose terms cover the heights, or all keepers if one of those has no seat.
+    /// The producers whose terms cover the heights, of those that have seats. If one has none, also the
+    /// keepers whose terms end last.
     pub keys: Vec<PublicKey>,
     /// How many of them include an honest one, if up to a third of the producers are hostile. It is
     /// at least two, so a sole keeper is not enough.
@@ -80,12 +81,15 @@ impl Keepers {
         let edges = edges.flat_map(|term| [Some(*term.start()), term.end().checked_add(1)]);
         let firsts = Vec::from_iter(edges.flatten().chain([1]).collect::<BTreeSet<_>>());
         let lasts = firsts[1..].iter().map(|next| next - 1).chain([u64::MAX]);
+        let last_end = seated.iter().map(|member| *member.term().end()).max();
         let committees = firsts.iter().zip(lasts).map(|(&first, last)| {
             let serves =
                 |member: &Member| *member.term().start() <= last && first <= *member.term().end();
             if unseated.iter().any(|member| serves(member)) {
-                // A lot may draw more than its share of hostile producers.
-                Committee { heights: first..=last, keys: keys.clone(), enough: Self::MAX / 2 + 1 }
+                // A lot may draw more than its share of hostile producers. And keys of other terms are left
+                // out, or a producer would have a vote for each change of its key.
+                let keys = keys_of(&|it| serves(it) || Some(*it.term().end()) == last_end);
+                Committee { heights: first..=last, keys, enough: Self::MAX / 2 + 1 }
             } else {
                 let keys = keys_of(&serves);
                 Committee { heights: first..=last, enough: (keys.len() / 3 + 1).max(2), keys }
