@@ -1,17 +1,16 @@
 # Y5. With a horizon over 64, a node keeps more than 64 early blocks
 
-**Status:** open. **Found by:** a tester of the link and the rations.
+**Status:** fixed. **Found by:** a tester of the link and the rations.
 
-**How it showed.** 0.2.0 promised at most 64 early blocks, besides one of each producer. With a wide horizon and the default `retain_blocks`, a node now takes 192 from one producer.
+**How it showed.** 0.2.0 promised at most 64 early blocks, besides one of each producer. With a wide horizon and the default `retain_blocks`, a node took 192 from one producer.
 
-**Cause.** Since [C4](c04-skipped-heights-erase-the-window.md), `Room::admits` lets early blocks take the `retain_blocks` places of skipped heights too. The test
+**Cause.** Since [C4](c04-skipped-heights-erase-the-window.md), `Room::admits` let early blocks take the `retain_blocks` places of skipped heights too. The test
 `among_sparse_heights_one_producer_cannot_take_all_the_room_above_the_position` and `docs/position.md` were changed to match.
 
-**Fix.** None yet. Blocks above the position need a count of their own in `Room`, and that test its old bound.
+**Fix.** `Room` counts the blocks above the position apart, those found on disk too. That test and the document have their old bound again.
 
-**Test.** `a_node_keeps_at_most_64_early_blocks_however_wide_the_horizon` in `crates/rhizome-mesh/src/gate/tests.rs`.
+**Test.** That one, `a_node_keeps_at_most_64_early_blocks_however_wide_the_horizon` and `a_restart_makes_no_room_for_more_early_blocks` in `crates/rhizome-mesh/src/gate/tests.rs`.
 
-**Cost.** None.
+**Cost.** As in 0.2.0: a chain runs at most 64 blocks ahead of its position, and only one for each producer while a hostile one fills those places.
 
-**Still open.** Where the roster's `horizon` is over 64, as for sparse heights, a hostile producer can have `retain_blocks` + 64 blocks carried and stored ahead of the position. They push nothing out,
-and `config check` counts their disk space. With a horizon of up to 64, and so by default, the bound holds. Keep the horizon there, or refuse such headers with a judge. No fix was tried. The test above is expected to fail.
+**Still open.** Nothing.

@@ -281,7 +281,7 @@ fn the_judge_is_asked_again_about_what_it_put_off_and_an_ignored_height_stays_op
 fn among_sparse_heights_one_producer_cannot_take_all_the_room_above_the_position() {
     let mut node = Node::with(&settings(2, 8, 1 << 20), &Recovered::default());
     let taken = (1000..2000).filter(|&height| node.hear(signed(1, height), State::Held));
-    assert_eq!(taken.count(), 8 + EARLY_BLOCKS);
+    assert_eq!(taken.count(), EARLY_BLOCKS);
     assert!(node.hear(signed(0, 256), State::Held));
 
     let (heights, position) = (node.table.heights(), Some(Height::MAX));
@@ -295,13 +295,19 @@ fn early_blocks_taken(horizon: u64) -> usize {
     (1..=500).filter(|&height| node.hear(signed(1, height), State::Held)).count()
 }
 
-/// See `journal/bugs/y05-wide-horizon-keeps-more-early-blocks.md`.
 #[test]
-#[should_panic(expected = "it keeps 192 early blocks")]
 fn a_node_keeps_at_most_64_early_blocks_however_wide_the_horizon() {
     assert_eq!([16, 64].map(early_blocks_taken), [16, EARLY_BLOCKS]);
     let taken = early_blocks_taken(1 << 20);
     assert!(taken <= EARLY_BLOCKS, "it keeps {taken} early blocks");
+}
+
+#[test]
+fn a_restart_makes_no_room_for_more_early_blocks() {
+    let config = settings(2, 128, 1 << 20);
+    let held = (1..=64).map(|height| signed(1, height)).collect();
+    let mut node = Node::with(&config, &Recovered { held, ..Recovered::default() });
+    assert_eq!([1, 0].map(|producer| node.hear(signed(producer, 65), State::Held)), [false, true]);
 }
 
 #[test]
