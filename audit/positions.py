@@ -133,6 +133,14 @@ def two_keys():
     return erased(net, [0, 1, 2, 5, 6], range(1, 121))
 
 @case
+def late_start():
+    """A sole producer begins at height 4, as the roster says. Control: at 1."""
+    net = Net(4, 1); first = 1 if CONTROL else 4; head(net, f"first_height = {first}")
+    for i in range(4): net.set(i, "retain_blocks = 8")
+    net.form(range(4)); net.chain(range(first, 24), period=.3); time.sleep(3)
+    gaps = [net.gaps(i) for i in range(4)]; print("gaps:", gaps, "first block:", net.get(3, first)); return any(gaps)
+
+@case
 def crowded_return():
     """height*256+round; every host names each height before its PUT. Producer 3 fills unused rounds. Node 7 is cut off for 100 blocks. Control: it does not."""
     net = Net(8, 4, turn=1); head(net, "horizon = 512"); net.set(3, "publish_copies = 0\nretain_blocks = 1000"); net.form(range(8)); net.tell(range(8), 0)

@@ -1,15 +1,17 @@
 # V4. A chain that begins above height 1 reports a gap below its first block
 
-**Status:** open. **Found by:** a tester of the promises.
+**Status:** partly fixed. **Found by:** a tester of the promises.
 
 **How it showed.** A sole producer began at height 4, and every node reported a gap of 1 to 3, on real processes. The fix of [C10](c10-silent-gap-after-a-new-key.md) caused it. That fix stays, since a silent gap is worse.
 
 **Cause.** A key's first header cannot say whether an earlier key signed the heights below it.
 
-**Fix.** None.
+**Fix.** The roster may name the chain's `first_height`. No lower height may be signed, and the watermark passes those without a gap.
+A member's own `first_height` would not do, since the key before it may have left the roster.
 
-**Test.** `the_heights_below_the_first_block_of_a_chain_are_no_gap` in `crates/rhizome-lab/tests/control_plane/watermark.rs`.
+**Test.** `gaps_begin_at_the_height_at_which_the_roster_says_that_the_chain_does` in `crates/rhizome-lab/tests/control_plane/watermark.rs`, and `audit/positions.py late_start`.
 
-**Cost.** None.
+**Cost.** One more setting of the roster. Raising it on a running chain disowns the blocks below.
 
-**Still open.** A client gets one `gap` for heights that never had a block. Begin at height 1, or ignore gaps below the chain's first height. To a node with an empty disk, a new chain and a replaced key look the same, so a cure needs the roster to name the chain's first height. That was not tried. The test is expected to fail.
+**Still open.** Without the setting a client still gets one `gap` for heights that never had a block. That has no cure: to a node with an empty disk, a new chain and a replaced key
+show the same roster and the same headers. `the_heights_below_the_first_block_of_a_chain_are_no_gap` is expected to fail.

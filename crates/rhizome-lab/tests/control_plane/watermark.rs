@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 
 use rhizome_mesh::{Height, Positions, Schedule};
 
-use crate::net::{Net, TURNS, members, roster};
+use crate::net::{Net, TURNS, bytes, members, roster};
 use crate::{chain, range};
 
 /// All nodes are given the position. After a common restart their hosts take 25 s to say it.
@@ -169,6 +169,21 @@ fn the_heights_below_the_first_block_of_a_chain_are_no_gap() {
     net.run(6000);
     assert_eq!(net.undelivered(3, 4..=23), 0);
     assert_eq!(net.nodes[3].disk.gaps, [], "no block was ever there");
+}
+
+#[test]
+fn gaps_begin_at_the_height_at_which_the_roster_says_that_the_chain_does() {
+    let first = NonZeroU64::new(4).unwrap();
+    let mut net = Net::new(4, roster(members(4, 1), TURNS).with_first_height(first));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+    net.start_all();
+    net.stop(3);
+    assert_eq!(net.publish(0, 3, bytes(3, 1000, 0)), Err("NotProducer".into()));
+    chain(&mut net, 4..=23, 700, &[]);
+    net.run(3000);
+    net.start(3);
+    net.run(6000);
+    assert_eq!([2, 3].map(|node| net.nodes[node].disk.gaps.clone()), [vec![], vec![(4, 15)]]);
 }
 
 #[test]
