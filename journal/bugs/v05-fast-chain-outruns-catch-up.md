@@ -1,15 +1,18 @@
 # V5. On a fast chain, a node that was away for less than the window loses blocks
 
-**Status:** open. **Found by:** a tester of the promises.
+**Status:** partly fixed. **Found by:** a tester of the promises.
 
 **How it showed.** A node was away for 115 blocks of 2 kB, at up to 18 a second and 20 % loss. It reported 25 and 19 of them as gaps in two runs on real processes, with its downlink idle. `767bc62` lost 22 in both. At 8 or 10 a second none was lost.
 
-**Cause.** Missed blocks come at about 25 a second however small they are, since only twelve are fetched at once. The notice that a node takes of blocks about to be pruned goes by its downlink alone.
+**Cause.** Every limit counted blocks, whatever their size: twelve fetches at once, eight reads a second, and a notice of eight blocks before pruning.
+And a sole producer's blocks were pruned at once, so the oldest had gone in the 1.5 s that a far node needs to say what it lacks.
 
-**Fix.** None yet.
+**Fix.** A block of under four generations counts in part towards fetches and reads, as it does towards memory. The notice is at least 3 s, and a block that is about to be pruned
+need not wait for room. Blocks stay for 2 s after they are pushed out, up to 32 of them, as they did among several producers.
 
-**Test.** `a_node_that_was_away_for_less_than_the_window_of_a_fast_chain_loses_nothing` in `crates/rhizome-lab/tests/control_plane/returning.rs`.
+**Test.** `a_node_that_was_away_for_less_than_the_window_of_a_fast_chain_loses_nothing` in `crates/rhizome-lab/tests/control_plane/returning.rs`. Simulated, it lost 48 blocks, and now none on ten seeds.
 
-**Cost.** None.
+**Cost.** A sole producer's nodes prune 2 s later. A returning node may fetch 3 s' worth of old blocks before the newest. A neighbour can have 32 small blocks read a second.
 
-**Still open.** Above about ten blocks a second, a returning node may get a `gap` for blocks that its neighbours still held when it came back. Raise `retain_blocks` on all nodes. Not tried: count round trips in the notice, and fetch more small blocks at once. The test is expected to fail.
+**Still open.** A node keeps at most 32 blocks beyond the window, and one that is 290 ms away needs about 2.5 s at 20 % loss to link and fetch the first. So above about twelve blocks a second it loses
+the oldest if it was away for nearly the whole window. Raise `retain_blocks`. `a_far_node_that_was_away_for_nearly_the_window_of_a_fast_chain_loses_nothing` is expected to fail.

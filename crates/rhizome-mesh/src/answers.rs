@@ -6,7 +6,7 @@ use rhizome_link::Time;
 
 use crate::backend::Backend;
 use crate::header::SignedHeader;
-use crate::names::{BlockName, Height};
+use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::slot::{Sender, Slot};
 use crate::table::{Role, Table};
@@ -30,16 +30,16 @@ pub fn headers<B: Backend>(
     }
 }
 
-/// Answers feedback on a block that has no transfer. Returns the block's name if the neighbour
+/// Answers feedback on a block that has no transfer. Returns the block's header if the neighbour
 /// requests any of it and the disk has it.
-pub fn feedback<B: Backend>(
+pub fn feedback<'a, B: Backend>(
     now: Time,
     from: Sender,
     feedback: &Feedback,
-    table: &Table<B>,
+    table: &'a Table<B>,
     around: &Neighbourhood,
     uplink: &mut Uplink,
-) -> Option<BlockName> {
+) -> Option<&'a SignedHeader> {
     let entry = table.listed(feedback.height)?;
     let (header, geometry) = (&entry.header, entry.header.fields().geometry);
     if header.tag() != feedback.tag {
@@ -59,7 +59,7 @@ pub fn feedback<B: Backend>(
         {
             ranks(now, from.slot, header, true, around, uplink);
         }
-        return sources.any(|(_, report)| report.is_requested()).then(|| header.name());
+        return sources.any(|(_, report)| report.is_requested()).then_some(header);
     }
     None
 }

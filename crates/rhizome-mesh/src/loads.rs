@@ -7,11 +7,13 @@ use rhizome_overlay::MAX_NEIGHBOURS;
 
 use crate::names::BlockName;
 use crate::slot::{Sender, Slot, Slots};
+use crate::table::WHOLE_BLOCK;
 
 /// With this many blocks being read, only a neighbour that has no read running may start one. So on a slow
 /// disk no neighbour can keep the others from theirs.
 const MAX_LOADS: usize = 4;
-/// How many blocks may be read for one neighbour in a second.
+/// How many blocks may be read for one neighbour in a second. Small ones count [in part](WHOLE_BLOCK), or a
+/// node with few neighbours could not catch up with a fast chain.
 const LOADS_PER_SECOND: u32 = 8;
 
 #[derive(Default)]
@@ -23,16 +25,18 @@ pub(crate) struct Loads {
 
 impl Loads {
     pub fn join(&mut self, slot: Slot) {
-        self.budgets.insert(slot, Budget::per_second(LOADS_PER_SECOND, LOADS_PER_SECOND));
+        let parts = LOADS_PER_SECOND * WHOLE_BLOCK as u32;
+        self.budgets.insert(slot, Budget::per_second(parts, parts));
     }
 
-    /// Whether the disk should be asked for a block now.
-    pub fn begin(&mut self, now: Time, name: BlockName, asker: Sender) -> bool {
+    /// Whether the disk should be asked for a block now, which has at most so many `generations`.
+    pub fn begin(&mut self, now: Time, name: BlockName, generations: usize, asker: Sender) -> bool {
+        let parts = generations.clamp(1, WHOLE_BLOCK) as u32;
         let is_waiting = self.running.values().any(|&peer| peer == asker.id);
         let most = if is_waiting { MAX_LOADS } else { MAX_LOADS + MAX_NEIGHBOURS };
         let is_begun = self.running.len() < most
             && !self.running.contains_key(&name)
-            && self.budgets.get_mut(asker.slot).is_some_and(|budget| budget.take(now));
+            && self.budgets.get_mut(asker.slot).is_some_and(|budget| take(budget, now, parts));
         if is_begun {
             self.running.insert(name, asker.id);
         }
@@ -43,6 +47,16 @@ impl Loads {
     pub fn end(&mut self, name: BlockName) -> Option<PeerId> {
         self.running.remove(&name)
     }
+}
+
+/// Takes all the parts or none.
+fn take(budget: &mut Budget, now: Time, parts: u32) -> bool {
+    let mut rest = *budget;
+    let is_allowed = (0..parts).all(|_| rest.take(now));
+    if is_allowed {
+        *budget = rest;
+    }
+    is_allowed
 }
 
 #[cfg(test)]
@@ -56,7 +70,7 @@ mod tests {
         let hash = [asker.id.0 as u8; 32].into();
         let names = (1..=100).map(|height| BlockName { height: Height(height), hash });
         let is_begun = |&name: &BlockName| {
-            loads.begin(at(0), name, asker) && (!is_quick || loads.end(name).is_some())
+            loads.begin(at(0), name, WHOLE_BLOCK, asker) && (!is_quick || loads.end(name).is_some())
         };
         names.filter(is_begun).count()
     }
@@ -66,6 +80,16 @@ mod tests {
         let mut loads = Loads::default();
         loads.join(0);
         assert_eq!(begun(&mut loads, Sender { slot: 0, id: peer(0) }, true), 8);
+    }
+
+    #[test]
+    fn four_times_as_many_of_the_smallest_blocks_are_read() {
+        let (mut loads, asker) = (Loads::default(), Sender { slot: 0, id: peer(0) });
+        loads.join(0);
+        let name = BlockName { height: Height(1), hash: [0; 32].into() };
+        let read =
+            (0..100).filter(|_| loads.begin(at(0), name, 1, asker) && loads.end(name).is_some());
+        assert_eq!(read.count(), 32);
     }
 
     #[test]

@@ -248,10 +248,8 @@ fn a_node_that_alone_is_given_position_0_catches_up_with_a_trusted_producer() {
     assert_eq!(net.undelivered(4, 1..=40), 0, "it stays at its horizon");
 }
 
-/// Open: see `journal/bugs/v05-fast-chain-outruns-catch-up.md`.
-#[test]
-#[should_panic(expected = "blocks were lost")]
-fn a_node_that_was_away_for_less_than_the_window_of_a_fast_chain_loses_nothing() {
+/// Node 7 is far from the others, and is away for so many blocks of a chain that has 18 a second.
+fn return_to_a_fast_chain(away: u64) {
     let mut net = Net::new(8, roster(members(8, 1), TURNS));
     net.nodes[7].delay_ms = 140;
     net.loss = 0.2;
@@ -260,9 +258,21 @@ fn a_node_that_was_away_for_less_than_the_window_of_a_fast_chain_loses_nothing()
     net.run(3000);
     assert_eq!(net.undelivered(7, 1..=40), 0);
     net.stop(7);
-    chain(&mut net, 41..=155, 55, &[]);
+    chain(&mut net, 41..=40 + away, 55, &[]);
     net.start(7);
-    chain(&mut net, 156..=355, 55, &[]);
+    chain(&mut net, 41 + away..=355, 55, &[]);
     net.run(20_000);
     assert_eq!(net.undelivered(7, 41..=355), 0, "blocks were lost");
+}
+
+#[test]
+fn a_node_that_was_away_for_less_than_the_window_of_a_fast_chain_loses_nothing() {
+    return_to_a_fast_chain(115);
+}
+
+/// Open: see `journal/bugs/v05-fast-chain-outruns-catch-up.md`.
+#[test]
+#[should_panic(expected = "blocks were lost")]
+fn a_far_node_that_was_away_for_nearly_the_window_of_a_fast_chain_loses_nothing() {
+    return_to_a_fast_chain(125);
 }
