@@ -276,3 +276,23 @@ fn a_node_that_was_away_for_less_than_the_window_of_a_fast_chain_loses_nothing()
 fn a_far_node_that_was_away_for_nearly_the_window_of_a_fast_chain_loses_nothing() {
     return_to_a_fast_chain(125);
 }
+
+/// Blocks and lines are scaled down alike from 8 MiB and 200 Mbit/s, so one copy takes the holder about 40 s.
+#[test]
+fn eight_empty_nodes_catch_up_within_a_minute_from_the_producer_alone() {
+    let mut net = Net::new(9, roster(members(9, 1), TURNS));
+    net.start_all();
+    (1..9).for_each(|node| net.wipe(node));
+    for height in 1..=64 {
+        assert_eq!(net.publish(0, height, bytes(height, 512 << 10, 0)), Ok(()));
+        net.run(1000);
+    }
+    net.loss = 0.3;
+    for node in 0..9 {
+        net.nodes[node].config.uplink_mbit = Some(12);
+        net.start(node);
+    }
+    let lacking = |net: &Net| (1..9).map(|node| net.undelivered(node, 1..=64)).sum::<usize>();
+    net.run_until(60_000, |net| net.nodes.iter().all(|node| node.disk.blocks.len() == 64));
+    assert_eq!(lacking(&net), 0, "blocks that are lacking after 60 s");
+}

@@ -166,7 +166,8 @@ impl Node {
             self.around.neighbours.record_rates(|_, _| rates);
         }
         let (downlink, counters) = (&mut Pacer::new(1 << 40, 1 << 30), &mut Counters::default());
-        let mut review = Review { downlink, windows: [usize::MAX; _], counters };
+        let mut review =
+            Review { downlink, windows: [usize::MAX; _], is_second_turn: false, counters };
         self.transfer.review_requests(now, &self.around, &mut review);
     }
 

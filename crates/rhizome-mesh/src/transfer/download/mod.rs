@@ -20,6 +20,7 @@ mod lateness;
 mod request;
 mod source;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rhizome_link::{Pacer, Time};
@@ -59,6 +60,8 @@ pub(crate) struct Review<'a> {
     pub downlink: &'a mut Pacer,
     /// How many more generations of blocks that are not live may be pulled from each neighbour.
     pub windows: PerSlot<usize>,
+    /// Every block has had its turn, so what is left of the windows may go to other nodes' parts.
+    pub is_second_turn: bool,
     pub counters: &'a mut Counters,
 }
 
@@ -66,6 +69,9 @@ pub(super) struct Download {
     generations: Vec<Pending>,
     /// The generation that is pulled first, unless the block is live.
     first: usize,
+    /// How many generations from `first` on are this node's *part*: those that it takes from the
+    /// holders for all who lack the block.
+    part: usize,
     /// When a generation first had to wait because enough others were being pulled.
     pulled_enough_at: Option<Time>,
     /// When other blocks last filled a peer's window, and this one had no request.
@@ -80,6 +86,7 @@ impl Download {
         Download {
             generations: vec![Pending::default(); generations],
             first: 0,
+            part: generations,
             pulled_enough_at: None,
             deferred_at: Time::ZERO,
             senders: PerSlot::default(),
@@ -88,8 +95,8 @@ impl Download {
         }
     }
 
-    pub fn begin_at(&mut self, generation: usize) {
-        self.first = generation;
+    pub fn set_part(&mut self, part: Range<usize>) {
+        (self.first, self.part) = (part.start, part.len());
     }
 
     pub fn deferred_at(&self) -> Time {
@@ -251,9 +258,16 @@ impl Download {
     }
 
     /// Looks at each generation that is not complete, and requests it elsewhere if that is better.
+    ///
+    /// In its first turn a shared block takes only this node's part from holders. Otherwise all who lack the
+    /// block would fill their windows with the same generations, and leave a holder only copies to send.
     pub fn review<B: Backend>(&mut self, view: &View<'_, B>, review: &mut Review<'_>) {
         debug_assert!(self.is_consistent(view));
-        if !view.is_live() {
+        let is_shared = self.is_shared(view);
+        let has_part = || (self.first..self.first + self.part).all(|it| view.block.is_complete(it));
+        if review.is_second_turn && !(is_shared && has_part()) {
+            return;
+        } else if !review.is_second_turn && !view.is_live() {
             self.take_windows(view, &mut review.windows);
         }
         // Catch-up requests no parity: it only saves time, and peers do not store it.
@@ -266,8 +280,9 @@ impl Download {
         let enough = if is_moving { view.block.lacking() + TAIL } else { usize::MAX };
         let mut pulls: usize = (0..count).map(|generation| self.pulls(generation)).sum();
         let first = if view.is_live() { 0 } else { self.first };
-        let in_turn = (first..first + count).map(|index| index % count);
-        for generation in in_turn.filter(|&generation| !view.block.is_complete(generation)) {
+        let in_turn = (0..count).map(|step| (step, (first + step) % count));
+        for (step, generation) in in_turn.filter(|&(_, it)| !view.block.is_complete(it)) {
+            let spares_holders = is_shared && !review.is_second_turn && step >= self.part;
             let is_unseen = self.generations[generation].reported_due == Time::MAX
                 && view.block.generation(generation).rank() == 0;
             if is_unseen {
@@ -276,13 +291,20 @@ impl Download {
                 let before = self.pulls(generation);
                 let request = self.generations[generation].request;
                 if pulls < enough || request.is_some_and(|request| request.kind.is_pull()) {
-                    self.review_generation(view, generation, review);
+                    self.review_generation(view, generation, spares_holders, review);
                     pulls = pulls + self.pulls(generation) - before;
                 } else {
                     self.pulled_enough_at.get_or_insert(view.now);
                 }
             }
         }
+    }
+
+    /// Whether peers that lack the block too are taking the other parts from its holders.
+    fn is_shared<B: Backend>(&self, view: &View<'_, B>) -> bool {
+        !view.is_live()
+            && self.part < view.block.sources()
+            && view.peers.peers().iter().any(|slot| !view.peers.has_enough(slot))
     }
 
     /// Counts the open pulls against their senders' windows.
@@ -324,9 +346,15 @@ impl Download {
         &mut self,
         view: &View<'_, B>,
         generation: usize,
+        spares_holders: bool,
         review: &mut Review<'_>,
     ) {
-        let (pending, senders) = (&self.generations[generation], (&self.senders, &review.windows));
+        let mut windows = review.windows;
+        if spares_holders {
+            let holders = view.peers.peers().iter().filter(|&slot| view.peers.has_enough(slot));
+            holders.for_each(|slot| windows[slot] = 0);
+        }
+        let (pending, senders) = (&self.generations[generation], (&self.senders, &windows));
         let Some(request) = pending.request else {
             if let Some(source) = best_source(view, generation, pending, senders, false) {
                 self.pull(view, generation, source, false, review);
