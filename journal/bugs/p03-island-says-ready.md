@@ -1,19 +1,21 @@
 # P3. Nodes that are cut off together say ready, and deny confirmed blocks
 
-**Status:** open. **Found by:** outside review.
+**Status:** fixed. **Found by:** outside review.
 
 **How it showed.** Two or four nodes that were cut off together gave 200 on `/readyz`, and 404 for blocks that had been confirmed elsewhere,
-until the heal.
+until the heal. So did stale nodes that restarted before the rest.
 
-**Cause.** One neighbour keeps a node in touch, and only blocks that a present neighbour offers count as missing.
+**Cause.** One neighbour kept a node in touch, and only blocks that a present neighbour offered counted as missing.
 
-**Fix.** None yet. The cure is for keepers to sign, with the date, which blocks they hold, and for a node to be up to date only while over
-half of them have a fresh list of which it lacks nothing. That has not been built.
+**Fix.** A node [polls the members](../../docs/readiness.md) that confirm blocks. It is ready only while a quorum have shown within 5 s that it lacks nothing, and
+it denies a height only once a quorum have answered a poll that it sent after the request.
 
-**Test.** The programmes `islands` and `returns` in `audit/`.
+The first design had the producers sign dated lists, which all nodes pass on. It was not built. It needs clocks that agree, it leaves a 404 false for as long as
+a list stays fresh, and most producers can be on the side that lacks a block which most members have confirmed.
 
-**Cost.** None.
+**Test.** `crates/rhizome-lab/tests/control_plane/polls.rs`, `nodes_that_are_cut_off_together_deny_no_confirmed_block` in `readiness.rs` beside it, and the programmes `islands` and `returns` in `audit/`.
+`a_hidden_producer_reaches_its_witnesses_through_either_sentry` waited for a producer that lacks a confirmed block to be ready. It now waits for its witnesses, and asserts that it is not ready.
 
-**Still open.** During a partition, a group of nodes that has no producer, or a wiped one, says ready and 404. So do stale nodes that restart together before the rest. It catches up after the heal. Do not take a
-404 as proof that no block exists, and watch the number of neighbours. Nothing was tried beyond a model of that rule.
-`nodes_that_are_cut_off_together_deny_no_confirmed_block` in `crates/rhizome-lab/tests/control_plane/readiness.rs` is expected to fail.
+**Cost.** A minority without the sole producer is never ready, and gives 503 for 404. A 404 takes a round trip. Two new frames.
+
+**What cannot be had.** No node sees a cut at once, so it may say ready for 5 s more. [The page](../../docs/readiness.md#what-cannot-be-had) has the other limits.

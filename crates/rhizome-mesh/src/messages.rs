@@ -372,6 +372,20 @@ mod tests {
     }
 
     #[test]
+    fn a_member_gets_only_so_many_answers_to_its_polls() {
+        let (mut node, mut relay, relays) =
+            (Messages::default(), Messages::default(), config(PeerId(2)));
+        let (config, around, mut uplink) = (config(ME), neighbourhood(ME, &[]), Uplink::new(1));
+        let poll = Frame::Poll(Poll { stamp: 1, hops: 0, max_age: Duration::ZERO, room: 16 });
+        let taken = (0..1000).filter_map(|_| {
+            let request = relay.request(ME, &poll, &relays)?;
+            let datagram = (SOURCE, DirectHead::parse(&request)?, &request[..]);
+            node.handle_datagram(at(9000), datagram, &config, &around, &mut uplink)
+        });
+        assert_eq!(taken.count(), 32);
+    }
+
+    #[test]
     fn a_node_forwards_nothing_for_a_public_neighbour() {
         let (mut relay, request) =
             (Messages::default(), request(&mut Messages::default(), PRODUCER));
