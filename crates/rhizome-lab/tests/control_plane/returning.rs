@@ -248,10 +248,8 @@ fn a_node_that_alone_is_given_position_0_catches_up_with_a_trusted_producer() {
     assert_eq!(net.undelivered(4, 1..=40), 0, "it stays at its horizon");
 }
 
-/// Open: see `journal/bugs/v05-fast-chain-outruns-catch-up.md`.
-#[test]
-#[should_panic(expected = "blocks were lost")]
-fn a_node_that_was_away_for_less_than_the_window_of_a_fast_chain_loses_nothing() {
+/// Node 7 is far from the others, and is away for so many blocks of a chain that has 18 a second.
+fn return_to_a_fast_chain(away: u64) {
     let mut net = Net::new(8, roster(members(8, 1), TURNS));
     net.nodes[7].delay_ms = 140;
     net.loss = 0.2;
@@ -260,9 +258,41 @@ fn a_node_that_was_away_for_less_than_the_window_of_a_fast_chain_loses_nothing()
     net.run(3000);
     assert_eq!(net.undelivered(7, 1..=40), 0);
     net.stop(7);
-    chain(&mut net, 41..=155, 55, &[]);
+    chain(&mut net, 41..=40 + away, 55, &[]);
     net.start(7);
-    chain(&mut net, 156..=355, 55, &[]);
+    chain(&mut net, 41 + away..=355, 55, &[]);
     net.run(20_000);
     assert_eq!(net.undelivered(7, 41..=355), 0, "blocks were lost");
+}
+
+#[test]
+fn a_node_that_was_away_for_less_than_the_window_of_a_fast_chain_loses_nothing() {
+    return_to_a_fast_chain(115);
+}
+
+/// Open: see `journal/bugs/v05-fast-chain-outruns-catch-up.md`.
+#[test]
+#[should_panic(expected = "blocks were lost")]
+fn a_far_node_that_was_away_for_nearly_the_window_of_a_fast_chain_loses_nothing() {
+    return_to_a_fast_chain(125);
+}
+
+/// Blocks and lines are scaled down alike from 8 MiB and 200 Mbit/s, so one copy takes the holder about 40 s.
+#[test]
+fn eight_empty_nodes_catch_up_within_a_minute_from_the_producer_alone() {
+    let mut net = Net::new(9, roster(members(9, 1), TURNS));
+    net.start_all();
+    (1..9).for_each(|node| net.wipe(node));
+    for height in 1..=64 {
+        assert_eq!(net.publish(0, height, bytes(height, 512 << 10, 0)), Ok(()));
+        net.run(1000);
+    }
+    net.loss = 0.3;
+    for node in 0..9 {
+        net.nodes[node].config.uplink_mbit = Some(12);
+        net.start(node);
+    }
+    let lacking = |net: &Net| (1..9).map(|node| net.undelivered(node, 1..=64)).sum::<usize>();
+    net.run_until(60_000, |net| net.nodes.iter().all(|node| node.disk.blocks.len() == 64));
+    assert_eq!(lacking(&net), 0, "blocks that are lacking after 60 s");
 }
