@@ -175,7 +175,7 @@ impl Bulletins {
             self.ask(now, roster, neighbours, uplink);
         }
         // A sole keeper may lead a node whose host stands between it and the watermark, once its term is near.
-        let (committees, limit) = (keepers.committees(), position.limit().0);
+        let (committees, limit) = (keepers.committees(), position.near_terms().0);
         let near =
             committees.partition_point(|it| position.has_host() && *it.heights.start() <= limit);
         if self.counted_with.replace(near) == Some(near) {

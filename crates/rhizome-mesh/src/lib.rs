@@ -94,7 +94,7 @@ pub use report::{Counters, NotReady, PeerStatus, PublishError, Status};
 pub use rhizome_codec::prepare_parity;
 pub use rhizome_link::{Offer, PeerId, Time};
 pub use rhizome_overlay::{
-    AddressError, Identity, KeyFileError, Member, MemberAddress, MemberFault, Pin, Place,
+    AddressError, Identity, Jury, KeyFileError, Member, MemberAddress, MemberFault, Pin, Place,
     Positions, PublicKey, Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError,
 };
 pub use spans::Span;

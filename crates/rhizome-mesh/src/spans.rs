@@ -28,6 +28,14 @@ impl Spans {
         self.0.iter().rev().map(|(&first, &last)| first..=last)
     }
 
+    /// Removes the heights above this one.
+    pub fn truncate(&mut self, highest: Height) {
+        self.0.retain(|&first, last| {
+            *last = highest.min(*last);
+            first <= highest
+        });
+    }
+
     /// Adds heights. Returns whether any is new.
     pub fn insert(&mut self, span: Span) -> bool {
         let (mut first, mut last) = span.into_inner();

@@ -17,6 +17,6 @@ pub use overlay::{
     Beacon, Change, DialReason, MAX_NEIGHBOURS, Overlay, OverlayTuning, Pin, Role, eligible, lot,
 };
 pub use roster::{
-    AddressError, Committee, Keepers, Member, MemberAddress, MemberFault, Place, Positions, Roster,
-    RosterError, Schedule, SlotClock, Standing, SuccessionError, Terms,
+    AddressError, Committee, Jury, Keepers, Member, MemberAddress, MemberFault, Place, Positions,
+    Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError, Terms,
 };

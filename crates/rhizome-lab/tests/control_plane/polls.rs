@@ -233,3 +233,15 @@ fn followers_that_pin_each_other_do_not_poll_for_ever() {
     net.run(20_000);
     assert!(polls.get() < 200, "{} polls in 20 s", polls.get());
 }
+
+#[test]
+fn a_sole_producer_in_a_minority_is_ready_on_its_operators_word_if_it_has_that_block() {
+    for (highest, is_ready) in [(0, true), (7, false)] {
+        let mut net = Net::new(7, roster(members(7, 1), Schedule::Any));
+        net.nodes.iter_mut().for_each(|node| node.quorum = Some(1));
+        (0..2).for_each(|node| net.start(node));
+        assert!(!net.run_until(10_000, |net| net.is_ready(1)));
+        net.vouch(0, highest);
+        assert_eq!(net.run_until(10_000, |net| net.is_ready(1)), is_ready);
+    }
+}

@@ -1,6 +1,6 @@
 //! Producers that come and go, as `docs/operating.md` says to do it.
 
-use rhizome_mesh::{Height, Member};
+use rhizome_mesh::{Height, Member, Roster};
 
 use crate::net::{Net, TURNS, members, roster};
 use crate::{chain, range};
@@ -162,4 +162,94 @@ fn one_producer_of_four_erases_nothing_with_its_old_key_and_its_new_one() {
     }
     net.run(10_000);
     assert_eq!(net.get(6, 1), "200", "confirmed blocks were erased");
+}
+
+/// Node 0 alone produces, then node 1 alone, and then node 0 again. Node 7 misses the second term.
+fn fail_over_and_back(is_restarted: bool) -> Net {
+    let mut net = start_without(&members(8, 2), 1..2);
+    let first = Roster::clone(&net.nodes[0].config.roster);
+    chain(&mut net, 1..=10, 100, &[]);
+    net.stop(7);
+    if is_restarted {
+        net.stop(0);
+    } else {
+        net.nodes[0].side = 1;
+    }
+    let mut standby = members(8, 2);
+    standby[0] = members(8, 0).remove(0);
+    net.reload(&roster(standby, TURNS));
+    net.start(1);
+    net.run(15_000);
+    chain(&mut net, 11..=20, 100, &[]);
+    net.stop(1);
+    net.reload(&first);
+    net.nodes[0].side = 0;
+    [7].into_iter().chain(is_restarted.then_some(0)).for_each(|node| net.start(node));
+    net.run(15_000);
+    chain(&mut net, 21..=200, 50, &[]);
+    net
+}
+
+#[test]
+fn the_blocks_of_a_standby_that_a_node_has_missed_are_a_gap() {
+    for is_restarted in [true, false] {
+        let net = fail_over_and_back(is_restarted);
+        assert_eq!(net.nodes[7].disk.gaps, [(11, 20)], "restarted: {is_restarted}");
+    }
+}
+
+#[test]
+fn so_is_an_unconfirmed_block_that_a_wiped_producer_has_passed_over() {
+    let mut net = start_without(&members(12, 1), 0..0);
+    chain(&mut net, 1..=7, 100, &[]);
+    [0, 10, 11].into_iter().for_each(|node| net.nodes[node].side = 1);
+    chain(&mut net, 8..=8, 500, &[]);
+    assert_eq!([5, 11].map(|node| net.undelivered(node, [8])), [1, 0]);
+    net.wipe(0);
+    net.nodes[0].side = 0;
+    net.start(0);
+    net.run(15_000);
+    chain(&mut net, 9..=200, 50, &[]);
+    assert_eq!(net.nodes[5].disk.gaps, [(8, 8)]);
+}
+
+#[test]
+fn heights_that_a_sole_producer_skips_are_no_gap_although_a_successor_is_announced() {
+    let mut all = members(6, 2);
+    let mut net = start_without(&all, 1..2);
+    chain(&mut net, (1..100).step_by(2), 50, &[]);
+    (all[0].last_height, all[1].first_height) = (Some(4999), Some(5000));
+    net.reload(&roster(all, TURNS));
+    chain(&mut net, (101..600).step_by(2), 50, &[]);
+    assert!(net.nodes[5].disk.floor > 200);
+    assert_eq!(net.nodes[5].disk.gaps, []);
+}
+
+#[test]
+fn a_sole_producer_leads_a_host_that_is_behind_its_term_once_the_old_key_has_left() {
+    let mut all = members(7, 2);
+    all[1].first_height = Some(41);
+    let mut net = start_without(&all, 0..1);
+    net.stop(6);
+    net.tell(1..6, 40);
+    chain(&mut net, 41..=140, 50, &range(1..6));
+    net.start(6);
+    net.tell([6], 10);
+    assert!(net.run_until(20_000, |net| net.undelivered(6, 77..=140) == 0));
+}
+
+#[test]
+fn a_relay_that_meets_an_announced_producer_at_its_start_goes_on() {
+    let mut all = members(8, 3);
+    all[0].last_height = Some(40);
+    all[1].first_height = Some(41);
+    let mut net = start_without(&all, 2..3);
+    chain(&mut net, 1..=240, 50, &[]);
+    net.stop(7);
+    (all[1].last_height, all[2].first_height) = (Some(4999), Some(5000));
+    net.reload(&roster(all, TURNS));
+    net.start(7);
+    net.run(10_000);
+    chain(&mut net, 241..=260, 50, &[]);
+    assert_eq!(net.undelivered(7, 241..=260), 0);
 }

@@ -85,11 +85,9 @@ fn restarts_cure_a_wrong_position_that_the_keepers_were_given() {
     net.tell(0..3, 1 << 41);
     net.run(3000);
     assert_eq!(net.mesh(6).status().position, Some(Height(1 << 41)));
-    for node in (0..3).chain(0..7) {
-        net.start(node);
-        net.tell(0..(node + 1).min(3), 10);
-        net.run(10_000);
-    }
+    (0..3).for_each(|node| net.start(node));
+    net.tell(0..3, 10);
+    net.run(6000);
     assert!((0..7).all(|node| net.mesh(node).status().position == Some(Height(10))));
 }
 

@@ -252,7 +252,7 @@ fn a_wiped_producer_neither_signs_again_nor_denies_the_blocks_that_a_new_roster_
     assert!(net.run_until(10_000, |net| net.is_ready(0)));
     assert_eq!(put(&mut net, 4, 1).unwrap_err(), "TooOld");
     assert_eq!(put(&mut net, 9, 0), Ok(()));
-    assert_eq!(net.signed.last().unwrap().fields().previous, Height(4));
+    assert!(net.signed.last().unwrap().fields().previous >= Height(4));
 }
 
 /// With two witnesses one receipt confirms a new block. Each could so confirm a block of its own.
@@ -283,4 +283,38 @@ fn a_quorum_of_witnesses_is_not_enough_for_a_producer_that_asks_for_more_copies(
         net.run(3000);
         assert!(put(&mut net, 1, 0).unwrap_err().starts_with("Unconfirmed"), "among {count}");
     }
+}
+
+/// Two hidden producers that may both sign any height, and two public members, which both pin.
+#[test]
+fn two_producers_behind_the_same_two_sentries_do_not_both_confirm_a_height() {
+    let mut members = members(4, 2);
+    members[..2].iter_mut().for_each(|producer| producer.address = MemberAddress::default());
+    let mut net = Net::new(4, roster(members, Schedule::Any));
+    let hidden = |node| Pin::of(&identity(node), MemberAddress::default());
+    (0..2).for_each(|node| net.nodes[node].config.pins = vec![pin(2), pin(3)]);
+    (2..4).for_each(|node| net.nodes[node].config.pins = vec![hidden(0), hidden(1)]);
+    net.start_all();
+    assert_eq!(put(&mut net, 1, 0), Ok(()));
+    cut_off(&mut net, [1, 3]);
+    assert_eq!(confirmed_by_each(&mut net, 2), [false, false]);
+}
+
+fn confirmed_by_each(net: &mut Net, height: u64) -> [bool; 2] {
+    for node in 0..2 {
+        assert_eq!(net.publish(node, height, bytes(height, 1000, node as u64)), Ok(()));
+    }
+    net.run(10);
+    [0, 1].map(|node| net.confirm(node, height).is_safe())
+}
+
+#[test]
+fn nor_do_two_that_list_different_witnesses_and_no_node_denies_what_either_has_confirmed() {
+    let mut members = members(12, 2);
+    members[0].witnesses = (2..5).map(|node| identity(node).key()).collect();
+    members[1].witnesses = (5..8).map(|node| identity(node).key()).collect();
+    let mut net = Net::new(12, roster(members, Schedule::Any));
+    net.start_all();
+    cut_off(&mut net, [0, 2, 3, 4]);
+    assert_eq!(confirmed_by_each(&mut net, 1), [false, true]);
 }

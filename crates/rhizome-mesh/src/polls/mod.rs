@@ -95,6 +95,8 @@ pub(crate) struct Polls {
     is_settled: bool,
     /// It is the only producer, so once it is settled no block can be news to it.
     is_sole_producer: bool,
+    /// The highest height that it has ever signed, if its operator has said.
+    vouched: Option<Height>,
 }
 
 impl Polls {
@@ -112,6 +114,7 @@ impl Polls {
             resumed_at: now,
             is_settled: false,
             is_sole_producer: config.is_sole_producer(),
+            vouched: None,
         }
     }
 
@@ -124,6 +127,15 @@ impl Polls {
 
     pub fn is_settled(&self) -> bool {
         self.is_settled
+    }
+
+    pub fn vouch(&mut self, highest: Height) {
+        self.vouched = self.vouched.max(Some(highest));
+    }
+
+    /// Whether this is a sole producer that has its highest block, by its operator's word.
+    pub fn is_vouched_for<B: Backend>(&self, own: &Holdings<'_, B>) -> bool {
+        self.is_sole_producer && self.vouched.is_some_and(|highest| own.has(highest))
     }
 
     /// Records that this node has caught up on what it lacked at its start.
@@ -249,10 +261,13 @@ impl Polls {
             (self.wanted, self.hops) = (now, hops.min(MAX_HOPS) - 1);
         }
         let age = if hops > 0 { now - self.as_of(now)? } else { Duration::ZERO };
-        // Witnesses may confirm a block of this node's before it has been stored here.
-        let held = table.newest_first().filter(|entry| {
-            entry.is_owned()
-                && (entry.is_held() || entry.is_lacking() && table.is_own(&entry.header))
+        // Witnesses may confirm a block of this node's before it has been stored here, but none beyond the horizon.
+        let held = table.newest_first().filter(|entry| entry.is_owned()).filter(|entry| {
+            if table.is_own(&entry.header) {
+                entry.role == Role::Wanted && entry.height() <= table.position().limit()
+            } else {
+                entry.is_held()
+            }
         });
         let oldest = held.clone().filter(|entry| entry.is_entered).nth(READY_WINDOW - 1);
         let oldest = oldest.map_or(Height::ZERO, |entry| entry.height());

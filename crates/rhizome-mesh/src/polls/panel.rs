@@ -1,20 +1,15 @@
 //! Whom a node polls, and how many of them must agree.
 
-use std::collections::BTreeSet;
-
 use rhizome_link::PeerId;
-use rhizome_overlay::{Member, Roster, Standing};
+use rhizome_overlay::{Jury, Roster, Standing};
 
 use crate::config::Config;
 use crate::neighbourhood::Neighbourhood;
 
 /// Where a node's word on the newest blocks comes from. It changes only with the roster or the pins.
 pub(super) enum Basis {
-    /// These other members, who with this node if it `is_one` are all that confirm blocks. A confirmed block is
-    /// on the disks of most of them, so any majority has a holder.
-    All { others: Vec<PeerId>, is_one: bool },
-    /// A secret lot of the public members, who are too many to poll.
-    Lot(Vec<PeerId>),
+    /// This node polls these members itself.
+    Jury(Jury),
     /// This node sends nothing except on its links, so its pins poll for it.
     Pins,
 }
@@ -35,22 +30,13 @@ impl Basis {
         let roster = &config.roster;
         let (standing, is_only_public) = (roster.standing(me), roster.public_len() == 1);
         if standing == Standing::Public && !is_only_public {
-            let Some(all) = listed_witnesses(roster) else {
-                let others = roster.public_lot(&config.identity);
-                return if others.len() < roster.public_len() - 1 {
-                    Basis::Lot(others)
-                } else {
-                    Basis::All { others, is_one: true }
-                };
-            };
-            let others = all.iter().copied().filter(|&member| member != me).collect();
-            Basis::All { others, is_one: all.contains(&me) }
+            Basis::Jury(roster.jury(&config.identity))
         } else if standing == Standing::Public
             || (standing == Standing::Hidden && roster.public_len() == 0)
         {
             // No other member is public, so a producer's witnesses are its pins.
             let pinned = config.pins.iter().filter_map(|pin| roster.find(&pin.key));
-            Basis::All { others: pinned.collect(), is_one: true }
+            Basis::Jury(Jury { others: pinned.collect(), has_me: true, is_lot: false })
         } else {
             Basis::Pins
         }
@@ -59,22 +45,16 @@ impl Basis {
     /// A node counts itself only once it `is_settled`, since its own disk may be old or empty. Peers that
     /// are cut off are known to be hostile, and have no say.
     pub fn panel(&self, is_settled: bool, roster: &Roster, around: &Neighbourhood) -> Panel {
-        let heeded = |members: &[PeerId]| -> Vec<_> {
-            members.iter().copied().filter(|&member| !around.scores.is_cut_off(member)).collect()
+        let Basis::Jury(Jury { others, has_me, is_lot }) = self else {
+            return Panel::of_pins(roster, around);
         };
-        let (members, needed) = match self {
-            Basis::All { others, is_one } => {
-                let (members, own) = (heeded(others), usize::from(*is_one && is_settled));
-                let needed = ((members.len() + own) / 2 + 1 - own).min(others.len());
-                (members, needed)
-            }
-            Basis::Lot(others) => {
-                // As many as confirm a block. With a bare majority, both halves of an even split would pass.
-                let members = heeded(others);
-                let needed = (members.len() * 5).div_ceil(8).max(1);
-                (members, needed)
-            }
-            Basis::Pins => return Panel::of_pins(roster, around),
+        let members: Vec<_> =
+            others.iter().copied().filter(|&member| !around.scores.is_cut_off(member)).collect();
+        let own = usize::from(*has_me && is_settled);
+        let needed = if *is_lot {
+            Jury::most_of_lot(members.len()).max(1)
+        } else {
+            ((members.len() + own) / 2 + 1 - own).min(others.len())
         };
         let is_in_reach =
             |peer: &PeerId| members.contains(peer) || around.neighbours.slot_of(*peer).is_some();
@@ -107,25 +87,4 @@ impl Panel {
         let producer = self.sole_producer.filter(|producer| !self.members.contains(producer));
         self.members.iter().copied().chain(producer)
     }
-}
-
-/// Those who hold each confirmed block by a majority, if the roster lists them: every producer in office names
-/// the same public members, with or without itself. A list of one producer among several does not count,
-/// or that producer could keep every node waiting.
-fn listed_witnesses(roster: &Roster) -> Option<BTreeSet<PeerId>> {
-    let in_office: Vec<&Member> = (roster.producers().iter().map(|&id| roster.member(id)))
-        .filter(|producer| producer.last_height.is_none())
-        .collect();
-    let public = |key| roster.find(key).filter(|&id| roster.standing(id) == Standing::Public);
-    let common = |with_itself: bool| {
-        let mut lists = in_office.iter().map(|&producer| {
-            let listed: Option<BTreeSet<_>> = producer.witnesses.iter().map(public).collect();
-            let mut listed = listed.filter(|listed| !listed.is_empty())?;
-            listed.extend(public(&producer.key).filter(|_| with_itself));
-            Some(listed)
-        });
-        let first = lists.next()??;
-        lists.all(|other| other.as_ref() == Some(&first)).then_some(first)
-    };
-    common(true).or_else(|| common(false))
 }

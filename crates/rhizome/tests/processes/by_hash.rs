@@ -53,10 +53,11 @@ fn a_node_that_delivered_one_block_of_a_height_gets_the_other_by_its_hash_and_on
         rhizome(["get", "1", "--hash", &hash, "--api", &api]).output().unwrap().stdout == blocks[1]
     );
     assert!(victim.block(1).body == blocks[0] && victim.get(&by_hash(hashes[0])).body == blocks[0]);
-    // Alone, it cannot tell what others have. With a neighbour it can.
+    // Alone, it cannot tell what others have. With the other members it can.
     let never_signed = by_hash(BlockHash::of(b"never signed"));
     victim.get(&never_signed).assert_error(503, "not_ready");
     other.start();
+    producer.start();
     let answer = || Some(victim.get(&never_signed)).filter(|answer| answer.status != 503);
     eventually("it can tell", answer).assert_error(404, "not_found");
     victim.get("/v1/blocks/1?hash=12").assert_error(400, "bad_query");

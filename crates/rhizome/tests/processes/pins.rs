@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::UdpSocket;
+use std::thread::sleep;
 use std::time::Duration;
 
 use rhizome_node::{BlockHash, Config, Layout, Member, Pin, Roster, Schedule, Settings, Standing};
@@ -140,8 +141,14 @@ fn a_producer_takes_no_followers_word_for_a_quorum_or_a_copy() {
     let [producer, member, follower] = &mut network.nodes[..] else { unreachable!() };
     producer.start();
     follower.start();
-    follower.await_ready();
-    producer.put(1, &block(1)).assert_error(503, "not_ready");
+    eventually("the two are neighbours", || {
+        producer.get("/v1/peers").json()["neighbours"].get(0).cloned()
+    });
+    // A neighbour that has only just started counts after 2 s.
+    sleep(Duration::from_secs(3));
+    let refusal = producer.put(1, &block(1)).assert_error(503, "not_ready");
+    assert!(refusal["message"].as_str().unwrap().contains("0 of the 1 peers"), "{refusal}");
+    follower.block(1).assert_error(503, "not_ready");
 
     member.start();
     assert_eq!(producer.publish(1, &block(1)).status, 201);

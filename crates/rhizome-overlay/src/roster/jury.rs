@@ -1,0 +1,62 @@
+//! The members of whom a majority hold each confirmed block, whoever produced it.
+
+use std::collections::BTreeSet;
+
+use rhizome_link::PeerId;
+
+use super::{Member, Roster, Standing};
+use crate::identity::Identity;
+
+/// One node's view of those members. A producer has half of them store a block before it confirms that, so
+/// whoever hears from over half of them hears of the block.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Jury {
+    /// The members other than this node.
+    pub others: Vec<PeerId>,
+    /// This node is one of them too.
+    pub has_me: bool,
+    /// The members are too many to ask, and `others` is a secret lot of them.
+    pub is_lot: bool,
+}
+
+impl Jury {
+    /// How many of a lot of so many make a majority. With a bare one, both halves of an even split would pass.
+    pub fn most_of_lot(size: usize) -> usize {
+        (size * 5).div_ceil(8)
+    }
+}
+
+impl Roster {
+    /// The jury of the node with this identity: the public members, unless the roster lists others.
+    pub fn jury(&self, identity: &Identity) -> Jury {
+        let me = self.find(&identity.key());
+        if let Some(mut listed) = self.common_witnesses() {
+            let has_me = me.is_some_and(|me| listed.remove(&me));
+            return Jury { others: listed.into_iter().collect(), has_me, is_lot: false };
+        }
+        let others = self.public_lot(identity);
+        let is_public = me.is_some_and(|me| self.standing(me) == Standing::Public);
+        let is_lot = others.len() + usize::from(is_public) < self.public_len();
+        Jury { others, has_me: is_public && !is_lot, is_lot }
+    }
+
+    /// The public members that every producer in office lists as its witnesses, with or without itself. A list of
+    /// one producer among several does not count, or that producer could keep every node waiting.
+    fn common_witnesses(&self) -> Option<BTreeSet<PeerId>> {
+        let in_office: Vec<&Member> = (self.producers().iter().map(|&id| self.member(id)))
+            .filter(|producer| producer.last_height.is_none())
+            .collect();
+        let public = |key| self.find(key).filter(|&id| self.standing(id) == Standing::Public);
+        let common = |with_itself: bool| {
+            let mut lists = in_office.iter().map(|&producer| {
+                let listed: Option<BTreeSet<_>> = producer.witnesses.iter().map(public).collect();
+                let mut listed = listed.filter(|listed| !listed.is_empty())?;
+                listed.extend(public(&producer.key).filter(|_| with_itself));
+                Some(listed)
+            });
+            let first = lists.next()??;
+            lists.all(|other| other.as_ref() == Some(&first)).then_some(first)
+        };
+        common(true).or_else(|| common(false))
+    }
+}
