@@ -7,10 +7,10 @@ position left the keepers at 2^41.
 
 **Cause.** In a trusted roster every position named all heights below it. A keeper that restarts gets the old bulletins back from its neighbours.
 
-**Fix.** Only the first position after a start does so now, and any within a term that one producer has to itself. The cure is a changed procedure and no fix: it now restarts every node again once all keepers have
-signed a true position, and so does the audit's `cure`.
+**Fix.** Only the first position after a start does so now, and any within a term that one producer has to itself. A node forgets entered heights that are over a horizon beyond what enough keepers name now, and beyond its host's position and its newest entered block. So restarting the keepers cures all nodes.
+At first only the procedure had been changed, with a second restart, which a tester of the promises pointed out.
 
 **Test.** `nor_can_a_trusted_one_once_the_hosts_have_spoken` and `restarts_cure_a_wrong_position_that_the_keepers_were_given` in `crates/rhizome-lab/tests/control_plane/watermark.rs`, and
-`audit/positions.py trusted_leap cure`, 3 runs of 3. The second test only checks the procedure, which needed no change of the code.
+`audit/positions.py trusted_leap cure`, 3 runs of 3. 
 
 **Cost.** Hosts of a sparse chain with several trusted producers must name its heights as any others do.

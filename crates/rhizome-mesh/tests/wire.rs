@@ -123,6 +123,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
                 stamp: 9,
                 is_settled: true,
                 age: Duration::from_nanos(3),
+                floor: Height(1),
                 needs: 4,
                 held: vec![Height(5)..=Height(7), Height(2)..=Height(2)],
             }),

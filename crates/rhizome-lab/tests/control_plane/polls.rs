@@ -245,3 +245,21 @@ fn a_sole_producer_in_a_minority_is_ready_on_its_operators_word_if_it_has_that_b
         assert_eq!(net.run_until(10_000, |net| net.is_ready(1)), is_ready);
     }
 }
+
+#[test]
+fn a_wiped_node_with_a_long_window_does_not_deny_what_the_others_have_pruned() {
+    for wiped in [0, 5, 12] {
+        let mut net = with_a_tail(1);
+        net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+        [0, 5, 10, 11, 12].into_iter().for_each(|node| net.nodes[node].config.retain_blocks = 100);
+        net.start_all();
+        chain(&mut net, 1..=30, 100, &[]);
+        net.run(3000);
+        [0, 5, 10, 11, 12].into_iter().for_each(|node| net.wipe(node));
+        [0, 5, 10, 11, 12].into_iter().for_each(|node| net.start(node));
+        assert!(net.run_until(20_000, |net| net.is_ready(wiped)));
+        net.run(10_000);
+        let answers = [3, 30, 31].map(|height| net.request(wiped, height));
+        assert_eq!(answers, ["not_ready", "200", "404"], "node {wiped}");
+    }
+}

@@ -60,6 +60,8 @@ struct Voter {
     awaited: Option<Answer>,
     /// When the newest answer of which this node lacks nothing was asked for, and whether it was a settled one.
     agreed: Option<(Time, bool)>,
+    /// These two are of its last answer, however old.
+    floor: Height,
     needs: usize,
 }
 
@@ -167,8 +169,11 @@ impl Polls {
         let lists = |answer: &Answer| answer.held.iter().any(|span| span.contains(&height));
         let vote = |voter: &Voter| {
             let answer = voter.latest.as_ref().filter(|answer| answer.asked_at >= since)?;
-            (!is_wanted || !lists(answer)).then_some(answer.is_settled)
+            (!is_wanted || (height > voter.floor && !lists(answer))).then_some(answer.is_settled)
         };
+        if is_wanted && height <= self.pruned() {
+            return Err(NotReady::Pruned);
+        }
         self.count(vote).map(drop)
     }
 
@@ -229,7 +234,7 @@ impl Polls {
         &mut self,
         now: Time,
         from: PeerId,
-        PollAnswer { stamp, is_settled, age, needs, held }: PollAnswer,
+        PollAnswer { stamp, is_settled, age, floor, needs, held }: PollAnswer,
         own: &Holdings<'_, B>,
     ) {
         let sent_at = Time::from_nanos(stamp.wrapping_sub(self.offset));
@@ -245,7 +250,7 @@ impl Polls {
         voter.needs = needs.into();
         let is_whole = fitting_spans(held.iter().cloned(), MAX_SPAN_BYTES).1 >= voter.needs;
         if is_whole && voter.latest.as_ref().is_none_or(|latest| latest.asked_at < asked_at) {
-            voter.latest = Some(Answer { asked_at, is_settled, held });
+            (voter.latest, voter.floor) = (Some(Answer { asked_at, is_settled, held }), floor);
             voter.review(own);
         }
     }
@@ -277,8 +282,18 @@ impl Polls {
         let held = spans::of_heights(held.map(|(_, entry)| entry.height()));
         let newest = held.iter().take_while(|span| *span.end() >= oldest);
         let needs = fitting_spans(newest.cloned(), MAX_SPAN_BYTES).1 as u16;
+        let floor = table.floor().max(self.pruned());
         let (held, is_settled) = (fitting_spans(held, room).0, self.is_settled);
-        (age < STALE_AFTER).then_some(PollAnswer { stamp, is_settled, age, needs, held })
+        (age < STALE_AFTER).then_some(PollAnswer { stamp, is_settled, age, floor, needs, held })
+    }
+
+    /// The height up to which a quorum have pruned, so that a block which this node lacks there may have existed.
+    fn pruned(&self) -> Height {
+        let floor = |member: &PeerId| Some(self.voters.get(member)?.floor);
+        let mut floors: Vec<_> = self.panel.members.iter().filter_map(floor).collect();
+        floors.sort_unstable();
+        let of_quorum = floors.into_iter().nth_back(self.panel.needed.saturating_sub(1));
+        of_quorum.max(self.panel.sole_producer.as_ref().and_then(floor)).unwrap_or(Height::ZERO)
     }
 
     /// The latest time as of which this node is up to date.

@@ -6,10 +6,11 @@ use bytes::{Buf, BufMut};
 
 use super::Malformed;
 use super::spans::{self, put_varint, take_varint};
+use crate::names::Height;
 use crate::spans::Span;
 
 /// The bytes that an answer has beyond a poll with no room.
-const ANSWER_EXTRA: usize = 3;
+const ANSWER_EXTRA: usize = 11;
 
 /// Asks which blocks the receiver holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +36,8 @@ pub struct PollAnswer {
     pub is_settled: bool,
     /// If the poll had hops: how long ago the sender was last up to date.
     pub age: Duration,
+    /// The sender cannot tell whether the heights up to this one had blocks.
+    pub floor: Height,
     /// The room that its newest blocks take. If the poll had less, the answer is incomplete.
     pub needs: u16,
     /// The heights, highest first.
@@ -60,14 +63,16 @@ impl Poll {
 impl PollAnswer {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<PollAnswer, Malformed> {
         let (stamp, is_settled) = (rest.try_get_u64()?, rest.try_get_u8()? & 1 != 0);
-        let (age, needs) = (Duration::from_nanos(take_varint(rest)?), rest.try_get_u16()?);
-        Ok(PollAnswer { stamp, is_settled, age, needs, held: spans::parse(rest)? })
+        let age = Duration::from_nanos(take_varint(rest)?);
+        let (floor, needs) = (Height(rest.try_get_u64()?), rest.try_get_u16()?);
+        Ok(PollAnswer { stamp, is_settled, age, floor, needs, held: spans::parse(rest)? })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.stamp);
         out.put_u8(self.is_settled.into());
         put_varint(out, self.age.as_nanos() as u64);
+        out.put_u64(self.floor.0);
         out.put_u16(self.needs);
         spans::write(&self.held, out);
     }

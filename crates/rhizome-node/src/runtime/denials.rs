@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rhizome_mesh::{Height, Time};
+use rhizome_mesh::{Height, NotReady, Time};
 use rhizome_transport::Mesh;
 use tokio::sync::oneshot;
 
@@ -40,7 +40,7 @@ impl Denials {
                 && !done.is_closed()
                 && mesh.header(height).is_none_or(|header| !mesh.holds(header.name()))
                 && !mesh.is_coming(now, height)
-                && mesh.is_absent(height, since).is_err()
+                && matches!(mesh.is_absent(height, since), Err(NotReady::OutOfTouch { .. }))
         });
     }
 

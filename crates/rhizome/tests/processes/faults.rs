@@ -209,6 +209,23 @@ fn a_node_does_not_pass_on_a_damaged_block() {
 }
 
 #[test]
+fn a_delivered_block_that_is_damaged_everywhere_is_not_denied() {
+    let mut network = Network::ready(2);
+    network.spread([1]);
+    for node in &mut network.nodes {
+        node.kill();
+        edit(&node.path("blocks/1"), |file| file[5] ^= 1);
+    }
+    network.nodes.iter_mut().for_each(|node| node.start());
+    let refusal = eventually("no neighbour offers it", || {
+        let answer = network.nodes[1].block(1);
+        assert_eq!(answer.status, 503);
+        Some(answer.json()).filter(|refusal| refusal["error"] != "fetching")
+    });
+    assert_eq!(refusal["error"], "disk");
+}
+
+#[test]
 fn a_damaged_log_repeats_and_loses_nothing() {
     let mut network = Network::ready(3);
     network.spread(1..=3);
