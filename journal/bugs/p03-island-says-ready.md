@@ -16,6 +16,7 @@ a list stays fresh, and most producers can be on the side that lacks a block whi
 **Test.** `crates/rhizome-lab/tests/control_plane/polls.rs`, `nodes_that_are_cut_off_together_deny_no_confirmed_block` in `readiness.rs` beside it, and the programmes `islands` and `returns` in `audit/`.
 `a_hidden_producer_reaches_its_witnesses_through_either_sentry` waited for a producer that lacks a confirmed block to be ready. It now waits for its witnesses, and asserts that it is not ready.
 Two tests with real processes expected a node to be sure while half of a small roster was down. `a_producer_takes_no_followers_word_*` now asserts the 503, and `a_node_that_delivered_one_block_of_a_height_*` starts the third member before its 404.
+`a_judge_takes_the_elected_leaders_block_*` waited for two of three members to be ready at their start, and now has a fourth.
 
 **Cost.** A minority without the sole producer is never ready, and gives 503 for 404. A 404 takes a round trip. Two new frames.
 
