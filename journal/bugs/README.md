@@ -3,15 +3,14 @@
 One file for each bug that was found in `767bc62` or since: how it showed, its cause, the fix, the test and what the fix cost. [The README](../../README.md#known-issues) sorts the open ones by harm.
 
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted.
-Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching. Findings that are one bug share a file.
+Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums. Findings that are one bug share a file.
 
-## Open (31)
+## Open (25)
 
 | Bug | Found by |
 |---|---|
 | [Ground keys outrank everyone at a victim](admitted-ground-keys.md) | outside review |
 | [An entry need not own its link key](admitted-unowned-link-key.md) | outside review |
-| [C16. One hostile producer keeps its neighbours unready](c16-duds-keep-neighbours-unready.md) | outside review |
 | [C20, P12. `fetching` lasts over 5 s on an island](c20-fetching-outlasts-the-holders.md) | outside review |
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
 | [D5. One damaged inode in the data directory stops a node until the file system is checked](d05-damaged-inode-stops-a-node.md) | a tester of the store |
@@ -32,16 +31,11 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
 | [P1, the rest. A height that was never confirmed can be signed again after a lost disk](p01-unconfirmed-height-signed-again.md) | outside review |
-| [P3. Nodes that are cut off together say ready, and deny confirmed blocks](p03-island-says-ready.md) | outside review |
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
-| [V4. A chain that begins above height 1 reports a gap below its first block](v04-gap-below-the-first-block.md) | a tester of the promises |
-| [V5. On a fast chain, a node that was away for less than the window loses blocks](v05-fast-chain-outruns-catch-up.md) | a tester of the promises |
-| [X9. One producer of four erases blocks with its old key and its new one](x09-two-keys-count-as-two-producers.md) | a tester of the watermark |
 | [Y4. Valid manifests of a neighbour's own blocks can take a core](y04-manifests-of-relayed-blocks-take-a-core.md) | a tester of the link and the rations |
-| [Y5. With a horizon over 64, a node keeps more than 64 early blocks](y05-wide-horizon-keeps-more-early-blocks.md) | a tester of the link and the rations |
 
-## Partly fixed (17)
+## Partly fixed (18)
 
 | Bug | Found by |
 |---|---|
@@ -55,15 +49,16 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
 | [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
 | [O8. A follower gets 404 by hash for blocks that a reachable member holds](o08-follower-denies-a-block.md) | a tester of the operator's tools |
-| [P5. False 404 and "ready" just after a heal or a short pause](p05-false-404-after-a-pause.md) | outside review |
 | [R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered](r02-stale-position-is-ready.md) | a tester of the core |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
 | [V1. After `cancel`, one lost packet keeps the block coming](v01-cancelled-block-keeps-coming.md) | a tester of the promises |
+| [V4. A chain that begins above height 1 reports a gap below its first block](v04-gap-below-the-first-block.md) | a tester of the promises |
+| [V5. On a fast chain, a node that was away for less than the window loses blocks](v05-fast-chain-outruns-catch-up.md) | a tester of the promises |
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 | [X5. With one producer, a node whose host is behind never catches up](x05-sole-producer-leads-nobody.md) | a tester of the watermark |
 
-## Fixed (101)
+## Fixed (111)
 
 | Bug | Found by |
 |---|---|
@@ -77,6 +72,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [C11 = U3. A higher `publish_copies` lets a 201 rest on one copy](c11-more-copies-give-fewer.md) | outside review |
 | [C12, M7. A producer can hide its equivocation from every client](c12-hidden-equivocation.md) | outside review |
 | [C15. Sync by hash never catches up on a fast chain](c15-sync-by-hash-never-catches-up.md) | outside review |
+| [C16. One hostile producer keeps its neighbours unready](c16-duds-keep-neighbours-unready.md) | outside review |
 | [C17. One equivocation keeps a node unready although it has every block](c17-equivocation-keeps-a-node-unready.md) | outside review |
 | [C22. A new key does not cure a sole producer's wrong leap](c22-new-key-does-not-cure-a-leap.md) | outside review |
 | [D1. After one write error, a request by hash gets 503 `disk` for good](d01-old-write-error-fails-a-fetch.md) | a tester of the store |
@@ -116,7 +112,9 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [O9. Clients report a wrong token as a dead node, and fail on a bad roster file](o09-clients-misreport.md) | a tester of the operator's tools |
 | [O10. `RhizomeGap` does not fire for a node that was down for over 15 minutes](o10-gap-alert-misses-a-long-outage.md) | a tester of the operator's tools |
 | [P1 = S1, C13. An honest producer gets a 201 for two blocks at one height](p01-two-confirmations-at-one-height.md) | outside review |
+| [P3. Nodes that are cut off together say ready, and deny confirmed blocks](p03-island-says-ready.md) | outside review |
 | [P4. With several producers and no position, a new node takes no block for 10 s](p04-trusted-producers-wait-ten-seconds.md) | outside review |
+| [P5. False 404 and "ready" just after a heal or a short pause](p05-false-404-after-a-pause.md) | outside review |
 | [P8 = K4. By hash, 404 for a block that is arriving, or after a pause](p08-by-hash-denies-a-block.md) | outside review |
 | [P13. One of several producers still signs after it has been cut off for 5 s](p13-cut-off-producer-still-signs.md) | outside review |
 | [R3. A node that has lost its block files says ready at once](r03-lost-files-are-ready.md) | a tester of the core |
@@ -139,6 +137,11 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [S14. One failed write drops a delivery by hash](s14-failed-write-drops-a-rival.md) | outside review |
 | [S15. A repeated `PUT` gets 200 without the copies that it stands for](s15-repeated-put-without-copies.md) | outside review |
 | [S16. If the first start fails at one point, the data directory's name is never synced](s16-directory-name-is-never-synced.md) | outside review |
+| [T1. Two producers both get a 201 at one height](t01-two-producers-confirm-one-height.md) | a tester of the core |
+| [T2. Blocks of a standby, or a forgotten block, pass with no `gap`](t02-silent-gap-after-a-standby.md) | testers of the promises, the core and the clients |
+| [T3. Once a successor is announced, skipped heights are gaps and say `fetching`](t03-announced-key-gives-false-gaps.md) | testers of the core and the clients |
+| [T4. After a change of key, a node that is behind or restarts never catches up](t04-term-is-never-near.md) | a tester of the core |
+| [T5. 404 for a confirmed block that the others have pruned, or whose file is damaged](t05-pruned-or-damaged-block-is-denied.md) | a developer, with the sixth edition of the fault mixes |
 | [A `Transport` forgets its cut-offs at a restart](transport-forgets-cut-offs.md) | a developer |
 | [U1 = S13. A block that came by hash first is not offered after a restart](u01-promoted-rival-is-not-recorded.md) | outside review |
 | [U5. A judging client that was away for some minutes gets next to no blocks](u05-judge-that-was-away-starves.md) | outside review |
@@ -166,5 +169,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X4. After a common power loss an empty node catches up on nothing](x04-power-loss-forgets-the-position.md) | a tester of the watermark |
 | [X6. In a trusted roster one producer erases nodes whose hosts have spoken](x06-trusted-leap-erases-the-window.md) | a tester of the watermark |
 | [X8. A producer whose term is far off erases every plain relay](x08-far-term-erases-plain-relays.md) | a tester of the watermark |
+| [X9. One producer of four erases blocks with its old key and its new one](x09-two-keys-count-as-two-producers.md) | a tester of the watermark |
 | [Y2. A hidden producer that pins only hidden members never signs, and its settings are accepted](y02-producer-behind-hidden-relays.md) | a tester of the link and the rations |
 | [Y3. Four neighbours take all of a node's places for relays by hash](y03-four-neighbours-take-all-relays.md) | a tester of the link and the rations |
+| [Y5. With a horizon over 64, a node keeps more than 64 early blocks](y05-wide-horizon-keeps-more-early-blocks.md) | a tester of the link and the rations |
