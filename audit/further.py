@@ -167,3 +167,79 @@ def messages(h):
         if not taken or len(taken - set(got)) > max(2, 0.005 * len(taken)):
             yield f"{lines[-1]}: too many were lost"
     return "; ".join(lines)
+
+
+def partitions(h, fact):
+    """Each phase with that fact, the time of its heal, and its puts. One that was still open a second after the cut is among them."""
+    for phase in (phase for phase in h.of["phase"] if phase.get(fact)):
+        healed = min(links["t"] for links in h.of["links"] if links["t"] > phase["t"] and not links["cut"])
+        yield phase, healed, [put for put in h.of["put"] if put["began"] < healed and (phase["t"] < put["began"] or phase["t"] + 1 < put["t"])]
+
+
+def quorums(h):
+    """A producer that reaches too few witnesses confirms nothing, and says `unconfirmed` after 10 s. One that reaches enough confirms."""
+    lines = []
+    for phase, healed, puts in partitions(h, "minority"):
+        answered = [put for put in puts if put["t"] < healed or put["began"] < healed - 11]
+        for put in answered:
+            if (put["status"], put["answer"].get("error")) != (503, "unconfirmed") or not 10 <= put["t"] - put["began"] < 11:
+                yield f"{h.when(put)} had no quorum, and said {put['status']} {put['answer'].get('error')} after {put['t'] - put['began']:.1f} s"
+        if not puts:
+            yield f"{phase['name']}: nothing was put"
+        lines.append(f"{phase['name']}: {len(puts)} without a quorum, {len(answered)} answered before the heal")
+    for phase, healed, puts in partitions(h, "quorum"):
+        puts = [put for put in puts if put["t"] < healed]
+        if not puts or any(put["status"] != 201 for put in puts):
+            yield f"{phase['name']}: with a quorum in reach, the puts got {dict(Counter(put['status'] for put in puts))}"
+        lines.append(f"{phase['name']}: {len(puts)} with one")
+    return "; ".join(lines)
+
+
+def both_sides(h):
+    """Confirmed or not, each block reaches its producer's side of a partition, and the newest 64 reach all within 60 s of the heal."""
+    lines = []
+    for phase, healed, puts in [*partitions(h, "minority"), *partitions(h, "quorum")]:
+        far, waits = h.cut_off_with(1, healed - 1, healed - 1), []
+        for put in puts:
+            side = [node for node in h.honest if (node in far) == (put["node"] in far)]
+            if lacking := [node for node in side if h.delivered_at(node, healed, put["height"]) > put["began"] + 6]:
+                yield f"{put['height']} did not reach {lacking} on its own side"
+        for height in sorted({put["height"] for put in puts})[-64:]:
+            waits += [h.delivered_at(node, healed, height) - healed for node in h.honest]
+            if max(waits[-len(h.honest):]) > 60:
+                yield f"{height} had not reached all 60 s after the heal"
+        lines.append(f"{len(puts)} blocks while apart; all had the newest {max(waits):.1f} s after the heal")
+    return "; ".join(lines)
+
+
+def hangups(h):
+    """An upload that broke off signs nothing, so the whole block is new afterwards. One that was whole may have been signed."""
+    for hangup in h.of["hangup"]:
+        if hangup["then"] not in ((200, 201) if hangup["is_whole"] else (201,)):
+            yield f"{h.when(hangup)} said {hangup['then']} to {hangup['height']}, after a {'whole' if hangup['is_whole'] else 'broken'} upload"
+    if not any(hangup["then"] == 200 for hangup in h.of["hangup"]):
+        yield "no abandoned put was signed"
+    return f"whole or not, and the next answer: {dict(Counter((hangup['is_whole'], hangup['then']) for hangup in h.of['hangup']))}"
+
+
+def all_or_none(h):
+    """A block that one node has delivered is delivered or in a gap at every other, confirmed or not."""
+    disks = [h.disk(node, h.end) for node in h.honest if h.is_up(node, h.end, h.end + 1)]
+    delivered = sorted({height for disk in disks for height in h.delivered[disk]})
+    gaps = {disk: h.gaps(disk) for disk in disks}
+    for height in delivered:
+        if silent := [disk[0] for disk in disks if height not in h.delivered[disk] and height not in gaps[disk]]:
+            yield f"{height} was delivered at {[disk[0] for disk in disks if height in h.delivered[disk]]}, and {silent} say nothing of it"
+    return f"{len(delivered)} blocks"
+
+
+def any_path(h):
+    """A node that some path leads to gets each block within the 15 s that a partition allows."""
+    slowest = defaultdict(float)
+    for height, put in h.first_put.items():
+        t = put["began"]
+        times = {node: h.delivered_at(node, t, height) - t for node in h.honest if h.is_up(node, t - 4, t + 15)}
+        slowest[h.phase_at(t)] = max(slowest[h.phase_at(t)], *times.values())
+        if late := {node: round(time, 1) for node, time in times.items() if time > 15}:
+            yield f"[{h.phase_at(t)}] {height} took {late}"
+    return "the slowest: " + ", ".join(f"{phase} {time:.1f} s" for phase, time in slowest.items())

@@ -245,6 +245,54 @@ def silent_gap():
     return bool(silent)
 
 
+@case
+def fail_back():
+    """The sole producer fails, a standby key takes over, and then the first has its place back. `CONTROL=1` keeps the first running as a relay."""
+    net = Net(8, 2)
+    first, standby, *relays = net.members
+    as_relay = lambda member: re.sub("(?m)^(producer|generators) = .*\n", "", member)
+    net.roster([first, as_relay(standby), *relays]), net.form(range(8)), net.chain(range(1, 11)), time.sleep(1)
+    away = [5] if os.environ.get("CONTROL") else [0, 5]
+    for i in away:
+        net.stop(i)
+    net.roster([as_relay(first), standby, *relays])
+    assert until(30, lambda: net.is_ready(1))
+    net.chain(range(11, 21), producer=1), time.sleep(1)
+    net.roster([first, as_relay(standby), *relays]), net.form(away)
+    assert until(30, lambda: net.is_ready(0))
+    net.chain(range(21, 201)), time.sleep(3)
+    silent = {}
+    for i in 0, 5:
+        gaps, delivered = net.gaps(i), net.delivered(i)
+        silent[i] = [h for h in range(1, 21) if h not in delivered and not any(a <= h <= b for a, b in gaps)]
+        print(f"confirmed, never delivered and in no gap at node {i}: {silent[i]}; GET 15: {net.get(i, 15)}; its gaps: {gaps}")
+    return any(silent.values())
+
+
+def lose(remove):
+    """Node 4 loses something while it runs, and nobody asks it for a block for a minute. `CONTROL=1` restarts it after the loss."""
+    net = Net(6, 1)
+    net.form(range(6)), net.chain(range(1, 41)), time.sleep(2)
+    blocks = net.path(4, "data/blocks")
+    remove(blocks)
+    if os.environ.get("CONTROL"):
+        net.stop(4), net.start([4])
+    net.chain(range(41, 51)), time.sleep(62)
+    files = sum(os.path.exists(f"{blocks}/{height}") for height in range(1, 51))
+    print(f"after 62 s it has {files} files of 50 and {len(net.delivered(4))} deliveries; ready: {net.is_ready(4)}; GET 20: {net.get(4, 20)}")
+    return files < 50
+
+
+@case
+def lost_files():
+    return lose(lambda blocks: [os.unlink(file) for file in os.scandir(blocks)])
+
+
+@case
+def lost_directory():
+    return lose(shutil.rmtree)
+
+
 def erased(net, nodes, heights):
     time.sleep(8)
     kept = [sum(net.get(i, height) == 200 for height in heights) for i in nodes]

@@ -114,25 +114,44 @@ class Clocks(Operated):
 
 
 class Exile(Operated):
-    """Two halves, each with a producer, are apart for eleven minutes. Both get blocks all the while."""
+    """Two halves, each with a producer, are apart for eleven minutes. Both get blocks all the while, and neither can confirm one."""
 
-    layout, first_loss, FAR = {"producers": 2}, 0.1, range(1, 12, 2)
+    layout, first_loss, FAR = {"producers": 2, "trusted": True}, 0.1, range(1, 12, 2)
 
     def owner(self, height):
         return (height - 1) % 2
 
+    def part(self):
+        self.phase("apart", minority=True)
+        return self.sign
+
     def tell(self):
         self.fill(4, 2000)
         time.sleep(2)
-        self.phase("apart")
         self.cut(self.FAR)
+        step = self.part()
         time.sleep(8)
-        self.flow(2000, 1.4)
+        self.flow(2000, 1.4, step)
         time.sleep(655)
         self.phase("healed")
         self.cut()
         time.sleep(15)
+        for height, block in list(self.bodies.items())[:-1]:
+            self.expect("the same bytes after the heal", 200, self.confirm(height, block, why="again"))
         self.flow(2000, 1.4, timed=True)
         time.sleep(48)
         self.stop_flow()
         time.sleep(3)
+
+
+class Schism(Exile):
+    """The same, but each producer lists its own half as its witnesses. So both halves confirm blocks all the while."""
+
+    def __init__(self, bed, journal):
+        super().__init__(bed, journal)
+        for producer in 0, 1:
+            self.list_witnesses(producer, range(producer + 2, 12, 2))
+
+    def part(self):
+        self.phase("apart", quorum=True)
+        return self.confirm

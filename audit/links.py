@@ -12,6 +12,8 @@ import sys
 import tempfile
 import time
 import tomllib
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from blake3 import blake3
@@ -244,35 +246,55 @@ def rounding(net):
     return bool(cutters)
 
 
-@case
-def partition(net):
+def split(net, can_confirm):
     """26 nodes are split in half for 11 minutes. Each half has a producer, which goes on taking its turns."""
-    net.lay_out([f"127.0.{1 + node % 2}.{1 + node}:{7400 + node}" for node in range(26)], "--producers 2 --turn 1 --max-block-size 100000")
+    net.lay_out([f"127.0.{1 + node % 2}.{1 + node}:{7400 + node}" for node in range(26)], "--producers 2 --turn 1 --trusted --max-block-size 100000")
+    roster = net.dir / "net/roster.toml"
+    for producer in (0, 1) if can_confirm else ():
+        key, half = f'\nkey = "{net.members[producer]["key"]}"', [member["key"] for member in net.members[producer + 2::2]]
+        roster.write_text(roster.read_text().replace(key, f"{key}\nwitnesses = {json.dumps(half)}"))
     net.start_all()
     time.sleep(15)
-    height = 0
+    height, pool = 0, ThreadPoolExecutor(16)
 
-    def run(seconds, when):
-        """Publishes a block a second. Returns whether one of the last has missed a node."""
+    def run(seconds, when, reach=26, answer="201"):
+        """Publishes a block a second. Returns whether one of the last has another reach, or a put another answer."""
         nonlocal height
+        puts = []
         for _ in range(seconds):
             began = time.time()
             for node in (0, 1):
                 net.curl(node, "/v1/position", "-m", "1", "-X", "PUT", "-H", "content-type: application/json", "-d", json.dumps({"height": height}))
             height += 1
-            net.publish(height, 1000, node=(height - 1) % 2, seconds=1)
+            command = net.curl_command((height - 1) % 2, f"/v1/blocks/{height}", "-m", "12", "-w", " %{http_code}", "-XPUT", "-d", os.urandom(500).hex())
+            puts.append(pool.submit(subprocess.run, command, capture_output=True, text=True))
             time.sleep(max(0, began + 1 - time.time()))
         last = [height - 3, height - 2]
         counts = [sum(f"stored a block height={one} " in net.log(node) for node in range(26)) for one in last]
-        print(f"{when}: blocks {last} reached {counts} of 26 nodes", flush=True)
-        return min(counts) < 26
+        # A put may wait for 10 s, so the last ones are answered in the next phase.
+        said = [put.result().stdout for put in puts[:-12]]
+        answers = Counter("unconfirmed" if '"unconfirmed"' in text else text[-3:] for text in said)
+        print(f"{when}: blocks {last} reached {counts} of 26 nodes; the puts got {dict(answers)}", flush=True)
+        return counts != [reach] * 2 or answer is not None and bool(answers.keys() - {answer})
 
-    run(10, "before")
+    before = run(10, "before")
     sh("nft 'add table ip cut; add chain ip cut in { type filter hook input priority 0; }; "
        "add rule ip cut in ip saddr 127.0.1.0/24 ip daddr 127.0.2.0/24 drop; add rule ip cut in ip saddr 127.0.2.0/24 ip daddr 127.0.1.0/24 drop'")
-    run(30 if net.is_control else 660, "while split")
+    apart = run(30 if net.is_control else 660, "while split", 13, "201" if can_confirm else "unconfirmed")
     sh("nft delete table ip cut")
-    return any([run(60, "60 s after the heal"), run(60, "120 s after the heal")])
+    return any([before, apart, run(60, "60 s after the heal", answer=None), run(60, "120 s after the heal")])
+
+
+@case
+def partition(net):
+    """Neither half has a quorum of its producer's witnesses, so blocks spread and none is confirmed."""
+    return split(net, can_confirm=False)
+
+
+@case
+def schism(net):
+    """Each producer lists its own half as its witnesses, so both halves confirm blocks."""
+    return split(net, can_confirm=True)
 
 
 @case

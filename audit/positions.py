@@ -106,9 +106,9 @@ def sparse_batches():
 
 @case
 def cure():
-    """The keepers were given a wrong position. They are restarted together, and then every node, as position.md says."""
+    """The keepers were given a wrong position. They are restarted together, and then the other nodes. Control: the keepers too, a second time."""
     net = Net(7, 3, turn=1); net.form(range(7)); net.tell(range(3), 0); net.chain(range(1, 11), range(3), .1); net.tell(range(3), 1 << 41); time.sleep(2)
-    for group in range(3), range(7):
+    for group in range(3), range(0 if CONTROL else 3, 7):
         for i in group: net.stop(i)
         net.start(group); net.tell(range(3), 10); time.sleep(6)
     at = [status(net, i)[0]["position"] for i in range(7)]; print(at); return max(at) > 10

@@ -176,7 +176,32 @@ def about_erasers(h):
 def about_story(h):
     """The lies for each of the further checks that the programme has, and one for each of its stated outcomes."""
     newest = lambda kind, field: max(record[field] for record in h.of[kind])
+    during = lambda fact: [put for _, healed, puts in further.partitions(h, fact) for put in puts if put["began"] < healed - 2]
+    last_of = lambda node: max(h.delivered[h.disk(node, h.end)])
     lies = {
+        further.quorums: lambda: [
+            *[("a minority confirms", change("put", {"began": put["began"]}, to(status=201, answer={}, t=put["began"] + 3)), "no quorum")
+              for put in during("minority")[:1]],
+            *[("a minority gives up at once", change("put", {"began": put["began"]}, to(
+                status=503, answer={"error": "unconfirmed"}, t=put["began"] + 3)), "no quorum") for put in during("minority")[:1]],
+            *[("a quorum does not confirm", change("put", {"began": put["began"]}, to(status=503)), "with a quorum") for put in during("quorum")[:1]]],
+        further.both_sides: lambda: [
+            ("a block stays with its producer", change("event", {"node": 2 + puts[0]["node"], "height": puts[0]["height"]}, drop), "own side")
+            for puts in [during("minority") or during("quorum")]] + [
+            ("a block crosses after 61 s", change("event", {"node": 3 - puts[-1]["node"], "height": puts[-1]["height"]}, plus("t", 61)), "60 s")
+            for puts in [during("minority") or during("quorum")]],
+        further.hangups: lambda: [
+            ("a broken upload is signed", change("hangup", {"is_whole": False}, to(then=409)), "broken"),
+            ("no put outlives its caller", change("hangup", {"then": 200}, to(then=201), False), "no abandoned")],
+        further.all_or_none: lambda: [("one node never hears of a block", change("event", {"node": 2, "height": last_of(2)}, drop))],
+        further.any_path: lambda: [("a block is 15 s behind a bridge", change("event", {"node": 15, "height": 10}, plus("t", 15)))],
+        strict.no_needless_gap: lambda: [("a gap for a node that was there", change("event", {"node": 1, "height": last_of(1)}, lambda r: [
+            {**r, "event": "gap", "from": r["height"], "to": r["height"]}]))],
+        check.on_time: lambda: [("a block of a backlog takes 6 s", change("event", {"node": 8, "height": put["height"]}, plus("t", 6)))
+                                for put in [put for put in h.first_put.values() if put["timed"] and check.is_held_up(put)
+                                            and all(h.is_up(node, put["began"] - 4, put["began"] + 1.5) for node in h.honest)][-1:]],
+        strict.caught_up: lambda: [("ready with a newest block missing", change("ready", {"node": resume["node"], "status": 200}, to(seq=0), False))
+                                   for resume in h.of["resume"][-1:] if "seed" in h.of],
         further.told: lambda: [("the story broke off", change("told", {}, drop))],
         strict.cases: lambda: [(name[:34], change("case", {"name": name}, to(got="a lie")), "a lie")
                                for name in list(dict.fromkeys(case["name"] for case in h.of["case"]))[-25:]],

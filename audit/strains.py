@@ -15,9 +15,11 @@ class Strain(Story):
 class Backlog(Strain):
     """The producer is paused, cut off and killed while its client goes on by the clock."""
 
+    step = Story.confirm
+
     def tell(self):
         bed = self.bed
-        self.flow(8 * MIB, 2, timed=True)
+        self.flow(8 * MIB, 2, self.step, timed=True)
         time.sleep(6)
         self.settled()
         time.sleep(2.3)
@@ -34,6 +36,12 @@ class Backlog(Strain):
             time.sleep(22)
         self.stop_flow()
         time.sleep(3)
+
+
+class Rush(Backlog):
+    """The same, but the client waits only until a block is signed, and not for its 201. So it puts its backlog at once."""
+
+    step = Story.sign
 
 
 class Blackout(Strain):

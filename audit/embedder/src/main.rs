@@ -112,7 +112,8 @@ fn sift(roster: &Roster) {
             "no generators" => newcomer.producer = true,
             _ => {}
         }
-        Vec::from_iter(Roster::sift(&mut list, roster.mtu()).into_iter().map(|(index, _)| index))
+        let dropped = Roster::sift(&mut list, roster.mtu(), None);
+        Vec::from_iter(dropped.into_iter().map(|(index, _)| index))
     });
     println!("{dropped:?}");
 }
