@@ -1,7 +1,7 @@
 #!/bin/bash
 # repeat.sh BINARY OUT: the most telling part of the check of the promises, in about 20 minutes on 8 cores. Needs root.
 # Run it under `taskset -c` with your cores. It prints OUT/summary.txt, and exits with 1 if anything broke or did not run.
-#   STAGES="1 3"  only these stages (default 1 to 7; stage 8, `producers` and `lines`, takes 7 minutes more)
+#   STAGES="1 3"  only these stages (default 1 to 7; stage 8, `producers` and `lines`, takes 7 minutes more, and stage 9 another 8)
 #   OLD=DIR       has the older releases rhizome-77b282c and rhizome-d93c17f; `migration` is left out without it
 #   EMBEDDER=FILE audit/embedder built from the same code; `embedded` is left out without it
 # Disks are a tmpfs of each run's own, up to 16 GiB of memory; power.py brings its own. Runs whose times are judged closely go alone.
@@ -35,6 +35,7 @@ for stage in ${STAGES:-1 2 3 4 5 6 7}; do
         6) together faults ;;
         7) together paths ;;
         8) together producers; together lines ;;
+        9) together marooned squeeze bridges passover; together hangups; together rush ;;
     esac
 done
 

@@ -200,6 +200,7 @@ def about_story(h):
         check.on_time: lambda: [("a block of a backlog takes 6 s", change("event", {"node": 8, "height": put["height"]}, plus("t", 6)))
                                 for put in [put for put in h.first_put.values() if put["timed"] and check.is_held_up(put)
                                             and all(h.is_up(node, put["began"] - 4, put["began"] + 1.5) for node in h.honest)][-1:]],
+        check.backlog: lambda: [("one node gets a backlog 1.5 s later", change("event", {"node": 8}, plus("t", 1.5), False))],
         strict.caught_up: lambda: [("ready with a newest block missing", change("ready", {"node": resume["node"], "status": 200}, to(seq=0), False))
                                    for resume in h.of["resume"][-1:] if "seed" in h.of],
         further.told: lambda: [("the story broke off", change("told", {}, drop))],
