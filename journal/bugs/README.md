@@ -35,7 +35,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 | [Y4. Valid manifests of a neighbour's own blocks can take a core](y04-manifests-of-relayed-blocks-take-a-core.md) | a tester of the link and the rations |
 
-## Partly fixed (18)
+## Partly fixed (17)
 
 | Bug | Found by |
 |---|---|
@@ -56,9 +56,8 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [V5. On a fast chain, a node that was away for less than the window loses blocks](v05-fast-chain-outruns-catch-up.md) | a tester of the promises |
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
-| [X5. With one producer, a node whose host is behind never catches up](x05-sole-producer-leads-nobody.md) | a tester of the watermark |
 
-## Fixed (111)
+## Fixed (112)
 
 | Bug | Found by |
 |---|---|
@@ -167,6 +166,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [W2. A new key signs the old one's heights if those are sparse](w02-history-covers-only-eight-runs.md) | a tester of the witnesses |
 | [W4. A hidden producer's `publish_copies` is capped at the number of its sentries](w04-hidden-producer-caps-its-copies.md) | a tester of the witnesses |
 | [X4. After a common power loss an empty node catches up on nothing](x04-power-loss-forgets-the-position.md) | a tester of the watermark |
+| [X5. With one producer, a node whose host is behind never catches up](x05-sole-producer-leads-nobody.md) | a tester of the watermark |
 | [X6. In a trusted roster one producer erases nodes whose hosts have spoken](x06-trusted-leap-erases-the-window.md) | a tester of the watermark |
 | [X8. A producer whose term is far off erases every plain relay](x08-far-term-erases-plain-relays.md) | a tester of the watermark |
 | [X9. One producer of four erases blocks with its old key and its new one](x09-two-keys-count-as-two-producers.md) | a tester of the watermark |

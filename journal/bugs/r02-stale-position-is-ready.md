@@ -11,15 +11,14 @@ did a node for some ms after an absence, and one whose judge had yet to answer.
 full of blocks above its host's position. A height gives 503 while its header waits for the judge or a neighbour offers it, and beyond the
 horizon while most do.
 
-**Test.** `*_far_behind_a_sole_producer_*`, `*_waits_for_the_judge_is_not_denied` and
+**Test.** `*_far_behind_trusted_producers_*`, `*_waits_for_the_judge_is_not_denied` and
 `a_node_that_resumes_is_not_ready_before_it_has_caught_up` in `crates/rhizome-lab/tests/control_plane/readiness.rs`,
 `a_node_whose_host_stands_still_*` in `returning.rs` beside it, and the tester's three cases on real processes, one run each: none gave a
 false ready or 404.
 
 **Cost.** One hostile neighbour can turn a 404 within the horizon into a 503, [unless a sole producer has skipped the height](v03-liar-keeps-a-height-fetching.md).
 
-**Still open.** The false answers are gone, but one case still does not catch up. Where the roster trusts producers that have no position
+**Still open.** The false answers are gone, and a sole producer [leads such a node](x05-sole-producer-leads-nobody.md). But where the roster trusts several producers that have no position
 themselves, a node that is given a stale one, or 0, stays at its horizon. It is not ready, and says why. Give it a better position or none,
-or give the producers one. Lifting the horizon in such rosters was considered and not tried: hosts use it to hold a sole producer back.
-`a_node_that_alone_is_given_position_0_catches_up_with_a_trusted_producer` in `crates/rhizome-lab/tests/control_plane/returning.rs` is
-expected to fail.
+or give the producers one. Following most members there too would bring back [X6](x06-trusted-leap-erases-the-window.md): heights that one producer has filled would count as entered, and erase the node when its host leaps.
+`so_it_does_with_several` in `crates/rhizome-lab/tests/control_plane/returning.rs` is expected to fail.

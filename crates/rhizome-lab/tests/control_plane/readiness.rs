@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rhizome_mesh::wire::{Frame, Inventory};
-use rhizome_mesh::{Admission, Header, Height, Schedule};
+use rhizome_mesh::{Admission, Header, Height, Positions, Schedule};
 
 use crate::net::{Net, TURNS, bytes, members, roster};
 use crate::{chain, is_inventory, range};
@@ -113,8 +113,8 @@ fn a_node_that_is_cut_off_with_a_few_others_soon_stops_saying_fetching() {
 }
 
 #[test]
-fn a_node_whose_position_is_far_behind_a_sole_producer_is_not_ready_and_denies_no_block() {
-    let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
+fn a_node_whose_position_is_far_behind_trusted_producers_is_not_ready_and_denies_no_block() {
+    let mut net = Net::new(5, roster(members(5, 2), TURNS).with_positions(Positions::Trusted));
     net.start_all();
     net.tell([4], 0);
     chain(&mut net, 1..=40, 100, &[]);

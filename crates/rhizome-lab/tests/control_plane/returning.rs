@@ -1,7 +1,7 @@
 //! Nodes that come back, while their hosts are behind the chain.
 
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{MemberAddress, NotReady, Schedule};
+use rhizome_mesh::{Height, MemberAddress, NotReady, Positions, Schedule};
 
 use crate::net::{Net, TURNS, bytes, identity, members, pin, roster};
 use crate::{chain, range};
@@ -235,17 +235,39 @@ fn a_node_whose_host_stands_still_keeps_its_blocks_and_says_when_it_is_full() {
     assert_eq!(net.undelivered(5, 337..=400), 0);
 }
 
-#[test]
-#[should_panic(expected = "it stays at its horizon")]
-fn a_node_that_alone_is_given_position_0_catches_up_with_a_trusted_producer() {
-    let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
+/// How many of 40 blocks a node lacks that alone is given a position, and a stale one.
+fn lacking_at_position_0(producers: usize) -> usize {
+    let mut net =
+        Net::new(5, roster(members(5, producers), TURNS).with_positions(Positions::Trusted));
     net.start_all();
     net.stop(4);
     chain(&mut net, 1..=40, 100, &[]);
     net.start(4);
     net.tell([4], 0);
     net.run(60_000);
-    assert_eq!(net.undelivered(4, 1..=40), 0, "it stays at its horizon");
+    net.undelivered(4, 1..=40)
+}
+
+#[test]
+fn a_node_that_alone_is_given_position_0_catches_up_with_a_trusted_producer() {
+    assert_eq!(lacking_at_position_0(1), 0, "it stays at its horizon");
+}
+
+/// See `journal/bugs/r02-stale-position-is-ready.md`.
+#[test]
+#[should_panic(expected = "it stays at its horizon")]
+fn so_it_does_with_several() {
+    assert_eq!(lacking_at_position_0(2), 0, "it stays at its horizon");
+}
+
+#[test]
+fn nodes_whose_hosts_stand_still_do_not_lead_each_other_past_the_horizon() {
+    let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
+    net.start_all();
+    net.tell(1..5, 0);
+    chain(&mut net, 1..=60, 100, &[]);
+    net.run(30_000);
+    assert!((1..5).all(|node| net.mesh(node).status().newest_known == Some(Height(16))));
 }
 
 /// Node 7 is far from the others, and is away for so many blocks of a chain that has 18 a second.

@@ -289,11 +289,22 @@ impl Polls {
 
     /// The height up to which a quorum have pruned, so that a block which this node lacks there may have existed.
     fn pruned(&self) -> Height {
-        let floor = |member: &PeerId| Some(self.voters.get(member)?.floor);
-        let mut floors: Vec<_> = self.panel.members.iter().filter_map(floor).collect();
-        floors.sort_unstable();
-        let of_quorum = floors.into_iter().nth_back(self.panel.needed.saturating_sub(1));
-        of_quorum.max(self.panel.sole_producer.as_ref().and_then(floor)).unwrap_or(Height::ZERO)
+        let producer = self.panel.sole_producer.and_then(|producer| self.voters.get(&producer));
+        let of_producer = producer.map_or(Height::ZERO, |producer| producer.floor);
+        self.reached_by_quorum(|voter| Some(voter.floor)).max(of_producer)
+    }
+
+    /// The highest height at or above which a quorum hold a block.
+    pub fn newest(&self) -> Height {
+        self.reached_by_quorum(|voter| Some(*voter.latest.as_ref()?.held.first()?.end()))
+    }
+
+    /// The highest height that a quorum give or exceed, or 0.
+    fn reached_by_quorum(&self, height: impl Fn(&Voter) -> Option<Height>) -> Height {
+        let height = |member: &PeerId| height(self.voters.get(member)?);
+        let mut heights: Vec<_> = self.panel.members.iter().filter_map(height).collect();
+        heights.sort_unstable();
+        heights.into_iter().nth_back(self.panel.needed.saturating_sub(1)).unwrap_or(Height::ZERO)
     }
 
     /// The latest time as of which this node is up to date.
