@@ -12,4 +12,12 @@
 
 **Cost.** None.
 
-**Still open.** A node that crashes within a sync of finding a polluter examines up to 20 more of its pieces after the restart, and then bans it. No bad piece is used or passed on, and the operator need do nothing. No order of writes closes this. A crash just after the check leaves the same disk as a crash just before it, with an honest peer. A note written ahead that names the peers being checked would have to ban those after every crash, which breaks `fair`. Smaller batches after a crash still allow one more piece for each crash. Only syncing the pieces themselves before each check tells the two cases apart. That puts a sync in every hop of every piece, stops relaying whenever the disk fails, and gives up `on-time` on a slow disk. These were argued, and not built.
+**Still open.** A node that crashes within a sync of finding a polluter examines up to 20 more of its pieces after the restart, and then bans it. No bad piece is used or passed on, and the operator need do nothing.
+
+**Why no node can keep the whole promise.** Let a peer send a batch, and let the node lose power after the check and before its next sync. Repeat that 21 times. In one run the pieces are valid, and in another they are bad.
+What was synced before a check cannot depend on its verdict. So unless it holds the pieces themselves, the node starts from the same disk in both runs each time, and acts alike.
+If it ever stops examining that peer, it breaks `fair` in the first run. If it never does, it has examined over 20 bad pieces in the second. This covers every note that is written ahead, and smaller batches after a crash.
+Neighbours cannot remember for it, since what it tells them after a check may be lost too.
+
+That leaves syncing each piece before it is checked. The story's disk takes no write at all, so there the node could check nothing and relay nothing. With a sound disk it would put a sync into every hop of every piece,
+and give up `on-time` on a slow one. Even then, checking the saved batch again at the start examines it twice. These were argued, and not built.
