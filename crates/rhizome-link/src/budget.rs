@@ -32,4 +32,9 @@ impl Budget {
         }
         allowed
     }
+
+    /// Takes one event off the count. No more than a full burst is ever in hand.
+    pub fn give_back(&mut self) {
+        self.repaid_at = self.repaid_at - self.interval;
+    }
 }
