@@ -1,19 +1,17 @@
 # M10. Forty-eight producers together push a block out of memory
 
-**Status:** open. **Found by:** outside review.
+**Status:** fixed. **Found by:** outside review.
 
 **How it showed.** Each of 48 producers announces a live header with nothing behind it, while an honest block arrives. That block's attempt is
 dropped.
 
-**Cause.** Memory holds 48 blocks. When every producer has one, the unfinished block farthest from the position goes, and among equals the oldest.
+**Cause.** Memory held 48 blocks. When every producer had one, the unfinished block farthest from the position went, and among equals the oldest.
 
-**Fix.** None.
+**Fix.** A new block and a dud look alike, so no order of eviction is safe. Instead a producer's only block now counts as a small one, of which 192 fit. That is a whole window and a horizon
+at their defaults. Producers with several blocks make room first, as before, and the 160 MiB are unchanged.
 
-**Test.** `forty_eight_producers_duds_push_no_block_out_of_memory` in `crates/rhizome-lab/tests/fuzz/memory.rs`, which is expected to fail.
+**Test.** `forty_eight_producers_duds_push_no_block_out_of_memory` and `a_window_full_of_different_producers_duds_pushes_no_block_out_of_memory` in `crates/rhizome-lab/tests/fuzz/memory.rs`, and
+`as_many_blocks_fit_as_small_ones_if_each_is_its_producers_only_one` in `crates/rhizome-mesh/src/table/tests.rs`. It has no real-process case.
 
-**Cost.** None.
-
-**Still open.** The block is fetched again from 250 ms later, and may be late. Nothing is lost. It takes 48 producers' keys, and as many heights that
-are no farther from the position than the honest block. So give nodes the position and a schedule of turns. Evicting the block of which least has
-arrived was considered and not built: duds that were fed beforehand would then evict each honest block at its start, for one new header in place of
-48.
+**Cost.** Many producers together can keep up to 192 transfers open, and not 48, each with its tables and five frames of feedback a second. One producer still can keep only 48.
+The attack now takes 188 producers' keys, and as many heights that are no farther from the position than the honest block. With the position and the default horizon there are not so many.

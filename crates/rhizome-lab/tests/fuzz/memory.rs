@@ -89,17 +89,27 @@ fn unfinished_blocks_that_really_fill_the_memory_leave_before_a_later_one() {
     assert_eq!([10, 11].map(|height| in_memory(&world, Height(height))), [false, true]);
 }
 
-/// Every producer has one block in memory, so the oldest goes. See `journal/bugs/m10-duds-evict-a-block.md`.
 #[test]
-#[should_panic(expected = "the block has left memory")]
 fn forty_eight_producers_duds_push_no_block_out_of_memory() {
-    let (mut world, duds) = with_large_blocks(48);
+    assert_outlasts_duds(48, 0);
+}
+
+/// With the honest block they fill the window of 128 heights, and each has a piece behind it.
+#[test]
+fn a_window_full_of_different_producers_duds_pushes_no_block_out_of_memory() {
+    assert_outlasts_duds(118, 1);
+}
+
+fn assert_outlasts_duds(count: u8, pieces: u8) {
+    let (mut world, duds) = with_large_blocks(count);
     world.publish(0, 1, 8 * MIB);
     world.run(150);
     let is_in_memory =
         |world: &World<Hollow>| world.nodes[1].mesh.age(world.now, Height(1)).is_some();
     assert!(is_in_memory(&world));
     world.now += Duration::from_micros(1);
-    duds.iter().for_each(|dud| begin(&mut world, dud, 0, 0));
+    duds.iter().for_each(|dud| begin(&mut world, dud, pieces.into(), pieces));
     assert!(is_in_memory(&world), "the block has left memory");
+    assert_eq!(world.nodes[1].mesh.status().in_memory, usize::from(count) + 1);
+    assert!(world.run_until(500, |world| world.nodes[1].delivered.contains_key(&1)));
 }
