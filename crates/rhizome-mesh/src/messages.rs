@@ -4,10 +4,12 @@
 //! [direct datagram](DirectKey), which may have one reply. A hidden producer sends nothing except on its
 //! links, so its sentries forward its datagrams, which they cannot read.
 //!
-//! Invariant: a direct request gets at most one reply, which is no larger. Requests that anyone could have
-//! replayed share one small ration, and cannot use up that of their sender.
+//! Invariants:
+//! - A direct request gets at most one reply, which is no larger, and its sender takes at most one.
+//! - Requests that anyone could have replayed share one small ration, and cannot use up that of their sender.
+//! - A sentry keeps part of its ration of forwards for each hidden producer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -25,23 +27,87 @@ use crate::wire::Frame;
 const MAX_DIRECT_LEN: usize = 1024;
 /// The most datagrams that wait for the socket. More are dropped, as the network might have.
 const MAX_QUEUED: usize = 512;
-/// How many forwarded requests a sentry remembers: those of a second, at its ration.
-const MAX_FORWARDED: usize = 4096;
+/// How many requests a sentry forwards in a second for one hidden producer, whatever the others send. That
+/// is 16 polls of 64 witnesses.
+const OWN_FORWARDS: u32 = 1024;
+/// How many more it forwards for all of them together.
+const SHARED_FORWARDS: u32 = 3072;
+/// How many of one producer's forwarded requests a sentry remembers: those of a second, at its ration.
+const MAX_FORWARDED: usize = (OWN_FORWARDS + SHARED_FORWARDS) as usize;
+/// How many of its requests to one member a producer still takes replies to: five seconds of its fastest
+/// polls, to two addresses.
+const MAX_ASKED: usize = 512;
+/// How many numbers of a member's requests are remembered.
+const MAX_SEEN: usize = 64;
+/// By how many microseconds a request may be overtaken, and still be known not to be a replay.
+const MAX_OVERTAKEN: u64 = 2_000_000;
+
+/// The numbers of a member's latest requests. This is the anti-replay window of IPsec (RFC 4303), for
+/// numbers that are far apart.
+#[derive(Default)]
+struct Seen {
+    numbers: BTreeSet<u64>,
+    /// Any number up to this may have been seen.
+    floor: u64,
+}
+
+impl Seen {
+    /// Records a number, and returns whether it is certainly new.
+    fn insert(&mut self, number: u64) -> bool {
+        let is_new = number > self.floor && self.numbers.insert(number);
+        self.floor = self.floor.max(number.saturating_sub(MAX_OVERTAKEN));
+        if self.numbers.len() > MAX_SEEN {
+            self.floor = self.floor.max(self.numbers.pop_first().unwrap_or(0));
+        }
+        is_new
+    }
+}
+
+/// The tickets of up to `N` requests, oldest first, until their replies come.
+#[derive(Default)]
+struct Tickets<const N: usize>(VecDeque<u64>);
+
+impl<const N: usize> Tickets<N> {
+    fn push(&mut self, request: &[u8]) {
+        if self.0.len() == N {
+            self.0.pop_front();
+        }
+        self.0.push_back(DirectHead::ticket(request));
+    }
+
+    fn redeem(&mut self, reply: DirectHead) -> bool {
+        let at = self.0.iter().rposition(|&ticket| ticket == reply.number);
+        at.and_then(|at| self.0.remove(at)).is_some()
+    }
+}
 
 /// What this node keeps for one member that it exchanges messages with.
 struct Correspondent {
     /// The member's link key when the direct key was derived, and that key.
     key: Option<([u8; 32], Option<DirectKey>)>,
-    /// The highest number of an authentic request from the member.
-    newest: u64,
+    /// The member's authentic requests.
+    seen: Seen,
     messages: Budget,
-    /// How many requests for the member this node has given to its sentries, who take turns.
-    forwarded: usize,
+    /// This node's requests to the member.
+    asked: Tickets<MAX_ASKED>,
+    /// How many of those this node has given to its sentries, who take turns.
+    turn: usize,
+    /// The requests that this node has forwarded as the member's sentry.
+    forwarded: Tickets<MAX_FORWARDED>,
+    forwards: Budget,
 }
 
 impl Default for Correspondent {
     fn default() -> Self {
-        Correspondent { key: None, newest: 0, messages: Budget::per_second(500, 200), forwarded: 0 }
+        Correspondent {
+            key: None,
+            seen: Seen::default(),
+            messages: Budget::per_second(500, 200),
+            asked: Tickets::default(),
+            turn: 0,
+            forwarded: Tickets::default(),
+            forwards: Budget::per_second(OWN_FORWARDS, 128),
+        }
     }
 }
 
@@ -49,12 +115,11 @@ pub(crate) struct Messages {
     correspondents: BTreeMap<PeerId, Correspondent>,
     /// The number of this node's last request. It follows the time of day in microseconds, so it rises across restarts.
     number: u64,
-    /// For requests that are no newer than an earlier one: they are replayed or overtaken, or their sender's
-    /// clock has stepped back.
+    /// For requests that may have been seen: they are replayed or very late, or their sender's clock has
+    /// stepped back.
     stale: Budget,
+    /// For the hidden producers that have used up their own rations.
     forwards: Budget,
-    /// The tickets of the requests that this node has forwarded, oldest first, until their replies come.
-    tickets: VecDeque<u64>,
     outbox: VecDeque<(SocketAddr, Vec<u8>)>,
 }
 
@@ -64,8 +129,7 @@ impl Default for Messages {
             correspondents: BTreeMap::new(),
             number: 0,
             stale: Budget::per_second(200, 64),
-            forwards: Budget::per_second(MAX_FORWARDED as u32, 256),
-            tickets: VecDeque::new(),
+            forwards: Budget::per_second(SHARED_FORWARDS, 128),
             outbox: VecDeque::new(),
         }
     }
@@ -100,7 +164,7 @@ impl Messages {
             }
         } else if is_public(to) {
             let sentries = neighbours.sources().filter(|(_, sentry)| is_public(sentry.id));
-            let turn = &mut self.correspondents.entry(to).or_default().forwarded;
+            let turn = &mut self.correspondents.entry(to).or_default().turn;
             *turn = turn.wrapping_add(1);
             let sentry = sentries.clone().nth(*turn % sentries.count().max(1));
             if let Some((_, sentry)) = sentry
@@ -167,9 +231,9 @@ impl Messages {
             return None;
         } else if to != around.me {
             around.neighbours.slot_of(to).filter(|_| roster.standing(to) == Standing::Hidden)?;
-            let at = self.tickets.iter().rposition(|&ticket| ticket == head.number)?;
-            self.tickets.remove(at);
-            uplink.queue_control(to, &Frame::Forward(datagram));
+            if self.correspondents.get_mut(&to)?.forwarded.redeem(head) {
+                uplink.queue_control(to, &Frame::Forward(datagram));
+            }
             return None;
         }
         let (sender, bytes) = self.open(head, datagram, config, around)?;
@@ -179,8 +243,7 @@ impl Messages {
             return Some(Message { from, bytes, path: ReplyPath::None });
         }
         let ration =
-            if head.number > sender.newest { &mut sender.messages } else { &mut self.stale };
-        sender.newest = sender.newest.max(head.number);
+            if sender.seen.insert(head.number) { &mut sender.messages } else { &mut self.stale };
         let path = ReplyPath::Direct { address: source, ticket: DirectHead::ticket(datagram) };
         ration.take(now).then_some(Message { from, bytes, path })
     }
@@ -206,12 +269,10 @@ impl Messages {
             == [Standing::Hidden, Standing::Public, Standing::Public]
             && sender.producer
             && (head.is_reply, head.from) == (false, sender.key.0)
-            && self.forwards.take(now)
+            && let producer = self.correspondents.entry(from).or_default()
+            && (producer.forwards.take(now) || self.forwards.take(now))
         {
-            if self.tickets.len() == MAX_FORWARDED {
-                self.tickets.pop_front();
-            }
-            self.tickets.push_back(DirectHead::ticket(datagram));
+            producer.forwarded.push(datagram);
             locate(to).iter().for_each(|address| self.queue(address, datagram.to_vec()));
         }
         None
@@ -224,7 +285,7 @@ impl Messages {
         Some(to)
     }
 
-    /// The sender and payload of a datagram for this node. Only producers ask, so only they get replies.
+    /// The sender and payload of a datagram for this node. Only producers ask, and a reply uses up its request.
     fn open(
         &mut self,
         head: DirectHead,
@@ -241,14 +302,18 @@ impl Messages {
         if !is_expected || sender == around.me || around.scores.is_cut_off(sender) {
             return None;
         }
-        Some((sender, self.key(sender, config)?.open(datagram)?.into()))
+        let bytes = self.key(sender, config)?.open(datagram)?;
+        let is_taken = !head.is_reply || self.correspondents.get_mut(&sender)?.asked.redeem(head);
+        is_taken.then(|| (sender, bytes.into()))
     }
 
     fn request(&mut self, to: PeerId, bytes: &[u8], config: &Config) -> Option<Vec<u8>> {
         self.number += 1;
         let (addressee, from) = (config.roster.member(to).key.0, config.identity.key().0);
         let head = DirectHead { is_reply: false, to: addressee, from, number: self.number };
-        Some(self.key(to, config)?.seal(head, bytes))
+        let request = self.key(to, config)?.seal(head, bytes);
+        self.correspondents.get_mut(&to)?.asked.push(&request);
+        Some(request)
     }
 
     /// The key is derived once for each link key, so forged datagrams cost no curve arithmetic beyond that.
@@ -272,8 +337,10 @@ impl Messages {
 
 #[cfg(test)]
 mod tests {
+    use rhizome_overlay::{Member, MemberAddress, Roster, Schedule};
+
     use super::*;
-    use crate::fixtures::{ME, PRODUCER, at, config, identity, neighbourhood};
+    use crate::fixtures::{ME, PRODUCER, at, config, identity, neighbourhood, peer};
 
     const SOURCE: SocketAddr =
         SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::BROADCAST), 9);
@@ -344,6 +411,76 @@ mod tests {
         let config = config(PRODUCER);
         let fresh = Vec::from_iter((0..1000).filter_map(|_| producer.request(ME, &[], &config)));
         assert_eq!(taken(&mut witness, &fresh).len(), 200 - 1);
+    }
+
+    /// One sentry is quicker than the other, and sends what it forwards over and over.
+    #[test]
+    fn a_request_that_was_overtaken_is_not_crowded_out_by_replays() {
+        let (mut witness, mut producer) = (Messages::default(), Messages::default());
+        let requests = [1000, 4000, 4500].map(|ms| {
+            producer.handle_clock(Duration::from_millis(ms));
+            request(&mut producer, PRODUCER)
+        });
+        let [ancient, overtaken, newest] = requests;
+        taken(&mut witness, &vec![newest; 1000]);
+        assert_eq!(taken(&mut witness, &[ancient]).len(), 0);
+        assert_eq!(taken(&mut witness, &vec![overtaken; 1000]).len(), 1);
+    }
+
+    #[test]
+    fn a_producer_takes_one_reply_for_each_request() {
+        let (mut witness, mut producer) = (Messages::default(), Messages::default());
+        let requests = [(); 2].map(|()| request(&mut producer, PRODUCER));
+        let (around, mut uplink) = (neighbourhood(ME, &[]), Uplink::new(1));
+        let (of_witness, of_producer) = (config(ME), config(PRODUCER));
+        for message in taken(&mut witness, &requests).iter().rev() {
+            let mut reply = Vec::new();
+            witness.reply(at(0), message, &[7], &of_witness, &around, &mut uplink);
+            witness.poll_transmit(&mut reply).unwrap();
+            let mut spoilt = reply.clone();
+            *spoilt.last_mut().unwrap() ^= 1;
+            let around = neighbourhood(PRODUCER, &[20]);
+            let heard = [&spoilt, &reply, &reply].map(|datagram| {
+                let (forward, nowhere) = ((peer(0), &datagram[..]), |_| Addresses::default());
+                producer.handle_forward(at(0), forward, nowhere, &of_producer, &around).is_some()
+            });
+            assert_eq!(heard, [false, true, false]);
+        }
+    }
+
+    /// The first two neighbours are hidden producers.
+    fn behind_a_sentry(me: PeerId) -> Config {
+        let public = config(me);
+        let mut members =
+            Vec::from_iter(public.roster.ids().map(|id| public.roster.member(id).clone()));
+        for id in [peer(0), peer(1)] {
+            members[id.0 as usize] =
+                Member::producer(&identity(id), MemberAddress::default(), 1500).unwrap();
+        }
+        let roster = Roster::new("test", 1500, 16 << 20, Schedule::Any, members).unwrap();
+        Config { roster: roster.into(), ..public }
+    }
+
+    #[test]
+    fn a_hidden_producers_flood_leaves_another_its_forwards_and_their_replies() {
+        let (config, around) = (behind_a_sentry(ME), neighbourhood(ME, &[20, 20]));
+        let [honest, hostile] = [peer(0), peer(1)]
+            .map(|from| Messages::default().request(peer(5), &[], &behind_a_sentry(from)).unwrap());
+        let mut sentry = Messages::default();
+        let mut forward = |ms, from, request: &[u8]| {
+            sentry.handle_forward(at(ms), (from, request), |_| SOURCE.into(), &config, &around);
+            sentry.poll_transmit(&mut Vec::new()).is_some()
+        };
+        let mut flooded = (0..1000).filter(|_| forward(0, peer(1), &hostile)).count();
+        assert!((0..64).all(|_| forward(0, peer(0), &honest)), "one poll of 64 witnesses");
+        flooded += (1..=20_000).filter(|tick| forward(tick / 10, peer(1), &hostile)).count();
+        assert!((8000..=256 + 2 * 4096).contains(&flooded), "{flooded} in two seconds");
+
+        let (to, from) = (identity(peer(0)).key().0, identity(peer(5)).key().0);
+        let head = DirectHead { is_reply: true, to, from, number: DirectHead::ticket(&honest) };
+        let mut uplink = Uplink::new(1);
+        sentry.handle_datagram(at(2000), (SOURCE, head, &[0; 100]), &config, &around, &mut uplink);
+        assert!(uplink.has_control(), "the reply is not handed back");
     }
 
     #[test]
