@@ -285,6 +285,8 @@ impl Neighbours {
 mod tests {
     use super::*;
     use crate::fixtures::{ME, at, neighbourhood, peer};
+    use crate::names::Height;
+    use crate::wire::Backlist;
 
     #[test]
     fn a_run_whose_end_is_lost_is_accounted_for_once_its_time_is_up() {
@@ -301,6 +303,7 @@ mod tests {
         let frames = [
             (Frame::Header { age: None, header: &[] }, 2_000),
             (Frame::Offer { hops: 0, header: &[] }, 1_000),
+            (Frame::Backlist(Backlist::fitting(Height::ZERO, std::iter::empty())), 40),
         ];
         for (ms, slot) in [(0, 0), (0, 1), (1000, 0)] {
             for (frame, ration) in &frames {
