@@ -102,6 +102,24 @@ fn a_hidden_producer_reaches_its_witnesses_through_either_sentry() {
     assert!(net.publish(0, 1, bytes(1, 1000, 1)).unwrap_err().starts_with("Taken"));
 }
 
+/// A poll through a sentry takes four datagrams, so three of four are lost. The producer may push a block out of
+/// the witnesses' windows 1.5 s after it has signed it.
+#[test]
+fn a_hidden_producers_burst_of_small_blocks_is_confirmed_before_it_may_be_pruned() {
+    let mut net = behind_two_sentries();
+    net.start_all();
+    for height in 1..=100 {
+        net.produce(height);
+        net.run(2);
+    }
+    net.run(1000);
+    net.loss = 0.3;
+    (1..=100).for_each(|height| net.begin_confirming(0, height));
+    net.run(1500);
+    let confirmed = net.nodes[0].confirmations.iter().filter(|it| it.is_safe()).count();
+    assert_eq!(confirmed, 100);
+}
+
 #[test]
 fn listed_witnesses_take_the_place_of_the_lot() {
     let mut members = members(12, 1);
