@@ -167,6 +167,63 @@ impl<B: LabBackend> Tactic<B> for Clog<B> {
     }
 }
 
+/// Has its target open one block of the largest size after another, and sends all their manifests and no piece.
+#[derive(Default)]
+pub(super) struct Attest {
+    /// The block, and how many hops its offer claimed.
+    block: Option<(Lodging, u8)>,
+    /// These stand in the manifest of every full generation.
+    commitments: Vec<u8>,
+    sent: usize,
+}
+
+impl Attest {
+    const MANIFESTS_EACH_TICK: usize = 30;
+
+    fn lodge<B: LabBackend>(&mut self, scene: &mut Scene<B>, target: PeerId) -> Option<()> {
+        let (me, roster) = (scene.config.identity.clone(), scene.config.roster.clone());
+        let (name, hops) = match self.block.take() {
+            Some((last, hops @ 1..)) => (last.header.name(), hops - 1),
+            _ => {
+                let hash = scene.rng.random::<[u8; 32]>().into();
+                let name = BlockName { height: Height(1 << 40), hash };
+                ask(scene, target, name, &me);
+                (name, OFFERS - 1)
+            }
+        };
+        let lodging = Lodging::sign(scene, (name, roster.max_block_size()), &me, vec![hops])?;
+        lodging.offer(scene, target, hops);
+        if self.commitments.is_empty() {
+            let shape = Shape::of(lodging.header.fields().geometry, 0);
+            let trapdoor = B::trapdoor(&me.trapdoor_seed(), shape.width);
+            self.commitments = B::commit(&trapdoor, &Bytes::from_static(&[1; 4]), shape);
+        }
+        (self.block, self.sent) = (Some((lodging, hops)), 0);
+        Some(())
+    }
+}
+
+impl<B: LabBackend> Tactic<B> for Attest {
+    fn tick(&mut self, scene: &mut Scene<B>) {
+        let Some(target) = scene.target.filter(|_| scene.newest_height() > 0) else { return };
+        scene.mesh.forgive(target);
+        // The last generation is shorter.
+        let full = |header: &SignedHeader| header.fields().geometry.sources() - 1;
+        let header = self.block.as_ref().map(|(lodging, _)| &lodging.header);
+        let Some(header) = header.filter(|header| self.sent < full(header)) else {
+            self.lodge(scene, target);
+            return;
+        };
+        let identity = scene.config.identity.clone();
+        for generation in (self.sent..full(header)).take(Self::MANIFESTS_EACH_TICK) {
+            let manifest =
+                Manifest::sign::<B>(&identity, header, generation, self.commitments.clone());
+            scene.send_manifest(target, header, (generation as u16, manifest.bytes()), 1);
+            self.sent += 1;
+        }
+    }
+}
+
 /// Has its target open one empty block after another, each under another accomplice's key.
 #[derive(Default)]
 pub(super) struct Lodge {
