@@ -55,3 +55,26 @@ With the check switched off, six polluters among 300 nodes at first did only loc
 717 ms. The simulator's hollow suite refused to decode inconsistent rows, which is a check of its own. The real codec
 cannot, since nearly every field element stands for some bytes. With a hollow decode that returns noise, 63 % of
 deliveries are late over three seeds, and that same seed is still the mildest, at 42 %.
+
+## The attackers that spend, on fresh seeds
+
+Simulated, seeds 34001 to 34020, each against the same run with observers in the attackers' seats. The files are those of `scenarios/attacks/`. `beggar` had 20 nodes and 4 blocks, `jammer` 4 blocks,
+and `lodger` 3 blocks of 1.4 MB. The flatteners had real cryptography. This was before nodes polled each other for readiness. **No promise broke in any of the 320 runs.**
+
+| Scenario | Median p99, ms | Without | Highest p99 | Median ratio | Highest | Seeds over 1.25 |
+|---|--:|--:|--:|--:|--:|--:|
+| `beggar`, two beside the producer | 711 | 655 | 772 | 1.10 | 1.16 | 0 |
+| `lodger` | 322 | 324 | 396 | 0.99 | 1.16 | 0 |
+| `notary` | 387 | 405 | 502 | 1.03 | 1.22 | 0 |
+| `jammer` | 682 | 632 | 886 | 1.04 | 1.26 | 1 |
+| `clogger` | 452 | 381 | 602 | 1.09 | 1.46 | 2 |
+| `flattener-in-catch-up` | 533 | 448 | 654 | 1.17 | 1.43 | 8 |
+| `chaos-three` | 844 | 631 | 1,036 | 1.37 | 1.52 | 18 |
+| `flattener` | 605 | 396 | 675 | 1.47 | 1.88 | 15 |
+
+We wanted the p99 within a quarter of the run without the attack. The first three meet that on every seed, the next three on the median seed, and the last two do not.
+A flattener costs about 200 ms. By reading, its rows show only when a decode fails, and honest relays pass them on, so nobody is blamed and every block pays. In `chaos-three` a fifth of the nodes are hostile.
+The fifth edition of the fault mixes has all of these but `chaos` and `notary`.
+
+Three or four gluttons with an honest node down were said to break `on-time` among 12 nodes. They did not in 26 runs, with the gluttons beside the producer or anywhere, the node down from the start or from the first
+block on, and blocks of 8 MiB or 200 kB. The highest p99 was 905 ms. Four gluttons and a node down do leave too few witnesses to confirm every block.

@@ -324,7 +324,7 @@ impl Messages {
         }
         let bytes = self.key(sender, config)?.open(datagram)?;
         let is_taken = !head.is_reply || self.correspondents.get_mut(&sender)?.asked.redeem(head);
-        is_taken.then(|| (sender, bytes))
+        is_taken.then_some((sender, bytes))
     }
 
     fn request(&mut self, to: PeerId, frame: &Frame<'_>, config: &Config) -> Option<Vec<u8>> {
