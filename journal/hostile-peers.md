@@ -76,5 +76,5 @@ We wanted the p99 within a quarter of the run without the attack. The first thre
 A flattener costs about 200 ms. By reading, its rows show only when a decode fails, and honest relays pass them on, so nobody is blamed and every block pays. In `chaos-three` a fifth of the nodes are hostile.
 The fifth edition of the fault mixes has all of these but `chaos` and `notary`.
 
-Three or four gluttons with an honest node down were said to break `on-time` among 12 nodes. They did not in 26 runs, with the gluttons beside the producer or anywhere, the node down from the start or from the first
+Three or four gluttons with an honest node down were said to break `on-time` among 12 nodes. They did not in 27 runs, with the gluttons beside the producer or anywhere, the node down from the start or from the first
 block on, and blocks of 8 MiB or 200 kB. The highest p99 was 905 ms. Four gluttons and a node down do leave too few witnesses to confirm every block.
