@@ -4,13 +4,13 @@
 
 **How it showed.** By reading: a link's chains of keys stayed in freed memory.
 
-**Cause.** They were plain arrays.
+**Cause.** They were plain arrays. And ephemeral secrets came from a generator that keeps its seed, so a memory dump gave away every handshake since the start.
 
-**Fix.** Each chain, and each key that is drawn from it, is wiped when it is dropped.
+**Fix.** Each chain, and each key that is drawn from it, is wiped when it is dropped. Ephemeral secrets come from a key of the operating system's, which is replaced with each draw.
 
-**Test.** `the_memory_of_an_endpoint_does_not_give_away_the_keys_of_a_handshake_that_has_ended` in `crates/rhizome-link/tests/link/attacks.rs` reads an endpoint through `/proc/self/mem`, and is expected to fail.
+**Test.** `the_memory_of_an_endpoint_does_not_give_away_the_keys_of_a_handshake_that_has_ended` in `crates/rhizome-link/tests/link/attacks.rs` reads an endpoint through `/proc/self/mem`.
 
 **Cost.** Not measured.
 
-**Still open.** Someone who can read a running process's memory, or a core dump, can decrypt recorded traffic of every link since its start. Ephemeral keys come from a seeded generator that keeps its seed, which is what the test finds, and so do the generators from which that seed was drawn. Copies on the stack and in the Noise library's handshake state are not wiped either.
-Turn core dumps and swap off; the shipped unit has no core dumps. A cure needs a generator that erases its key, with entropy of its own from the transport down, and a handshake that wipes its state. It was not tried.
+**Still open.** Copies on the stack and in the Noise library's handshake state are not wiped, and stay until the memory is used again. The library offers no way to wipe them.
+No test shows that, since it depends on the allocator. Turn core dumps and swap off; the shipped unit has no core dumps.

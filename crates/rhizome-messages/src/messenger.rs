@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use rhizome_link::Time;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -51,7 +52,9 @@ impl Messenger {
         // The inbox's bound changes with the peers, so `receive` keeps it.
         let (arrivals, inbox) = mpsc::channel(Semaphore::MAX_PERMITS);
         let quota = config.messages_per_second.get().into();
-        let exchange = Mutex::new(Exchange::new(Time::ZERO, config, rand::random()));
+        let mut exchange = Exchange::new(Time::ZERO, config, rand::random());
+        exchange.set_entropy(&UnwrapErr(SysRng).random());
+        let exchange = Mutex::new(exchange);
         let shared = Shared {
             exchange,
             started: Instant::now(),

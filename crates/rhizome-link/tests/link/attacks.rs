@@ -220,27 +220,29 @@ fn of_all_replies_only_a_few_to_a_pin_that_shows_its_pass_are_not_expendable() {
     assert_eq!(kept(&mut other, 2), []);
 }
 
-/// See `journal/bugs/admitted-session-keys-not-wiped.md`.
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "the endpoint's memory gives the handshake away")]
 fn the_memory_of_an_endpoint_does_not_give_away_the_keys_of_a_handshake_that_has_ended() {
     use std::os::unix::fs::FileExt;
 
-    let dial = |seed| {
+    let seed = blake3::hash(b"a seed that the reader finds").into();
+    let dial = |entropy: Option<[u8; 32]>| {
         let mut endpoint = Box::new(Endpoint::new(Time::ZERO, config(0, seed)));
+        if let Some(entropy) = entropy {
+            endpoint.set_entropy(&entropy);
+        }
         let mut initiation = Vec::new();
         endpoint.dial(Time::ZERO, &contact(1), 0);
         endpoint.poll_transmit(Time::ZERO, &mut initiation);
         endpoint.close(Time::ZERO, id(1));
         (endpoint, initiation)
     };
-    let (endpoint, overheard) = dial(blake3::hash(b"a secret seed").into());
+    let (endpoint, overheard) = dial(Some(blake3::hash(b"fresh bytes").into()));
     let (mut dump, at) = (vec![0; size_of::<Endpoint>()], (&raw const *endpoint).addr());
     std::fs::File::open("/proc/self/mem").unwrap().read_exact_at(&mut dump, at as u64).unwrap();
 
     // Whoever can make the same initiation has its ephemeral secret, and so the session's keys.
-    let mut seeds = dump.windows(32).step_by(4).map(|bytes| bytes.try_into().unwrap());
-    let is_found = seeds.any(|seed| dial(seed).1 == overheard);
+    let guesses = dump.windows(32).map(|bytes| bytes.try_into().ok());
+    let is_found = guesses.chain([None]).any(|entropy| dial(entropy).1 == overheard);
     assert!(!is_found, "the endpoint's memory gives the handshake away");
 }

@@ -8,6 +8,7 @@ use std::thread;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use rhizome_link::Time;
 use rhizome_mesh::{Done, Identity, Job, Recovered, Ristretto, Roster};
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -69,6 +70,8 @@ impl<H: Host> Bound<H> {
         rhizome_mesh::prepare_parity();
         let mut mesh = Mesh::new(Time::ZERO, config.for_mesh(), recovered, rand::random())
             .map_err(ConfigError::from)?;
+        // The thread's own generator would keep its key.
+        mesh.set_entropy(&UnwrapErr(SysRng).random());
         if let Some(judge) = &config.judge {
             mesh.set_judge(Arc::clone(judge));
         }
