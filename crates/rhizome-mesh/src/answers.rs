@@ -49,7 +49,7 @@ pub fn feedback<B: Backend>(
     } else if entry.role == Role::Cancelled
         && feedback.reports.iter().any(|report| report.is_requested())
     {
-        ranks(now, from.slot, header, false, around, uplink);
+        cancellation(now, from.slot, header, around, uplink);
     } else if entry.is_held() && feedback.generations().end <= geometry.generations() {
         let reports = feedback.generations().zip(&feedback.reports);
         let mut sources = reports.filter(|&(generation, _)| generation < geometry.sources());
@@ -62,6 +62,24 @@ pub fn feedback<B: Backend>(
         return sources.any(|(_, report)| report.is_requested()).then(|| header.name());
     }
     None
+}
+
+/// Tells a neighbour that the host has cancelled a block. Zero ranks would not do, since a neighbour
+/// pushes a climbing generation for as long as it hears rank 0.
+pub fn cancellation(
+    now: Time,
+    slot: Slot,
+    header: &SignedHeader,
+    around: &Neighbourhood,
+    uplink: &mut Uplink,
+) {
+    if let Some(to) = around.neighbours.get(slot)
+        && uplink.allow_reply(now, slot)
+    {
+        let (height, tag) = (header.height(), header.tag());
+        let feedback = Feedback::cancellation(height, tag, to.accounted_through(now) as u32);
+        uplink.queue_control(to.id, &Frame::Feedback(feedback));
+    }
 }
 
 /// Sends a neighbour full ranks if the block `is_held`, and otherwise zero ranks with no request,

@@ -173,7 +173,6 @@ fn a_cancelled_block_stops_coming_although_the_first_word_of_it_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "pieces keep coming")]
 fn a_cancelled_block_stops_coming_from_its_producer() {
     cancel_unheard(Net::new(3, roster(members(3, 1), Schedule::Any)));
 }

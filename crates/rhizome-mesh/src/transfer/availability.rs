@@ -138,13 +138,20 @@ impl Availability {
 
     pub fn leave(&mut self, slot: Slot) {
         self.peers.remove(slot);
-        self.expecting.remove(slot);
+        self.stop_pushing(slot);
         self.offerers.remove(slot);
         (self.newest[slot], self.complete[slot]) = (None, 0);
         for holders in &mut self.generations {
             holders.reports[slot] = RankReport::default();
             holders.requested_by.remove(slot);
             holders.sent_to.remove(slot);
+        }
+    }
+
+    /// From now on a peer is sent only what it requests.
+    pub fn stop_pushing(&mut self, slot: Slot) {
+        self.expecting.remove(slot);
+        for holders in &mut self.generations {
             holders.climbs_to.take_if(|to| *to == slot);
         }
     }

@@ -82,6 +82,17 @@ pub struct Feedback {
 }
 
 impl Feedback {
+    /// Feedback without reports, which says that the sender wants nothing more of the block.
+    pub fn cancellation(height: Height, tag: Tag, through: u32) -> Feedback {
+        let (backlog, reports) = (Duration::ZERO, Vec::new());
+        Feedback { height, tag, through, backlog, is_recovering: false, first: 0, reports }
+    }
+
+    /// Whether this is a [cancellation](Self::cancellation).
+    pub fn is_cancellation(&self) -> bool {
+        self.reports.is_empty()
+    }
+
     /// The generations that the feedback covers.
     pub fn generations(&self) -> Range<usize> {
         usize::from(self.first)..usize::from(self.first) + self.reports.len()
