@@ -124,6 +124,8 @@ pub(crate) struct Neighbours {
     slots: Slots<Neighbour>,
     /// The last few that left for no fault of theirs, and when. The newest is first.
     departed: VecDeque<(PeerId, Time)>,
+    /// When a source that has since left was last heard.
+    heard_at: Time,
 }
 
 impl Neighbours {
@@ -142,6 +144,11 @@ impl Neighbours {
     /// The neighbours that are [sources](Neighbour::is_source).
     pub fn sources(&self) -> impl Iterator<Item = (Slot, &Neighbour)> + Clone {
         self.iter().filter(|(_, neighbour)| neighbour.is_source())
+    }
+
+    /// When any source was last heard, present or past.
+    pub fn heard_at(&self) -> Time {
+        self.sources().map(|(_, source)| source.link.last_heard).fold(self.heard_at, Time::max)
     }
 
     pub fn is_source(&self, slot: Slot) -> bool {
@@ -209,6 +216,7 @@ impl Neighbours {
 
     /// Frees a slot. A neighbour that has not `failed` counts as [draining](Self::draining).
     pub fn leave(&mut self, now: Time, slot: Slot, failed: bool) {
+        self.heard_at = self.heard_at();
         if let Some(Neighbour { id, .. }) = self.slots.remove(slot)
             && !failed
         {

@@ -68,6 +68,23 @@ fn a_wiped_producer_hears_its_honest_neighbours_before_it_signs() {
 }
 
 #[test]
+fn a_sole_producer_that_is_cut_off_signs_one_large_block_and_is_then_busy_until_it_is_back() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.start_all();
+    net.nodes[0].side = 1;
+    let publish = |net: &mut Net, height| {
+        net.run(2000);
+        net.publish(0, height, bytes(height, 2 << 20, 0))
+    };
+    assert_eq!([1, 2].map(|height| publish(&mut net, height)), [Ok(()), Err("Busy".into())]);
+    net.run(10_000);
+    assert_eq!(publish(&mut net, 2), Err("Busy".into()));
+    net.nodes[0].side = 0;
+    assert!(net.run_until(10_000, |net| net.undelivered(1, [1]) == 0));
+    assert_eq!(publish(&mut net, 2), Ok(()));
+}
+
+#[test]
 fn one_of_several_producers_signs_nothing_once_it_has_been_cut_off_for_5_s() {
     let mut net = Net::new(6, roster(members(6, 2), Schedule::Any));
     net.start_all();

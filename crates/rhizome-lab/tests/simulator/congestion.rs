@@ -214,14 +214,14 @@ fn a_node_whose_own_line_is_too_slow_keeps_its_neighbours() {
 }
 
 /// The producer's line is out for 9 s.
-fn outage(seed: u64) -> Scenario {
+fn outage(seed: u64, blocks: u64) -> Scenario {
     let outage = |way| {
         format!(
             "{{ do = 'links', at_s = 2.3, for_s = 9, {way} = 'producers', set = {{ loss = 1.0 }} }}"
         )
     };
     let faults = format!("fault = [{}, {}]", outage("from"), outage("to"));
-    scenario(&format!("seed = {seed}\nnodes = 16\nblocks = 10\n{faults}"))
+    scenario(&format!("seed = {seed}\nnodes = 16\nblocks = {blocks}\n{faults}"))
 }
 
 /// By catch-up the producer sent five times as much as a relay.
@@ -235,7 +235,7 @@ fn assert_sent_down_the_trees(report: &Report) {
 #[test]
 fn blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards() {
     for seed in 1..=4 {
-        let report = held_but_for(&["stable"], &outage(seed), &["recovers"]);
+        let report = held_but_for(&[], &outage(seed, 10), &["stable"]);
         assert!(p99(&report) < 9000.0 + 8000.0, "{report}");
         assert_sent_down_the_trees(&report);
     }
@@ -246,16 +246,18 @@ fn blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards() {
 #[should_panic(expected = "the producer sent too much")]
 fn blocks_of_an_outage_go_down_the_trees_on_other_seeds_too() {
     for seed in 5..=44 {
-        let run = play(&outage(seed), Arithmetic::Hollow, 2);
+        let run = play(&outage(seed, 10), Arithmetic::Hollow, 2);
         assert_sent_down_the_trees(&rhizome_lab::check::judge(run.records));
     }
 }
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke stable")]
 fn a_producer_whose_line_is_out_tells_its_publisher_to_wait() {
-    assert_never_broken("stable", on_many_seeds(&[outage(1)]));
+    // The 6 s of `recovers` count from the end of the publisher's backlog, so the chain goes on for longer.
+    for seed in 1..=4 {
+        held_but_for(&[], &outage(seed, 12), &["stable", "recovers"]);
+    }
 }
 
 /// The pause begins in the middle of a block.
