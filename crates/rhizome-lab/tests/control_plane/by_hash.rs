@@ -200,11 +200,39 @@ fn searches_for_blocks_that_nobody_has_do_not_hold_up_another_for_long() {
     assert!(milliseconds_behind(128) < 3000);
 }
 
+#[test]
+fn nor_do_two_hundred_such_searches() {
+    assert!(milliseconds_behind(200) < 3000, "over 3 s");
+}
+
+/// The API takes 512 calls at once.
+#[test]
+fn nor_do_as_many_as_a_client_can_have_open() {
+    fetch_between(511, 0);
+}
+
 /// Open: see `journal/bugs/f04-absent-hashes-delay-a-block.md`.
 #[test]
 #[should_panic(expected = "over 3 s")]
-fn nor_do_two_hundred_such_searches() {
-    assert!(milliseconds_behind(200) < 3000, "over 3 s");
+fn nor_do_hundreds_before_it_and_hundreds_after() {
+    (0..511).step_by(32).for_each(|before| fetch_between(before, 511 - before));
+}
+
+/// Asks for a neighbour's block between so many hashes that nobody has, whose names sort before its own.
+fn fetch_between(before: u64, after: u64) {
+    let mut net = with_an_archive();
+    let ask = |net: &mut Net, names: Vec<BlockName>| {
+        let now = net.now;
+        names.into_iter().for_each(|name| net.mesh(3).fetch(now, name));
+        net.run(1);
+    };
+    let absent = |n| BlockName { height: Height(1 + n % 8), hash: BlockHash([(n / 8) as u8; 32]) };
+    let name = net.signed[9].name();
+    ask(&mut net, (0..before).map(absent).collect());
+    ask(&mut net, vec![name]);
+    ask(&mut net, (before..before + after).map(absent).collect());
+    net.run(2998);
+    assert_eq!(net.nodes[3].fetched, [(name, Ok(()))], "over 3 s behind {before}");
 }
 
 /// How long a neighbour's block takes that is asked for after so many hashes that nobody has.
