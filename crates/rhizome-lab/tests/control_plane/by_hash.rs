@@ -114,7 +114,6 @@ fn with_two_followers() -> Net {
 }
 
 #[test]
-#[should_panic(expected = "blocks in 3 s")]
 fn a_follower_gets_twelve_far_blocks_within_3_s() {
     let mut net = with_two_followers();
     for index in 0..12 {

@@ -71,10 +71,9 @@ impl Floods {
         name: BlockName,
         earlier: u32,
     ) -> Option<Flood> {
-        let share = share(config.roster.find(&config.identity.key()));
-        let budget = self.own_budget.get_or_insert(full_budget(share));
-        let (mut rest, reserve) =
-            (*budget, if earlier < 2 { earlier } else { FLOOD_BURST / share / 2 });
+        let (rate, burst) = ration(config.roster.find(&config.identity.key()));
+        let budget = self.own_budget.get_or_insert(Budget::per_second(rate, burst));
+        let (mut rest, reserve) = (*budget, if earlier < 2 { earlier } else { burst / 2 });
         let is_paid = (0..=reserve).all(|_| rest.take(now)) && budget.take(now);
         if !is_paid {
             return None;
@@ -105,7 +104,9 @@ impl Floods {
             return Ok(None);
         }
 
-        let mut budget = self.budgets.get(&member).copied().unwrap_or(full_budget(share(member)));
+        let (rate, burst) = ration(member);
+        let mut budget =
+            self.budgets.get(&member).copied().unwrap_or(Budget::per_second(rate, burst));
         let is_paid = budget.take(now);
         // An unpaid query is checked too, because its time may show those that used up the budget as stale.
         if !is_paid && !self.checks.get_mut(slot).is_some_and(|checks| checks.take(now)) {
@@ -125,12 +126,11 @@ impl Floods {
     }
 }
 
-/// What an asker's budget is divided by. The mesh does not know a follower's key, so whoever pins one asks
-/// in its own name. All its followers together may use a quarter of its budget.
-fn share(member: Option<PeerId>) -> u32 {
-    if member.is_some() { 1 } else { 4 }
-}
-
-fn full_budget(share: u32) -> Budget {
-    Budget::per_second(FLOODS_PER_SECOND / share, FLOOD_BURST / share)
+/// An asker's floods in a second, and at once. The mesh does not know a follower's key, so whoever pins one asks
+/// in its own name. All its followers together may use a quarter of its rate, and all but a quarter of its burst.
+fn ration(member: Option<PeerId>) -> (u32, u32) {
+    match member {
+        Some(_) => (FLOODS_PER_SECOND, FLOOD_BURST),
+        None => (FLOODS_PER_SECOND / 4, FLOOD_BURST - FLOOD_BURST / 4),
+    }
 }
