@@ -64,7 +64,7 @@ pub fn feedback<B: Backend>(
     None
 }
 
-/// Tells a neighbour that the host has cancelled a block. Zero ranks would not do, since a neighbour
+/// Tells a neighbour that this node wants nothing of a block. Zero ranks would not do, since a neighbour
 /// pushes a climbing generation for as long as it hears rank 0.
 pub fn cancellation(
     now: Time,

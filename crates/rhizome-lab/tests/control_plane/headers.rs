@@ -1,6 +1,9 @@
 //! Which headers enter, and the disputes between them.
 
+use std::time::Duration;
+
 use rhizome_lab::sim::Hollow;
+use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Header, Height, Roster, Schedule};
 
 use crate::net::{Net, TURNS, bytes, identity, members, roster};
@@ -113,4 +116,23 @@ fn two_sides_of_a_partition_that_have_different_blocks_for_a_height_find_that_ou
     net.nodes.iter_mut().for_each(|node| node.side = 0);
     let is_known = |net: &Net| net.nodes.iter().all(|node| node.disk.disputed == [1]);
     assert!(net.run_until(30_000, is_known), "some node never says `disputed`");
+}
+
+/// Its sender is behind, and would shun a neighbour that twice leaves a header unanswered.
+#[test]
+fn a_live_header_for_a_closed_height_is_acknowledged() {
+    let mut net = Net::new(3, roster(members(3, 1), Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+    net.start_all();
+    chain(&mut net, 1..=12, 700, &[]);
+    assert!(net.mesh(2).is_closed(Height(1)));
+    let (answer, answers) = std::sync::mpsc::channel();
+    net.nodes[2].filter = Some(Box::new(move |frame| match frame {
+        Frame::Feedback(feedback) => answer.send(feedback.height).is_ok(),
+        _ => true,
+    }));
+    let header = net.signed[0].clone();
+    net.inject(1, 2, &Frame::Header { age: Some(Duration::ZERO), header: header.as_bytes() });
+    net.run(50);
+    assert!(answers.try_iter().any(|height| height == Height(1)));
 }
