@@ -63,6 +63,17 @@ fn a_block_that_is_on_offer_is_not_denied_however_slowly_it_comes() {
     assert_eq!(answer(&mut net, name, |net| net.nodes[1].filter = None), Ok(()));
 }
 
+/// The transfer stays open for as long as the host goes on asking.
+#[test]
+fn a_block_whose_only_holder_has_gone_is_not_said_to_be_arriving() {
+    let mut net = with_an_archive();
+    net.nodes[1].filter = Some(Box::new(|frame| !matches!(frame, Frame::Piece(..))));
+    let name = net.signed[0].name();
+    assert_eq!(answer(&mut net, name, |_| {}), Err(NoBlock::Arriving));
+    net.stop(1);
+    assert_eq!(answer(&mut net, name, |_| {}), Err(NoBlock::Unknown));
+}
+
 /// A member may flood 16 queries at once, and four more in each second. A denial takes two floods.
 #[test]
 fn a_node_denies_only_the_blocks_for_which_it_could_ask_the_whole_mesh() {

@@ -186,6 +186,11 @@ impl Search {
         self.offers.values().map(|offer| offer.header.block_len()).max()
     }
 
+    /// Whether a neighbour says that it holds the block. An offer that was passed on outlasts its holder.
+    pub fn has_holder(&self) -> bool {
+        self.offers.values().any(|offer| offer.rank.hops == 0)
+    }
+
     // ---- This node's own copy ----
 
     pub fn needs_lookup(&self) -> bool {
