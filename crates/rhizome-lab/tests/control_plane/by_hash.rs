@@ -391,7 +391,28 @@ fn a_false_offer_does_not_hide_a_far_holder() {
 }
 
 #[test]
-#[should_panic(expected = "took over 3 s")]
 fn a_false_offer_of_the_true_header_does_not_hide_a_far_holder() {
     search_among_liars(|net, _, height| net.signed[height - 1].clone());
+}
+
+/// Open: see `journal/bugs/far-large-block-is-late-by-hash.md`.
+#[test]
+#[should_panic(expected = "over 3 s")]
+fn a_large_block_comes_within_3_s_over_two_long_lossy_hops() {
+    let mut all = members(5, 1);
+    all[4].address = MemberAddress::default();
+    let mut net = Net::new(5, roster(all, Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| (node.delay_ms, node.config.retain_blocks) = (50, 8));
+    net.nodes[1].has_archive = true;
+    (net.nodes[2].config.pins, net.nodes[4].config.pins) = (vec![pin(4)], vec![pin(2)]);
+    net.start_all();
+    assert_eq!(net.publish(0, 1, bytes(1, 8 << 20, 0)), Ok(()));
+    net.run(3000);
+    chain(&mut net, 2..=12, 700, &[]);
+    net.loss = 0.2;
+    net.run(6000);
+    let (now, name) = (net.now, net.signed[0].name());
+    net.mesh(4).fetch(now, name);
+    assert!(net.run_until(5100, |net| net.nodes[4].fetched == [(name, Ok(()))]));
+    assert!((net.now - now).as_millis() <= 3000, "over 3 s: {:?}", net.now - now);
 }

@@ -335,24 +335,35 @@ impl Search {
     }
 
     pub fn send_offers(&mut self, now: Time, neighbours: &Neighbours, uplink: &mut Uplink) {
-        let best = self.offers.values().min_by_key(|offer| offer.rank);
-        let relayed =
-            best.map(|Offer { rank, header, .. }| (Rank { hops: rank.hops + 1, ..*rank }, header));
-        let held = self.held.as_ref().map(|header| (Rank { is_foreign: false, hops: 0 }, header));
-        let Some((rank @ Rank { hops, .. }, header)) = held.or(relayed) else { return };
+        if self.held.is_none() && self.best().is_none() {
+            return;
+        }
         let mut to = std::mem::take(&mut self.unanswered);
         if self.offers_left > 0 && now >= self.offer_at {
             (to, self.offer_at) = (self.askers, now + REPEAT_EVERY);
             self.offers_left -= 1;
         }
         for (slot, neighbour) in neighbours.iter().filter(|&(slot, _)| to.contains(slot)) {
-            // Split horizon: whoever is nearer to the block has no use for this node.
-            let is_nearer = self.offers.get(slot).is_some_and(|offer| offer.rank < rank);
-            if !is_nearer && uplink.allow_reply(now, slot) {
+            if let Some((Rank { hops, .. }, header)) = self.offer_for(slot)
+                && uplink.allow_reply(now, slot)
+            {
                 uplink
                     .queue_control(neighbour.id, &Frame::Offer { hops, header: header.as_bytes() });
             }
         }
+    }
+
+    /// What a neighbour is offered, by split horizon: nothing that came from it, and nothing if it is nearer to the
+    /// block. A seeker gets an offer even then, since what it is near to may be a liar.
+    fn offer_for(&self, slot: Slot) -> Option<(Rank, &SignedHeader)> {
+        if let Some(header) = &self.held {
+            return Some((Rank { is_foreign: false, hops: 0 }, header));
+        }
+        let others = self.offers.iter().filter(|&(other, _)| other != slot);
+        let (_, best) = others.min_by_key(|(_, offer)| offer.rank)?;
+        let rank = Rank { hops: best.rank.hops + 1, ..best.rank };
+        let is_nearer = self.offers.get(slot).is_some_and(|offer| offer.rank < rank);
+        (!is_nearer || self.seekers.contains(slot)).then_some((rank, &best.header))
     }
 
     // ---- Pulling ----
@@ -371,9 +382,9 @@ impl Search {
     }
 
     /// The neighbours to pull from: all that hold the block, and some that offer to fetch it.
-    /// Whenever the block is late, the nearest of those that is not yet in use is added. None is
-    /// dropped, since an offer is only a neighbour's word and finding the one at fault would cost
-    /// time.
+    /// Whenever the block is late, the nearest of those that is not yet in use is added. If nothing
+    /// comes, the host's search adds them all: most offers may lead to liars, and there is no time to
+    /// try each. None is dropped, since an offer is only a neighbour's word.
     ///
     /// Every pull includes the seekers, which pass on what they have so far. Otherwise each of them
     /// would take the whole block through the uplink of the same holder.
@@ -393,13 +404,18 @@ impl Search {
             pace == Pace::Still && self.upstream.len() < MAX_UPSTREAM
         };
         let may_add = is_needed && self.widened_at.is_none_or(|at| now - at >= STARTS_WITHIN);
-        let untried = self
-            .offers
-            .iter()
-            .filter(|&(slot, offer)| offer.rank.hops > 0 && !self.upstream.contains(slot));
-        if let Some((slot, _)) = untried.min_by_key(|(_, offer)| offer.rank).filter(|_| may_add) {
-            self.upstream.insert(slot);
-            self.widened_at = Some(now);
+        if may_add {
+            let adds_all = is_own && pace == Pace::Still && self.widened_at.is_some();
+            let requester = self.relaying_for(now).filter(|_| !is_own);
+            let untried = self.offers.iter().filter(|&(slot, offer)| {
+                offer.rank.hops > 0 && !self.upstream.contains(slot) && Some(slot) != requester
+            });
+            let mut untried: Vec<_> = untried.map(|(slot, offer)| (offer.rank, slot)).collect();
+            untried.sort();
+            for (_, slot) in untried.into_iter().take(if adds_all { usize::MAX } else { 1 }) {
+                self.upstream.insert(slot);
+                self.widened_at = Some(now);
+            }
         }
         let chosen = self
             .offers
