@@ -407,11 +407,12 @@ impl Search {
         if may_add {
             let adds_all = is_own && pace == Pace::Still && self.widened_at.is_some();
             let requester = self.relaying_for(now).filter(|_| !is_own);
-            let untried = self.offers.iter().filter(|&(slot, offer)| {
-                offer.rank.hops > 0 && !self.upstream.contains(slot) && Some(slot) != requester
-            });
-            let mut untried: Vec<_> = untried.map(|(slot, offer)| (offer.rank, slot)).collect();
-            untried.sort();
+            let mut untried: Vec<_> = (self.offers.iter())
+                .filter(|&(slot, offer)| offer.rank.hops > 0 && !self.upstream.contains(slot))
+                .map(|(slot, offer)| (offer.rank, slot))
+                .collect();
+            // The requester has tried its own way already.
+            untried.sort_by_key(|&(rank, slot)| (Some(slot) == requester, rank));
             for (_, slot) in untried.into_iter().take(if adds_all { usize::MAX } else { 1 }) {
                 self.upstream.insert(slot);
                 self.widened_at = Some(now);
