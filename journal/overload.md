@@ -57,7 +57,7 @@ A test has the producer's line lose everything for 9 s, and allows the busiest o
 
 The rows after the third each add one thing to it. Of 32 seeds, 5 still exceed 3.0. In the one that we read, a new block left when only two links were back, and the producer sent it nearly four times over.
 
-The last row also has every block everywhere 3.5 s sooner, and keeps `stable` through a total outage. We left it out because a sole producer is documented and tested to go on signing while it is cut off.
+The last row also has every block everywhere 3.5 s sooner, and keeps `stable` through a total outage. We left it out because a sole producer is documented and tested to go on signing while it is cut off. [A later rule](bugs/k08-cut-off-producer-is-not-busy.md) keeps both.
 
 The first version sent a block again when half of the neighbours lacked it. But the other half then leave the window open, so six liars could have had the producer read, commit to and send old blocks without pause.
 Two thirds can do that only at the window's pace, and they can hold the window shut anyway.

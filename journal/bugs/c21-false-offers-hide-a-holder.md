@@ -6,11 +6,10 @@
 
 **Cause.** A relay passes on only its nearest offer, so a liar's hides the holder's from all that are nearer to the liar.
 
-**Fix.** An offer whose header the roster admits goes before any other, at relays and at the asker. So a liar needs the true header, or the height's producer's key.
+**Fix.** An offer whose header the roster admits goes before any other, at relays and at the asker. So a liar needs the true header, or the height's producer's key. Against those, an asker to which nothing has come in 800 ms pulls from every neighbour that has made an offer, and not from just one more. And neighbours make it their offers even if it seems nearer to the block than they are.
 
-**Test.** `a_false_offer_does_not_hide_a_far_holder` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`.
+**Test.** `a_false_offer_does_not_hide_a_far_holder` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`. `a_false_offer_of_the_true_header_does_not_hide_a_far_holder` is beside it. Simulated, with two such liars among 100 at 20 % loss, 4 of 20 requests for a small block took over 3 s before. Now none of 20 does, on each of three seeds, and the slowest takes 2.5 s. Adding three offers at a time left 1 of 20, and so did adding all without the neighbours' further offers.
 
-**Cost.** A neighbour can have twice as many signatures checked for one search, within the same ration.
+**Cost.** A neighbour can have twice as many signatures checked for one search, within the same ration. When nothing comes, up to twelve neighbours relay the block at once. Without liars, 8 MiB were no slower for that: 10 of 20 requests took over 3 s, against 12.
 
-**Still open.** Members that offer the true header and send nothing still delay a block that no neighbour of the asker holds, beyond 3 s. The answer after 5 s is 503, never 404. Ask again, or pin a node that keeps old blocks.
-A cure needs offers that name their holder, and relays that pass on several. That was not tried. `a_false_offer_of_the_true_header_does_not_hide_a_far_holder` is expected to fail.
+**Still open.** A relay still passes on one offer. So if all of the asker's neighbours are nearer to liars than to the holder, the block does not come, and the answer after 5 s is 503, never 404. That is likely with one holder and 2 % liars among thousands, which was not measured. Offers that name their holder would not help there, since liars have keys. Ask again, or pin a node that keeps old blocks. `a_liar_beside_the_only_relay_does_not_hide_a_far_holder` is expected to fail.

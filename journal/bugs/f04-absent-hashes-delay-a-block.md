@@ -6,10 +6,10 @@
 
 **Cause.** Searches take turns, and each one without an offer kept its turn for 1 s, so only 16 passed in a second.
 
-**Fix.** Such a search holds up others for only 250 ms.
+**Fix.** Such a search holds up others for only 250 ms. After that it lets one more search ask, so the number doubles in each round. The newest searches send their queries first, and so get the look-ups that neighbours ration.
 
-**Test.** `searches_for_blocks_that_nobody_has_do_not_hold_up_another_for_long` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`. On real processes the tester's case took at most 1.9 s in three runs.
+**Test.** `searches_for_blocks_that_nobody_has_do_not_hold_up_another_for_long` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`. On real processes the tester's case took at most 1.9 s in three runs. `nor_do_as_many_as_a_client_can_have_open` has 511 before the block (simulated).
 
-**Cost.** With holders over 250 ms away, more blocks may be offered at once than have a turn. Not measured.
+**Cost.** With holders over 250 ms away, or behind many absent hashes, more blocks may be offered at once than have a turn. Not measured.
 
-**Still open.** Behind about 190 or more such requests, a block takes over 3 s. Keep fewer open. Letting a search ask before its turn was not tried, since each query makes a holder read its archive. `nor_do_two_hundred_such_searches` in the same file is expected to fail.
+**Still open.** A neighbour looks in its store 128 times a second for one node, which bounds what a hostile one can make it read. So 512 requests at once need 3 s for the look-ups alone, and one in their midst may be late: simulated, one with 224 before it and 287 after. Keep fewer open. `nor_do_hundreds_before_it_and_hundreds_after` in the same file is expected to fail.

@@ -1,20 +1,17 @@
 # K8. A producer whose line is out tells nobody to wait
 
-**Status:** open. **Found by:** outside review.
+**Status:** partly fixed. **Found by:** outside review.
 
 **How it showed.** Simulated: with the producer's line out for 9 s, `stable` broke on 8 of 8 seeds. The test of that outage did not judge `stable`. On its next
 seed the producer also sent 3.46 times the blocks, where the test allows 3.0.
 
 **Cause.** A silent neighbour counts as lacking nothing, and so do no neighbours: `transfer/spread.rs`.
 
-**Fix.** None.
+**Fix.** A producer that has heard no neighbour for 700 ms refuses a block as `busy` once it has signed over 1 MiB since the last packet. So it still signs when it is cut off, as documented, but only about what its window holds.
 
-**Test.** `a_producer_whose_line_is_out_tells_its_publisher_to_wait` and `blocks_of_an_outage_go_down_the_trees_on_other_seeds_too` in
-`crates/rhizome-lab/tests/simulator/congestion.rs`.
+**Test.** `a_sole_producer_that_is_cut_off_signs_one_large_block_and_is_then_busy_until_it_is_back` in `crates/rhizome-lab/tests/control_plane/signing.rs`, and
+`a_producer_whose_line_is_out_tells_its_publisher_to_wait` in `crates/rhizome-lab/tests/simulator/congestion.rs`.
 
-**Cost.** None.
+**Cost.** A sole producer cannot sign a long run of large blocks during an outage, unless `publish_copies` is 0. The refused blocks are a backlog afterwards.
 
-**Still open.** A producer that is cut off goes on signing, and each call ends in 503 `unconfirmed` and never in `busy`. The blocks go out after the outage. A
-client should take `unconfirmed` as a sign to slow down. Refusing with `busy` while there is no neighbour [keeps `stable`](../overload.md). But a producer that
-is cut off is documented to sign, and `processes/copies.rs` has one sign 80 blocks while all its neighbours are frozen. The two cannot both hold. Those tests
-are expected to fail.
+**Still open.** K8OPEN

@@ -7,7 +7,7 @@ Once the checker counted hostile peers, the blocks of a `framer` and a `trapdoor
 So did a few runs of the regression suite. In the two that were read, a polluter linked to a node 6 and 9 s after a block, and was served it. The stored baseline lists those runs as breaking `neighbours`, so on those seeds it would miss an excess of honest peers too.
 
 **Cause.** Once a block is no longer live, rule S2 waives the limit for whoever says that it was away or is stuck. The waiver has no bound, and nobody can check
-the claim.
+the claim. In draw 400397 the claim was true: a node that had restarted 0.4 s before the block missed it, and 4 s later pulled it from seven holders. Three of those had twelve peers already.
 
 **Fix.** None.
 
@@ -16,5 +16,6 @@ the claim.
 
 **Cost.** None.
 
-**Still open.** After a stall or restarts, or if a hostile peer says that it was away, a node may serve an old block to more than twelve peers. That costs traffic only. Not tried: let such a peer take the
-place of one that has left or is idle. Those tests are expected to fail.
+**Still open.** After a stall or restarts, or if a hostile peer says that it was away, a node may serve an old block to more than twelve peers. That costs traffic only. Those tests are expected to fail.
+No rule keeps both promises. A member that has lost its disk may find only holders that have served twelve, and `catch-up`, which comes first, says that one of them must serve it. A hostile member can send the very same packets.
+Letting it take the place of a peer that has left would not lower the count, which is of all peers ever. An honest asker could try the holders that have room first. That would cure draw 400397 only, and slow catch-up, so it was not built.

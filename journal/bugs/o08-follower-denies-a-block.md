@@ -6,12 +6,12 @@
 
 **Cause.** All followers of a member share one flooded query a second, or four at once. A query beyond that was dropped in silence, and the silence was taken for an answer.
 
-**Fix.** A node denies a block only after half of its neighbours have passed the query on ([P8](p08-by-hash-denies-a-block.md)). Otherwise it says 503.
+**Fix.** A node denies a block only after half of its neighbours have passed the query on ([P8](p08-by-hash-denies-a-block.md)). Otherwise it says 503. Followers may now flood twelve queries at once, of their pin's sixteen.
 
-**Test.** `followers_do_not_deny_blocks_for_which_their_pin_could_not_ask` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`. On real processes the tester's case gave no 404 in 3 of 3 runs.
+**Test.** `followers_do_not_deny_blocks_for_which_their_pin_could_not_ask` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`. On real processes the tester's case gave no 404 in 3 of 3 runs. `a_follower_gets_twelve_far_blocks_within_3_s` is beside it.
 
-**Cost.** None.
+**Cost.** Followers can leave their pin only four floods at once for its own host. Its budget refills by three a second even then.
 
-**Still open.** A follower that asks for more than four blocks at once, which none of its pins holds, gets one a second, and 503 for the rest after 5 s. A member gets 16 at once and then four a second.
-That is over the 3 s of `by-hash`. Ask again, or pin a node that keeps the blocks. Each such query costs every node of the mesh something, so the ration stays, and nothing else was tried.
-`a_follower_gets_twelve_far_blocks_within_3_s` in the same file is expected to fail.
+**Still open.** Beyond twelve at once, followers get one far block a second, and 503 for the rest after 5 s. A member gets 16 at once and then four a second.
+That is over the 3 s of `by-hash`. Ask again, or pin a node that keeps the blocks. Each such query costs every node of the mesh a look-up, so some ration must stay.
+`a_follower_gets_twenty_far_blocks_within_3_s` in the same file is expected to fail.

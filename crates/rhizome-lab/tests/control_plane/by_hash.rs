@@ -126,13 +126,24 @@ fn with_two_followers() -> Net {
 
 #[test]
 fn a_follower_gets_twelve_far_blocks_within_3_s() {
+    fetch_at_a_follower(12);
+}
+
+/// Open: see `journal/bugs/o08-follower-denies-a-block.md`.
+#[test]
+#[should_panic(expected = "blocks in 3 s")]
+fn a_follower_gets_twenty_far_blocks_within_3_s() {
+    fetch_at_a_follower(20);
+}
+
+fn fetch_at_a_follower(blocks: usize) {
     let mut net = with_two_followers();
-    for index in 0..12 {
+    for index in 0..blocks {
         let (now, name) = (net.now, net.signed[index].name());
         net.mesh(4).fetch(now, name);
     }
     net.run(3000);
-    assert_eq!(net.nodes[4].fetched.len(), 12, "blocks in 3 s");
+    assert_eq!(net.nodes[4].fetched.len(), blocks, "blocks in 3 s");
 }
 
 #[test]
@@ -415,4 +426,32 @@ fn a_large_block_comes_within_3_s_over_two_long_lossy_hops() {
     net.mesh(4).fetch(now, name);
     assert!(net.run_until(5100, |net| net.nodes[4].fetched == [(name, Ok(()))]));
     assert!((net.now - now).as_millis() <= 3000, "over 3 s: {:?}", net.now - now);
+}
+
+/// Hidden members in a line lead from node 2 to the holder. Open: see `journal/bugs/c21-false-offers-hide-a-holder.md`.
+#[test]
+#[should_panic(expected = "over 3 s")]
+fn a_liar_beside_the_only_relay_does_not_hide_a_far_holder() {
+    let (asker, liar, holder) = (6, 1, 5);
+    let mut all = members(7, 1);
+    all[3..].iter_mut().for_each(|member| member.address = MemberAddress::default());
+    let mut net = Net::new(7, roster(all, Schedule::Any));
+    for (a, b) in [(asker, 2), (2, 3), (3, 4), (4, holder)] {
+        net.nodes[a].config.pins.push(pin(b));
+        net.nodes[b].config.pins.push(pin(a));
+    }
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+    net.nodes[holder].has_archive = true;
+    net.start_all();
+    chain(&mut net, 1..=12, 700, &[]);
+    net.run(6000);
+    let (now, header) = (net.now, net.signed[0].clone());
+    net.mesh(asker).fetch(now, header.name());
+    for _ in 0..100 {
+        for node in net.neighbours(liar) {
+            net.inject(liar, node, &Frame::Offer { hops: 0, header: header.as_bytes() });
+        }
+        net.run(30);
+    }
+    assert_eq!(net.nodes[asker].fetched, [(header.name(), Ok(()))], "over 3 s");
 }

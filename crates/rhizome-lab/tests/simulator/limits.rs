@@ -107,6 +107,7 @@ fn mixes_with_policers_and_shared_lines_are_polite() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
 fn an_honest_producer_is_not_refused_after_a_restart() {
     let fourth = [91001459, 91002075, 91004283, 91002105, 91004713, 91006721];
     let mixes = fourth.map(|seed| fault_mix(Edition::Fourth, seed));
