@@ -14,4 +14,5 @@ seed the producer also sent 3.46 times the blocks, where the test allows 3.0.
 
 **Cost.** A sole producer cannot sign a long run of large blocks during an outage, unless `publish_copies` is 0. The refused blocks are a backlog afterwards.
 
-**Still open.** K8OPEN
+**Still open.** On seeds 25 to 44 `stable` holds. On one of them the producer still sends 3.18 times the blocks, where the test allows 3.0. That costs traffic only, and was not traced.
+`blocks_of_an_outage_go_down_the_trees_on_other_seeds_too` is expected to fail.

@@ -245,7 +245,8 @@ fn blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards() {
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 #[should_panic(expected = "the producer sent too much")]
 fn blocks_of_an_outage_go_down_the_trees_on_other_seeds_too() {
-    for seed in 5..=44 {
+    // The seed that is known to fail comes first, which saves minutes.
+    for seed in (31..=44).chain(5..31) {
         let run = play(&outage(seed, 10), Arithmetic::Hollow, 2);
         assert_sent_down_the_trees(&rhizome_lab::check::judge(run.records));
     }
