@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::UdpSocket;
+use std::thread::sleep;
 use std::time::Duration;
 
 use rhizome_node::{BlockHash, Config, Layout, Member, Pin, Roster, Schedule, Settings, Standing};
@@ -32,12 +33,16 @@ fn status(node: &Node) -> String {
     output(["status", "--api", &node.files.api.to_string()])
 }
 
-#[test]
-fn a_hidden_producer_and_a_hidden_member_work_through_either_of_their_sentries() {
-    let network = Network::laid_out(7, |layout| {
+fn behind_sentries(nodes: usize) -> Network {
+    Network::laid_out(nodes, |layout| {
         place(layout, 0, Standing::Hidden, &[1, 2]);
         place(layout, 6, Standing::Hidden, &[3, 4]);
-    });
+    })
+}
+
+#[test]
+fn a_hidden_producer_and_a_hidden_member_work_through_either_of_their_sentries() {
+    let network = behind_sentries(7);
     let roster = fs::read_to_string(network.dir.path().join("roster.toml")).unwrap();
     assert!([0, 6].iter().all(|&node| !roster.contains(&network.nodes[node].address.to_string())));
     // Of five witnesses, two could not be down. Of these three, one is at a time.
@@ -45,9 +50,18 @@ fn a_hidden_producer_and_a_hidden_member_work_through_either_of_their_sentries()
     let listed =
         roster.replace("producer = true", &format!("producer = true\nwitnesses = {witnesses:?}"));
     fs::write(network.dir.path().join("roster.toml"), listed).unwrap();
-    let mut network = network.start();
+    assert_either_sentry_suffices(network.start());
+}
+
+/// Of seven witnesses, two may be down.
+#[test]
+fn either_sentry_suffices_with_the_default_witnesses_too() {
+    assert_either_sentry_suffices(behind_sentries(9).start());
+}
+
+fn assert_either_sentry_suffices(mut network: Network) {
     network.spread([1]);
-    let [producer, sentry, .., other, _] = &network.nodes[..] else { unreachable!() };
+    let [producer, sentry, other] = [0, 1, 5].map(|node| &network.nodes[node]);
     let seen = eventually("the sentry has its link", || peer(sentry, producer));
     assert_eq!((&seen["standing"], &seen["pinned"]), (&"hidden".into(), &true.into()));
     assert!(peer(other, producer).is_none() && status(producer).contains("hidden producer"));
@@ -140,8 +154,14 @@ fn a_producer_takes_no_followers_word_for_a_quorum_or_a_copy() {
     let [producer, member, follower] = &mut network.nodes[..] else { unreachable!() };
     producer.start();
     follower.start();
-    follower.await_ready();
-    producer.put(1, &block(1)).assert_error(503, "not_ready");
+    eventually("the two are neighbours", || {
+        producer.get("/v1/peers").json()["neighbours"].get(0).cloned()
+    });
+    // A neighbour that has only just started counts after 2 s.
+    sleep(Duration::from_secs(3));
+    let refusal = producer.put(1, &block(1)).assert_error(503, "not_ready");
+    assert!(refusal["message"].as_str().unwrap().contains("0 of the 1 peers"), "{refusal}");
+    follower.block(1).assert_error(503, "not_ready");
 
     member.start();
     assert_eq!(producer.publish(1, &block(1)).status, 201);
