@@ -88,7 +88,6 @@ fn one_hostile_producer_does_not_keep_its_neighbours_unready() {
 }
 
 #[test]
-#[should_panic(expected = "it said so for")]
 fn a_node_that_is_cut_off_with_a_few_others_soon_stops_saying_fetching() {
     let mut worst = 0;
     for cut_ms in [60, 120, 200, 280] {
