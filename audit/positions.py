@@ -8,6 +8,7 @@
 import json
 import os
 import re
+import subprocess
 import sys
 import time
 
@@ -139,6 +140,17 @@ def late_start():
     for i in range(4): net.set(i, "retain_blocks = 8")
     net.form(range(4)); net.chain(range(first, 24), period=.3); time.sleep(3)
     gaps = [net.gaps(i) for i in range(4)]; print("gaps:", gaps, "first block:", net.get(3, first)); return any(gaps)
+
+@case
+def sole_holder():
+    """Eight empty nodes return to a producer that alone has 64 blocks of 1 MiB, at 40 Mbit/s and 20 % loss. Control: one returns."""
+    net = Net(9, 1); net.form(range(9)); wiped = range(1, 2 if CONTROL else 9)
+    for height in range(1, 65): assert net.put(0, height, "x" * (1 << 20)) == 201
+    for i in range(9): net.stop(i, wipe=i > 0), net.set(i, "uplink_mbit = 40")
+    loss = "table ip cut { chain in { type filter hook input priority 0; ip protocol udp numgen random mod 100 < 20 drop; }; }\n"
+    subprocess.run(["nft", "-f", "-"], check=True, text=True, input=loss)
+    began = time.time(); net.start([0, *wiped]); is_done = until(60, lambda: all(net.is_ready(i) and net.get(i, 1) == 200 and len(os.listdir(net.path(i, "data/blocks"))) >= 64 for i in wiped))
+    print(f"{time.time() - began:.1f} s"); net.heal(); return not is_done
 
 @case
 def crowded_return():
