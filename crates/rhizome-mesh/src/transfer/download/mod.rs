@@ -302,7 +302,7 @@ impl Download {
 
     /// Whether peers that lack the block too are taking the other parts from its holders.
     fn is_shared<B: Backend>(&self, view: &View<'_, B>) -> bool {
-        !view.is_live()
+        view.block.born().is_none()
             && self.part < view.block.sources()
             && view.peers.peers().iter().any(|slot| !view.peers.has_enough(slot))
     }
