@@ -130,7 +130,9 @@ def two_keys():
     net.roster([*m[:3], term(m[3], "last_height = 9999"), term(m[4], "first_height = 10000"), *m[5:]])
     net.form(range(7)), net.tell(range(7), 0), net.chain(range(1, 121), range(7)); net.tell(range(7), 1 << 40)
     for key, first in [(3, 1000), (4, 20000)][:1 if CONTROL else 2]:
-        print("hostile blocks:", sum(net.put(key, height, query="?leap=true") == 201 for height in range(first, first + 400, 4)))
+        for n, height in enumerate(range(first, first + 400, 4)):
+            if net.put(key, height, query="?leap=true") != 201: break
+        print("hostile blocks:", n)
     return erased(net, [0, 1, 2, 5, 6], range(1, 121))
 
 @case
