@@ -258,10 +258,9 @@ fn a_header_that_waited_does_not_enter_once_its_producer_has_been_retired() {
     thread::sleep(Duration::from_secs(2));
 
     members[0].last_height = Some(10);
-    for node in [honest, relay] {
-        reload(node, &turns(&members));
-        set_position(node, 100);
-    }
+    // Both reload first. Under the old roster, a second keeper's position would rightly let the header in.
+    [honest, relay].into_iter().for_each(|node| _ = reload(node, &turns(&members)));
+    [honest, relay].into_iter().for_each(|node| set_position(node, 100));
     thread::sleep(Duration::from_secs(2));
     // The retired node still offers its block, so the relay cannot say that there is none.
     assert_eq!(relay.block(101).status, 503, "it delivered a block that its roster forbids");
