@@ -25,7 +25,8 @@ Also `nodes_that_return_together_catch_up_from_each_other` in `crates/rhizome-la
 The first two rows are of a form that divided a block only while at most half of its peers held it.
 
 **Cost.** Shared blocks finish less strictly in order. A neighbour that falsely says that it lacks them can delay the first by the node's parts of the others. Not measured.
-With the producer as the only holder, 0.2.0 took 23 and 25 s on real processes for the second row, by sending every block live again in any order.
+`sole_holder` took 37 s on real processes, and 58 s without the parts, in one run each on an overloaded machine.
+With the producer as the only holder, `767bc62` took 23 and 25 s on real processes for the second row, by sending every block live again in any order.
 
 **Still open.** On real processes the 60 s have not been shown at 200 Mbit/s and 30 % loss. Before the parts, `lifeboat` in `audit/run.py` took 59 to 92 s and `stragglers` 73 s, on busy machines.
 Neither has been run since. A request by hash meanwhile took up to 3.7 s. The simulator keeps the 60 s, so no test is expected to fail.
