@@ -63,6 +63,17 @@ fn a_block_that_is_on_offer_is_not_denied_however_slowly_it_comes() {
     assert_eq!(answer(&mut net, name, |net| net.nodes[1].filter = None), Ok(()));
 }
 
+/// The transfer stays open for as long as the host goes on asking.
+#[test]
+fn a_block_whose_only_holder_has_gone_is_not_said_to_be_arriving() {
+    let mut net = with_an_archive();
+    net.nodes[1].filter = Some(Box::new(|frame| !matches!(frame, Frame::Piece(..))));
+    let name = net.signed[0].name();
+    assert_eq!(answer(&mut net, name, |_| {}), Err(NoBlock::Arriving));
+    net.stop(1);
+    assert_eq!(answer(&mut net, name, |_| {}), Err(NoBlock::Unknown));
+}
+
 /// A member may flood 16 queries at once, and four more in each second. A denial takes two floods.
 #[test]
 fn a_node_denies_only_the_blocks_for_which_it_could_ask_the_whole_mesh() {
@@ -114,15 +125,25 @@ fn with_two_followers() -> Net {
 }
 
 #[test]
-#[should_panic(expected = "blocks in 3 s")]
 fn a_follower_gets_twelve_far_blocks_within_3_s() {
+    fetch_at_a_follower(12);
+}
+
+/// Open: see `journal/bugs/o08-follower-denies-a-block.md`.
+#[test]
+#[should_panic(expected = "blocks in 3 s")]
+fn a_follower_gets_twenty_far_blocks_within_3_s() {
+    fetch_at_a_follower(20);
+}
+
+fn fetch_at_a_follower(blocks: usize) {
     let mut net = with_two_followers();
-    for index in 0..12 {
+    for index in 0..blocks {
         let (now, name) = (net.now, net.signed[index].name());
         net.mesh(4).fetch(now, name);
     }
     net.run(3000);
-    assert_eq!(net.nodes[4].fetched.len(), 12, "blocks in 3 s");
+    assert_eq!(net.nodes[4].fetched.len(), blocks, "blocks in 3 s");
 }
 
 #[test]
@@ -173,7 +194,6 @@ fn a_cancelled_block_stops_coming_although_the_first_word_of_it_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "pieces keep coming")]
 fn a_cancelled_block_stops_coming_from_its_producer() {
     cancel_unheard(Net::new(3, roster(members(3, 1), Schedule::Any)));
 }
@@ -201,11 +221,39 @@ fn searches_for_blocks_that_nobody_has_do_not_hold_up_another_for_long() {
     assert!(milliseconds_behind(128) < 3000);
 }
 
+#[test]
+fn nor_do_two_hundred_such_searches() {
+    assert!(milliseconds_behind(200) < 3000, "over 3 s");
+}
+
+/// The API takes 512 calls at once.
+#[test]
+fn nor_do_as_many_as_a_client_can_have_open() {
+    fetch_between(511, 0);
+}
+
 /// Open: see `journal/bugs/f04-absent-hashes-delay-a-block.md`.
 #[test]
 #[should_panic(expected = "over 3 s")]
-fn nor_do_two_hundred_such_searches() {
-    assert!(milliseconds_behind(200) < 3000, "over 3 s");
+fn nor_do_hundreds_before_it_and_hundreds_after() {
+    (0..511).step_by(32).for_each(|before| fetch_between(before, 511 - before));
+}
+
+/// Asks for a neighbour's block between so many hashes that nobody has, whose names sort before its own.
+fn fetch_between(before: u64, after: u64) {
+    let mut net = with_an_archive();
+    let ask = |net: &mut Net, names: Vec<BlockName>| {
+        let now = net.now;
+        names.into_iter().for_each(|name| net.mesh(3).fetch(now, name));
+        net.run(1);
+    };
+    let absent = |n| BlockName { height: Height(1 + n % 8), hash: BlockHash([(n / 8) as u8; 32]) };
+    let name = net.signed[9].name();
+    ask(&mut net, (0..before).map(absent).collect());
+    ask(&mut net, vec![name]);
+    ask(&mut net, (before..before + after).map(absent).collect());
+    net.run(2998);
+    assert_eq!(net.nodes[3].fetched, [(name, Ok(()))], "over 3 s behind {before}");
 }
 
 /// How long a neighbour's block takes that is asked for after so many hashes that nobody has.
@@ -354,7 +402,56 @@ fn a_false_offer_does_not_hide_a_far_holder() {
 }
 
 #[test]
-#[should_panic(expected = "took over 3 s")]
 fn a_false_offer_of_the_true_header_does_not_hide_a_far_holder() {
     search_among_liars(|net, _, height| net.signed[height - 1].clone());
+}
+
+/// Open: see `journal/bugs/far-large-block-is-late-by-hash.md`.
+#[test]
+#[should_panic(expected = "over 3 s")]
+fn a_large_block_comes_within_3_s_over_two_long_lossy_hops() {
+    let mut all = members(5, 1);
+    all[4].address = MemberAddress::default();
+    let mut net = Net::new(5, roster(all, Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| (node.delay_ms, node.config.retain_blocks) = (50, 8));
+    net.nodes[1].has_archive = true;
+    (net.nodes[2].config.pins, net.nodes[4].config.pins) = (vec![pin(4)], vec![pin(2)]);
+    net.start_all();
+    assert_eq!(net.publish(0, 1, bytes(1, 8 << 20, 0)), Ok(()));
+    net.run(3000);
+    chain(&mut net, 2..=12, 700, &[]);
+    net.loss = 0.2;
+    net.run(6000);
+    let (now, name) = (net.now, net.signed[0].name());
+    net.mesh(4).fetch(now, name);
+    assert!(net.run_until(5100, |net| net.nodes[4].fetched == [(name, Ok(()))]));
+    assert!((net.now - now).as_millis() <= 3000, "over 3 s: {:?}", net.now - now);
+}
+
+/// Hidden members in a line lead from node 2 to the holder. Open: see `journal/bugs/c21-false-offers-hide-a-holder.md`.
+#[test]
+#[should_panic(expected = "over 3 s")]
+fn a_liar_beside_the_only_relay_does_not_hide_a_far_holder() {
+    let (asker, liar, holder) = (6, 1, 5);
+    let mut all = members(7, 1);
+    all[3..].iter_mut().for_each(|member| member.address = MemberAddress::default());
+    let mut net = Net::new(7, roster(all, Schedule::Any));
+    for (a, b) in [(asker, 2), (2, 3), (3, 4), (4, holder)] {
+        net.nodes[a].config.pins.push(pin(b));
+        net.nodes[b].config.pins.push(pin(a));
+    }
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+    net.nodes[holder].has_archive = true;
+    net.start_all();
+    chain(&mut net, 1..=12, 700, &[]);
+    net.run(6000);
+    let (now, header) = (net.now, net.signed[0].clone());
+    net.mesh(asker).fetch(now, header.name());
+    for _ in 0..100 {
+        for node in net.neighbours(liar) {
+            net.inject(liar, node, &Frame::Offer { hops: 0, header: header.as_bytes() });
+        }
+        net.run(30);
+    }
+    assert_eq!(net.nodes[asker].fetched, [(header.name(), Ok(()))], "over 3 s");
 }
