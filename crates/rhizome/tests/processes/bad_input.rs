@@ -110,3 +110,18 @@ fn garbage_on_either_port_is_counted_or_refused_and_harms_nothing() {
             .then_some(())
     });
 }
+
+#[test]
+fn the_rest_of_a_broken_upload_is_not_signed_as_the_block() {
+    let network = Network::ready(3);
+    let put = |range, bytes: &[u8]| {
+        network.nodes[0].request("PUT", "/v1/blocks/1", &[("content-range", range)], bytes)
+    };
+    put("bytes 4-8/9", b"block").assert_error(400, "bad_body");
+    put("bytes 0-2/9", b"the").assert_error(400, "bad_body");
+    put("bytes 0-2/*", b"the").assert_error(400, "bad_body");
+    let is_decided = |status: &u16| *status != 503;
+    let whole = || Some(put("bytes 0-8/9", b"the block").status).filter(is_decided);
+    assert!(matches!(eventually("the producer answers", whole), 200 | 201));
+    network.nodes[1].await_bytes(1, b"the block");
+}
