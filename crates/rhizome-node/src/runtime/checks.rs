@@ -2,6 +2,9 @@
 //!
 //! Each round reads one block that has not been read since the start, and one that the mesh lacks although
 //! the log has it. That is a block whose last read failed, or a rival whose header has been listed since.
+//! Now and then the folder is listed too, which shows the files that have vanished since they were read.
+
+use std::time::Duration;
 
 use rhizome_mesh::{Height, SignedHeader, Time};
 use rhizome_transport::Mesh;
@@ -10,9 +13,12 @@ use super::Shared;
 use crate::sans_io::CHECK_A_BLOCK_EVERY;
 use crate::store::{Condition, Header};
 
+const LIST_EVERY: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub struct Checks {
     next_at: Time,
+    list_at: Time,
     /// The height that was tried again last. The blocks take turns, newest first.
     retried: u64,
 }
@@ -24,6 +30,10 @@ impl Checks {
         }
         self.next_at = now + CHECK_A_BLOCK_EVERY;
         let Shared { store, reader, .. } = shared;
+        if now >= self.list_at {
+            self.list_at = now + LIST_EVERY;
+            reader.check_folder();
+        }
         if let Some(name) = store.newest_unread() {
             reader.check(name);
         }

@@ -6,6 +6,7 @@
 //! Invariant: a file that a record names holds only synced bytes, because a repair goes through
 //! [another file](super::Store::repair). So a block that can be read whole is durable too.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
@@ -67,6 +68,27 @@ impl Store {
         let (&height, _) =
             unsound.iter().rfind(|(_, condition)| **condition == Condition::Unread)?;
         ledger.own(height).map(Header::name)
+    }
+
+    /// The delivered blocks that count as sound, although the folder shows no whole file of theirs. This is only a
+    /// hint, since the listing may fail or be overtaken: a read decides.
+    pub fn vanished(&self) -> Vec<BlockName> {
+        let delivered: Vec<_> = {
+            let ledger = self.ledger();
+            let delivered = ledger.heights().filter_map(|height| ledger.delivered(height));
+            delivered.map(|header| (header.name(), header.size as u64)).collect()
+        };
+        let files = match self.disk.list(BLOCKS) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Vec::new(),
+            files => files.unwrap_or_default(),
+        };
+        let lengths: BTreeMap<u64, u64> =
+            files.into_iter().filter_map(|(name, len)| Some((name.parse().ok()?, len))).collect();
+        (delivered.into_iter())
+            .filter(|(name, size)| lengths.get(&name.height.0).is_none_or(|len| len <= size))
+            .map(|(name, _)| name)
+            .filter(|&name| self.condition(name) == Some(Condition::Sound))
+            .collect()
     }
 
     /// The chunks of a delivered block, if it is so new that they are still in memory.

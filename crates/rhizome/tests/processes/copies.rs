@@ -60,12 +60,12 @@ fn a_producer_that_is_cut_off_goes_on_signing_and_confirms_nothing_until_it_is_b
 fn a_neighbour_that_has_the_block_only_in_memory_does_not_count() {
     let network = Network::ready(3);
     let [producer, relay, other] = &network.nodes[..] else { unreachable!() };
-    fs::remove_dir(relay.path("blocks")).unwrap();
+    relay.unmount_blocks();
     let refusal = producer.put(1, &block(1)).assert_error(503, "unconfirmed");
     assert_eq!([&refusal["copies"], &refusal["needed"]], [1, 2]);
     other.await_blocks([1]);
 
-    fs::create_dir(relay.path("blocks")).unwrap();
+    relay.mount_blocks();
     assert_eq!(producer.publish(1, &block(1)).status, 200);
     assert_eq!(relay.block(1).status, 200);
 }

@@ -229,20 +229,20 @@ fn a_damaged_log_repeats_and_loses_nothing() {
 fn a_node_that_cannot_store_says_so_delivers_nothing_and_recovers() {
     let network = content_with(1).start();
     let [producer, relay, other] = &network.nodes[..] else { unreachable!() };
-    fs::remove_dir(relay.path("blocks")).unwrap();
+    relay.unmount_blocks();
     assert_eq!(producer.publish(1, &block(1)).status, 201);
     other.await_blocks([1]);
     await_disk_trouble(relay, "No such file");
     assert_eq!(relay.block(1).status, 503);
     assert_eq!(relay.get("/v1/status").json()["seq"], 0);
-    fs::create_dir(relay.path("blocks")).unwrap();
+    relay.mount_blocks();
     relay.assert_delivered_once([1]);
     relay.await_ready();
 
     // A block that could not be synced was never sent, so its height is still free.
-    fs::rename(producer.path("blocks"), producer.path("away")).unwrap();
+    producer.unmount_blocks();
     producer.put(2, b"never sent").assert_error(507, "disk");
-    fs::rename(producer.path("away"), producer.path("blocks")).unwrap();
+    producer.mount_blocks();
     network.spread([2]);
 }
 
@@ -336,4 +336,23 @@ fn sigterm_ends_the_streams_and_the_process_cleanly() {
     assert_eq!(stream.entry(), None);
     node.start();
     assert_eq!(node.assert_delivered_once([1]), seen);
+}
+
+#[test]
+fn block_files_that_vanish_under_a_running_node_are_fetched_again_unasked() {
+    let network = Network::ready(3);
+    network.spread(1..=4);
+    let relay = &network.nodes[1];
+    let await_files = |heights: &[u64]| {
+        let is_back = |height| relay.path(&format!("blocks/{height}")).exists();
+        eventually("the files are back", || heights.iter().all(is_back).then_some(()));
+    };
+    fs::remove_file(relay.path("blocks/1")).unwrap();
+    await_files(&[1]);
+
+    fs::rename(relay.path("blocks"), relay.path("away")).unwrap();
+    network.spread([5]);
+    await_files(&[1, 2, 3, 4, 5]);
+    relay.await_blocks(1..=5);
+    relay.assert_delivered_once(1..=5);
 }

@@ -128,6 +128,17 @@ impl Node {
         self.files.data_dir.join(name)
     }
 
+    /// Makes every use of the `blocks` folder fail, as if it were a link to a volume that is not mounted.
+    pub fn unmount_blocks(&self) {
+        fs::rename(self.path("blocks"), self.path("unmounted")).unwrap();
+        std::os::unix::fs::symlink("volume", self.path("blocks")).unwrap();
+    }
+
+    /// Undoes [`unmount_blocks`](Self::unmount_blocks).
+    pub fn mount_blocks(&self) {
+        fs::rename(self.path("unmounted"), self.path("volume")).unwrap();
+    }
+
     pub fn log(&self) -> String {
         fs::read_to_string(self.log_file()).unwrap_or_default()
     }

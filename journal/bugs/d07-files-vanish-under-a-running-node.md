@@ -1,0 +1,13 @@
+# D7. Block files that vanish under a running node are not fetched again
+
+**Status:** fixed. **Found by:** a tester of the promises.
+
+**How it showed.** 62 s after `rm blocks/*` the node had fetched none of 40 again, listed them as held and said that it was ready. After `rm -r blocks` it stored nothing until a restart.
+
+**Cause.** A file that had been written or read once was never looked at again unasked. Only the start made the folders.
+
+**Fix.** The reader lists the folder every 3 s, and reads each block whose file is missing or too short. A write that finds its folder missing makes it again, and the next sync of a folder makes that durable. The data directory itself is not made again, nor is a dangling link replaced.
+
+**Test.** `block_files_that_vanish_under_a_running_node_are_fetched_again_unasked` in `crates/rhizome/tests/processes/faults.rs`. On real processes both of the tester's cases had 50 files of 50, in one run each. Three tests had removed a folder to make writes fail, and now put a dangling link in its place.
+
+**Cost.** One listing every 3 s, not measured. Wrong bytes of the right length are still found only at a file's next read.
