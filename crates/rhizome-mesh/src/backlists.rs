@@ -93,6 +93,12 @@ impl Backlists {
         self.heard.get(slot).is_some_and(|pages| find(&pages.heights, height) == Some(true))
     }
 
+    /// The heights that a neighbour's pages list, highest first.
+    pub fn heights(&self, slot: Slot) -> impl Iterator<Item = Height> + Clone {
+        let heights = self.heard.get(slot).map_or(&[][..], |pages| &pages.heights);
+        heights.iter().map(|&(height, _)| height)
+    }
+
     /// Whether a page of this neighbour's has spoken of a height.
     pub fn covers(&self, slot: Slot, height: Height) -> bool {
         let pages = self.heard.get(slot);

@@ -296,3 +296,35 @@ fn eight_empty_nodes_catch_up_within_a_minute_from_the_producer_alone() {
     net.run_until(60_000, |net| net.nodes.iter().all(|node| node.disk.blocks.len() == 64));
     assert_eq!(lacking(&net), 0, "blocks that are lacking after 60 s");
 }
+
+/// Node 5 keeps 16 blocks, and the others all. Its host executes them in order, and so stands still without the next.
+fn a_host_walks_through(missed: u64) {
+    let mut net = Net::new(6, roster(members(6, 1), TURNS));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 1000);
+    net.nodes[5].config.retain_blocks = 16;
+    net.start_all();
+    net.tell(0..6, 0);
+    chain(&mut net, 1..=10, 100, &range(0..6));
+    net.stop(5);
+    chain(&mut net, 11..=10 + missed, 50, &range(0..5));
+    net.start(5);
+    net.tell([5], 10);
+    net.run(5000);
+    for height in 11..=10 + missed {
+        let has_it = |net: &Net| net.nodes[5].disk.blocks.contains_key(&height);
+        assert!(net.run_until(5000, has_it), "the host waits for {height}");
+        net.tell([5], height);
+    }
+    assert!(net.run_until(10_000, |net| net.is_ready(5)));
+    assert_eq!(net.nodes[5].disk.gaps, []);
+}
+
+#[test]
+fn a_full_node_gets_its_hosts_next_block_from_low_in_an_inventory() {
+    a_host_walks_through(120);
+}
+
+#[test]
+fn a_full_node_gets_its_hosts_next_block_from_a_backlist() {
+    a_host_walks_through(400);
+}
