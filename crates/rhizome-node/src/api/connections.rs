@@ -16,7 +16,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 use tracing::warn;
@@ -34,6 +34,7 @@ pub struct Connection {
     seats: Arc<Semaphore>,
     /// Only a trusted connection has one.
     seat: OnceLock<OwnedSemaphorePermit>,
+    closing: Notify,
 }
 
 impl Connection {
@@ -42,6 +43,11 @@ impl Connection {
         self.is_trusted()
             || (Arc::clone(&self.seats).try_acquire_owned())
                 .is_ok_and(|seat| self.seat.set(seat).is_ok())
+    }
+
+    /// Ends the connection, and drops what is waiting to be sent on it.
+    pub fn close(&self) {
+        self.closing.notify_one();
     }
 
     fn is_trusted(&self) -> bool {
@@ -64,7 +70,8 @@ pub async fn accept(listener: TcpListener, router: Router) {
                         task.abort();
                     }
                     let (from, seats) = (from.ip(), Arc::clone(&seats));
-                    let connection = Arc::new(Connection { from, seats, seat: OnceLock::new() });
+                    let (seat, closing) = Default::default();
+                    let connection = Arc::new(Connection { from, seats, seat, closing });
                     let task = tasks.spawn(serve(stream, router.clone(), Arc::clone(&connection)));
                     open.push_back((connection, task));
                 }
@@ -95,13 +102,16 @@ async fn serve(stream: TcpStream, router: Router, connection: Arc<Connection>) {
     #[cfg(target_os = "linux")]
     let _ = rustix::net::sockopt::set_tcp_user_timeout(&stream, PATIENCE.as_millis() as u32);
     let router = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request: Request<_>| {
+    let service = service_fn(|mut request: Request<_>| {
         request.extensions_mut().insert(Arc::clone(&connection));
         router.call(request)
     });
-    let _ = http1::Builder::new()
+    let serving = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(PATIENCE)
-        .serve_connection(TokioIo::new(stream), service)
-        .await;
+        .serve_connection(TokioIo::new(stream), service);
+    tokio::select! {
+        _ = serving => {}
+        () = connection.closing.notified() => {}
+    }
 }

@@ -1,6 +1,6 @@
 //! Every answer of the HTTP API.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::sync::Barrier;
 use std::{fs, thread};
@@ -301,4 +301,33 @@ fn held_connections_shut_out_neither_the_tokens_owner_nor_the_probes() {
     eventually("there is room again", || {
         (node.request("GET", "/v1/status", &authorized, &[]).status == 200).then_some(())
     });
+}
+
+#[test]
+fn readers_that_take_all_the_room_do_not_keep_others_from_a_block() {
+    let network = Network::ready(2);
+    let (node, large) = (&network.nodes[0], noise(1, 8 << 20));
+    node.publish(1, &large);
+    node.await_bytes(1, &large);
+    network.spread([2]);
+    let begin_reading = || {
+        let mut stream = TcpStream::connect(node.files.api).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        let request = "GET /v1/blocks/1 HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n";
+        stream.write_all(request.as_bytes()).unwrap();
+        let mut status = [0; 12];
+        stream.read_exact(&mut status).unwrap();
+        assert_eq!(&status, b"HTTP/1.1 200");
+        stream
+    };
+    let gets_all = |mut stream: TcpStream| {
+        let mut rest = Vec::new();
+        stream.read_to_end(&mut rest).is_ok() && rest.ends_with(&large)
+    };
+    // Sixteen fill the room, and four more the spare room until they are cut off.
+    let mut slow: Vec<_> = (0..20).map(|_| begin_reading()).collect();
+    node.await_blocks([2]);
+    assert!(node.block(2).body == block(2));
+    node.await_bytes(1, &large);
+    assert!(gets_all(slow.swap_remove(0)), "a reader that had room was cut off");
 }
