@@ -135,7 +135,10 @@ impl Config {
                 self.roster.public_len() - 1
                     + pinned.filter(|&standing| standing == Standing::Hidden).count()
             }
-            Standing::Hidden => pinned.filter(|&standing| standing != Standing::Follower).count(),
+            // Under an old roster, sentries that have joined since look like followers. The node is not alone for that.
+            Standing::Hidden => {
+                pinned.filter(|&standing| standing != Standing::Follower).count().max(1)
+            }
             Standing::Follower => self.pins.len(),
         }
     }
@@ -196,7 +199,7 @@ impl Config {
             _ if self.pins.len() > MAX_NEIGHBOURS => {
                 return Err(ConfigError::TooManyPins(self.pins.len()));
             }
-            Standing::Hidden if self.possible_sources() == 0 => return Err(ConfigError::NoSentry),
+            Standing::Hidden if self.pins.is_empty() => return Err(ConfigError::NoSentry),
             Standing::Follower if self.pins.is_empty() => {
                 return Err(ConfigError::NotInRoster(own));
             }
