@@ -1,6 +1,6 @@
 //! What a transport needs to start.
 
-use std::net::{Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -42,7 +42,7 @@ pub struct TransportConfig {
     /// How many of the highest blocks the host keeps, and are fetched unasked if they were missed.
     pub retain_blocks: usize,
     /// How many neighbours must have listed their heights before it is ready. By default three, or
-    /// half of those that it can have.
+    /// half of those that it can have. It never waits for more than it can have.
     pub publish_quorum: Option<usize>,
     /// How many neighbours should hold a block of its own before a later one pushes it out.
     pub publish_copies: usize,
@@ -98,12 +98,11 @@ impl TransportConfig {
     /// Whether a transport could start with these settings.
     pub fn check(&self) -> Result<(), ConfigError> {
         own_entry(&self.identity, &self.roster)?;
-        let most_neighbours = self.for_mesh().possible_sources().min(8);
         for (name, value, allowed) in [
             ("uplink_mbit", self.uplink_mbit.unwrap_or(1) as usize, 1..=100_000),
             ("downlink_mbit", self.downlink_mbit.unwrap_or(1) as usize, 1..=100_000),
             ("retain_blocks", self.retain_blocks, 1..=4096),
-            ("publish_quorum", self.publish_quorum.unwrap_or(0), 0..=most_neighbours),
+            ("publish_quorum", self.publish_quorum.unwrap_or(0), 0..=8),
             ("publish_copies", self.publish_copies, 0..=8),
             ("workers", self.worker_count(), 1..=64),
         ] {
@@ -169,8 +168,8 @@ pub fn own_entry<'a>(
     Ok(Some(member))
 }
 
-/// The node's own address where that is sure to reach everyone, so that nodes on one host can share
-/// a port number. Otherwise all of the host's addresses.
+/// The node's own address where that is sure to reach everyone, or where another member on this host has
+/// the same port number. Otherwise all of the host's addresses.
 fn default_listen_address(own: &MemberAddress, roster: &Roster) -> SocketAddr {
     let reaches_all = |listen: &SocketAddr| {
         let same_version = |address: SocketAddr| address.is_ipv4() == listen.is_ipv4();
@@ -178,6 +177,23 @@ fn default_listen_address(own: &MemberAddress, roster: &Roster) -> SocketAddr {
         addresses.all(|address| address.is_none() || address.literal().iter().any(same_version))
     };
     own.single()
-        .filter(reaches_all)
+        .filter(|listen| reaches_all(listen) || shares_port(*listen, roster))
         .unwrap_or((Ipv6Addr::UNSPECIFIED, own.port().unwrap_or(DEFAULT_PORT)).into())
+}
+
+/// Whether this address is the host's, and a member has the same port on another of them.
+fn shares_port(own: SocketAddr, roster: &Roster) -> bool {
+    let is_local = |ip: IpAddr| UdpSocket::bind((ip, 0)).is_ok();
+    // Every host can bind these, so one entry could claim to be beside every node.
+    let is_everywhere = |ip: IpAddr| {
+        ip.is_unspecified()
+            || ip.is_multicast()
+            || ip == Ipv4Addr::BROADCAST
+            || (ip.is_loopback() && !own.ip().is_loopback())
+    };
+    let addresses = roster.ids().filter_map(|id| roster.member(id).address.single());
+    let mut others = (addresses.filter(|other| other.port() == own.port()))
+        .map(|other| other.ip().to_canonical())
+        .filter(|&ip| ip != own.ip() && !is_everywhere(ip));
+    is_local(own.ip()) && others.any(is_local)
 }
