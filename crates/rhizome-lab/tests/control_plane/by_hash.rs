@@ -455,3 +455,20 @@ fn a_liar_beside_the_only_relay_does_not_hide_a_far_holder() {
     }
     assert_eq!(net.nodes[asker].fetched, [(header.name(), Ok(()))], "over 3 s");
 }
+
+#[test]
+fn a_block_that_its_producer_cancels_in_flight_is_asked_for_as_soon_as_it_stalls() {
+    for sent_ms in [100, 150, 200] {
+        let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
+        net.start_all();
+        for height in 1..=3 {
+            assert_eq!(net.publish(0, height, bytes(height, 8 << 20, 0)), Ok(()));
+            net.run(if height < 3 { 2500 } else { sent_ms });
+        }
+        let (name, asked_at) = (net.signed[2].name(), net.now);
+        net.mesh(0).cancel(asked_at, name);
+        assert_eq!(answer(&mut net, name, |_| {}), Ok(()));
+        let took = net.now - asked_at;
+        assert!(took.as_millis() < 1000, "{took:?} after {sent_ms} ms");
+    }
+}
