@@ -12,12 +12,13 @@ use crate::{
     Bound, Holdings, Host, Mesh, Remote, StartError, Stopped, Transport, TransportConfig, cut_offs,
 };
 
-/// The most blocks that are kept beside their heights' own. More are handed to the caller alone.
+/// The most blocks of other producers that are kept beside their heights' own. More are handed to the caller alone.
 const MAX_RIVALS: usize = 16;
 
 /// The [`Host`] of [`Transport::start`]. It remembers only its cut-offs across restarts.
 pub struct Memory {
     remote: Remote<Memory>,
+    key: PublicKey,
     /// The blocks, each with whether it is a rival.
     blocks: BTreeMap<BlockName, (Block, bool)>,
     /// The highest height that has been pruned.
@@ -72,7 +73,7 @@ pub struct Events(broadcast::Receiver<Event>);
 
 impl Memory {
     pub(crate) fn start(config: TransportConfig) -> Result<(Transport, Events), StartError> {
-        let file = config.cut_off_file.clone();
+        let (key, file) = (config.identity.key(), config.cut_off_file.clone());
         let cut_offs =
             cut_offs::read(&file).map_err(|error| StartError::CutOffs(file.clone(), error))?;
         let recovered = Recovered { cut_offs: cut_offs.clone(), ..Recovered::default() };
@@ -94,6 +95,7 @@ impl Memory {
         })?;
         let memory = Memory {
             remote: bound.remote(),
+            key,
             blocks: BTreeMap::new(),
             floor: Height::ZERO,
             delivered: 0,
@@ -111,8 +113,12 @@ impl Memory {
     }
 
     fn deliver(&mut self, block: Block, is_rival: bool) {
-        let rivals = self.blocks.values().filter(|(_, is_rival)| *is_rival).count();
-        if is_rival && (self.blocks.contains_key(&block.name()) || rivals >= MAX_RIVALS) {
+        // This node's own rival may have no other copy, and only its program can make one.
+        let is_foreign = |block: &Block| block.header.fields().producer != self.key;
+        let rivals =
+            self.blocks.values().filter(|(block, is_rival)| *is_rival && is_foreign(block));
+        let has_no_place = is_foreign(&block) && rivals.count() >= MAX_RIVALS;
+        if is_rival && (self.blocks.contains_key(&block.name()) || has_no_place) {
             return;
         }
         if self.blocks.insert(block.name(), (block.clone(), is_rival)).is_none() {
