@@ -33,3 +33,14 @@ fn two_hostile_receipts_do_not_confirm_a_block_that_has_not_left() {
     net.run(60_000);
     assert!((3..12).any(|node| net.get(node, 1) == "200"), "the confirmed block is lost");
 }
+
+#[test]
+fn a_block_that_is_put_again_after_the_witnesses_have_pruned_it_is_too_old() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes[1..].iter_mut().for_each(|node| node.config.retain_blocks = 8);
+    net.start_all();
+    crate::chain(&mut net, 1..=20, 500, &[]);
+    net.run(3000);
+    assert!(net.confirm(0, 20).is_safe());
+    assert_eq!(format!("{:?}", net.confirm(0, 1).result()), "Err(TooOld)");
+}
