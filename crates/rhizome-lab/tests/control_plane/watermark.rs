@@ -213,3 +213,37 @@ fn a_sole_producer_cannot_erase_a_wiped_node_before_its_host_speaks_where_positi
     }
     assert_eq!(net.nodes[3].disk.floor, 0);
 }
+
+/// Node 1 confirms 6 to 9 while node 0 is away, and its entry is deleted. Node 0 is then the sole producer.
+fn delete_the_other_producer(leave: impl Fn(&mut Net), come_back: impl Fn(&mut Net)) {
+    let mut all = members(6, 2);
+    let trusted = |all| roster(all, Schedule::Any).with_positions(Positions::Trusted);
+    let mut net = Net::new(6, trusted(all.clone()));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 16);
+    net.start_all();
+    chain(&mut net, 1..=5, 500, &[]);
+    leave(&mut net);
+    for height in 6..=9 {
+        assert_eq!(net.publish(1, height, bytes(height, 1000, 0)), Ok(()));
+        net.run(100);
+        assert!(net.confirm(1, height).is_safe());
+    }
+    net.stop(1);
+    all.remove(1);
+    net.reload(&trusted(all));
+    net.run(2000);
+    come_back(&mut net);
+    net.run(15_000);
+    chain(&mut net, 10..=40, 500, &[]);
+    assert!((6..=9).all(|height| net.nodes[0].disk.is_gap(height)), "silent heights");
+}
+
+#[test]
+fn no_gap_is_silent_after_a_producer_is_deleted_while_the_other_is_down() {
+    delete_the_other_producer(|net| net.stop(0), |net| net.start(0));
+}
+
+#[test]
+fn no_gap_is_silent_after_a_producer_is_deleted_while_the_other_is_cut_off() {
+    delete_the_other_producer(|net| net.nodes[0].side = 1, |net| net.nodes[0].side = 0);
+}
