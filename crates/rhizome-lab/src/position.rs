@@ -6,7 +6,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use rhizome_mesh::{Positions, SlotClock};
+use rhizome_mesh::SlotClock;
 use serde::Deserialize;
 
 use crate::plan::{BlockPlan, NodeId};
@@ -24,8 +24,18 @@ pub enum Source {
     None,
     /// Its client.
     Client,
+    /// Its client, which stands still while it has no majority in reach, and restarts at 0. Every second
+    /// client then needs the blocks to get on. The devnet plays this as `Client`.
+    Consensus,
     /// Its clock, with one slot for each block.
     Clock,
+}
+
+impl Source {
+    /// Whether clients give the position.
+    pub fn is_client(self) -> bool {
+        matches!(self, Self::Client | Self::Consensus)
+    }
 }
 
 /// How the nodes of a run get the position.
@@ -42,12 +52,7 @@ pub struct PositionPlan {
 }
 
 impl PositionPlan {
-    /// What the roster says.
-    pub fn positions(&self) -> Positions {
-        if self.source == Source::None { Positions::Trusted } else { Positions::Given }
-    }
-
-    /// What a node's client says at a time of the run.
+    /// What a node's client says at a time of the run, if it is abreast of the others.
     pub fn told(&self, blocks: &[BlockPlan], node: NodeId, at: Duration) -> u64 {
         let at = at.saturating_sub(self.lag(node));
         let due = blocks.partition_point(|block| block.at <= at);
@@ -68,7 +73,7 @@ impl PositionPlan {
         let times = blocks.iter().map(|block| block.at);
         let times = times.chain(blocks.last().map(|last| last.at + LAST_TURN));
         let heights = [0].into_iter().chain(blocks.iter().map(|block| block.height));
-        times.zip(heights).filter(|_| self.source == Source::Client).collect()
+        times.zip(heights).filter(|_| self.source.is_client()).collect()
     }
 
     /// The roster's clock, if it has one, for a run that starts at a Unix time.

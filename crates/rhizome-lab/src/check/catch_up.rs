@@ -119,7 +119,7 @@ impl Check<'_> {
                     && self.history.has_holder(id, height, call, &last_minute)
             };
             has(height).is_none()
-                && !node.has_gap(height, disk)
+                && node.gap(height, disk).is_none()
                 && if Some(height) <= gone.max(passed) {
                     !self.may_be_excluded(height, call)
                 } else {

@@ -23,6 +23,7 @@ mod on_time;
 mod once;
 mod owed;
 mod polite;
+mod readiness;
 mod recovers;
 mod right_bytes;
 mod stable;
@@ -48,6 +49,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
     recovers::excuse_aftermath(&history, &changes, &mut owed);
     recovers::excuse_overloads(&history, &changes, &mut owed);
     let (catch_up, slowest_catch_up_ms) = catch_up::judge(&history);
+    let (up_to_date, ready) = readiness::judge(&history);
 
     let (mut relayed, mut mixed, mut warnings) = (0, 0, Vec::new());
     let (mut clock_offset_us, mut clock_error_us) = (None, None);
@@ -119,6 +121,8 @@ pub fn judge(mut records: Vec<Record>) -> Report {
             ("footprint", footprint::judge(&history, &usage)),
             ("confirmed", confirmed::judge(&history)),
             ("arrives", arrives::judge(&links, &owed)),
+            ("up-to-date", up_to_date),
+            ("ready", ready),
         ],
         queues,
         warnings,

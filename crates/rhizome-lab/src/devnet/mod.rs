@@ -31,7 +31,6 @@ pub use self::slow_disk::SlowSyncs;
 use self::workspace::Workspace;
 use crate::check::{self, LoadError};
 use crate::plan::{Action, Ending, NodeId, NodePlan, Plan, Role, Step};
-use crate::position::Source;
 use crate::record::{Fact, Record, Setting};
 use crate::recorder::{Api, Clock, Recorder};
 use crate::shaper::{Addresses, Shaper};
@@ -95,7 +94,7 @@ impl<'a> Devnet<'a> {
         layout.mtu = plan.mtu;
         layout.max_block_size = layout.max_block_size.max(plan.max_block_size());
         layout.schedule = plan.turn.map_or(Schedule::Any, |length| Schedule::Turns { length });
-        layout.positions = Some(plan.position.positions());
+        layout.positions = Some(plan.positions());
         layout.horizon = plan.position.horizon;
         layout.clock = plan.position.clock(&plan.blocks, UNIX_EPOCH.elapsed().unwrap_or_default());
         for ((node, planned), addresses) in layout.nodes.iter_mut().zip(&plan.nodes).zip(&addresses)
@@ -220,7 +219,7 @@ impl<'a> Devnet<'a> {
             if !blocks.is_empty() {
                 recorder.publish(api.clone(), blocks, self.plan.seed, self.start);
             }
-            if self.plan.position.source == Source::Client {
+            if self.plan.position.source.is_client() && self.plan.node(node).is_told_position {
                 let (plan, blocks, start) =
                     (self.plan.position, self.plan.blocks.clone(), self.start);
                 recorder

@@ -69,6 +69,10 @@ pub struct Scenario {
     pub position_skew_s: f64,
     /// How long after a restart or a pause a client takes to know the position again.
     pub position_lost_s: f64,
+    /// The selection of nodes whose clients give the position, where clients do.
+    pub position_told: String,
+    /// Whether clients keep asking their nodes if they are ready, and for the blocks that they lack.
+    pub probes: bool,
     /// How many heights beyond the position a header may be.
     pub horizon: NonZeroU64,
     /// Where the first producer is; by default wherever the seed puts it.
@@ -122,6 +126,8 @@ impl Default for Scenario {
             position: None,
             position_skew_s: 0.0,
             position_lost_s: 0.0,
+            position_told: "all".into(),
+            probes: false,
             horizon: Roster::DEFAULT_HORIZON,
             producer_city: None,
             cities: Vec::new(),

@@ -53,6 +53,7 @@ impl<'a> Placement<'a> {
             standing: Standing::Public,
             upstreams: Vec::new(),
             disputes: Disputes::Ignore,
+            is_told_position: false,
         };
         let mut placement = Self {
             nodes: spread(scenario.nodes, map, rng).into_iter().map(node).collect(),
@@ -86,6 +87,9 @@ impl<'a> Placement<'a> {
         }
         for node in placement.select(&scenario.askers)? {
             placement.nodes[node as usize].disputes = Disputes::Fetch;
+        }
+        for node in placement.select(&scenario.position_told)? {
+            placement.nodes[node as usize].is_told_position = true;
         }
         let mut groups: Vec<_> = scenario.groups.iter().zip(groups).collect();
         // Sentries are taken from the nodes that have no pins yet.

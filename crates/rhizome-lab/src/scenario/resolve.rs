@@ -43,6 +43,7 @@ impl Scenario {
             producers: self.producers,
             turn: (self.producers > 1 && self.block_producers.is_empty()).then_some(self.turn),
             position: self.position_plan()?,
+            probes: self.probes,
             blocks,
             conditions: checked(self.links)?
                 .applied_to(Conditions { loss: DEFAULT_LOSS, ..Conditions::default() }),
@@ -51,7 +52,7 @@ impl Scenario {
             partitions: timeline.partitions,
             steps: timeline.steps,
             quiet,
-            end: quiet + if disturbed { RECOVERY_WAIT } else { BLOCK_WAIT },
+            end: quiet + if disturbed || self.probes { RECOVERY_WAIT } else { BLOCK_WAIT },
             map,
         };
         Ok(Plan { end: plan.end.max(backlog_ends(&plan) + BLOCK_WAIT / 2), ..plan })

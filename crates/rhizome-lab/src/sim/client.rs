@@ -7,6 +7,7 @@ use bytes::Bytes;
 use rhizome_link::Time;
 use rhizome_node::{PublishError, RETRY_AFTER};
 
+use super::consensus::Consensus;
 use super::world::World;
 use super::{LabBackend, costs, record};
 use crate::plan::{BlockPlan, NodeId, PUBLISH_RETRY, Plan, Role};
@@ -34,12 +35,13 @@ struct Call {
 }
 
 impl Client {
-    pub fn new(plan: &Plan, node: NodeId) -> Self {
+    pub fn new(plan: &Plan, node: NodeId, consensus: &Consensus) -> Self {
         // A lab peer has no client, and publishes what it likes.
         let is_own =
             |block: &&BlockPlan| block.producer == node && plan.node(node).role == Role::Honest;
+        let blocks = plan.blocks.iter().filter(is_own).filter(|block| !consensus.misses(block));
         Self {
-            to_do: plan.blocks.iter().filter(is_own).map(|block| (block.height, *block)).collect(),
+            to_do: blocks.map(|block| (block.height, *block)).collect(),
             not_before: Time::ZERO,
             signing: None,
             confirming: BTreeMap::new(),
@@ -58,8 +60,9 @@ impl Client {
         next.map_or(Time::MAX, |block| self.not_before.max(Time::ZERO + block.at))
     }
 
-    pub fn begin<B: LabBackend>(&mut self, now: Time, world: &World<B>) {
+    pub fn begin<B: LabBackend>(&mut self, now: Time, world: &World<B>, consensus: &mut Consensus) {
         self.signing = self.to_do.pop_first().map(|(_, block)| {
+            consensus.lead(&block);
             let (bytes, hash) = world.block(&block);
             let upload = Some((now + costs::upload(block.size), bytes));
             Call { block, began: now, hash, upload }
@@ -92,7 +95,11 @@ impl Client {
         if let Some(call) = self.confirming.remove(&height) {
             self.not_before = self.not_before.max(now);
             match result {
-                Ok(()) => self.end(call, Outcome::Accepted, false),
+                Ok(()) => {
+                    let node = call.block.producer;
+                    self.records.push(record(now, Fact::Confirmed { node, height }));
+                    self.end(call, Outcome::Accepted, false);
+                }
                 Err(PublishError::TooOld | PublishError::Conflict { .. }) => {
                     self.end(call, Outcome::Refused, false)
                 }

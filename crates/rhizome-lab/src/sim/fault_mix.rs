@@ -52,6 +52,11 @@ const OUT_OF_TURN: &[&str] = &[
 /// The hostile members of the fifth edition, which aim at what a node has to spend.
 const SPENDERS: &[&str] = &["beggar", "clogger", "lodger", "flattener", "jammer"];
 
+/// Pauses just over a second, cuts around the age of fresh word, and absences beyond the horizon.
+const READINESS_LENGTHS_S: &[f64] = &[0.3, 1.5, 3.0, 6.0, 15.0, 45.0];
+/// The hostile producers of the sixth edition, beside those that sign out of turn.
+const UNSETTLING: &[&str] = &["dud-only", "dud-only", "equivocator", "framer", "false-spares"];
+
 /// What a seed may draw. The same seed means unrelated scenarios in different editions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Edition {
@@ -71,6 +76,10 @@ pub enum Edition {
     /// As the second, with members that spend one node's uplink, verification or memory.
     #[value(name = "5")]
     Fifth,
+    /// Small meshes whose nodes are always asked if they are ready, and for the blocks that they lack. The
+    /// position comes from a consensus that stands still in a minority, restarts at 0, and may be absent.
+    #[value(name = "6")]
+    Sixth,
 }
 
 #[derive(Clone, Copy)]
@@ -100,6 +109,7 @@ pub fn fault_mix(edition: Edition, seed: u64) -> Scenario {
         Edition::Third => draw(&[0.0, 0.0, 0.05, 0.3]).third_edition(base),
         Edition::Fourth => draw(&[0.0, 0.0, 0.05, 0.3]).fourth_edition(base),
         Edition::Fifth => draw(&[0.0, 0.0, 0.05, 0.3]).fifth_edition(base),
+        Edition::Sixth => draw(&[0.0, 0.0, 0.05, 0.3]).sixth_edition(base),
     }
 }
 
@@ -229,6 +239,60 @@ impl Draw {
             ..Group::default()
         };
         Scenario { groups: hostile.iter().map(group).collect(), ..base }
+    }
+
+    fn sixth_edition(mut self, base: Scenario) -> Scenario {
+        let nodes = self.nodes(12);
+        let producers = self.pick(&[1, 1, 2, 3, 4, 5, nodes]);
+        let blocks = self.rng.random_range(8..=40);
+        let mut faults = Vec::new();
+        if self.rng.random_bool(0.85) {
+            let cut = self.rng.random::<bool>().then_some(Trouble::Partition);
+            faults.extend(cut.and_then(|cut| self.fault(cut, blocks, &READINESS_LENGTHS_S[3..])));
+            faults.extend(self.faults(blocks, READINESS_LENGTHS_S));
+        }
+        let source = self
+            .pick(&[[Source::Consensus; 4].as_slice(), &[Source::Clock, Source::None]].concat());
+        let absent = self.pick(&[0.0, 0.3, 1.0]);
+        let is_told = |&node: &usize| node < producers || !self.rng.random_bool(absent);
+        let told = Vec::from_iter((0..nodes).filter(is_told));
+        Scenario {
+            nodes,
+            producers,
+            blocks,
+            faults,
+            probes: true,
+            retain_blocks: self.pick(&[8, 16, 128]),
+            turn: self.pick(&[1, 1, 3]),
+            block_sizes: (0..blocks).map(|_| self.pick(SMALL_BLOCK_SIZES)).collect(),
+            links: self.links(),
+            groups: self.unsettling_nodes(producers, source),
+            position: Some(source),
+            position_skew_s: self.pick(&[0.0, 0.5, 1.5]),
+            position_lost_s: self.pick(&[0.0, 2.0, 10.0]),
+            position_told: selection(&told),
+            ..base
+        }
+    }
+
+    /// In two runs of five, one hostile relay or up to a third of the producers. Trusted producers are honest.
+    fn unsettling_nodes(&mut self, producers: usize, source: Source) -> Vec<Group> {
+        let (among, count, kinds) = match self.rng.random_range(0..5) {
+            0 => (1..self.away.len(), 1, RELAYS),
+            1 if source != Source::None && producers >= 3 => {
+                let count = self.rng.random_range(1..=producers / 3);
+                (1..producers, count, self.pick(&[UNSETTLING, OUT_OF_TURN]))
+            }
+            _ => return Vec::new(),
+        };
+        let mut nodes = Vec::from_iter(among);
+        nodes.shuffle(&mut self.rng);
+        let group = |&node: &usize| Group {
+            among: Some(selection(&[node])),
+            hostile: Some(self.pick(kinds).into()),
+            ..Group::default()
+        };
+        nodes[..count].iter().map(group).collect()
     }
 
     /// The length of a queue, and the burst of a policer that takes its place.

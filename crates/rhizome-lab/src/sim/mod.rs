@@ -17,6 +17,7 @@
 
 mod asker;
 mod client;
+mod consensus;
 mod costs;
 mod disk;
 mod disturbances;
@@ -27,6 +28,7 @@ mod host;
 mod outages;
 mod player;
 mod port;
+mod probe;
 mod process;
 mod router;
 mod store;

@@ -124,10 +124,12 @@ impl Store {
         rotten.map(|(turn, (&name, _))| (turn, name))
     }
 
-    pub fn awaits_repair(&self) -> bool {
+    /// The heights that are known to need repair.
+    pub fn damaged(&self) -> impl Iterator<Item = u64> {
+        let damaged = self.blocks.iter().filter(|(_, (_, health))| *health == Health::Damaged);
         // A rival is repaired only when it is asked for again.
-        let mut own = self.blocks.iter().filter(|&(&name, _)| self.ledger.rival(name).is_none());
-        own.any(|(_, (_, health))| *health == Health::Damaged)
+        let own = damaged.filter(|&(&name, _)| self.ledger.rival(name).is_none());
+        own.map(|(name, _)| name.height.0)
     }
 
     /// Whether the log says that a height was delivered, or is a gap.

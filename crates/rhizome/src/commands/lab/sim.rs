@@ -3,6 +3,7 @@
 mod batch;
 mod disturb;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::io::{self, BufWriter, IsTerminal};
@@ -16,7 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use rhizome_lab::batch::parse_seeds;
 use rhizome_lab::map::Map;
-use rhizome_lab::report;
+use rhizome_lab::report::{self, Verdict};
 use rhizome_lab::scenario::{Options, Scenario};
 use rhizome_lab::sim::{self, Arithmetic, Edition, Settings, trace};
 use rhizome_mesh::Tuning;
@@ -114,6 +115,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let Scenario { position, position_skew_s: skew, position_lost_s: lost, .. } = &scenario;
             if let Some(source) = position {
                 eprintln!("position from {source:?}, up to {skew} s apart, lost for {lost} s");
+                eprintln!("clients give it, if any do, at {}", scenario.position_told);
             }
             scenario.groups.iter().for_each(|group| eprintln!("{group:?}"));
             scenario.faults.iter().for_each(|fault| eprintln!("{fault:?}"));
@@ -160,17 +162,27 @@ fn sweep(
     tuning: Tuning,
     threads: usize,
 ) -> anyhow::Result<ExitCode> {
-    let mut failed = 0;
+    let (mut failed, mut tally) = (0, BTreeMap::<_, usize>::new());
     let scenario = |&seed: &u64| sim::fault_mix(edition, seed);
     disturb::sweep(seeds.clone(), scenario, arithmetic, tuning, threads, |seed, outcome| {
         let problems = match outcome {
             Ok(report) if report.held() => return Ok(()),
-            Ok(report) => report.breaches().join("; "),
+            Ok(report) => {
+                for (name, finding) in report.promises.iter().chain(&report.limits) {
+                    if finding.verdict == Verdict::Broken {
+                        *tally.entry(*name).or_default() += 1;
+                    }
+                }
+                report.breaches().join("; ")
+            }
             Err(error) => error.to_string(),
         };
         failed += 1;
         writeln!(stdout(), "seed {seed}: {problems}")
     })?;
+    for (name, count) in tally {
+        writeln!(stdout(), "{count} broke {name}")?;
+    }
     writeln!(stdout(), "{failed} of {} fault mixes broke a promise", seeds.count())?;
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -1,0 +1,195 @@
+//! What a node says of itself. `up-to-date`: it says "ready" or 404 only if it has what was confirmed.
+//! `ready`: it does say "ready", or never saying so would keep the first.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use super::history::{History, Node, SECOND, overlap};
+use super::{catch_up, finding};
+use crate::plan::NodeId;
+use crate::record::Fact;
+use crate::report::Finding;
+
+/// No node knows of a cut at once. So a running node may be ignorant of a confirmed block for this long.
+const STALE_FOR: u64 = 8 * SECOND;
+/// A node must notice a longer pause than this, and then has no such allowance.
+const LONG_PAUSE: u64 = SECOND;
+
+/// What a node answered all through a time.
+struct Answers<'a> {
+    during: Range<u64>,
+    not_ready: Option<&'a str>,
+    denies: &'a [u64],
+    damaged: &'a [u64],
+}
+
+/// The findings for `up-to-date` and `ready`.
+pub(super) fn judge(history: &History) -> (Finding, Finding) {
+    let check = Check::new(history);
+    let (mut falsehoods, mut refusals) = (Vec::new(), Vec::new());
+    let (mut probed_us, mut ready_us) = (0, 0);
+    for (id, node) in history.honest() {
+        let Some(all) = check.answers.get(&id) else { continue };
+        let falsehood = all.iter().find_map(|answers| check.falsehood(id, node, answers));
+        falsehoods.extend(falsehood.map(|breach| format!("node {id} {breach}")));
+        refusals.extend(check.refusal(all).map(|breach| format!("node {id} {breach}")));
+        for Answers { during, not_ready, .. } in all {
+            probed_us += during.end - during.start;
+            ready_us += if not_ready.is_none() { during.end - during.start } else { 0 };
+        }
+    }
+    let (nodes, confirmed) = (check.answers.len(), check.confirmed.len());
+    let summary = format!("{nodes} nodes, against {confirmed} confirmed blocks");
+    let share = format!("for {:.1} % of the time", 100.0 * ready_us as f64 / probed_us as f64);
+    (
+        finding(
+            nodes.min(confirmed),
+            falsehoods,
+            summary,
+            "no node was probed for a confirmed block",
+        ),
+        finding(nodes, refusals, share, "no node was probed"),
+    )
+}
+
+struct Check<'a> {
+    history: &'a History<'a>,
+    answers: BTreeMap<NodeId, Vec<Answers<'a>>>,
+    /// When a client first had an honest producer's confirmation of each height.
+    confirmed: BTreeMap<u64, u64>,
+    /// When each node reported each dispute.
+    disputes: BTreeMap<(NodeId, u64), Vec<u64>>,
+    producers: BTreeSet<NodeId>,
+}
+
+impl<'a> Check<'a> {
+    fn new(history: &'a History<'a>) -> Self {
+        let mut check = Self {
+            history,
+            answers: BTreeMap::new(),
+            confirmed: BTreeMap::new(),
+            disputes: BTreeMap::new(),
+            producers: BTreeSet::new(),
+        };
+        for record in history.records.iter().filter(|record| record.at_us <= history.end) {
+            check.add(record.at_us, &record.fact);
+        }
+        check
+    }
+
+    fn add(&mut self, at: u64, fact: &'a Fact) {
+        if let Fact::Probed { node, .. } | Fact::Stopped { node, .. } | Fact::Paused { node } = fact
+            && let Some(last) = self.answers.get_mut(node).and_then(|all| all.last_mut())
+        {
+            last.during.end = last.during.end.min(at);
+        }
+        match fact {
+            Fact::Probed { node, not_ready, denies, damaged } => {
+                let (during, not_ready) = (at..self.history.end, not_ready.as_deref());
+                let answers = Answers { during, not_ready, denies, damaged };
+                self.answers.entry(*node).or_default().push(answers);
+            }
+            &Fact::Confirmed { node, height } if self.history.is_honest(node) => {
+                self.confirmed.entry(height).or_insert(at);
+            }
+            &Fact::Disputed { node, height, .. } => {
+                self.disputes.entry((node, height)).or_default().push(at);
+            }
+            Fact::PositionGiven { producers } => self.producers.extend(producers),
+            &Fact::Published { node, .. } => _ = self.producers.insert(node),
+            _ => {}
+        }
+    }
+
+    /// The first confirmed block that shows some answers to be false.
+    fn falsehood(&self, id: NodeId, node: &Node, answers: &Answers) -> Option<String> {
+        let (history, during) = (self.history, &answers.during);
+        let (back, disk) = (last_return(node, during.start), node.disk_since(during.start));
+        self.confirmed.iter().find_map(|(&height, &confirmed)| {
+            let was_missed = confirmed < back;
+            // A node only gains blocks meanwhile, and its window only moves on. So the first moment decides.
+            let at = during.start.max(if was_missed { back } else { confirmed + STALE_FOR });
+            if at > during.start && at >= during.end {
+                return None;
+            }
+            let mut disputes = self.disputes.get(&(id, height)).into_iter().flatten();
+            let is_settled = node.delivered(height, disk).is_some_and(|seen| seen <= at)
+                || node.gap(height, disk).is_some_and(|seen| seen <= at)
+                || disputes.any(|seen| (disk..=at).contains(seen));
+            let lacks = (!is_settled || answers.damaged.contains(&height))
+                && history.retention.keeps(height, at);
+            let said = if answers.denies.contains(&height) {
+                "answered 404 for"
+            } else if lacks && answers.not_ready.is_none() {
+                "was ready without"
+            } else if lacks && was_missed && !answers.denies.is_empty() {
+                "answered 404 before it had"
+            } else {
+                return None;
+            };
+            let (at, confirmed) = (history.when(at), history.when(confirmed));
+            let since = if was_missed { ", before its return" } else { "" };
+            Some(format!("{said} block {height} at {at}, confirmed at {confirmed}{since}"))
+        })
+    }
+
+    /// The first time that a node was not ready and had to be.
+    fn refusal(&self, all: &[Answers]) -> Option<String> {
+        let history = self.history;
+        let mut after_ready = all.iter().skip_while(|answers| answers.not_ready.is_some());
+        let lapse =
+            after_ready.find_map(|answers| Some((answers.during.start, answers.not_ready?)));
+        if let Some((at, reason)) = lapse.filter(|&(at, _)| self.is_faultless(at)) {
+            return Some(format!("was not ready at {}, with no fault: {reason}", history.when(at)));
+        }
+        let goes_on = |a: &Answers, b: &Answers| {
+            a.during.end == b.during.start && a.not_ready.is_some() == b.not_ready.is_some()
+        };
+        all.chunk_by(goes_on).find_map(|stretch| {
+            let unready = stretch[0].during.start..stretch[stretch.len() - 1].during.end;
+            let changes = self.changes().filter(|at| unready.contains(at));
+            let calm = changes.chain([unready.start]).map(|at| at..at + catch_up::DEADLINE);
+            let calm =
+                calm.filter(|calm| calm.end <= unready.end).find(|calm| self.is_calm(calm))?;
+            let reason = stretch.iter().rfind(|last| last.during.start <= calm.end)?.not_ready?;
+            Some(format!("was still not ready 60 s after {}: {reason}", history.when(calm.start)))
+        })
+    }
+
+    /// Whether nothing at all has gone wrong until a time.
+    fn is_faultless(&self, until: u64) -> bool {
+        let (history, so_far) = (self.history, 0..until);
+        !history.has_faults(&so_far)
+            && history.all_in_envelope(&so_far)
+            && history.nodes.values().all(|node| !node.role.is_hostile())
+    }
+
+    /// Whether no fault begins or ends during a time, no partition is in force, and most members and most
+    /// producers are honest and up. Of two producers that are up, one may be hostile.
+    fn is_calm(&self, during: &Range<u64>) -> bool {
+        let history = self.history;
+        let is_up = |&&id: &&NodeId| history.runs(id, during);
+        let serves = |id: &&NodeId| is_up(id) && !history.is_hostile(**id);
+        let (all, honest) = (self.producers.len(), self.producers.iter().filter(serves).count());
+        let is_pair = all == 2 && honest == 1 && self.producers.iter().all(|id| is_up(&id));
+        !self.changes().any(|at| during.start < at && at < during.end)
+            && !history.partitions.iter().any(|(cut, _)| overlap(cut, during))
+            && history.all_in_envelope(during)
+            && 2 * history.nodes.keys().filter(serves).count() > history.nodes.len()
+            && (2 * honest > all || is_pair)
+    }
+
+    /// When any fault began or ended.
+    fn changes(&self) -> impl Iterator<Item = u64> {
+        let cuts = self.history.partitions.iter().map(|(cut, _)| cut);
+        let absences = self.history.nodes.values().flat_map(|node| &node.absences);
+        cuts.chain(absences).flat_map(|fault| [fault.start, fault.end])
+    }
+}
+
+/// When a node last started, or resumed after a long pause.
+fn last_return(node: &Node, at: u64) -> u64 {
+    let long = node.absences.iter().filter(|absence| absence.end - absence.start > LONG_PAUSE);
+    let returns = long.map(|absence| absence.end).chain(node.starts.iter().map(|start| start.0));
+    returns.filter(|&back| back <= at).max().unwrap_or(0)
+}
