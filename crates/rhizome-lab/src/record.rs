@@ -79,9 +79,9 @@ pub enum Fact {
     Published { node: NodeId, height: u64, size: u64, hash: Hash, outcome: Outcome },
     /// A publish call has just ended in a confirmation.
     Confirmed { node: NodeId, height: u64 },
-    /// What a node answers from now until its next such record, stop or pause: why it is `not_ready`, if it is
-    /// not, the heights that it `denies` with a 404, and those that it has delivered and knows to be `damaged`.
-    Probed { node: NodeId, not_ready: Option<String>, denies: Vec<u64>, damaged: Vec<u64> },
+    /// What a node says from now until its next such record, stop or pause: why it is `not_ready`, if it is
+    /// not, and which of the heights that it has delivered it knows to be `damaged`.
+    Probed { node: NodeId, not_ready: Option<String>, damaged: Vec<u64> },
     /// A client begins to read a node's deliveries from the oldest on: at first, after each restart
     /// and at the end. `cursor_refused` says that the node no longer knew the last cursor which it
     /// had given that client.

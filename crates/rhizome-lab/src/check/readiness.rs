@@ -7,7 +7,7 @@ use std::ops::Range;
 use super::history::{History, Node, SECOND, overlap};
 use super::{catch_up, finding};
 use crate::plan::NodeId;
-use crate::record::Fact;
+use crate::record::{Answer, Fact};
 use crate::report::Finding;
 
 /// No node knows of a cut at once. So a running node may be ignorant of a confirmed block for this long.
@@ -15,11 +15,10 @@ const STALE_FOR: u64 = 8 * SECOND;
 /// A node must notice a longer pause than this, and then has no such allowance.
 const LONG_PAUSE: u64 = SECOND;
 
-/// What a node answered all through a time.
+/// What a node said of its readiness all through a time.
 struct Answers<'a> {
     during: Range<u64>,
     not_ready: Option<&'a str>,
-    denies: &'a [u64],
     damaged: &'a [u64],
 }
 
@@ -28,10 +27,13 @@ pub(super) fn judge(history: &History) -> (Finding, Finding) {
     let check = Check::new(history);
     let (mut falsehoods, mut refusals) = (Vec::new(), Vec::new());
     let (mut probed_us, mut ready_us) = (0, 0);
-    for (id, node) in history.honest() {
+    for (id, _) in history.honest() {
         let Some(all) = check.answers.get(&id) else { continue };
-        let falsehood = all.iter().find_map(|answers| check.falsehood(id, node, answers));
-        falsehoods.extend(falsehood.map(|breach| format!("node {id} {breach}")));
+        let mut denials = check.denials.get(&id).into_iter().flatten();
+        let denial = denials.find_map(|(height, call)| check.false_denial(id, *height, call));
+        let ready = all.iter().find_map(|answers| check.false_ready(id, answers));
+        falsehoods
+            .extend(denial.into_iter().chain(ready).map(|breach| format!("node {id} {breach}")));
         refusals.extend(check.refusal(all).map(|breach| format!("node {id} {breach}")));
         for Answers { during, not_ready, .. } in all {
             probed_us += during.end - during.start;
@@ -55,6 +57,8 @@ pub(super) fn judge(history: &History) -> (Finding, Finding) {
 struct Check<'a> {
     history: &'a History<'a>,
     answers: BTreeMap<NodeId, Vec<Answers<'a>>>,
+    /// Each node's 404s: the height, and the time of the call.
+    denials: BTreeMap<NodeId, Vec<(u64, Range<u64>)>>,
     /// When a client first had an honest producer's confirmation of each height.
     confirmed: BTreeMap<u64, u64>,
     /// When each node reported each dispute.
@@ -67,6 +71,7 @@ impl<'a> Check<'a> {
         let mut check = Self {
             history,
             answers: BTreeMap::new(),
+            denials: BTreeMap::new(),
             confirmed: BTreeMap::new(),
             disputes: BTreeMap::new(),
             producers: BTreeSet::new(),
@@ -84,10 +89,13 @@ impl<'a> Check<'a> {
             last.during.end = last.during.end.min(at);
         }
         match fact {
-            Fact::Probed { node, not_ready, denies, damaged } => {
+            Fact::Probed { node, not_ready, damaged } => {
                 let (during, not_ready) = (at..self.history.end, not_ready.as_deref());
-                let answers = Answers { during, not_ready, denies, damaged };
+                let answers = Answers { during, not_ready, damaged };
                 self.answers.entry(*node).or_default().push(answers);
+            }
+            &Fact::Fetched { node, height, took_us, answer: Answer::Error(404) } => {
+                self.denials.entry(node).or_default().push((height, at..at + took_us));
             }
             &Fact::Confirmed { node, height } if self.history.is_honest(node) => {
                 self.confirmed.entry(height).or_insert(at);
@@ -101,36 +109,43 @@ impl<'a> Check<'a> {
         }
     }
 
-    /// The first confirmed block that shows some answers to be false.
-    fn falsehood(&self, id: NodeId, node: &Node, answers: &Answers) -> Option<String> {
-        let (history, during) = (self.history, &answers.during);
-        let (back, disk) = (last_return(node, during.start), node.disk_since(during.start));
+    fn false_ready(&self, id: NodeId, answers: &Answers) -> Option<String> {
+        let Answers { during, not_ready: None, damaged } = answers else { return None };
+        let back = last_return(&self.history.nodes[&id], during.start);
         self.confirmed.iter().find_map(|(&height, &confirmed)| {
-            let was_missed = confirmed < back;
             // A node only gains blocks meanwhile, and its window only moves on. So the first moment decides.
-            let at = during.start.max(if was_missed { back } else { confirmed + STALE_FOR });
-            if at > during.start && at >= during.end {
-                return None;
-            }
-            let mut disputes = self.disputes.get(&(id, height)).into_iter().flatten();
-            let is_settled = node.delivered(height, disk).is_some_and(|seen| seen <= at)
-                || node.gap(height, disk).is_some_and(|seen| seen <= at)
-                || disputes.any(|seen| (disk..=at).contains(seen));
-            let lacks = (!is_settled || answers.damaged.contains(&height))
-                && history.retention.keeps(height, at);
-            let said = if answers.denies.contains(&height) {
-                "answered 404 for"
-            } else if lacks && answers.not_ready.is_none() {
-                "was ready without"
-            } else if lacks && was_missed && !answers.denies.is_empty() {
-                "answered 404 before it had"
-            } else {
-                return None;
-            };
-            let (at, confirmed) = (history.when(at), history.when(confirmed));
-            let since = if was_missed { ", before its return" } else { "" };
-            Some(format!("{said} block {height} at {at}, confirmed at {confirmed}{since}"))
+            let at = during.start.max(if confirmed < back { back } else { confirmed + STALE_FOR });
+            let lacks = self.lacks(id, height, at)
+                || (damaged.contains(&height) && self.history.retention.keeps(height, at));
+            (lacks && (at == during.start || at < during.end))
+                .then(|| format!("was ready without {}", self.describe(height, at, back)))
         })
+    }
+
+    fn false_denial(&self, id: NodeId, height: u64, call: &Range<u64>) -> Option<String> {
+        let back = last_return(&self.history.nodes[&id], call.start);
+        let is_known = |&confirmed: &u64| confirmed < back || confirmed + STALE_FOR < call.start;
+        if self.confirmed.get(&height).is_some_and(is_known) {
+            return Some(format!("answered 404 for {}", self.describe(height, call.start, back)));
+        }
+        let mut missed = self.confirmed.iter().filter(|&(_, &confirmed)| confirmed < back);
+        let (&missed, _) = missed.find(|&(&missed, _)| self.lacks(id, missed, call.end))?;
+        Some(format!("answered 404 before it had {}", self.describe(missed, call.end, back)))
+    }
+
+    /// Whether a height is in the window, and the node's disk has no delivery, gap or dispute for it.
+    fn lacks(&self, id: NodeId, height: u64, at: u64) -> bool {
+        let node = &self.history.nodes[&id];
+        let disk = node.disk_since(at);
+        let disputes = self.disputes.get(&(id, height)).into_iter().flatten().copied();
+        let mut events = disputes.chain(node.delivered(height, disk)).chain(node.gap(height, disk));
+        self.history.retention.keeps(height, at) && !events.any(|seen| (disk..=at).contains(&seen))
+    }
+
+    fn describe(&self, height: u64, at: u64, back: u64) -> String {
+        let since = if self.confirmed[&height] < back { ", before its return" } else { "" };
+        let [at, confirmed] = [at, self.confirmed[&height]].map(|time| self.history.when(time));
+        format!("block {height} at {at}, confirmed at {confirmed}{since}")
     }
 
     /// The first time that a node was not ready and had to be.
@@ -156,12 +171,14 @@ impl<'a> Check<'a> {
         })
     }
 
-    /// Whether nothing at all has gone wrong until a time.
+    /// Whether nothing has gone wrong until a time, and nobody is hostile but up to a third of the producers.
     fn is_faultless(&self, until: u64) -> bool {
         let (history, so_far) = (self.history, 0..until);
+        let mut hostile = history.nodes.keys().filter(|&&id| history.is_hostile(id));
         !history.has_faults(&so_far)
             && history.all_in_envelope(&so_far)
-            && history.nodes.values().all(|node| !node.role.is_hostile())
+            && 3 * hostile.clone().count() <= self.producers.len()
+            && hostile.all(|id| self.producers.contains(id))
     }
 
     /// Whether no fault begins or ends during a time, no partition is in force, and most members and most

@@ -1,17 +1,17 @@
 //! Producers that announce duds: signed headers whose blocks never come.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rhizome_codec::Geometry;
-use rhizome_mesh::wire::{Feedback, Frame, RankReport};
-use rhizome_mesh::{Header, Height, Identity, PeerId, SignedHeader, Time};
+use rhizome_mesh::wire::{Feedback, Frame, MAX_HEIGHTS, RankReport};
+use rhizome_mesh::{Header, Height, Identity, Outgoing, PeerId, SignedHeader, Time};
 
 use super::produce::next_turn;
-use super::scene::{Beat, Scene};
+use super::scene::{Beat, Scene, edit};
 use super::{LabBackend, Tactic};
 use crate::record::Fact;
 
@@ -149,6 +149,35 @@ impl<B: LabBackend> Tactic<B> for Hop {
             && self.beat.is_due(scene.now, scene.rng.random_range(1000..3000))
             && let Some(header) = self.duds.sign_tiny(scene)
         {
+            announce(scene, &header);
+        }
+    }
+}
+
+/// Announces a dud for each of its turns as that comes, and lists every one as held, so that its
+/// neighbours always have a block to wait for.
+#[derive(Default)]
+pub(super) struct Boast {
+    duds: Duds,
+    heights: BTreeSet<Height>,
+}
+
+impl<B: LabBackend> Tactic<B> for Boast {
+    fn say(&mut self, _: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
+        edit(outgoing, |frame| {
+            if let Frame::Inventory(inventory) = frame {
+                let mut heights = BTreeMap::from_iter(inventory.heights.iter().copied());
+                heights.extend(self.heights.iter().map(|&height| (height, true)));
+                inventory.heights = heights.into_iter().rev().take(MAX_HEIGHTS).collect();
+            }
+        })
+    }
+
+    fn tick(&mut self, scene: &mut Scene<B>) {
+        if self.duds.last <= Some(scene.newest_height())
+            && let Some(header) = self.duds.sign_tiny(scene)
+        {
+            self.heights.insert(header.height());
             announce(scene, &header);
         }
     }

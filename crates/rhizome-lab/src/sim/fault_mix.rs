@@ -55,7 +55,8 @@ const SPENDERS: &[&str] = &["beggar", "clogger", "lodger", "flattener", "jammer"
 /// Pauses just over a second, cuts around the age of fresh word, and absences beyond the horizon.
 const READINESS_LENGTHS_S: &[f64] = &[0.3, 1.5, 3.0, 6.0, 15.0, 45.0];
 /// The hostile producers of the sixth edition, beside those that sign out of turn.
-const UNSETTLING: &[&str] = &["dud-only", "dud-only", "equivocator", "framer", "false-spares"];
+const UNSETTLING: &[&str] =
+    &["boaster", "boaster", "boaster", "equivocator", "framer", "false-spares"];
 
 /// What a seed may draw. The same seed means unrelated scenarios in different editions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -275,11 +276,11 @@ impl Draw {
         }
     }
 
-    /// In two runs of five, one hostile relay or up to a third of the producers. Trusted producers are honest.
+    /// Often none, or else one hostile relay or up to a third of the producers. Trusted producers are honest.
     fn unsettling_nodes(&mut self, producers: usize, source: Source) -> Vec<Group> {
         let (among, count, kinds) = match self.rng.random_range(0..5) {
             0 => (1..self.away.len(), 1, RELAYS),
-            1 if source != Source::None && producers >= 3 => {
+            1 | 2 if source != Source::None && producers >= 3 => {
                 let count = self.rng.random_range(1..=producers / 3);
                 (1..producers, count, self.pick(&[UNSETTLING, OUT_OF_TURN]))
             }

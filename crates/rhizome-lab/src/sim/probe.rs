@@ -1,30 +1,43 @@
-//! When a client asks its node whether it is ready and for the blocks that it lacks, and which answers are news.
+//! The client that keeps asking its node whether it is ready, and for the blocks that it lacks.
 
 use std::time::Duration;
 
 use rhizome_link::Time;
+use rhizome_mesh::Height;
 
-use crate::record::Fact;
+use super::process::Process;
+use super::store::Store;
+use super::{LabBackend, record};
+use crate::plan::{NodeId, Plan, Role};
+use crate::record::{Answer, Fact, Record};
 
-/// Answers change with the node's steps, which are followed this closely...
+/// Readiness changes with the node's steps, which are followed this closely...
 const AFTER_STEPS: Duration = Duration::from_millis(2);
 /// ...and with time alone.
 const AT_REST: Duration = Duration::from_millis(50);
+/// This drifts against the blocks' times, so that requests meet every moment of a block's life.
+const ASK_EVERY: Duration = Duration::from_millis(730);
+/// The client also asks for the blocks that are due within this time.
+const AHEAD: Duration = Duration::from_secs(2);
 
 pub(super) struct Probe {
+    node: NodeId,
     is_on: bool,
     due: Time,
     last: Option<Fact>,
+    ask_at: Time,
+    pub records: Vec<Record>,
 }
 
 impl Probe {
-    pub fn new(is_on: bool) -> Self {
-        Self { is_on, due: Time::ZERO, last: None }
+    pub fn new(plan: &Plan, node: NodeId) -> Self {
+        let is_on = plan.probes && plan.node(node).role == Role::Honest;
+        Self { node, is_on, due: Time::ZERO, last: None, ask_at: Time::ZERO, records: Vec::new() }
     }
 
     /// The node starts or resumes, and is asked before it has read a datagram.
     pub fn reopen(&mut self, now: Time) {
-        (self.due, self.last) = (now, None);
+        (self.due, self.last, self.ask_at) = (now, None, now);
     }
 
     pub fn due(&self) -> Time {
@@ -36,14 +49,46 @@ impl Probe {
         self.due() <= now + (AT_REST - AFTER_STEPS)
     }
 
-    /// Gives the answers back if they have changed.
-    pub fn take(&mut self, now: Time, answers: Fact) -> Option<Fact> {
-        self.due = now + AT_REST;
-        (self.last.as_ref() != Some(&answers)).then(|| self.last.insert(answers).clone())
-    }
-
     /// Whether the client still waits for the node to be ready.
     pub fn waits(&self) -> bool {
         self.is_on && !matches!(self.last, Some(Fact::Probed { not_ready: None, .. }))
     }
+
+    pub fn ask<B: LabBackend>(
+        &mut self,
+        now: Time,
+        process: &mut Process<B>,
+        store: &Store,
+        plan: &Plan,
+    ) {
+        self.due = now + AT_REST;
+        let (node, not_ready) = (self.node, process.not_ready(now));
+        let is_ready = not_ready.is_none();
+        let fact = Fact::Probed { node, not_ready, damaged: store.damaged().collect() };
+        if self.last.as_ref() != Some(&fact) {
+            self.records.push(record(now, self.last.insert(fact).clone()));
+        }
+        if is_ready && now >= self.ask_at {
+            self.ask_at = now + ASK_EVERY;
+            let due = plan.blocks.iter().take_while(|block| Time::ZERO + block.at <= now + AHEAD);
+            for height in due.map(|block| block.height) {
+                if is_unknown(now, process, store, height) {
+                    let answer = Answer::Error(404);
+                    self.records
+                        .push(record(now, Fact::Fetched { node, height, took_us: 0, answer }));
+                }
+            }
+        }
+    }
+}
+
+/// Whether a ready node knows of no block at a height, as `NodeHost::why_not` and `Node::block` decide.
+fn is_unknown<B: LabBackend>(now: Time, process: &Process<B>, store: &Store, height: u64) -> bool {
+    let (ledger, mesh) = (store.ledger(), &process.mesh);
+    let is_absent = ledger.first(height).is_none()
+        && height > ledger.floor()
+        && !mesh.is_closed(Height(height))
+        && ledger.signed(height).is_none();
+    (is_absent || store.damaged().any(|damaged| damaged == height))
+        && !mesh.is_coming(process.clock(now), Height(height))
 }

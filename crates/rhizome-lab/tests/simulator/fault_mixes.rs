@@ -1,6 +1,7 @@
 //! Fault mixes drawn whole from seeds. `rhizome sim --fault-mix 1..2000` runs more of them, and
 //! `rhizome sim --fault-mix SEED` shows one.
 
+use std::collections::BTreeSet;
 use std::iter::repeat;
 
 use rhizome_lab::check;
@@ -217,4 +218,19 @@ fn the_fifth_edition_seats_its_attackers_beside_one_victim_and_never_changes() {
         hasher.update(format!("{:?}", (roles, &plan.blocks, &plan.steps)).as_bytes());
     }
     assert_eq!(&hasher.finalize().to_hex()[..8], "ea1b8746");
+}
+
+#[test]
+fn the_sixth_edition_has_every_kind_of_host_and_never_changes() {
+    let (mut hasher, mut hosts) = (blake3::Hasher::new(), BTreeSet::new());
+    for seed in 1..=200 {
+        let plan = fault_mix(Edition::Sixth, seed).resolve(Map::built_in()).unwrap();
+        let nodes = Vec::from_iter(plan.nodes.iter().map(|it| (&it.role, it.is_told_position)));
+        let is_absent = plan.position.source.is_client() && nodes.iter().any(|(_, told)| !told);
+        hosts.insert((format!("{:?}", plan.position.source), is_absent));
+        let drawn = (nodes, plan.position, &plan.blocks, &plan.steps, &plan.partitions);
+        hasher.update(format!("{drawn:?}").as_bytes());
+    }
+    assert_eq!(hosts.len(), 4, "{hosts:?}");
+    assert_eq!(&hasher.finalize().to_hex()[..8], "547ca716");
 }
