@@ -82,6 +82,8 @@ pub enum Fact {
     /// What a node says from now until its next such record, stop or pause: why it is `not_ready`, if it is
     /// not, and which of the heights that it has delivered it knows to be `damaged`.
     Probed { node: NodeId, not_ready: Option<String>, damaged: Vec<u64> },
+    /// A probe has had a 404, which says that no block was confirmed at this height when the request began.
+    Denied { node: NodeId, height: u64, took_us: u64 },
     /// A client begins to read a node's deliveries from the oldest on: at first, after each restart
     /// and at the end. `cursor_refused` says that the node no longer knew the last cursor which it
     /// had given that client.

@@ -10,7 +10,7 @@ use crate::plan::NodeId;
 use crate::record::{Answer, Fact};
 use crate::report::Finding;
 
-/// No node knows of a cut at once. So a running node may be ignorant of a confirmed block for this long.
+/// No node knows of a cut at once. So a node may be ready for this long without a confirmed block.
 const STALE_FOR: u64 = 8 * SECOND;
 /// A node must notice a longer pause than this, and then has no such allowance.
 const LONG_PAUSE: u64 = SECOND;
@@ -94,7 +94,8 @@ impl<'a> Check<'a> {
                 let answers = Answers { during, not_ready, damaged };
                 self.answers.entry(*node).or_default().push(answers);
             }
-            &Fact::Fetched { node, height, took_us, answer: Answer::Error(404) } => {
+            &Fact::Denied { node, height, took_us }
+            | &Fact::Fetched { node, height, took_us, answer: Answer::Error(404) } => {
                 self.denials.entry(node).or_default().push((height, at..at + took_us));
             }
             &Fact::Confirmed { node, height } if self.history.is_honest(node) => {
@@ -122,10 +123,10 @@ impl<'a> Check<'a> {
         })
     }
 
+    /// A node can take its time over a request, so a 404 has no allowance.
     fn false_denial(&self, id: NodeId, height: u64, call: &Range<u64>) -> Option<String> {
         let back = last_return(&self.history.nodes[&id], call.start);
-        let is_known = |&confirmed: &u64| confirmed < back || confirmed + STALE_FOR < call.start;
-        if self.confirmed.get(&height).is_some_and(is_known) {
+        if self.confirmed.get(&height).is_some_and(|&confirmed| confirmed < call.start) {
             return Some(format!("answered 404 for {}", self.describe(height, call.start, back)));
         }
         let mut missed = self.confirmed.iter().filter(|&(_, &confirmed)| confirmed < back);

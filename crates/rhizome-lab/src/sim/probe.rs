@@ -9,7 +9,7 @@ use super::process::Process;
 use super::store::Store;
 use super::{LabBackend, record};
 use crate::plan::{NodeId, Plan, Role};
-use crate::record::{Answer, Fact, Record};
+use crate::record::{Fact, Record};
 
 /// Readiness changes with the node's steps, which are followed this closely...
 const AFTER_STEPS: Duration = Duration::from_millis(2);
@@ -19,6 +19,8 @@ const AT_REST: Duration = Duration::from_millis(50);
 const ASK_EVERY: Duration = Duration::from_millis(730);
 /// The client also asks for the blocks that are due within this time.
 const AHEAD: Duration = Duration::from_secs(2);
+/// A node waits this long for other members to agree that there is no block.
+const DENIAL_WITHIN: Duration = Duration::from_secs(3);
 
 pub(super) struct Probe {
     node: NodeId,
@@ -26,18 +28,33 @@ pub(super) struct Probe {
     due: Time,
     last: Option<Fact>,
     ask_at: Time,
+    /// A request for an absent block makes the node poll other members, which may hide a stale "ready".
+    /// So only every second client makes any.
+    asks_for_blocks: bool,
+    /// The heights for which the node is polling, and since when.
+    calls: Vec<(u64, Time)>,
     pub records: Vec<Record>,
 }
 
 impl Probe {
     pub fn new(plan: &Plan, node: NodeId) -> Self {
         let is_on = plan.probes && plan.node(node).role == Role::Honest;
-        Self { node, is_on, due: Time::ZERO, last: None, ask_at: Time::ZERO, records: Vec::new() }
+        Self {
+            node,
+            is_on,
+            due: Time::ZERO,
+            last: None,
+            ask_at: Time::ZERO,
+            asks_for_blocks: (plan.seed ^ u64::from(node)).is_multiple_of(2),
+            calls: Vec::new(),
+            records: Vec::new(),
+        }
     }
 
     /// The node starts or resumes, and is asked before it has read a datagram.
     pub fn reopen(&mut self, now: Time) {
         (self.due, self.last, self.ask_at) = (now, None, now);
+        self.calls.clear();
     }
 
     pub fn due(&self) -> Time {
@@ -68,17 +85,42 @@ impl Probe {
         if self.last.as_ref() != Some(&fact) {
             self.records.push(record(now, self.last.insert(fact).clone()));
         }
-        if is_ready && now >= self.ask_at {
+        self.end_calls(now, process, store, is_ready);
+        if is_ready && now >= self.ask_at && self.asks_for_blocks {
             self.ask_at = now + ASK_EVERY;
             let due = plan.blocks.iter().take_while(|block| Time::ZERO + block.at <= now + AHEAD);
             for height in due.map(|block| block.height) {
                 if is_unknown(now, process, store, height) {
-                    let answer = Answer::Error(404);
-                    self.records
-                        .push(record(now, Fact::Fetched { node, height, took_us: 0, answer }));
+                    process.poll_members(now);
+                    self.calls.push((height, now));
                 }
             }
+            self.end_calls(now, process, store, is_ready);
         }
+    }
+
+    /// Ends each call that the node can answer, and records the 404s.
+    fn end_calls<B: LabBackend>(
+        &mut self,
+        now: Time,
+        process: &Process<B>,
+        store: &Store,
+        is_ready: bool,
+    ) {
+        self.calls.retain(|&(height, began)| {
+            if now - began >= DENIAL_WITHIN || !is_unknown(now, process, store, height) {
+                return false;
+            }
+            // A damaged block is denied without asking.
+            let is_absent = store.ledger().first(height).is_some()
+                || process.mesh.is_absent(Height(height), process.clock(began)).is_ok();
+            if is_absent && is_ready {
+                let took_us = (now - began).as_micros() as u64;
+                let fact = Fact::Denied { node: self.node, height, took_us };
+                self.records.push(record(began, fact));
+            }
+            !is_absent
+        });
     }
 }
 

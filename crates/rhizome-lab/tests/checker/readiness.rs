@@ -27,7 +27,7 @@ fn unready(node: NodeId) -> Fact {
 }
 
 fn denies(height: u64) -> Fact {
-    Fact::Fetched { node: 2, height, took_us: 0, answer: Answer::Error(404) }
+    Fact::Denied { node: 2, height, took_us: 0 }
 }
 
 fn cut(run: Run, from: f64) -> Run {
@@ -67,9 +67,12 @@ fn a_block_that_is_known_to_be_damaged_is_not_held() {
 }
 
 #[test]
-fn a_404_is_false_8_s_after_the_confirmation_even_below_the_window() {
-    lacking().retaining(2).add(32.9, denies(3)).holds("up-to-date");
-    lacking().retaining(2).add(33.1, denies(3)).breaks("up-to-date", "404 for block 3");
+fn a_404_is_false_from_the_confirmation_on_even_below_the_window() {
+    lacking().retaining(2).add(24.9, denies(3)).holds("up-to-date");
+    lacking().retaining(2).add(25.1, denies(3)).breaks("up-to-date", "404 for block 3");
+    lacking().retaining(2).add(50.0, denies(3)).breaks("up-to-date", "404 for block 3");
+    let fetched = Fact::Fetched { node: 2, height: 3, took_us: 0, answer: Answer::Error(404) };
+    lacking().retaining(2).add(25.1, fetched).breaks("up-to-date", "404 for block 3");
     probed().add(100.0, denies(11)).holds("up-to-date");
 }
 

@@ -8,23 +8,20 @@ fn assert_kept(promise: &str, seed: u64) {
     assert_never_broken(promise, [fault_mix(Edition::Sixth, seed)]);
 }
 
-/// Open: see `journal/bugs/p03-island-says-ready.md`.
+/// See `journal/bugs/p03-island-says-ready.md`.
 #[test]
-#[should_panic(expected = "broke up-to-date")]
 fn nodes_that_are_cut_off_together_deny_no_confirmed_block() {
     assert_kept("up-to-date", 22);
 }
 
-/// Open: see `journal/bugs/p05-false-404-after-a-pause.md`.
+/// See `journal/bugs/p05-false-404-after-a-pause.md`.
 #[test]
-#[should_panic(expected = "broke up-to-date")]
 fn a_node_that_resumes_denies_no_confirmed_block() {
     assert_kept("up-to-date", 30);
 }
 
-/// Open: see `journal/bugs/c16-duds-keep-neighbours-unready.md`.
+/// See `journal/bugs/c16-duds-keep-neighbours-unready.md`.
 #[test]
-#[should_panic(expected = "broke ready")]
 fn a_producer_that_offers_duds_keeps_nobody_unready() {
     assert_kept("ready", 114);
 }
