@@ -25,3 +25,10 @@ fn a_node_that_resumes_denies_no_confirmed_block() {
 fn a_producer_that_offers_duds_keeps_nobody_unready() {
     assert_kept("ready", 114);
 }
+
+/// Open: see `journal/bugs/e01-relays-stall-without-keepers.md`.
+#[test]
+#[should_panic(expected = "broke on-time")]
+fn relays_without_a_host_go_on_while_one_of_two_producers_is_down() {
+    assert_kept("on-time", 243);
+}
