@@ -60,6 +60,8 @@ struct Voter {
     awaited: Option<Answer>,
     /// When the newest answer of which this node lacks nothing was asked for, and whether it was a settled one.
     agreed: Option<(Time, bool)>,
+    /// These two are of its last answer, however old.
+    floor: Height,
     needs: usize,
 }
 
@@ -95,6 +97,8 @@ pub(crate) struct Polls {
     is_settled: bool,
     /// It is the only producer, so once it is settled no block can be news to it.
     is_sole_producer: bool,
+    /// The highest height that it has ever signed, if its operator has said.
+    vouched: Option<Height>,
 }
 
 impl Polls {
@@ -112,6 +116,7 @@ impl Polls {
             resumed_at: now,
             is_settled: false,
             is_sole_producer: config.is_sole_producer(),
+            vouched: None,
         }
     }
 
@@ -124,6 +129,15 @@ impl Polls {
 
     pub fn is_settled(&self) -> bool {
         self.is_settled
+    }
+
+    pub fn vouch(&mut self, highest: Height) {
+        self.vouched = self.vouched.max(Some(highest));
+    }
+
+    /// Whether this is a sole producer that has its highest block, by its operator's word.
+    pub fn is_vouched_for<B: Backend>(&self, own: &Holdings<'_, B>) -> bool {
+        self.is_sole_producer && self.vouched.is_some_and(|highest| own.has(highest))
     }
 
     /// Records that this node has caught up on what it lacked at its start.
@@ -155,8 +169,11 @@ impl Polls {
         let lists = |answer: &Answer| answer.held.iter().any(|span| span.contains(&height));
         let vote = |voter: &Voter| {
             let answer = voter.latest.as_ref().filter(|answer| answer.asked_at >= since)?;
-            (!is_wanted || !lists(answer)).then_some(answer.is_settled)
+            (!is_wanted || (height > voter.floor && !lists(answer))).then_some(answer.is_settled)
         };
+        if is_wanted && height <= self.pruned() {
+            return Err(NotReady::Pruned);
+        }
         self.count(vote).map(drop)
     }
 
@@ -217,7 +234,7 @@ impl Polls {
         &mut self,
         now: Time,
         from: PeerId,
-        PollAnswer { stamp, is_settled, age, needs, held }: PollAnswer,
+        PollAnswer { stamp, is_settled, age, floor, needs, held }: PollAnswer,
         own: &Holdings<'_, B>,
     ) {
         let sent_at = Time::from_nanos(stamp.wrapping_sub(self.offset));
@@ -233,7 +250,7 @@ impl Polls {
         voter.needs = needs.into();
         let is_whole = fitting_spans(held.iter().cloned(), MAX_SPAN_BYTES).1 >= voter.needs;
         if is_whole && voter.latest.as_ref().is_none_or(|latest| latest.asked_at < asked_at) {
-            voter.latest = Some(Answer { asked_at, is_settled, held });
+            (voter.latest, voter.floor) = (Some(Answer { asked_at, is_settled, held }), floor);
             voter.review(own);
         }
     }
@@ -249,10 +266,13 @@ impl Polls {
             (self.wanted, self.hops) = (now, hops.min(MAX_HOPS) - 1);
         }
         let age = if hops > 0 { now - self.as_of(now)? } else { Duration::ZERO };
-        // Witnesses may confirm a block of this node's before it has been stored here.
-        let held = table.newest_first().filter(|entry| {
-            entry.is_owned()
-                && (entry.is_held() || entry.is_lacking() && table.is_own(&entry.header))
+        // Witnesses may confirm a block of this node's before it has been stored here, but none beyond the horizon.
+        let held = table.newest_first().filter(|entry| entry.is_owned()).filter(|entry| {
+            if table.is_own(&entry.header) {
+                entry.role == Role::Wanted && entry.height() <= table.position().limit()
+            } else {
+                entry.is_held()
+            }
         });
         let oldest = held.clone().filter(|entry| entry.is_entered).nth(READY_WINDOW - 1);
         let oldest = oldest.map_or(Height::ZERO, |entry| entry.height());
@@ -262,8 +282,18 @@ impl Polls {
         let held = spans::of_heights(held.map(|(_, entry)| entry.height()));
         let newest = held.iter().take_while(|span| *span.end() >= oldest);
         let needs = fitting_spans(newest.cloned(), MAX_SPAN_BYTES).1 as u16;
+        let floor = table.floor().max(self.pruned());
         let (held, is_settled) = (fitting_spans(held, room).0, self.is_settled);
-        (age < STALE_AFTER).then_some(PollAnswer { stamp, is_settled, age, needs, held })
+        (age < STALE_AFTER).then_some(PollAnswer { stamp, is_settled, age, floor, needs, held })
+    }
+
+    /// The height up to which a quorum have pruned, so that a block which this node lacks there may have existed.
+    fn pruned(&self) -> Height {
+        let floor = |member: &PeerId| Some(self.voters.get(member)?.floor);
+        let mut floors: Vec<_> = self.panel.members.iter().filter_map(floor).collect();
+        floors.sort_unstable();
+        let of_quorum = floors.into_iter().nth_back(self.panel.needed.saturating_sub(1));
+        of_quorum.max(self.panel.sole_producer.as_ref().and_then(floor)).unwrap_or(Height::ZERO)
     }
 
     /// The latest time as of which this node is up to date.
