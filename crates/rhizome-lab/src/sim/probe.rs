@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rhizome_link::Time;
-use rhizome_mesh::Height;
+use rhizome_mesh::{Height, NotReady};
 
 use super::process::Process;
 use super::store::Store;
@@ -99,7 +99,7 @@ impl Probe {
         }
     }
 
-    /// Ends each call that the node can answer, and records the 404s.
+    /// Ends each call when the node's `Denials` would, and records the 404s.
     fn end_calls<B: LabBackend>(
         &mut self,
         now: Time,
@@ -111,26 +111,23 @@ impl Probe {
             if now - began >= DENIAL_WITHIN || !is_unknown(now, process, store, height) {
                 return false;
             }
-            // A damaged block is denied without asking.
-            let is_absent = store.ledger().first(height).is_some()
-                || process.mesh.is_absent(Height(height), process.clock(began)).is_ok();
-            if is_absent && is_ready {
+            let absence = process.mesh.is_absent(Height(height), process.clock(began));
+            if absence.is_ok() && is_ready {
                 let took_us = (now - began).as_micros() as u64;
                 let fact = Fact::Denied { node: self.node, height, took_us };
                 self.records.push(record(began, fact));
             }
-            !is_absent
+            matches!(absence, Err(NotReady::OutOfTouch { .. }))
         });
     }
 }
 
-/// Whether a ready node knows of no block at a height, as `NodeHost::why_not` and `Node::block` decide.
+/// Whether a ready node knows of no block at a height, as `NodeHost::why_not` decides.
 fn is_unknown<B: LabBackend>(now: Time, process: &Process<B>, store: &Store, height: u64) -> bool {
     let (ledger, mesh) = (store.ledger(), &process.mesh);
-    let is_absent = ledger.first(height).is_none()
+    ledger.first(height).is_none()
         && height > ledger.floor()
         && !mesh.is_closed(Height(height))
-        && ledger.signed(height).is_none();
-    (is_absent || store.damaged().any(|damaged| damaged == height))
+        && ledger.signed(height).is_none()
         && !mesh.is_coming(process.clock(now), Height(height))
 }

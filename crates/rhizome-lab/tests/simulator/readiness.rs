@@ -26,6 +26,12 @@ fn a_producer_that_offers_duds_keeps_nobody_unready() {
     assert_kept("ready", 114);
 }
 
+/// See `journal/bugs/t05-pruned-or-damaged-block-is-denied.md`.
+#[test]
+fn a_node_that_returns_denies_no_block_which_the_others_have_pruned() {
+    assert_kept("up-to-date", 145);
+}
+
 /// Open: see `journal/bugs/e01-relays-stall-without-keepers.md`.
 #[test]
 #[should_panic(expected = "broke on-time")]
