@@ -1,11 +1,23 @@
-//! What nodes say of themselves, in mixes of the sixth edition.
+//! What nodes say of themselves, in mixes of the sixth edition and in cases that those have found.
 
 use rhizome_lab::sim::{Edition, fault_mix};
 
-use crate::assert_never_broken;
+use crate::{assert_never_broken, on_many_seeds, scenario};
+
+const PROBED: &str = "probes = true\nwarmup_s = 10\nblock_sizes = [50000]";
+const BESIDE_A_FRAMER: &str = r#"
+    nodes = 6
+    producers = 4
+    blocks = 16
+    group = [{ among = "node:3", hostile = "framer" }]
+"#;
 
 fn assert_kept(promise: &str, seed: u64) {
     assert_never_broken(promise, [fault_mix(Edition::Sixth, seed)]);
+}
+
+fn assert_kept_on_many_seeds(promise: &str, text: &str) {
+    assert_never_broken(promise, on_many_seeds(&[scenario(&format!("{PROBED}\n{text}"))]));
 }
 
 /// See `journal/bugs/p03-island-says-ready.md`.
@@ -37,4 +49,33 @@ fn a_node_that_returns_denies_no_block_which_the_others_have_pruned() {
 #[should_panic(expected = "broke on-time")]
 fn relays_without_a_host_go_on_while_one_of_two_producers_is_down() {
     assert_kept("on-time", 243);
+}
+
+/// Open: see `journal/bugs/e02-hostile-blocks-keep-a-node-unready.md`.
+#[test]
+#[should_panic(expected = "with no fault: catching up")]
+fn a_hostile_block_that_is_slow_to_come_leaves_a_node_ready() {
+    assert_kept_on_many_seeds("ready", BESIDE_A_FRAMER);
+}
+
+/// Open: see the same entry.
+#[test]
+#[should_panic(expected = "was still not ready")]
+fn a_hostile_block_that_never_decodes_keeps_no_node_unready() {
+    let fault = r#"fault = [{ do = "kill", nodes = "node:0", at_s = 0.5, for_s = 35 }]"#;
+    assert_kept_on_many_seeds("ready", &format!("{BESIDE_A_FRAMER}{fault}"));
+}
+
+/// Open: see `journal/bugs/e03-ready-while-a-new-block-is-repaired.md`.
+#[test]
+#[should_panic(expected = "was ready without block 2")]
+fn a_node_is_not_ready_while_it_repairs_a_block_that_is_still_live() {
+    let text = r#"
+        nodes = 9
+        producers = 3
+        blocks = 2
+        links = { loss = 0 }
+        fault = [{ do = "kill", nodes = "node:5 node:6 node:7 node:8", disk = "damaged", at_s = 2.33, for_s = 0.3 }]
+    "#;
+    assert_kept_on_many_seeds("up-to-date", text);
 }
