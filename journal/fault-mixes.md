@@ -220,3 +220,17 @@ These are known and not mended. Any change to timing moves a seed, so each is gi
 | A producer that restarted with a damaged disk answered `busy` for 8 s. Which of its waits that was has not been found. | `on-time` | 2410826 at `53bcd83` |
 | Twenty of 22 nodes stop or freeze as a block begins, and it takes 1.7 s. | `on-time` | 342620, just before `999be0c` |
 | A downlink's limit falls to 4 Mbit/s at a light load. It has not been seen since `04f9ed5`. | `on-time` | 1617134 at `8bf9931` |
+
+## The sixth edition
+
+`rhizome sim --edition 6 --hollow --fault-mix FIRST..LAST`, at about 4 s of CPU time each. Before nodes polled each other, 40 of the first 200 broke `up-to-date`.
+With the first form of the polls about 6 in 100 still did, nearly all by [denying pruned or damaged blocks](bugs/t05-pruned-or-damaged-block-is-denied.md).
+At `0c5d4e1`, 20 of the mixes 2001 to 3000 broke something, and none gave a false 410 or gap:
+
+| Mixes | Broke | Why |
+|--:|---|---|
+| 12 | `ready` | [Hostile producers' blocks](bugs/e02-hostile-blocks-keep-a-node-unready.md) |
+| 4 | `on-time` | [Relays without a host, and too few keepers](bugs/e01-relays-stall-without-keepers.md) |
+| 2 | `polite` | A downlink dropped just over 10 % beside a `crowder`, in 2722 and 2799. That was not traced. |
+| 1 | `up-to-date` | [The repair of a new block](bugs/e03-ready-while-a-new-block-is-repaired.md) |
+| 1 | `up-to-date` | In 2422 all six disks are lost together, and a node then denies a block. No node could know better. |
