@@ -112,7 +112,7 @@ fn sift(roster: &Roster) {
             "no generators" => newcomer.producer = true,
             _ => {}
         }
-        let dropped = Roster::sift(&mut list, roster.mtu(), None);
+        let dropped = Roster::sift(&mut list, roster.mtu(), None, [0; 32]);
         Vec::from_iter(dropped.into_iter().map(|(index, _)| index))
     });
     println!("{dropped:?}");
