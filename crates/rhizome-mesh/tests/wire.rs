@@ -126,6 +126,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
                 floor: Height(1),
                 needs: 4,
                 held: vec![Height(5)..=Height(7), Height(2)..=Height(2)],
+                used: vec![Height(9)..=Height(9)],
             }),
         ),
     ];

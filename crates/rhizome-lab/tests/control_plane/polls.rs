@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use rhizome_mesh::wire::{Frame, Inventory};
+use rhizome_mesh::wire::{Frame, Inventory, PollAnswer};
 use rhizome_mesh::{Height, MemberAddress, Pin, Schedule};
 
 use crate::net::{Net, TURNS, bytes, identity, members, pin, roster};
@@ -111,15 +111,27 @@ fn a_node_that_has_lost_its_disk_does_not_count_itself() {
 }
 
 #[test]
-fn a_majority_stays_ready_without_the_producer_and_a_minority_with_it() {
-    for stopped in [0..3, 3..7] {
-        let mut net = running(7);
-        confirm(&mut net, 1);
-        stopped.clone().for_each(|node| net.stop(node));
-        let node = if stopped.contains(&0) { 6 } else { 1 };
-        assert!(!net.run_until(20_000, |net| !net.is_ready(node)));
-        assert_eq!(net.request(node, 2), "404");
-    }
+fn a_majority_stays_ready_without_the_producer() {
+    let mut net = running(7);
+    confirm(&mut net, 1);
+    (0..3).for_each(|node| net.stop(node));
+    assert!(!net.run_until(20_000, |net| !net.is_ready(6)));
+    assert_eq!(net.request(6, 2), "404");
+}
+
+/// Its operator may have given another key its place meanwhile.
+#[test]
+fn a_sole_producer_that_is_cut_off_denies_nothing_and_excludes_no_height_afterwards() {
+    let mut net = running(7);
+    confirm(&mut net, 1);
+    confirm(&mut net, 3);
+    cut_off(&mut net, [0, 6]);
+    assert_eq!([0, 6].map(|node| net.request(node, 5)), ["not_ready"; 2]);
+    net.nodes.iter_mut().for_each(|node| node.side = 0);
+    assert!(net.run_until(30_000, |net| net.is_ready(0)));
+    confirm(&mut net, 21);
+    let previous: Vec<_> = net.signed.iter().map(|header| header.fields().previous.0).collect();
+    assert_eq!(previous, [0, 1, 20]);
 }
 
 #[test]
@@ -235,18 +247,6 @@ fn followers_that_pin_each_other_do_not_poll_for_ever() {
 }
 
 #[test]
-fn a_sole_producer_in_a_minority_is_ready_on_its_operators_word_if_it_has_that_block() {
-    for (highest, is_ready) in [(0, true), (7, false)] {
-        let mut net = Net::new(7, roster(members(7, 1), Schedule::Any));
-        net.nodes.iter_mut().for_each(|node| node.quorum = Some(1));
-        (0..2).for_each(|node| net.start(node));
-        assert!(!net.run_until(10_000, |net| net.is_ready(1)));
-        net.vouch(0, highest);
-        assert_eq!(net.run_until(10_000, |net| net.is_ready(1)), is_ready);
-    }
-}
-
-#[test]
 fn a_wiped_node_with_a_long_window_does_not_deny_what_the_others_have_pruned() {
     for wiped in [0, 5, 12] {
         let mut net = with_a_tail(1);
@@ -262,4 +262,99 @@ fn a_wiped_node_with_a_long_window_does_not_deny_what_the_others_have_pruned() {
         let answers = [3, 30, 31].map(|height| net.request(wiped, height));
         assert_eq!(answers, ["not_ready", "200", "404"], "node {wiped}");
     }
+}
+
+#[test]
+fn a_follower_does_not_deny_a_block_that_its_pin_has_cancelled() {
+    let mut net = Net::new(7, roster(members(6, 1), TURNS));
+    link(&mut net, 5, 6);
+    (0..6).for_each(|node| net.start(node));
+    net.run(15_000);
+    net.nodes[5].is_paused = true;
+    confirm(&mut net, 1);
+    net.nodes[5].is_paused = false;
+    let (now, name) = (net.now, net.signed[0].name());
+    net.mesh(5).cancel(now, name);
+    net.start(6);
+    net.run(10_000);
+    assert_eq!((net.is_ready(5), net.request(6, 1)), (true, "not_ready"));
+}
+
+#[test]
+fn a_block_of_a_producer_that_has_been_deleted_is_not_denied_and_keeps_no_node_waiting() {
+    let mut all = members(8, 2);
+    let mut net = Net::new(8, roster(all.clone(), TURNS));
+    net.start_all();
+    net.stop(7);
+    (1..=2).for_each(|height| confirm(&mut net, height));
+    let (gone, height) = (net.owner(2), 2);
+    net.stop(gone);
+    all.remove(gone);
+    net.reload(&roster(all, TURNS));
+    net.start(7);
+    assert!(net.run_until(20_000, |net| net.is_ready(7)));
+    assert_eq!([height, 3].map(|height| net.request(7, height)), ["not_ready", "404"]);
+}
+
+#[test]
+fn a_block_that_was_lost_with_its_producers_disk_keeps_no_node_waiting() {
+    let mut net = running(3);
+    net.nodes[0].filter = Some(Box::new(|frame| !matches!(frame, Frame::Piece(..))));
+    chain(&mut net, [1], 500, &[]);
+    net.wipe(0);
+    net.start(0);
+    net.run(20_000);
+    net.start(2);
+    assert!(net.run_until(30_000, |net| net.is_ready(2)));
+}
+
+#[test]
+fn a_producer_that_is_announced_does_not_change_who_is_polled() {
+    let mut all = members(13, 2);
+    all[0].witnesses = (2..=4).map(|node| identity(node).key()).collect();
+    let mut first = all.clone();
+    first.remove(1);
+    let mut net = Net::new(13, roster(first, TURNS));
+    (0..13).filter(|&node| node != 1).for_each(|node| net.start(node));
+    net.run(15_000);
+    cut_off(&mut net, 4..13);
+    net.stop(4);
+    confirm(&mut net, 1);
+    all[1].first_height = Some(5000);
+    net.reload(&roster(all, TURNS));
+    net.run(10_000);
+    assert_eq!([net.request(2, 2), net.request(12, 1)], ["404", "not_ready"]);
+}
+
+#[test]
+fn one_members_false_floor_stops_no_denial() {
+    let (mut net, stamp) = (running(3), Rc::new(Cell::new(0)));
+    let seen = Rc::clone(&stamp);
+    net.nodes[1].filter = Some(Box::new(|frame| !matches!(frame, Frame::PollAnswer(_))));
+    net.nodes[2].filter = Some(Box::new(move |frame| {
+        if let Frame::Poll(poll) = frame {
+            seen.set(poll.stamp);
+        }
+        true
+    }));
+    net.run(2500);
+    let (age, held, used) = Default::default();
+    let (stamp, floor) = (stamp.get(), Height(1 << 30));
+    let lie = PollAnswer { stamp, is_settled: true, age, floor, needs: 0, held, used };
+    net.inject(1, 2, &Frame::PollAnswer(lie));
+    net.run(2500);
+    assert_eq!([0, 2].map(|node| net.request(node, 100)), ["404"; 2]);
+}
+
+#[test]
+fn where_no_member_is_public_an_island_is_not_ready() {
+    let mut all = members(8, 1);
+    all.iter_mut().for_each(|member| member.address = MemberAddress::default());
+    let mut net = Net::new(8, roster(all, TURNS));
+    (0..8).for_each(|node| link(&mut net, node, (node + 1) % 8));
+    net.start_all();
+    assert!((0..8).all(|node| net.request(node, 1) == "404"));
+    cut_off(&mut net, 3..6);
+    confirm(&mut net, 1);
+    assert_eq!(net.request(4, 1), "not_ready");
 }

@@ -202,9 +202,7 @@ fn a_height_that_was_skipped_within_a_sole_term_is_denied_although_a_neighbour_o
     assert_eq!(beside_a_liar(all)[1], "404");
 }
 
-/// Open: see `journal/bugs/u38-liar-keeps-a-height-fetching.md`.
 #[test]
-#[should_panic(expected = "no header excludes them")]
 fn heights_outside_a_chain_are_denied_although_a_neighbour_offers_them() {
     assert_eq!(beside_a_liar(members(4, 1)), ["404"; 3], "no header excludes them");
 }

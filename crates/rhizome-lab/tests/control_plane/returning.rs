@@ -303,13 +303,15 @@ fn a_far_node_that_was_away_for_nearly_the_window_of_a_fast_chain_loses_nothing(
 #[test]
 fn eight_empty_nodes_catch_up_within_a_minute_from_the_producer_alone() {
     let mut net = Net::new(9, roster(members(9, 1), TURNS));
+    // Otherwise it would say `Busy` while it is alone.
+    net.nodes[0].config.publish_copies = 0;
     net.start_all();
     (1..9).for_each(|node| net.wipe(node));
     for height in 1..=64 {
         assert_eq!(net.publish(0, height, bytes(height, 512 << 10, 0)), Ok(()));
         net.run(1000);
     }
-    net.loss = 0.3;
+    (net.loss, net.nodes[0].config.publish_copies) = (0.3, 2);
     for node in 0..9 {
         net.nodes[node].config.uplink_mbit = Some(12);
         net.start(node);

@@ -58,17 +58,15 @@ fn a_hostile_block_that_is_slow_to_come_leaves_a_node_ready() {
     assert_kept_on_many_seeds("ready", BESIDE_A_FRAMER);
 }
 
-/// Open: see the same entry.
+/// See the same entry.
 #[test]
-#[should_panic(expected = "was still not ready")]
 fn a_hostile_block_that_never_decodes_keeps_no_node_unready() {
     let fault = r#"fault = [{ do = "kill", nodes = "node:0", at_s = 0.5, for_s = 35 }]"#;
     assert_kept_on_many_seeds("ready", &format!("{BESIDE_A_FRAMER}{fault}"));
 }
 
-/// Open: see `journal/bugs/e03-ready-while-a-new-block-is-repaired.md`.
+/// See `journal/bugs/e03-ready-while-a-new-block-is-repaired.md`.
 #[test]
-#[should_panic(expected = "was ready without block 2")]
 fn a_node_is_not_ready_while_it_repairs_a_block_that_is_still_live() {
     let text = r#"
         nodes = 9

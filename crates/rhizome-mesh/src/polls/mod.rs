@@ -23,8 +23,8 @@ use crate::gate::Gate;
 use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::report::NotReady;
-use crate::spans::{self, Span};
-use crate::table::{Dispute, Role, Table};
+use crate::spans::{self, Span, Spans};
+use crate::table::{Entry, Role, Table};
 use crate::wire::{MAX_HEIGHTS, MAX_SPAN_BYTES, Poll, PollAnswer, fitting_spans};
 
 /// How often a node polls when nobody waits for the result.
@@ -43,13 +43,15 @@ const MAX_HOPS: u8 = 8;
 /// A poll has room for this many bytes more than the member's last answer needed.
 const SPARE_ROOM: usize = 16;
 
-/// What a member held when it got a poll.
+/// What a member had when it got a poll.
 #[derive(Clone)]
 struct Answer {
     /// When the poll was sent, less the age of the answer.
     asked_at: Time,
     is_settled: bool,
+    floor: Height,
     held: Vec<Span>,
+    used: Vec<Span>,
 }
 
 #[derive(Default)]
@@ -58,10 +60,8 @@ struct Voter {
     /// The oldest answer with a block that this node lacks. A node that trails a fast chain never has all of
     /// the latest.
     awaited: Option<Answer>,
-    /// When the newest answer of which this node lacks nothing was asked for, and whether it was a settled one.
-    agreed: Option<(Time, bool)>,
-    /// These two are of its last answer, however old.
-    floor: Height,
+    /// The newest answer of which this node lacks nothing.
+    agreed: Option<Answer>,
     needs: usize,
 }
 
@@ -82,6 +82,8 @@ pub(crate) enum Word {
 
 pub(crate) struct Polls {
     basis: Basis,
+    /// The run of terms that the basis is for.
+    run: usize,
     panel: Panel,
     voters: BTreeMap<PeerId, Voter>,
     /// A stamp is a time plus this, so that an answer to an earlier process fits no poll.
@@ -95,18 +97,21 @@ pub(crate) struct Polls {
     resumed_at: Time,
     /// This node has caught up since its start.
     is_settled: bool,
-    /// It is the only producer, so once it is settled no block can be news to it.
-    is_sole_producer: bool,
-    /// The highest height that it has ever signed, if its operator has said.
-    vouched: Option<Height>,
 }
 
 impl Polls {
-    pub fn new(now: Time, config: &Config, around: &Neighbourhood, offset: u64) -> Polls {
-        let basis = Basis::of(config, around.me);
+    pub fn new<B: Backend>(
+        now: Time,
+        config: &Config,
+        around: &Neighbourhood,
+        table: &Table<B>,
+        offset: u64,
+    ) -> Polls {
+        let basis = Basis::of(config, around.me, next_height(table));
         Polls {
             panel: basis.panel(false, &config.roster, around),
             basis,
+            run: config.roster.terms().run_of(next_height(table).0),
             voters: BTreeMap::new(),
             offset,
             wanted: now,
@@ -115,29 +120,24 @@ impl Polls {
             ran_at: now,
             resumed_at: now,
             is_settled: false,
-            is_sole_producer: config.is_sole_producer(),
-            vouched: None,
         }
     }
 
-    pub fn handle_roster(&mut self, config: &Config, around: &Neighbourhood) {
-        self.basis = Basis::of(config, around.me);
+    /// Chooses the panel anew, since the roster, the pins or the producers in office have changed.
+    pub fn reseat<B: Backend>(
+        &mut self,
+        config: &Config,
+        around: &Neighbourhood,
+        table: &Table<B>,
+    ) {
+        self.run = config.roster.terms().run_of(next_height(table).0);
+        self.basis = Basis::of(config, around.me, next_height(table));
         self.panel = self.basis.panel(self.is_settled, &config.roster, around);
-        self.is_sole_producer = config.is_sole_producer();
-        self.voters.retain(|&voter, _| self.panel.polled().any(|member| member == voter));
+        self.voters.retain(|voter, _| self.panel.members.contains(voter));
     }
 
     pub fn is_settled(&self) -> bool {
         self.is_settled
-    }
-
-    pub fn vouch(&mut self, highest: Height) {
-        self.vouched = self.vouched.max(Some(highest));
-    }
-
-    /// Whether this is a sole producer that has its highest block, by its operator's word.
-    pub fn is_vouched_for<B: Backend>(&self, own: &Holdings<'_, B>) -> bool {
-        self.is_sole_producer && self.vouched.is_some_and(|highest| own.has(highest))
     }
 
     /// Records that this node has caught up on what it lacked at its start.
@@ -157,7 +157,12 @@ impl Polls {
         self.word_since(since)
     }
 
-    /// Whether a quorum have shown, in answer to polls that were sent after `since`, that they hold no block at
+    /// Whether this node is not up to date as of any recent time, so that blocks may have passed it by.
+    pub fn is_stale(&self, now: Time) -> bool {
+        self.word_since(now - STALE_AFTER).is_err()
+    }
+
+    /// Whether a quorum have shown, in answer to polls that were sent after `since`, that they have had no block at
     /// this height that is of use to this node.
     pub fn is_absent<B: Backend>(
         &self,
@@ -166,15 +171,19 @@ impl Polls {
         own: &Holdings<'_, B>,
     ) -> Result<(), NotReady> {
         let is_wanted = !own.has(height);
-        let lists = |answer: &Answer| answer.held.iter().any(|span| span.contains(&height));
-        let vote = |voter: &Voter| {
-            let answer = voter.latest.as_ref().filter(|answer| answer.asked_at >= since)?;
-            (!is_wanted || (height > voter.floor && !lists(answer))).then_some(answer.is_settled)
+        let answers = self.fresh(since, |voter| &voter.latest);
+        let pruners = answers.clone().filter(|answer| is_wanted && height <= answer.floor).count();
+        let denies = |answer: &&Answer| {
+            let mut listed = answer.held.iter().chain(&answer.used);
+            !is_wanted || (height > answer.floor && !listed.any(|span| span.contains(&height)))
         };
-        if is_wanted && height <= self.pruned() {
-            return Err(NotReady::Pruned);
+        match self.count(answers.filter(denies)) {
+            Ok(_) => Ok(()),
+            Err(_) if pruners > self.panel.members.len().saturating_sub(self.panel.needed) => {
+                Err(NotReady::Pruned)
+            }
+            Err(reason) => Err(reason),
         }
-        self.count(vote).map(drop)
     }
 
     /// Notices a freeze, lets old answers lapse, and decides when new ones are wanted.
@@ -191,7 +200,11 @@ impl Polls {
         } else if now - self.wanted >= POLL_EVERY + LEEWAY {
             self.renew(now - LEEWAY);
         }
-        self.panel = self.basis.panel(self.is_settled, &config.roster, around);
+        if self.run == config.roster.terms().run_of(next_height(own.table).0) {
+            self.panel = self.basis.panel(self.is_settled, &config.roster, around);
+        } else {
+            self.reseat(config, around, own.table);
+        }
         let is_stale = |answer: &mut Answer| now - answer.asked_at >= STALE_AFTER;
         for voter in self.voters.values_mut() {
             voter.latest.take_if(is_stale);
@@ -216,10 +229,10 @@ impl Polls {
         } else {
             Default::default()
         };
-        let polls = self.panel.polled().filter_map(|member| {
+        let polls = self.panel.members.iter().filter_map(|&member| {
             let voter = self.voters.get(&member);
             let asked_at = voter.and_then(|voter| Some(voter.latest.as_ref()?.asked_at));
-            let room = (voter.map_or(0, |voter| voter.needs) + SPARE_ROOM).min(MAX_SPAN_BYTES);
+            let room = (voter.map_or(0, |voter| voter.needs) + SPARE_ROOM).min(2 * MAX_SPAN_BYTES);
             (asked_at < Some(self.wanted)).then_some((member, Poll { stamp, hops, max_age, room }))
         });
         let polls: Vec<_> = polls.collect();
@@ -234,7 +247,7 @@ impl Polls {
         &mut self,
         now: Time,
         from: PeerId,
-        PollAnswer { stamp, is_settled, age, floor, needs, held }: PollAnswer,
+        PollAnswer { stamp, is_settled, age, floor, needs, held, used }: PollAnswer,
         own: &Holdings<'_, B>,
     ) {
         let sent_at = Time::from_nanos(stamp.wrapping_sub(self.offset));
@@ -242,15 +255,16 @@ impl Polls {
         if sent_at > now
             || age > sent_at - Time::ZERO
             || now - asked_at >= STALE_AFTER
-            || !self.panel.polled().any(|member| member == from)
+            || !self.panel.members.contains(&from)
         {
             return;
         }
         let voter = self.voters.entry(from).or_default();
         voter.needs = needs.into();
-        let is_whole = fitting_spans(held.iter().cloned(), MAX_SPAN_BYTES).1 >= voter.needs;
+        let len = |spans: &[Span]| fitting_spans(spans.iter().cloned(), MAX_SPAN_BYTES).1;
+        let is_whole = len(&held) + len(&used) >= voter.needs;
         if is_whole && voter.latest.as_ref().is_none_or(|latest| latest.asked_at < asked_at) {
-            (voter.latest, voter.floor) = (Some(Answer { asked_at, is_settled, held }), floor);
+            voter.latest = Some(Answer { asked_at, is_settled, floor, held, used });
             voter.review(own);
         }
     }
@@ -265,92 +279,143 @@ impl Polls {
         if hops > 1 && self.wanted < now - max_age {
             (self.wanted, self.hops) = (now, hops.min(MAX_HOPS) - 1);
         }
-        let age = if hops > 0 { now - self.as_of(now)? } else { Duration::ZERO };
-        // Witnesses may confirm a block of this node's before it has been stored here, but none beyond the horizon.
-        let held = table.newest_first().filter(|entry| entry.is_owned()).filter(|entry| {
-            if table.is_own(&entry.header) {
-                entry.role == Role::Wanted && entry.height() <= table.position().limit()
-            } else {
-                entry.is_held()
-            }
-        });
-        let oldest = held.clone().filter(|entry| entry.is_entered).nth(READY_WINDOW - 1);
-        let oldest = oldest.map_or(Height::ZERO, |entry| entry.height());
-        let held = held
-            .enumerate()
-            .take_while(|(at, entry)| *at < MAX_HEIGHTS || entry.height() >= oldest);
-        let held = spans::of_heights(held.map(|(_, entry)| entry.height()));
-        let newest = held.iter().take_while(|span| *span.end() >= oldest);
-        let needs = fitting_spans(newest.cloned(), MAX_SPAN_BYTES).1 as u16;
-        let floor = table.floor().max(self.pruned());
-        let (held, is_settled) = (fitting_spans(held, room).0, self.is_settled);
-        (age < STALE_AFTER).then_some(PollAnswer { stamp, is_settled, age, floor, needs, held })
+        let (mut answer, oldest) = Answer::of(now, self.is_settled, table);
+        if hops > 0 {
+            answer.asked_at = self.as_of(now).filter(|&as_of| now - as_of < STALE_AFTER)?;
+            self.add_quorums_word(&mut answer);
+        }
+        let Answer { asked_at, is_settled, floor, held, used } = answer;
+        let (used, used_len) = fitting_spans(used, MAX_SPAN_BYTES);
+        let newest = held.iter().take_while(|span| *span.end() >= oldest).cloned();
+        let needs = used_len + fitting_spans(newest, MAX_SPAN_BYTES).1;
+        let (held, used) = if needs <= room {
+            (fitting_spans(held, room - used_len).0, used)
+        } else {
+            Default::default()
+        };
+        let (age, needs) = (now - asked_at, needs as u16);
+        Some(PollAnswer { stamp, is_settled, age, floor, needs, held, used })
     }
 
-    /// The height up to which a quorum have pruned, so that a block which this node lacks there may have existed.
-    fn pruned(&self) -> Height {
-        let producer = self.panel.sole_producer.and_then(|producer| self.voters.get(&producer));
-        let of_producer = producer.map_or(Height::ZERO, |producer| producer.floor);
-        self.reached_by_quorum(|voter| Some(voter.floor)).max(of_producer)
+    /// Makes an answer list all that this node's quorum would not deny. It can be up to date without some of those
+    /// blocks: they may be old, cancelled, or waiting for its host.
+    fn add_quorums_word(&self, answer: &mut Answer) {
+        let agreed: Vec<_> = self.fresh(answer.asked_at, |voter| &voter.agreed).collect();
+        let enough = agreed.len() + 1 - self.panel.needed.max(1);
+        let with_shared = |own: &[Span], lists: &mut dyn Iterator<Item = &Span>| {
+            let shared = spans::shared_by(enough, lists);
+            let mut all = Spans::default();
+            shared.into_iter().chain(own.iter().cloned()).for_each(|span| _ = all.insert(span));
+            all.highest_first().collect()
+        };
+        if agreed.is_empty() {
+            return;
+        }
+        answer.held = with_shared(&answer.held, &mut agreed.iter().flat_map(|it| &it.held));
+        answer.used = with_shared(&answer.used, &mut agreed.iter().flat_map(|it| &it.used));
+        let floors = agreed.iter().map(|it| it.floor);
+        answer.floor = answer.floor.max(nth_highest(floors, enough));
     }
 
-    /// The highest height at or above which a quorum hold a block.
+    /// The highest height at or above which a quorum hold a block, or 0.
     pub fn newest(&self) -> Height {
-        self.reached_by_quorum(|voter| Some(*voter.latest.as_ref()?.held.first()?.end()))
-    }
-
-    /// The highest height that a quorum give or exceed, or 0.
-    fn reached_by_quorum(&self, height: impl Fn(&Voter) -> Option<Height>) -> Height {
-        let height = |member: &PeerId| height(self.voters.get(member)?);
-        let mut heights: Vec<_> = self.panel.members.iter().filter_map(height).collect();
-        heights.sort_unstable();
-        heights.into_iter().nth_back(self.panel.needed.saturating_sub(1)).unwrap_or(Height::ZERO)
+        let answers = self.fresh(Time::ZERO, |voter| &voter.latest);
+        let newest = answers.filter_map(|answer| Some(*answer.held.first()?.end()));
+        nth_highest(newest, self.panel.needed.max(1))
     }
 
     /// The latest time as of which this node is up to date.
     fn as_of(&self, now: Time) -> Option<Time> {
-        let agreed = self.voters.values().filter_map(|voter| Some(voter.agreed?.0));
-        let mut times: Vec<_> = agreed.chain([now]).collect();
+        let agreed = self.fresh(Time::ZERO, |voter| &voter.agreed);
+        let mut times: Vec<_> = agreed.map(|answer| answer.asked_at).collect();
         times.sort_unstable();
-        let passed = times.partition_point(|&since| self.word_since(since).is_ok());
-        passed.checked_sub(1).map(|last| times[last])
+        self.panel.needed.checked_sub(1).map_or(Some(now), |last| times.into_iter().nth_back(last))
     }
 
     fn word_since(&self, since: Time) -> Result<Word, NotReady> {
-        self.count(|voter| voter.agreed.filter(|&(at, _)| at >= since).map(|(_, settled)| settled))
+        self.count(self.fresh(since, |voter| &voter.agreed))
     }
 
-    /// Whether a quorum agree. `vote` gives, for a member that does, whether it is settled.
-    fn count(&self, vote: impl Fn(&Voter) -> Option<bool>) -> Result<Word, NotReady> {
-        let Panel { members, needed, sole_producer, .. } = &self.panel;
-        let vote = |member: &PeerId| vote(self.voters.get(member)?);
-        let votes = members.iter().filter_map(vote);
-        if (self.is_sole_producer && self.is_settled)
-            || sole_producer.as_ref().and_then(vote) == Some(true)
-            || votes.clone().filter(|&is_settled| is_settled).count() >= *needed
-        {
-            return Ok(Word::Settled);
+    /// One kind of the panel's answers, as far as they were asked for after `since`.
+    fn fresh(
+        &self,
+        since: Time,
+        kind: fn(&Voter) -> &Option<Answer>,
+    ) -> impl Iterator<Item = &Answer> + Clone {
+        let voters = self.panel.members.iter().filter_map(|member| self.voters.get(member));
+        voters.filter_map(move |voter| kind(voter).as_ref().filter(|it| it.asked_at >= since))
+    }
+
+    /// Whether these answers make a quorum.
+    fn count<'a>(&self, votes: impl Iterator<Item = &'a Answer>) -> Result<Word, NotReady> {
+        let (agreed, settled) = votes
+            .fold((0, 0), |(all, settled), vote| (all + 1, settled + usize::from(vote.is_settled)));
+        match self.panel.needed {
+            needed if settled >= needed => Ok(Word::Settled),
+            needed if agreed >= needed => Ok(Word::Tentative),
+            needed => Err(NotReady::OutOfTouch { agreed, needed }),
         }
-        match votes.count() {
-            agreed if agreed < *needed => Err(NotReady::OutOfTouch { agreed, needed: *needed }),
-            _ => Ok(Word::Tentative),
+    }
+}
+
+/// The height whose jury a node polls: the one after its newest block of the chain.
+fn next_height<B: Backend>(table: &Table<B>) -> Height {
+    let newest = table.newest_first().find(|entry| entry.counts()).map(Entry::height);
+    let first = Height(table.roster().first_height());
+    newest.unwrap_or(table.floor()).plus(1).max(first)
+}
+
+fn nth_highest(heights: impl Iterator<Item = Height>, n: usize) -> Height {
+    let mut heights: Vec<_> = heights.collect();
+    heights.sort_unstable();
+    heights.into_iter().nth_back(n - 1).unwrap_or(Height::ZERO)
+}
+
+impl Answer {
+    /// What this node has, and the oldest of the heights that an asker needs in order to be ready.
+    fn of<B: Backend>(now: Time, is_settled: bool, table: &Table<B>) -> (Answer, Height) {
+        let limit = table.position().limit();
+        // Witnesses may confirm a block of this node's before it has been stored here.
+        let is_sending =
+            |entry: &Entry<B>| entry.transfer().is_some_and(|open| open.block().is_own());
+        let (mut held, mut used, mut entered, mut oldest) =
+            (Vec::new(), Vec::new(), 0, Height::ZERO);
+        for entry in table.newest_first() {
+            let (height, is_wanted) = (entry.height(), entry.role == Role::Wanted);
+            if entered >= READY_WINDOW && held.len() + used.len() >= MAX_HEIGHTS {
+                break;
+            } else if (entry.is_held() || is_wanted && is_sending(entry))
+                && entry.is_owned()
+                && height <= limit
+            {
+                held.push(height);
+                entered += usize::from(entry.is_entered);
+                if entered == READY_WINDOW {
+                    oldest = oldest.max(height);
+                }
+            } else if entry.is_delivered {
+                used.push(height);
+            }
         }
+        let [held, used] = [held, used].map(|heights| spans::of_heights(heights.into_iter()));
+        (Answer { asked_at: now, is_settled, floor: table.floor(), held, used }, oldest)
     }
 }
 
 impl Voter {
     fn review<B: Backend>(&mut self, own: &Holdings<'_, B>) {
-        let agreed_at = self.agreed.map(|(at, _)| at);
-        let latest = self.latest.as_ref().filter(|latest| Some(latest.asked_at) > agreed_at);
-        let older =
-            |awaited: &Answer| latest.is_some_and(|latest| awaited.asked_at < latest.asked_at);
-        if let Some(latest) = latest.filter(|latest| own.covers(&latest.held)) {
-            (self.agreed, self.awaited) = (Some((latest.asked_at, latest.is_settled)), None);
-        } else if let Some(met) = self.awaited.take_if(|it| older(it) && own.covers(&it.held)) {
-            (self.agreed, self.awaited) = (Some((met.asked_at, met.is_settled)), latest.cloned());
-        } else if self.awaited.is_none() {
-            self.awaited = latest.cloned();
+        let agreed_at = self.agreed.as_ref().map(|agreed| agreed.asked_at);
+        let Some(latest) = self.latest.as_ref().filter(|it| Some(it.asked_at) > agreed_at) else {
+            return;
+        };
+        let is_met = |it: &mut Answer| it.asked_at < latest.asked_at && own.covers(&it.held);
+        if own.covers(&latest.held) {
+            (self.agreed, self.awaited) = (Some(latest.clone()), None);
+            return;
+        } else if let Some(met) = self.awaited.take_if(is_met) {
+            self.agreed = Some(met);
         }
+        self.awaited.get_or_insert_with(|| latest.clone());
     }
 }
 
@@ -359,9 +424,7 @@ impl<B: Backend> Holdings<'_, B> {
     /// disputed, or the host has cancelled the block or its judge has turned it down.
     fn has(&self, height: Height) -> bool {
         match self.table.listed(height) {
-            Some(entry) => {
-                entry.is_held() || entry.role == Role::Cancelled || entry.dispute == Dispute::Rival
-            }
+            Some(entry) => entry.is_held() || entry.role == Role::Cancelled || entry.is_spoilt(),
             None if height <= self.table.floor() => true,
             None => {
                 height <= self.table.position().limit() && self.gate.may_admit(height).is_some()

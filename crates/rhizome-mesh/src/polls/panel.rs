@@ -4,9 +4,10 @@ use rhizome_link::PeerId;
 use rhizome_overlay::{Jury, Roster, Standing};
 
 use crate::config::Config;
+use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 
-/// Where a node's word on the newest blocks comes from. It changes only with the roster or the pins.
+/// Where a node's word on the newest blocks comes from. It changes only with the roster, the pins and the terms.
 pub(super) enum Basis {
     /// This node polls these members itself.
     Jury(Jury),
@@ -21,24 +22,24 @@ pub(super) struct Panel {
     pub needed: usize,
     /// The members answer only once they are up to date themselves.
     pub is_second_hand: bool,
-    /// The only producer, if this node may poll it. Once it is settled, its answer is enough.
-    pub sole_producer: Option<PeerId>,
 }
 
 impl Basis {
-    pub fn of(config: &Config, me: PeerId) -> Basis {
+    /// The basis for the block at a height.
+    pub fn of(config: &Config, me: PeerId, height: Height) -> Basis {
         let roster = &config.roster;
-        let (standing, is_only_public) = (roster.standing(me), roster.public_len() == 1);
-        if standing == Standing::Public && !is_only_public {
-            Basis::Jury(roster.jury(&config.identity))
-        } else if standing == Standing::Public
-            || (standing == Standing::Hidden && roster.public_len() == 0)
-        {
+        let is_root = match roster.public_len() {
+            0 => roster.find(&config.identity.key()).is_some() && roster.member(me).producer,
+            _ => roster.standing(me) == Standing::Public,
+        };
+        if !is_root {
+            Basis::Pins
+        } else if roster.public_len() > 1 {
+            Basis::Jury(roster.jury(&config.identity, height.0))
+        } else {
             // No other member is public, so a producer's witnesses are its pins.
             let pinned = config.pins.iter().filter_map(|pin| roster.find(&pin.key));
             Basis::Jury(Jury { others: pinned.collect(), has_me: true, is_lot: false })
-        } else {
-            Basis::Pins
         }
     }
 
@@ -56,13 +57,7 @@ impl Basis {
         } else {
             ((members.len() + own) / 2 + 1 - own).min(others.len())
         };
-        let is_in_reach =
-            |peer: &PeerId| members.contains(peer) || around.neighbours.slot_of(*peer).is_some();
-        let sole_producer = match *roster.producers() {
-            [only] => Some(only).filter(is_in_reach),
-            _ => None,
-        };
-        Panel { members, needed, is_second_hand: false, sole_producer }
+        Panel { members, needed, is_second_hand: false }
     }
 }
 
@@ -79,12 +74,6 @@ impl Panel {
         let members = nearest.map(with).unwrap_or_default();
         let is_peer = nearest == Some(roster.standing(around.me));
         let needed = if is_peer { 1 } else { members.len().div_ceil(2).max(1) };
-        Panel { members, needed, is_second_hand: true, sole_producer: None }
-    }
-
-    /// Everyone who is polled.
-    pub fn polled(&self) -> impl Iterator<Item = PeerId> {
-        let producer = self.sole_producer.filter(|producer| !self.members.contains(producer));
-        self.members.iter().copied().chain(producer)
+        Panel { members, needed, is_second_hand: true }
     }
 }

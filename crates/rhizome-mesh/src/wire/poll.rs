@@ -10,7 +10,7 @@ use crate::names::Height;
 use crate::spans::Span;
 
 /// The bytes that an answer has beyond a poll with no room.
-const ANSWER_EXTRA: usize = 11;
+const ANSWER_EXTRA: usize = 12;
 
 /// Asks which blocks the receiver holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,8 +40,10 @@ pub struct PollAnswer {
     pub floor: Height,
     /// The room that its newest blocks take. If the poll had less, the answer is incomplete.
     pub needs: u16,
-    /// The heights, highest first.
+    /// The heights whose blocks it can supply, highest first.
     pub held: Vec<Span>,
+    /// Further heights at which it has delivered a block, highest first.
+    pub used: Vec<Span>,
 }
 
 impl Poll {
@@ -65,7 +67,8 @@ impl PollAnswer {
         let (stamp, is_settled) = (rest.try_get_u64()?, rest.try_get_u8()? & 1 != 0);
         let age = Duration::from_nanos(take_varint(rest)?);
         let (floor, needs) = (Height(rest.try_get_u64()?), rest.try_get_u16()?);
-        Ok(PollAnswer { stamp, is_settled, age, floor, needs, held: spans::parse(rest)? })
+        let (held, used) = (spans::parse(rest)?, spans::parse(rest)?);
+        Ok(PollAnswer { stamp, is_settled, age, floor, needs, held, used })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
@@ -75,5 +78,6 @@ impl PollAnswer {
         out.put_u64(self.floor.0);
         out.put_u16(self.needs);
         spans::write(&self.held, out);
+        spans::write(&self.used, out);
     }
 }

@@ -74,7 +74,7 @@ impl Chain {
     /// Takes the operator's word, in place of the witnesses', that this node's key has signed nothing
     /// above a height.
     pub fn vouch<B: Backend>(&mut self, mesh: &mut Mesh<B>, highest: Height) {
-        mesh.vouch(highest);
+        mesh.recall_height(highest);
         self.recall.vouch(highest);
     }
 

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use rhizome_mesh::{Config, Height, Jury, PublicKey, Roster, Standing};
+use rhizome_mesh::{Config, Height, Jury, PeerId, PublicKey, Roster, Standing};
 
 /// With more, the quorums of 64 witnesses would be so large that a tenth of them being down could stop a
 /// producer.
@@ -61,17 +61,13 @@ pub(crate) fn lacks_a_public_sentry(config: &Config) -> bool {
 pub(super) struct Witnesses {
     roster: Arc<Roster>,
     keys: Vec<PublicKey>,
-    /// Those whom other nodes poll, and on whom other producers' blocks rest. They are the witnesses, unless this
-    /// producer's entry lists others than the rest do.
-    jury: Jury,
-    jurors: Vec<PublicKey>,
 }
 
 impl Witnesses {
     pub fn new(config: &Config) -> Witnesses {
         let Config { roster, identity, pins, publish_copies, .. } = config;
         let is_producer = roster.find(&identity.key()).is_some_and(|me| roster.member(me).producer);
-        let (mut keys, mut jury) = (Vec::new(), Jury::default());
+        let mut keys = Vec::new();
         if is_producer && *publish_copies > 0 {
             keys = roster.witnesses(identity);
             if keys.is_empty() {
@@ -79,16 +75,8 @@ impl Witnesses {
                 let pinned = pins.iter().map(|pin| pin.key);
                 keys.extend(pinned.filter(|key| roster.standing_of(key) != Standing::Follower));
             }
-            let is_public = |key: &PublicKey| roster.standing_of(key) == Standing::Public;
-            if is_public(&identity.key()) || pins.iter().any(|pin| is_public(&pin.key)) {
-                jury = roster.jury(identity);
-            } else {
-                // No public member is in reach, so the witnesses must do.
-                jury.others = keys.iter().filter_map(|key| roster.find(key)).collect();
-            }
         }
-        let jurors = jury.others.iter().map(|&id| roster.member(id).key).collect();
-        Witnesses { roster: Arc::clone(roster), keys, jury, jurors }
+        Witnesses { roster: Arc::clone(roster), keys }
     }
 
     /// Whether these are the witnesses of `config`. Any change of the pins makes a new roster too.
@@ -104,22 +92,34 @@ impl Witnesses {
         Quorums::of(self.keys.len())
     }
 
-    pub fn jurors(&self) -> &[PublicKey] {
-        &self.jurors
-    }
-
-    /// How many jurors must have stored this node's block at a height. Half of the jury meet every quorum of a poll. If
-    /// another producer may sign the height too it takes over half, so that both cannot have them.
-    pub fn jurors_needed(&self, height: Height, me: &PublicKey) -> usize {
-        let Witnesses { roster, jury, .. } = self;
-        if jury.is_lot {
-            return Jury::most_of_lot(jury.others.len());
-        }
-        let is_contested = (roster.producers().iter())
-            .any(|&other| roster.member(other).key != *me && roster.may_produce(other, height.0));
+    /// Those whom other nodes poll for a height, and how many of them must have stored this node's block there. They are the
+    /// witnesses, unless this producer's entry lists others than the rest do.
+    ///
+    /// Half of the jury meet every quorum of a poll. If another producer may sign the height too it takes over
+    /// half, so that both cannot have them.
+    pub fn jurors(&self, config: &Config, height: Height) -> (Vec<PublicKey>, usize) {
+        let Config { roster, identity, pins, .. } = config;
+        let is_public = |key: &PublicKey| roster.standing_of(key) == Standing::Public;
+        let reaches_public =
+            is_public(&identity.key()) || pins.iter().any(|pin| is_public(&pin.key));
+        let jury = if reaches_public && !self.keys.is_empty() {
+            roster.jury(identity, height.0)
+        } else {
+            let others = self.keys.iter().filter_map(|key| roster.find(key)).collect();
+            Jury { others, has_me: false, is_lot: false }
+        };
+        let is_rival = |&other: &PeerId| {
+            roster.member(other).key != identity.key() && roster.may_produce(other, height.0)
+        };
         let (others, own) = (jury.others.len(), usize::from(jury.has_me));
-        let needed = if is_contested { (others + own) / 2 + 1 } else { (others + own).div_ceil(2) };
-        (needed - own).min(others)
+        let needed = if jury.is_lot {
+            Jury::most_of_lot(others)
+        } else if roster.producers().iter().any(is_rival) {
+            (others + own) / 2 + 1 - own
+        } else {
+            (others + own).div_ceil(2) - own
+        };
+        (jury.others.iter().map(|&id| roster.member(id).key).collect(), needed.min(others))
     }
 
     /// How many of these members are witnesses.

@@ -8,6 +8,8 @@ use tokio::sync::oneshot;
 
 /// After this long a caller is told that the node cannot tell.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+/// Polls stop once the node is up to date, which may be before enough have answered for one height.
+const POLL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const CHECK_EVERY: Duration = Duration::from_millis(5);
 
 struct Waiting {
@@ -21,20 +23,26 @@ struct Waiting {
 pub struct Denials {
     waiting: Vec<Waiting>,
     check_at: Time,
+    polled_at: Time,
 }
 
 impl Denials {
     /// Polls the members, and drops `done` once the mesh knows more of the height, or the time is up.
     pub fn begin(&mut self, now: Time, mesh: &mut Mesh, height: Height, done: oneshot::Sender<()>) {
         mesh.poll_members(now);
+        self.polled_at = now;
         self.waiting.push(Waiting { height, since: now, done });
     }
 
-    pub fn handle_timeout(&mut self, now: Time, mesh: &Mesh) {
+    pub fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh) {
         if now < self.poll_timeout() {
             return;
         }
         self.check_at = now + CHECK_EVERY;
+        if now - self.polled_at >= POLL_AGAIN_AFTER {
+            mesh.poll_members(now);
+            self.polled_at = now;
+        }
         self.waiting.retain(|&Waiting { height, since, ref done }| {
             now - since < ANSWER_WITHIN
                 && !done.is_closed()

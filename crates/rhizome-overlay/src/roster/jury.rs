@@ -27,10 +27,11 @@ impl Jury {
 }
 
 impl Roster {
-    /// The jury of the node with this identity: the public members, unless the roster lists others.
-    pub fn jury(&self, identity: &Identity) -> Jury {
+    /// The jury of the node with this identity, for the blocks around a height: the public members, unless the
+    /// roster lists others. It changes only where a [term](Self::terms) begins or ends.
+    pub fn jury(&self, identity: &Identity, height: u64) -> Jury {
         let me = self.find(&identity.key());
-        if let Some(mut listed) = self.common_witnesses() {
+        if let Some(mut listed) = self.common_witnesses(height) {
             let has_me = me.is_some_and(|me| listed.remove(&me));
             return Jury { others: listed.into_iter().collect(), has_me, is_lot: false };
         }
@@ -42,9 +43,9 @@ impl Roster {
 
     /// The public members that every producer in office lists as its witnesses, with or without itself. A list of
     /// one producer among several does not count, or that producer could keep every node waiting.
-    fn common_witnesses(&self) -> Option<BTreeSet<PeerId>> {
+    fn common_witnesses(&self, height: u64) -> Option<BTreeSet<PeerId>> {
         let in_office: Vec<&Member> = (self.producers().iter().map(|&id| self.member(id)))
-            .filter(|producer| producer.last_height.is_none())
+            .filter(|producer| producer.is_in_office(height))
             .collect();
         let public = |key| self.find(key).filter(|&id| self.standing(id) == Standing::Public);
         let common = |with_itself: bool| {
@@ -57,6 +58,7 @@ impl Roster {
             let first = lists.next()??;
             lists.all(|other| other.as_ref() == Some(&first)).then_some(first)
         };
-        common(true).or_else(|| common(false))
+        // An odd number can spare as many as the next even one.
+        [false, true].into_iter().filter_map(common).max_by_key(|jury| jury.len() % 2)
     }
 }

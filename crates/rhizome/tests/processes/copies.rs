@@ -76,7 +76,6 @@ fn a_producer_with_one_neighbour_settles_for_its_copy() {
     network.nodes[..2].iter_mut().for_each(Node::start);
     let [producer, relay, _] = &network.nodes[..] else { unreachable!() };
     producer.do_without_witnesses();
-    producer.await_ready();
     assert_eq!(producer.put(1, &block(1)).status, 201);
     assert_eq!(relay.block(1).status, 200);
 }
