@@ -183,15 +183,15 @@ fn a_node_that_was_frozen_for_a_second_denies_no_block() {
     assert_ne!(net.get(4, 1), "404", "it denies a block of a second ago");
 }
 
-/// What node 3 says of heights 1, 5 and 9 beside a neighbour that offers them all. The blocks are 3, 4 and 7.
-fn beside_a_liar(members: Vec<rhizome_mesh::Member>) -> [&'static str; 3] {
+/// What node 3 says of heights 1, 5 and 9 so many ms after a neighbour has offered them all. The blocks are 3, 4 and 7.
+fn beside_a_liar(members: Vec<rhizome_mesh::Member>, ms: u64) -> [&'static str; 3] {
     let mut net = Net::new(4, roster(members, Schedule::Any));
     net.nodes[2].filter = Some(Box::new(|frame| !is_inventory(frame)));
     net.start_all();
     chain(&mut net, [3, 4, 7], 700, &[]);
     let heights = (1..=9).rev().map(|height| (Height(height), true)).collect();
     net.inject(2, 3, &Frame::Inventory(Inventory { synced: true, position: None, heights }));
-    net.run(100);
+    net.run(ms);
     [1, 5, 9].map(|height| net.request(3, height))
 }
 
@@ -199,10 +199,12 @@ fn beside_a_liar(members: Vec<rhizome_mesh::Member>) -> [&'static str; 3] {
 fn a_height_that_was_skipped_within_a_sole_term_is_denied_although_a_neighbour_offers_it() {
     let mut all = members(4, 2);
     (all[0].last_height, all[1].first_height) = (Some(1000), Some(1001));
-    assert_eq!(beside_a_liar(all)[1], "404");
+    assert_eq!(beside_a_liar(all, 100)[1], "404");
 }
 
 #[test]
 fn heights_outside_a_chain_are_denied_although_a_neighbour_offers_them() {
-    assert_eq!(beside_a_liar(members(4, 1)), ["404"; 3], "no header excludes them");
+    // A neighbour has 3 s to send the headers.
+    assert_eq!(beside_a_liar(members(4, 1), 100), ["fetching", "404", "fetching"]);
+    assert_eq!(beside_a_liar(members(4, 1), 3100), ["404"; 3]);
 }

@@ -271,8 +271,8 @@ fn nodes_whose_hosts_stand_still_do_not_lead_each_other_past_the_horizon() {
 }
 
 /// Node 7 is far from the others, and is away for so many blocks of a chain that has 18 a second.
-fn return_to_a_fast_chain(away: u64) {
-    let mut net = Net::new(8, roster(members(8, 1), TURNS));
+fn return_to_a_fast_chain(away: u64, seed: u64) {
+    let mut net = Net::new(8, roster(members(8, 1), TURNS)).with_seed(seed);
     net.nodes[7].delay_ms = 140;
     net.loss = 0.2;
     net.start_all();
@@ -289,14 +289,14 @@ fn return_to_a_fast_chain(away: u64) {
 
 #[test]
 fn a_node_that_was_away_for_less_than_the_window_of_a_fast_chain_loses_nothing() {
-    return_to_a_fast_chain(115);
+    return_to_a_fast_chain(115, 1);
 }
 
 /// Open: see `journal/bugs/v05-fast-chain-outruns-catch-up.md`.
 #[test]
 #[should_panic(expected = "blocks were lost")]
 fn a_far_node_that_was_away_for_nearly_the_window_of_a_fast_chain_loses_nothing() {
-    return_to_a_fast_chain(125);
+    (1..=10).for_each(|seed| return_to_a_fast_chain(125, seed));
 }
 
 /// Blocks and lines are scaled down alike from 8 MiB and 200 Mbit/s, so one copy takes the holder about 40 s.
