@@ -422,7 +422,7 @@ fn a_node_that_has_just_lost_its_links_does_not_conclude_that_nobody_has_a_block
     // A new link does not tell it either, until the neighbour has listed its heights.
     world.nodes[0].deaf = true;
     assert!(world.run_until(1500, |world| world.nodes[1].mesh.status().neighbours > 0));
-    assert!(world.nodes[1].mesh.readiness(world.now).is_err());
+    assert!(matches!(world.nodes[1].mesh.readiness(world.now), Err(NotReady::Syncing { .. })));
     (0..2).for_each(|holder| world.send(holder, 1, &offer));
     assert!(world.nodes[1].mesh.is_coming(world.now, Height(1)));
 }
