@@ -5,23 +5,18 @@ One file for each bug that was found in `767bc62` or since: how it showed, its c
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums. Findings that are one bug share a file.
 
-## Open (25)
+## Open (20)
 
 | Bug | Found by |
 |---|---|
-| [Ground keys outrank everyone at a victim](admitted-ground-keys.md) | outside review |
-| [An entry need not own its link key](admitted-unowned-link-key.md) | outside review |
-| [C20, P12. `fetching` lasts over 5 s on an island](c20-fetching-outlasts-the-holders.md) | outside review |
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
-| [D5. One damaged inode in the data directory stops a node until the file system is checked](d05-damaged-inode-stops-a-node.md) | a tester of the store |
+| [E1. Relays without a host stop while too few keepers are up](e01-relays-stall-without-keepers.md) | the sixth edition of the fault mixes |
+| [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
 | [K5. `lean` breaks when delays wander](k05-wandering-delays-break-lean.md) | outside review |
 | [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
-| [K8. A producer whose line is out tells nobody to wait](k08-cut-off-producer-is-not-busy.md) | outside review |
 | [K9. A node exchanges pieces of one block with more than twelve peers](k09-more-than-twelve-peers.md) | outside review |
-| [K11. An honest producer is refused after a restart, and its block is late](k11-producer-is-refused-after-a-restart.md) | outside review |
 | [A block is late if many of its producer's first hops fail](late-behind-failed-first-hops.md) | outside review |
 | [Blocks are late on machines that are short of CPU](late-on-busy-machines.md) | outside review |
-| [M10. Forty-eight producers together push a block out of memory](m10-duds-evict-a-block.md) | outside review |
 | [N2 and K6. Bursts that lose most packets, but not all, cut the rate and make blocks late](n02-partial-bursts-cut-the-rate.md) | outside review |
 | [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
 | [N4. A majority of slow relays makes the nodes on good lines late](n04-slow-relays-make-others-late.md) | outside review |
@@ -32,36 +27,41 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
 | [P1, the rest. A height that was never confirmed can be signed again after a lost disk](p01-unconfirmed-height-signed-again.md) | outside review |
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
+| [A node whose cores are wholly used misses blocks until the load ends](starved-node-falls-behind.md) | a developer, when a test came to fail on its own seed |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
-| [Y4. Valid manifests of a neighbour's own blocks can take a core](y04-manifests-of-relayed-blocks-take-a-core.md) | a tester of the link and the rations |
 
-## Partly fixed (17)
+## Partly fixed (19)
 
 | Bug | Found by |
 |---|---|
-| [Anyone can use up the probes' allowance](admitted-probe-allowance.md) | outside review |
+| [Ground keys outrank everyone at a victim](admitted-ground-keys.md) | outside review |
 | [Session keys are not wiped](admitted-session-keys-not-wiped.md) | outside review |
 | [C3 = P6. With few holders, catch-up takes far over 60 s](c03-catch-up-from-few-holders.md) | outside review |
+| [C20, P12. `fetching` lasts over 5 s on an island](c20-fetching-outlasts-the-holders.md) | outside review |
 | [C21. Two hostile members hide a far holder from a search](c21-false-offers-hide-a-holder.md) | outside review |
+| [E2. A hostile producer's block that most neighbours hold keeps a node unready](e02-hostile-blocks-keep-a-node-unready.md) | the sixth edition of the fault mixes |
 | [F4. Requests for hashes that nobody has delay a block that a neighbour holds](f04-absent-hashes-delay-a-block.md) | a tester of fetching |
+| [K8. A producer whose line is out tells nobody to wait](k08-cut-off-producer-is-not-busy.md) | outside review |
+| [K11. An honest producer is refused after a restart, and its block is late](k11-producer-is-refused-after-a-restart.md) | outside review |
 | [K13. The checker's excuses passed real breaches](k13-checker-passes-breaches.md) | outside review |
-| [L2. A stranger silences a node with forged initiations](l02-replies-fill-the-send-buffer.md) | outside review |
 | [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
 | [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
 | [O8. A follower gets 404 by hash for blocks that a reachable member holds](o08-follower-denies-a-block.md) | a tester of the operator's tools |
 | [R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered](r02-stale-position-is-ready.md) | a tester of the core |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
-| [V1. After `cancel`, one lost packet keeps the block coming](v01-cancelled-block-keeps-coming.md) | a tester of the promises |
 | [V4. A chain that begins above height 1 reports a gap below its first block](v04-gap-below-the-first-block.md) | a tester of the promises |
 | [V5. On a fast chain, a node that was away for less than the window loses blocks](v05-fast-chain-outruns-catch-up.md) | a tester of the promises |
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (112)
+## Fixed (143)
 
 | Bug | Found by |
 |---|---|
+| [Anyone can use up the probes' allowance](admitted-probe-allowance.md) | outside review |
+| [An entry need not own its link key](admitted-unowned-link-key.md) | outside review |
 | [Anyone can use up the API's 512 connections](api-connections-can-be-used-up.md) | a developer |
+| [Part of a hidden producer's burst of small blocks is never confirmed](burst-is-never-confirmed.md) | a developer, from a tester's lead |
 | [C1, C2, C7, C19, U7, P2, R1. A node whose host is absent or behind never catches up](c01-position-decides-what-a-node-learns.md) | outside review |
 | [C4. With sparse heights, one hostile producer erases every node's window](c04-skipped-heights-erase-the-window.md) | outside review |
 | [C5, K2. One hostile producer erases nodes that have no position](c05-one-producer-erases-nodes.md) | outside review |
@@ -77,11 +77,17 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [D1. After one write error, a request by hash gets 503 `disk` for good](d01-old-write-error-fails-a-fetch.md) | a tester of the store |
 | [D2. A node whose disk is full cannot start after the upgrade](d02-full-disk-stops-the-upgrade.md) | a tester of the store |
 | [D4. A start that fails forgets the clean stop, and the node then never starts](d04-failed-start-forgets-the-clean-stop.md) | a tester of the store |
+| [D5. One damaged inode in the data directory stops a node until the file system is checked](d05-damaged-inode-stops-a-node.md) | a tester of the store |
+| [D7. Block files that vanish under a running node are not fetched again](d07-files-vanish-under-a-running-node.md) | a tester of the promises |
+| [The default `publish_quorum` does not follow a reloaded roster](default-quorum-ignores-a-reload.md) | a developer |
+| [E3. A node is ready while it repairs a block that has only just been published](e03-ready-while-a-new-block-is-repaired.md) | the sixth edition of the fault mixes |
+| [A SIGHUP early in a start ends the node](early-sighup-ends-a-node.md) | a developer |
 | [F1. A follower of a follower gets a false 404 by hash](f01-second-tier-denies-a-block.md) | a tester of fetching |
 | [F2. A false 404 by hash after the holder has lost its packets for 0.7 s](f02-short-outage-hides-a-holder.md) | a tester of fetching |
 | [K1 = C14. Two false receipts lose a confirmed block](k01-false-receipts-lose-a-block.md) | outside review |
 | [K12 and N11. The lab reported breaches that were its own](k12-lab-raises-false-alarms.md) | outside review |
 | [L1. A long partition never heals if both sides get blocks](l01-long-partition-never-heals.md) | outside review |
+| [L2. A stranger silences a node with forged initiations](l02-replies-fill-the-send-buffer.md) | outside review |
 | [L3. Dead hosts in the same subnet stop the votes to live peers](l03-dead-hosts-stop-votes.md) | outside review |
 | [L4. A member can make its round trip zero](l04-responder-shortens-its-round-trip.md) | outside review |
 | [L5. A stranger finds a hidden validator](l05-stranger-finds-a-hidden-member.md) | outside review |
@@ -99,6 +105,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [M6. In a small mesh a forger is never stopped](m06-forger-in-a-small-mesh.md) | outside review |
 | [M8. Two honest nodes pass a request for parity to and fro for ever](m08-parity-request-circles.md) | outside review |
 | [M9. Three liars make a node take 300 Mbit/s for 1,835](m09-liars-raise-the-uplink.md) | outside review |
+| [M10. Forty-eight producers together push a block out of memory](m10-duds-evict-a-block.md) | outside review |
 | [M12, M13. One neighbour can take nearly all of a node's catch-up uplink, and all its disk reads](m12-catch-up-is-not-shared.md) | a developer |
 | [N7. With one neighbour the producer sends all its reserve parity](n07-sole-neighbour-gets-all-parity.md) | outside review |
 | [N12. After a deep dip a producer rations its honest neighbours](n12-dip-rations-honest-neighbours.md) | outside review |
@@ -116,11 +123,14 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [P5. False 404 and "ready" just after a heal or a short pause](p05-false-404-after-a-pause.md) | outside review |
 | [P8 = K4. By hash, 404 for a block that is arriving, or after a pause](p08-by-hash-denies-a-block.md) | outside review |
 | [P13. One of several producers still signs after it has been cut off for 5 s](p13-cut-off-producer-still-signs.md) | outside review |
+| [A test of `cancel` fails now and then](padding-fails-a-test-of-cancel.md) | CI |
 | [R3. A node that has lost its block files says ready at once](r03-lost-files-are-ready.md) | a tester of the core |
 | [R4. A returning member loses the oldest blocks that it missed](r04-returning-member-loses-the-oldest.md) | a tester of the core |
 | [R5 = D6. A client's reads stop the check of stored blocks, and the check takes over a minute](r05-reads-stop-the-check-of-files.md) | a tester of the core, and a tester of the store |
 | [R6. By hash is slow when only the producer holds the blocks](r06-by-hash-is-late-from-a-producer.md) | a tester of the core |
 | [R7. `cancel` does nothing if the header is not listed yet](r07-cancel-before-the-header.md) | a tester of the core |
+| [R8. A node whose neighbours keep more blocks deadlocks with its host](r08-full-node-deadlocks-with-its-host.md) | a tester of the core |
+| [A damaged block is not repaired on a full disk](repair-needs-room.md) | a developer |
 | [Two sides of a partition that have different blocks for a height never tell their clients](rivals-after-a-partition-are-silent.md) | a developer |
 | [S2 = C8. A wiped producer signs an old height again although all its neighbours are up](s02-wiped-producer-signs-an-old-height.md) | outside review, and by another way a tester of the core |
 | [S3. A full disk stops a node for good, and it forgets cut-offs](s03-full-disk-is-final.md) | outside review |
@@ -136,11 +146,17 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [S14. One failed write drops a delivery by hash](s14-failed-write-drops-a-rival.md) | outside review |
 | [S15. A repeated `PUT` gets 200 without the copies that it stands for](s15-repeated-put-without-copies.md) | outside review |
 | [S16. If the first start fails at one point, the data directory's name is never synced](s16-directory-name-is-never-synced.md) | outside review |
+| [A hostile sentry, or a producer that shares one, can crowd out a hidden producer's polls](sentries-crowd-out-polls.md) | a developer, from a tester's lead |
 | [T1. Two producers both get a 201 at one height](t01-two-producers-confirm-one-height.md) | a tester of the core |
 | [T2. Blocks of a standby, or a forgotten block, pass with no `gap`](t02-silent-gap-after-a-standby.md) | testers of the promises, the core and the clients |
 | [T3. Once a successor is announced, skipped heights are gaps and say `fetching`](t03-announced-key-gives-false-gaps.md) | testers of the core and the clients |
 | [T4. After a change of key, a node that is behind or restarts never catches up](t04-term-is-never-near.md) | a tester of the core |
 | [T5. 404 for a confirmed block that the others have pruned, or whose file is damaged](t05-pruned-or-damaged-block-is-denied.md) | a developer, with the sixth edition of the fault mixes |
+| [T6. A sole producer that is cut off denies the blocks of its standby, and hides their gap](t06-cut-off-producer-vouches-for-itself.md) | a tester of readiness |
+| [T7. A hidden member or a follower denies blocks that its pin lacks](t07-pins-answer-for-themselves.md) | a tester of readiness |
+| [T8. Answers to polls left out blocks that exist, and listed some that nobody can get](t08-answers-list-the-wrong-blocks.md) | a tester of readiness |
+| [T9. Announcing a producer changes who is polled](t09-announced-producer-moves-the-jury.md) | a tester of readiness |
+| [T10. One member's false watermark ends all 404s below it](t10-false-floor-stops-denials.md) | a tester of readiness |
 | [A `Transport` forgets its cut-offs at a restart](transport-forgets-cut-offs.md) | a developer |
 | [U1 = S13. A block that came by hash first is not offered after a restart](u01-promoted-rival-is-not-recorded.md) | outside review |
 | [U5. A judging client that was away for some minutes gets next to no blocks](u05-judge-that-was-away-starves.md) | outside review |
@@ -161,7 +177,18 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [U23. A `Messenger` whose inbox is dropped takes messages and sends nothing](u23-closed-messenger-says-ok.md) | outside review |
 | [U24. `relay: true` after `false` gets 204, and the block is not taken](u24-changed-verdict-says-204.md) | outside review |
 | [U25. `rhizome init --addresses node.key` prints the secret](u25-init-prints-a-secret.md) | outside review |
+| [U31. A resumed upload is signed as the whole block](u31-resumed-upload-is-signed.md) | a tester of the clients |
+| [U32. Sixteen slow readers make every `GET` of a block `busy`](u32-slow-readers-take-all-room.md) | a tester of the clients |
+| [U33. A hidden founder cannot sync from genesis](u33-hidden-founder-cannot-start.md) | a tester of the clients |
+| [U34. Another member's entry still keeps a node from starting](u34-others-entries-stop-a-start.md) | a tester of the clients |
+| [U35. A block that was cancelled in flight is asked for up to 2.8 s late](u35-cancelled-block-is-asked-for-late.md) | a tester of the clients |
+| [U36. `publish_rival` succeeds and the block is lost, once there are 16 rivals](u36-own-rival-is-dropped.md) | a tester of the clients |
+| [U37. A repeated `PUT` of a block that the witnesses have pruned says `unconfirmed` for ever](u37-pruned-block-stays-unconfirmed.md) | a tester of the clients |
+| [U38. Beside one lying neighbour, heights outside the chain say `fetching`](u38-liar-keeps-a-height-fetching.md) | a tester of the clients |
+| [The documents do not say that an unread stream is closed](unread-stream-is-closed-unsaid.md) | a developer |
+| [V1. After `cancel`, one lost packet keeps the block coming](v01-cancelled-block-keeps-coming.md) | a tester of the promises |
 | [V3. Beside one lying neighbour, a height that was skipped says `fetching` until it is pruned](v03-liar-keeps-a-height-fetching.md) | a tester of the promises |
+| [`RHIZOME_API` beats a client's `--config`](variable-beats-a-clients-config.md) | a developer |
 | [W1 = W3, W5. The first rules for witnesses let a new key confirm a height again, and left confirmed blocks unconfirmed](w01-quorums-of-two-keys-need-not-meet.md) | a tester of the witnesses |
 | [W2. A new key signs the old one's heights if those are sparse](w02-history-covers-only-eight-runs.md) | a tester of the witnesses |
 | [W4. A hidden producer's `publish_copies` is capped at the number of its sentries](w04-hidden-producer-caps-its-copies.md) | a tester of the witnesses |
@@ -172,4 +199,5 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X9. One producer of four erases blocks with its old key and its new one](x09-two-keys-count-as-two-producers.md) | a tester of the watermark |
 | [Y2. A hidden producer that pins only hidden members never signs, and its settings are accepted](y02-producer-behind-hidden-relays.md) | a tester of the link and the rations |
 | [Y3. Four neighbours take all of a node's places for relays by hash](y03-four-neighbours-take-all-relays.md) | a tester of the link and the rations |
+| [Y4. Valid manifests of a neighbour's own blocks can take a core](y04-manifests-of-relayed-blocks-take-a-core.md) | a tester of the link and the rations |
 | [Y5. With a horizon over 64, a node keeps more than 64 early blocks](y05-wide-horizon-keeps-more-early-blocks.md) | a tester of the link and the rations |

@@ -10,4 +10,4 @@
 
 **Test.** `a_height_that_a_sole_producer_skipped_is_denied_although_a_neighbour_offers_it` in `crates/rhizome-lab/tests/control_plane/readiness.rs`. On real processes the tester's case gave 404 at all five nodes, 3 runs of 3.
 
-**Cost.** None. Among several producers no header can exclude a height, so there a liar can still turn a 404 into a 503, as [a hostile producer can](c16-duds-keep-neighbours-unready.md).
+**Cost.** None. Other heights are [U38](u38-liar-keeps-a-height-fetching.md).

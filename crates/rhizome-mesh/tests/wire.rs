@@ -153,7 +153,7 @@ fn frames_are_as_the_document_says() {
 fn frames_change_only_with_the_version() {
     let frames: Vec<u8> = vectors().into_iter().flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
-    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (7, "d3626a2a7feb98c3"));
+    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (8, "f4272a2e839e7ebd"));
 }
 
 /// Another version of the erasure code's crate must not change them unnoticed.
