@@ -5,8 +5,13 @@
 //!
 //! Invariant: a name moves on only when its file is written, replaced or removed. Until then a read
 //! fails, so that a log which cannot be read is never taken for one that is missing.
+//!
+//! So a spare file is newer than the one that it hides. A spare folder begins empty, though. Once the
+//! check has mended the earlier folder, the next start merges that into it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -44,6 +49,33 @@ impl Names {
             }
         }
         Ok(())
+    }
+
+    /// Takes over the files of the folders from which a folder has moved on, and removes those folders.
+    /// The newest comes first, and an error stops it there, so that no stale file stands for a newer one.
+    pub fn merge_earlier(&self, dir: &str) -> io::Result<()> {
+        let folders = entries(&self.root)?.remove(dir).unwrap_or_default();
+        let mut earlier = folders.iter().filter(|(number, _)| *number < self.number(dir));
+        earlier.try_for_each(|(_, folder)| self.merge(folder, dir))
+    }
+
+    /// No file is removed until it, or a newer one, has a durable name in `dir`. So after a power loss
+    /// this can begin again. A file that gives an error stays where it is.
+    fn merge(&self, earlier: &Path, dir: &str) -> io::Result<()> {
+        let (mut spent, mut result) = (Vec::new(), Ok(()));
+        for (name, files) in entries(earlier)? {
+            let to = self.path(&join(dir, &name));
+            match fs::hard_link(&files[0].1, &to) {
+                Err(error) if !to.is_file() => result = Err(error),
+                _ => spent.extend(files),
+            }
+        }
+        File::open(&self.root)?.sync_all()?;
+        File::open(self.path(dir))?.sync_all()?;
+        for (_, file) in spent {
+            result = result.and(fs::remove_file(file));
+        }
+        result.and_then(|()| fs::remove_dir(earlier))
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -87,6 +119,19 @@ impl Names {
         };
         if number == 0 { dir.join(file) } else { dir.join(format!("{file}{SPARE}{number}")) }
     }
+}
+
+/// The entries of a directory by the names for which they stand, with the highest number first.
+fn entries(dir: &Path) -> io::Result<BTreeMap<String, Vec<(u32, PathBuf)>>> {
+    let mut names = BTreeMap::<_, Vec<_>>::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let file_name = entry.file_name().to_string_lossy().into_owned();
+        let (name, number) = parse(&file_name);
+        names.entry(name.to_owned()).or_default().push((number, entry.path()));
+    }
+    names.values_mut().for_each(|files| files.sort_by_key(|(number, _)| Reverse(*number)));
+    Ok(names)
 }
 
 fn parse(entry: &str) -> (&str, u32) {

@@ -148,3 +148,75 @@ fn a_log_whose_inode_is_damaged_is_not_taken_for_a_missing_one() {
     damage(&dir.path().join("deliveries.log"));
     assert!(try_open(dir.path()).is_err() && try_open(dir.path()).is_err());
 }
+
+/// Runs a store while a name cannot be used. Then its contents come back, as `fsck` often has them do.
+fn while_damaged(root: &Path, name: &str, work: impl FnOnce(&Store)) {
+    let (path, aside) = (root.join(name), root.join("aside"));
+    fs::rename(&path, &aside).unwrap();
+    if aside.is_dir() { fs::write(&path, "damaged") } else { fs::create_dir(&path) }.unwrap();
+    work(&try_open(root).unwrap());
+    fs::remove_file(&path).or_else(|_| fs::remove_dir(&path)).unwrap();
+    fs::rename(aside, path).unwrap();
+}
+
+#[test]
+fn blocks_and_evidence_come_back_when_their_inodes_are_mended() {
+    for name in ["blocks", "blocks/1", "evidence", "evidence/case"] {
+        let dir = tempfile::tempdir().unwrap();
+        TestBlock::at(1).deliver(&try_open(dir.path()).unwrap()).unwrap();
+        fs::write(dir.path().join("evidence/case"), "proof").unwrap();
+        while_damaged(dir.path(), name, |store| {
+            let _ = store.read(1);
+            TestBlock::at(2).deliver(store).unwrap();
+        });
+
+        let store = try_open(dir.path()).unwrap();
+        (1..=2).for_each(|height| TestBlock::at(height).assert_held(&store));
+        assert_eq!(store.disk.read("evidence/case", 9).expect(name), b"proof");
+    }
+}
+
+/// A power loss may leave a file in both folders, or any of the earlier folder's files removed.
+#[test]
+fn the_newest_file_of_each_name_is_kept_wherever_the_merging_of_folders_was_cut_short() {
+    for (linked, removed) in [(false, ""), (true, ""), (true, "1"), (true, "1.spare1")] {
+        let dir = tempfile::tempdir().unwrap();
+        let write = |name: &str, text| {
+            let path = dir.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, text)).unwrap()
+        };
+        let old = ["blocks.spare1/1", "blocks.spare1/2.spare1", "blocks/3", "blocks/4"];
+        let new = [
+            "blocks.spare1/1.spare1",
+            "blocks.spare2/2",
+            "blocks.spare1/3",
+            "blocks.spare2/4.spare1",
+        ];
+        old.into_iter().for_each(|name| write(name, "old"));
+        new.into_iter().for_each(|name| write(name, "new"));
+        if linked {
+            write("blocks.spare2/1", "new");
+        }
+        let _ = fs::remove_file(dir.path().join("blocks.spare1").join(removed));
+
+        let (disk, _lock) = Directory::lock(dir.path()).unwrap();
+        for height in 1..=4 {
+            assert_eq!(disk.read(&format!("blocks/{height}"), 9).unwrap(), b"new", "{height}");
+        }
+        assert!(!dir.path().join("blocks").exists() && !dir.path().join("blocks.spare1").exists());
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_merged_stays_and_keeps_no_other_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = |name| dir.path().join(name);
+    ["blocks/1.spare1", "blocks.spare1/2"].into_iter().for_each(|name| damage(&path(name)));
+    for name in ["blocks/1", "blocks/2", "blocks/3"] {
+        fs::write(path(name), "old").unwrap();
+    }
+    let (disk, _lock) = Directory::lock(dir.path()).unwrap();
+    assert_eq!(disk.read("blocks/3", 9).unwrap(), b"old");
+    assert!(disk.read("blocks/1", 9).is_err(), "a stale file stands for the damaged one");
+    assert!(path("blocks/1.spare1").exists() && path("blocks/2").exists());
+}
