@@ -79,3 +79,19 @@ fn a_block_whose_read_only_fails_does_not_make_room_for_its_repair() {
     disk.spoil_sectors("blocks/1", 0..0);
     TestBlock::at(1).assert_held(&store);
 }
+
+/// Other chunks make a longer file, and another writer takes whatever space is given up.
+#[test]
+fn a_repair_on_a_full_disk_needs_no_space_but_that_of_the_wrong_file() {
+    for taken in [0, 100] {
+        let (disk, store) = delivered(1..=3);
+        disk.tamper("blocks/1", |bytes| bytes[9] ^= 1);
+        disk.set_capacity(disk.bytes_used() - taken);
+        store.read(1).unwrap_err();
+        let TestBlock { header, bytes, manifests } = TestBlock::at(1);
+        let chunks = Vec::from_iter(bytes.chunks(10).map(|chunk| bytes.slice_ref(chunk)));
+        store.deliver(&header, &chunks, &manifests).unwrap();
+        disk.lose_power(Survivors::None);
+        TestBlock::at(1).assert_held(&open(&disk));
+    }
+}
