@@ -25,7 +25,8 @@ const MAX_OTHERS: usize = 1 << 16;
 pub(super) struct Passes {
     own: Key,
     pins: Vec<Pair>,
-    others: BTreeMap<Key, Other>,
+    /// A key of low order makes no pair. That is kept too, so that it costs one agreement like any other.
+    others: BTreeMap<Key, Option<Other>>,
     /// New pairs with others. Each is kept, so a flood that names 3,000 keys uses this up for 3 s in all.
     agreements: Budget,
     /// Whether a probe or an initiation without a good pass is dropped.
@@ -99,8 +100,13 @@ impl Passes {
 
     /// The pass to show to a peer, if it is pinned or has said that it is busy.
     pub fn to(&self, peer: &Key) -> Option<Mac> {
-        let busy =
-            || self.others.get(peer).filter(|other| other.wants_pass).map(|other| &other.pair);
+        let busy = || {
+            self.others
+                .get(peer)?
+                .as_ref()
+                .filter(|other| other.wants_pass)
+                .map(|other| &other.pair)
+        };
         self.pins.iter().find(|pin| pin.key == *peer).or_else(busy).map(|pair| pair.ours)
     }
 
@@ -139,15 +145,35 @@ impl Passes {
             if self.others.len() == MAX_OTHERS {
                 self.others.clear();
             }
-            let (pair, notices) = (Pair::new(noise, &self.own, key)?, Budget::per_second(2, 3));
-            self.others.insert(key, Other { pair, wants_pass: false, notices });
+            let (pair, notices) = (Pair::new(noise, &self.own, key), Budget::per_second(2, 3));
+            self.others.insert(key, pair.map(|pair| Other { pair, wants_pass: false, notices }));
         }
-        self.others.get_mut(&key)
+        self.others.get_mut(&key)?.as_mut()
     }
 
     /// The sender, if it is a pin that has shown its pass. It is an error if it had to, and has not.
     pub fn check(&mut self, sender: &Key, pass: Option<Mac>) -> Result<Option<&mut Pair>, Dropped> {
         let pin = self.pins.iter_mut().find(|pin| pin.key == *sender && pin.accepts(pass));
         if self.are_required && pin.is_none() { Err(Dropped::Stranger) } else { Ok(pin) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Offer;
+    use crate::noise::link_key;
+
+    #[test]
+    fn a_key_of_low_order_does_not_use_up_the_agreements() {
+        let noise = Noise::new([1; 32], &[0; 32], Offer::CURRENT);
+        let mut passes = Passes::new(link_key(&[1; 32]));
+        for _ in 0..100 {
+            let overflow = passes.take_overflow(Time::ZERO, &noise, [0; 32], None);
+            assert!(matches!(overflow, Overflow::Nothing));
+            assert!(!passes.handle_busy(Time::ZERO, &noise, [0; 32]));
+        }
+        let overflow = passes.take_overflow(Time::ZERO, &noise, link_key(&[2; 32]), None);
+        assert!(matches!(overflow, Overflow::Busy), "a sound key gets no pair");
     }
 }
