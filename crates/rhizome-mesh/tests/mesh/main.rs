@@ -2,6 +2,7 @@
 #![cfg(test)]
 
 mod partial_relays;
+mod replies;
 mod spares;
 mod watermark;
 
