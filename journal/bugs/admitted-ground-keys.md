@@ -12,4 +12,4 @@
 
 **Cost.** Roster: a new optional field. API: `sift` takes a seed.
 
-**Still open.** A node cannot tell whether a salt was drawn fairly. Whoever keeps a roster file by hand must draw one for each entry that a stranger sends, and the test's control shows what happens otherwise. An attacker who leaves and joins again gets one new draw for each seat.
+**Still open.** A node cannot tell whether a salt was drawn fairly. Whoever keeps a roster file by hand must draw one for each entry that a stranger sends. `keys_that_are_added_to_a_roster_by_hand_do_not_win_all_of_a_victims_random_slots`, in the same file, shows what happens otherwise, and is expected to fail (a tester of the link and the store found that this case had no such test). An attacker who leaves and joins again gets one new draw for each seat.
