@@ -11,3 +11,4 @@
 **Test.** `the_settings_that_a_clients_flag_names_beat_its_variables` in `crates/rhizome/tests/processes/commands.rs`, on real processes.
 
 **Cost.** A node whose API was moved by `RHIZOME_API` is not found by `--config`. Leave that flag out, or give `--api`.
+A token in the settings that `--config` names now beats `RHIZOME_API_TOKEN_FILE` too, as a tester of the link and the store found. If the node has its token from that variable, give the client `--api-token-file`.

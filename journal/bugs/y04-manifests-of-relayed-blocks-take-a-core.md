@@ -14,7 +14,7 @@ and a manifest is checked in any case once over half of its generation's pieces 
 **Test.** In `crates/rhizome-lab/tests/fuzz/busy.rs`: `a_neighbour_has_only_so_many_manifests_of_relayed_blocks_checked_in_a_second`, `a_batch_goes_before_the_manifests_of_relayed_blocks`,
 `a_relayed_block_whose_pieces_come_never_waits_for_the_ration_of_manifests` and `a_neighbour_that_has_used_up_its_ration_of_manifests_stays_and_can_still_send_blocks`.
 The attacker is now the lab's `notary`. Among seven real processes with four of them, the victim used 0.18 to 0.21 cores while it read 12,400 to 13,900 manifests a second, and 0.02 without them (with debug assertions).
-Before the fix it used 0.23 to 0.26 cores for 5,200 to 7,400 (without them). The machine's cores were full, so the whole core of the first measurement was not repeated.
+There is no figure from before the fix to set beside this. One was taken, but a tester of the link and the store found it invalid: the old binary expels this attacker for frames that it does not know.
 
 **Cost.** By reading: a block by hash takes a round trip more for each generation while its sender's ration is used up. An attacker can still buy a check with 17 pieces, which its line bounds.
 Manifests of listed blocks have no such ration, since a hostile producer could use up that of an honest relay and so delay live blocks. Its turns bound those.
