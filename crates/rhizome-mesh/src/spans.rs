@@ -24,6 +24,10 @@ impl Spans {
         self.0.values().next_back().copied()
     }
 
+    pub fn highest_up_to(&self, limit: Height) -> Option<Height> {
+        self.0.range(..=limit).next_back().map(|(_, &last)| last.min(limit))
+    }
+
     pub fn highest_first(&self) -> impl Iterator<Item = Span> {
         self.0.iter().rev().map(|(&first, &last)| first..=last)
     }

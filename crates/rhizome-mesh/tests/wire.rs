@@ -122,6 +122,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
             Frame::PollAnswer(PollAnswer {
                 stamp: 9,
                 is_settled: true,
+                is_cut: false,
                 age: Duration::from_nanos(3),
                 floor: Height(1),
                 needs: 4,

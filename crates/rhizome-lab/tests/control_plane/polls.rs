@@ -3,8 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use rhizome_lab::sim::Hollow;
 use rhizome_mesh::wire::{Frame, Inventory, PollAnswer};
-use rhizome_mesh::{Height, MemberAddress, Pin, Schedule};
+use rhizome_mesh::{Backend, BlockName, Height, MemberAddress, Pin, Positions, Schedule};
 
 use crate::net::{Net, TURNS, bytes, identity, members, pin, roster};
 use crate::{chain, is_inventory};
@@ -340,7 +341,8 @@ fn one_members_false_floor_stops_no_denial() {
     net.run(2500);
     let (age, held, used) = Default::default();
     let (stamp, floor) = (stamp.get(), Height(1 << 30));
-    let lie = PollAnswer { stamp, is_settled: true, age, floor, needs: 0, held, used };
+    let lie =
+        PollAnswer { stamp, is_settled: true, is_cut: false, age, floor, needs: 0, held, used };
     net.inject(1, 2, &Frame::PollAnswer(lie));
     net.run(2500);
     assert_eq!([0, 2].map(|node| net.request(node, 100)), ["404"; 2]);
@@ -354,6 +356,63 @@ fn where_no_member_is_public_an_island_is_not_ready() {
     (0..8).for_each(|node| link(&mut net, node, (node + 1) % 8));
     net.start_all();
     assert!((0..8).all(|node| net.request(node, 1) == "404"));
+    cut_off(&mut net, 3..6);
+    confirm(&mut net, 1);
+    assert_eq!(net.request(4, 1), "not_ready");
+}
+
+#[test]
+fn listed_witnesses_are_polled_before_the_first_term_and_across_a_change_of_key() {
+    // The old key signs this many blocks, and the new one begins here.
+    for (blocks, first) in [(0, 100), (4, 6), (5, 8)] {
+        let mut all = members(12, 2);
+        let witnesses: Vec<_> = (2..4).map(|node| identity(node).key()).collect();
+        (all[0].witnesses, all[1].witnesses) = (witnesses.clone(), witnesses);
+        (all[0].last_height, all[1].first_height) = (Some(5), Some(first));
+        let mut net = Net::new(12, roster(all, TURNS));
+        net.start_all();
+        chain(&mut net, 1..=blocks, 100, &[]);
+        net.tell(0..12, first - 1);
+        cut_off(&mut net, (0..11).filter(|node| ![1, 3].contains(node)));
+        confirm(&mut net, first);
+        assert_eq!(net.request(7, first), "not_ready", "from {first}");
+    }
+}
+
+#[test]
+fn a_follower_denies_no_old_block_of_a_long_window_and_still_denies_skipped_heights() {
+    for step in [1, 256] {
+        let roster = roster(members(6, 2), Schedule::Any).with_positions(Positions::Trusted);
+        let mut net = Net::new(7, roster);
+        net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 1000);
+        link(&mut net, 5, 6);
+        (0..6).for_each(|node| net.start(node));
+        net.run(15_000);
+        let name = BlockName { height: Height(step), hash: <Hollow>::hash(&bytes(step, 1000, 0)) };
+        let now = net.now;
+        net.mesh(5).cancel(now, name);
+        chain(&mut net, (1..=300).map(|at| at * step), 20, &[]);
+        net.start(6);
+        net.run(20_000);
+        assert!(net.is_ready(6));
+        assert_eq!(net.request(6, step), "not_ready", "in steps of {step}");
+        if step > 1 {
+            assert_eq!([4, 6].map(|node| net.request(node, 200 * step + 1)), ["404"; 2]);
+        }
+    }
+}
+
+#[test]
+fn where_no_member_is_public_a_producer_that_is_only_announced_makes_no_island_ready() {
+    let mut all = members(8, 0);
+    for node in [0, 4] {
+        all[node] = members(8, 8).remove(node);
+    }
+    all[4].first_height = Some(5000);
+    all.iter_mut().for_each(|member| member.address = MemberAddress::default());
+    let mut net = Net::new(8, roster(all, TURNS));
+    (0..8).for_each(|node| link(&mut net, node, (node + 1) % 8));
+    net.start_all();
     cut_off(&mut net, 3..6);
     confirm(&mut net, 1);
     assert_eq!(net.request(4, 1), "not_ready");

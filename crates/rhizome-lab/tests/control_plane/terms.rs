@@ -2,7 +2,7 @@
 
 use rhizome_mesh::{Height, Member, Roster};
 
-use crate::net::{Net, TURNS, members, roster};
+use crate::net::{Net, TURNS, bytes, members, roster};
 use crate::{chain, range};
 
 /// Runs the nodes of all members but the `absent`, under a roster without those.
@@ -252,4 +252,32 @@ fn a_relay_that_meets_an_announced_producer_at_its_start_goes_on() {
     net.run(10_000);
     chain(&mut net, 241..=260, 50, &[]);
     assert_eq!(net.undelivered(7, 241..=260), 0);
+}
+
+#[test]
+fn a_header_that_was_signed_as_a_standby_took_over_hides_none_of_its_blocks() {
+    let mut net = start_without(&members(8, 2), 1..2);
+    let first = Roster::clone(&net.nodes[0].config.roster);
+    chain(&mut net, 1..=10, 100, &[]);
+    (net.nodes[0].side, net.nodes[7].side) = (1, 1);
+    chain(&mut net, [30], 100, &[]);
+    let mut standby = members(8, 2);
+    standby[0] = members(8, 0).remove(0);
+    let (standby, now) = (roster(standby, TURNS), net.now);
+    (2..7).for_each(|node| _ = net.mesh(node).set_roster(now, &standby).unwrap());
+    net.nodes[1].config.roster = standby.into();
+    net.start(1);
+    net.run(15_000);
+    for height in 11..=20 {
+        assert_eq!(net.publish(1, height, bytes(height, 1000, 0)), Ok(()));
+        net.run(100);
+    }
+    net.stop(1);
+    net.reload(&first);
+    (net.nodes[0].side, net.nodes[7].side) = (0, 0);
+    net.run(30_000);
+    assert_eq!([15, 25].map(|height| net.request(7, height)), ["not_ready", "404"]);
+    chain(&mut net, 31..=200, 50, &[]);
+    net.run(3000);
+    assert_eq!(net.nodes[7].disk.gaps, [(11, 20)]);
 }

@@ -49,6 +49,7 @@ struct Answer {
     /// When the poll was sent, less the age of the answer.
     asked_at: Time,
     is_settled: bool,
+    is_cut: bool,
     floor: Height,
     held: Vec<Span>,
     used: Vec<Span>,
@@ -63,6 +64,8 @@ struct Voter {
     /// The newest answer of which this node lacks nothing.
     agreed: Option<Answer>,
     needs: usize,
+    /// One of its answers has left old heights out.
+    was_cut: bool,
 }
 
 /// The blocks that this node has, or has no use for.
@@ -91,6 +94,8 @@ pub(crate) struct Polls {
     /// Answers are wanted to polls that were sent after this time.
     wanted: Time,
     hops: u8,
+    /// The answers are for a denial, and should reach as far back as they can.
+    is_thorough: bool,
     send_at: Time,
     ran_at: Time,
     /// The start, or the end of the last freeze.
@@ -116,6 +121,7 @@ impl Polls {
             offset,
             wanted: now,
             hops: MAX_HOPS,
+            is_thorough: false,
             send_at: now,
             ran_at: now,
             resumed_at: now,
@@ -146,8 +152,14 @@ impl Polls {
     }
 
     /// Makes the next polls go on until this node is up to date as of `since`.
-    pub fn renew(&mut self, since: Time) {
-        (self.wanted, self.hops) = (self.wanted.max(since), MAX_HOPS);
+    fn renew(&mut self, since: Time) {
+        (self.wanted, self.hops, self.is_thorough) = (self.wanted.max(since), MAX_HOPS, false);
+    }
+
+    /// Makes the next polls fit for [`Self::is_absent`] since `now`.
+    pub fn begin_denial(&mut self, now: Time) {
+        self.renew(now);
+        self.is_thorough = true;
     }
 
     /// Whether this node is up to date as of a recent time, after its last freeze.
@@ -172,10 +184,13 @@ impl Polls {
     ) -> Result<(), NotReady> {
         let is_wanted = !own.has(height);
         let answers = self.fresh(since, |voter| &voter.latest);
-        let pruners = answers.clone().filter(|answer| is_wanted && height <= answer.floor).count();
+        // A sole producer's header shows what those who have pruned the height cannot.
+        let is_excluded = own.table.is_excluded(height);
+        let is_blind = |answer: &Answer| height <= answer.floor && !is_excluded;
+        let pruners = answers.clone().filter(|answer| is_wanted && is_blind(answer)).count();
         let denies = |answer: &&Answer| {
             let mut listed = answer.held.iter().chain(&answer.used);
-            !is_wanted || (height > answer.floor && !listed.any(|span| span.contains(&height)))
+            !is_wanted || (!is_blind(answer) && !listed.any(|span| span.contains(&height)))
         };
         match self.count(answers.filter(denies)) {
             Ok(_) => Ok(()),
@@ -232,7 +247,11 @@ impl Polls {
         let polls = self.panel.members.iter().filter_map(|&member| {
             let voter = self.voters.get(&member);
             let asked_at = voter.and_then(|voter| Some(voter.latest.as_ref()?.asked_at));
-            let room = (voter.map_or(0, |voter| voter.needs) + SPARE_ROOM).min(2 * MAX_SPAN_BYTES);
+            let needs = voter.map_or(0, |voter| {
+                let more = if self.is_thorough && voter.was_cut { MAX_SPAN_BYTES } else { 0 };
+                voter.needs.max(more)
+            });
+            let room = (needs + SPARE_ROOM).min(2 * MAX_SPAN_BYTES);
             (asked_at < Some(self.wanted)).then_some((member, Poll { stamp, hops, max_age, room }))
         });
         let polls: Vec<_> = polls.collect();
@@ -247,7 +266,7 @@ impl Polls {
         &mut self,
         now: Time,
         from: PeerId,
-        PollAnswer { stamp, is_settled, age, floor, needs, held, used }: PollAnswer,
+        PollAnswer { stamp, is_settled, is_cut, age, floor, needs, held, used }: PollAnswer,
         own: &Holdings<'_, B>,
     ) {
         let sent_at = Time::from_nanos(stamp.wrapping_sub(self.offset));
@@ -261,10 +280,11 @@ impl Polls {
         }
         let voter = self.voters.entry(from).or_default();
         voter.needs = needs.into();
+        voter.was_cut |= is_cut;
         let len = |spans: &[Span]| fitting_spans(spans.iter().cloned(), MAX_SPAN_BYTES).1;
         let is_whole = len(&held) + len(&used) >= voter.needs;
         if is_whole && voter.latest.as_ref().is_none_or(|latest| latest.asked_at < asked_at) {
-            voter.latest = Some(Answer { asked_at, is_settled, floor, held, used });
+            voter.latest = Some(Answer { asked_at, is_settled, is_cut, floor, held, used });
             voter.review(own);
         }
     }
@@ -278,23 +298,20 @@ impl Polls {
     ) -> Option<PollAnswer> {
         if hops > 1 && self.wanted < now - max_age {
             (self.wanted, self.hops) = (now, hops.min(MAX_HOPS) - 1);
+            self.is_thorough = room >= MAX_SPAN_BYTES;
         }
         let (mut answer, oldest) = Answer::of(now, self.is_settled, table);
         if hops > 0 {
             answer.asked_at = self.as_of(now).filter(|&as_of| now - as_of < STALE_AFTER)?;
             self.add_quorums_word(&mut answer);
         }
-        let Answer { asked_at, is_settled, floor, held, used } = answer;
-        let (used, used_len) = fitting_spans(used, MAX_SPAN_BYTES);
-        let newest = held.iter().take_while(|span| *span.end() >= oldest).cloned();
+        let used_len = fitting_spans(answer.used.iter().cloned(), MAX_SPAN_BYTES).1;
+        let newest = answer.held.iter().take_while(|span| *span.end() >= oldest).cloned();
         let needs = used_len + fitting_spans(newest, MAX_SPAN_BYTES).1;
-        let (held, used) = if needs <= room {
-            (fitting_spans(held, room - used_len).0, used)
-        } else {
-            Default::default()
-        };
+        answer.cut_to(room.min(used_len), room.saturating_sub(used_len));
+        let Answer { asked_at, is_settled, is_cut, floor, held, used } = answer;
         let (age, needs) = (now - asked_at, needs as u16);
-        Some(PollAnswer { stamp, is_settled, age, floor, needs, held, used })
+        Some(PollAnswer { stamp, is_settled, is_cut, age, floor, needs, held, used })
     }
 
     /// Makes an answer list all that this node's quorum would not deny. It can be up to date without some of those
@@ -315,6 +332,13 @@ impl Polls {
         answer.used = with_shared(&answer.used, &mut agreed.iter().flat_map(|it| &it.used));
         let floors = agreed.iter().map(|it| it.floor);
         answer.floor = answer.floor.max(nth_highest(floors, enough));
+        answer.is_cut = agreed.iter().any(|it| it.is_cut);
+    }
+
+    /// The heights at which a quorum have delivered blocks that they cannot supply.
+    pub fn used(&self) -> Vec<Span> {
+        let used = self.fresh(Time::ZERO, |voter| &voter.latest).flat_map(|answer| &answer.used);
+        spans::shared_by(self.panel.needed.max(1), used)
     }
 
     /// The highest height at or above which a quorum hold a block, or 0.
@@ -382,9 +406,7 @@ impl Answer {
             (Vec::new(), Vec::new(), 0, Height::ZERO);
         for entry in table.newest_first() {
             let (height, is_wanted) = (entry.height(), entry.role == Role::Wanted);
-            if entered >= READY_WINDOW && held.len() + used.len() >= MAX_HEIGHTS {
-                break;
-            } else if (entry.is_held() || is_wanted && is_sending(entry))
+            if (entry.is_held() || is_wanted && is_sending(entry))
                 && entry.is_owned()
                 && height <= limit
             {
@@ -398,7 +420,21 @@ impl Answer {
             }
         }
         let [held, used] = [held, used].map(|heights| spans::of_heights(heights.into_iter()));
-        (Answer { asked_at: now, is_settled, floor: table.floor(), held, used }, oldest)
+        (
+            Answer { asked_at: now, is_settled, is_cut: false, floor: table.floor(), held, used },
+            oldest,
+        )
+    }
+
+    /// Leaves out the oldest heights until each list fits so many bytes, and raises the floor above them.
+    fn cut_to(&mut self, used_room: usize, held_room: usize) {
+        for (spans, room) in [(&mut self.used, used_room), (&mut self.held, held_room)] {
+            let fitting = fitting_spans(spans.iter().cloned(), room).0.len();
+            if let Some(first_left_out) = spans.get(fitting) {
+                (self.floor, self.is_cut) = (self.floor.max(*first_left_out.end()), true);
+            }
+            spans.truncate(fitting);
+        }
     }
 }
 

@@ -29,7 +29,7 @@ impl Basis {
     pub fn of(config: &Config, me: PeerId, height: Height) -> Basis {
         let roster = &config.roster;
         let is_root = match roster.public_len() {
-            0 => roster.find(&config.identity.key()).is_some() && roster.member(me).producer,
+            0 => roster.next_in_office(height.0).any(|producer| producer == me),
             _ => roster.standing(me) == Standing::Public,
         };
         if !is_root {

@@ -34,6 +34,8 @@ pub struct PollAnswer {
     pub stamp: u64,
     /// The sender has caught up since its start, so its disk is not an old or empty one.
     pub is_settled: bool,
+    /// With more room its floor would be lower.
+    pub is_cut: bool,
     /// If the poll had hops: how long ago the sender was last up to date.
     pub age: Duration,
     /// The sender cannot tell whether the heights up to this one had blocks.
@@ -64,16 +66,17 @@ impl Poll {
 
 impl PollAnswer {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<PollAnswer, Malformed> {
-        let (stamp, is_settled) = (rest.try_get_u64()?, rest.try_get_u8()? & 1 != 0);
+        let (stamp, flags) = (rest.try_get_u64()?, rest.try_get_u8()?);
+        let (is_settled, is_cut) = (flags & 1 != 0, flags & 2 != 0);
         let age = Duration::from_nanos(take_varint(rest)?);
         let (floor, needs) = (Height(rest.try_get_u64()?), rest.try_get_u16()?);
         let (held, used) = (spans::parse(rest)?, spans::parse(rest)?);
-        Ok(PollAnswer { stamp, is_settled, age, floor, needs, held, used })
+        Ok(PollAnswer { stamp, is_settled, is_cut, age, floor, needs, held, used })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.stamp);
-        out.put_u8(self.is_settled.into());
+        out.put_u8(u8::from(self.is_settled) | u8::from(self.is_cut) << 1);
         put_varint(out, self.age.as_nanos() as u64);
         out.put_u64(self.floor.0);
         out.put_u16(self.needs);

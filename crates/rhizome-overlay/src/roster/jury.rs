@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rhizome_link::PeerId;
 
-use super::{Member, Roster, Standing};
+use super::{Roster, Standing};
 use crate::identity::Identity;
 
 /// One node's view of those members. A producer has half of them store a block before it confirms that, so
@@ -41,12 +41,18 @@ impl Roster {
         Jury { others, has_me: is_public && !is_lot, is_lot }
     }
 
+    /// The producers whose terms cover a height, or else the next height that any term covers.
+    pub fn next_in_office(&self, height: u64) -> impl Iterator<Item = PeerId> {
+        let terms = self.producers().iter().map(|&id| (id, self.member(id).term()));
+        let left = terms.filter(move |(_, term)| *term.end() >= height);
+        let next = left.clone().map(|(_, term)| height.max(*term.start())).min();
+        left.filter(move |(_, term)| Some(*term.start()) <= next).map(|(id, _)| id)
+    }
+
     /// The public members that every producer in office lists as its witnesses, with or without itself. A list of
     /// one producer among several does not count, or that producer could keep every node waiting.
     fn common_witnesses(&self, height: u64) -> Option<BTreeSet<PeerId>> {
-        let in_office: Vec<&Member> = (self.producers().iter().map(|&id| self.member(id)))
-            .filter(|producer| producer.is_in_office(height))
-            .collect();
+        let in_office: Vec<_> = self.next_in_office(height).map(|id| self.member(id)).collect();
         let public = |key| self.find(key).filter(|&id| self.standing(id) == Standing::Public);
         let common = |with_itself: bool| {
             let mut lists = in_office.iter().map(|&producer| {
@@ -58,7 +64,7 @@ impl Roster {
             let first = lists.next()??;
             lists.all(|other| other.as_ref() == Some(&first)).then_some(first)
         };
-        // An odd number can spare as many as the next even one.
-        [false, true].into_iter().filter_map(common).max_by_key(|jury| jury.len() % 2)
+        // Without the producers, the jury stays the same when they change their keys.
+        common(false).or_else(|| common(true))
     }
 }
