@@ -5,7 +5,7 @@ One file for each bug that was found in `767bc62` or since: how it showed, its c
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums. Findings that are one bug share a file.
 
-## Open (20)
+## Open (21)
 
 | Bug | Found by |
 |---|---|
@@ -15,6 +15,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [K5. `lean` breaks when delays wander](k05-wandering-delays-break-lean.md) | outside review |
 | [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
 | [K9. A node exchanges pieces of one block with more than twelve peers](k09-more-than-twelve-peers.md) | outside review |
+| [A block is late at a node whose neighbours all die while it arrives](late-after-all-neighbours-die.md) | a developer, when a fault mix came to fail on its own seed |
 | [A block is late if many of its producer's first hops fail](late-behind-failed-first-hops.md) | outside review |
 | [Blocks are late on machines that are short of CPU](late-on-busy-machines.md) | outside review |
 | [N2 and K6. Bursts that lose most packets, but not all, cut the rate and make blocks late](n02-partial-bursts-cut-the-rate.md) | outside review |

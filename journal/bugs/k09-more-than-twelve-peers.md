@@ -12,7 +12,8 @@ the claim. In draw 400397 the claim was true: a node that had restarted 0.4 s be
 **Fix.** None.
 
 **Test.** `a_stalled_block_has_twelve_peers_too` in `crates/rhizome-lab/tests/simulator/limits.rs`, and
-`a_hostile_producers_block_has_twelve_peers_too` in `long_attacks.rs` beside it.
+`a_polluter_that_moves_on_is_no_thirteenth_peer` in `crates/rhizome-lab/tests/attacks.rs`. That takes the place of one with a `framer` and a `trapdoor-forger`, whose eight runs have ceased to show it.
+The run of `whoever_takes_far_more_than_its_share_is_shed` has come to show it, so that test now leaves this one breach to the other.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 And a sole producer's blocks were pruned at once, so the oldest had gone in the 1.5 s that a far node needs to say what it lacks.
 
 **Fix.** A block of under four generations counts in part towards fetches and reads, as it does towards memory. The notice is at least 3 s, and a block that is about to be pruned
-need not wait for room. Blocks stay for 2 s after they are pushed out, up to 32 of them, as they did among several producers. A `retain_blocks` under 64 still prunes a sole producer's at once.
+need not wait for room. Blocks stay for 2 s after they are pushed out, up to 30 of them, as 32 did among several producers. With 32, a tester of the promises found 161 files where 160 are promised. A `retain_blocks` under 64 still prunes a sole producer's at once.
 
 **Test.** `a_node_that_was_away_for_less_than_the_window_of_a_fast_chain_loses_nothing` in `crates/rhizome-lab/tests/control_plane/returning.rs`. Simulated, it lost 48 blocks, and now none on ten seeds.
 

@@ -70,7 +70,8 @@ const SECOND_ONCE_FAILED: &[u64] = &[
     // A backlog waited for room that the slack of every window would have given it.
     8889, 1301991, 1302053, 1311073, 1609598, 1611627, 1616327, 1617161,
     // A node lost nearly all its neighbours at once, and waited for their links to time out.
-    1016817, 1605131,
+    // 1016817 did too, and is late again: it has a test of its own.
+    1605131,
     // A block whose only honest holder came back was not tried again until a backoff had passed.
     2102671,
     // A liar that linked late kept a restarted producer from signing for 5 s.
@@ -114,6 +115,13 @@ fn seeds_that_once_failed_break_no_promise() {
 #[ignore = "takes three minutes of CPU time; .ci/run includes it"]
 fn the_first_wide_mixes_and_those_that_once_failed_break_no_promise() {
     assert_all_hold(Edition::Second, (1..=50).chain(SECOND_ONCE_FAILED.iter().copied()));
+}
+
+/// See `journal/bugs/late-after-all-neighbours-die.md`.
+#[test]
+#[should_panic(expected = "on-time: p99 over all")]
+fn a_node_whose_neighbours_all_die_in_the_middle_of_a_block_gets_it_on_time() {
+    assert_all_hold(Edition::Second, [1016817]);
 }
 
 #[test]

@@ -2,7 +2,6 @@
 //! fill, and the window starts to move.
 
 use std::collections::BTreeMap;
-use std::thread;
 
 use rhizome_lab::check;
 use rhizome_lab::hostile::{Behaviour, Kind};
@@ -63,22 +62,6 @@ fn no_kind_of_attacker_does_harm_in_the_long_run() {
         }
         breaches
     });
-}
-
-/// Open: see `journal/bugs/k09-more-than-twelve-peers.md`.
-#[test]
-#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "neighbours: node")]
-fn a_hostile_producers_block_has_twelve_peers_too() {
-    for name in STALL_THEIR_BLOCKS {
-        let by_seed = thread::scope(|scope| {
-            let runs = [1, 2, 3, 4].map(|seed| scope.spawn(move || breaches_by(name, seed)));
-            runs.map(|run| run.join().expect("no simulation panics"))
-        });
-        for breaches in by_seed {
-            assert_eq!(breaches, [""; 0]);
-        }
-    }
 }
 
 #[test]
