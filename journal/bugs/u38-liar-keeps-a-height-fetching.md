@@ -10,4 +10,4 @@
 
 **Test.** `a_height_that_was_skipped_within_a_sole_term_is_denied_although_a_neighbour_offers_it` in `crates/rhizome-lab/tests/control_plane/readiness.rs`, and `heights_outside_a_chain_*` beside it. That one first asked after 0.1 s, when an honest neighbour looks the same, and now asks after 3.1 s too.
 
-**Cost.** None.
+**Cost.** None. A liar still gets 3 s of 503 each time that it begins.

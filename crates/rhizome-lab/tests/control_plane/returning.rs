@@ -1,5 +1,7 @@
 //! Nodes that come back, while their hosts are behind the chain.
 
+use std::num::NonZeroU64;
+
 use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Height, MemberAddress, NotReady, Positions, Schedule};
 
@@ -244,7 +246,10 @@ fn lacking_at_position_0(producers: usize) -> usize {
     chain(&mut net, 1..=40, 100, &[]);
     net.start(4);
     net.tell([4], 0);
-    net.run(60_000);
+    net.run_until(60_000, |net| {
+        assert!(net.undelivered(4, 1..=40) == 0 || !net.is_ready(4) && net.get(4, 40) != "404");
+        false
+    });
     net.undelivered(4, 1..=40)
 }
 
@@ -351,4 +356,28 @@ fn a_full_node_gets_its_hosts_next_block_from_low_in_an_inventory() {
 #[test]
 fn a_full_node_gets_its_hosts_next_block_from_a_backlist() {
     a_host_walks_through(400);
+}
+
+/// With so wide a horizon, all that node 5 has missed is early. The newest headers come first, and fill the places.
+#[test]
+fn a_host_whose_next_block_is_early_gets_it_although_later_ones_fill_the_places() {
+    let horizon = NonZeroU64::new(256).unwrap();
+    let mut net = Net::new(6, roster(members(6, 1), TURNS).with_horizon(horizon));
+    net.start_all();
+    net.tell(1..6, 0);
+    chain(&mut net, 1..=10, 100, &range(1..6));
+    net.nodes[5].is_paused = true;
+    chain(&mut net, 11..=130, 5, &range(1..5));
+    net.nodes[5].is_paused = false;
+    for header in net.signed[10..].to_vec().iter().rev() {
+        net.show(1, 5, header);
+        net.run(1);
+    }
+    net.run(10_000);
+    assert!(!net.is_ready(5) || net.undelivered(5, 67..=130) == 0);
+    for height in 11..=130 {
+        let has_it = |net: &Net| net.nodes[5].disk.blocks.contains_key(&height);
+        assert!(net.run_until(5000, has_it), "the host waits for {height}");
+        net.tell([5], height);
+    }
 }

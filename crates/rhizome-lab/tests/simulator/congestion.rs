@@ -186,6 +186,13 @@ fn most_of_its_deliveries_come_in_their_turn_and_all_in_the_end() {
 }
 
 #[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+fn on_most_seeds_all_of_them_come_in_their_turn() {
+    let mut in_turn = (1..=16).filter(|&seed| p99(&short_of_cores(seed)) < FOUR_TURNS_MS);
+    assert!(in_turn.nth(8).is_some());
+}
+
+#[test]
 fn a_narrow_ocean_path_is_known_before_the_first_block() {
     let ocean = "[[bottleneck]]\nname = 'ocean'\nroute = ['continent:europe', 'all']\nmbit = 100";
     let report = held(&format!("{TWELVE}mbit = 1000\nblocks = 2\n{ocean}"), &[]);
@@ -276,6 +283,7 @@ fn a_producer_whose_line_is_out_tells_its_publisher_to_wait() {
     for seed in 1..=4 {
         held_but_for(&[], &outage(seed, 12), &["stable", "recovers"]);
     }
+    assert_never_broken("stable", on_many_seeds(&[outage(1, 10)]));
 }
 
 /// The pause begins in the middle of a block.

@@ -462,9 +462,7 @@ impl<B: Backend> Holdings<'_, B> {
         match self.table.listed(height) {
             Some(entry) => entry.is_held() || entry.role == Role::Cancelled || entry.is_spoilt(),
             None if height <= self.table.floor() => true,
-            None => {
-                height <= self.table.position().limit() && self.gate.may_admit(height).is_some()
-            }
+            None => self.gate.has_turned_down(height, self.table),
         }
     }
 

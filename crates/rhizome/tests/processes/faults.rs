@@ -356,6 +356,23 @@ fn sigterm_ends_the_streams_and_the_process_cleanly() {
 }
 
 #[test]
+fn nodes_whose_logs_vanish_under_them_confirm_nothing() {
+    for takes_folders in [true, false] {
+        let network = Network::ready(2);
+        network.spread([1]);
+        for entry in network.nodes.iter().flat_map(|node| fs::read_dir(node.path("")).unwrap()) {
+            let path = entry.unwrap().path();
+            if takes_folders || path.is_file() {
+                // A node may be writing a side file just now.
+                let _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
+            }
+        }
+        let answer = network.nodes[0].put(2, &block(2));
+        assert!([503, 507].contains(&answer.status), "{}", answer.status);
+    }
+}
+
+#[test]
 fn block_files_that_vanish_under_a_running_node_are_fetched_again_unasked() {
     let network = Network::ready(3);
     network.spread(1..=4);
