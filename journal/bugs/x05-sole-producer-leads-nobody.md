@@ -11,5 +11,6 @@ Where the producer has no host and is trusted, a node's horizon reaches as far a
 
 **Test.** `plain_sentries_pass_a_sole_producers_bulletins_on` in `crates/rhizome-lab/tests/control_plane/returning.rs`, and `audit/positions.py sole_sentries`, 3 runs of 3.
 For the second part, `a_node_that_alone_is_given_position_0_catches_up_with_a_trusted_producer` and `nodes_whose_hosts_stand_still_*` beside it, and `audit/positions.py sole_untold`.
+Five tests of `disk_faults.rs` held a header back with a stale position at one node, which then raced with the poll. Four now use a judge, and one gives every witness that position.
 
 **Cost.** Once any node has a host, or a hostile one asks, every node sends ten small requests a second until it restarts.
