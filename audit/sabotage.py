@@ -203,6 +203,15 @@ def about_story(h):
         check.backlog: lambda: [("one node gets a backlog 1.5 s later", change("event", {"node": 8}, plus("t", 1.5), False))],
         strict.caught_up: lambda: [("ready with a newest block missing", change("ready", {"node": resume["node"], "status": 200}, to(seq=0), False))
                                    for resume in h.of["resume"][-1:] if "seed" in h.of],
+        strict.never_denied: lambda: [("a 404 just after the 201", change("put", {"began": put["began"]}, lambda r: [r, {
+            "is": "get", "node": 1, "height": r["height"], "status": 404, "began": r["t"] + 0.001, "t": r["t"] + 0.002}]))
+            for put in list(h.confirmed.values())[-1:]],
+        strict.up_to_date: lambda: [("ready with a newest block missing", change("ready", {"node": start["node"], "status": 200}, to(seq=0), False))
+                                    for start in h.of["start"][-1:] if "seed" in h.of],
+        check.watermark: lambda: [lie for first, last in [run for run, is_sure in h.skipped_across_restarts().items() if is_sure][:1] for lie in (
+            ("no gap across a restart", change("event", {"event": "gap", "from": first}, drop, False), "across its restart"),
+            ("a gap with no restart", change("event", {"event": "gap", "from": first}, lambda r: [
+                r, {**r, "from": first + 60, "to": last + 60}]), "skipped")) if h.programme == "storm"],
         further.told: lambda: [("the story broke off", change("told", {}, drop))],
         strict.cases: lambda: [(name[:34], change("case", {"name": name}, to(got="a lie")), "a lie")
                                for name in list(dict.fromkeys(case["name"] for case in h.of["case"]))[-25:]],
