@@ -59,7 +59,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 
 | Bug | Found by |
 |---|---|
-| [Anyone can use up the probes' allowance](admitted-probe-allowance.md) | outside review |
+| [Anyone can use up the probes' allowance](admitted-probe-allowance.md) | outside review. The way round the first fix was found by a tester of the link and the store |
 | [An entry need not own its link key](admitted-unowned-link-key.md) | outside review |
 | [Anyone can use up the API's 512 connections](api-connections-can-be-used-up.md) | a developer |
 | [Part of a hidden producer's burst of small blocks is never confirmed](burst-is-never-confirmed.md) | a developer, from a tester's lead |
@@ -78,7 +78,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [D1. After one write error, a request by hash gets 503 `disk` for good](d01-old-write-error-fails-a-fetch.md) | a tester of the store |
 | [D2. A node whose disk is full cannot start after the upgrade](d02-full-disk-stops-the-upgrade.md) | a tester of the store |
 | [D4. A start that fails forgets the clean stop, and the node then never starts](d04-failed-start-forgets-the-clean-stop.md) | a tester of the store |
-| [D5. One damaged inode in the data directory stops a node until the file system is checked](d05-damaged-inode-stops-a-node.md) | a tester of the store |
+| [D5. One damaged inode in the data directory stops a node until the file system is checked](d05-damaged-inode-stops-a-node.md) | a tester of the store. That the first fix lost blocks was found by a tester of the link and the store |
 | [D7. Block files that vanish under a running node are not fetched again](d07-files-vanish-under-a-running-node.md) | a tester of the promises |
 | [The default `publish_quorum` does not follow a reloaded roster](default-quorum-ignores-a-reload.md) | a developer |
 | [E3. A node is ready while it repairs a block that has only just been published](e03-ready-while-a-new-block-is-repaired.md) | the sixth edition of the fault mixes |
@@ -131,7 +131,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [R6. By hash is slow when only the producer holds the blocks](r06-by-hash-is-late-from-a-producer.md) | a tester of the core |
 | [R7. `cancel` does nothing if the header is not listed yet](r07-cancel-before-the-header.md) | a tester of the core |
 | [R8. A node whose neighbours keep more blocks deadlocks with its host](r08-full-node-deadlocks-with-its-host.md) | a tester of the core |
-| [A damaged block is not repaired on a full disk](repair-needs-room.md) | a developer |
+| [A damaged block is not repaired on a full disk](repair-needs-room.md) | a developer. That the first fix fell short was found by a tester of the link and the store |
 | [Two sides of a partition that have different blocks for a height never tell their clients](rivals-after-a-partition-are-silent.md) | a developer |
 | [S2 = C8. A wiped producer signs an old height again although all its neighbours are up](s02-wiped-producer-signs-an-old-height.md) | outside review, and by another way a tester of the core |
 | [S3. A full disk stops a node for good, and it forgets cut-offs](s03-full-disk-is-final.md) | outside review |

@@ -9,7 +9,7 @@
 **Fix.** A fixed set of [witnesses](../../docs/witnesses.md), with quorums that overlap in more members than may be faulty. Plain majorities fail with one lying or wiped witness,
 a public lot can be ground, and more neighbours still need not meet.
 
-**Test.** `no_height_is_confirmed_twice_and_no_confirmed_block_is_lost` in `crates/rhizome-lab/tests/control_plane/lost_disks.rs` draws kills, partitions, liars and lost disks among 2 to 100 simulated nodes. CI plays 24 draws. Another 600 all held, with 8,844 confirmed blocks, of which 2,145 were put again after a lost disk. The draws have not been run on `767bc62`, where the other tests fail.
+**Test.** `no_height_is_confirmed_twice_and_no_confirmed_block_is_lost` in `crates/rhizome-lab/tests/control_plane/lost_disks.rs` draws kills, partitions, liars and lost disks among 2 to 100 simulated nodes. CI plays 24 draws. Draws 10000 to 11999 all held, with 29,364 confirmed blocks, of which 6,977 were put again after a lost disk. The draws have not been run on `767bc62`, where the other tests fail.
 `crates/rhizome-lab/tests/control_plane/witnesses.rs` has the single rules, and `a_wiped_producer_signs_nothing_beside_only_the_nodes_that_missed_its_last_block` in `crates/rhizome/tests/processes/copies.rs` real processes. The eight `wiped_producer_*` stories of `audit/power.py` and the audit's `amnesia` kept one block a height on real processes, 3 runs of 3 each with the first form of the quorums, and once more with [the present one](w01-quorums-of-two-keys-need-not-meet.md).
 
 **Cost.** Real processes, 40 nodes at 30 % loss, by `scripts/confirmations.py`. These are the medians of three runs each, in turns, and include the other fixes up to `f012a28`:
