@@ -417,3 +417,21 @@ fn where_no_member_is_public_a_producer_that_is_only_announced_makes_no_island_r
     confirm(&mut net, 1);
     assert_eq!(net.request(4, 1), "not_ready");
 }
+
+/// Open: see `journal/bugs/t11-follower-denies-among-mixed-windows.md`.
+#[test]
+#[should_panic(expected = "it denies a confirmed block")]
+fn a_follower_denies_no_block_that_half_of_the_members_hold_and_half_have_pruned() {
+    let mut net = Net::new(8, roster(members(7, 1), TURNS));
+    (1..4).for_each(|node| net.nodes[node].config.retain_blocks = 8);
+    link(&mut net, 6, 7);
+    (0..7).for_each(|node| net.start(node));
+    net.run(15_000);
+    let (now, hash) = (net.now, <Hollow>::hash(&bytes(1, 1000, 0)));
+    net.mesh(6).cancel(now, BlockName { height: Height(1), hash });
+    confirm(&mut net, 1);
+    chain(&mut net, 2..=100, 50, &[]);
+    net.start(7);
+    net.run(20_000);
+    assert_ne!(net.request(7, 1), "404", "it denies a confirmed block");
+}

@@ -254,8 +254,8 @@ fn a_relay_that_meets_an_announced_producer_at_its_start_goes_on() {
     assert_eq!(net.undelivered(7, 241..=260), 0);
 }
 
-#[test]
-fn a_header_that_was_signed_as_a_standby_took_over_hides_none_of_its_blocks() {
+/// Node 0 signs height 30 just as it is cut off with node 7. A standby signs 11 to 20, and then node 0 has its place back.
+fn fail_over_after_a_skip() -> Net {
     let mut net = start_without(&members(8, 2), 1..2);
     let first = Roster::clone(&net.nodes[0].config.roster);
     chain(&mut net, 1..=10, 100, &[]);
@@ -264,7 +264,7 @@ fn a_header_that_was_signed_as_a_standby_took_over_hides_none_of_its_blocks() {
     let mut standby = members(8, 2);
     standby[0] = members(8, 0).remove(0);
     let (standby, now) = (roster(standby, TURNS), net.now);
-    (2..7).for_each(|node| _ = net.mesh(node).set_roster(now, &standby).unwrap());
+    (2..7).for_each(|node| _ = net.mesh(node).set_roster(now, &standby).expect("the same network"));
     net.nodes[1].config.roster = standby.into();
     net.start(1);
     net.run(15_000);
@@ -275,6 +275,27 @@ fn a_header_that_was_signed_as_a_standby_took_over_hides_none_of_its_blocks() {
     net.stop(1);
     net.reload(&first);
     (net.nodes[0].side, net.nodes[7].side) = (0, 0);
+    net
+}
+
+/// Open: see `journal/bugs/t12-late-node-believes-a-wrong-exclusion.md`.
+#[test]
+#[should_panic(expected = "the gap is silent")]
+fn a_node_that_returns_after_a_standbys_blocks_were_pruned_reports_them() {
+    let mut net = fail_over_after_a_skip();
+    net.stop(7);
+    net.run(30_000);
+    chain(&mut net, 31..=200, 50, &[]);
+    net.run(3000);
+    net.start(7);
+    net.run(20_000);
+    assert!(net.nodes[7].disk.floor > 30);
+    assert!(net.nodes[7].disk.is_gap(15), "the gap is silent");
+}
+
+#[test]
+fn a_header_that_was_signed_as_a_standby_took_over_hides_none_of_its_blocks() {
+    let mut net = fail_over_after_a_skip();
     net.run(30_000);
     assert_eq!([15, 25].map(|height| net.request(7, height)), ["not_ready", "404"]);
     chain(&mut net, 31..=200, 50, &[]);

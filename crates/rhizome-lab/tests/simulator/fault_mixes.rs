@@ -119,9 +119,14 @@ fn the_first_wide_mixes_and_those_that_once_failed_break_no_promise() {
 
 /// See `journal/bugs/late-after-all-neighbours-die.md`.
 #[test]
-#[should_panic(expected = "on-time: p99 over all")]
+#[should_panic(expected = "a block was late")]
 fn a_node_whose_neighbours_all_die_in_the_middle_of_a_block_gets_it_on_time() {
-    assert_all_hold(Edition::Second, [1016817]);
+    let mix = fault_mix(Edition::Second, 1016817);
+    let trusting = Scenario { position: Some(Source::None), ..mix.clone() };
+    let breaches = |mix| check::judge(play(&mix, Arithmetic::Full, 1).records).breaches();
+    let breaches: Vec<_> = [trusting, mix].into_iter().flat_map(breaches).collect();
+    assert!(breaches.iter().all(|breach| breach.starts_with("on-time")), "{breaches:?}");
+    assert_eq!(breaches, [""; 0], "a block was late");
 }
 
 #[test]

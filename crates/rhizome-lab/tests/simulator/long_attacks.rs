@@ -23,9 +23,6 @@ const TOO_COSTLY: &[Behaviour] = &[
     Behaviour::Herald,
 ];
 
-/// The blocks of these get a thirteenth peer if hostile ones count, which has a test of its own.
-const STALL_THEIR_BLOCKS: [&str; 2] = ["framer", "trapdoor-forger"];
-
 const FILES: &[(&str, &str)] = &[
     ("hostile-around-producer", include_str!("../../../../scenarios/hostile-around-producer.toml")),
     ("hostile-around-victim", include_str!("../../../../scenarios/hostile-around-victim.toml")),
@@ -55,13 +52,7 @@ fn no_kind_of_attacker_does_harm_in_the_long_run() {
     let attacks =
         Behaviour::all().filter(|it| *it != Behaviour::Observer && !TOO_COSTLY.contains(it));
     let kinds: Vec<_> = attacks.map(|attack| attack.to_string()).collect();
-    assert_none_breaks(kinds, |name| {
-        let mut breaches = breaches_by(name, Scenario::default().seed);
-        if STALL_THEIR_BLOCKS.contains(&name.as_str()) {
-            breaches.retain(|breach| !breach.ends_with("peers, hostile ones included"));
-        }
-        breaches
-    });
+    assert_none_breaks(kinds, |name| breaches_by(name, Scenario::default().seed));
 }
 
 #[test]

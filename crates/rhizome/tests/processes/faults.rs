@@ -372,6 +372,22 @@ fn nodes_whose_logs_vanish_under_them_confirm_nothing() {
     }
 }
 
+/// Open: see `journal/bugs/d08-directory-is-swapped-under-a-node.md`.
+#[test]
+#[should_panic(expected = "a block is confirmed that a restart would lose")]
+fn nodes_whose_logs_are_replaced_by_copies_confirm_nothing() {
+    let network = Network::ready(2);
+    network.spread([1]);
+    for node in &network.nodes {
+        for log in ["deliveries.log", "deliveries.mirror"] {
+            fs::copy(node.path(log), node.path("copy")).unwrap();
+            fs::rename(node.path("copy"), node.path(log)).unwrap();
+        }
+    }
+    let status = network.nodes[0].publish(2, &block(2)).status;
+    assert_ne!(status, 201, "a block is confirmed that a restart would lose");
+}
+
 #[test]
 fn block_files_that_vanish_under_a_running_node_are_fetched_again_unasked() {
     let network = Network::ready(3);
