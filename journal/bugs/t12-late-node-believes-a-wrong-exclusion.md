@@ -1,15 +1,16 @@
 # T12. A node that returns after a standby's blocks were pruned reports no gap for them
 
-**Status:** open. **Found by:** a tester of the last fixes.
+**Status:** fixed. **Found by:** a tester of the last fixes.
 
 **How it showed.** On real processes, a sole producer skipped heights just as it was cut off, a standby confirmed blocks there, and the producer got its place back. A relay that had the producer's header, and was away until those blocks were pruned, reported no gap for them. With a longer window it said 404.
 
 **Cause.** Since [T6](t06-cut-off-producer-vouches-for-itself.md) a quorum's answers overrule such a header, but they reach back only to their watermarks.
 
-**Fix.** None was tried. The next to try is to believe an exclusion only once a quorum that still keeps those heights has answered.
+**Fix.** Members remember who signed the blocks that they prune, in the file `signers`. Their answers list the runs that a sole producer of today's roster did not sign, however old. Over half of a quorum are enough to overrule a header.
+And a node closes excluded heights without a `gap` only if a quorum have answered in the last 5 s, or since they got that far. It waits 5 s for that.
+Believing only a quorum that still keeps the heights was rejected: it gives needless gaps wherever windows differ.
 
-**Test.** `a_node_that_returns_after_a_standbys_blocks_were_pruned_reports_them` in `crates/rhizome-lab/tests/control_plane/terms.rs` is expected to fail.
+**Test.** `a_node_that_returns_after_a_standbys_blocks_were_pruned_reports_them`, `members_remember_a_standbys_pruned_blocks_*` and `a_node_that_prunes_while_it_cannot_ask_*` in `crates/rhizome-lab/tests/control_plane/terms.rs`.
 
-**Cost.** None.
-
-**Still open.** All of it. Have a standby begin above every height that the old key may have signed.
+**Cost.** A new file. A node that restarts in a minority and prunes there reports skipped heights as gaps, and keeps the blocks of 5 s more meanwhile. A `Transport` has no disk, and forgets at a restart.
+As with "ready", a node cannot see a cut for 5 s: one whose whole window passes in that time believes the header.

@@ -128,6 +128,8 @@ pub struct Recovered {
     pub entered: Vec<Span>,
     /// The last [`Event::Bulletins`].
     pub bulletins: Bytes,
+    /// The last [`Event::Signers`].
+    pub signers: Bytes,
     /// Blocks that this node signed but has not delivered to itself.
     pub unfinished: Vec<(SignedHeader, Bytes)>,
     /// Peers that stay cut off.
@@ -219,6 +221,9 @@ pub enum Event {
     Entered(Vec<Span>),
     /// The keepers' newest bulletins, to start from at the next start. Store them as durably. They need no checksum.
     Bulletins(Bytes),
+    /// Who signed the blocks that have been pruned, for nodes that return after a fail-over. Store it as durably.
+    /// It needs no checksum either.
+    Signers(Bytes),
     /// Another member's host has [sent](crate::Mesh::send_message) this node's host some bytes.
     Message(Message),
     /// A peer was cut off. Store this durably.

@@ -40,6 +40,22 @@ impl Spans {
         });
     }
 
+    /// The heights that `others` lacks.
+    pub fn without(&self, others: &Spans) -> Spans {
+        let mut left = Spans::default();
+        for (&first, &last) in &self.0 {
+            let mut top = Some(last);
+            for (&start, &end) in
+                others.0.range(..=last).rev().take_while(|(_, end)| **end >= first)
+            {
+                left.extend(top.filter(|&top| end < top).map(|top| end.plus(1)..=top));
+                top = (start > first).then(|| start.below());
+            }
+            left.extend(top.map(|top| first..=top));
+        }
+        left
+    }
+
     /// Adds heights. Returns whether any is new.
     pub fn insert(&mut self, span: Span) -> bool {
         let (mut first, mut last) = span.into_inner();
@@ -56,6 +72,20 @@ impl Spans {
         self.0.insert(first, last);
         let forgotten = (self.0.len() > MAX_SPANS).then(|| self.0.pop_first()).flatten();
         forgotten != Some((first, last))
+    }
+}
+
+impl Extend<Span> for Spans {
+    fn extend<I: IntoIterator<Item = Span>>(&mut self, spans: I) {
+        spans.into_iter().for_each(|span| _ = self.insert(span));
+    }
+}
+
+impl FromIterator<Span> for Spans {
+    fn from_iter<I: IntoIterator<Item = Span>>(spans: I) -> Spans {
+        let mut set = Spans::default();
+        set.extend(spans);
+        set
     }
 }
 
@@ -114,6 +144,19 @@ mod tests {
                 assert_eq!(spans.insert(span), model.len() > before);
                 assert!((0..70).map(Height).all(|at| spans.contains(at) == model.contains(&at)));
                 assert!(spans.highest_first().eq(of_heights(model.iter().rev().copied())));
+            }
+        }
+    }
+
+    #[test]
+    fn a_set_without_another_has_the_heights_that_only_it_has() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for _ in 0..400 {
+            let [one, other] =
+                [20, 12].map(|count| Spans::from_iter((0..count).map(|_| draw(&mut rng))));
+            let left = one.without(&other);
+            for height in (0..70).map(Height) {
+                assert_eq!(left.contains(height), one.contains(height) && !other.contains(height));
             }
         }
     }

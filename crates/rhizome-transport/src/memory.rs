@@ -205,6 +205,7 @@ impl Host for Memory {
             | FromMesh::Bulletins(_)
             | FromMesh::Message(_)
             | FromMesh::Neighbours(_)
+            | FromMesh::Signers(_)
             | FromMesh::Rates(_) => {}
         }
     }

@@ -101,6 +101,7 @@ impl Disk {
             | Write::Rates(_)
             | Write::GivenPosition
             | Write::Entered(_)
+            | Write::Signers(_)
             | Write::Bulletins(_) => self.finishing.insert(self.threads[thread].max(now), request),
         }
     }

@@ -31,6 +31,7 @@ pub(super) struct Store {
     was_given_position: bool,
     entered: Vec<Span>,
     bulletins: Bytes,
+    signers: Bytes,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,6 +67,7 @@ impl Store {
             was_given_position: false,
             entered: Vec::new(),
             bulletins: Bytes::new(),
+            signers: Bytes::new(),
         }
     }
 
@@ -101,6 +103,7 @@ impl Store {
             was_given_position,
             entered,
             bulletins: self.bulletins.clone(),
+            signers: self.signers.clone(),
         })
     }
 
@@ -198,6 +201,7 @@ impl Store {
             Write::Note(Note::CutOff(cut_off)) => self.record_cut_off(cut_off),
             Write::Neighbours(keys) => self.neighbours = keys,
             Write::Bulletins(bytes) => self.bulletins = bytes,
+            Write::Signers(bytes) => self.signers = bytes,
             Write::Entered(spans) => self.entered = spans,
             Write::Rates(rates) => self.rates = rates,
             Write::Ahead(_) | Write::Discard { .. } | Write::Note(Note::Evidence(_)) => {}

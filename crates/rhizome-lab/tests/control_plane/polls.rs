@@ -418,9 +418,7 @@ fn where_no_member_is_public_a_producer_that_is_only_announced_makes_no_island_r
     assert_eq!(net.request(4, 1), "not_ready");
 }
 
-/// Open: see `journal/bugs/t11-follower-denies-among-mixed-windows.md`.
 #[test]
-#[should_panic(expected = "it denies a confirmed block")]
 fn a_follower_denies_no_block_that_half_of_the_members_hold_and_half_have_pruned() {
     let mut net = Net::new(8, roster(members(7, 1), TURNS));
     (1..4).for_each(|node| net.nodes[node].config.retain_blocks = 8);

@@ -278,9 +278,7 @@ fn fail_over_after_a_skip() -> Net {
     net
 }
 
-/// Open: see `journal/bugs/t12-late-node-believes-a-wrong-exclusion.md`.
 #[test]
-#[should_panic(expected = "the gap is silent")]
 fn a_node_that_returns_after_a_standbys_blocks_were_pruned_reports_them() {
     let mut net = fail_over_after_a_skip();
     net.stop(7);
@@ -301,4 +299,46 @@ fn a_header_that_was_signed_as_a_standby_took_over_hides_none_of_its_blocks() {
     chain(&mut net, 31..=200, 50, &[]);
     net.run(3000);
     assert_eq!(net.nodes[7].disk.gaps, [(11, 20)]);
+}
+
+#[test]
+fn members_remember_a_standbys_pruned_blocks_across_their_restarts() {
+    let mut net = fail_over_after_a_skip();
+    net.stop(7);
+    net.run(30_000);
+    chain(&mut net, 31..=200, 50, &[]);
+    net.run(3000);
+    for node in [0, 2, 3, 4, 5, 6] {
+        net.stop(node);
+        net.start(node);
+    }
+    net.nodes[7].config.retain_blocks = 1000;
+    net.start(7);
+    net.run(20_000);
+    assert_eq!([15, 25].map(|height| net.request(7, height)), ["not_ready", "404"]);
+}
+
+#[test]
+fn a_node_that_prunes_while_it_cannot_ask_believes_only_the_exclusions_that_it_has_checked() {
+    let mut net = start_without(&members(8, 1), 0..0);
+    chain(&mut net, (1..=9).step_by(2), 100, &[]);
+    net.run(5000);
+    (net.nodes[0].side, net.nodes[7].side) = (1, 1);
+    chain(&mut net, [30], 100, &[]);
+    net.run(6000);
+    chain(&mut net, 31..=200, 50, &[]);
+    net.run(10_000);
+    assert_eq!(net.nodes[7].disk.gaps, [(10, 29)]);
+}
+
+#[test]
+fn a_node_that_returns_to_a_sparse_chain_reports_none_of_the_heights_that_it_saw_skipped() {
+    let mut net = start_without(&members(8, 1), 0..0);
+    chain(&mut net, (1..200).step_by(2), 50, &[]);
+    net.stop(7);
+    chain(&mut net, (201..400).step_by(2), 50, &[]);
+    net.start(7);
+    net.run(20_000);
+    assert!(net.nodes[7].disk.floor > 100);
+    assert_eq!(net.nodes[7].disk.gaps, []);
 }

@@ -24,7 +24,7 @@ use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::report::NotReady;
 use crate::spans::{self, Span, Spans};
-use crate::table::{Entry, Role, Table};
+use crate::table::{Entry, Role, Table, Testimony};
 use crate::wire::{MAX_HEIGHTS, MAX_SPAN_BYTES, Poll, PollAnswer, fitting_spans};
 
 /// How often a node polls when nobody waits for the result.
@@ -189,8 +189,7 @@ impl Polls {
         let is_blind = |answer: &Answer| height <= answer.floor && !is_excluded;
         let pruners = answers.clone().filter(|answer| is_wanted && is_blind(answer)).count();
         let denies = |answer: &&Answer| {
-            let mut listed = answer.held.iter().chain(&answer.used);
-            !is_wanted || (!is_blind(answer) && !listed.any(|span| span.contains(&height)))
+            !is_wanted || (!is_blind(answer) && !answer.listed().any(|span| span.contains(&height)))
         };
         match self.count(answers.filter(denies)) {
             Ok(_) => Ok(()),
@@ -318,27 +317,36 @@ impl Polls {
     /// blocks: they may be old, cancelled, or waiting for its host.
     fn add_quorums_word(&self, answer: &mut Answer) {
         let agreed: Vec<_> = self.fresh(answer.asked_at, |voter| &voter.agreed).collect();
-        let enough = agreed.len() + 1 - self.panel.needed.max(1);
-        let with_shared = |own: &[Span], lists: &mut dyn Iterator<Item = &Span>| {
-            let shared = spans::shared_by(enough, lists);
-            let mut all = Spans::default();
-            shared.into_iter().chain(own.iter().cloned()).for_each(|span| _ = all.insert(span));
-            all.highest_first().collect()
-        };
         if agreed.is_empty() {
             return;
         }
-        answer.held = with_shared(&answer.held, &mut agreed.iter().flat_map(|it| &it.held));
-        answer.used = with_shared(&answer.used, &mut agreed.iter().flat_map(|it| &it.used));
-        let floors = agreed.iter().map(|it| it.floor);
-        answer.floor = answer.floor.max(nth_highest(floors, enough));
+        let enough = agreed.len() + 1 - self.panel.needed.max(1);
+        let shared = |list: fn(&Answer) -> Spans| {
+            let lists: Vec<_> = agreed.iter().map(|&it| list(it)).collect();
+            let all: Vec<_> = lists.iter().flat_map(Spans::highest_first).collect();
+            Spans::from_iter(spans::shared_by(enough, all.iter()))
+        };
+        let mut held = shared(|it| it.held.iter().cloned().collect());
+        held.extend(answer.held.drain(..));
+        // Members may have different reasons not to deny a height, so each kind counts with those before it.
+        let mut listed = shared(|it| it.listed().collect());
+        listed.extend(held.highest_first().chain(answer.used.drain(..)));
+        let undenied = shared(|it| it.listed().chain([Height::ZERO..=it.floor]).collect());
+        answer.floor =
+            answer.floor.max(undenied.without(&listed).highest().unwrap_or(Height::ZERO));
+        answer.used = listed.without(&held).highest_first().collect();
+        answer.held = held.highest_first().collect();
         answer.is_cut = agreed.iter().any(|it| it.is_cut);
     }
 
-    /// The heights at which a quorum have delivered blocks that they cannot supply.
-    pub fn used(&self) -> Vec<Span> {
-        let used = self.fresh(Time::ZERO, |voter| &voter.latest).flat_map(|answer| &answer.used);
-        spans::shared_by(self.panel.needed.max(1), used)
+    /// What the latest answers show, if they make a quorum. Some members have missed a block or lost their
+    /// disks, so it is enough that over half of a quorum list a height.
+    pub fn testimony(&self, now: Time) -> Option<Testimony> {
+        let answers = self.fresh(Time::ZERO, |voter| &voter.latest);
+        let until = self.quorums_time(now, answers.clone())? + STALE_AFTER;
+        let used = answers.flat_map(|answer| &answer.used);
+        let used = spans::shared_by(self.panel.needed / 2 + 1, used);
+        Some(Testimony { until, newest: self.newest(), used })
     }
 
     /// The highest height at or above which a quorum hold a block, or 0.
@@ -350,8 +358,16 @@ impl Polls {
 
     /// The latest time as of which this node is up to date.
     fn as_of(&self, now: Time) -> Option<Time> {
-        let agreed = self.fresh(Time::ZERO, |voter| &voter.agreed);
-        let mut times: Vec<_> = agreed.map(|answer| answer.asked_at).collect();
+        self.quorums_time(now, self.fresh(Time::ZERO, |voter| &voter.agreed))
+    }
+
+    /// The latest time since which a quorum of these answers were asked for.
+    fn quorums_time<'a>(
+        &self,
+        now: Time,
+        answers: impl Iterator<Item = &'a Answer>,
+    ) -> Option<Time> {
+        let mut times: Vec<_> = answers.map(|answer| answer.asked_at).collect();
         times.sort_unstable();
         self.panel.needed.checked_sub(1).map_or(Some(now), |last| times.into_iter().nth_back(last))
     }
@@ -419,11 +435,17 @@ impl Answer {
                 used.push(height);
             }
         }
-        let [held, used] = [held, used].map(|heights| spans::of_heights(heights.into_iter()));
+        let held = spans::of_heights(held.into_iter());
+        let used = used.into_iter().map(|height| height..=height).chain(table.pruned_of_others());
+        let used = Spans::from_iter(used).highest_first().collect();
         (
             Answer { asked_at: now, is_settled, is_cut: false, floor: table.floor(), held, used },
             oldest,
         )
+    }
+
+    fn listed(&self) -> impl Iterator<Item = Span> {
+        self.held.iter().chain(&self.used).cloned()
     }
 
     /// Leaves out the oldest heights until each list fits so many bytes, and raises the floor above them.

@@ -54,6 +54,8 @@ pub enum Write {
     Entered(Vec<Span>),
     /// What the keepers said of that.
     Bulletins(Bytes),
+    /// Who signed the pruned blocks.
+    Signers(Bytes),
 }
 
 /// Something to record, in the order in which the mesh reported it.
@@ -116,6 +118,7 @@ impl Requests {
             }
             Event::GivenPosition => (CatchUp, Write::GivenPosition),
             Event::Bulletins(bytes) => (CatchUp, Write::Bulletins(bytes)),
+            Event::Signers(bytes) => (CatchUp, Write::Signers(bytes)),
             Event::Entered(spans) => (CatchUp, Write::Entered(spans)),
             Event::CutOff(cut_off) => {
                 warn!(

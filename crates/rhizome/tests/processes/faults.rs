@@ -372,9 +372,7 @@ fn nodes_whose_logs_vanish_under_them_confirm_nothing() {
     }
 }
 
-/// Open: see `journal/bugs/d08-directory-is-swapped-under-a-node.md`.
 #[test]
-#[should_panic(expected = "a block is confirmed that a restart would lose")]
 fn nodes_whose_logs_are_replaced_by_copies_confirm_nothing() {
     let network = Network::ready(2);
     network.spread([1]);

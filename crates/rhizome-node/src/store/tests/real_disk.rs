@@ -8,6 +8,7 @@ use rhizome_mesh::BlockHash;
 
 use super::{HISTORY, TestBlock, story};
 use crate::store::disk::Disk;
+use crate::store::log::{LOG, MIRROR};
 use crate::store::{Directory, Header, Label, OpenError, Store};
 
 /// No test can cut the power. But Linux takes any write to `/dev/null` and refuses to sync it, so
@@ -219,4 +220,33 @@ fn a_file_that_cannot_be_merged_stays_and_keeps_no_other_back() {
     assert_eq!(disk.read("blocks/3", 9).unwrap(), b"old");
     assert!(disk.read("blocks/1", 9).is_err(), "a stale file stands for the damaged one");
     assert!(path("blocks/1.spare1").exists() && path("blocks/2").exists());
+}
+
+fn swap_for_a_copy(path: &Path) {
+    let copy = path.with_extension("copy");
+    fs::copy(path, &copy).unwrap();
+    fs::rename(copy, path).unwrap();
+}
+
+#[test]
+fn a_file_that_is_swapped_for_a_copy_cannot_be_synced() {
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, _lock) = Directory::lock(dir.path()).unwrap();
+    let file = disk.open("blocks/7").unwrap();
+    file.sync().unwrap();
+    swap_for_a_copy(&dir.path().join("blocks/7"));
+    file.write_at(0, b"seven").unwrap();
+    assert!(file.sync().is_err());
+}
+
+#[test]
+fn a_log_is_written_anew_only_while_one_of_its_files_is_the_nodes_own() {
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, _lock) = Directory::lock(dir.path()).unwrap();
+    [LOG, MIRROR].iter().for_each(|name| disk.replace(name, b"first").unwrap());
+    swap_for_a_copy(&dir.path().join(LOG));
+    [LOG, MIRROR].iter().for_each(|name| disk.replace(name, b"second").unwrap());
+    [LOG, MIRROR].iter().for_each(|name| swap_for_a_copy(&dir.path().join(name)));
+    assert!(disk.replace(LOG, b"third").is_err());
+    assert_eq!(fs::read(dir.path().join(LOG)).unwrap(), b"second");
 }
