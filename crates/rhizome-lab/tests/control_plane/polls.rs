@@ -5,10 +5,10 @@ use std::rc::Rc;
 
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::wire::{Frame, Inventory, PollAnswer};
-use rhizome_mesh::{Backend, BlockName, Height, MemberAddress, Pin, Positions, Schedule};
+use rhizome_mesh::{Backend, BlockName, Height, Member, MemberAddress, Pin, Positions, Schedule};
 
 use crate::net::{Net, TURNS, bytes, identity, members, pin, roster};
-use crate::{chain, is_inventory};
+use crate::{chain, is_inventory, range};
 
 fn running(count: usize) -> Net {
     let mut net = Net::new(count, roster(members(count, 1), Schedule::Any));
@@ -341,8 +341,17 @@ fn one_members_false_floor_stops_no_denial() {
     net.run(2500);
     let (age, held, used) = Default::default();
     let (stamp, floor) = (stamp.get(), Height(1 << 30));
-    let lie =
-        PollAnswer { stamp, is_settled: true, is_cut: false, age, floor, needs: 0, held, used };
+    let lie = PollAnswer {
+        stamp,
+        is_settled: true,
+        is_cut: false,
+        age,
+        floor,
+        needs: 0,
+        seats: 0,
+        held,
+        used,
+    };
     net.inject(1, 2, &Frame::PollAnswer(lie));
     net.run(2500);
     assert_eq!([0, 2].map(|node| net.request(node, 100)), ["404"; 2]);
@@ -432,4 +441,135 @@ fn a_follower_denies_no_block_that_half_of_the_members_hold_and_half_have_pruned
     net.start(7);
     net.run(20_000);
     assert_ne!(net.request(7, 1), "404", "it denies a confirmed block");
+}
+
+fn keys(nodes: std::ops::Range<usize>) -> Vec<rhizome_mesh::PublicKey> {
+    nodes.map(|node| identity(node).key()).collect()
+}
+
+/// The producers list nodes 2 to 6, and confirm a block while the other eight are cut off. Then the roster changes.
+fn an_island_reloads(change: impl FnOnce(&mut Vec<Member>)) -> Net {
+    let mut all = members(15, 2);
+    all[..2].iter_mut().for_each(|producer| producer.witnesses = keys(2..7));
+    let mut net = Net::new(15, roster(all.clone(), TURNS));
+    net.start_all();
+    cut_off(&mut net, 7..15);
+    confirm(&mut net, 1);
+    net.stop(6);
+    change(&mut all);
+    net.reload(&roster(all, TURNS));
+    net.run(6000);
+    net
+}
+
+#[test]
+fn the_jury_stays_the_list_when_one_of_its_witnesses_leaves() {
+    let mut net = an_island_reloads(|all| drop(all.remove(6)));
+    for node in 7..15 {
+        net.stop(node);
+        net.start(node);
+    }
+    net.run(15_000);
+    assert_eq!([3, 9].map(|node| net.is_ready(node)), [true, false]);
+}
+
+#[test]
+fn a_node_hears_the_old_jury_once_more_before_it_goes_by_another() {
+    let mut net = an_island_reloads(|all| all[0].witnesses = keys(2..8));
+    assert!(!net.is_ready(9));
+    assert_eq!(net.request(9, 1), "not_ready");
+    net.nodes.iter_mut().for_each(|node| node.side = 0);
+    net.run(40_000);
+    assert_eq!([1, 2].map(|height| net.request(9, height)), ["200", "404"]);
+}
+
+#[test]
+fn a_node_with_an_old_roster_needs_a_majority_of_the_new_one() {
+    let all = members(10, 1);
+    let mut net = Net::new(10, roster(all.clone(), TURNS));
+    net.nodes[3].config.roster = roster(all[..4].to_vec(), TURNS).into();
+    net.start_all();
+    cut_off(&mut net, 1..4);
+    confirm(&mut net, 1);
+    assert_eq!(net.request(3, 1), "not_ready");
+}
+
+#[test]
+fn a_roster_that_lacks_one_new_member_keeps_nobody_unready() {
+    for count in [3, 4, 5, 8, 70] {
+        let all = members(count, 1);
+        let mut net = Net::new(count, roster(all[..count - 1].to_vec(), TURNS));
+        (0..count - 1).for_each(|node| net.start(node));
+        net.run(15_000);
+        let (new, now) = (roster(all, TURNS), net.now);
+        (1..count - 1).for_each(|node| _ = net.mesh(node).set_roster(now, &new).unwrap());
+        net.run(8000);
+        assert_eq!(net.request(0, 1), "404", "of {count}");
+    }
+}
+
+#[test]
+fn a_node_that_has_cancelled_one_producers_block_does_not_deny_anothers() {
+    let mut net = Net::new(8, roster(members(8, 2), Schedule::Any));
+    net.start_all();
+    cut_off(&mut net, [1, 7]);
+    let (now, rival) = (net.now, bytes(1, 1000, 1));
+    net.mesh(7).cancel(now, BlockName { height: Height(1), hash: <Hollow>::hash(&rival) });
+    assert_eq!(net.publish(1, 1, rival), Ok(()));
+    net.run(500);
+    net.stop(1);
+    confirm(&mut net, 1);
+    net.nodes[7].side = 0;
+    for wait in [0, 15_000] {
+        net.run(wait);
+        assert_eq!(net.request(7, 1), "not_ready", "after {wait} ms");
+    }
+}
+
+#[test]
+fn a_node_gets_the_block_that_a_restart_of_all_has_left_beyond_the_horizon() {
+    let mut net = Net::new(8, roster(members(8, 3), Schedule::Turns { length: 20 }));
+    net.start_all();
+    net.tell(0..8, 0);
+    chain(&mut net, 1..=20, 100, &range(0..8));
+    [1, 7].into_iter().for_each(|node| net.stop(node));
+    net.tell([0, 2, 3, 4, 5, 6], 40);
+    confirm(&mut net, 41);
+    net.run(5000);
+    (0..8).for_each(|node| net.stop(node));
+    (0..8).for_each(|node| net.start(node));
+    net.tell(0..8, 0);
+    assert!(net.run_until(30_000, |net| net.is_ready(7)));
+    assert_eq!(net.get(7, 41), "200");
+}
+
+/// Open: see `journal/bugs/t21-upgrade-denies-the-last-block.md`. A 201 of 0.2.0 meant three disks.
+#[test]
+#[should_panic(expected = "it denies a block that 0.2.0 confirmed")]
+fn a_majority_denies_no_block_that_only_three_disks_have() {
+    let mut net = running(8);
+    (3..8).for_each(|node| net.stop(node));
+    chain(&mut net, [1], 1000, &[]);
+    assert_eq!(net.undelivered(2, [1]), 0);
+    (0..3).for_each(|node| net.stop(node));
+    (3..8).for_each(|node| net.start(node));
+    net.run(30_000);
+    (3..8).for_each(|node| {
+        assert_ne!(net.request(node, 1), "404", "it denies a block that 0.2.0 confirmed")
+    });
+}
+
+/// Open: see `journal/bugs/t14-one-edit-swaps-the-jury.md`.
+#[test]
+#[should_panic(expected = "it denies a confirmed block")]
+fn a_node_that_starts_on_an_island_after_the_lists_have_changed_denies_nothing() {
+    let mut net = an_island_reloads(|all| all[0].witnesses = keys(2..8));
+    (7..15).for_each(|node| net.stop(node));
+    (7..15).for_each(|node| net.start(node));
+    net.run(5000);
+    net.nodes[1].side = 1;
+    net.wipe(1);
+    net.start(1);
+    net.run(30_000);
+    assert_ne!(net.request(9, 1), "404", "it denies a confirmed block");
 }

@@ -1,8 +1,8 @@
 //! Producers that come and go, as `docs/operating.md` says to do it.
 
-use rhizome_mesh::{Height, Member, Roster};
+use rhizome_mesh::{Height, Member, Positions, Roster};
 
-use crate::net::{Net, TURNS, bytes, members, roster};
+use crate::net::{Net, TURNS, bytes, members, pin, roster};
 use crate::{chain, range};
 
 /// Runs the nodes of all members but the `absent`, under a roster without those.
@@ -256,6 +256,10 @@ fn a_relay_that_meets_an_announced_producer_at_its_start_goes_on() {
 
 /// Node 0 signs height 30 just as it is cut off with node 7. A standby signs 11 to 20, and then node 0 has its place back.
 fn fail_over_after_a_skip() -> Net {
+    fail_over_to(11..=20)
+}
+
+fn fail_over_to(heights: impl Iterator<Item = u64>) -> Net {
     let mut net = start_without(&members(8, 2), 1..2);
     let first = Roster::clone(&net.nodes[0].config.roster);
     chain(&mut net, 1..=10, 100, &[]);
@@ -268,7 +272,7 @@ fn fail_over_after_a_skip() -> Net {
     net.nodes[1].config.roster = standby.into();
     net.start(1);
     net.run(15_000);
-    for height in 11..=20 {
+    for height in heights {
         assert_eq!(net.publish(1, height, bytes(height, 1000, 0)), Ok(()));
         net.run(100);
     }
@@ -341,4 +345,170 @@ fn a_node_that_returns_to_a_sparse_chain_reports_none_of_the_heights_that_it_saw
     net.run(20_000);
     assert!(net.nodes[7].disk.floor > 100);
     assert_eq!(net.nodes[7].disk.gaps, []);
+}
+
+#[test]
+fn a_sole_producer_with_an_old_roster_reports_the_blocks_of_the_new_one() {
+    let mut all = members(8, 2);
+    all[1].first_height = Some(11);
+    let mut net = Net::new(8, roster(all, TURNS).with_positions(Positions::Trusted));
+    net.nodes[0].config.roster = roster(members(8, 1), TURNS).into();
+    net.start_all();
+    chain(&mut net, 1..=20, 300, &[]);
+    chain(&mut net, 21..=400, 30, &[]);
+    net.run(3000);
+    assert!(net.nodes[0].disk.floor > 20);
+    assert!([12, 14].iter().all(|&height| net.nodes[0].disk.is_gap(height)), "the gap is silent");
+}
+
+/// Open: see `journal/bugs/t18-forgotten-header-hides-blocks.md`.
+#[test]
+#[should_panic(expected = "the gap is silent")]
+fn a_header_that_its_producer_has_forgotten_hides_no_confirmed_block() {
+    let mut net = start_without(&members(8, 1), 0..0);
+    chain(&mut net, 1..=10, 100, &[]);
+    (net.nodes[0].side, net.nodes[7].side) = (1, 1);
+    chain(&mut net, [14], 500, &[]);
+    net.wipe(0);
+    net.stop(7);
+    (net.nodes[0].side, net.nodes[7].side) = (0, 0);
+    net.start(0);
+    net.run(15_000);
+    chain(&mut net, (11..=13).chain(15..=250), 50, &[]);
+    net.run(3000);
+    net.start(7);
+    net.run(20_000);
+    assert!(net.nodes[7].disk.floor > 14);
+    assert!(net.nodes[7].disk.is_gap(12), "the gap is silent");
+}
+
+/// Node 0 goes on alone at its own turns, and the hosts of these nodes name every height.
+fn without_the_second(net: &mut Net, heights: std::ops::RangeInclusive<u64>, told: &[usize]) {
+    for height in heights {
+        if net.owner(height) == 0 {
+            net.produce(height);
+        }
+        net.run(30);
+        net.tell(told.iter().copied(), height);
+    }
+}
+
+#[test]
+fn one_of_two_producers_catches_up_although_only_the_other_names_the_heights() {
+    let mut net = start_without(&members(8, 2), 0..0);
+    net.tell(0..8, 0);
+    chain(&mut net, 1..=20, 100, &range(0..8));
+    net.stop(1);
+    without_the_second(&mut net, 21..=421, &[0, 2, 3, 4, 5, 6, 7]);
+    net.start(1);
+    net.tell([1], 20);
+    assert!(net.run_until(60_000, |net| net.is_ready(1)));
+    assert_eq!(net.undelivered(1, (295..=421).step_by(2)), 0);
+}
+
+#[test]
+fn a_node_crosses_the_last_turns_of_a_producer_that_died_before_it_retired() {
+    for has_host in [true, false] {
+        let (mut all, told) = (members(8, 2), [0, 2, 3, 4, 5, 6]);
+        all[1].last_height = Some(60);
+        let mut net = start_without(&all, 0..0);
+        net.tell(0..7, 0);
+        chain(&mut net, 1..=20, 100, &range(0..7));
+        net.run(2000);
+        [1, 7].into_iter().for_each(|node| net.stop(node));
+        without_the_second(&mut net, 21..=130, &told);
+        net.start(7);
+        net.tell(has_host.then_some(7), 20);
+        assert!(net.run_until(60_000, |net| net.undelivered(7, 61..=130) == 0), "host: {has_host}");
+        without_the_second(&mut net, 131..=600, &told);
+        net.tell(has_host.then_some(7), 600);
+        assert!(
+            net.run_until(60_000, |net| net.undelivered(7, 537..=600) == 0),
+            "host: {has_host}"
+        );
+    }
+}
+
+#[test]
+fn a_standby_with_more_sparse_blocks_than_an_answer_can_list_has_none_denied() {
+    let mut net = fail_over_to((11..=13).chain((32..632).step_by(2)));
+    net.run(40_000);
+    assert!(net.is_ready(7));
+    assert_eq!(net.request(7, 12), "not_ready");
+}
+
+#[test]
+fn empty_nodes_find_the_producer_that_has_stayed_although_it_has_restarted_since() {
+    let mut all = members(8, 2);
+    all[1].last_height = Some(60);
+    let mut net = Net::new(9, roster(all, TURNS));
+    net.nodes[8].config.pins.push(pin(6));
+    net.nodes[6].config.pins.push(pin(8));
+    (0..7).for_each(|node| net.start(node));
+    net.run(15_000);
+    net.tell(0..2, 0);
+    chain(&mut net, 1..=300, 50, &[0, 1]);
+    net.run(3000);
+    net.stop(0);
+    net.start(0);
+    net.tell([0], 300);
+    net.run(10_000);
+    [7, 8].into_iter().for_each(|node| net.start(node));
+    net.run(40_000);
+    assert_eq!([7, 8].map(|node| net.undelivered(node, 237..=300)), [0, 0]);
+}
+
+#[test]
+fn a_new_key_does_not_follow_the_leap_that_it_is_to_cure() {
+    let mut net = start_without(&members(8, 2), 1..2);
+    chain(&mut net, (1..=10).chain([1 << 40]), 100, &[]);
+    let mut cured = members(8, 2);
+    cured[0] = members(8, 0).remove(0);
+    net.reload(&roster(cured, TURNS));
+    assert_eq!(net.mesh(2).step_from(Height((1 << 40) + 1)), Height::ZERO);
+}
+
+#[test]
+fn a_node_that_starts_long_before_the_others_reports_no_skipped_height() {
+    let mut net = start_without(&members(8, 1), 0..0);
+    chain(&mut net, (1..400).step_by(2), 50, &[]);
+    (0..8).for_each(|node| net.stop(node));
+    net.start(7);
+    net.run(20_000);
+    (0..7).for_each(|node| net.start(node));
+    net.run(15_000);
+    assert_eq!(net.nodes[7].disk.blocks.len(), 128);
+    assert_eq!(net.nodes[7].disk.gaps, []);
+}
+
+#[test]
+fn a_standby_that_signs_nothing_costs_a_node_with_a_long_window_no_denial() {
+    let mut net = Net::new(8, roster(members(8, 1), TURNS));
+    net.nodes[7].config.retain_blocks = 1000;
+    net.start_all();
+    chain(&mut net, (1..400).step_by(2), 50, &[]);
+    let mut standby = members(8, 2);
+    standby[0] = members(8, 0).remove(0);
+    for all in [standby, members(8, 1)] {
+        net.reload(&roster(all, TURNS));
+        net.run(8000);
+    }
+    assert_eq!(net.request(7, 2), "404");
+}
+
+/// Open: see `journal/bugs/t17-node-never-learns-the-position.md`.
+#[test]
+#[should_panic(expected = "it stays behind")]
+fn a_follower_crosses_the_last_turns_of_a_producer_that_died_before_it_retired() {
+    let mut all = members(7, 2);
+    all[1].last_height = Some(60);
+    let mut net = Net::new(8, roster(all, TURNS));
+    net.nodes[7].config.pins.push(pin(6));
+    net.nodes[6].config.pins.push(pin(7));
+    net.start_all();
+    net.tell(0..7, 0);
+    chain(&mut net, 1..=20, 100, &range(0..7));
+    net.stop(1);
+    without_the_second(&mut net, 21..=130, &[0, 2, 3, 4, 5, 6]);
+    assert!(net.run_until(20_000, |net| net.undelivered(7, [130]) == 0), "it stays behind");
 }

@@ -336,3 +336,38 @@ fn nor_do_two_that_list_different_witnesses_and_no_node_denies_what_either_has_c
     cut_off(&mut net, [0, 2, 3, 4]);
     assert_eq!(confirmed_by_each(&mut net, 1), [false, true]);
 }
+
+#[test]
+fn two_producers_confirm_no_height_twice_although_the_first_loses_its_disk() {
+    let mut own_lists = members(13, 2);
+    own_lists[0].witnesses = (2..7).map(|node| identity(node).key()).collect();
+    own_lists[1].witnesses = (8..13).map(|node| identity(node).key()).collect();
+    for (all, first_side) in [(members(3, 2), 2..3), (own_lists, 2..8)] {
+        let mut net = Net::new(all.len(), roster(all, Schedule::Any));
+        net.start_all();
+        cut_off(&mut net, first_side.chain([0]));
+        assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
+        net.run(10);
+        let first = net.confirm(0, 1).is_safe();
+        net.wipe(0);
+        net.nodes[0].side = 0;
+        net.start(0);
+        net.run(15_000);
+        assert_eq!(net.publish(1, 1, bytes(1, 1000, 1)), Ok(()));
+        net.run(10);
+        assert!(!(first && net.confirm(1, 1).is_safe()), "both of {} confirmed", net.nodes.len());
+    }
+}
+
+/// Open: see `journal/bugs/t22-closed-nats-stop-confirmations.md`.
+#[test]
+#[should_panic(expected = "no block is confirmed")]
+fn a_producer_behind_a_closed_nat_confirms_although_a_third_of_its_witnesses_are_too() {
+    let mut net = Net::new(12, roster(members(12, 1), Schedule::Any));
+    (0..5).for_each(|node| net.nodes[node].is_behind_nat = true);
+    net.start_all();
+    net.produce(1);
+    net.run(2000);
+    assert_eq!(net.undelivered(4, [1]), 0);
+    assert!(net.confirm(0, 1).is_safe(), "no block is confirmed");
+}

@@ -11,6 +11,7 @@
 
 mod panel;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::report::NotReady;
 use crate::spans::{self, Span, Spans};
-use crate::table::{Entry, Role, Table, Testimony};
+use crate::table::{Entry, Position, Role, Table, Testimony};
 use crate::wire::{MAX_HEIGHTS, MAX_SPAN_BYTES, Poll, PollAnswer, fitting_spans};
 
 /// How often a node polls when nobody waits for the result.
@@ -51,6 +52,8 @@ struct Answer {
     is_settled: bool,
     is_cut: bool,
     floor: Height,
+    /// The size of the jury by the member's roster.
+    seats: usize,
     held: Vec<Span>,
     used: Vec<Span>,
 }
@@ -83,8 +86,16 @@ pub(crate) enum Word {
     Settled,
 }
 
+/// The roster has listed another jury, which may lack the blocks that the old one confirmed. So the old one is
+/// polled until it has agreed once more, or the chain has gone on.
+struct Handover {
+    since: Time,
+    next_height: Height,
+}
+
 pub(crate) struct Polls {
     basis: Basis,
+    handover: Option<Handover>,
     /// The run of terms that the basis is for.
     run: usize,
     panel: Panel,
@@ -116,6 +127,7 @@ impl Polls {
         Polls {
             panel: basis.panel(false, &config.roster, around),
             basis,
+            handover: None,
             run: config.roster.terms().run_of(next_height(table).0),
             voters: BTreeMap::new(),
             offset,
@@ -129,15 +141,47 @@ impl Polls {
         }
     }
 
-    /// Chooses the panel anew, since the roster, the pins or the producers in office have changed.
-    pub fn reseat<B: Backend>(
+    /// Follows a change of the roster or the pins.
+    pub fn handle_roster<B: Backend>(
+        &mut self,
+        now: Time,
+        config: &Config,
+        around: &Neighbourhood,
+        table: &Table<B>,
+    ) {
+        let next_height = next_height(table);
+        let new = Basis::of(config, around.me, next_height);
+        let are_juries = ![&new, &self.basis].contains(&&Basis::Pins);
+        if are_juries && new != self.basis && (new.is_listed() || self.basis.is_listed()) {
+            self.handover = Some(Handover { since: now, next_height });
+            self.renew(now);
+        } else {
+            self.reseat(config, around, table);
+        }
+    }
+
+    /// Chooses the panel anew, if a handover has ended or other producers have come into office.
+    pub fn review_basis<B: Backend>(
         &mut self,
         config: &Config,
         around: &Neighbourhood,
         table: &Table<B>,
     ) {
+        let next = next_height(table);
+        let is_due = match &self.handover {
+            Some(handover) => {
+                next > handover.next_height || self.word_since(handover.since).is_ok()
+            }
+            None => self.run != config.roster.terms().run_of(next.0),
+        };
+        if is_due {
+            self.reseat(config, around, table);
+        }
+    }
+
+    fn reseat<B: Backend>(&mut self, config: &Config, around: &Neighbourhood, table: &Table<B>) {
         self.run = config.roster.terms().run_of(next_height(table).0);
-        self.basis = Basis::of(config, around.me, next_height(table));
+        (self.basis, self.handover) = (Basis::of(config, around.me, next_height(table)), None);
         self.panel = self.basis.panel(self.is_settled, &config.roster, around);
         self.voters.retain(|voter, _| self.panel.members.contains(voter));
     }
@@ -182,19 +226,22 @@ impl Polls {
         since: Time,
         own: &Holdings<'_, B>,
     ) -> Result<(), NotReady> {
-        let is_wanted = !own.has(height);
+        if self.handover.is_some() {
+            return Err(NotReady::OutOfTouch { agreed: 0, needed: self.panel.needed });
+        }
+        let is_wanted = !own.has(height) || own.may_have_rival(height);
         let answers = self.fresh(since, |voter| &voter.latest);
         // A sole producer's header shows what those who have pruned the height cannot.
         let is_excluded = own.table.is_excluded(height);
-        let is_blind = |answer: &Answer| height <= answer.floor && !is_excluded;
-        let pruners = answers.clone().filter(|answer| is_wanted && is_blind(answer)).count();
-        let denies = |answer: &&Answer| {
-            !is_wanted || (!is_blind(answer) && !answer.listed().any(|span| span.contains(&height)))
-        };
-        match self.count(answers.filter(denies)) {
+        let is_blind = |answer: &&Answer| is_wanted && height <= answer.floor && !is_excluded;
+        let lists =
+            |answer: &&Answer| is_wanted && answer.listed().any(|span| span.contains(&height));
+        let spare = self.panel.members.len().saturating_sub(self.panel.needed);
+        match self.count(answers.clone().filter(|answer| !is_blind(answer) && !lists(answer))) {
             Ok(_) => Ok(()),
-            Err(_) if pruners > self.panel.members.len().saturating_sub(self.panel.needed) => {
-                Err(NotReady::Pruned)
+            Err(_) if answers.clone().filter(is_blind).count() > spare => Err(NotReady::Pruned),
+            Err(_) if own.has(height) && answers.filter(lists).count() > spare => {
+                Err(NotReady::Rival)
             }
             Err(reason) => Err(reason),
         }
@@ -214,11 +261,8 @@ impl Polls {
         } else if now - self.wanted >= POLL_EVERY + LEEWAY {
             self.renew(now - LEEWAY);
         }
-        if self.run == config.roster.terms().run_of(next_height(own.table).0) {
-            self.panel = self.basis.panel(self.is_settled, &config.roster, around);
-        } else {
-            self.reseat(config, around, own.table);
-        }
+        self.review_basis(config, around, own.table);
+        self.panel = self.basis.panel(self.is_settled, &config.roster, around);
         let is_stale = |answer: &mut Answer| now - answer.asked_at >= STALE_AFTER;
         for voter in self.voters.values_mut() {
             voter.latest.take_if(is_stale);
@@ -265,7 +309,7 @@ impl Polls {
         &mut self,
         now: Time,
         from: PeerId,
-        PollAnswer { stamp, is_settled, is_cut, age, floor, needs, held, used }: PollAnswer,
+        PollAnswer { stamp, is_settled, is_cut, age, floor, needs, seats, held, used }: PollAnswer,
         own: &Holdings<'_, B>,
     ) {
         let sent_at = Time::from_nanos(stamp.wrapping_sub(self.offset));
@@ -283,7 +327,24 @@ impl Polls {
         let len = |spans: &[Span]| fitting_spans(spans.iter().cloned(), MAX_SPAN_BYTES).1;
         let is_whole = len(&held) + len(&used) >= voter.needs;
         if is_whole && voter.latest.as_ref().is_none_or(|latest| latest.asked_at < asked_at) {
-            voter.latest = Some(Answer { asked_at, is_settled, is_cut, floor, held, used });
+            // A height that is in both lists must not get two votes.
+            let used = if used.is_empty() {
+                used
+            } else {
+                Spans::from_iter(used)
+                    .without(&held.iter().cloned().collect())
+                    .highest_first()
+                    .collect()
+            };
+            voter.latest = Some(Answer {
+                asked_at,
+                is_settled,
+                is_cut,
+                floor,
+                seats: seats.into(),
+                held,
+                used,
+            });
             voter.review(own);
         }
     }
@@ -304,13 +365,15 @@ impl Polls {
             answer.asked_at = self.as_of(now).filter(|&as_of| now - as_of < STALE_AFTER)?;
             self.add_quorums_word(&mut answer);
         }
+        answer.coarsen_used();
         let used_len = fitting_spans(answer.used.iter().cloned(), MAX_SPAN_BYTES).1;
         let newest = answer.held.iter().take_while(|span| *span.end() >= oldest).cloned();
         let needs = used_len + fitting_spans(newest, MAX_SPAN_BYTES).1;
         answer.cut_to(room.min(used_len), room.saturating_sub(used_len));
-        let Answer { asked_at, is_settled, is_cut, floor, held, used } = answer;
+        let Answer { asked_at, is_settled, is_cut, floor, held, used, .. } = answer;
+        let seats = u16::try_from(self.panel.seats).unwrap_or(u16::MAX);
         let (age, needs) = (now - asked_at, needs as u16);
-        Some(PollAnswer { stamp, is_settled, is_cut, age, floor, needs, held, used })
+        Some(PollAnswer { stamp, is_settled, is_cut, age, floor, needs, seats, held, used })
     }
 
     /// Makes an answer list all that this node's quorum would not deny. It can be up to date without some of those
@@ -340,20 +403,34 @@ impl Polls {
     }
 
     /// What the latest answers show, if they make a quorum. Some members have missed a block or lost their
-    /// disks, so it is enough that over half of a quorum list a height.
+    /// disks, so it is enough that more list a height than may be lying.
     pub fn testimony(&self, now: Time) -> Option<Testimony> {
         let answers = self.fresh(Time::ZERO, |voter| &voter.latest);
         let until = self.quorums_time(now, answers.clone())? + STALE_AFTER;
-        let used = answers.flat_map(|answer| &answer.used);
-        let used = spans::shared_by(self.panel.needed / 2 + 1, used);
+        let used = answers.flat_map(|answer| answer.held.iter().chain(&answer.used));
+        let used = spans::shared_by(self.panel.most_liars() + 1, used);
         Some(Testimony { until, newest: self.newest(), used })
     }
 
     /// The highest height at or above which a quorum hold a block, or 0.
     pub fn newest(&self) -> Height {
+        self.newest_of(self.panel.needed.max(1))
+    }
+
+    /// The same if it may move the position. No single peer may.
+    ///
+    /// A node without a host prunes by the position, so pins do not lead it. And where keepers must name the heights
+    /// it waits for them, or old blocks would take the places of the newest.
+    pub fn lead(&self, position: &Position) -> Option<Height> {
+        let newest = self.newest_of(self.panel.needed.max(2));
+        let may_lead =
+            position.has_host() || !self.panel.is_second_hand && position.is_sole(newest);
+        (newest > Height::ZERO && may_lead).then_some(newest)
+    }
+
+    fn newest_of(&self, members: usize) -> Height {
         let answers = self.fresh(Time::ZERO, |voter| &voter.latest);
-        let newest = answers.filter_map(|answer| Some(*answer.held.first()?.end()));
-        nth_highest(newest, self.panel.needed.max(1))
+        nth_highest(answers.filter_map(|answer| Some(*answer.held.first()?.end())), members)
     }
 
     /// The latest time as of which this node is up to date.
@@ -367,9 +444,12 @@ impl Polls {
         now: Time,
         answers: impl Iterator<Item = &'a Answer>,
     ) -> Option<Time> {
-        let mut times: Vec<_> = answers.map(|answer| answer.asked_at).collect();
-        times.sort_unstable();
-        self.panel.needed.checked_sub(1).map_or(Some(now), |last| times.into_iter().nth_back(last))
+        let Some(fewest) = self.panel.needed.checked_sub(1) else { return Some(now) };
+        let mut answers: Vec<_> = answers.collect();
+        answers.sort_unstable_by_key(|answer| Reverse(answer.asked_at));
+        let last =
+            (fewest..answers.len()).find(|&last| self.is_quorum(answers[..=last].iter().copied()));
+        last.map(|last| answers[last].asked_at)
     }
 
     fn word_since(&self, since: Time) -> Result<Word, NotReady> {
@@ -386,15 +466,31 @@ impl Polls {
         voters.filter_map(move |voter| kind(voter).as_ref().filter(|it| it.asked_at >= since))
     }
 
-    /// Whether these answers make a quorum.
-    fn count<'a>(&self, votes: impl Iterator<Item = &'a Answer>) -> Result<Word, NotReady> {
-        let (agreed, settled) = votes
-            .fold((0, 0), |(all, settled), vote| (all + 1, settled + usize::from(vote.is_settled)));
-        match self.panel.needed {
-            needed if settled >= needed => Ok(Word::Settled),
-            needed if agreed >= needed => Ok(Word::Tentative),
-            needed => Err(NotReady::OutOfTouch { agreed, needed }),
+    /// On whose word these answers make a quorum.
+    fn count<'a>(&self, votes: impl Iterator<Item = &'a Answer> + Clone) -> Result<Word, NotReady> {
+        if self.is_quorum(votes.clone().filter(|vote| vote.is_settled)) {
+            Ok(Word::Settled)
+        } else if self.is_quorum(votes.clone()) {
+            Ok(Word::Tentative)
+        } else {
+            let needed = votes.clone().map(|vote| self.needed_by(vote)).max();
+            Err(NotReady::OutOfTouch {
+                agreed: votes.count(),
+                needed: needed.unwrap_or(self.panel.needed),
+            })
         }
+    }
+
+    /// Whether some of these answers are enough by the rosters of all who gave them.
+    fn is_quorum<'a>(&self, votes: impl Iterator<Item = &'a Answer>) -> bool {
+        let mut needed: Vec<_> = votes.map(|vote| self.needed_by(vote)).collect();
+        needed.sort_unstable();
+        self.panel.needed == 0 || needed.into_iter().zip(1..).any(|(needed, votes)| needed <= votes)
+    }
+
+    /// During a handover the members may speak of the new jury.
+    fn needed_by(&self, vote: &Answer) -> usize {
+        if self.handover.is_some() { self.panel.needed } else { self.panel.needed_of(vote.seats) }
     }
 }
 
@@ -415,6 +511,9 @@ impl Answer {
     /// What this node has, and the oldest of the heights that an asker needs in order to be ready.
     fn of<B: Backend>(now: Time, is_settled: bool, table: &Table<B>) -> (Answer, Height) {
         let limit = table.position().limit();
+        // A restart may set the position back. Blocks beyond it are the newest, until the chain goes on below them.
+        let newest = table.within(Height::ZERO..=limit).rev().find(|entry| entry.counts());
+        let has_gone_on = newest.is_some_and(|entry| !entry.is_recovered);
         // Witnesses may confirm a block of this node's before it has been stored here.
         let is_sending =
             |entry: &Entry<B>| entry.transfer().is_some_and(|open| open.block().is_own());
@@ -424,7 +523,7 @@ impl Answer {
             let (height, is_wanted) = (entry.height(), entry.role == Role::Wanted);
             if (entry.is_held() || is_wanted && is_sending(entry))
                 && entry.is_owned()
-                && height <= limit
+                && (height <= limit || entry.is_recovered && !has_gone_on)
             {
                 held.push(height);
                 entered += usize::from(entry.is_entered);
@@ -436,16 +535,40 @@ impl Answer {
             }
         }
         let held = spans::of_heights(held.into_iter());
-        let used = used.into_iter().map(|height| height..=height).chain(table.pruned_of_others());
-        let used = Spans::from_iter(used).highest_first().collect();
+        let mut used = spans::of_heights(used.into_iter());
+        used.extend(table.pruned_of_others());
         (
-            Answer { asked_at: now, is_settled, is_cut: false, floor: table.floor(), held, used },
+            Answer {
+                asked_at: now,
+                is_settled,
+                is_cut: false,
+                floor: table.floor(),
+                seats: 0,
+                held,
+                used,
+            },
             oldest,
         )
     }
 
     fn listed(&self) -> impl Iterator<Item = Span> {
         self.held.iter().chain(&self.used).cloned()
+    }
+
+    /// Joins the nearest of the used spans until all fit an answer. A floor would not stand for those left out,
+    /// since a sole producer's header overrules it.
+    fn coarsen_used(&mut self) {
+        let mut reach: u64 = 2;
+        while fitting_spans(self.used.iter().cloned(), MAX_SPAN_BYTES).0.len() < self.used.len() {
+            self.used.dedup_by(|low, high| {
+                let is_near = *high.start() <= low.end().plus(reach);
+                if is_near {
+                    *high = *low.start()..=*high.end();
+                }
+                is_near
+            });
+            reach = reach.saturating_mul(2);
+        }
     }
 
     /// Leaves out the oldest heights until each list fits so many bytes, and raises the floor above them.
@@ -486,6 +609,13 @@ impl<B: Backend> Holdings<'_, B> {
             None if height <= self.table.floor() => true,
             None => self.gate.has_turned_down(height, self.table),
         }
+    }
+
+    /// Whether members may have another block at a height than the one that this node has no use for. Their
+    /// answers do not say which they have.
+    fn may_have_rival(&self, height: Height) -> bool {
+        self.table.listed(height).is_some_and(Entry::is_spoilt)
+            || self.table.roster().is_shared(height.0)
     }
 
     /// Whether this node has the newest of these blocks. Entered heights and others are counted apart, so that

@@ -8,6 +8,7 @@ use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 
 /// Where a node's word on the newest blocks comes from. It changes only with the roster, the pins and the terms.
+#[derive(PartialEq, Eq)]
 pub(super) enum Basis {
     /// This node polls these members itself.
     Jury(Jury),
@@ -22,6 +23,11 @@ pub(super) struct Panel {
     pub needed: usize,
     /// The members answer only once they are up to date themselves.
     pub is_second_hand: bool,
+    /// The size of the whole jury, or 0 if pins stand for it.
+    pub seats: usize,
+    is_lot: bool,
+    /// This node has a vote itself.
+    counts_itself: bool,
 }
 
 impl Basis {
@@ -39,29 +45,60 @@ impl Basis {
         } else {
             // No other member is public, so a producer's witnesses are its pins.
             let pinned = config.pins.iter().filter_map(|pin| roster.find(&pin.key));
-            Basis::Jury(Jury { others: pinned.collect(), has_me: true, is_lot: false })
+            Basis::Jury(Jury { others: pinned.collect(), has_me: true, ..Jury::default() })
         }
+    }
+
+    pub fn is_listed(&self) -> bool {
+        matches!(self, Basis::Jury(jury) if jury.is_listed)
     }
 
     /// A node counts itself only once it `is_settled`, since its own disk may be old or empty. Peers that
     /// are cut off are known to be hostile, and have no say.
     pub fn panel(&self, is_settled: bool, roster: &Roster, around: &Neighbourhood) -> Panel {
-        let Basis::Jury(Jury { others, has_me, is_lot }) = self else {
+        let Basis::Jury(Jury { others, has_me, is_lot, .. }) = self else {
             return Panel::of_pins(roster, around);
         };
         let members: Vec<_> =
             others.iter().copied().filter(|&member| !around.scores.is_cut_off(member)).collect();
-        let own = usize::from(*has_me && is_settled);
-        let needed = if *is_lot {
-            Jury::most_of_lot(members.len()).max(1)
-        } else {
-            ((members.len() + own) / 2 + 1 - own).min(others.len())
+        let seats = if *is_lot { roster.public_len() } else { others.len() + usize::from(*has_me) };
+        let panel = Panel {
+            members,
+            // Where pins are the jury, each node has one of its own.
+            seats: if roster.public_len() > 1 { seats } else { 0 },
+            is_lot: *is_lot,
+            counts_itself: *has_me && is_settled,
+            ..Panel::default()
         };
-        Panel { members, needed, is_second_hand: false }
+        Panel { needed: panel.majority(0).min(others.len()), ..panel }
     }
 }
 
 impl Panel {
+    /// Under a third of a jury, or fewer pins than are needed.
+    pub fn most_liars(&self) -> usize {
+        if self.is_second_hand { self.needed - 1 } else { self.members.len().saturating_sub(1) / 3 }
+    }
+
+    /// How many must agree by the roster of a member whose jury has so many seats. This node's may be an old one.
+    pub fn needed_of(&self, seats: usize) -> usize {
+        if self.seats == 0 || seats <= self.seats {
+            self.needed
+        } else {
+            self.majority(seats - self.seats)
+        }
+    }
+
+    /// How many members make a majority, if the jury has `more` seats that this node does not know of.
+    fn majority(&self, more: usize) -> usize {
+        let own = usize::from(self.counts_itself);
+        if self.is_lot {
+            (Jury::most_of_lot(self.members.len()) * (self.seats + more) / self.seats).max(1)
+        } else {
+            (self.members.len() + more + own) / 2 + 1 - own
+        }
+    }
+
     /// Half of the pins that are linked and nearest to the public members. Pins of this node's own standing may
     /// depend on it in turn, so one of those must do.
     fn of_pins(roster: &Roster, around: &Neighbourhood) -> Panel {
@@ -74,6 +111,6 @@ impl Panel {
         let members = nearest.map(with).unwrap_or_default();
         let is_peer = nearest == Some(roster.standing(around.me));
         let needed = if is_peer { 1 } else { members.len().div_ceil(2).max(1) };
-        Panel { members, needed, is_second_hand: true }
+        Panel { members, needed, is_second_hand: true, ..Panel::default() }
     }
 }

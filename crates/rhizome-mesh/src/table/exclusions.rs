@@ -7,7 +7,7 @@ use rhizome_link::Time;
 use crate::names::Height;
 use crate::spans::{Span, Spans};
 
-/// How long pruning waits for a quorum's answers before it reports excluded heights as a gap.
+/// How long a full table waits for a quorum's answers before it reports excluded heights as a gap.
 const WAIT: Duration = Duration::from_secs(5);
 
 /// What the answers of a quorum show.
@@ -16,7 +16,7 @@ pub(crate) struct Testimony {
     pub until: Time,
     /// The highest height at or above which they hold a block.
     pub newest: Height,
-    /// The heights at which they have delivered blocks that they cannot supply.
+    /// The heights at which they have had blocks.
     pub used: Vec<Span>,
 }
 
@@ -49,10 +49,10 @@ impl Exclusions {
     }
 
     /// Judges what the header at this height excludes.
-    pub fn judge(&mut self, now: Time, height: Height) -> Verdict {
+    pub fn judge(&mut self, now: Time, height: Height, is_full: bool) -> Verdict {
         if height <= self.checked || Some(now) < self.fresh_until {
             Verdict::Believe
-        } else if now - *self.waits_since.get_or_insert(now) < WAIT {
+        } else if !is_full || now - *self.waits_since.get_or_insert(now) < WAIT {
             Verdict::Wait
         } else {
             Verdict::Doubt

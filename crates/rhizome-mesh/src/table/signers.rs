@@ -72,13 +72,16 @@ impl Signers {
         true
     }
 
-    /// The runs at which this roster has a sole producer that did not sign them.
+    /// The runs, highest first, at which this roster has a sole producer that did not sign them. A producer
+    /// excludes heights only above a block of its own, so it must have had an earlier run.
     pub fn foreign(&self, roster: &Roster) -> impl Iterator<Item = Span> {
-        let is_foreign = |run: &&Run| {
+        let is_foreign = |&(index, run): &(usize, &Run)| {
+            let came_before =
+                |sole| self.0.range(..index).any(|it| [sole, SEVERAL].contains(&it.signer));
             let mut soles =
                 [run.first, run.last].into_iter().filter_map(|at| roster.sole_producer(at.0));
-            soles.any(|sole| sole != run.signer)
+            soles.any(|sole| sole != run.signer && came_before(sole))
         };
-        self.0.iter().filter(is_foreign).map(|run| run.first..=run.last)
+        self.0.iter().enumerate().rev().filter(is_foreign).map(|(_, run)| run.first..=run.last)
     }
 }

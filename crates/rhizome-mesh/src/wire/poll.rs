@@ -10,7 +10,7 @@ use crate::names::Height;
 use crate::spans::Span;
 
 /// The bytes that an answer has beyond a poll with no room.
-const ANSWER_EXTRA: usize = 12;
+const ANSWER_EXTRA: usize = 14;
 
 /// Asks which blocks the receiver holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +42,8 @@ pub struct PollAnswer {
     pub floor: Height,
     /// The room that its newest blocks take. If the poll had less, the answer is incomplete.
     pub needs: u16,
+    /// The size of the jury by its roster, or 0 if it has none.
+    pub seats: u16,
     /// The heights whose blocks it can supply, highest first.
     pub held: Vec<Span>,
     /// Further heights at which it has delivered a block, highest first.
@@ -70,8 +72,9 @@ impl PollAnswer {
         let (is_settled, is_cut) = (flags & 1 != 0, flags & 2 != 0);
         let age = Duration::from_nanos(take_varint(rest)?);
         let (floor, needs) = (Height(rest.try_get_u64()?), rest.try_get_u16()?);
+        let seats = rest.try_get_u16()?;
         let (held, used) = (spans::parse(rest)?, spans::parse(rest)?);
-        Ok(PollAnswer { stamp, is_settled, is_cut, age, floor, needs, held, used })
+        Ok(PollAnswer { stamp, is_settled, is_cut, age, floor, needs, seats, held, used })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
@@ -80,6 +83,7 @@ impl PollAnswer {
         put_varint(out, self.age.as_nanos() as u64);
         out.put_u64(self.floor.0);
         out.put_u16(self.needs);
+        out.put_u16(self.seats);
         spans::write(&self.held, out);
         spans::write(&self.used, out);
     }

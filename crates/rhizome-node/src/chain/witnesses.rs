@@ -96,7 +96,8 @@ impl Witnesses {
     /// witnesses, unless this producer's entry lists others than the rest do.
     ///
     /// Half of the jury meet every quorum of a poll. If another producer may sign the height too it takes over
-    /// half, so that both cannot have them.
+    /// half, so that both cannot have them. The producer's own disk may be lost, so it does not count, unless three
+    /// members could otherwise not spare one.
     pub fn jurors(&self, config: &Config, height: Height) -> (Vec<PublicKey>, usize) {
         let Config { roster, identity, pins, .. } = config;
         let is_public = |key: &PublicKey| roster.standing_of(key) == Standing::Public;
@@ -106,7 +107,7 @@ impl Witnesses {
             roster.jury(identity, height.0)
         } else {
             let others = self.keys.iter().filter_map(|key| roster.find(key)).collect();
-            Jury { others, has_me: false, is_lot: false }
+            Jury { others, ..Jury::default() }
         };
         let is_rival = |&other: &PeerId| {
             roster.member(other).key != identity.key() && roster.may_produce(other, height.0)
@@ -115,9 +116,11 @@ impl Witnesses {
         let needed = if jury.is_lot {
             Jury::most_of_lot(others)
         } else if roster.producers().iter().any(is_rival) {
-            (others + own) / 2 + 1 - own
+            others / 2 + 1
+        } else if others == 2 {
+            1
         } else {
-            (others + own).div_ceil(2) - own
+            (others + own).div_ceil(2)
         };
         (jury.others.iter().map(|&id| roster.member(id).key).collect(), needed.min(others))
     }

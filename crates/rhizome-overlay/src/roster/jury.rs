@@ -17,6 +17,8 @@ pub struct Jury {
     pub has_me: bool,
     /// The members are too many to ask, and `others` is a secret lot of them.
     pub is_lot: bool,
+    /// The members are the witnesses that the producers list.
+    pub is_listed: bool,
 }
 
 impl Jury {
@@ -33,12 +35,17 @@ impl Roster {
         let me = self.find(&identity.key());
         if let Some(mut listed) = self.common_witnesses(height) {
             let has_me = me.is_some_and(|me| listed.remove(&me));
-            return Jury { others: listed.into_iter().collect(), has_me, is_lot: false };
+            return Jury {
+                others: listed.into_iter().collect(),
+                has_me,
+                is_lot: false,
+                is_listed: true,
+            };
         }
         let others = self.public_lot(identity);
         let is_public = me.is_some_and(|me| self.standing(me) == Standing::Public);
         let is_lot = others.len() + usize::from(is_public) < self.public_len();
-        Jury { others, has_me: is_public && !is_lot, is_lot }
+        Jury { others, has_me: is_public && !is_lot, is_lot, is_listed: false }
     }
 
     /// The producers whose terms cover a height, or else the next height that any term covers.
@@ -56,7 +63,9 @@ impl Roster {
         let public = |key| self.find(key).filter(|&id| self.standing(id) == Standing::Public);
         let common = |with_itself: bool| {
             let mut lists = in_office.iter().map(|&producer| {
-                let listed: Option<BTreeSet<_>> = producer.witnesses.iter().map(public).collect();
+                // A witness that has left changes the jury by one, as it would for any other list.
+                let members = producer.witnesses.iter().filter(|key| self.find(key).is_some());
+                let listed: Option<BTreeSet<_>> = members.map(public).collect();
                 let mut listed = listed.filter(|listed| !listed.is_empty())?;
                 listed.extend(public(&producer.key).filter(|_| with_itself));
                 Some(listed)

@@ -92,22 +92,15 @@ fn the_python_client_misses_and_repeats_nothing_whoever_restarts() {
 
 #[test]
 fn the_python_client_syncs_a_file_after_it_has_written_it() {
-    if lacks_python() {
-        return;
-    }
-    let script = "
-import os, pathlib, sys
-sys.path.insert(0, sys.argv[1])
-import client
+    run_with_client(
+        "
+import os, pathlib
 synced, fsync = [], os.fsync
 os.fsync = lambda file: (synced.append(os.fstat(file).st_size), fsync(file))
 client.save(pathlib.Path(sys.argv[2]) / '1', b'a small block')
 assert synced[0] == 13, f'{synced[0]} bytes were synced'
-";
-    let (dir, mut python) = (tempfile::tempdir().unwrap(), Command::new("python3"));
-    python.args(["-B", "-c", script, concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples")]);
-    let output = python.arg(dir.path()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+",
+    );
 }
 
 #[test]
@@ -161,4 +154,50 @@ fn the_python_client_gives_up_publishing_and_says_why() {
     assert_gives_up("refused");
     network.nodes[0].start();
     assert_gives_up("not_ready");
+}
+
+/// Runs a script in which `client` is the example, and `sys.argv[2]` an empty directory.
+fn run_with_client(script: &str) {
+    if lacks_python() {
+        return;
+    }
+    let script = format!("import sys\nsys.path.insert(0, sys.argv[1])\nimport client\n{script}");
+    let (dir, mut python) = (tempfile::tempdir().unwrap(), Command::new("python3"));
+    python.args(["-B", "-c", &script, concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples")]);
+    let output = python.arg(dir.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+fn the_python_client_asks_again_for_a_block_whose_answer_is_cut_within_its_headers() {
+    run_with_client(
+        r"
+import socket, threading
+server, whole = socket.create_server(('127.0.0.1', 0)), b'HTTP/1.1 200 OK\r\ncontent-length: 5\r\n\r\nblock'
+def serve():
+    for answer in whole[:17], whole:
+        with server.accept()[0] as connection:
+            connection.recv(4096)
+            connection.sendall(answer)
+threading.Thread(target=serve, daemon=True).start()
+assert client.Node('127.0.0.1:%d' % server.getsockname()[1], patience=20).block(1) == b'block'
+",
+    );
+}
+
+#[test]
+fn the_python_client_reports_what_the_log_has_forgotten_before_its_first_event() {
+    run_with_client(
+        "
+import itertools, pathlib
+class Node:
+    def deliveries(self, cursor):
+        yield 'gap', {'from': 6, 'to': 8, 'cursor': 'a'}
+        yield 'delivered', {'height': 9, 'cursor': 'b'}
+    last_pruned = lambda self: 8
+    block = lambda self, height: b'block'
+lines = sorted(itertools.islice(client.follow(Node(), pathlib.Path(sys.argv[2])), 2))
+assert lines == ['missed 1-8', 'saved 9'], lines
+",
+    );
 }
