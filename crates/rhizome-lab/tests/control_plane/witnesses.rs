@@ -371,3 +371,21 @@ fn a_producer_behind_a_closed_nat_confirms_although_a_third_of_its_witnesses_are
     assert_eq!(net.undelivered(4, [1]), 0);
     assert!(net.confirm(0, 1).is_safe(), "no block is confirmed");
 }
+
+#[test]
+fn a_producer_with_an_old_roster_confirms_nothing_on_a_minority_of_the_new_one() {
+    let all = members(7, 1);
+    let mut net = Net::new(7, roster(all[..4].to_vec(), Schedule::Any));
+    (0..4).for_each(|node| net.start(node));
+    net.run(15_000);
+    let (new, now) = (roster(all, Schedule::Any), net.now);
+    (1..4).for_each(|node| _ = net.mesh(node).set_roster(now, &new).unwrap());
+    for node in 4..7 {
+        net.nodes[node].config.roster = new.clone().into();
+        net.start(node);
+    }
+    net.run(15_000);
+    assert_eq!(put(&mut net, 1, 0), Ok(()));
+    cut_off(&mut net, 0..3);
+    assert!(put(&mut net, 2, 0).is_err());
+}

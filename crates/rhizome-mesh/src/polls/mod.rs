@@ -67,6 +67,8 @@ struct Voter {
     /// The newest answer of which this node lacks nothing.
     agreed: Option<Answer>,
     needs: usize,
+    /// The size of the jury by its last answer, however old.
+    seats: usize,
     /// One of its answers has left old heights out.
     was_cut: bool,
 }
@@ -322,7 +324,7 @@ impl Polls {
             return;
         }
         let voter = self.voters.entry(from).or_default();
-        voter.needs = needs.into();
+        (voter.needs, voter.seats) = (needs.into(), seats.into());
         voter.was_cut |= is_cut;
         let len = |spans: &[Span]| fitting_spans(spans.iter().cloned(), MAX_SPAN_BYTES).1;
         let is_whole = len(&held) + len(&used) >= voter.needs;
@@ -473,7 +475,7 @@ impl Polls {
         } else if self.is_quorum(votes.clone()) {
             Ok(Word::Tentative)
         } else {
-            let needed = votes.clone().map(|vote| self.needed_by(vote)).max();
+            let needed = votes.clone().map(|vote| self.needed_of(vote.seats)).max();
             Err(NotReady::OutOfTouch {
                 agreed: votes.count(),
                 needed: needed.unwrap_or(self.panel.needed),
@@ -483,14 +485,20 @@ impl Polls {
 
     /// Whether some of these answers are enough by the rosters of all who gave them.
     fn is_quorum<'a>(&self, votes: impl Iterator<Item = &'a Answer>) -> bool {
-        let mut needed: Vec<_> = votes.map(|vote| self.needed_by(vote)).collect();
+        let mut needed: Vec<_> = votes.map(|vote| self.needed_of(vote.seats)).collect();
         needed.sort_unstable();
         self.panel.needed == 0 || needed.into_iter().zip(1..).any(|(needed, votes)| needed <= votes)
     }
 
     /// During a handover the members may speak of the new jury.
-    fn needed_by(&self, vote: &Answer) -> usize {
-        if self.handover.is_some() { self.panel.needed } else { self.panel.needed_of(vote.seats) }
+    fn needed_of(&self, seats: usize) -> usize {
+        if self.handover.is_some() { self.panel.needed } else { self.panel.needed_of(seats) }
+    }
+
+    /// How many more votes a majority takes by a member's roster than by this node's.
+    pub fn shortfall(&self, member: PeerId) -> usize {
+        let seats = self.voters.get(&member).map_or(0, |voter| voter.seats);
+        self.needed_of(seats).saturating_sub(self.panel.needed)
     }
 }
 
