@@ -125,3 +125,28 @@ fn the_rest_of_a_broken_upload_is_not_signed_as_the_block() {
     assert!(matches!(eventually("the producer answers", whole), 200 | 201));
     network.nodes[1].await_bytes(1, b"the block");
 }
+
+/// The body stands for compressed bytes. The last coding of a transfer is always `chunked`.
+#[test]
+fn a_body_in_any_coding_is_not_signed_as_the_block() {
+    let network = Network::ready(3);
+    let producer = &network.nodes[0];
+    let put = |coding, bytes: &[u8]| {
+        producer.request("PUT", "/v1/blocks/1", &[("content-encoding", coding)], bytes)
+    };
+    for coding in ["gzip", "identity, br", "chunked", "aws-chunked"] {
+        put(coding, b"coded").assert_error(415, "encoded");
+    }
+    for codings in ["gzip, chunked", "gzip\r\nTransfer-Encoding: chunked", "chunked, chunked"] {
+        let mut stream = TcpStream::connect(producer.files.api).unwrap();
+        let head = "PUT /v1/blocks/1 HTTP/1.1\r\nHost: localhost\r\nConnection: close";
+        write!(stream, "{head}\r\nTransfer-Encoding: {codings}\r\n\r\n5\r\ncoded\r\n0\r\n\r\n")
+            .unwrap();
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).unwrap();
+        assert!(answer.starts_with("HTTP/1.1 415"), "{codings}: {answer}");
+    }
+    let plain = || Some(put("Identity", b"the block").status).filter(|status| *status != 503);
+    assert!(matches!(eventually("the producer answers", plain), 200 | 201));
+    network.nodes[1].await_bytes(1, b"the block");
+}
