@@ -1,11 +1,13 @@
 //! The chain's own store of executed blocks, from which Rhizome serves validators that were away.
 
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::PathBuf;
-use std::{fs, io};
 
 use bytes::Buf;
 use commonware_cryptography::blake3::Digest;
 use rhizome_transport::{Archive, Block, BlockName};
+use tempfile::NamedTempFile;
 
 use crate::committee::Committee;
 
@@ -22,7 +24,7 @@ pub struct Progress {
     pub count: u64,
 }
 
-/// It survives a killed process. A real chain's would sync, and take each block before it is certified.
+/// What it has taken survives a loss of power.
 pub struct Store(PathBuf);
 
 impl Store {
@@ -31,8 +33,8 @@ impl Store {
     }
 
     pub fn keep(&self, block: &Block) -> io::Result<()> {
-        fs::write(self.path(block.name(), "block"), block.bytes())?;
-        fs::write(self.path(block.name(), "proof"), block.proof())
+        self.write(self.path(block.name(), "block"), &block.bytes())?;
+        self.write(self.path(block.name(), "proof"), &block.proof())
     }
 
     pub fn progress(&self) -> Option<Progress> {
@@ -45,8 +47,7 @@ impl Store {
     pub fn set_progress(&self, progress: Progress) -> io::Result<()> {
         let Progress { epoch, committee, origin, view, count } = progress;
         let numbers = [epoch, committee.0, view, count].map(u64::to_be_bytes);
-        fs::write(self.0.join("next"), [numbers.as_flattened(), &origin.0].concat())?;
-        fs::rename(self.0.join("next"), self.0.join("progress"))
+        self.write(self.0.join("progress"), &[numbers.as_flattened(), &origin.0].concat())
     }
 
     /// A certificate that makes a past epoch's last block final.
@@ -55,7 +56,16 @@ impl Store {
     }
 
     pub fn keep_certificate(&self, epoch: u64, certificate: &[u8]) -> io::Result<()> {
-        fs::write(self.0.join(format!("{epoch}.certificate")), certificate)
+        self.write(self.0.join(format!("{epoch}.certificate")), certificate)
+    }
+
+    /// Replaces a file at once, and durably.
+    fn write(&self, path: PathBuf, bytes: &[u8]) -> io::Result<()> {
+        let mut file = NamedTempFile::new_in(&self.0)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_data()?;
+        file.persist(path)?;
+        File::open(&self.0)?.sync_all()
     }
 
     fn path(&self, BlockName { height, hash }: BlockName, kind: &str) -> PathBuf {
