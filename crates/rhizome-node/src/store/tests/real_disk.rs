@@ -176,6 +176,31 @@ fn blocks_and_evidence_come_back_when_their_inodes_are_mended() {
     }
 }
 
+/// The crash takes block 2's record from the mirror, which then ends just where the old note says.
+#[test]
+fn the_note_of_an_earlier_stop_does_not_count_when_its_inode_is_mended() {
+    for stops_meanwhile in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let store = try_open(dir.path()).unwrap();
+        TestBlock::at(1).deliver(&store).unwrap();
+        store.close().unwrap();
+        let mirror = fs::read(dir.path().join("deliveries.mirror")).unwrap();
+        while_damaged(dir.path(), "deliveries.stopped", |store| {
+            if stops_meanwhile {
+                store.close().unwrap();
+                TestBlock::at(2).deliver(&try_open(dir.path()).unwrap()).unwrap();
+            } else {
+                TestBlock::at(2).deliver(store).unwrap();
+            }
+        });
+        fs::write(dir.path().join("deliveries.mirror"), mirror).unwrap();
+        damage(&dir.path().join("deliveries.log"));
+
+        let delivered = try_open(dir.path()).ok().map(|store| story(&store));
+        assert_eq!(delivered, None, "the store has forgotten block 2");
+    }
+}
+
 /// A power loss may leave a file in both folders, or any of the earlier folder's files removed.
 #[test]
 fn the_newest_file_of_each_name_is_kept_wherever_the_merging_of_folders_was_cut_short() {

@@ -1,0 +1,14 @@
+# `fsck` can bring back the note of an earlier clean stop
+
+**Status:** fixed. **Found by:** a tester.
+
+**How it showed.** The inode of `deliveries.stopped` was damaged, the node ran and crashed, `fsck` mended the inode, and `deliveries.log` could not be read. The store then
+trusted the mirror, which lacked the last delivery, so it could repeat a delivery or a signature. This came with the fix of [D5](d05-damaged-inode-stops-a-node.md), and was never released.
+
+**Cause.** Only a spare file that exists hides a damaged name. Removing the note left none.
+
+**Fix.** If the note has moved to a spare name, removing it leaves that file empty. An empty note says nothing. Other files that come back so do no harm: blocks are checked against the log.
+
+**Test.** `the_note_of_an_earlier_stop_does_not_count_when_its_inode_is_mended` in `crates/rhizome-node/src/store/tests/real_disk.rs`. A directory stands for the damaged inode; no `fsck` was run.
+
+**Cost.** One empty file after such damage.
