@@ -11,6 +11,7 @@ And a sole producer's blocks were pruned at once, so the oldest had gone in the 
 need not wait for room. Blocks stay for 2 s after they are pushed out, up to 30 of them, as 32 did among several producers. With 32, a tester of the promises found 161 files where 160 are promised. A `retain_blocks` under 64 still prunes a sole producer's at once.
 
 **Test.** `a_node_that_was_away_for_less_than_the_window_of_a_fast_chain_loses_nothing` in `crates/rhizome-lab/tests/control_plane/returning.rs`. Simulated, it lost 48 blocks, and now none on ten seeds.
+`a_fast_chain_leaves_at_most_160_files_on_a_disk` beside it finds 162 files if 32 blocks stay. [So many remain](files-outlast-their-pruning.md) while a neighbour catches up.
 
 **Cost.** A sole producer's nodes prune 2 s later. A returning node may fetch 3 s' worth of old blocks before the newest. A neighbour can have 32 small blocks read a second.
 

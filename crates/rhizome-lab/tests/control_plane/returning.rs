@@ -1,5 +1,6 @@
 //! Nodes that come back, while their hosts are behind the chain.
 
+use std::collections::VecDeque;
 use std::num::NonZeroU64;
 
 use rhizome_mesh::wire::Frame;
@@ -302,6 +303,45 @@ fn a_node_that_was_away_for_less_than_the_window_of_a_fast_chain_loses_nothing()
 #[should_panic(expected = "blocks were lost")]
 fn a_far_node_that_was_away_for_nearly_the_window_of_a_fast_chain_loses_nothing() {
     (1..=10).for_each(|seed| return_to_a_fast_chain(125, seed));
+}
+
+/// The most block files that a node has on a chain of 18 blocks a second, if its disk needs the time of two blocks
+/// to record a pruning. Node 5 is away for so many blocks.
+fn most_files_on_a_fast_chain(away: u64) -> usize {
+    let mut net = Net::new(6, roster(members(6, 1), TURNS));
+    (net.loss, net.nodes[5].delay_ms) = (0.2, 140);
+    net.start_all();
+    let (mut floors, mut most) = (VecDeque::from([[0; 5]; 100]), 0);
+    for height in 1..=300 {
+        if away > 0 && height == 41 {
+            net.stop(5);
+        } else if away > 0 && height == 41 + away {
+            net.start(5);
+        }
+        net.produce(height);
+        net.run_until(55, |net| {
+            floors.push_back(std::array::from_fn(|node| net.nodes[node].disk.floor));
+            for (node, recorded) in net.nodes.iter().zip(floors.pop_front().unwrap()) {
+                most = most.max(node.disk.delivered.range(recorded + 1..).count());
+            }
+            false
+        });
+    }
+    most
+}
+
+#[test]
+fn a_fast_chain_leaves_at_most_160_files_on_a_disk() {
+    let most = most_files_on_a_fast_chain(0);
+    assert!(most <= 160, "a node had {most} files");
+}
+
+/// Open: see `journal/bugs/files-outlast-their-pruning.md`.
+#[test]
+#[should_panic(expected = "a node had 16")]
+fn so_it_does_while_a_neighbour_catches_up() {
+    let most = most_files_on_a_fast_chain(125);
+    assert!(most <= 160, "a node had {most} files");
 }
 
 /// Blocks and lines are scaled down alike from 8 MiB and 200 Mbit/s, so one copy takes the holder about 40 s.
