@@ -114,6 +114,13 @@ class Chores(Operated):
         self.clients[asker].get(height, self.hashes[height])
         put.join()
 
+    def await_everywhere(self, height):
+        """Waits until every node has a block, for at most the 60 s of `catch-up`."""
+        until = time.time() + 60
+        for client in self.clients:
+            while client.ask("GET", f"/v1/blocks/{height}")[0] != 200 and time.time() < until:
+                time.sleep(0.2)
+
     def put_among(self, name, side):
         self.phase(name)
         self.cut([PRODUCER, *side])
@@ -155,6 +162,8 @@ class Chores(Operated):
         time.sleep(5)
         self.put_among("five copies are wanted, and one member is in reach", [2])
         self.cancel(PRODUCER, asker=4, loss=0.1)
+        # The 201 needed only five copies, and the final reading takes no `fetching` for an answer.
+        self.await_everywhere(self.newest.value)
 
 
 class Terms(Operated):
