@@ -421,3 +421,36 @@ fn a_host_whose_next_block_is_early_gets_it_although_later_ones_fill_the_places(
         net.tell([5], height);
     }
 }
+
+/// Node 5 misses 300 blocks, and the others keep them all. The producer has no host and signs no bulletin, so
+/// a horizon of those blocks is early at node 5, which is far more than it has places for.
+fn a_host_walks_through_early_blocks(horizon: u64) {
+    let horizon = NonZeroU64::new(horizon).unwrap();
+    let mut net = Net::new(6, roster(members(6, 1), TURNS).with_horizon(horizon));
+    net.nodes[..5].iter_mut().for_each(|node| node.config.retain_blocks = 1000);
+    net.start_all();
+    net.tell(1..6, 0);
+    chain(&mut net, 1..=10, 100, &range(1..6));
+    net.stop(5);
+    chain(&mut net, 11..=310, 50, &range(1..5));
+    net.start(5);
+    net.tell([5], 10);
+    net.run(5000);
+    for height in 11..=310 {
+        let has_it = |net: &Net| net.nodes[5].disk.blocks.contains_key(&height);
+        assert!(net.run_until(5000, has_it), "the host waits for {height}");
+        net.tell([5], height);
+    }
+    assert!(net.run_until(10_000, |net| net.is_ready(5)));
+    assert_eq!(net.nodes[5].disk.gaps, []);
+}
+
+#[test]
+fn a_host_gets_its_next_early_block_from_low_in_an_inventory() {
+    a_host_walks_through_early_blocks(256);
+}
+
+#[test]
+fn a_host_gets_its_next_early_block_from_a_backlist() {
+    a_host_walks_through_early_blocks(1024);
+}
