@@ -111,6 +111,32 @@ fn a_node_that_is_cut_off_with_a_few_others_soon_stops_saying_fetching() {
     assert!(worst <= 5000, "it said so for {worst} ms");
 }
 
+/// Node 11 has a slow line. A fault leaves its neighbours with parts of a block, which it needs seconds to take.
+fn assert_fetching_ends_on_a_slow_line(fault: impl FnOnce(&mut Net)) {
+    let mut net = Net::new(12, roster(members(12, 1), Schedule::Any));
+    (net.loss, net.nodes[11].config.downlink_mbit) = (0.3, Some(6));
+    net.start_all();
+    assert_eq!(net.publish(0, 1, bytes(1, 8 << 20, 0)), Ok(()));
+    net.run(200);
+    fault(&mut net);
+    net.run(5000);
+    assert!((9..12).all(|node| net.undelivered(node, [1]) == 1));
+    let says_so = net.run_until(5000, |net| net.get(11, 1) == "fetching");
+    assert!(!says_so, "it still says `fetching`");
+}
+
+#[test]
+fn so_does_one_whose_line_is_slow() {
+    assert_fetching_ends_on_a_slow_line(|net| (9..12).for_each(|node| net.nodes[node].side = 1));
+}
+
+/// Open: see `journal/bugs/c20-fetching-outlasts-the-holders.md`.
+#[test]
+#[should_panic(expected = "it still says `fetching`")]
+fn a_slow_node_soon_stops_saying_fetching_when_the_producer_dies_in_mid_block() {
+    assert_fetching_ends_on_a_slow_line(|net| net.stop(0));
+}
+
 #[test]
 fn a_node_whose_position_is_far_behind_trusted_producers_is_not_ready_and_denies_no_block() {
     let mut net = Net::new(5, roster(members(5, 2), TURNS).with_positions(Positions::Trusted));
