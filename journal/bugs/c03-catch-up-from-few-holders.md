@@ -29,4 +29,6 @@ The first two rows are of a form that divided a block only while at most half of
 With the producer as the only holder, `767bc62` took 23 and 25 s on real processes for the second row, by sending every block live again in any order.
 
 **Still open.** On real processes the 60 s have not been shown at 200 Mbit/s and 30 % loss. Before the parts, `lifeboat` in `audit/run.py` took 59 to 92 s and `stragglers` 73 s, on busy machines.
-Neither has been run since. A request by hash meanwhile took up to 3.7 s. The simulator keeps the 60 s, so no test is expected to fail.
+Neither has been run since. A request by hash meanwhile took up to 3.7 s. The simulator keeps the 60 s for a sole holder only while the chain stands still.
+If it also produces at the target load, it needs 57 of the 60 s to send one copy of everything. Simulated, with blocks and lines scaled down from 208 Mbit/s, the eight nodes then lack 80 of their 512 blocks after 60 s.
+`so_they_do_while_the_chain_goes_on` in `returning.rs` is expected to fail.

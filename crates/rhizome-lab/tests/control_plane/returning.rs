@@ -344,9 +344,9 @@ fn so_it_does_while_a_neighbour_catches_up() {
     assert!(most <= 160, "a node had {most} files");
 }
 
-/// Blocks and lines are scaled down alike from 8 MiB and 200 Mbit/s, so one copy takes the holder about 40 s.
-#[test]
-fn eight_empty_nodes_catch_up_within_a_minute_from_the_producer_alone() {
+/// The producer alone has 64 blocks, and eight nodes have just started. Blocks and lines are scaled down
+/// alike from 8 MiB and about 200 Mbit/s, so one copy takes the holder about 40 s.
+fn eight_empty_nodes(uplink_mbit: u32) -> Net {
     let mut net = Net::new(9, roster(members(9, 1), TURNS));
     // Otherwise it would say `Busy` while it is alone.
     net.nodes[0].config.publish_copies = 0;
@@ -358,12 +358,31 @@ fn eight_empty_nodes_catch_up_within_a_minute_from_the_producer_alone() {
     }
     (net.loss, net.nodes[0].config.publish_copies) = (0.3, 2);
     for node in 0..9 {
-        net.nodes[node].config.uplink_mbit = Some(12);
+        net.nodes[node].config.uplink_mbit = Some(uplink_mbit);
         net.start(node);
     }
+    net
+}
+
+#[test]
+fn eight_empty_nodes_catch_up_within_a_minute_from_the_producer_alone() {
+    let mut net = eight_empty_nodes(12);
     let lacking = |net: &Net| (1..9).map(|node| net.undelivered(node, 1..=64)).sum::<usize>();
     net.run_until(60_000, |net| net.nodes.iter().all(|node| node.disk.blocks.len() == 64));
     assert_eq!(lacking(&net), 0, "blocks that are lacking after 60 s");
+}
+
+/// Open: see `journal/bugs/c03-catch-up-from-few-holders.md`.
+#[test]
+#[should_panic(expected = "blocks that are lacking after 60 s")]
+fn so_they_do_while_the_chain_goes_on() {
+    let (mut net, mut next) = (eight_empty_nodes(13), 65);
+    for _ in 0..30 {
+        next += u64::from(net.publish(0, next, bytes(next, 512 << 10, 0)).is_ok());
+        net.run(2000);
+    }
+    let lacking: usize = (1..9).map(|node| net.undelivered(node, 1..=64)).sum();
+    assert_eq!(lacking, 0, "blocks that are lacking after 60 s");
 }
 
 /// Node 5 keeps 16 blocks, and the others all. Its host executes them in order, and so stands still without the next.
