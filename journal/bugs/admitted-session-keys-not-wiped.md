@@ -13,4 +13,5 @@
 **Cost.** Not measured.
 
 **Still open.** Copies on the stack and in the Noise library's handshake state are not wiped, and stay until the memory is used again. The library offers no way to wipe them.
-No test shows that, since it depends on the allocator. Turn core dumps and swap off; the shipped unit has no core dumps.
+`a_call_that_is_dropped_leaves_nothing_of_the_sessions_keys` in `crates/rhizome-link/src/noise.rs` derives a session's key from the freed state, and is expected to fail.
+No test shows the copies on the stack, since the compiler decides where they are and which call overwrites them. Turn core dumps and swap off; the shipped unit has no core dumps.

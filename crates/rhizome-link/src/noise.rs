@@ -153,3 +153,36 @@ impl CryptoResolver for Ephemeral {
         DefaultResolver.resolve_cipher(choice)
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    /// Open: see `journal/bugs/admitted-session-keys-not-wiped.md`. Nothing is allocated between the
+    /// drop and the read, so the memory is not used again.
+    #[test]
+    #[should_panic(expected = "freed memory gives the session's keys away")]
+    fn a_call_that_is_dropped_leaves_nothing_of_the_sessions_keys() {
+        let offer = Offer::from_bytes([0; Offer::LEN]);
+        let [caller, callee] = [1, 2].map(|secret| Noise::new([secret; 32], &[0; 32], offer));
+        let (mut call, sent) = caller.call(&link_key(&[2; 32]), [3; 32], [0; 3], 0).unwrap();
+        let (.., answer) = callee.answer(&link_key(&[1; 32]), [4; 32], [0; 3], &sent).unwrap();
+        let session = call.finish(&answer).unwrap();
+
+        let memory = std::fs::File::open("/proc/self/mem").unwrap();
+        let (mut dump, at) = (vec![0; size_of::<HandshakeState>()], (&raw const *call.0).addr());
+        drop(call);
+        memory.read_exact_at(&mut dump, at as u64).unwrap();
+
+        // Noise draws both keys from its chaining key alone.
+        let mut hash = DefaultResolver.resolve_hash(&HashChoice::SHA256).unwrap();
+        let is_found = dump.windows(32).any(|chaining_key| {
+            let [mut forth, mut back] = [[0; 64]; 2];
+            hash.hkdf(chaining_key, &[], 2, &mut forth, &mut back, &mut []);
+            forth[..32] == session.send
+        });
+        assert!(!is_found, "freed memory gives the session's keys away");
+    }
+}
