@@ -72,7 +72,7 @@ and `lodger` 3 blocks of 1.4 MB. The flatteners had real cryptography. This was 
 | `chaos-three` | 844 | 631 | 1,036 | 1.37 | 1.52 | 18 |
 | `flattener` | 605 | 396 | 675 | 1.47 | 1.88 | 15 |
 
-We wanted the p99 within a quarter of the run without the attack. The first three meet that on every seed, the next three on the median seed, and the last two do not.
+We wanted the p99 within a quarter of the run without the attack. The first three meet that on every seed, the next three on the median seed, and [the last two do not](bugs/attackers-cost-over-a-quarter.md).
 A flattener costs about 200 ms. By reading, its rows show only when a decode fails, and honest relays pass them on, so nobody is blamed and every block pays. In `chaos-three` a fifth of the nodes are hostile.
 The fifth edition of the fault mixes has all of these but `chaos` and `notary`.
 
