@@ -9,12 +9,14 @@ Four successors got no block, and a sole producer's chain stopped as soon as a s
 
 **Fix.** Each run of heights has a committee: the producers whose terms cover it. Bulletins are counted for each committee, within its heights.
 A run with one producer is trusted as a sole producer is, but only once [the chain](x08-far-term-erases-plain-relays.md) is within a horizon of it, so that it cannot erase those in office.
+Producers with a `last_height` used to get only what was left of 127 seats, so a crowd could not be replaced at once. They now have 127 of their own. A committee that is drawn by lot still has 127 at most, and needs 64.
 
-**Test.** `crates/rhizome-lab/tests/control_plane/terms.rs`, and `audit/positions.py key_change handover second_producer`, 3 runs of 3.
+**Test.** `crates/rhizome-lab/tests/control_plane/terms.rs`, and `audit/positions.py key_change handover second_producer`, 3 runs of 3. The seats were only simulated: with 70 producers that 70 others were to replace, relays had no position, and now have it.
+See `a_crowd_that_is_to_be_replaced_at_once_still_leads_plain_relays` there, and `a_crowd_that_hands_over_to_another_leads_until_its_terms_end` in `crates/rhizome-overlay/tests/roster.rs`.
 
-**Cost.** The keepers' digest and lot have changed. Producers that are retired but still in the roster take seats, which slows signing by 10 ms each above ten. Not measured.
+**Cost.** The keepers' digest and lot have changed. Producers that are retired but still in the roster take seats, which slows signing by 10 ms each above ten, up to 2.5 s with 254 keepers. Not measured.
+A request for bulletins may have 254 numbers. It ends early if they take over 1,100 bytes, and the other keepers' bulletins are then sent again.
 
-**Still open.** There are 127 seats, and producers with a `last_height` get those that are left. If over half of a crowd is replaced at once, those in office
-are too few, and nodes without a true position stop at their horizon until the successors' hosts have one. Replace fewer at a time. More seats
-would need a longer request than fits a packet; that was not tried. `a_crowd_that_hands_over_to_another_leads_until_its_terms_end` in
-`crates/rhizome-overlay/tests/roster.rs` is expected to fail.
+**Still open.** If over 127 producers have a `last_height`, those that are in office draw lots with those that have retired, and may get too few seats. Nodes without a true position then stop at their horizon until the successors' hosts have one.
+Delete the retired entries first. A roster does not say where the chain is, so it cannot seat those in office first, and seating the latest terms first would let a producer choose its seat.
+`so_it_does_although_the_roster_keeps_a_larger_crowd_that_has_retired` in `roster.rs` is expected to fail.

@@ -232,8 +232,8 @@ impl Bulletins {
             return;
         };
         let keepers = roster.keepers();
-        let numbers = keepers.keys().iter().map(|keeper| self.number(keeper)).collect();
-        let request = BulletinRequest { keepers: keepers.digest(), numbers };
+        let numbers = keepers.keys().iter().map(|keeper| self.number(keeper));
+        let request = BulletinRequest::fitting(keepers.digest(), numbers, FRAME_BYTES);
         uplink.queue_control(neighbour.id, &Frame::BulletinRequest(request));
         (self.ask_at, self.requests_sent) = (now + ASK_EVERY, self.requests_sent.wrapping_add(1));
     }
@@ -254,7 +254,7 @@ mod tests {
     use std::sync::Arc;
 
     use rhizome_link::PeerId;
-    use rhizome_overlay::{Member, Schedule};
+    use rhizome_overlay::{Keepers, Member, Schedule};
 
     use super::*;
     use crate::fixtures::{ME, at, config, identity, neighbourhood, peer};
@@ -401,6 +401,14 @@ mod tests {
             .collect();
         assert_eq!(sent.len(), 24);
         assert_eq!(node.answer(4000, &BulletinRequest { keepers, numbers: vec![1; 24] }), []);
+    }
+
+    #[test]
+    fn a_request_fits_a_frame_whatever_numbers_the_keepers_use() {
+        let request =
+            |number| BulletinRequest::fitting([0; 8], [number; Keepers::MAX], FRAME_BYTES);
+        assert_eq!(request((1 << 28) - 1).numbers.len(), Keepers::MAX);
+        assert!(Frame::BulletinRequest(request(u32::MAX)).to_vec().len() <= 1 + FRAME_BYTES);
     }
 
     #[test]

@@ -302,3 +302,19 @@ fn a_header_that_was_signed_as_a_standby_took_over_hides_none_of_its_blocks() {
     net.run(3000);
     assert_eq!(net.nodes[7].disk.gaps, [(11, 20)]);
 }
+
+/// Together they are more than one lot has seats for. The successors' nodes are not up yet.
+#[test]
+fn a_crowd_that_is_to_be_replaced_at_once_still_leads_plain_relays() {
+    let mut all = members(144, 140);
+    all[..70].iter_mut().for_each(|member| member.last_height = Some(99));
+    all[70..140].iter_mut().for_each(|member| member.first_height = Some(100));
+    let mut net = Net::new(144, roster(all, TURNS));
+    (0..70).chain(140..144).for_each(|node| net.start(node));
+    net.run(10_000);
+    net.tell(0..70, 16);
+    net.run(5000);
+    for relay in 140..144 {
+        assert_eq!(net.mesh(relay).status().position, Some(Height(16)));
+    }
+}

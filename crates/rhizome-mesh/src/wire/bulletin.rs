@@ -98,6 +98,20 @@ impl Bulletin {
 }
 
 impl BulletinRequest {
+    /// A request with as many of the first numbers as fit in `bytes`. The others are read as 0.
+    pub fn fitting(
+        keepers: [u8; 8],
+        numbers: impl IntoIterator<Item = u32>,
+        bytes: usize,
+    ) -> BulletinRequest {
+        let mut encoded = keepers.to_vec();
+        let numbers = numbers.into_iter().take_while(|&number| {
+            put_varint(&mut encoded, number.into());
+            encoded.len() <= bytes
+        });
+        BulletinRequest { keepers, numbers: numbers.collect() }
+    }
+
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_slice(&self.keepers);
         for &number in &self.numbers {

@@ -45,8 +45,8 @@ pub struct Keepers {
 pub struct Committee {
     /// No keeper's term begins or ends within these.
     pub heights: RangeInclusive<u64>,
-    /// The producers whose terms cover the heights, of those that have seats. If one has none, also the
-    /// keepers whose terms end last.
+    /// The producers whose terms cover the heights, of those that have seats. If one has none, they are
+    /// 127 at most, and the keepers whose terms end last make up that number.
     pub keys: Vec<PublicKey>,
     /// How many of them include an honest one, if up to a third of the producers are hostile. It is
     /// at least two, so a sole keeper is not enough.
@@ -54,10 +54,13 @@ pub struct Committee {
 }
 
 impl Keepers {
-    /// The most keepers. More producers draw lots.
-    pub const MAX: usize = 127;
+    /// The seats of the producers that have a last height, and of those that have none. More draw lots.
+    const SEATS: usize = 127;
+    /// The most keepers.
+    pub const MAX: usize = 2 * Self::SEATS;
 
-    /// Producers with a last height may be long gone, so they get only the seats that are left.
+    /// Producers with a last height may be long gone, or in office until all the others follow them. So
+    /// each kind has seats of its own.
     pub(super) fn among(producers: &[&Member]) -> Keepers {
         let mut producers = producers.to_vec();
         producers.sort_unstable_by_key(|member| member.key);
@@ -67,15 +70,15 @@ impl Keepers {
             hasher.update(&member.key.0);
         }
         let seed: [u8; 32] = hasher.finalize().into();
-        producers.sort_by_cached_key(|member| {
-            (member.last_height.is_some(), *blake3::keyed_hash(&seed, &member.key.0).as_bytes())
-        });
-        let (seated, unseated) = producers.split_at(producers.len().min(Self::MAX));
-        let keys_of = |has_say: &dyn Fn(&Member) -> bool| {
-            let keys = seated.iter().filter(|member| has_say(member)).map(|member| member.key);
-            Vec::from_iter(keys.collect::<BTreeSet<_>>())
-        };
-        let keys = keys_of(&|_| true);
+        producers.sort_by_cached_key(|member| *blake3::keyed_hash(&seed, &member.key.0).as_bytes());
+        let (mut seated, mut unseated) = (Vec::new(), Vec::new());
+        for has_end in [false, true] {
+            let mut drawn =
+                producers.iter().copied().filter(|member| member.last_height.is_some() == has_end);
+            seated.extend(drawn.by_ref().take(Self::SEATS));
+            unseated.extend(drawn);
+        }
+        let keys = sorted_keys(seated.iter());
 
         let edges = seated.iter().map(|member| member.term());
         let edges = edges.flat_map(|term| [Some(*term.start()), term.end().checked_add(1)]);
@@ -85,13 +88,16 @@ impl Keepers {
         let committees = firsts.iter().zip(lasts).map(|(&first, last)| {
             let serves =
                 |member: &Member| *member.term().start() <= last && first <= *member.term().end();
+            let serving = seated.iter().filter(|member| serves(member));
             if unseated.iter().any(|member| serves(member)) {
                 // A lot may draw more than its share of hostile producers. And keys of other terms are left
                 // out, or a producer would have a vote for each change of its key.
-                let keys = keys_of(&|it| serves(it) || Some(*it.term().end()) == last_end);
-                Committee { heights: first..=last, keys, enough: Self::MAX / 2 + 1 }
+                let ends_last = |member: &Member| Some(*member.term().end()) == last_end;
+                let others = seated.iter().filter(|member| !serves(member) && ends_last(member));
+                let keys = sorted_keys(serving.chain(others).take(Self::SEATS));
+                Committee { heights: first..=last, keys, enough: Self::SEATS / 2 + 1 }
             } else {
-                let keys = keys_of(&serves);
+                let keys = sorted_keys(serving);
                 Committee { heights: first..=last, enough: (keys.len() / 3 + 1).max(2), keys }
             }
         });
@@ -121,4 +127,8 @@ impl Keepers {
     pub fn digest(&self) -> [u8; 8] {
         self.digest
     }
+}
+
+fn sorted_keys<'a>(members: impl Iterator<Item = &'a &'a Member>) -> Vec<PublicKey> {
+    Vec::from_iter(members.map(|member| member.key).collect::<BTreeSet<_>>())
 }
