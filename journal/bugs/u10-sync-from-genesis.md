@@ -12,4 +12,11 @@
 
 **Cost.** A hostile follower can make false offers for a search that is 2 s old, as a hostile neighbour can. Not measured.
 
-**Still open.** A syncing member that pins just any member of a large roster gets no link, unless that member pins it in turn. Take the pins from `Pin::likeliest`. A guest slot was weighed and not built: hostile members would hold it at every node. `a_member_of_a_large_roster_syncs_from_genesis_without_being_pinned` is expected to fail.
+**Still open.** A syncing member that pins just any member of a large roster gets no link, unless that member pins it in turn. Take the pins from `Pin::likeliest`. `a_member_of_a_large_roster_syncs_from_genesis_without_being_pinned` is expected to fail.
+
+No safe fix is known, and none was built. The pinned member knows of the caller only that it has a key in the roster, as each of the 60 hostile members among 3,000 has. A claim to be syncing cannot be checked.
+So whatever it gives this caller, it gives all of those:
+
+- A neighbour's slot undoes the pool. About 5 hostile members can reach a node now, and then all 60 could, for 12 slots. [Sixteen](../eclipse.md) have left a node without any block.
+- A guest's slot is held by hostile members, unless there are over 60. If guests take turns, the caller gets a 61st of the time, and every node serves a hostile thirteenth peer for good.
+- A referral to the members of the caller's pool is safe. It gives no link with the pinned member either, but only what `Pin::likeliest` gives, and needs a new datagram.

@@ -20,3 +20,12 @@ in the same 400 bytes. A node that refuses a block stays ready, since one hostil
 **Still open.** If one producer, or a third of them, makes most of the unnamed blocks, nothing tells those from blocks at rounds that never began. The places fill, and `PUT` says
 `busy` until the hosts name those heights, which they now can. Likewise a node that misses more than a producer's share while the common places are full lacks the rest.
 `a_sparse_chain_goes_on_whose_hosts_name_few_blocks_while_one_of_two_producers_is_down` is expected to fail.
+
+No rule in the node can cure that. Take two runs in which one producer of two is silent, and the other signs many heights that no host names. In one it is honest, and in the other it fills rounds that never began.
+A node sees the same headers and positions in both, so it must do the same, and once its places are full it has three choices:
+
+- It counts those blocks. That was tried. The expected failure passed, and [C4](c04-skipped-heights-erase-the-window.md) came back: simulated, nodes kept 0 and 10 of 20 confirmed blocks in its two tests.
+- It evicts them above the watermark. In the honest run that loses blocks which were confirmed and delivered.
+- It refuses more, as it does now. That loses no confirmed block.
+
+More places only put the choice off, since hosts may name as few heights as they like. What tells the runs apart must come from the host.
