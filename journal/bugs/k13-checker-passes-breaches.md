@@ -22,12 +22,15 @@
 | A starved mesh that never says `busy` | It must refuse once a block has waited 6 s. |
 | A whole core at every node, if one was hostile | Only at nodes that an attacker dealt with. |
 | A false 404 after a resume or a heal | It is judged as after a start. |
+| A mesh that is short of cores, and leaves them idle or wastes them | A `cores` record gives each node's share, and `stable` asks for 80 % of what that can carry. |
 
 **Test.** Each row has a planted breach in `crates/rhizome-lab/tests/checker`.
 
-**Cost.** Records have one new kind, which older checkers refuse.
+**Cost.** Records have two new kinds, which older checkers refuse. Judging the cores found [another bug](starved-mesh-never-says-busy.md).
 
-**Still open.** `on-time` has the 6 s of grace of `recovers` after a line returns to the envelope, and the promise has none. Without it the checker would only
-report [a known bug](n05-block-after-a-change-of-lines-is-late.md) in every run with a dip, and a test asserts that grace.
-`a_block_that_is_published_on_healed_lines_is_owed_on_time_at_once` is expected to fail. Records do not say what a CPU could have carried, so `stable`'s 80 % is
-judged only for links.
+**Still open.** `on-time` has the 6 s of grace of `recovers` after a line returns to the envelope, and the promise has none. The checker now judges each run without the grace too, and
+the report warns of a breach that only the grace excuses. But the run still passes, so `a_block_that_is_published_on_healed_lines_is_owed_on_time_at_once` is expected to fail.
+Without the grace, [known](n05-block-after-a-change-of-lines-is-late.md) [bugs](k07-backlog-after-a-pause-is-late.md) would fail a fault test that passes: simulated, the first run of
+`blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards` then has a p99 of 1,997 ms. Delete `excuse_aftermath` once those are fixed.
+
+What a block costs a CPU is taken from the run itself, up to the footprint's 500 ms. So waste below that figure still passes `stable`; a simulated node needs about 180 ms.

@@ -66,6 +66,8 @@ pub enum Fact {
     Resumed { node: NodeId },
     /// From now on a node is short of the cores that it usually has, or has them back.
     Starved { node: NodeId, starved: bool },
+    /// From now on a node has this share of a core while all that share its cores are busy, or no limit.
+    Cores { node: NodeId, share: Option<f64> },
     /// Nodes on different sides cannot reach each other, or with `one_way` cannot reach the sides
     /// after their own. It replaces any earlier partition.
     Partitioned { sides: Vec<Vec<NodeId>>, one_way: bool },

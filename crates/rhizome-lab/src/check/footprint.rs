@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::history::History;
+use super::history::{History, MAX_BLOCK_SIZE};
 use super::{finding, spread};
 use crate::plan::{NodeId, Role};
 use crate::record::Fact;
@@ -21,6 +21,7 @@ pub(super) struct Usage(BTreeMap<NodeId, Used>);
 #[derive(Default)]
 struct Used {
     cpu_ms: f64,
+    delivered_bytes: u64,
     rss_mib: Option<f64>,
     disk_mib: f64,
 }
@@ -38,11 +39,27 @@ impl Usage {
                 used.disk_mib = used.disk_mib.max(disk_mib.unwrap_or(0.0));
             }
         }
+        for (node, used) in &mut nodes {
+            let has = |height| history.nodes.get(node).and_then(|node| node.delivered(height, 0));
+            let delivered = history.blocks.iter().filter(|(height, _)| has(**height).is_some());
+            used.delivered_bytes = delivered.map(|(_, block)| block.first().size).sum();
+        }
         Self(nodes)
     }
 
     pub(super) fn cpu_ms_per_block(&self, history: &History) -> Option<Spread> {
         spread(self.0.values().map(|used| used.cpu_ms / history.blocks.len().max(1) as f64))
+    }
+
+    /// The CPU time that a node needs for a block: what it used for so many bytes over the run, but no
+    /// more than the footprint allows for a block. Otherwise waste would excuse itself.
+    pub(super) fn cpu_ms_for(&self, node: NodeId, size: u64) -> f64 {
+        let allowed =
+            AT_EASE.0 * TARGET_INTERVAL_MS * (size as f64 / MAX_BLOCK_SIZE as f64).max(1.0);
+        let used = self.0.get(&node).filter(|used| used.delivered_bytes > 0);
+        used.map_or(allowed, |used| {
+            allowed.min(used.cpu_ms * size as f64 / used.delivered_bytes as f64)
+        })
     }
 
     pub(super) fn rss_mib(&self) -> Option<Spread> {

@@ -46,8 +46,9 @@ pub fn judge(mut records: Vec<Record>) -> Report {
     let usage = footprint::Usage::new(&history);
     let (links, queues) = (arrives::Links::new(&history), polite::queues(&history));
     let changes = recovers::changes(&history, &links, &owed);
-    recovers::excuse_aftermath(&history, &changes, &mut owed);
     recovers::excuse_overloads(&history, &changes, &mut owed);
+    let breach_without_grace = on_time::breaches(&history, &owed).into_iter().next();
+    recovers::excuse_aftermath(&history, &changes, &mut owed);
     let (catch_up, slowest_catch_up_ms) = catch_up::judge(&history);
     let (up_to_date, ready) = readiness::judge(&history);
 
@@ -72,6 +73,9 @@ pub fn judge(mut records: Vec<Record>) -> Report {
     }
 
     let on_time = on_time::judge(&history, &owed);
+    if let Some(breach) = breach_without_grace.filter(|_| on_time.verdict != Verdict::Broken) {
+        warnings.push(format!("on-time breaks while the mesh recovers: {breach}"));
+    }
     let (recovers, mut suspects) = recovers::judge(&history, &changes, &owed);
     if suspects.is_empty() {
         let is_broken = on_time.verdict == Verdict::Broken;
@@ -112,7 +116,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
             ("lean", lean::judge(&history, &traffic)),
             ("isolated", isolated::judge(&history, &links, &owed)),
             ("by-hash", by_hash::judge(&history)),
-            ("stable", stable::judge(&history, &links, &owed)),
+            ("stable", stable::judge(&history, &links, &usage, &owed)),
             ("recovers", recovers),
             ("polite", polite::judge(&queues)),
         ],

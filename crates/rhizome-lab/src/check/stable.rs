@@ -1,18 +1,20 @@
-//! `stable`: offered more than the links can carry, the mesh tells the publisher to wait, delivers
+//! `stable`: offered more than the links or cores can carry, the mesh tells the publisher to wait, delivers
 //! at least 80 % of what they can carry, and loses no block. A node that is slower than the rest
 //! gets every block if its line can carry them.
 //!
 //! The mesh is modelled as one queue that serves each block at the rate of the way to the median
-//! node. A backlog lasts for as long as each block is offered before the last could have got
-//! through, or was due by then at a client that the mesh kept waiting. Records do not say what a CPU could have done, so of
-//! a mesh that is starved of cores they ask only that it tells the publisher to wait.
+//! node, or as fast as the cores at either end allow if that is slower. A backlog lasts for as long as
+//! each block is offered before the last could have got through, or was due by then at a client that
+//! the mesh kept waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::arrives::{self, Links};
 use super::finding;
-use super::history::{History, SECOND};
+use super::footprint::Usage;
+use super::history::{History, MILLISECOND, SECOND};
 use super::owed::{DEADLINE, Owed};
+use crate::plan::NodeId;
 use crate::record::Outcome;
 use crate::report::Finding;
 
@@ -28,8 +30,8 @@ pub(super) fn overhead(loss: f64) -> f64 {
     1.15 + loss / 2.0
 }
 
-pub(super) fn judge(history: &History, links: &Links, owed: &[Owed]) -> Finding {
-    let backlogs = backlogs(history, links, owed);
+pub(super) fn judge(history: &History, links: &Links, usage: &Usage, owed: &[Owed]) -> Finding {
+    let backlogs = backlogs(history, links, usage, owed);
     let mut breaches = Vec::new();
     let mut least_share = f64::INFINITY;
     for backlog in backlogs.iter().filter(|backlog| !backlog.is_upset(history)) {
@@ -40,7 +42,7 @@ pub(super) fn judge(history: &History, links: &Links, owed: &[Owed]) -> Finding 
             breaches.push(format!("of the backlog from {began}, most nodes never got some blocks"));
         } else if share < LEAST_SHARE {
             breaches.push(format!(
-                "in the backlog from {began} the mesh delivered {:.0} % of what its links can carry",
+                "in the backlog from {began} the mesh delivered {:.0} % of what it can carry",
                 share * 100.0
             ));
         }
@@ -65,7 +67,7 @@ pub(super) fn judge(history: &History, links: &Links, owed: &[Owed]) -> Finding 
     }
 
     let summary = if least_share.is_finite() {
-        format!("delivered {:.0} % of what the links can carry", least_share * 100.0)
+        format!("delivered {:.0} % of what the mesh can carry", least_share * 100.0)
     } else {
         format!("{} slower nodes got what their lines could carry", slower.len())
     };
@@ -73,12 +75,12 @@ pub(super) fn judge(history: &History, links: &Links, owed: &[Owed]) -> Finding 
     finding(cases, breaches, summary, "the links carried all that was offered")
 }
 
-/// Blocks that came faster than the links could carry them. Deliveries are the median node's.
+/// Blocks that came faster than the mesh could carry them. Deliveries are the median node's.
 #[derive(Default)]
 struct Backlog {
     heights: Vec<u64>,
     began: u64,
-    /// How long the links need for its blocks, and when they could have been through with them.
+    /// How long the mesh needs for its blocks, and when it could have been through with them.
     work: u64,
     drained: u64,
     /// When all had been delivered, and the longest that one took.
@@ -88,15 +90,20 @@ struct Backlog {
 }
 
 impl Backlog {
-    /// Whether faults struck one of its producers, or so many nodes that the median is another.
+    /// Whether faults struck one of its producers, or so many nodes that the median is another. A
+    /// lack of cores is no such fault if the model has it.
     fn is_upset(&self, history: &History) -> bool {
         let during = self.began..self.drained;
+        let limited = history.honest().filter(|(_, node)| node.has_limited_cores(&during));
+        let are_most_limited = 2 * limited.count() > history.honest().count();
         let producers = self.heights.iter().map(|height| history.blocks[height].first().producer);
         BTreeSet::from_iter(producers).into_iter().any(|producer| {
             let struck = history.honest().filter(|&(id, node)| {
-                node.is_starved(&during) || !history.joined(producer, id, &during)
+                (node.is_starved(&during) && !are_most_limited)
+                    || !history.joined(producer, id, &during)
             });
-            history.nodes[&producer].is_starved(&during)
+            let producer = &history.nodes[&producer];
+            (producer.is_starved(&during) && !producer.has_limited_cores(&during))
                 || 3 * struck.count() > history.honest().count()
         })
     }
@@ -130,7 +137,26 @@ fn untold_while_starved(history: &History, owed: &[Owed]) -> Option<String> {
     })
 }
 
-fn backlogs(history: &History, links: &Links, owed: &[Owed]) -> Vec<Backlog> {
+/// When a node that begins at `start` has done its work for a block. One thread does most of that, so
+/// more than a core is of no use. Without a limit to its cores the work takes no time.
+fn computed_by(history: &History, usage: &Usage, node: NodeId, size: u64, start: u64) -> u64 {
+    let cores = &history.nodes[&node].cores;
+    let (mut work, mut now) = (usage.cpu_ms_for(node, size) * MILLISECOND as f64, start);
+    loop {
+        let (past, coming) = cores.split_at(cores.partition_point(|&(at, _)| at <= now));
+        let Some(&(_, Some(share))) = past.last() else { return now };
+        let (share, until) = (share.min(1.0), coming.first().map_or(history.end, |&(at, _)| at));
+        let room = share * until.saturating_sub(now) as f64;
+        if work <= room {
+            return now + (work / share) as u64;
+        } else if coming.is_empty() {
+            return history.end;
+        }
+        (work, now) = (work - room, until);
+    }
+}
+
+fn backlogs(history: &History, links: &Links, usage: &Usage, owed: &[Owed]) -> Vec<Backlog> {
     let mut by_height = BTreeMap::<u64, Vec<&Owed>>::new();
     owed.iter().for_each(|delivery| by_height.entry(delivery.height).or_default().push(delivery));
     let mut blocks = Vec::from_iter(by_height);
@@ -148,17 +174,28 @@ fn backlogs(history: &History, links: &Links, owed: &[Owed]) -> Vec<Backlog> {
 
         let start = backlog.drained.max(block.signed().next().map_or(offered, |call| call.at));
         let overhead = overhead(history.worst_links(&(start..start + 1)).0);
-        let through =
+        let carried =
             median(deliveries.iter().map(|delivery| links.carried_by(delivery, start, overhead)));
+        let computed = median(deliveries.iter().map(|&&Owed { call, node, .. }| {
+            let computed = |end| computed_by(history, usage, end, call.size, start);
+            computed(call.producer).max(computed(node))
+        }));
         let delivered = median(deliveries.iter().map(|delivery| delivery.delivered_at()));
-        let (through, delivered) = (through.unwrap_or(start).max(start), delivered.unwrap_or(0));
+        let through = carried.max(computed).unwrap_or(start).max(start);
+        let delivered = delivered.unwrap_or(0);
 
+        backlog.told_to_wait |= block.calls.iter().any(|call| call.outcome == Outcome::Refused);
+        // A plan lets the run last for as long as the links need, but not for as long as the cores do.
+        let allowed = ((through - backlog.began) as f64 / LEAST_SHARE) as u64 + DEADLINE;
+        if computed > carried && delivered == u64::MAX && backlog.began + allowed > history.end {
+            backlogs.push(backlog);
+            continue;
+        }
         free_at = free_at.max(due) + (through - start);
         backlog.heights.push(height);
         (backlog.work, backlog.drained) = (backlog.work + through - start, through);
         backlog.delivered = backlog.delivered.max(delivered);
         backlog.longest_wait = backlog.longest_wait.max(delivered.saturating_sub(offered));
-        backlog.told_to_wait |= block.calls.iter().any(|call| call.outcome == Outcome::Refused);
         backlogs.push(backlog);
     }
     backlogs.retain(|backlog| backlog.heights.len() > 1 && backlog.work >= LEAST_BACKLOG);

@@ -1,5 +1,7 @@
 //! `stable` and `polite`.
 
+use std::ops::Range;
+
 use rhizome_lab::plan::{Caps, NodeId};
 use rhizome_lab::record::{Fact, Offered, Outcome, QueueId};
 use rhizome_lab::report::Verdict;
@@ -108,4 +110,44 @@ fn a_mesh_that_is_starved_of_cores_must_tell_its_publisher_to_wait() {
     let (size, hash, outcome) = (SIZE, hash(5), Outcome::Refused);
     let told = starved().add(27.9, Fact::Published { node: 0, height: 5, size, hash, outcome });
     assert_ne!(told.report().verdict("stable"), Some(Verdict::Broken));
+}
+
+/// Each of these nodes has a tenth of a core, and says that it has used so much of it for each block.
+fn short_of_cores(run: Run, nodes: Range<NodeId>, cpu_ms_per_block: f64) -> Run {
+    nodes.fold(run, |run, node| {
+        let cpu_ms = 100.0 * cpu_ms_per_block;
+        run.add(1.0, Fact::Cores { node, share: Some(0.1) })
+            .add(1.0, Fact::Starved { node, starved: true })
+            .add(999.0, Fact::Usage { node, cpu_ms, rss_mib: None, disk_mib: None })
+    })
+}
+
+/// The client has a block ready every 0.3 s, and the mesh takes one every `interval_s`.
+fn held_up(interval_s: f64) -> Run {
+    let due = |run: Run, height| run.add(20.0 + height as f64 * 0.3, Fact::Due { height });
+    (2..=100).fold(overloaded(interval_s, interval_s, false), due).end(999.0)
+}
+
+#[test]
+fn a_mesh_that_is_short_of_cores_must_deliver_four_fifths_of_what_they_can_carry() {
+    for nodes in [0..5, 0..1, 1..5] {
+        let run = |share: f64| short_of_cores(held_up(1.0 / share), nodes.clone(), 100.0);
+        run(0.83).holds("stable");
+        run(0.77).breaks("stable", "delivered 78 %");
+    }
+}
+
+/// The footprint allows 500 ms for a block, which a tenth of a core does in 5 s.
+#[test]
+fn a_mesh_cannot_excuse_itself_by_wasting_its_cores() {
+    let busy = |interval_s: f64| short_of_cores(held_up(interval_s), 0..5, 100.0 * interval_s);
+    busy(5.0 / 0.83).holds("stable");
+    busy(5.0 / 0.77).breaks("stable", "delivered 78 %");
+}
+
+#[test]
+fn a_block_is_not_owed_if_the_run_ends_before_the_cores_could_have_done_it() {
+    let run = |end| short_of_cores(held_up(1.0), 0..5, 100.0).omit(|_, at| at == 100).end(end);
+    run(125.0).holds("stable");
+    run(160.0).breaks("stable", "most nodes never got");
 }

@@ -188,6 +188,13 @@ fn recorded_bursts_are_inside_the_envelope_if_they_are_short_and_their_mean_is_l
     }
 }
 
+#[test]
+fn the_report_warns_of_a_breach_that_only_the_grace_excuses() {
+    let late = |late| dip().delay(5.0, |_, height| height == late).report().warnings;
+    assert_eq!(late(5), ["on-time breaks while the mesh recovers: p99 over all is 5000 ms"]);
+    assert!(late(2).is_empty() && late(7).is_empty());
+}
+
 /// Open: the checker gives `on-time` the 6 s of `recovers`. See `journal/bugs/k13-checker-passes-breaches.md`.
 #[test]
 #[should_panic(expected = "right: Some(Broken)")]

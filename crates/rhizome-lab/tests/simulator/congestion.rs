@@ -192,6 +192,16 @@ fn on_most_seeds_all_of_them_come_in_their_turn() {
     assert!(in_turn.nth(8).is_some());
 }
 
+/// Open: see `journal/bugs/starved-mesh-never-says-busy.md`.
+#[test]
+#[should_panic(expected = "nobody was told to wait")]
+fn a_mesh_that_is_short_of_cores_tells_its_publisher_to_wait() {
+    // The last interval only lets the run go on.
+    let load = "nodes = 6\nblocks = 6\nblock_intervals_s = [0.75, 0.75, 0.75, 0.75, 40.0]";
+    let mesh = scenario(&format!("{load}\nmbit = 1000\ncores = 0.2\nlinks.loss = 0.05"));
+    assert_never_broken("stable", on_many_seeds(&[mesh]));
+}
+
 #[test]
 fn a_narrow_ocean_path_is_known_before_the_first_block() {
     let ocean = "[[bottleneck]]\nname = 'ocean'\nroute = ['continent:europe', 'all']\nmbit = 100";
