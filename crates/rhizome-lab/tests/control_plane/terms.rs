@@ -512,3 +512,19 @@ fn a_follower_crosses_the_last_turns_of_a_producer_that_died_before_it_retired()
     without_the_second(&mut net, 21..=130, &[0, 2, 3, 4, 5, 6]);
     assert!(net.run_until(20_000, |net| net.undelivered(7, [130]) == 0), "it stays behind");
 }
+
+/// Together they are more than one lot has seats for. The successors' nodes are not up yet.
+#[test]
+fn a_crowd_that_is_to_be_replaced_at_once_still_leads_plain_relays() {
+    let mut all = members(144, 140);
+    all[..70].iter_mut().for_each(|member| member.last_height = Some(99));
+    all[70..140].iter_mut().for_each(|member| member.first_height = Some(100));
+    let mut net = Net::new(144, roster(all, TURNS));
+    (0..70).chain(140..144).for_each(|node| net.start(node));
+    net.run(10_000);
+    net.tell(0..70, 16);
+    net.run(5000);
+    for relay in 140..144 {
+        assert_eq!(net.mesh(relay).status().position, Some(Height(16)));
+    }
+}
