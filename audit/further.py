@@ -243,3 +243,26 @@ def any_path(h):
         if late := {node: round(time, 1) for node, time in times.items() if time > 15}:
             yield f"[{h.phase_at(t)}] {height} took {late}"
     return "the slowest: " + ", ".join(f"{phase} {time:.1f} s" for phase, time in slowest.items())
+
+
+def never_denied_by_hash(h):
+    """A confirmed block in the window is never a 404 by hash, and a node that runs answers within 6 s whatever its links."""
+    asks = [ask for ask in h.of["by-hash"] if ask["status"] and h.confirmed.get(ask["height"], {"t": math.inf})["t"] < ask["began"]]
+    for ask in asks:
+        if ask["status"] == 404 and ask["height"] >= h.oldest_kept(ask["t"]):
+            yield f"{h.when(ask)} denied {ask['height']}, confirmed {ask['began'] - h.confirmed[ask['height']]['t']:.1f} s before"
+        if ask["took"] > 6 and h.is_running(ask["node"], ask["began"], ask["t"]):
+            yield f"{h.when(ask)} took {ask['took']:.1f} s to say {ask['status']}"
+    return f"{dict(Counter(ask['status'] for ask in asks))}"
+
+
+def all_timed_on_time(h):
+    """`on_time` with no allowance for a few late blocks, for stories whose blocks are small."""
+    times = {(height, node): h.delivered_at(node, put["began"], height) - put["began"] for height, put in h.first_put.items() if put["timed"]
+             for node in h.honest if all(h.is_up(n, put["began"] - 4, put["began"] + 1.5) for n in (node, put["node"]))}
+    for (height, node), time in times.items():
+        if time > 1.5:
+            yield f"[{h.phase_at(h.first_put[height]['began'])}] {height} took {time:.2f} s to node {node}"
+    if not times:
+        yield "no block was timed"
+    return f"{len(times)} owed, the slowest in {max(times.values(), default=0):.2f} s"

@@ -212,6 +212,12 @@ def about_story(h):
             ("no gap across a restart", change("event", {"event": "gap", "from": first}, drop, False), "across its restart"),
             ("a gap with no restart", change("event", {"event": "gap", "from": first}, lambda r: [
                 r, {**r, "from": first + 60, "to": last + 60}]), "skipped")) if h.programme == "storm"],
+        further.never_denied_by_hash: lambda: [
+            ("a confirmed block is denied", change("by-hash", {"status": 200}, to(status=404)), "denied"),
+            ("an answer after 6.1 s", change("by-hash", {"status": 200}, to(took=6.1)), "took")],
+        further.all_timed_on_time: lambda: [
+            ("one delivery is late", change("event", {"node": 2, "height": last_of(2)}, plus("t", 1.5)), "took"),
+            ("nothing is timed", change("put", {}, to(timed=False), False), "no block")],
         further.told: lambda: [("the story broke off", change("told", {}, drop))],
         strict.cases: lambda: [(name[:34], change("case", {"name": name}, to(got="a lie")), "a lie")
                                for name in list(dict.fromkeys(case["name"] for case in h.of["case"]))[-25:]],

@@ -1,11 +1,13 @@
 """Full blocks at the edges of what is promised. No node is hostile."""
 
+import math
 import random
 import time
 
 from client import spawn
 from programme import MIB
 from story import PRODUCER, Story
+from testbed import DELAY, DELAY_MS, LOSS
 
 
 class Strain(Story):
@@ -189,3 +191,41 @@ class Edges(Strain):
             self.bed.black_out({node for node in self.honest if (now + offsets[node]) % 1.5 < 0.145}, 0.1)
             time.sleep(0.003)
         self.bed.black_out((), 0.1)
+
+
+class Weather(Edges):
+    """More of the envelope, on lines of 200 Mbit/s: bursts that lose most packets, delays that wander, and rare blocks."""
+
+    warm_up = 15
+
+    def amid(self, change, name, blocks, **facts):
+        """`change` is given the time and an offset for each link, and sets the links."""
+        offsets, end = [[random.random() for _ in self.honest] for _ in self.honest], time.time() + 2 * blocks
+
+        def run():
+            while (now := time.time()) < end:
+                change(now, offsets)
+                time.sleep(0.01)
+        changing = spawn(run)
+        self.steady(name, 8 * MIB, blocks, **facts)
+        changing.join()
+        self.bed.loss(0.2)
+
+    def bursts(self, share, mean):
+        period = 0.14 * share / mean
+        return lambda now, offsets: self.bed.set(LOSS, lambda a, b: 1e6 * share * ((now + offsets[a][b] * period) % period < 0.14))
+
+    def wander(self, now, offsets):
+        self.bed.set(DELAY, lambda a, b: 1000 * (DELAY_MS[a % 4][b % 4] + 60 + 60 * math.sin(math.tau * (now / 3 + offsets[a][b]))))
+
+    def tell(self):
+        self.phase("1 MiB in 20 s", lean=True)
+        for _ in range(2):
+            put = spawn(lambda: self.confirm(*self.next_block(MIB), timed=True))
+            time.sleep(20)
+            put.join()
+        self.amid(self.bursts(0.6, 0.2), "20 % in bursts of 60 %", 9, lean=True)
+        self.amid(self.bursts(0.8, 0.3), "30 % in bursts of 80 %", 12)
+        self.amid(self.wander, "delays wander by 120 ms", 9, lean=True)
+        self.phase("afterwards")
+        time.sleep(4)
