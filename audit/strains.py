@@ -1,6 +1,7 @@
 """Full blocks at the edges of what is promised. No node is hostile."""
 
 import math
+import os
 import random
 import time
 
@@ -228,4 +229,18 @@ class Weather(Edges):
         self.amid(self.bursts(0.8, 0.3), "30 % in bursts of 80 %", 12)
         self.amid(self.wander, "delays wander by 120 ms", 9, lean=True)
         self.phase("afterwards")
-        time.sleep(4)
+        time.sleep(15)
+
+
+class Wander(Weather):
+    """Only the delays, on fresh nodes, and then steady ones again. With CONTROL=1 each stays at its longest."""
+
+    warm_up = 10
+
+    def tell(self):
+        self.steady("steady delays", 8 * MIB, 4)
+        delay = lambda more: self.bed.set(DELAY, lambda a, b: 1000 * (DELAY_MS[a % 4][b % 4] + more))
+        self.amid((lambda *_: delay(120)) if os.environ.get("CONTROL") else self.wander, "delays wander by 120 ms", 10)
+        delay(0)
+        self.steady("steady again", 8 * MIB, 8)
+        time.sleep(5)
