@@ -319,7 +319,7 @@ fn most_files_on_a_fast_chain(away: u64) -> usize {
         net.produce(height);
         net.run_until(55, |net| {
             floors.push_back(std::array::from_fn(|node| net.nodes[node].disk.floor));
-            for (node, recorded) in net.nodes.iter().zip(floors.pop_front().unwrap()) {
+            for (node, recorded) in net.nodes.iter().zip(floors.pop_front().expect("a floor")) {
                 most = most.max(node.disk.delivered.range(recorded + 1..).count());
             }
             false
@@ -442,7 +442,7 @@ fn a_host_whose_next_block_is_early_gets_it_although_later_ones_fill_the_places(
 /// Node 5 misses 300 blocks, and the others keep them all. The producer has no host and signs no bulletin, so
 /// a horizon of those blocks is early at node 5, which is far more than it has places for.
 fn a_host_walks_through_early_blocks(horizon: u64) {
-    let horizon = NonZeroU64::new(horizon).unwrap();
+    let horizon = NonZeroU64::new(horizon).expect("a horizon above 0");
     let mut net = Net::new(6, roster(members(6, 1), TURNS).with_horizon(horizon));
     net.nodes[..5].iter_mut().for_each(|node| node.config.retain_blocks = 1000);
     net.start_all();
