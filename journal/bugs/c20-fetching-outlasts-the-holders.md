@@ -10,7 +10,7 @@
 That left nodes that took over 5 s to trade their parts, 5.2 to 5.9 s on busy machines. So by height an attempt now counts only while the node is up to date by its polls, which ends within 5 s of a cut. Then the node says `not_ready`.
 
 **Test.** `a_block_whose_only_holder_has_gone_is_not_said_to_be_arriving` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`, and the programme `islands` in `audit/`. `a_node_that_is_cut_off_with_a_few_others_soon_stops_saying_fetching` in `readiness.rs` beside it: simulated, `fetching` ends within 4.0 s of the cut.
-`so_does_one_whose_line_is_slow` follows it. With a line of 8 Mbit/s that took 6.6 to 7.1 s before. `islands` has not been run since.
+`so_does_one_whose_line_is_slow` follows it. With a line of 8 Mbit/s that took 6.6 to 7.1 s before. On real processes `fetching_ends` then held, in one run of `islands`.
 
 **Cost.** None.
 
