@@ -31,7 +31,6 @@ fn partial_bursts_of_150_ms_make_no_block_late() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke on-time")]
 fn a_tcp_flow_on_the_producers_line_does_not_wear_its_rate_down() {
     assert_kept("on-time", &["beside-cubic"]);
 }

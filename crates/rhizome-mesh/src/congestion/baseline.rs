@@ -92,6 +92,7 @@ impl Baselines {
             loss,
             queue: queue.as_secs_f64() - link.queue,
             jitter: link.queue,
+            idle_queue: link.queue,
         }
     }
 }

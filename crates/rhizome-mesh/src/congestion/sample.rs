@@ -32,6 +32,8 @@ pub(super) struct Evidence {
     pub queue: f64,
     /// The seconds of `queue` that jitter or a starved host could explain.
     pub jitter: f64,
+    /// The queueing delay while the node is idle, in seconds.
+    pub idle_queue: f64,
 }
 
 impl Evidence {
@@ -80,6 +82,7 @@ impl Common {
                 loss: ranked(rank, |link| link.loss),
                 queue: ranked(queue_rank, |link| link.queue),
                 jitter: ranked(rank, |link| link.jitter),
+                idle_queue: ranked(rank, |link| link.idle_queue),
             }
         };
         // During a block most neighbours' own lines have a queue, so a queue needs more links.
@@ -133,7 +136,7 @@ mod tests {
     use super::*;
 
     const CLEAN: Evidence =
-        Evidence { survival: 1.0, error: 0.0, loss: 0.0, queue: 0.0, jitter: 0.0 };
+        Evidence { survival: 1.0, error: 0.0, loss: 0.0, queue: 0.0, jitter: 0.0, idle_queue: 0.0 };
     const BAD: Evidence = Evidence { survival: 0.2, loss: 0.8, queue: 0.1, ..CLEAN };
 
     /// The survival at best and at worst, for a node with twelve links.
