@@ -123,7 +123,6 @@ fn an_honest_producer_is_not_refused_after_a_restart() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke stable")]
 fn overloaded_lines_carry_four_fifths_of_what_they_can_on_every_seed() {
     assert_kept("stable", &["overloaded-lines"]);
 }
