@@ -13,4 +13,6 @@
 **Cost.** None.
 
 **Still open.** Under a load with no pauses, a policer goes on dropping as much as the links once lost. Set `uplink_mbit`. Halving the estimate for every 3 s
-without a pause gave 16 %, which still breaks `polite`. That test is expected to fail.
+without a pause gave 16 %, which still breaks `polite`. Lowering it to what any clearly better sample shows, after 3 s without a pause, took the worst policer from 21 to 24 % down to
+11 to 20 %, on three seeds and on top of [the second trial for policers](n08-policers-are-flooded.md). A producer whose blocks leave in 70 ms has almost no such sample, and its bucket flatters the
+first half of each block. That was not taken either. That test is expected to fail.

@@ -13,5 +13,7 @@
 
 **Cost.** None.
 
-**Still open.** A node that fills its ceiling can exceed it by a tenth for about a second. Set it that much below a hard limit. No fix was tried: grants that ignore
-the loss would leave a third of the ceiling unused at 30 % loss. That test is expected to fail.
+**Still open.** A node that fills its ceiling can exceed it by a tenth for about a second. Set it that much below a hard limit. Raising grants by no more than the loss of the last
+100 ms still exceeded the test's meter on 2 of 17 simulated seeds, as before, and on 5 of 30 with 3 % of headroom too. Grants that fill the ceiling at 30 % loss are 43 % too high from when the loss ends until
+new ones have reached the senders. At 80 Mbit/s and a round trip of 150 ms that is 640 kB, and the meter allows 500. Grants that ignore
+the loss would leave a third of the ceiling unused at 30 % loss, which a slow node needs for `stable`. That test is expected to fail.
