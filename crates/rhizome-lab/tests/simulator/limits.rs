@@ -31,7 +31,6 @@ fn partial_bursts_of_150_ms_make_no_block_late() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke on-time")]
 fn a_tcp_flow_on_the_producers_line_does_not_wear_its_rate_down() {
     assert_kept("on-time", &["beside-cubic"]);
 }
@@ -45,9 +44,17 @@ fn a_majority_of_slow_relays_does_not_make_the_others_late() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke on-time")]
 fn the_block_after_fast_lines_have_fallen_to_the_slowest_is_on_time() {
     assert_kept("on-time", &["lines-fall"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
+fn the_block_after_fast_lines_have_fallen_is_on_time_on_other_seeds_too() {
+    // The seed that is known to fail comes first.
+    let fall = file("lines-fall");
+    assert_never_broken("on-time", (22..=120).map(|seed| Scenario { seed, ..fall.clone() }));
 }
 
 #[test]
@@ -116,7 +123,6 @@ fn an_honest_producer_is_not_refused_after_a_restart() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke stable")]
 fn overloaded_lines_carry_four_fifths_of_what_they_can_on_every_seed() {
     assert_kept("stable", &["overloaded-lines"]);
 }
