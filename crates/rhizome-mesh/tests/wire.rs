@@ -123,6 +123,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
                 stamp: 9,
                 is_settled: true,
                 is_cut: false,
+                is_outsider: false,
                 age: Duration::from_nanos(3),
                 floor: Height(1),
                 needs: 4,

@@ -345,6 +345,7 @@ fn one_members_false_floor_stops_no_denial() {
         stamp,
         is_settled: true,
         is_cut: false,
+        is_outsider: false,
         age,
         floor,
         needs: 0,
@@ -477,7 +478,11 @@ fn the_jury_stays_the_list_when_one_of_its_witnesses_leaves() {
 fn a_node_hears_the_old_jury_once_more_before_it_goes_by_another() {
     let mut net = an_island_reloads(|all| all[0].witnesses = keys(2..8));
     assert!(!net.is_ready(9));
-    assert_eq!(net.request(9, 1), "not_ready");
+    net.nodes[1].side = 1;
+    net.run(20_000);
+    chain(&mut net, [4], 6000, &[]);
+    assert_eq!(net.undelivered(9, [4]), 0);
+    assert_eq!(net.request(9, 3), "not_ready", "a new block ends the wait");
     net.nodes.iter_mut().for_each(|node| node.side = 0);
     net.run(40_000);
     assert_eq!([1, 2].map(|height| net.request(9, height)), ["200", "404"]);
@@ -527,7 +532,7 @@ fn a_node_that_has_cancelled_one_producers_block_does_not_deny_anothers() {
 }
 
 #[test]
-fn a_node_gets_the_block_that_a_restart_of_all_has_left_beyond_the_horizon() {
+fn a_node_is_not_ready_without_the_block_that_a_restart_of_all_has_left_beyond_the_horizon() {
     let mut net = Net::new(8, roster(members(8, 3), Schedule::Turns { length: 20 }));
     net.start_all();
     net.tell(0..8, 0);
@@ -539,6 +544,10 @@ fn a_node_gets_the_block_that_a_restart_of_all_has_left_beyond_the_horizon() {
     (0..8).for_each(|node| net.stop(node));
     (0..8).for_each(|node| net.start(node));
     net.tell(0..8, 0);
+    assert!(!net.run_until(20_000, |net| net.is_ready(7)));
+    chain(&mut net, [21], 100, &[]);
+    assert!(!net.run_until(10_000, |net| net.is_ready(7)), "a late block hides the newest");
+    net.tell(0..7, 40);
     assert!(net.run_until(30_000, |net| net.is_ready(7)));
     assert_eq!(net.get(7, 41), "200");
 }
@@ -572,4 +581,45 @@ fn a_node_that_starts_on_an_island_after_the_lists_have_changed_denies_nothing()
     net.start(1);
     net.run(30_000);
     assert_ne!(net.request(9, 1), "404", "it denies a confirmed block");
+}
+
+#[test]
+fn nodes_stay_ready_and_confirm_while_their_rosters_differ_in_having_a_list() {
+    let mut all = members(12, 1);
+    let mut net = Net::new(12, roster(all.clone(), TURNS));
+    net.start_all();
+    all[0].witnesses = keys(8..12);
+    let (new, now) = (roster(all, TURNS), net.now);
+    (0..6).for_each(|node| _ = net.mesh(node).set_roster(now, &new).unwrap());
+    net.run(8000);
+    assert!((0..12).all(|node| net.is_ready(node)));
+    confirm(&mut net, 1);
+}
+
+#[test]
+fn a_producer_that_reloads_last_can_spare_as_many_as_either_roster_allows() {
+    let all = members(6, 1);
+    let mut net = Net::new(6, roster(all[..5].to_vec(), TURNS));
+    (0..5).for_each(|node| net.start(node));
+    net.run(15_000);
+    let (new, now) = (roster(all, TURNS), net.now);
+    (1..4).for_each(|node| _ = net.mesh(node).set_roster(now, &new).unwrap());
+    net.stop(4);
+    net.run(8000);
+    confirm(&mut net, 1);
+}
+
+#[test]
+fn witnesses_that_have_been_replaced_do_not_vote_by_an_old_list() {
+    let listing = |witnesses| {
+        let mut all = members(9, 1);
+        all[0].witnesses = keys(witnesses);
+        roster(all, TURNS)
+    };
+    let mut net = Net::new(9, listing(3..8));
+    net.nodes[8].config.roster = listing(1..6).into();
+    net.start_all();
+    cut_off(&mut net, [1, 2, 3, 8]);
+    confirm(&mut net, 1);
+    assert_eq!(net.request(8, 1), "not_ready");
 }

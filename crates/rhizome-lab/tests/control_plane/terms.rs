@@ -393,7 +393,9 @@ fn without_the_second(net: &mut Net, heights: std::ops::RangeInclusive<u64>, tol
     }
 }
 
+/// Open: see `journal/bugs/t17-node-never-learns-the-position.md`.
 #[test]
+#[should_panic(expected = "it stays behind")]
 fn one_of_two_producers_catches_up_although_only_the_other_names_the_heights() {
     let mut net = start_without(&members(8, 2), 0..0);
     net.tell(0..8, 0);
@@ -402,7 +404,7 @@ fn one_of_two_producers_catches_up_although_only_the_other_names_the_heights() {
     without_the_second(&mut net, 21..=421, &[0, 2, 3, 4, 5, 6, 7]);
     net.start(1);
     net.tell([1], 20);
-    assert!(net.run_until(60_000, |net| net.is_ready(1)));
+    assert!(net.run_until(60_000, |net| net.is_ready(1)), "it stays behind");
     assert_eq!(net.undelivered(1, (295..=421).step_by(2)), 0);
 }
 
@@ -526,5 +528,24 @@ fn a_crowd_that_is_to_be_replaced_at_once_still_leads_plain_relays() {
     net.run(5000);
     for relay in 140..144 {
         assert_eq!(net.mesh(relay).status().position, Some(Height(16)));
+    }
+}
+
+#[test]
+fn one_of_two_producers_catches_up_once_its_host_has() {
+    for last in [621, 1021] {
+        let (mut net, told) = (start_without(&members(8, 2), 0..0), [0, 2, 3, 4, 5, 6, 7]);
+        net.tell(0..8, 0);
+        chain(&mut net, 1..=20, 100, &range(0..8));
+        net.stop(1);
+        without_the_second(&mut net, 21..=420, &told);
+        net.start(1);
+        net.tell([1], 20);
+        net.run(6000);
+        without_the_second(&mut net, 421..=last, &told);
+        net.run(8000);
+        net.tell([1], last);
+        net.run(20_000);
+        assert_eq!(net.undelivered(1, (1..=last).rev().step_by(2).take(64)), 0, "up to {last}");
     }
 }

@@ -374,13 +374,13 @@ fn a_producer_behind_a_closed_nat_confirms_although_a_third_of_its_witnesses_are
 
 #[test]
 fn a_producer_with_an_old_roster_confirms_nothing_on_a_minority_of_the_new_one() {
-    let all = members(7, 1);
-    let mut net = Net::new(7, roster(all[..4].to_vec(), Schedule::Any));
+    let all = members(6, 1);
+    let mut net = Net::new(6, roster(all[..4].to_vec(), Schedule::Any));
     (0..4).for_each(|node| net.start(node));
     net.run(15_000);
     let (new, now) = (roster(all, Schedule::Any), net.now);
     (1..4).for_each(|node| _ = net.mesh(node).set_roster(now, &new).unwrap());
-    for node in 4..7 {
+    for node in 4..6 {
         net.nodes[node].config.roster = new.clone().into();
         net.start(node);
     }

@@ -25,7 +25,7 @@ use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::report::NotReady;
 use crate::spans::{self, Span, Spans};
-use crate::table::{Entry, Position, Role, Table, Testimony};
+use crate::table::{Entry, Role, Table, Testimony};
 use crate::wire::{MAX_HEIGHTS, MAX_SPAN_BYTES, Poll, PollAnswer, fitting_spans};
 
 /// How often a node polls when nobody waits for the result.
@@ -88,16 +88,11 @@ pub(crate) enum Word {
     Settled,
 }
 
-/// The roster has listed another jury, which may lack the blocks that the old one confirmed. So the old one is
-/// polled until it has agreed once more, or the chain has gone on.
-struct Handover {
-    since: Time,
-    next_height: Height,
-}
-
 pub(crate) struct Polls {
     basis: Basis,
-    handover: Option<Handover>,
+    /// When the roster listed another jury, which may lack the blocks that the old one confirmed. The old one is
+    /// polled until it has agreed once more.
+    handover: Option<Time>,
     /// The run of terms that the basis is for.
     run: usize,
     panel: Panel,
@@ -151,11 +146,10 @@ impl Polls {
         around: &Neighbourhood,
         table: &Table<B>,
     ) {
-        let next_height = next_height(table);
-        let new = Basis::of(config, around.me, next_height);
+        let new = Basis::of(config, around.me, next_height(table));
         let are_juries = ![&new, &self.basis].contains(&&Basis::Pins);
         if are_juries && new != self.basis && (new.is_listed() || self.basis.is_listed()) {
-            self.handover = Some(Handover { since: now, next_height });
+            self.handover = Some(now);
             self.renew(now);
         } else {
             self.reseat(config, around, table);
@@ -169,12 +163,9 @@ impl Polls {
         around: &Neighbourhood,
         table: &Table<B>,
     ) {
-        let next = next_height(table);
-        let is_due = match &self.handover {
-            Some(handover) => {
-                next > handover.next_height || self.word_since(handover.since).is_ok()
-            }
-            None => self.run != config.roster.terms().run_of(next.0),
+        let is_due = match self.handover {
+            Some(since) => self.word_since(since).is_ok(),
+            None => self.run != config.roster.terms().run_of(next_height(table).0),
         };
         if is_due {
             self.reseat(config, around, table);
@@ -311,7 +302,7 @@ impl Polls {
         &mut self,
         now: Time,
         from: PeerId,
-        PollAnswer { stamp, is_settled, is_cut, age, floor, needs, seats, held, used }: PollAnswer,
+        PollAnswer { stamp, is_settled, is_cut, is_outsider, age, floor, needs, seats, held, used }: PollAnswer,
         own: &Holdings<'_, B>,
     ) {
         let sent_at = Time::from_nanos(stamp.wrapping_sub(self.offset));
@@ -320,6 +311,8 @@ impl Polls {
             || age > sent_at - Time::ZERO
             || now - asked_at >= STALE_AFTER
             || !self.panel.members.contains(&from)
+            // This node's list may be an old one, and blocks are confirmed without this member.
+            || is_outsider && self.basis.is_listed() && self.handover.is_none()
         {
             return;
         }
@@ -373,9 +366,21 @@ impl Polls {
         let needs = used_len + fitting_spans(newest, MAX_SPAN_BYTES).1;
         answer.cut_to(room.min(used_len), room.saturating_sub(used_len));
         let Answer { asked_at, is_settled, is_cut, floor, held, used, .. } = answer;
+        let is_outsider = self.basis.is_outsider();
         let seats = u16::try_from(self.panel.seats).unwrap_or(u16::MAX);
         let (age, needs) = (now - asked_at, needs as u16);
-        Some(PollAnswer { stamp, is_settled, is_cut, age, floor, needs, seats, held, used })
+        Some(PollAnswer {
+            stamp,
+            is_settled,
+            is_cut,
+            is_outsider,
+            age,
+            floor,
+            needs,
+            seats,
+            held,
+            used,
+        })
     }
 
     /// Makes an answer list all that this node's quorum would not deny. It can be up to date without some of those
@@ -409,9 +414,12 @@ impl Polls {
     pub fn testimony(&self, now: Time) -> Option<Testimony> {
         let answers = self.fresh(Time::ZERO, |voter| &voter.latest);
         let until = self.quorums_time(now, answers.clone())? + STALE_AFTER;
-        let used = answers.flat_map(|answer| answer.held.iter().chain(&answer.used));
-        let used = spans::shared_by(self.panel.most_liars() + 1, used);
-        Some(Testimony { until, newest: self.newest(), used })
+        let enough = self.panel.most_liars() + 1;
+        let held = spans::shared_by(enough, answers.clone().flat_map(|answer| &answer.held));
+        let listed = answers.flat_map(|answer| answer.held.iter().chain(&answer.used));
+        let (held, listed) =
+            (held.into_iter().collect(), spans::shared_by(enough, listed).into_iter().collect());
+        Some(Testimony { until, newest: self.newest(), held, listed })
     }
 
     /// The highest height at or above which a quorum hold a block, or 0.
@@ -419,15 +427,11 @@ impl Polls {
         self.newest_of(self.panel.needed.max(1))
     }
 
-    /// The same if it may move the position. No single peer may.
-    ///
-    /// A node without a host prunes by the position, so pins do not lead it. And where keepers must name the heights
-    /// it waits for them, or old blocks would take the places of the newest.
-    pub fn lead(&self, position: &Position) -> Option<Height> {
-        let newest = self.newest_of(self.panel.needed.max(2));
-        let may_lead =
-            position.has_host() || !self.panel.is_second_hand && position.is_sole(newest);
-        (newest > Height::ZERO && may_lead).then_some(newest)
+    /// The same if it may take the node into a term that is not near, or 0. No single peer may, and nor may
+    /// pins unless the node prunes by its host.
+    pub fn lead(&self, has_host: bool) -> Height {
+        let may_lead = has_host || !self.panel.is_second_hand;
+        if may_lead { self.newest_of(self.panel.needed.max(2)) } else { Height::ZERO }
     }
 
     fn newest_of(&self, members: usize) -> Height {
@@ -475,7 +479,7 @@ impl Polls {
         } else if self.is_quorum(votes.clone()) {
             Ok(Word::Tentative)
         } else {
-            let needed = votes.clone().map(|vote| self.needed_of(vote.seats)).max();
+            let needed = votes.clone().map(|vote| self.panel.needed_of(vote.seats)).max();
             Err(NotReady::OutOfTouch {
                 agreed: votes.count(),
                 needed: needed.unwrap_or(self.panel.needed),
@@ -485,20 +489,15 @@ impl Polls {
 
     /// Whether some of these answers are enough by the rosters of all who gave them.
     fn is_quorum<'a>(&self, votes: impl Iterator<Item = &'a Answer>) -> bool {
-        let mut needed: Vec<_> = votes.map(|vote| self.needed_of(vote.seats)).collect();
+        let mut needed: Vec<_> = votes.map(|vote| self.panel.needed_of(vote.seats)).collect();
         needed.sort_unstable();
         self.panel.needed == 0 || needed.into_iter().zip(1..).any(|(needed, votes)| needed <= votes)
     }
 
-    /// During a handover the members may speak of the new jury.
-    fn needed_of(&self, seats: usize) -> usize {
-        if self.handover.is_some() { self.panel.needed } else { self.panel.needed_of(seats) }
-    }
-
-    /// How many more votes a majority takes by a member's roster than by this node's.
-    pub fn shortfall(&self, member: PeerId) -> usize {
-        let seats = self.voters.get(&member).map_or(0, |voter| voter.seats);
-        self.needed_of(seats).saturating_sub(self.panel.needed)
+    /// How many more public members a juror's roster has than this node's, if those are the jury by both.
+    pub fn unknown_members(&self, juror: PeerId) -> usize {
+        let theirs = self.voters.get(&juror).filter(|_| self.panel.seats > 0);
+        theirs.map_or(0, |voter| voter.seats.saturating_sub(self.panel.seats))
     }
 }
 
@@ -519,9 +518,10 @@ impl Answer {
     /// What this node has, and the oldest of the heights that an asker needs in order to be ready.
     fn of<B: Backend>(now: Time, is_settled: bool, table: &Table<B>) -> (Answer, Height) {
         let limit = table.position().limit();
-        // A restart may set the position back. Blocks beyond it are the newest, until the chain goes on below them.
-        let newest = table.within(Height::ZERO..=limit).rev().find(|entry| entry.counts());
-        let has_gone_on = newest.is_some_and(|entry| !entry.is_recovered);
+        // A restart may set the position back. Blocks beyond it are among the newest, until enough have come below them.
+        let newest = table.within(Height::ZERO..=limit).rev().filter(|entry| entry.counts());
+        let new = newest.take_while(|entry| !entry.is_recovered);
+        let has_gone_on = new.count() >= READY_WINDOW.min(table.retain());
         // Witnesses may confirm a block of this node's before it has been stored here.
         let is_sending =
             |entry: &Entry<B>| entry.transfer().is_some_and(|open| open.block().is_own());

@@ -23,7 +23,7 @@ pub(super) struct Panel {
     pub needed: usize,
     /// The members answer only once they are up to date themselves.
     pub is_second_hand: bool,
-    /// The size of the whole jury, or 0 if pins stand for it.
+    /// The number of public members if they are the jury, and else 0.
     pub seats: usize,
     is_lot: bool,
     /// This node has a vote itself.
@@ -53,6 +53,11 @@ impl Basis {
         matches!(self, Basis::Jury(jury) if jury.is_listed)
     }
 
+    /// Whether the jury is a list without this node.
+    pub fn is_outsider(&self) -> bool {
+        matches!(self, Basis::Jury(jury) if jury.is_listed && !jury.has_me)
+    }
+
     /// A node counts itself only once it `is_settled`, since its own disk may be old or empty. Peers that
     /// are cut off are known to be hostile, and have no say.
     pub fn panel(&self, is_settled: bool, roster: &Roster, around: &Neighbourhood) -> Panel {
@@ -61,11 +66,14 @@ impl Basis {
         };
         let members: Vec<_> =
             others.iter().copied().filter(|&member| !around.scores.is_cut_off(member)).collect();
-        let seats = if *is_lot { roster.public_len() } else { others.len() + usize::from(*has_me) };
         let panel = Panel {
             members,
             // Where pins are the jury, each node has one of its own.
-            seats: if roster.public_len() > 1 { seats } else { 0 },
+            seats: if self.is_listed() || roster.public_len() < 2 {
+                0
+            } else {
+                roster.public_len()
+            },
             is_lot: *is_lot,
             counts_itself: *has_me && is_settled,
             ..Panel::default()

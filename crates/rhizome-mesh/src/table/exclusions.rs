@@ -16,8 +16,10 @@ pub(crate) struct Testimony {
     pub until: Time,
     /// The highest height at or above which they hold a block.
     pub newest: Height,
-    /// The heights at which they have had blocks.
-    pub used: Vec<Span>,
+    /// The heights whose blocks they hold.
+    pub held: Spans,
+    /// Those, and all others that may have had blocks. They err on the side of listing too much.
+    pub listed: Spans,
 }
 
 /// What to make of an exclusion when its heights are to be closed.
@@ -29,7 +31,10 @@ pub(super) enum Verdict {
 
 #[derive(Default)]
 pub(super) struct Exclusions {
-    used: Spans,
+    /// The last testimony's.
+    listed: Spans,
+    /// Heights that a header here has excluded while members held a block there. They may not remember that.
+    refuted: Spans,
     fresh_until: Option<Time>,
     /// A quorum that had got this far have answered.
     checked: Height,
@@ -37,15 +42,26 @@ pub(super) struct Exclusions {
 }
 
 impl Exclusions {
-    pub fn record(&mut self, Testimony { until, newest, used }: Testimony) {
-        self.used.extend(used);
+    /// `skips` are the heights that this node's headers exclude.
+    pub fn record(
+        &mut self,
+        Testimony { until, newest, held, listed }: Testimony,
+        skips: impl Iterator<Item = Span>,
+    ) {
+        let refuted =
+            skips.filter_map(|skip| held.highest_up_to(*skip.end()).filter(|at| skip.contains(at)));
+        self.refuted.extend(refuted.map(|height| height..=height));
+        self.listed = listed;
         (self.fresh_until, self.waits_since) = (Some(until), None);
         self.checked = self.checked.max(newest);
     }
 
     /// The highest height up to this one at which other members have had a block, or 0.
     pub fn last_used(&self, up_to: Height) -> Height {
-        self.used.highest_up_to(up_to).unwrap_or(Height::ZERO)
+        self.listed
+            .highest_up_to(up_to)
+            .max(self.refuted.highest_up_to(up_to))
+            .unwrap_or(Height::ZERO)
     }
 
     /// Judges what the header at this height excludes.

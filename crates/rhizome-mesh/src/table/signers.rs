@@ -72,16 +72,13 @@ impl Signers {
         true
     }
 
-    /// The runs, highest first, at which this roster has a sole producer that did not sign them. A producer
-    /// excludes heights only above a block of its own, so it must have had an earlier run.
+    /// The runs, highest first, at which this roster has a sole producer that did not sign them.
     pub fn foreign(&self, roster: &Roster) -> impl Iterator<Item = Span> {
-        let is_foreign = |&(index, run): &(usize, &Run)| {
-            let came_before =
-                |sole| self.0.range(..index).any(|it| [sole, SEVERAL].contains(&it.signer));
+        let is_foreign = |run: &&Run| {
             let mut soles =
                 [run.first, run.last].into_iter().filter_map(|at| roster.sole_producer(at.0));
-            soles.any(|sole| sole != run.signer && came_before(sole))
+            soles.any(|sole| sole != run.signer)
         };
-        self.0.iter().enumerate().rev().filter(is_foreign).map(|(_, run)| run.first..=run.last)
+        self.0.iter().rev().filter(is_foreign).map(|run| run.first..=run.last)
     }
 }

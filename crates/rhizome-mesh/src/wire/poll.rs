@@ -36,13 +36,15 @@ pub struct PollAnswer {
     pub is_settled: bool,
     /// With more room its floor would be lower.
     pub is_cut: bool,
+    /// Its roster lists a jury without it.
+    pub is_outsider: bool,
     /// If the poll had hops: how long ago the sender was last up to date.
     pub age: Duration,
     /// The sender cannot tell whether the heights up to this one had blocks.
     pub floor: Height,
     /// The room that its newest blocks take. If the poll had less, the answer is incomplete.
     pub needs: u16,
-    /// The size of the jury by its roster, or 0 if it has none.
+    /// The number of public members by its roster if they are its jury, and else 0.
     pub seats: u16,
     /// The heights whose blocks it can supply, highest first.
     pub held: Vec<Span>,
@@ -69,17 +71,32 @@ impl Poll {
 impl PollAnswer {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<PollAnswer, Malformed> {
         let (stamp, flags) = (rest.try_get_u64()?, rest.try_get_u8()?);
-        let (is_settled, is_cut) = (flags & 1 != 0, flags & 2 != 0);
+        let [is_settled, is_cut, is_outsider] = [1, 2, 4].map(|bit| flags & bit != 0);
         let age = Duration::from_nanos(take_varint(rest)?);
         let (floor, needs) = (Height(rest.try_get_u64()?), rest.try_get_u16()?);
         let seats = rest.try_get_u16()?;
         let (held, used) = (spans::parse(rest)?, spans::parse(rest)?);
-        Ok(PollAnswer { stamp, is_settled, is_cut, age, floor, needs, seats, held, used })
+        Ok(PollAnswer {
+            stamp,
+            is_settled,
+            is_cut,
+            is_outsider,
+            age,
+            floor,
+            needs,
+            seats,
+            held,
+            used,
+        })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.stamp);
-        out.put_u8(u8::from(self.is_settled) | u8::from(self.is_cut) << 1);
+        out.put_u8(
+            u8::from(self.is_settled)
+                | u8::from(self.is_cut) << 1
+                | u8::from(self.is_outsider) << 2,
+        );
         put_varint(out, self.age.as_nanos() as u64);
         out.put_u64(self.floor.0);
         out.put_u16(self.needs);

@@ -57,6 +57,37 @@ pub(crate) fn lacks_a_public_sentry(config: &Config) -> bool {
         < witnesses.quorums().confirm_again()
 }
 
+/// The members of a height's jury, other than this node.
+pub(super) struct Jurors {
+    keys: Vec<PublicKey>,
+    has_me: bool,
+    /// They are a lot of so many.
+    drawn_from: Option<usize>,
+    /// Another producer may sign the height too.
+    has_rival: bool,
+}
+
+impl Jurors {
+    pub fn keys(&self) -> &[PublicKey] {
+        &self.keys
+    }
+
+    /// How many must have stored this node's block, if the jury has `more` members that its roster lacks.
+    ///
+    /// Half of the jury meet every quorum of a poll. With a rival it takes over half, so that both cannot have
+    /// them. The producer's own disk may be lost, so it does not count, unless three members could otherwise not
+    /// spare one.
+    pub fn needed(&self, more: usize) -> usize {
+        let others = self.keys.len() + more;
+        match self.drawn_from {
+            Some(all) => Jury::most_of_lot(self.keys.len()) * (all + more) / all,
+            None if self.has_rival => (others / 2 + 1).min(others),
+            None if others == 2 => 1,
+            None => (others + usize::from(self.has_me)).div_ceil(2).min(others),
+        }
+    }
+}
+
 /// This node's witnesses under one roster. A relay has none.
 pub(super) struct Witnesses {
     roster: Arc<Roster>,
@@ -92,13 +123,9 @@ impl Witnesses {
         Quorums::of(self.keys.len())
     }
 
-    /// Those whom other nodes poll for a height, and how many of them must have stored this node's block there. They are the
+    /// Those whom other nodes poll for a height. They are the
     /// witnesses, unless this producer's entry lists others than the rest do.
-    ///
-    /// Half of the jury meet every quorum of a poll. If another producer may sign the height too it takes over
-    /// half, so that both cannot have them. The producer's own disk may be lost, so it does not count, unless three
-    /// members could otherwise not spare one.
-    pub fn jurors(&self, config: &Config, height: Height) -> (Vec<PublicKey>, usize) {
+    pub fn jurors(&self, config: &Config, height: Height) -> Jurors {
         let Config { roster, identity, pins, .. } = config;
         let is_public = |key: &PublicKey| roster.standing_of(key) == Standing::Public;
         let reaches_public =
@@ -112,17 +139,12 @@ impl Witnesses {
         let is_rival = |&other: &PeerId| {
             roster.member(other).key != identity.key() && roster.may_produce(other, height.0)
         };
-        let (others, own) = (jury.others.len(), usize::from(jury.has_me));
-        let needed = if jury.is_lot {
-            Jury::most_of_lot(others)
-        } else if roster.producers().iter().any(is_rival) {
-            others / 2 + 1
-        } else if others == 2 {
-            1
-        } else {
-            (others + own).div_ceil(2)
-        };
-        (jury.others.iter().map(|&id| roster.member(id).key).collect(), needed.min(others))
+        Jurors {
+            keys: jury.others.iter().map(|&id| roster.member(id).key).collect(),
+            has_me: jury.has_me,
+            drawn_from: jury.is_lot.then(|| roster.public_len()),
+            has_rival: roster.producers().iter().any(is_rival),
+        }
     }
 
     /// How many of these members are witnesses.

@@ -71,13 +71,13 @@ impl Keepers {
         }
         let seed: [u8; 32] = hasher.finalize().into();
         producers.sort_by_cached_key(|member| *blake3::keyed_hash(&seed, &member.key.0).as_bytes());
-        let (mut seated, mut unseated) = (Vec::new(), Vec::new());
-        for has_end in [false, true] {
-            let mut drawn =
-                producers.iter().copied().filter(|member| member.last_height.is_some() == has_end);
-            seated.extend(drawn.by_ref().take(Self::SEATS));
-            unseated.extend(drawn);
-        }
+        // They stay in the order of the lot, so that a committee favours neither kind.
+        let mut drawn = [0; 2];
+        let (seated, unseated): (Vec<_>, Vec<_>) = producers.into_iter().partition(|member| {
+            let drawn = &mut drawn[usize::from(member.last_height.is_some())];
+            *drawn += 1;
+            *drawn <= Self::SEATS
+        });
         let keys = sorted_keys(seated.iter());
 
         let edges = seated.iter().map(|member| member.term());
