@@ -11,7 +11,7 @@ use std::time::Duration;
 use rhizome_link::{Budget, LinkStats, PeerId, Time};
 use rhizome_overlay::Role;
 
-use crate::congestion::{LinkRates, Reordering};
+use crate::congestion::{CalmLoss, LinkRates, Reordering};
 use crate::slot::{Slot, Slots};
 use crate::time::LIVE_FOR;
 use crate::wire::Frame;
@@ -49,6 +49,7 @@ pub(crate) struct Neighbour {
     /// The packet number that ends that run.
     run_last: u64,
     order: Reordering,
+    calm: CalmLoss,
     /// The number of the packet that arrived last.
     latest: u64,
     rations: Rations,
@@ -97,6 +98,11 @@ impl Neighbour {
     /// Whether at this time the link was so old that any which it displaced had drained.
     pub fn is_settled(&self, at: Time) -> bool {
         at - self.joined_at >= DRAIN_TIME
+    }
+
+    /// The loss that a generation sent now most likely meets: on a link with bursts, the [`CalmLoss`].
+    pub fn likely_loss(&self) -> f32 {
+        self.rates.loss_to_cover.min(self.calm.loss().unwrap_or(1.0))
     }
 
     pub fn one_way(&self) -> Duration {
@@ -211,6 +217,7 @@ impl Neighbours {
             run_ends_at: Time::ZERO,
             run_last: 0,
             order: Reordering::default(),
+            calm: CalmLoss::default(),
             latest: 0,
             rations: Rations::default(),
         };
@@ -234,6 +241,7 @@ impl Neighbours {
     pub fn refresh(&mut self, stats: impl Fn(PeerId) -> Option<LinkStats>) {
         for neighbour in self.slots.values_mut() {
             neighbour.link = stats(neighbour.id).unwrap_or(neighbour.link);
+            neighbour.calm.update(neighbour.link.outward);
         }
     }
 

@@ -66,7 +66,6 @@ fn wandering_delays_are_lean() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke lean")]
 fn loss_that_comes_in_partial_bursts_is_lean() {
     assert_kept("lean", &["lean-bursts"]);
 }

@@ -20,6 +20,7 @@
 //! `journal/limits.md` has the designs that lost, and the measurements behind the constants.
 
 mod baseline;
+mod calm;
 mod downlink;
 mod limit;
 mod probe;
@@ -36,6 +37,7 @@ use std::time::Duration;
 use rhizome_link::{Class, Grant, LinkStats, Time};
 use rhizome_trace::{Decision, Quantity};
 
+pub(crate) use self::calm::CalmLoss;
 use self::downlink::DownlinkControl;
 use self::limit::DROPS;
 pub(crate) use self::probe::PADDING_LEN;
@@ -66,7 +68,7 @@ pub(crate) struct LinkRates {
     pub path_limit: Option<u64>,
     /// The neighbour is sending, and this node's downlink has no room for more.
     pub is_held_back: bool,
-    /// The loss that redundancy on this link should cover.
+    /// The most loss that redundancy on this link should cover, which leaves out a bottleneck's drops.
     pub loss_to_cover: f32,
 }
 
