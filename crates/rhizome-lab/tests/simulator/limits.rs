@@ -59,7 +59,6 @@ fn the_backlog_after_a_pause_or_a_crash_is_on_time() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke lean")]
 fn wandering_delays_are_lean() {
     assert_kept("lean", &["jitter"]);
 }

@@ -30,6 +30,7 @@ mod stall;
 #[cfg(test)]
 mod tests;
 mod uplink;
+mod wander;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -44,6 +45,7 @@ pub(crate) use self::probe::PADDING_LEN;
 pub(crate) use self::reorder::Reordering;
 use self::stall::Stalls;
 use self::uplink::UplinkControl;
+use self::wander::Wander;
 use crate::event::Rates;
 use crate::slot::{Slot, Slots};
 
@@ -78,12 +80,15 @@ struct Host {
     is_idle: bool,
     /// The seconds of queueing delay that the node's own late timers could explain.
     excused: f64,
+    /// See [`Congestion::wander`].
+    wander: Duration,
 }
 
 pub(crate) struct Congestion {
     uplink: UplinkControl,
     downlink: DownlinkControl,
     stalls: Stalls,
+    wander: Wander,
     updated_at: Time,
     /// The rates that the disk was last given.
     remembered: Rates,
@@ -104,6 +109,7 @@ impl Congestion {
             uplink,
             remembered: known,
             stalls: Stalls::default(),
+            wander: Wander::default(),
             updated_at: Time::ZERO,
             sets_grants: true,
         }
@@ -153,7 +159,9 @@ impl Congestion {
     pub fn update(&mut self, now: Time, stats: &Slots<LinkStats>) -> u64 {
         self.updated_at = now;
         let busy_at = self.uplink.last_sent().max(self.downlink.last_received());
-        let host = Host { is_idle: now - busy_at >= IDLE_AFTER, excused: self.stalls.excused(now) };
+        let (is_idle, excused) = (now - busy_at >= IDLE_AFTER, self.stalls.excused(now));
+        self.wander.update(stats, is_idle);
+        let host = Host { is_idle, excused, wander: self.wander() };
         let (cuts, narrow_paths) = self.uplink.update(now, stats, host);
         for (slot, &rate) in narrow_paths.iter() {
             self.downlink.presume_narrow(now, slot, rate);
@@ -186,6 +194,12 @@ impl Congestion {
     /// When [`update`](Self::update) is next needed, beyond the node's regular upkeep.
     pub fn poll_timeout(&self) -> Time {
         if self.uplink.awaits_feedback() { self.updated_at + READ_EVERY } else { Time::MAX }
+    }
+
+    /// How much later than its route's least delays a generation may come, because the delays of
+    /// links wander even while they are idle. It is zero on most networks.
+    pub fn wander(&self) -> Duration {
+        self.wander.along_route()
     }
 
     /// Whether the uplink should be filled with padding.

@@ -29,6 +29,9 @@ const TRAIN_PACKETS: (usize, usize) = (100, 900);
 /// Such a train has about this many *runs*, which go to one neighbour each. Runs are short so that a
 /// full queue hits all links alike.
 const RUNS: usize = 200;
+/// Delays that wander hide the queue of a short train, which would then pass at any rate. So there a
+/// train lasts this long, and overflows the queue or makes one that stands out.
+const LONG_TRAIN: Duration = Duration::from_millis(200);
 /// The most trains in one search, which is enough to go from the lowest rate to the highest.
 const MAX_TRAINS: u8 = 10;
 /// So many bytes of blocks, sent or received, earn a train, which then adds under 1 % to them.
@@ -152,7 +155,7 @@ impl Probe {
     }
 
     /// Starts a train if one is due. Call it while no other is under way or awaits its verdict.
-    pub fn start_if_due(&mut self, now: Time, limit: &Limit, is_idle: bool) {
+    pub fn start_if_due(&mut self, now: Time, limit: &Limit, is_idle: bool, wander: Duration) {
         let (is_slow, is_stale) = (limit.is_slow(), now - limit.confirmed_at() > LAPSE);
         // A train delays a block, so a busy node sends one only if that could double its rate. Even
         // then it waits a little for a pause.
@@ -184,10 +187,13 @@ impl Probe {
             Purpose::Check => limit.rate() * (1.0 + SEARCH_STEP),
             Purpose::Return => limit.uncut().clamp(FIRST_GUESS, 2.0 * FIRST_GUESS),
         });
-        let packets = (rate * INTERVAL.as_secs_f64() / 8.0) as usize / PADDING_BYTES;
-        let packets = packets.clamp(TRAIN_PACKETS.0, TRAIN_PACKETS.1);
+        let packets_in =
+            |time: Duration| (rate * time.as_secs_f64() / 8.0) as usize / PADDING_BYTES;
+        let packets = packets_in(INTERVAL).clamp(TRAIN_PACKETS.0, TRAIN_PACKETS.1);
         // A smaller step needs a longer train to build a queue or to empty a policer's bucket.
         let packets_left = if purpose == Purpose::Check { 2 * packets } else { packets };
+        let packets_left =
+            if wander.is_zero() { packets_left } else { packets_left.max(packets_in(LONG_TRAIN)) };
         self.train = Some(Train { purpose, rate, packets_left, run: packets.div_ceil(RUNS) });
         if self.next.is_none() {
             (self.searched, self.guess_loss) = (0, 0.0);

@@ -278,17 +278,18 @@ impl UplinkControl {
             }
         }
         // No train tests a slow rate while no blocks flow, so the next block has to. But no block should
-        // start far above a fast rate whose bottleneck has just been met.
+        // start far above a fast rate whose bottleneck has just been met, nor where wander hides the queue.
+        let has_just_met = host.is_idle && now - self.limit.confirmed_at() < LAPSE;
         if self.limit.is_slow() && now - self.last_sent > LAPSE {
             self.limit.start_search();
-        } else if !self.limit.is_slow() && host.is_idle && now - self.limit.confirmed_at() < LAPSE {
+        } else if !self.limit.is_slow() && (has_just_met || !host.wander.is_zero()) {
             self.limit.end_search();
         }
         let awaits_train = self.intervals.iter().any(|interval| interval.is_train);
         if !(awaits_train || self.probe.is_sending()) && self.witnesses().count() > 0 {
             self.limit.expire(now, POLICY.usual);
             let is_idle = host.is_idle && !self.awaits_feedback();
-            self.probe.start_if_due(now, &self.limit, is_idle);
+            self.probe.start_if_due(now, &self.limit, is_idle, host.wander);
         }
         (cuts, narrow)
     }

@@ -82,7 +82,7 @@ impl<B: Backend> Lateness<'_, B> {
             && theirs > view.block.generation(generation).rank()
     }
 
-    /// What the node's own shortage of CPU adds to a timeout. Senders are taken to be as starved as this
+    /// What [`View::slowdown`] adds to a timeout. Senders are taken to be as slow as this
     /// node, except one that has delivered nothing while others have promptly brought half of the block.
     /// That one is allowed just the time that its pieces may have spent in this node's socket, or a slow
     /// node would wait over a second for a withholder.
@@ -143,6 +143,7 @@ impl<B: Backend> Lateness<'_, B> {
         let last = state.last_arrival().filter(|last| last.at > request.at)?;
         let is_short = view.now >= neighbour.run_settles_at()
             && (last.last_run || state.shape().pieces - state.rank() <= FEW);
-        is_short.then(|| last.at + neighbour.link.rtt - view.now)
+        // Where delays wander, a peer that is only a little nearer often loses the race with the repair.
+        is_short.then(|| last.at + neighbour.link.rtt - (view.now + view.wander / 2))
     }
 }
