@@ -10,7 +10,7 @@ up to nine times too fast, its line dropped half of what it sent, and every gene
 
 **Fix.** A node measures how far the delays of its idle links wander: `congestion/wander.rs`. Up to a mean of 10 ms on a link the figure is zero, and nothing changes.
 Beyond that, trains last 200 ms, blocks raise the uplink's rate only by small steps, and timeouts and prices allow for the wander.
-Simulated with 120 ms of jitter, on seeds 1 to 17, the median node receives 1.28 to 1.31 times the block, the p99 is at most 1,061 ms, and `polite` holds.
+Simulated with 120 ms of jitter, on seeds 1 to 17 and six fresh ones, the median node receives 1.28 to 1.31 times the block, the p99 is at most 1,061 ms, and `polite` holds.
 
 Patience alone failed: with no timeouts and no top-ups at all, nodes still received 1.42. Longer trains alone gave 1.43.
 Taking the wander from the baselines failed too, since those stand still while the first trains run.

@@ -14,5 +14,8 @@ seed the producer also sent 3.46 times the blocks, where the test allows 3.0.
 
 **Cost.** A sole producer cannot sign a long run of large blocks during an outage, unless `publish_copies` is 0. The refused blocks are a backlog afterwards.
 
-**Still open.** On seeds 25 to 44 `stable` holds. On one of them the producer still sends 3.18 times the blocks, where the test allows 3.0. That costs traffic only, and was not traced.
+**Still open.** On seeds 25 to 44 `stable` holds. On one of them the producer still sends 3.18 times the blocks, where the test allows 3.0. That costs traffic only.
+One run of that seed was traced, in which it sent 2.76 times. The producer sends its waiting block again 0.4 s after its first link is back, when it has six of its twelve neighbours.
+That block and the next two then get 37 to 64 parity generations on demand, of 205 sources, and the block that the outage cut short is sent twice.
+Waiting for the trees to settle should save that parity, but would make late blocks later still, so it was not built.
 `blocks_of_an_outage_go_down_the_trees_on_other_seeds_too` is expected to fail.

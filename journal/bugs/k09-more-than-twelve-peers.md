@@ -11,12 +11,14 @@ the claim. In draw 400397 the claim was true: a node that had restarted 0.4 s be
 
 **Fix.** None.
 
-**Test.** `a_stalled_block_has_twelve_peers_too` in `crates/rhizome-lab/tests/simulator/limits.rs`, and
-`a_polluter_that_moves_on_is_no_thirteenth_peer` in `crates/rhizome-lab/tests/attacks.rs`. That takes the place of one with a `framer` and a `trapdoor-forger`, whose eight runs have ceased to show it.
-The run of `whoever_takes_far_more_than_its_share_is_shed` has come to show it, so that test now leaves this one breach to the other.
+**Test.** `a_stalled_block_has_twelve_peers_too` in `crates/rhizome-lab/tests/simulator/limits.rs`.
+The run of `whoever_takes_far_more_than_its_share_is_shed` and `a_polluter_that_moves_on_is_no_thirteenth_peer` once showed it too. It has ceased to by chance, and
+both tests now pass with no excuse. A search of further seeds found no other such run, so no test shows the case with a hostile peer.
 
 **Cost.** None.
 
-**Still open.** After a stall or restarts, or if a hostile peer says that it was away, a node may serve an old block to more than twelve peers. That costs traffic only. Those tests are expected to fail.
+**Still open.** After a stall or restarts, or if a hostile peer says that it was away, a node may serve an old block to more than twelve peers. That costs traffic only. The first test is expected to fail.
 No rule keeps both promises. A member that has lost its disk may find only holders that have served twelve, and `catch-up`, which comes first, says that one of them must serve it. A hostile member can send the very same packets.
-Letting it take the place of a peer that has left would not lower the count, which is of all peers ever. An honest asker could try the holders that have room first. That would cure draw 400397 only, and slow catch-up, so it was not built.
+Letting it take the place of a peer that has left would not lower the count, which is of all peers ever. Making a node that was away wait a second before it claims the waiver was tried, so that holders with room would serve it first.
+Draw 400397 and the polluter's run both still broke. In the first the asker had been refused for the 4 s of the block's life, and so was stuck anyway.
+In the second it had one neighbour left, which had served twelve. That neighbour saw just what an honest node would send after losing all its others, so it had to serve it.

@@ -12,5 +12,9 @@
 
 **Cost.** None.
 
-**Still open.** Below about 1 MiB in 12 s, that upkeep takes a node past 1.4 times the blocks. No fix is possible for every interval, since links that are kept
-alive cost something. That test is expected to fail.
+**Still open.** Below about 1 MiB in 10 s, that upkeep takes a node past 1.4 times the blocks. On three fresh seeds it was 1.40 at 10 s, 1.49 at 20 s and 1.83 at 60 s. That test is expected to fail.
+
+No fix is possible for every interval. The envelope bounds the interval only from below, and `lean` counts all bytes that arrive, so it holds only if an idle mesh falls wholly silent.
+But a node cannot tell silence from neighbours that have all crashed or are hostile. `on-time` owes it the next block all the same, and `catch-up` owes it a missed one within 60 s, unprompted. So it has to keep asking.
+
+Rarer reports would only move the bound: half the upkeep would reach about 20 s. They also detect dead links and measure the idle loss, on which `on-time` rests, so that was not built.
