@@ -20,6 +20,7 @@
 //! `journal/limits.md` has the designs that lost, and the measurements behind the constants.
 
 mod baseline;
+mod calm;
 mod downlink;
 mod limit;
 mod probe;
@@ -29,6 +30,7 @@ mod stall;
 #[cfg(test)]
 mod tests;
 mod uplink;
+mod wander;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -36,12 +38,14 @@ use std::time::Duration;
 use rhizome_link::{Class, Grant, LinkStats, Time};
 use rhizome_trace::{Decision, Quantity};
 
+pub(crate) use self::calm::CalmLoss;
 use self::downlink::DownlinkControl;
 use self::limit::DROPS;
 pub(crate) use self::probe::PADDING_LEN;
 pub(crate) use self::reorder::Reordering;
 use self::stall::Stalls;
 use self::uplink::UplinkControl;
+use self::wander::Wander;
 use crate::event::Rates;
 use crate::slot::{Slot, Slots};
 
@@ -66,7 +70,7 @@ pub(crate) struct LinkRates {
     pub path_limit: Option<u64>,
     /// The neighbour is sending, and this node's downlink has no room for more.
     pub is_held_back: bool,
-    /// The loss that redundancy on this link should cover.
+    /// The most loss that redundancy on this link should cover, which leaves out a bottleneck's drops.
     pub loss_to_cover: f32,
 }
 
@@ -76,12 +80,15 @@ struct Host {
     is_idle: bool,
     /// The seconds of queueing delay that the node's own late timers could explain.
     excused: f64,
+    /// See [`Congestion::wander`].
+    wander: Duration,
 }
 
 pub(crate) struct Congestion {
     uplink: UplinkControl,
     downlink: DownlinkControl,
     stalls: Stalls,
+    wander: Wander,
     updated_at: Time,
     /// The rates that the disk was last given.
     remembered: Rates,
@@ -102,6 +109,7 @@ impl Congestion {
             uplink,
             remembered: known,
             stalls: Stalls::default(),
+            wander: Wander::default(),
             updated_at: Time::ZERO,
             sets_grants: true,
         }
@@ -151,7 +159,9 @@ impl Congestion {
     pub fn update(&mut self, now: Time, stats: &Slots<LinkStats>) -> u64 {
         self.updated_at = now;
         let busy_at = self.uplink.last_sent().max(self.downlink.last_received());
-        let host = Host { is_idle: now - busy_at >= IDLE_AFTER, excused: self.stalls.excused(now) };
+        let (is_idle, excused) = (now - busy_at >= IDLE_AFTER, self.stalls.excused(now));
+        self.wander.update(stats, is_idle);
+        let host = Host { is_idle, excused, wander: self.wander() };
         let (cuts, narrow_paths) = self.uplink.update(now, stats, host);
         for (slot, &rate) in narrow_paths.iter() {
             self.downlink.presume_narrow(now, slot, rate);
@@ -184,6 +194,12 @@ impl Congestion {
     /// When [`update`](Self::update) is next needed, beyond the node's regular upkeep.
     pub fn poll_timeout(&self) -> Time {
         if self.uplink.awaits_feedback() { self.updated_at + READ_EVERY } else { Time::MAX }
+    }
+
+    /// How much later than its route's least delays a generation may come, because the delays of
+    /// links wander even while they are idle. It is zero on most networks.
+    pub fn wander(&self) -> Duration {
+        self.wander.along_route()
     }
 
     /// Whether the uplink should be filled with padding.
