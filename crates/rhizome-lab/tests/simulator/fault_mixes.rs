@@ -119,7 +119,6 @@ fn the_first_wide_mixes_and_those_that_once_failed_break_no_promise() {
 
 /// See `journal/bugs/late-after-all-neighbours-die.md`.
 #[test]
-#[should_panic(expected = "a block was late")]
 fn a_node_whose_neighbours_all_die_in_the_middle_of_a_block_gets_it_on_time() {
     let mix = fault_mix(Edition::Second, 1016817);
     let trusting = Scenario { position: Some(Source::None), ..mix.clone() };

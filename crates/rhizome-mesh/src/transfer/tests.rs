@@ -330,6 +330,21 @@ fn the_last_generation_is_requested_from_a_peer_that_has_all_of_it_rather_than_f
     assert!(age < 1250 / 3, "{age}");
 }
 
+#[test]
+fn a_new_neighbour_is_asked_at_once_only_for_a_tail_whose_sender_has_failed() {
+    let is_asked = |lacking, silent_ms| {
+        let mut node = Node::live();
+        (lacking..GENERATIONS).for_each(|generation| node.receive(PARENT, generation, 32, false));
+        node.review();
+        node.now_ms += silent_ms;
+        let (now, link) = (node.now(), link(node.now(), MIDDLE_RTT_MS));
+        node.around.join(now, (peer(MIDDLE), Role::Matched), link, [2; 32]);
+        node.transfer.neighbour_joined(now, MIDDLE, &node.around);
+        node.requests(MIDDLE, 0)
+    };
+    assert_eq!([is_asked(8, 900), is_asked(8, 0), is_asked(9, 900)], [true, false, false]);
+}
+
 /// At a fixed interval, every try could meet the same periodic outage.
 #[test]
 fn an_unanswered_tail_is_sent_again_at_uneven_intervals() {

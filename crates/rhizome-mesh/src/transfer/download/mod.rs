@@ -35,6 +35,7 @@ use self::source::{Source, best_source};
 use super::assembly::Completion;
 use super::view::{SHORT, TAIL, View};
 use crate::backend::Backend;
+use crate::neighbours::Neighbour;
 use crate::report::Counters;
 use crate::score::Observation;
 use crate::slot::{PerSlot, Slot, SlotSet, Slots};
@@ -157,6 +158,25 @@ impl Download {
                 && !view.block.is_complete(generation)
             {
                 self.set(generation, Some(Request { sender, at: view.now, kind: Kind::Parent }));
+            }
+        }
+    }
+
+    /// Requests from a new neighbour, as hedges, the generations of the tail whose senders are out or gone.
+    /// Waiting for its ranks would add a round trip to a block that has already waited for a link.
+    pub fn ask_newcomer<B: Backend>(&mut self, view: &View<'_, B>, slot: Slot) {
+        let is_source = view.neighbours.get(slot).is_some_and(Neighbour::is_source);
+        if !is_source || !view.is_live() || !(1..=TAIL).contains(&view.block.lacking()) {
+            return;
+        }
+        let lacking = (0..view.block.sources()).filter(|&index| !view.block.is_complete(index));
+        for generation in lacking.take(view.block.lacking()) {
+            let pending = &mut self.generations[generation];
+            let hedges = pending.hedges.iter().filter(|&hedge| !view.is_out(hedge)).count();
+            let is_orphaned = pending.request.is_none_or(|old| view.is_out(old.sender));
+            if is_orphaned && hedges < MAX_HEDGES {
+                pending.asked.insert(slot);
+                pending.hedges.insert(slot);
             }
         }
     }
