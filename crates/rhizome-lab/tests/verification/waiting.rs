@@ -154,6 +154,19 @@ fn half_a_block_is_kept_for_long_but_not_for_ever_while_a_peer_has_the_rest() {
     }
 }
 
+#[test]
+fn half_a_block_is_kept_although_a_node_that_is_behind_has_dropped_surplus_pieces() {
+    let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 2));
+    scene.announce(FIRST, &block);
+    (0..6).for_each(|_| scene.send_good(FIRST, &block.part(0), 200));
+    assert!(scene.mesh().counters().dropped_pieces > 0);
+    let ranks = frames::status(&block.header, RankReport::new(32, true, false));
+    scene.send(FIRST, &[Frame::Feedback(ranks).to_vec()]);
+    scene.world.run(5000);
+    scene.send_good(FIRST, &block.part(1), 40);
+    assert!(scene.delivers(1));
+}
+
 /// Only a new attempt drops the manifest that this node has.
 #[test]
 fn half_a_block_is_soon_given_up_if_the_rest_comes_under_another_manifest() {
