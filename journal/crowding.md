@@ -85,7 +85,7 @@ The stretch does save bytes among honest nodes, so it stays for them. It stays f
 
 ## Keeping the checks on the packet thread
 
-A thread that waits for its core now runs all brief jobs itself. [One machine had shown no gain](stand-in.md#what-did-not) from that. Here the longest wait in an inbox fell from
+A thread that waits for its core now runs all brief jobs itself, [for up to 10 ms of a turn](bugs/starved-node-falls-behind.md). [One machine had shown no gain](stand-in.md#what-did-not) from that. Here the longest wait in an inbox fell from
 479 to 146 ms, and the p50 by 24 ms in one run and by 1 in another. With the hold above, the wait for a verdict fell from 218 to 122 ms at p99.9.
 
 ## A slow relay's place in the trees

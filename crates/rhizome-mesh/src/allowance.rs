@@ -3,7 +3,7 @@
 //! Handing a job to a worker wakes two threads and moves its pieces to another core's cache, which
 //! costs half as much again as a brief job does. But packets must not wait for long, so the packet
 //! thread has an allowance, and whatever exceeds it goes to the workers. That helps only if they have
-//! cores. A thread that waits for its own core keeps all brief jobs.
+//! cores. A thread that waits for its own core keeps brief jobs for far longer.
 //!
 //! A turn of the thread has a fixed cost too, in the kernel and in cold caches. So the longer the
 //! thread has to wait for a core, the longer it lets datagrams pile up, as a network card does with
@@ -31,6 +31,9 @@ const WAKE_UP: Duration = Duration::from_micros(200);
 const WAITS_GATHERED: u32 = 8;
 /// The longest that the packet thread lets datagrams pile up.
 const MAX_GATHERING: Duration = Duration::from_millis(5);
+/// A thread that is short of cores keeps its jobs for only this long in one turn. Its timers and its socket
+/// wait meanwhile, and its links end if they wait for long.
+const MAX_TURN: Duration = Duration::from_millis(10);
 
 /// Lets the thread that drives a [`Mesh`](crate::Mesh) spend up to half its time on brief jobs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,6 +45,7 @@ pub struct Allowance {
     usual_wait: Duration,
     /// When the turn began, if it found a stream of datagrams and kept up with it.
     streaming_at: Option<Time>,
+    turn_began: Time,
 }
 
 impl Allowance {
@@ -54,6 +58,7 @@ impl Allowance {
         if let Some(due) = self.due.take().filter(|&due| due <= now) {
             self.usual_wait = (self.usual_wait * 7 + (now - due).min(MAX_GATHERING)) / 8;
         }
+        self.turn_began = now;
         self.streaming_at = (2..Self::BACKLOG).contains(&datagrams).then_some(now);
         if datagrams >= Self::BACKLOG {
             self.paid_off_at = self.paid_off_at.max(now + RECOVERY);
@@ -80,7 +85,8 @@ impl Allowance {
             _ => false,
         };
         let is_short_of_cores = self.usual_wait > 2 * WAKE_UP;
-        is_brief && (is_short_of_cores || self.paid_off_at < now + MAX_DEBT)
+        let keeps_all = is_short_of_cores && now <= self.turn_began + MAX_TURN;
+        is_brief && (keeps_all || self.paid_off_at < now + MAX_DEBT)
     }
 
     /// Counts a job that was run on the spot.
@@ -124,6 +130,21 @@ mod tests {
         // The job lost its core half way, and so took long.
         allowance.spend(now, now + RECOVERY / 10);
         assert!(allowance.admits(now + RECOVERY / 10, &brief_job()));
+    }
+
+    #[test]
+    fn a_thread_that_waits_for_a_core_returns_to_its_socket_however_many_jobs_are_left() {
+        let (mut allowance, began) = (Allowance::default(), Time::ZERO + MAX_GATHERING);
+        allowance.rest(Time::ZERO, Time::ZERO, Time::ZERO);
+        allowance.found_waiting(began, 1);
+        let (step, mut now) = (Duration::from_millis(1), began);
+        while allowance.admits(now, &brief_job()) {
+            assert!(now - began <= MAX_TURN);
+            allowance.spend(now, now + step);
+            now += step;
+        }
+        allowance.found_waiting(now, 1);
+        assert!(allowance.admits(now, &brief_job()));
     }
 
     #[test]

@@ -345,6 +345,21 @@ fn a_new_neighbour_is_asked_at_once_only_for_a_tail_whose_sender_has_failed() {
     assert_eq!([is_asked(8, 900), is_asked(8, 0), is_asked(9, 900)], [true, false, false]);
 }
 
+#[test]
+fn a_starved_node_leaves_a_parent_that_has_sent_nothing_once_others_have_sent_most() {
+    let has_left = |lacking| {
+        let mut node = Node::live();
+        node.hear_has(PARENT, GENERATIONS);
+        node.hear_has(NEAR, GENERATIONS);
+        node.now_ms += 3000;
+        node.transfer.record_stall(Duration::from_secs(2));
+        (lacking..GENERATIONS).for_each(|generation| node.receive(NEAR, generation, 32, false));
+        node.review();
+        node.requests(NEAR, 0)
+    };
+    assert_eq!([GENERATIONS / 4, GENERATIONS / 4 + 1].map(has_left), [true, false]);
+}
+
 /// At a fixed interval, every try could meet the same periodic outage.
 #[test]
 fn an_unanswered_tail_is_sent_again_at_uneven_intervals() {

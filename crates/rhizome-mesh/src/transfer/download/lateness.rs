@@ -83,13 +83,14 @@ impl<B: Backend> Lateness<'_, B> {
     }
 
     /// What the node's own shortage of CPU adds to a timeout. Senders are taken to be as starved as this
-    /// node, except one that has delivered nothing while others have promptly brought half of the block.
-    /// That one is allowed just the time that its pieces may have spent in this node's socket, or a slow
-    /// node would wait over a second for a withholder.
+    /// node, except one that has delivered nothing while others have promptly brought half of the block,
+    /// or three quarters at any pace. That one is allowed just the time that its pieces may have spent in
+    /// this node's socket, or a slow node would wait for seconds for a withholder or a still slower parent.
     fn slowdown(&self) -> Duration {
         let &Lateness { view, sender, .. } = self;
         let is_prompt = view.now - view.block.opened_at() < LIVE_FOR / 2;
-        if sender.served == 0 && is_prompt && view.block.lacking() * 2 <= view.block.sources() {
+        let rest = view.block.sources() / if is_prompt { 2 } else { 4 };
+        if sender.served == 0 && view.block.lacking() <= rest {
             view.slowdown().min(view.socket_lag)
         } else {
             view.slowdown()
