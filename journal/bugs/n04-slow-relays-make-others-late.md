@@ -1,17 +1,19 @@
 # N4. A majority of slow relays makes the nodes on good lines late
 
-**Status:** open. **Found by:** outside review.
+**Status:** partly fixed. **Found by:** outside review.
 
 **How it showed.** With six of nine relays on downlinks of 30 Mbit/s, the three others took 4 s for a block: 8 of 8 simulated seeds, and 1 of 1 on real
 processes.
 
 **Cause.** The producer's window goes by the neighbour just after the best third, so two thirds of its neighbours set everyone's pace: `transfer/spread.rs`.
 
-**Fix.** None.
+**Fix.** A block that two neighbours had by its deadline leaves the window when it is 1.8 s old (P2). Going by the best neighbour would let one liar open the window at any pace.
 
-**Test.** `a_majority_of_slow_relays_does_not_make_the_others_late` in `crates/rhizome-lab/tests/simulator/limits.rs`.
+**Test.** `a_majority_of_slow_relays_does_not_make_the_others_late` in `crates/rhizome-lab/tests/simulator/limits.rs`, and `a_block_leaves_the_window_after_its_turn_*` in `crates/rhizome-mesh/src/transfer/spread.rs`.
+Simulated, `on-time` holds on 20 seeds of 20. Real processes were not tried.
 
-**Cost.** None.
+**Cost.** `on-time` ranks above `stable` and `polite`, and they pay. Two neighbours that lie can have a slower mesh sent a block every 1.8 s, which took five before. No test plays that. And slow relays no longer slow the
+chain, so they fall behind it: their slowest delivery takes 15 to 23 s, where it took 8 to 9. `polite` breaks on 8 of 12 fresh seeds, and did on none.
 
-**Still open.** If two thirds of a producer's neighbours cannot carry the load, all nodes are late. Give the producer neighbours on good lines. Going by the
-best neighbour kept `on-time` on 4 of 4 seeds, but lets one liar open the window. That test is expected to fail.
+**Still open.** With only one neighbour on a good line, all nodes are still late. `lean` breaks at the good nodes on 10 of those 12 seeds, and did on 7. On the first seed they receive 1.67 times the block, and did 1.48. `stable` breaks as before, since nobody is told to wait.
+Give the producer neighbours on good lines. `good_nodes_among_a_majority_of_slow_relays_are_lean` is expected to fail.

@@ -38,9 +38,15 @@ fn a_tcp_flow_on_the_producers_line_does_not_wear_its_rate_down() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke on-time")]
 fn a_majority_of_slow_relays_does_not_make_the_others_late() {
     assert_kept("on-time", &["slow-majority"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke lean")]
+fn good_nodes_among_a_majority_of_slow_relays_are_lean() {
+    assert_kept("lean", &["slow-majority"]);
 }
 
 #[test]

@@ -1,20 +1,29 @@
 //! How much of the producer's block its neighbours have yet to take, and how fast they take it.
 //!
 //! Invariant: whatever a third of the neighbours report, the excess of [`InFlight::lacking`] over
-//! [`InFlight::taken`] lies between those of two other neighbours.
+//! [`InFlight::taken`] lies between those of two other neighbours. But a block that two neighbours report
+//! on time [leaves the window](Spread::has_had_its_turn) in the end, since `on-time` ranks above `stable`.
 
 use std::iter::Sum;
 use std::time::Duration;
 
 use rhizome_link::Time;
 
-use super::view::View;
+use super::view::{DEADLINE, View};
 use crate::backend::Backend;
 use crate::neighbours::SILENT_AFTER;
 use crate::slot::{PerSlot, Slot};
 use crate::time::in_ms;
 use crate::trees::USUAL_TREE_DELAY_MS;
 use crate::wire::STRIPES;
+
+/// The longest that slow neighbours hold up the next block of others that are on time. It is a little under
+/// the envelope's 2 s between blocks.
+const TURN: Duration = Duration::from_millis(1800);
+/// How many neighbours must be on time for that, so that one liar is not enough.
+const ON_TIME_QUORUM: usize = 2;
+/// A neighbour is on time if it lacks only one in this many generations, since its last feedback may be lost.
+const LAST_PART: usize = 16;
 
 /// Where a neighbour stands with the producer's blocks, in generations.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -54,6 +63,8 @@ struct Progress {
     /// When its last feedback came, and [`InFlight::taken`] as of then.
     heard_at: Time,
     taken: f32,
+    /// It had all but the [`LAST_PART`] of the block by the [`DEADLINE`].
+    is_on_time: bool,
 }
 
 impl Progress {
@@ -73,7 +84,18 @@ impl Spread {
         // A neighbour may have had part of a block that is sent again, and did not take that just now.
         let gained = if old.heard_at == Time::ZERO { 0 } else { complete - old.complete };
         let taken = old.taken(view) + gained as f32;
-        self.0[slot] = Progress { complete, heard_at: view.now, taken };
+        let is_in_time = view.block.born().is_some_and(|born| view.now - born < DEADLINE);
+        let has_nearly_all = (view.block.sources() - complete) * LAST_PART <= view.block.sources();
+        let is_on_time = old.is_on_time || (is_in_time && has_nearly_all);
+        self.0[slot] = Progress { complete, heard_at: view.now, taken, is_on_time };
+    }
+
+    /// Whether the block has left the window, however many neighbours lack it. Some had it on time, so the
+    /// others are slow by their own lines or cores, and must not make the next block late for all.
+    pub fn has_had_its_turn<B: Backend>(&self, view: &View<'_, B>) -> bool {
+        let on_time = view.neighbours.sources().filter(|&(slot, _)| self.0[slot].is_on_time);
+        view.block.born().is_some_and(|born| view.now - born >= TURN)
+            && on_time.count() >= ON_TIME_QUORUM
     }
 
     pub fn leave(&mut self, slot: Slot) {
@@ -125,6 +147,14 @@ mod tests {
 
     /// The same, for neighbours that may send no feedback.
     fn lacking_as_reported(age_ms: u64, complete: impl Fn(Slot, u64) -> Option<usize>) -> usize {
+        observe(age_ms, complete, Spread::in_flight).lacking
+    }
+
+    fn observe<T>(
+        age_ms: u64,
+        complete: impl Fn(Slot, u64) -> Option<usize>,
+        look: impl Fn(&Spread, &View<'_, Ristretto>) -> T,
+    ) -> T {
         let around = neighbourhood(PRODUCER, &[50; 12]);
         let (id, header) =
             (BlockId { height: Height(1), attempt: 1 }, header(1, GENERATIONS * 32 * 1323));
@@ -141,7 +171,19 @@ mod tests {
                 spread.record(&View::new(at(ms), &block, &peers, &around), slot);
             }
         }
-        spread.in_flight(&View::new(at(age_ms), &block, &peers, &around)).lacking
+        look(&spread, &View::new(at(age_ms), &block, &peers, &around))
+    }
+
+    #[test]
+    fn a_block_leaves_the_window_after_its_turn_only_if_two_neighbours_had_it_on_time() {
+        let has_left = |age_ms, fast: usize, done_ms| {
+            let complete = |slot, ms| {
+                Some(if slot < fast && ms >= done_ms { GENERATIONS } else { slowly(ms) })
+            };
+            observe(age_ms, complete, Spread::has_had_its_turn)
+        };
+        assert!(has_left(1800, 2, 1200));
+        assert!(!has_left(1700, 2, 1200) && !has_left(1800, 1, 1200) && !has_left(1800, 2, 1300));
     }
 
     fn slowly(ms: u64) -> usize {
