@@ -3,7 +3,8 @@
 **Status:** open. **Found by:** outside review.
 
 **How it showed.** On real processes: `recovers` broke by 37 ms among 301 crowded nodes, and `on-time` at two of 1,005. The footprint breaks on slow hosts. In
-the audit `isolated`, `by-hash` and `recovers` broke on busy machines.
+the audit `isolated`, `by-hash` and `recovers` broke on busy machines. In one such run [a node on a slow line](n01-slow-node-delivers-nothing.md) had only two blocks in 54 s. By reading, the downlink's limit is then not found, so give such a node its `downlink_mbit`.
+A rule that goes by the measured rate gained nothing on a quiet machine, and was left out.
 
 **Cause.** A block costs each node a fixed amount of [CPU time](../cpu.md), which the envelope does not mention. The audit's cases were not traced.
 

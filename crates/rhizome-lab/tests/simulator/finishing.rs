@@ -42,7 +42,6 @@ fn a_line_that_is_too_slow_for_all_blocks_still_delivers_some() {
 
 /// As in the audit: a block takes 2.63 s on the wire, and each delivery may be 1.5 s late.
 #[test]
-#[should_panic(expected = "under 80 % of its line")]
 fn a_line_that_is_too_slow_for_all_blocks_delivers_steadily() {
     assert_none_breaks(1..=4, |&seed| {
         let due = |count: u64| Duration::from_millis(2630 * count * 5 / 4 + 1500);
