@@ -113,11 +113,19 @@ fn mixes_with_policers_and_shared_lines_are_polite() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke on-time")]
 fn an_honest_producer_is_not_refused_after_a_restart() {
     let fourth = [91001459, 91002075, 91004283, 91002105, 91004713, 91006721];
     let mixes = fourth.map(|seed| fault_mix(Edition::Fourth, seed));
     assert_never_broken("on-time", mixes.into_iter().chain([fault_mix(Edition::Second, 91008411)]));
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
+fn a_large_block_that_is_put_again_is_on_time_at_nodes_that_have_restarted() {
+    let mut mix = fault_mix(Edition::Fourth, 91004713);
+    mix.block_sizes.iter_mut().for_each(|size| *size = 1 << 20);
+    assert_never_broken("on-time", [mix]);
 }
 
 #[test]
