@@ -8,11 +8,12 @@ A rule that goes by the measured rate gained nothing on a quiet machine, and was
 
 **Cause.** A block costs each node a fixed amount of [CPU time](../cpu.md), which the envelope does not mention. The audit's cases were not traced.
 
-**Fix.** None.
+**Fix.** None. The cures for [a starved node](starved-node-falls-behind.md) do not help here: on a sixth of a core each, the p99 of eight simulated seeds is 1,603 to 1,887 ms, and was 1,570 to 1,823.
+A block costs each node 182 ms of CPU time, which is 1.1 s at that share. With feedback half as often the p99 was 1,538 to 1,773 ms, so all eight were still late.
 
 **Test.** `nodes_that_share_their_cores_are_on_time` in `crates/rhizome-lab/tests/simulator/limits.rs`.
 
 **Cost.** None.
 
 **Still open.** Nodes that share cores deliver late. Give each node the cores that [the guide](../../docs/operating.md) asks for. The kernels have been made
-cheaper, and nothing more was tried. That test is expected to fail.
+cheaper. That test is expected to fail.
