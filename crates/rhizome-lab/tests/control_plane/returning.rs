@@ -1,5 +1,6 @@
 //! Nodes that come back, while their hosts are behind the chain.
 
+use std::collections::VecDeque;
 use std::num::NonZeroU64;
 
 use rhizome_mesh::wire::Frame;
@@ -258,9 +259,7 @@ fn a_node_that_alone_is_given_position_0_catches_up_with_a_trusted_producer() {
     assert_eq!(lacking_at_position_0(1), 0, "it stays at its horizon");
 }
 
-/// See `journal/bugs/r02-stale-position-is-ready.md`.
 #[test]
-#[should_panic(expected = "it stays at its horizon")]
 fn so_it_does_with_several() {
     assert_eq!(lacking_at_position_0(2), 0, "it stays at its horizon");
 }
@@ -304,9 +303,48 @@ fn a_far_node_that_was_away_for_nearly_the_window_of_a_fast_chain_loses_nothing(
     (1..=10).for_each(|seed| return_to_a_fast_chain(125, seed));
 }
 
-/// Blocks and lines are scaled down alike from 8 MiB and 200 Mbit/s, so one copy takes the holder about 40 s.
+/// The most block files that a node has on a chain of 18 blocks a second, if its disk needs the time of two blocks
+/// to record a pruning. Node 5 is away for so many blocks.
+fn most_files_on_a_fast_chain(away: u64) -> usize {
+    let mut net = Net::new(6, roster(members(6, 1), TURNS));
+    (net.loss, net.nodes[5].delay_ms) = (0.2, 140);
+    net.start_all();
+    let (mut floors, mut most) = (VecDeque::from([[0; 5]; 100]), 0);
+    for height in 1..=300 {
+        if away > 0 && height == 41 {
+            net.stop(5);
+        } else if away > 0 && height == 41 + away {
+            net.start(5);
+        }
+        net.produce(height);
+        net.run_until(55, |net| {
+            floors.push_back(std::array::from_fn(|node| net.nodes[node].disk.floor));
+            for (node, recorded) in net.nodes.iter().zip(floors.pop_front().expect("a floor")) {
+                most = most.max(node.disk.delivered.range(recorded + 1..).count());
+            }
+            false
+        });
+    }
+    most
+}
+
 #[test]
-fn eight_empty_nodes_catch_up_within_a_minute_from_the_producer_alone() {
+fn a_fast_chain_leaves_at_most_160_files_on_a_disk() {
+    let most = most_files_on_a_fast_chain(0);
+    assert!(most <= 160, "a node had {most} files");
+}
+
+/// Open: see `journal/bugs/files-outlast-their-pruning.md`.
+#[test]
+#[should_panic(expected = "a node had 16")]
+fn so_it_does_while_a_neighbour_catches_up() {
+    let most = most_files_on_a_fast_chain(125);
+    assert!(most <= 160, "a node had {most} files");
+}
+
+/// The producer alone has 64 blocks, and eight nodes have just started. Blocks and lines are scaled down
+/// alike from 8 MiB and about 200 Mbit/s, so one copy takes the holder about 40 s.
+fn eight_empty_nodes(uplink_mbit: u32) -> Net {
     let mut net = Net::new(9, roster(members(9, 1), TURNS));
     // Otherwise it would say `Busy` while it is alone.
     net.nodes[0].config.publish_copies = 0;
@@ -318,12 +356,31 @@ fn eight_empty_nodes_catch_up_within_a_minute_from_the_producer_alone() {
     }
     (net.loss, net.nodes[0].config.publish_copies) = (0.3, 2);
     for node in 0..9 {
-        net.nodes[node].config.uplink_mbit = Some(12);
+        net.nodes[node].config.uplink_mbit = Some(uplink_mbit);
         net.start(node);
     }
+    net
+}
+
+#[test]
+fn eight_empty_nodes_catch_up_within_a_minute_from_the_producer_alone() {
+    let mut net = eight_empty_nodes(12);
     let lacking = |net: &Net| (1..9).map(|node| net.undelivered(node, 1..=64)).sum::<usize>();
     net.run_until(60_000, |net| net.nodes.iter().all(|node| node.disk.blocks.len() == 64));
     assert_eq!(lacking(&net), 0, "blocks that are lacking after 60 s");
+}
+
+/// Open: see `journal/bugs/c03-catch-up-from-few-holders.md`.
+#[test]
+#[should_panic(expected = "blocks that are lacking after 60 s")]
+fn so_they_do_while_the_chain_goes_on() {
+    let (mut net, mut next) = (eight_empty_nodes(13), 65);
+    for _ in 0..30 {
+        next += u64::from(net.publish(0, next, bytes(next, 512 << 10, 0)).is_ok());
+        net.run(2000);
+    }
+    let lacking: usize = (1..9).map(|node| net.undelivered(node, 1..=64)).sum();
+    assert_eq!(lacking, 0, "blocks that are lacking after 60 s");
 }
 
 /// Node 5 keeps 16 blocks, and the others all. Its host executes them in order, and so stands still without the next.
@@ -380,4 +437,37 @@ fn a_host_whose_next_block_is_early_gets_it_although_later_ones_fill_the_places(
         assert!(net.run_until(5000, has_it), "the host waits for {height}");
         net.tell([5], height);
     }
+}
+
+/// Node 5 misses 300 blocks, and the others keep them all. The producer has no host and signs no bulletin, so
+/// a horizon of those blocks is early at node 5, which is far more than it has places for.
+fn a_host_walks_through_early_blocks(horizon: u64) {
+    let horizon = NonZeroU64::new(horizon).expect("a horizon above 0");
+    let mut net = Net::new(6, roster(members(6, 1), TURNS).with_horizon(horizon));
+    net.nodes[..5].iter_mut().for_each(|node| node.config.retain_blocks = 1000);
+    net.start_all();
+    net.tell(1..6, 0);
+    chain(&mut net, 1..=10, 100, &range(1..6));
+    net.stop(5);
+    chain(&mut net, 11..=310, 50, &range(1..5));
+    net.start(5);
+    net.tell([5], 10);
+    net.run(5000);
+    for height in 11..=310 {
+        let has_it = |net: &Net| net.nodes[5].disk.blocks.contains_key(&height);
+        assert!(net.run_until(5000, has_it), "the host waits for {height}");
+        net.tell([5], height);
+    }
+    assert!(net.run_until(10_000, |net| net.is_ready(5)));
+    assert_eq!(net.nodes[5].disk.gaps, []);
+}
+
+#[test]
+fn a_host_gets_its_next_early_block_from_low_in_an_inventory() {
+    a_host_walks_through_early_blocks(256);
+}
+
+#[test]
+fn a_host_gets_its_next_early_block_from_a_backlist() {
+    a_host_walks_through_early_blocks(1024);
 }
