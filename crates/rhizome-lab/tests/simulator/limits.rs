@@ -37,13 +37,23 @@ fn a_tcp_flow_on_the_producers_line_does_not_wear_its_rate_down() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke on-time")]
 fn a_majority_of_slow_relays_does_not_make_the_others_late() {
     assert_kept("on-time", &["slow-majority"]);
 }
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+<<<<<<< HEAD
+=======
+#[should_panic(expected = "broke lean")]
+fn good_nodes_among_a_majority_of_slow_relays_are_lean() {
+    assert_kept("lean", &["slow-majority"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
+>>>>>>> spread
 fn the_block_after_fast_lines_have_fallen_to_the_slowest_is_on_time() {
     assert_kept("on-time", &["lines-fall"]);
 }
@@ -112,7 +122,6 @@ fn mixes_with_policers_and_shared_lines_are_polite() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke on-time")]
 fn an_honest_producer_is_not_refused_after_a_restart() {
     let fourth = [91001459, 91002075, 91004283, 91002105, 91004713, 91006721];
     let mixes = fourth.map(|seed| fault_mix(Edition::Fourth, seed));
@@ -121,6 +130,19 @@ fn an_honest_producer_is_not_refused_after_a_restart() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+<<<<<<< HEAD
+=======
+#[should_panic(expected = "broke on-time")]
+fn a_large_block_that_is_put_again_is_on_time_at_nodes_that_have_restarted() {
+    let mut mix = fault_mix(Edition::Fourth, 91004713);
+    mix.block_sizes.iter_mut().for_each(|size| *size = 1 << 20);
+    assert_never_broken("on-time", [mix]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke stable")]
+>>>>>>> spread
 fn overloaded_lines_carry_four_fifths_of_what_they_can_on_every_seed() {
     assert_kept("stable", &["overloaded-lines"]);
 }
