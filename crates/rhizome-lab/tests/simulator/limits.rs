@@ -43,8 +43,6 @@ fn a_majority_of_slow_relays_does_not_make_the_others_late() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-<<<<<<< HEAD
-=======
 #[should_panic(expected = "broke lean")]
 fn good_nodes_among_a_majority_of_slow_relays_are_lean() {
     assert_kept("lean", &["slow-majority"]);
@@ -52,8 +50,6 @@ fn good_nodes_among_a_majority_of_slow_relays_are_lean() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke on-time")]
->>>>>>> spread
 fn the_block_after_fast_lines_have_fallen_to_the_slowest_is_on_time() {
     assert_kept("on-time", &["lines-fall"]);
 }
@@ -130,8 +126,6 @@ fn an_honest_producer_is_not_refused_after_a_restart() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-<<<<<<< HEAD
-=======
 #[should_panic(expected = "broke on-time")]
 fn a_large_block_that_is_put_again_is_on_time_at_nodes_that_have_restarted() {
     let mut mix = fault_mix(Edition::Fourth, 91004713);
@@ -141,8 +135,6 @@ fn a_large_block_that_is_put_again_is_on_time_at_nodes_that_have_restarted() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke stable")]
->>>>>>> spread
 fn overloaded_lines_carry_four_fifths_of_what_they_can_on_every_seed() {
     assert_kept("stable", &["overloaded-lines"]);
 }
