@@ -5,36 +5,29 @@ One file for each bug that was found in `767bc62` or since: how it showed, its c
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums. Findings that are one bug share a file.
 
-## Open (24)
+## Open (17)
 
 | Bug | Found by |
 |---|---|
+| [A flattener, or three liars, add over a quarter to the p99](attackers-cost-over-a-quarter.md) | a developer, who played [the attackers on fresh seeds](../hostile-peers.md#the-attackers-that-spend-on-fresh-seeds) |
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
-| [D8. Nodes whose data directories are swapped for copies while they run confirm blocks that a restart loses](d08-directory-is-swapped-under-a-node.md) | a tester of the last fixes |
 | [E1. Relays without a host stop while too few keepers are up](e01-relays-stall-without-keepers.md) | the sixth edition of the fault mixes |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
-| [K5. `lean` breaks when delays wander](k05-wandering-delays-break-lean.md) | outside review |
+| [On a fast chain a disk has a few more than 160 block files](files-outlast-their-pruning.md) | a tester |
 | [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
 | [K9. A node exchanges pieces of one block with more than twelve peers](k09-more-than-twelve-peers.md) | outside review |
-| [A block is late at a node whose neighbours all die while it arrives](late-after-all-neighbours-die.md) | a developer, when a fault mix came to fail on its own seed |
 | [A block is late if many of its producer's first hops fail](late-behind-failed-first-hops.md) | outside review |
 | [Blocks are late on machines that are short of CPU](late-on-busy-machines.md) | outside review |
-| [N2 and K6. Bursts that lose most packets, but not all, cut the rate and make blocks late](n02-partial-bursts-cut-the-rate.md) | outside review |
-| [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
-| [N4. A majority of slow relays makes the nodes on good lines late](n04-slow-relays-make-others-late.md) | outside review |
-| [N5 and P10. The first blocks after lines change are late](n05-block-after-a-change-of-lines-is-late.md) | outside review |
-| [N6. `lean` breaks when the loss comes in partial bursts](n06-partial-bursts-break-lean.md) | outside review |
-| [N8, K10 and P11. Policers and narrow shared lines drop far more than a tenth](n08-policers-are-flooded.md) | outside review |
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
 | [P1, the rest. A height that was never confirmed can be signed again after a lost disk](p01-unconfirmed-height-signed-again.md) | outside review |
-| [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
-| [A node whose cores are wholly used misses blocks until the load ends](starved-node-falls-behind.md) | a developer, when a test came to fail on its own seed |
-| [T11. A follower denies an old block that half of the members hold and half have pruned](t11-follower-denies-among-mixed-windows.md) | a tester of the last fixes |
-| [T12. A node that returns after a standby's blocks were pruned reports no gap for them](t12-late-node-believes-a-wrong-exclusion.md) | a tester of the last fixes |
+| [A mesh that is short of cores does not tell its publisher to wait](starved-mesh-never-says-busy.md) | a developer, once [the checker](k13-checker-passes-breaches.md) judged `stable` for cores |
+| [T18. A header that its producer has forgotten hides the gap of confirmed blocks](t18-forgotten-header-hides-blocks.md) | a tester of the core |
+| [T21. After an upgrade, the last block that 0.2.0 confirmed can be denied or confirmed twice](t21-upgrade-denies-the-last-block.md) | testers of the promises and of the operator's tools |
+| [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (19)
+## Partly fixed (25)
 
 | Bug | Found by |
 |---|---|
@@ -49,16 +42,22 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [K11. An honest producer is refused after a restart, and its block is late](k11-producer-is-refused-after-a-restart.md) | outside review |
 | [K13. The checker's excuses passed real breaches](k13-checker-passes-breaches.md) | outside review |
 | [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
-| [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
+| [N2 and K6. Bursts that lose most packets, but not all, cut the rate and make blocks late](n02-partial-bursts-cut-the-rate.md) | outside review |
+| [N4. A majority of slow relays makes the nodes on good lines late](n04-slow-relays-make-others-late.md) | outside review |
+| [N5 and P10. The first blocks after lines change are late](n05-block-after-a-change-of-lines-is-late.md) | outside review |
+| [N8, K10 and P11. Policers and narrow shared lines drop far more than a tenth](n08-policers-are-flooded.md) | outside review |
 | [O8. A follower gets 404 by hash for blocks that a reachable member holds](o08-follower-denies-a-block.md) | a tester of the operator's tools |
+| [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
 | [R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered](r02-stale-position-is-ready.md) | a tester of the core |
+| [T14. One edit of the roster swaps the whole jury](t14-one-edit-swaps-the-jury.md) | a tester of the core |
+| [T17. With two producers, a node that is far behind never learns the position](t17-node-never-learns-the-position.md) | a tester of the core |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
 | [V4. A chain that begins above height 1 reports a gap below its first block](v04-gap-below-the-first-block.md) | a tester of the promises |
 | [V5. On a fast chain, a node that was away for less than the window loses blocks](v05-fast-chain-outruns-catch-up.md) | a tester of the promises |
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (143)
+## Fixed (168)
 
 | Bug | Found by |
 |---|---|
@@ -78,17 +77,23 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [C16. One hostile producer keeps its neighbours unready](c16-duds-keep-neighbours-unready.md) | outside review |
 | [C17. One equivocation keeps a node unready although it has every block](c17-equivocation-keeps-a-node-unready.md) | outside review |
 | [C22. A new key does not cure a sole producer's wrong leap](c22-new-key-does-not-cure-a-leap.md) | outside review |
+| [The audit's `chores` raises a false alarm](chores-raises-a-false-alarm.md) | a tester |
+| [A compressed upload is signed as the block](compressed-upload-is-signed.md) | a tester |
 | [D1. After one write error, a request by hash gets 503 `disk` for good](d01-old-write-error-fails-a-fetch.md) | a tester of the store |
 | [D2. A node whose disk is full cannot start after the upgrade](d02-full-disk-stops-the-upgrade.md) | a tester of the store |
 | [D4. A start that fails forgets the clean stop, and the node then never starts](d04-failed-start-forgets-the-clean-stop.md) | a tester of the store |
 | [D5. One damaged inode in the data directory stops a node until the file system is checked](d05-damaged-inode-stops-a-node.md) | a tester of the store. That the first fix lost blocks was found by a tester of the link and the store |
 | [D7. Block files that vanish under a running node are not fetched again](d07-files-vanish-under-a-running-node.md) | a tester of the promises |
+| [D8. Nodes whose data directories are swapped for copies while they run confirm blocks that a restart loses](d08-directory-is-swapped-under-a-node.md) | a tester of the last fixes |
 | [The default `publish_quorum` does not follow a reloaded roster](default-quorum-ignores-a-reload.md) | a developer |
 | [E3. A node is ready while it repairs a block that has only just been published](e03-ready-while-a-new-block-is-repaired.md) | the sixth edition of the fault mixes |
+| [Early headers that wait keep a node from asking for those that its position has passed](early-headers-keep-out-passed-ones.md) | a developer, when a test came to fail on its own seed |
 | [A SIGHUP early in a start ends the node](early-sighup-ends-a-node.md) | a developer |
 | [F1. A follower of a follower gets a false 404 by hash](f01-second-tier-denies-a-block.md) | a tester of fetching |
 | [F2. A false 404 by hash after the holder has lost its packets for 0.7 s](f02-short-outage-hides-a-holder.md) | a tester of fetching |
+| [`fsck` can bring back the note of an earlier clean stop](fsck-brings-back-a-clean-stop.md) | a tester |
 | [K1 = C14. Two false receipts lose a confirmed block](k01-false-receipts-lose-a-block.md) | outside review |
+| [K5. `lean` breaks when delays wander](k05-wandering-delays-break-lean.md) | outside review |
 | [K12 and N11. The lab reported breaches that were its own](k12-lab-raises-false-alarms.md) | outside review |
 | [L1. A long partition never heals if both sides get blocks](l01-long-partition-never-heals.md) | outside review |
 | [L2. A stranger silences a node with forged initiations](l02-replies-fill-the-send-buffer.md) | outside review |
@@ -102,6 +107,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [L10. After a day on a narrow path a link can neither widen nor move](l10-narrow-path-loses-its-keys.md) | outside review |
 | [L11. Two fuzz targets do not build, and the link's reaches no report](l11-fuzz-targets-do-not-build.md) | outside review |
 | [L12. A replayed echo costs 170 times a forged one](l12-replayed-echo-is-dear.md) | outside review |
+| [A block is late at a node whose neighbours all die while it arrives](late-after-all-neighbours-die.md) | a developer, when a fault mix came to fail on its own seed |
 | [M1. Valid pieces that never decode keep blocks from a node for good](m01-valid-pieces-never-decode.md) | outside review |
 | [M2. Asking for manifests takes the producer's uplink](m02-manifests-take-the-uplink.md) | outside review |
 | [M3, M4. A backlog of valid pieces holds up all other verification, and hides bad pieces](m03-two-neighbours-take-every-batch.md) | outside review |
@@ -111,6 +117,9 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [M9. Three liars make a node take 300 Mbit/s for 1,835](m09-liars-raise-the-uplink.md) | outside review |
 | [M10. Forty-eight producers together push a block out of memory](m10-duds-evict-a-block.md) | outside review |
 | [M12, M13. One neighbour can take nearly all of a node's catch-up uplink, and all its disk reads](m12-catch-up-is-not-shared.md) | a developer |
+| [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
+| [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
+| [N6. `lean` breaks when the loss comes in partial bursts](n06-partial-bursts-break-lean.md) | outside review |
 | [N7. With one neighbour the producer sends all its reserve parity](n07-sole-neighbour-gets-all-parity.md) | outside review |
 | [N12. After a deep dip a producer rations its honest neighbours](n12-dip-rations-honest-neighbours.md) | outside review |
 | [O1. A returning follower loses the oldest blocks that it missed](o01-returning-follower-loses-the-oldest.md) | a tester of the operator's tools |
@@ -121,6 +130,9 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [O7. `rhizome publish FILE`, repeated after the producer was killed, publishes the bytes twice](o07-repeated-publish-takes-two-heights.md) | a tester of the operator's tools |
 | [O9. Clients report a wrong token as a dead node, and fail on a bad roster file](o09-clients-misreport.md) | a tester of the operator's tools |
 | [O10. `RhizomeGap` does not fire for a node that was down for over 15 minutes](o10-gap-alert-misses-a-long-outage.md) | a tester of the operator's tools |
+| [O11. After the cure of a wrong leap, the new key leaps too](o11-new-key-follows-the-wrong-leap.md) | a tester of the operator's tools and the clients |
+| [O12. The Python client saves an empty file for an answer that is cut within its headers](o12-python-client-saves-an-empty-block.md) | a tester of the operator's tools and the clients |
+| [O13. The Python client passes over heights if it has no cursor yet](o13-python-client-passes-over-heights.md) | a tester of the operator's tools and the clients |
 | [P1 = S1, C13. An honest producer gets a 201 for two blocks at one height](p01-two-confirmations-at-one-height.md) | outside review |
 | [P3. Nodes that are cut off together say ready, and deny confirmed blocks](p03-island-says-ready.md) | outside review |
 | [P4. With several producers and no position, a new node takes no block for 10 s](p04-trusted-producers-wait-ten-seconds.md) | outside review |
@@ -151,6 +163,8 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [S15. A repeated `PUT` gets 200 without the copies that it stands for](s15-repeated-put-without-copies.md) | outside review |
 | [S16. If the first start fails at one point, the data directory's name is never synced](s16-directory-name-is-never-synced.md) | outside review |
 | [A hostile sentry, or a producer that shares one, can crowd out a hidden producer's polls](sentries-crowd-out-polls.md) | a developer, from a tester's lead |
+| [The simplex example votes before its store has the block](simplex-votes-before-it-syncs.md) | a tester |
+| [A node whose cores are wholly used misses blocks until the load ends](starved-node-falls-behind.md) | a developer, when a test came to fail on its own seed |
 | [T1. Two producers both get a 201 at one height](t01-two-producers-confirm-one-height.md) | a tester of the core |
 | [T2. Blocks of a standby, or a forgotten block, pass with no `gap`](t02-silent-gap-after-a-standby.md) | testers of the promises, the core and the clients |
 | [T3. Once a successor is announced, skipped heights are gaps and say `fetching`](t03-announced-key-gives-false-gaps.md) | testers of the core and the clients |
@@ -161,6 +175,14 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [T8. Answers to polls left out blocks that exist, and listed some that nobody can get](t08-answers-list-the-wrong-blocks.md) | a tester of readiness |
 | [T9. Announcing a producer changes who is polled](t09-announced-producer-moves-the-jury.md) | a tester of readiness |
 | [T10. One member's false watermark ends all 404s below it](t10-false-floor-stops-denials.md) | a tester of readiness |
+| [T11. A follower denies an old block that half of the members hold and half have pruned](t11-follower-denies-among-mixed-windows.md) | a tester of the last fixes |
+| [T12. A node that returns after a standby's blocks were pruned reports no gap for them](t12-late-node-believes-a-wrong-exclusion.md) | a tester of the last fixes |
+| [T13. A node that has cancelled one block, or knows of a dispute, denies the confirmed one](t13-cancelled-block-hides-its-rival.md) | a tester of the core |
+| [T15. A node with an old roster takes a minority for a quorum](t15-old-roster-makes-a-minority-enough.md) | a tester of the core |
+| [T16. A sole producer that reloads late reports no gap for a new producer's blocks](t16-late-reload-hides-a-gap.md) | a tester of the core |
+| [T19. After all nodes restart, one is ready without a confirmed block](t19-ready-after-the-position-falls-back.md) | a tester of the core |
+| [T20. Two producers both get a 201 once the first has lost its disk](t20-producers-disk-counts-towards-the-jury.md) | a tester of the core |
+| [T23. After its host leaps, a node is ready without the newest blocks](t23-stale-headers-take-the-places.md) | a tester of the fix of [T17](t17-node-never-learns-the-position.md) |
 | [A `Transport` forgets its cut-offs at a restart](transport-forgets-cut-offs.md) | a developer |
 | [U1 = S13. A block that came by hash first is not offered after a restart](u01-promoted-rival-is-not-recorded.md) | outside review |
 | [U5. A judging client that was away for some minutes gets next to no blocks](u05-judge-that-was-away-starves.md) | outside review |
@@ -196,11 +218,13 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [W1 = W3, W5. The first rules for witnesses let a new key confirm a height again, and left confirmed blocks unconfirmed](w01-quorums-of-two-keys-need-not-meet.md) | a tester of the witnesses |
 | [W2. A new key signs the old one's heights if those are sparse](w02-history-covers-only-eight-runs.md) | a tester of the witnesses |
 | [W4. A hidden producer's `publish_copies` is capped at the number of its sentries](w04-hidden-producer-caps-its-copies.md) | a tester of the witnesses |
+| [With a wide horizon, a node that has missed 300 blocks deadlocks with its host](wide-horizon-deadlocks-with-a-host.md) | a tester |
 | [X4. After a common power loss an empty node catches up on nothing](x04-power-loss-forgets-the-position.md) | a tester of the watermark |
 | [X5. With one producer, a node whose host is behind never catches up](x05-sole-producer-leads-nobody.md) | a tester of the watermark |
 | [X6. In a trusted roster one producer erases nodes whose hosts have spoken](x06-trusted-leap-erases-the-window.md) | a tester of the watermark |
 | [X8. A producer whose term is far off erases every plain relay](x08-far-term-erases-plain-relays.md) | a tester of the watermark |
 | [X9. One producer of four erases blocks with its old key and its new one](x09-two-keys-count-as-two-producers.md) | a tester of the watermark |
+| [X10. A third of the producers erase relays if the others have a `last_height`](x10-keepers-lot-favours-open-terms.md) | a tester of the fix of [X1](x01-changing-producers-stops-the-chain.md) |
 | [Y2. A hidden producer that pins only hidden members never signs, and its settings are accepted](y02-producer-behind-hidden-relays.md) | a tester of the link and the rations |
 | [Y3. Four neighbours take all of a node's places for relays by hash](y03-four-neighbours-take-all-relays.md) | a tester of the link and the rations |
 | [Y4. Valid manifests of a neighbour's own blocks can take a core](y04-manifests-of-relayed-blocks-take-a-core.md) | a tester of the link and the rations |

@@ -9,9 +9,10 @@
 **Fix.** Members remember who signed the blocks that they prune, in the file `signers`. Their answers list the runs that a sole producer of today's roster did not sign, however old. A third of the jury are enough to overrule a header.
 And a node closes excluded heights without a `gap` only if a quorum have answered in the last 5 s, or since they got that far. It waits for that until it has been over its bound for 5 s.
 Believing only a quorum that still keeps the heights was rejected: it gives needless gaps wherever windows differ.
-A tester of this fix showed that a sparse standby's blocks crowded the run out of an answer, so spans are now joined and never dropped. The same tester found needless gaps after a lone start, and after a standby that signed nothing.
+Two testers broke earlier forms. A sparse standby's blocks crowded the run out of an answer, so spans are joined and never dropped. Remembering all that answers had listed gave both silent and needless gaps, so a node keeps only
+the last answers, and the held blocks that refute one of its headers.
 
-**Test.** `a_node_that_returns_after_a_standbys_blocks_were_pruned_reports_them`, `members_remember_a_standbys_pruned_blocks_*` `a_node_that_prunes_while_it_cannot_ask_*`, `a_standby_with_more_sparse_blocks_*`, `a_node_that_starts_long_before_*` and `a_standby_that_signs_nothing_*` in `crates/rhizome-lab/tests/control_plane/terms.rs`.
+**Test.** `a_node_that_returns_after_a_standbys_blocks_were_pruned_reports_them`, `members_remember_a_standbys_pruned_blocks_*`, `a_node_that_prunes_while_it_cannot_ask_*`, `a_standby_with_more_sparse_blocks_*`, `a_node_that_starts_long_before_*` and both of `a_standby_that_signs_nothing_*` in `crates/rhizome-lab/tests/control_plane/terms.rs`.
 
-**Cost.** A new file. A node that restarts in a minority and gets over 32 blocks there reports skipped heights as gaps, and keeps the blocks of 5 s more meanwhile. A `Transport` has no disk, and forgets at a restart.
+**Cost.** A new file. A node that restarts in a minority and gets over 32 blocks there reports skipped heights as gaps, and keeps the blocks of 5 s more meanwhile. A `Transport` has no disk, and forgets at a restart. So does a member that loses its disk.
 As with "ready", a node cannot see a cut for 5 s: one whose whole window passes in that time believes the header.

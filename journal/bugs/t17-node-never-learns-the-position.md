@@ -6,11 +6,15 @@
 
 **Cause.** A height takes two keepers' bulletins, and a sole term is trusted only once the chain is near it. One keeper's word was missing for good.
 
-**Fix.** A node that is over a horizon behind a quorum of at least two takes the position from them, and enters no height by it. One without a host does so only into a sole term, and not on its pins' word. A keeper also names the height before each sole term.
-Leading nodes without a host everywhere was tried and undone: old blocks took the places of the newest.
+**Fix.** A node enters a sole term once a quorum of at least two hold a block in it, however far off. One without a host does not do so on its pins' word. A keeper also names the height before each sole term.
 
-**Test.** `one_of_two_producers_catches_up_*`, `a_node_crosses_the_last_turns_*` and `empty_nodes_find_the_producer_that_has_stayed_*` in `crates/rhizome-lab/tests/control_plane/terms.rs`.
+**Test.** `a_node_crosses_the_last_turns_*` and `empty_nodes_find_the_producer_that_has_stayed_*` in `crates/rhizome-lab/tests/control_plane/terms.rs`.
 
-**Cost.** A node whose host stands still while no two keepers agree fills its places with blocks that are not entered, as in [X2](x02-unnamed-blocks-compete-for-places.md).
+**Cost.** None measured.
 
-**Still open.** A follower or hidden member with no host stays behind the turns of a producer that died before it retired. Its pins could otherwise erase it. `a_follower_crosses_*` beside the others is expected to fail. Delete the retired entry, or give the node a position.
+**Still open.** In each case the node says that it is not ready, and a true position cures it.
+
+- One of two producers that was away for a window waits for its own host. Taking the position from the quorum, without entering any height, cured that and was undone. A tester showed that older blocks then took the places
+  of the newest, so that the node was ready without 57 of those. `one_of_two_producers_catches_up_although_*` is expected to fail.
+- A follower or hidden member with no host stays behind a retired producer's term, if that producer died early or no longer names its heights. Its pins could otherwise erase it. So does any node if the roster says `given`, by reading.
+  `a_follower_crosses_*` is expected to fail. Deleting the retired entry cures this too.

@@ -6,8 +6,8 @@
 
 **Cause.** The position fell back to the last entered block, and answers did not list a block beyond the horizon as held.
 
-**Fix.** They do list one that was found on disk, until the chain goes on below it. The node that lacks it is then [led to it](t17-node-never-learns-the-position.md).
+**Fix.** They do list one that was found on disk, until 64 new blocks have come below it. One was too few, as a tester showed with a late turn.
 
-**Test.** `a_node_gets_the_block_that_a_restart_of_all_has_left_beyond_the_horizon` in `crates/rhizome-lab/tests/control_plane/polls.rs`.
+**Test.** `a_node_is_not_ready_without_the_block_that_a_restart_of_all_*` in `crates/rhizome-lab/tests/control_plane/polls.rs`.
 
-**Cost.** A node without a host that lacks such a block is not ready until the hosts name a height near it, or the chain goes on.
+**Cost.** A node that lacks such a block is not ready until the hosts name a height near it, or the chain goes on.

@@ -549,3 +549,20 @@ fn one_of_two_producers_catches_up_once_its_host_has() {
         assert_eq!(net.undelivered(1, (1..=last).rev().step_by(2).take(64)), 0, "up to {last}");
     }
 }
+
+#[test]
+fn a_standby_that_signs_nothing_causes_no_gap_in_a_window_that_no_answer_can_list() {
+    let mut net = Net::new(5, roster(members(5, 1), TURNS));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 200);
+    net.start_all();
+    chain(&mut net, (1..400).step_by(2), 20, &[]);
+    let mut standby = members(5, 2);
+    standby[0] = members(5, 0).remove(0);
+    for all in [standby, members(5, 1)] {
+        net.reload(&roster(all, TURNS));
+        net.run(8000);
+    }
+    chain(&mut net, (401..700).step_by(2), 20, &[]);
+    assert!(net.nodes[4].disk.floor > 200);
+    assert_eq!(net.nodes[4].disk.gaps, []);
+}
