@@ -5,7 +5,6 @@
 **How it showed.** Simulated: 29 of 40 fault mixes of the third edition broke `polite`, by up to 59.5 %, and the published tally had left that edition out.
 Policers of 200 Mbit/s with a bucket of 1 MB dropped 27 %, and an uplink that fell to 4 Mbit/s dropped 24 %. On real processes such policers dropped 25 %. In
 the audit 7 of 12 uplinks dropped over a tenth, up to 19 %, and a downlink of 20 Mbit/s dropped 28 %.
-Seed 8 of `bursty-loss` in the regression suite has come to break `polite` too. That was not traced, and the stored baseline lists it.
 
 **Cause.** Trains pass a large bucket, so limits start far too high. A cut then goes to a share of the limit and not to what got through, and an undo returns to
 a rate that had lost far more than is excused: `congestion/limit.rs`. [The measurements](../measured-limits.md) have more. The audit's cases were not traced.

@@ -609,17 +609,58 @@ fn a_producer_that_reloads_last_can_spare_as_many_as_either_roster_allows() {
     confirm(&mut net, 1);
 }
 
-#[test]
-fn witnesses_that_have_been_replaced_do_not_vote_by_an_old_list() {
-    let listing = |witnesses| {
-        let mut all = members(9, 1);
-        all[0].witnesses = keys(witnesses);
-        roster(all, TURNS)
-    };
-    let mut net = Net::new(9, listing(3..8));
-    net.nodes[8].config.roster = listing(1..6).into();
+/// Node 0 produces. It lists these witnesses.
+fn listing(witnesses: &[usize]) -> rhizome_mesh::Roster {
+    let mut all = members(9, 1);
+    all[0].witnesses = witnesses.iter().map(|&node| identity(node).key()).collect();
+    roster(all, TURNS)
+}
+
+/// What node 8 answers, so long after it was cut off with nodes 1 to 3, if it alone has an old list.
+fn by_an_old_list(old: &[usize], new: &[usize], after_ms: u64) -> &'static str {
+    let mut net = Net::new(9, listing(new));
+    net.nodes[8].config.roster = listing(old).into();
     net.start_all();
     cut_off(&mut net, [1, 2, 3, 8]);
     confirm(&mut net, 1);
-    assert_eq!(net.request(8, 1), "not_ready");
+    net.run(after_ms);
+    net.request(8, 1)
+}
+
+#[test]
+fn witnesses_that_have_been_replaced_do_not_vote_by_an_old_list_once_they_are_out_of_touch() {
+    assert_eq!(by_an_old_list(&[1, 2, 3, 4, 5], &[3, 4, 5, 6, 7], 6000), "not_ready");
+}
+
+/// Open: see `journal/bugs/t15-old-roster-makes-a-minority-enough.md`.
+#[test]
+#[should_panic(expected = "it denies a confirmed block")]
+fn a_node_that_has_missed_the_growth_of_a_list_denies_nothing() {
+    let answer = by_an_old_list(&[1, 2, 4], &[1, 2, 4, 5, 6, 7], 6000);
+    assert_ne!(answer, "404", "it denies a confirmed block");
+}
+
+#[test]
+fn nodes_stay_ready_while_only_some_have_replaced_a_witness() {
+    let mut net = Net::new(9, listing(&[1, 2]));
+    net.start_all();
+    let (new, now) = (listing(&[1, 8]), net.now);
+    (0..4).for_each(|node| _ = net.mesh(node).set_roster(now, &new).unwrap());
+    net.run(8000);
+    assert!((0..9).all(|node| net.is_ready(node)));
+}
+
+#[test]
+fn nodes_are_ready_after_listed_witnesses_have_been_replaced_and_deleted() {
+    for (deleted, new) in [(2..3, 3..4), (1..3, 3..5)] {
+        let mut all = members(9, 1);
+        let mut net = Net::new(9, listing(&[1, 2]));
+        net.start_all();
+        all[0].witnesses = [keys(1..deleted.start), keys(new)].concat();
+        deleted.clone().for_each(|node| net.stop(node));
+        all.drain(deleted);
+        net.reload(&roster(all, TURNS));
+        net.run(8000);
+        assert!(net.is_ready(7));
+    }
 }

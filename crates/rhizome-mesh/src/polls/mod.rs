@@ -147,8 +147,9 @@ impl Polls {
         table: &Table<B>,
     ) {
         let new = Basis::of(config, around.me, next_height(table));
-        let are_juries = ![&new, &self.basis].contains(&&Basis::Pins);
-        if are_juries && new != self.basis && (new.is_listed() || self.basis.is_listed()) {
+        if self.basis.leaps_to(&new) {
+            self.basis.drop_departed(&config.roster);
+            self.panel = self.basis.panel(self.is_settled, &config.roster, around);
             self.handover = Some(now);
             self.renew(now);
         } else {
@@ -366,7 +367,7 @@ impl Polls {
         let needs = used_len + fitting_spans(newest, MAX_SPAN_BYTES).1;
         answer.cut_to(room.min(used_len), room.saturating_sub(used_len));
         let Answer { asked_at, is_settled, is_cut, floor, held, used, .. } = answer;
-        let is_outsider = self.basis.is_outsider();
+        let is_outsider = self.basis.is_outsider() && self.is_stale(now);
         let seats = u16::try_from(self.panel.seats).unwrap_or(u16::MAX);
         let (age, needs) = (now - asked_at, needs as u16);
         Some(PollAnswer {

@@ -8,7 +8,6 @@ use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 
 /// Where a node's word on the newest blocks comes from. It changes only with the roster, the pins and the terms.
-#[derive(PartialEq, Eq)]
 pub(super) enum Basis {
     /// This node polls these members itself.
     Jury(Jury),
@@ -51,6 +50,23 @@ impl Basis {
 
     pub fn is_listed(&self) -> bool {
         matches!(self, Basis::Jury(jury) if jury.is_listed)
+    }
+
+    /// Whether another jury may lack the blocks of this one: a list comes or goes, or changes by more than one
+    /// witness.
+    pub fn leaps_to(&self, new: &Basis) -> bool {
+        let (Basis::Jury(old), Basis::Jury(new)) = (self, new) else { return false };
+        let beyond = |one: &Jury, other: &Jury| {
+            let members = one.others.iter().filter(|member| !other.others.contains(member));
+            members.count() + usize::from(one.has_me && !other.has_me)
+        };
+        (old.is_listed || new.is_listed) && beyond(old, new).max(beyond(new, old)) > 1
+    }
+
+    pub fn drop_departed(&mut self, roster: &Roster) {
+        if let Basis::Jury(jury) = self {
+            jury.others.retain(|&member| roster.standing(member) != Standing::Follower);
+        }
     }
 
     /// Whether the jury is a list without this node.

@@ -36,7 +36,7 @@ pub struct PollAnswer {
     pub is_settled: bool,
     /// With more room its floor would be lower.
     pub is_cut: bool,
-    /// Its roster lists a jury without it.
+    /// Its roster lists a jury without it, and it is out of touch with that.
     pub is_outsider: bool,
     /// If the poll had hops: how long ago the sender was last up to date.
     pub age: Duration,
