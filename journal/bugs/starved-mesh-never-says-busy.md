@@ -4,9 +4,10 @@
 
 **How it showed.** Simulated, twelve nodes on 0.4 cores in all need 5.5 s for a block, and are offered one every 0.75 s. On seeds 1 and 2 blocks waited for over 6 s, and no call was refused. The mesh did deliver its 80 %.
 
-**Cause.** Not traced.
+**Cause.** The producer refuses a call only as it comes (P3), and the publisher makes one call at a time. Traced on seed 1 of the test's six nodes: each call comes 0.2 s after the last block has set out.
+No block is waiting then, and the uplink has not been idle for 1.2 s, so the block is accepted. The window (P2) then holds it for 3.5 to 4.5 s. A call in that time would be refused, but the publisher is still waiting for its answer.
 
-**Fix.** None was tried.
+**Fix.** None was tried. The producer could refuse an unsigned block that the window has held for 1.2 s, or judge a call by how long the last block was held.
 
 **Test.** `a_mesh_that_is_short_of_cores_tells_its_publisher_to_wait` in `crates/rhizome-lab/tests/simulator/congestion.rs` is expected to fail.
 
