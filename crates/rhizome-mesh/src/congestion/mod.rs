@@ -78,6 +78,8 @@ pub(crate) struct LinkRates {
 #[derive(Clone, Copy, Debug)]
 struct Host {
     is_idle: bool,
+    /// See [`Stalls::is_starved`].
+    is_starved: bool,
     /// The seconds of queueing delay that the node's own late timers could explain.
     excused: f64,
     /// See [`Congestion::wander`].
@@ -160,8 +162,10 @@ impl Congestion {
         self.updated_at = now;
         let busy_at = self.uplink.last_sent().max(self.downlink.last_received());
         let (is_idle, excused) = (now - busy_at >= IDLE_AFTER, self.stalls.excused(now));
-        self.wander.update(stats, is_idle);
-        let host = Host { is_idle, excused, wander: self.wander() };
+        let is_starved = self.stalls.is_starved(now);
+        // A starved host makes delays of its own, even while no piece passes.
+        self.wander.update(stats, is_idle && !is_starved);
+        let host = Host { is_idle, is_starved, excused, wander: self.wander() };
         let (cuts, narrow_paths) = self.uplink.update(now, stats, host);
         for (slot, &rate) in narrow_paths.iter() {
             self.downlink.presume_narrow(now, slot, rate);

@@ -10,35 +10,48 @@ use rhizome_link::Time;
 
 /// Timers are this late on any host.
 const USUAL: Duration = Duration::from_millis(3);
-/// A longer stall is a pause, and says nothing about the next one.
+/// A longer stall is a pause, and says nothing about the next one. On a starved host it counts as this long.
 const LONGEST: Duration = Duration::from_millis(200);
 /// A packet may wait for a core at both ends and in between.
 const WAITS: f64 = 4.0;
 /// A stall is remembered over the pause between two blocks.
 const HALF_LIFE: f64 = 2.0;
+/// No turn of a thread that has a core to itself makes a timer this late.
+const SEVERE: Duration = Duration::from_millis(10);
+/// A host is starved while it has had more severe stalls than this lately. A pause is only one.
+const STARVED_ABOVE: f64 = 4.0;
 
-/// The longest recent stall, in seconds, which fades by half in each [`HALF_LIFE`].
+/// The recent stalls as of `at`. Both figures fade by half in each [`HALF_LIFE`].
 #[derive(Default)]
 pub(super) struct Stalls {
+    /// In seconds.
     longest: f64,
+    /// How many were [`SEVERE`].
+    severe: f64,
     at: Time,
 }
 
 impl Stalls {
     pub fn record(&mut self, now: Time, late: Duration) {
-        if (USUAL..LONGEST).contains(&late) {
-            let late = (late - USUAL).as_secs_f64();
-            *self = Stalls { longest: late.max(self.faded(now)), at: now };
+        if late >= USUAL && (late < LONGEST || self.is_starved(now)) {
+            let (stall, fade) = ((late.min(LONGEST) - USUAL).as_secs_f64(), self.fade(now));
+            let severe = self.severe * fade + f64::from(late >= SEVERE);
+            *self = Stalls { longest: stall.max(self.longest * fade), severe, at: now };
         }
+    }
+
+    /// Whether the process is kept waiting again and again.
+    pub fn is_starved(&self, now: Time) -> bool {
+        self.severe * self.fade(now) > STARVED_ABOVE
     }
 
     /// The queueing delay in seconds that is no evidence of congestion.
     pub fn excused(&self, now: Time) -> f64 {
-        WAITS * self.faded(now)
+        WAITS * (self.longest * self.fade(now))
     }
 
-    fn faded(&self, now: Time) -> f64 {
-        self.longest * (-(now - self.at).as_secs_f64() / HALF_LIFE).exp2()
+    fn fade(&self, now: Time) -> f64 {
+        (-(now - self.at).as_secs_f64() / HALF_LIFE).exp2()
     }
 }
 
@@ -55,5 +68,16 @@ mod tests {
         assert_eq!(stalls.excused(at(0)), 0.0);
         stalls.record(at(0), USUAL + Duration::from_millis(10));
         assert_eq!((stalls.excused(at(0)), stalls.excused(at(2000))), (0.04, 0.02));
+    }
+
+    #[test]
+    fn a_long_stall_is_no_pause_while_the_host_is_starved() {
+        let after = |earlier| {
+            let mut stalls = Stalls::default();
+            (0..earlier).for_each(|_| stalls.record(at(0), SEVERE));
+            stalls.record(at(0), LONGEST * 2);
+            (stalls.is_starved(at(0)), stalls.excused(at(0)) > 0.5, stalls.is_starved(at(2000)))
+        };
+        assert_eq!([after(4), after(5)], [(false, false, false), (true, true, false)]);
     }
 }

@@ -371,3 +371,31 @@ fn a_queue_that_others_keep_standing_is_not_put_down_to_the_padding() {
         }
     });
 }
+
+/// Lets every timer of the node go off 20 ms late.
+fn starve(node: &mut Node) {
+    node.congestion.record_stall(at(node.ms), Duration::from_millis(20));
+}
+
+#[test]
+fn a_starved_host_sends_no_train_until_it_has_a_core_again() {
+    let mut node = Node::new(1000.0, None);
+    node.run(5000, starve);
+    assert_eq!(node.padding_bytes, 0);
+    node.run(20_000, |_| {});
+    assert!(node.uplink_mbit() > 400.0, "{}", node.uplink_mbit());
+}
+
+#[test]
+fn the_delays_of_a_starved_host_are_not_wander() {
+    let wanders = |host: fn(&mut Node)| {
+        let mut node = Node::new(1000.0, None);
+        node.run(100, host);
+        for link in node.stats.values_mut() {
+            [link.outward.queue, link.inward.queue] = [Duration::from_millis(40); 2];
+        }
+        node.run(1000, host);
+        !node.congestion.wander().is_zero()
+    };
+    assert!(wanders(|_| {}) && !wanders(starve));
+}

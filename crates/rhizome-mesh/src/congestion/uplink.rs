@@ -289,7 +289,10 @@ impl UplinkControl {
         if !(awaits_train || self.probe.is_sending()) && self.witnesses().count() > 0 {
             self.limit.expire(now, POLICY.usual);
             let is_idle = host.is_idle && !self.awaits_feedback();
-            self.probe.start_if_due(now, &self.limit, is_idle, host.wander);
+            // The train of a starved host would measure its cores, and not its line.
+            if !host.is_starved {
+                self.probe.start_if_due(now, &self.limit, is_idle, host.wander);
+            }
         }
         (cuts, narrow)
     }

@@ -360,6 +360,21 @@ fn a_starved_node_leaves_a_parent_that_has_sent_nothing_once_others_have_sent_mo
     assert_eq!([GENERATIONS / 4, GENERATIONS / 4 + 1].map(has_left), [true, false]);
 }
 
+#[test]
+fn a_node_that_is_starved_most_of_the_time_still_leaves_a_late_parent() {
+    let has_left = |after_ms| {
+        let mut node = Node::live();
+        node.hear_has(PARENT, GENERATIONS);
+        node.hear_has(NEAR, GENERATIONS);
+        node.now_ms += after_ms;
+        node.transfer.record_stall(Duration::from_millis(after_ms * 3 / 4));
+        node.receive(PARENT, GENERATIONS - 1, 32, false);
+        node.review();
+        node.requests(NEAR, 0)
+    };
+    assert_eq!([1000, 3000].map(has_left), [false, true]);
+}
+
 /// At a fixed interval, every try could meet the same periodic outage.
 #[test]
 fn an_unanswered_tail_is_sent_again_at_uneven_intervals() {
