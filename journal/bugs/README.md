@@ -5,7 +5,7 @@ One file for each bug that was found in `767bc62` or since: how it showed, its c
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums. Findings that are one bug share a file.
 
-## Open (17)
+## Open (18)
 
 | Bug | Found by |
 |---|---|
@@ -21,13 +21,14 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
 | [P1, the rest. A height that was never confirmed can be signed again after a lost disk](p01-unconfirmed-height-signed-again.md) | outside review |
+| [A delay that rises under load is taken for a queue, and blocks take up to 22 s](rising-delay-cuts-the-downlink.md) | a tester of the promises, and traced by a tester of the fix of [K5](k05-wandering-delays-break-lean.md) |
 | [A mesh that is short of cores does not tell its publisher to wait](starved-mesh-never-says-busy.md) | a developer, once [the checker](k13-checker-passes-breaches.md) judged `stable` for cores |
 | [T18. A header that its producer has forgotten hides the gap of confirmed blocks](t18-forgotten-header-hides-blocks.md) | a tester of the core |
 | [T21. After an upgrade, the last block that 0.2.0 confirmed can be denied or confirmed twice](t21-upgrade-denies-the-last-block.md) | testers of the promises and of the operator's tools |
 | [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (25)
+## Partly fixed (26)
 
 | Bug | Found by |
 |---|---|
@@ -50,6 +51,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
 | [R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered](r02-stale-position-is-ready.md) | a tester of the core |
 | [T14. One edit of the roster swaps the whole jury](t14-one-edit-swaps-the-jury.md) | a tester of the core |
+| [T15. A node with an old roster takes a minority for a quorum](t15-old-roster-makes-a-minority-enough.md) | a tester of the core |
 | [T17. With two producers, a node that is far behind never learns the position](t17-node-never-learns-the-position.md) | a tester of the core |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
 | [V4. A chain that begins above height 1 reports a gap below its first block](v04-gap-below-the-first-block.md) | a tester of the promises |
@@ -92,6 +94,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [F1. A follower of a follower gets a false 404 by hash](f01-second-tier-denies-a-block.md) | a tester of fetching |
 | [F2. A false 404 by hash after the holder has lost its packets for 0.7 s](f02-short-outage-hides-a-holder.md) | a tester of fetching |
 | [`fsck` can bring back the note of an earlier clean stop](fsck-brings-back-a-clean-stop.md) | a tester |
+| [Under jitter and bursts, an uplink stays a fifth above its line](jitter-hides-an-overshoot.md) | a developer, when `scenarios/bursty-loss.toml` came to break `polite` on its own seed |
 | [K1 = C14. Two false receipts lose a confirmed block](k01-false-receipts-lose-a-block.md) | outside review |
 | [K5. `lean` breaks when delays wander](k05-wandering-delays-break-lean.md) | outside review |
 | [K12 and N11. The lab reported breaches that were its own](k12-lab-raises-false-alarms.md) | outside review |
@@ -178,7 +181,6 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [T11. A follower denies an old block that half of the members hold and half have pruned](t11-follower-denies-among-mixed-windows.md) | a tester of the last fixes |
 | [T12. A node that returns after a standby's blocks were pruned reports no gap for them](t12-late-node-believes-a-wrong-exclusion.md) | a tester of the last fixes |
 | [T13. A node that has cancelled one block, or knows of a dispute, denies the confirmed one](t13-cancelled-block-hides-its-rival.md) | a tester of the core |
-| [T15. A node with an old roster takes a minority for a quorum](t15-old-roster-makes-a-minority-enough.md) | a tester of the core |
 | [T16. A sole producer that reloads late reports no gap for a new producer's blocks](t16-late-reload-hides-a-gap.md) | a tester of the core |
 | [T19. After all nodes restart, one is ready without a confirmed block](t19-ready-after-the-position-falls-back.md) | a tester of the core |
 | [T20. Two producers both get a 201 once the first has lost its disk](t20-producers-disk-counts-towards-the-jury.md) | a tester of the core |

@@ -10,7 +10,7 @@
 
 **Test.** `a_node_with_an_old_roster_needs_a_majority_of_the_new_one`, `witnesses_that_have_been_replaced_*` and three tests of rolling changes in `crates/rhizome-lab/tests/control_plane/polls.rs`, and `a_producer_with_an_old_roster_confirms_nothing_*` in `witnesses.rs` beside it.
 
-**Cost.** Polls and answers are 2 bytes longer. While rosters differ by about half their size, the nodes with the smaller one are not ready, and confirm nothing.
+**Cost.** Polls and answers are 2 bytes longer. While rosters differ by about half their size, the nodes with the smaller one are not ready, and confirm nothing. A producer of four members that has not heard of a fifth needs all three others.
 An island on which nobody has the new roster cannot know of it, and a producer learns of it by its next poll, within about 2 s. So the rule to change only a few witnesses at once stands.
 
 **Still open.** Where producers list their `witnesses`, a node that misses reloads which change the lists still goes by its old one. Cut off with most of that, it says ready and 404, and a producer gets a 201 that another can get too.

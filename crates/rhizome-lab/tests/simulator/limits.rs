@@ -164,3 +164,10 @@ fn a_downlinks_ceiling_holds_when_the_loss_ends() {
         assert!(dropped == 0, "on seed {} the node exceeded its ceiling", scenario.seed);
     }
 }
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
+fn delays_that_begin_to_wander_under_load_make_no_block_late() {
+    assert_kept("on-time", &["delays-rise"]);
+}
