@@ -92,7 +92,8 @@ fn one_trace_shows_a_fault_of_the_node_itself_and_a_slow_producer() {
     let explanation = alone(&slow, 5).explain(HEIGHT, None).unwrap();
     assert!(explanation.causes[0].summary.contains("slow disk"), "{explanation}");
     assert!(alone(&slow, 5).limit_now().unwrap().summary.contains("slow disk"));
-    assert!(alone(&slow, 4).limit_now().is_none());
+    let limit = alone(&slow, 4).limit_now();
+    assert!(limit.is_none(), "{limit:?}");
 
     // The producer keeps to its ceiling, so the receiver sees neither loss nor a queue.
     let explanation = alone(&run(r#"group = [{ name = "x", among = "node:0", told = 40 }]"#), 4);
