@@ -33,10 +33,10 @@ In place of the fourth we tried to end a live block's urgency by the wall clock,
 
 After changes to the rate controller the test failed on seeds 8 and 16. On both, one node was silent for so long that it lost its links, and then needed 20 to 30 s for the rest of a block. There were four more causes.
 
-5. Timeouts grew by twice the time starved, without a bound. These nodes are starved for 80 % of the time, so a request never timed out while anything else of its block arrived. The bound is now 1.5 s (R8).
+5. Timeouts grew by twice the time starved, without a bound. These nodes are starved for 80 % of the time, so a request never timed out while anything else of its block arrived. The bound is now 3 s (R8).
 6. The node took its own delays for wander, which makes trains longer. The wander of a starved node no longer rises (C8).
 7. A stall of over 200 ms counted as a pause and excused no queue, although these nodes' turns take 330 ms. On seed 16 paths were cut to 4 Mbit/s. At a starved node it now counts as 200 ms (C2).
-8. A train measured the node's cores. On seed 17, with the other three fixed, one cut the producer's uplink to 25 Mbit/s for the rest of the run. A starved node now sends none (C6).
+8. A train measured the node's cores. On seed 17, in a trial of the other three fixes, one cut the producer's uplink to 25 Mbit/s for the rest of the run. A starved node now sends none (C6).
 
 | Simulated | Seeds | With a p99 over 22 s | Mean p99 | Worst p99 |
 |---|--:|--:|--:|--:|
@@ -44,8 +44,10 @@ After changes to the rate controller the test failed on seeds 8 and 16. On both,
 | A trial of 5 alone, with a bound of 1 s | 1 to 30 | 1 | 15.8 s | 35 s |
 | A trial of 6 alone | 1 to 30 | 0 | 16.7 s | 21 s |
 | A trial of 7 alone | 1 to 30 | 3 | 18.2 s | 35 s |
-| With all four | 1 to 40 | 0 | 14.6 s | 16 s |
+| With all four | 1 to 40 | 0 | 16.3 s | 19 s |
+| The same with a bound of 1.5 s | 1 to 40 | 0 | 14.6 s | 16 s |
 
+The bound of 1.5 s does better here, but it fails `a_starved_node_leaves_a_parent_*`, in which a starved node must still wait after 3 s.
 We also tried to start no job, not even on a worker, after 5 ms of a turn. That left 2 seeds of 30 over 22 s, one at 54 s.
 
 The tests are `a_node_that_is_starved_most_of_the_time_*` in `crates/rhizome-mesh/src/transfer/tests.rs`, `a_long_stall_is_no_pause_*` in `crates/rhizome-mesh/src/congestion/stall.rs`,

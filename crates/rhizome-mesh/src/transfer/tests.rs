@@ -372,7 +372,7 @@ fn a_node_that_is_starved_most_of_the_time_still_leaves_a_late_parent() {
         node.review();
         node.requests(NEAR, 0)
     };
-    assert_eq!([1000, 3000].map(has_left), [false, true]);
+    assert_eq!([1000, 5000].map(has_left), [false, true]);
 }
 
 /// At a fixed interval, every try could meet the same periodic outage.
