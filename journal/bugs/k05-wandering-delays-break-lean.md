@@ -1,6 +1,6 @@
 # K5. `lean` breaks when delays wander
 
-**Status:** fixed. **Found by:** outside review.
+**Status:** partly fixed. **Found by:** outside review.
 
 **How it showed.** Simulated, at 20 % loss: the median node received 1.6 to 1.9 times the block with 120 ms of jitter, and 1.51 with 80 ms. With 40 ms it was
 1.30. `polite` broke too. Smaller breaks, of about 1.403, came in 14 of 789 draws. Those were not played again.
@@ -19,3 +19,5 @@ Taking the wander from the baselines failed too, since those stand still while t
 
 **Cost.** On such networks a stalled parent is given up to 250 ms longer, a train takes 200 ms of the line, and a line that has become faster is found more slowly.
 Half of a node's neighbours together can feign that. Jitter in one direction alone is not allowed for, because it looks like other traffic on the node's own line.
+
+**Still open.** On real processes, where delays swing slowly, nodes received 1.48 times the blocks. Where that [begins under load](rising-delay-cuts-the-downlink.md) they received 1.8 times, as before the fix. That entry has the test.

@@ -33,4 +33,4 @@ the report warns of a breach that only the grace excuses. But the run still pass
 Without the grace, [known](n05-block-after-a-change-of-lines-is-late.md) [bugs](k07-backlog-after-a-pause-is-late.md) would fail a fault test that passes: simulated, the first run of
 `blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards` then has a p99 of 1,997 ms. Delete `excuse_aftermath` once those are fixed.
 
-What a block costs a CPU is taken from the run itself, up to the footprint's 500 ms. So waste below that figure still passes `stable`; a simulated node needs about 180 ms.
+What a block costs a CPU is taken from the run itself, up to the footprint's 500 ms. A block that most nodes lack when a run with a standing limit on cores ends is not judged by `stable`. And waste below that figure still passes `stable`; a simulated node needs about 180 ms.

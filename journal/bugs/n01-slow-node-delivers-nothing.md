@@ -10,7 +10,7 @@
 
 **Test.** `a_line_that_is_too_slow_for_all_blocks_still_delivers_some` and `a_slow_node_finishes_blocks_while_more_keep_coming` in `crates/rhizome-lab/tests/simulator/finishing.rs`.
 Simulated, 11 of the 20 arrive in that time, on each of two seeds. On real processes (`slow` in `audit/run.py`, 20 Mbit/s, a block every 2 s), 12 arrived in 60 s where none had.
-With the second fix, `a_line_that_is_too_slow_for_all_blocks_delivers_steadily` holds, on its four seeds and four fresh ones. The audit has not been repeated since.
+With the second fix, `a_line_that_is_too_slow_for_all_blocks_delivers_steadily` holds, on its four seeds and four fresh ones. In `slow` the longest wait between two deliveries fell from 15 to 7 s. That node's line still [drops too much](n08-policers-are-flooded.md), and some blocks come later than it would allow.
 
 **Cost.** Such a node delivers out of order, and may leave a large block until smaller ones stop coming.
 In one audit in which the machine was also short of CPU, only two blocks came in 54 s. That is left to [busy machines](late-on-busy-machines.md).

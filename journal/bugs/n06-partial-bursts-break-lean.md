@@ -1,6 +1,6 @@
 # N6. `lean` breaks when the loss comes in partial bursts
 
-**Status:** fixed. **Found by:** outside review.
+**Status:** partly fixed. **Found by:** outside review.
 
 **How it showed.** With 20 % of loss in bursts that lose 60 %, the median node received 1.85 times the block on 8 of 8 simulated seeds, and 1.81 on real
 processes. Steady loss gives 1.27.
@@ -8,7 +8,7 @@ processes. Steady loss gives 1.27.
 **Cause.** The estimate restarts at the burst's loss, and reaches the sender a round trip later. Its redundancy then arrives whole on a clean link.
 
 **Fix.** The sender tests each link's reports for bursts. Where it finds them, redundancy covers only the loss between them: `congestion/calm.rs`.
-Simulated, on ten fresh seeds, the median node now receives 1.28 to 1.38 times the block. The p99 is about 800 ms, and was about 860. It was not played on real processes again.
+Simulated, on ten fresh seeds, the median node now receives 1.28 to 1.38 times the block. The p99 is about 800 ms, and was about 860.
 
 Two refinements lost. Covering the median sample above 27 % of loss made the blocks of [N2](n02-partial-bursts-cut-the-rate.md) later. Covering the mean where a repair is dear broke `lean` on 3 of 6 seeds.
 
@@ -17,3 +17,5 @@ Two refinements lost. Covering the median sample above 27 % of loss made the blo
 **Cost.** Where mild bursts fill most of the time, blocks take more repairs. With bursts that lose 35 %, at a mean of 20 %, the p99 of twelve nodes rose from 729 to 860 ms, and the bytes fell from 1.47 to 1.32.
 With bursts that lose 50 %, at a mean of 30 %, an earlier form of the rule took the p99 of 60 nodes from 864 to 990 ms.
 The margin is thin among twelve nodes: with 12 % of loss between the bursts, one of six runs of four blocks received 1.402.
+
+**Still open.** On real processes, `audit/run.py weather` gave 1.42 and 1.45 times the blocks, where it had given 1.82. That still breaks `lean`. No test is expected to fail, since the simulator keeps the promise on 28 further runs with such bursts.
