@@ -13,7 +13,7 @@ the claim. In draw 400397 the claim was true: a node that had restarted 0.4 s be
 
 **Test.** `a_stalled_block_has_twelve_peers_too` in `crates/rhizome-lab/tests/simulator/limits.rs`.
 The run of `whoever_takes_far_more_than_its_share_is_shed` and `a_polluter_that_moves_on_is_no_thirteenth_peer` once showed it too. It has ceased to by chance, and
-both tests now pass with no excuse. A search of further seeds found no other such run, so no test shows the case with a hostile peer.
+both tests now pass with no excuse. `nor_is_any_of_a_victims_hostile_neighbours` in `crates/rhizome-lab/tests/attacks.rs` shows it with a hostile peer.
 
 **Cost.** None.
 
