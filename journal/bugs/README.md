@@ -5,7 +5,7 @@ One file for each bug that was found in `767bc62` or since: how it showed, its c
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums. Findings that are one bug share a file.
 
-## Open (18)
+## Open (17)
 
 | Bug | Found by |
 |---|---|
@@ -23,12 +23,11 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [P1, the rest. A height that was never confirmed can be signed again after a lost disk](p01-unconfirmed-height-signed-again.md) | outside review |
 | [A delay that rises under load is taken for a queue, and blocks take up to 22 s](rising-delay-cuts-the-downlink.md) | a tester of the promises, and traced by a tester of the fix of [K5](k05-wandering-delays-break-lean.md) |
 | [A mesh that is short of cores does not tell its publisher to wait](starved-mesh-never-says-busy.md) | a developer, once [the checker](k13-checker-passes-breaches.md) judged `stable` for cores |
-| [T18. A header that its producer has forgotten hides the gap of confirmed blocks](t18-forgotten-header-hides-blocks.md) | a tester of the core |
 | [T21. After an upgrade, the last block that 0.2.0 confirmed can be denied or confirmed twice](t21-upgrade-denies-the-last-block.md) | testers of the promises and of the operator's tools |
 | [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (28)
+## Partly fixed (29)
 
 | Bug | Found by |
 |---|---|
@@ -55,6 +54,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [T14. One edit of the roster swaps the whole jury](t14-one-edit-swaps-the-jury.md) | a tester of the core |
 | [T15. A node with an old roster takes a minority for a quorum](t15-old-roster-makes-a-minority-enough.md) | a tester of the core |
 | [T17. With two producers, a node that is far behind never learns the position](t17-node-never-learns-the-position.md) | a tester of the core |
+| [T18. A header that its producer has forgotten hides the gap of confirmed blocks](t18-forgotten-header-hides-blocks.md) | a tester of the core |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
 | [V4. A chain that begins above height 1 reports a gap below its first block](v04-gap-below-the-first-block.md) | a tester of the promises |
 | [V5. On a fast chain, a node that was away for less than the window loses blocks](v05-fast-chain-outruns-catch-up.md) | a tester of the promises |

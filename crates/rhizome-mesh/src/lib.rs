@@ -90,6 +90,7 @@ pub use judge::{Admission, Judge};
 pub use manifest::Manifest;
 pub use mesh::Mesh;
 pub use names::{BlockHash, BlockName, Height};
+pub use polls::JurorsList;
 pub use report::{Counters, NotReady, PeerStatus, PublishError, Status};
 pub use rhizome_codec::prepare_parity;
 pub use rhizome_link::{Offer, PeerId, Time};

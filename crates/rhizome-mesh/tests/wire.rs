@@ -115,7 +115,13 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ("forward", Frame::Forward(&[11; 4])),
         (
             "poll",
-            Frame::Poll(Poll { stamp: 9, hops: 2, max_age: Duration::from_nanos(5), room: 4 }),
+            Frame::Poll(Poll {
+                stamp: 9,
+                hops: 2,
+                max_age: Duration::from_nanos(5),
+                list: 7,
+                room: 4,
+            }),
         ),
         (
             "poll-answer",
@@ -123,7 +129,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
                 stamp: 9,
                 is_settled: true,
                 is_cut: false,
-                is_outsider: false,
+                has_other_list: false,
                 age: Duration::from_nanos(3),
                 floor: Height(1),
                 needs: 4,

@@ -345,7 +345,7 @@ fn one_members_false_floor_stops_no_denial() {
         stamp,
         is_settled: true,
         is_cut: false,
-        is_outsider: false,
+        has_other_list: false,
         age,
         floor,
         needs: 0,
@@ -632,12 +632,61 @@ fn witnesses_that_have_been_replaced_do_not_vote_by_an_old_list_once_they_are_ou
     assert_eq!(by_an_old_list(&[1, 2, 3, 4, 5], &[3, 4, 5, 6, 7], 6000), "not_ready");
 }
 
-/// Open: see `journal/bugs/t15-old-roster-makes-a-minority-enough.md`.
 #[test]
-#[should_panic(expected = "it denies a confirmed block")]
 fn a_node_that_has_missed_the_growth_of_a_list_denies_nothing() {
-    let answer = by_an_old_list(&[1, 2, 4], &[1, 2, 4, 5, 6, 7], 6000);
-    assert_ne!(answer, "404", "it denies a confirmed block");
+    for after_ms in [0, 6000] {
+        let answer = by_an_old_list(&[1, 2, 4], &[1, 2, 4, 5, 6, 7], after_ms);
+        assert_ne!(answer, "404", "it denies a confirmed block");
+    }
+}
+
+#[test]
+fn a_node_that_has_missed_the_first_list_denies_nothing() {
+    let mut net = Net::new(9, listing(&[1, 2, 3]));
+    net.nodes[8].config.roster = listing(&[]).into();
+    net.start_all();
+    cut_off(&mut net, 4..9);
+    confirm(&mut net, 1);
+    assert_eq!(net.request(8, 1), "not_ready");
+}
+
+/// Old and new lists, of which each pair is reloaded one node at a time.
+const CHANGES: [(&[usize], &[usize]); 6] = [
+    (&[1, 2], &[1, 8]),
+    (&[1, 2, 3], &[1, 2, 4]),
+    (&[1, 2, 3], &[1, 2, 3, 4]),
+    (&[1, 2, 3, 4], &[2, 3, 4]),
+    (&[], &[5, 6, 7]),
+    (&[5, 6, 7], &[]),
+];
+
+#[test]
+fn nodes_are_ready_deny_and_confirm_at_every_step_of_a_rolling_change_of_lists() {
+    for (old, new) in CHANGES {
+        for order in [[0, 1, 2, 3, 4, 5, 6, 7, 8], [8, 6, 4, 2, 7, 5, 3, 1, 0]] {
+            let mut net = Net::new(9, listing(old));
+            net.start_all();
+            for (height, node) in (1..).zip(order) {
+                let now = net.now;
+                net.mesh(node).set_roster(now, &listing(new)).unwrap();
+                net.run(600);
+                let step = format!("from {old:?} to {new:?}, after node {node}");
+                assert!(!net.run_until(6000, |net| (0..9).any(|n| !net.is_ready(n))), "{step}");
+                confirm(&mut net, height);
+                assert_eq!([1, 8].map(|node| net.request(node, 99)), ["404"; 2], "{step}");
+            }
+        }
+    }
+}
+
+#[test]
+fn nodes_that_all_start_half_way_through_a_change_of_lists_become_ready() {
+    for (old, new) in CHANGES {
+        let mut net = Net::new(9, listing(old));
+        (0..9).step_by(2).for_each(|node| net.nodes[node].config.roster = listing(new).into());
+        net.start_all();
+        assert!((0..9).all(|node| net.is_ready(node)), "from {old:?} to {new:?}");
+    }
 }
 
 #[test]

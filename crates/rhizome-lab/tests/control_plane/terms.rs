@@ -361,10 +361,9 @@ fn a_sole_producer_with_an_old_roster_reports_the_blocks_of_the_new_one() {
     assert!([12, 14].iter().all(|&height| net.nodes[0].disk.is_gap(height)), "the gap is silent");
 }
 
-/// Open: see `journal/bugs/t18-forgotten-header-hides-blocks.md`.
-#[test]
-#[should_panic(expected = "the gap is silent")]
-fn a_header_that_its_producer_has_forgotten_hides_no_confirmed_block() {
+/// Node 0 signs height 14 just as it is cut off with node 7, and loses its disk. It then signs these heights while
+/// node 7 is down.
+fn forget_a_skip_and_sign(heights: impl Iterator<Item = u64>) -> Net {
     let mut net = start_without(&members(8, 1), 0..0);
     chain(&mut net, 1..=10, 100, &[]);
     (net.nodes[0].side, net.nodes[7].side) = (1, 1);
@@ -374,12 +373,56 @@ fn a_header_that_its_producer_has_forgotten_hides_no_confirmed_block() {
     (net.nodes[0].side, net.nodes[7].side) = (0, 0);
     net.start(0);
     net.run(15_000);
-    chain(&mut net, (11..=13).chain(15..=250), 50, &[]);
+    chain(&mut net, heights, 50, &[]);
     net.run(3000);
+    net
+}
+
+fn assert_returns_with_a_gap(mut net: Net) {
     net.start(7);
     net.run(20_000);
     assert!(net.nodes[7].disk.floor > 14);
     assert!(net.nodes[7].disk.is_gap(12), "the gap is silent");
+}
+
+#[test]
+fn a_header_that_its_producer_has_forgotten_hides_no_confirmed_block() {
+    assert_returns_with_a_gap(forget_a_skip_and_sign((11..=13).chain(15..=250)));
+}
+
+#[test]
+fn members_remember_the_blocks_under_a_forgotten_header_across_their_restarts() {
+    for skipped in [0, 14] {
+        let mut net = forget_a_skip_and_sign((11..=250).filter(|&height| height != skipped));
+        (0..7).for_each(|node| net.stop(node));
+        (0..7).for_each(|node| net.start(node));
+        net.nodes[7].config.retain_blocks = 1000;
+        net.start(7);
+        net.run(20_000);
+        assert_eq!(net.request(7, 12), "not_ready");
+    }
+}
+
+/// Open: see `journal/bugs/t18-forgotten-header-hides-blocks.md`.
+#[test]
+#[should_panic(expected = "the gap is silent")]
+fn a_forgotten_header_hides_no_confirmed_block_of_a_sparse_chain() {
+    assert_returns_with_a_gap(forget_a_skip_and_sign([12].into_iter().chain(15..=250)));
+}
+
+#[test]
+fn members_that_restart_just_after_a_skip_remember_no_block_there() {
+    let mut net = start_without(&members(8, 1), 0..0);
+    chain(&mut net, (1..=20).chain(30..=100), 50, &[]);
+    net.stop(7);
+    chain(&mut net, 101..=157, 50, &[]);
+    net.run(5000);
+    assert_eq!(net.nodes[1].disk.floor, 29);
+    (0..7).for_each(|node| net.stop(node));
+    (0..8).for_each(|node| net.start(node));
+    net.run(20_000);
+    assert!(net.nodes[7].disk.floor >= 29);
+    assert_eq!(net.nodes[7].disk.gaps, []);
 }
 
 /// Node 0 goes on alone at its own turns, and the hosts of these nodes name every height.

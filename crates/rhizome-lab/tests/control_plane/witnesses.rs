@@ -389,3 +389,52 @@ fn a_producer_with_an_old_roster_confirms_nothing_on_a_minority_of_the_new_one()
     cut_off(&mut net, 0..3);
     assert!(put(&mut net, 2, 0).is_err());
 }
+
+/// Node 0 has missed the growth of the producers' list from nodes 2 to 4 to nodes 2 to 8.
+fn with_an_old_list(producers: usize) -> Net {
+    let listing = |witnesses: std::ops::Range<usize>| {
+        let mut all = members(9, producers);
+        for producer in &mut all[..producers] {
+            producer.witnesses = witnesses.clone().map(|node| identity(node).key()).collect();
+        }
+        roster(all, Schedule::Any).with_positions(rhizome_mesh::Positions::Trusted)
+    };
+    let mut net = Net::new(9, listing(2..9));
+    net.nodes[0].config.roster = listing(2..5).into();
+    net.start_all();
+    net
+}
+
+#[test]
+fn a_producer_with_an_old_list_confirms_nothing_once_its_witnesses_are_out_of_touch() {
+    let mut net = with_an_old_list(1);
+    assert_eq!(put(&mut net, 1, 0), Ok(()));
+    cut_off(&mut net, [0, 2, 3]);
+    net.run(5000);
+    assert!(put(&mut net, 2, 0).is_err());
+    cut_off(&mut net, []);
+    net.run(10_000);
+    assert!(net.confirm(0, 2).is_safe());
+}
+
+/// Open: see `journal/bugs/t15-old-roster-makes-a-minority-enough.md`.
+#[test]
+#[should_panic(expected = "the other side can deny it")]
+fn a_producer_with_an_old_list_confirms_nothing_just_after_a_cut() {
+    let mut net = with_an_old_list(1);
+    cut_off(&mut net, [0, 2, 3]);
+    assert!(put(&mut net, 1, 0).is_err(), "the other side can deny it");
+}
+
+#[test]
+fn a_producer_with_an_old_list_confirms_no_height_that_another_has_confirmed() {
+    let mut net = with_an_old_list(2);
+    cut_off(&mut net, [0, 2, 3]);
+    assert!(put(&mut net, 1, 0).is_err());
+    assert_eq!(net.publish(1, 1, bytes(1, 1000, 1)), Ok(()));
+    net.run(10);
+    assert!(net.confirm(1, 1).is_safe());
+    cut_off(&mut net, []);
+    net.run(10_000);
+    assert!(!net.confirm(0, 1).is_safe());
+}

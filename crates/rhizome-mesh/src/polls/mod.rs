@@ -8,6 +8,8 @@
 //! Invariants:
 //! - An answer counts only for the poll whose stamp it bears, so no replay or delay makes it look newer.
 //! - An answer is a vote, and starts no work. One member can at worst withhold or falsify its own.
+//! - A member whose roster lists other witnesses may have the newer one. So its vote counts only as of the time when
+//!   it was *in touch* with those. Being in touch takes every vote as it comes, so no two nodes wait for each other.
 
 mod panel;
 
@@ -41,14 +43,20 @@ const PAUSE_PER_POLL: Duration = Duration::from_millis(6);
 const LEAST_PAUSE: Duration = Duration::from_millis(45);
 /// Through how many nodes that poll their pins one poll may set off others. Pins may form a circle.
 const MAX_HOPS: u8 = 8;
+/// A member with another list is asked this often whether it has been in touch since.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(400);
+/// The most bytes that an age of up to [`STALE_AFTER`] takes beyond an age of 0.
+const AGE_BYTES: usize = 4;
 /// A poll has room for this many bytes more than the member's last answer needed.
 const SPARE_ROOM: usize = 16;
 
 /// What a member had when it got a poll.
 #[derive(Clone)]
 struct Answer {
-    /// When the poll was sent, less the age of the answer.
+    /// When the poll was sent, less the age of a pin's answer.
     asked_at: Time,
+    /// The time as of which the vote counts. It is earlier if the member has another list.
+    as_of: Option<Time>,
     is_settled: bool,
     is_cut: bool,
     floor: Height,
@@ -69,6 +77,10 @@ struct Voter {
     needs: usize,
     /// The size of the jury by its last answer, however old.
     seats: usize,
+    /// By its last answer, however old.
+    has_other_list: bool,
+    /// The latest [`Answer::as_of`].
+    as_of: Option<Time>,
     /// One of its answers has left old heights out.
     was_cut: bool,
 }
@@ -88,8 +100,21 @@ pub(crate) enum Word {
     Settled,
 }
 
+/// How a juror's list of witnesses compared with this node's when it last answered a poll.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JurorsList {
+    /// It is the same, or the juror has never answered.
+    Same,
+    /// It differs, and the juror has lately been in touch with those that it lists.
+    InTouch,
+    /// It differs, and blocks may be confirmed without the juror.
+    OutOfTouch,
+}
+
 pub(crate) struct Polls {
     basis: Basis,
+    /// The basis's [digest](Basis::digest).
+    list: u64,
     /// When the roster listed another jury, which may lack the blocks that the old one confirmed. The old one is
     /// polled until it has agreed once more.
     handover: Option<Time>,
@@ -123,6 +148,7 @@ impl Polls {
         let basis = Basis::of(config, around.me, next_height(table));
         Polls {
             panel: basis.panel(false, &config.roster, around),
+            list: basis.digest(config),
             basis,
             handover: None,
             run: config.roster.terms().run_of(next_height(table).0),
@@ -160,12 +186,13 @@ impl Polls {
     /// Chooses the panel anew, if a handover has ended or other producers have come into office.
     pub fn review_basis<B: Backend>(
         &mut self,
+        now: Time,
         config: &Config,
         around: &Neighbourhood,
         table: &Table<B>,
     ) {
         let is_due = match self.handover {
-            Some(since) => self.word_since(since).is_ok(),
+            Some(since) => self.in_touch_at(now) >= Some(since),
             None => self.run != config.roster.terms().run_of(next_height(table).0),
         };
         if is_due {
@@ -176,6 +203,7 @@ impl Polls {
     fn reseat<B: Backend>(&mut self, config: &Config, around: &Neighbourhood, table: &Table<B>) {
         self.run = config.roster.terms().run_of(next_height(table).0);
         (self.basis, self.handover) = (Basis::of(config, around.me, next_height(table)), None);
+        self.list = self.basis.digest(config);
         self.panel = self.basis.panel(self.is_settled, &config.roster, around);
         self.voters.retain(|voter, _| self.panel.members.contains(voter));
     }
@@ -255,7 +283,7 @@ impl Polls {
         } else if now - self.wanted >= POLL_EVERY + LEEWAY {
             self.renew(now - LEEWAY);
         }
-        self.review_basis(config, around, own.table);
+        self.review_basis(now, config, around, own.table);
         self.panel = self.basis.panel(self.is_settled, &config.roster, around);
         let is_stale = |answer: &mut Answer| now - answer.asked_at >= STALE_AFTER;
         for voter in self.voters.values_mut() {
@@ -283,13 +311,16 @@ impl Polls {
         };
         let polls = self.panel.members.iter().filter_map(|&member| {
             let voter = self.voters.get(&member);
-            let asked_at = voter.and_then(|voter| Some(voter.latest.as_ref()?.asked_at));
+            let is_due = voter.and_then(|voter| voter.latest.as_ref()).is_none_or(|latest| {
+                latest.asked_at < self.wanted
+                    || latest.as_of < Some(self.wanted) && now - latest.asked_at >= ASK_AGAIN_AFTER
+            });
             let needs = voter.map_or(0, |voter| {
                 let more = if self.is_thorough && voter.was_cut { MAX_SPAN_BYTES } else { 0 };
                 voter.needs.max(more)
             });
             let room = (needs + SPARE_ROOM).min(2 * MAX_SPAN_BYTES);
-            (asked_at < Some(self.wanted)).then_some((member, Poll { stamp, hops, max_age, room }))
+            is_due.then_some((member, Poll { stamp, hops, max_age, list: self.list, room }))
         });
         let polls: Vec<_> = polls.collect();
         if !polls.is_empty() {
@@ -303,20 +334,17 @@ impl Polls {
         &mut self,
         now: Time,
         from: PeerId,
-        PollAnswer { stamp, is_settled, is_cut, is_outsider, age, floor, needs, seats, held, used }: PollAnswer,
+        answer: PollAnswer,
         own: &Holdings<'_, B>,
     ) {
+        let PollAnswer { stamp, is_settled, is_cut, has_other_list, age, floor, .. } = answer;
+        let PollAnswer { needs, seats, held, used, .. } = answer;
         let sent_at = Time::from_nanos(stamp.wrapping_sub(self.offset));
-        let asked_at = sent_at - age;
-        if sent_at > now
-            || age > sent_at - Time::ZERO
-            || now - asked_at >= STALE_AFTER
-            || !self.panel.members.contains(&from)
-            // This node's list may be an old one, and blocks are confirmed without this member.
-            || is_outsider && self.basis.is_listed() && self.handover.is_none()
-        {
-            return;
-        }
+        let is_recent = |time: &Time| now - *time < STALE_AFTER;
+        let as_of = (age <= sent_at - Time::ZERO).then(|| sent_at - age).filter(is_recent);
+        let asked_at = if has_other_list { Some(sent_at).filter(is_recent) } else { as_of };
+        let is_asked = sent_at <= now && self.panel.members.contains(&from);
+        let Some(asked_at) = asked_at.filter(|_| is_asked) else { return };
         let voter = self.voters.entry(from).or_default();
         (voter.needs, voter.seats) = (needs.into(), seats.into());
         voter.was_cut |= is_cut;
@@ -332,8 +360,10 @@ impl Polls {
                     .highest_first()
                     .collect()
             };
+            (voter.has_other_list, voter.as_of) = (has_other_list, voter.as_of.max(as_of));
             voter.latest = Some(Answer {
                 asked_at,
+                as_of: voter.as_of,
                 is_settled,
                 is_cut,
                 floor,
@@ -349,7 +379,7 @@ impl Polls {
     pub fn handle_poll<B: Backend>(
         &mut self,
         now: Time,
-        Poll { stamp, hops, max_age, room }: Poll,
+        Poll { stamp, hops, max_age, list, mut room }: Poll,
         table: &Table<B>,
     ) -> Option<PollAnswer> {
         if hops > 1 && self.wanted < now - max_age {
@@ -357,27 +387,31 @@ impl Polls {
             self.is_thorough = room >= MAX_SPAN_BYTES;
         }
         let (mut answer, oldest) = Answer::of(now, self.is_settled, table);
+        let has_other_list = hops == 0 && list != self.list;
+        let mut age = Duration::ZERO;
         if hops > 0 {
-            answer.asked_at = self.as_of(now).filter(|&as_of| now - as_of < STALE_AFTER)?;
-            self.add_quorums_word(&mut answer);
+            let as_of = self.as_of(now).filter(|&as_of| now - as_of < STALE_AFTER)?;
+            age = now - as_of;
+            self.add_quorums_word(&mut answer, as_of);
+        } else if has_other_list {
+            age = self.in_touch_at(now).map_or(STALE_AFTER, |at| STALE_AFTER.min(now - at));
+            room = room.saturating_sub(AGE_BYTES);
         }
         answer.coarsen_used();
         let used_len = fitting_spans(answer.used.iter().cloned(), MAX_SPAN_BYTES).1;
         let newest = answer.held.iter().take_while(|span| *span.end() >= oldest).cloned();
         let needs = used_len + fitting_spans(newest, MAX_SPAN_BYTES).1;
         answer.cut_to(room.min(used_len), room.saturating_sub(used_len));
-        let Answer { asked_at, is_settled, is_cut, floor, held, used, .. } = answer;
-        let is_outsider = self.basis.is_outsider() && self.is_stale(now);
+        let Answer { is_settled, is_cut, floor, held, used, .. } = answer;
         let seats = u16::try_from(self.panel.seats).unwrap_or(u16::MAX);
-        let (age, needs) = (now - asked_at, needs as u16);
         Some(PollAnswer {
             stamp,
             is_settled,
             is_cut,
-            is_outsider,
+            has_other_list,
             age,
             floor,
-            needs,
+            needs: needs as u16,
             seats,
             held,
             used,
@@ -386,8 +420,8 @@ impl Polls {
 
     /// Makes an answer list all that this node's quorum would not deny. It can be up to date without some of those
     /// blocks: they may be old, cancelled, or waiting for its host.
-    fn add_quorums_word(&self, answer: &mut Answer) {
-        let agreed: Vec<_> = self.fresh(answer.asked_at, |voter| &voter.agreed).collect();
+    fn add_quorums_word(&self, answer: &mut Answer, as_of: Time) {
+        let agreed: Vec<_> = self.fresh(as_of, |voter| &voter.agreed).collect();
         if agreed.is_empty() {
             return;
         }
@@ -414,7 +448,7 @@ impl Polls {
     /// disks, so it is enough that more list a height than may be lying.
     pub fn testimony(&self, now: Time) -> Option<Testimony> {
         let answers = self.fresh(Time::ZERO, |voter| &voter.latest);
-        let until = self.quorums_time(now, answers.clone())? + STALE_AFTER;
+        let until = self.quorums_time(now, answers.clone(), |answer| answer.as_of)? + STALE_AFTER;
         let enough = self.panel.most_liars() + 1;
         let held = spans::shared_by(enough, answers.clone().flat_map(|answer| &answer.held));
         let listed = answers.flat_map(|answer| answer.held.iter().chain(&answer.used));
@@ -442,35 +476,49 @@ impl Polls {
 
     /// The latest time as of which this node is up to date.
     fn as_of(&self, now: Time) -> Option<Time> {
-        self.quorums_time(now, self.fresh(Time::ZERO, |voter| &voter.agreed))
+        self.quorums_time(now, self.fresh(Time::ZERO, |voter| &voter.agreed), |answer| answer.as_of)
     }
 
-    /// The latest time since which a quorum of these answers were asked for.
+    /// The same by this node's own list alone.
+    fn in_touch_at(&self, now: Time) -> Option<Time> {
+        self.quorums_time(now, self.answers(|voter| &voter.agreed), |answer| Some(answer.asked_at))
+    }
+
+    /// The latest time that a quorum of these answers have reached.
     fn quorums_time<'a>(
         &self,
         now: Time,
         answers: impl Iterator<Item = &'a Answer>,
+        time: fn(&Answer) -> Option<Time>,
     ) -> Option<Time> {
         let Some(fewest) = self.panel.needed.checked_sub(1) else { return Some(now) };
         let mut answers: Vec<_> = answers.collect();
-        answers.sort_unstable_by_key(|answer| Reverse(answer.asked_at));
+        answers.sort_unstable_by_key(|answer| Reverse(time(answer)));
         let last =
             (fewest..answers.len()).find(|&last| self.is_quorum(answers[..=last].iter().copied()));
-        last.map(|last| answers[last].asked_at)
+        time(answers[last?])
     }
 
     fn word_since(&self, since: Time) -> Result<Word, NotReady> {
         self.count(self.fresh(since, |voter| &voter.agreed))
     }
 
-    /// One kind of the panel's answers, as far as they were asked for after `since`.
+    /// One kind of the panel's answers.
+    fn answers(
+        &self,
+        kind: fn(&Voter) -> &Option<Answer>,
+    ) -> impl Iterator<Item = &Answer> + Clone {
+        let voters = self.panel.members.iter().filter_map(|member| self.voters.get(member));
+        voters.filter_map(move |voter| kind(voter).as_ref())
+    }
+
+    /// Those that count as of `since` or later.
     fn fresh(
         &self,
         since: Time,
         kind: fn(&Voter) -> &Option<Answer>,
     ) -> impl Iterator<Item = &Answer> + Clone {
-        let voters = self.panel.members.iter().filter_map(|member| self.voters.get(member));
-        voters.filter_map(move |voter| kind(voter).as_ref().filter(|it| it.asked_at >= since))
+        self.answers(kind).filter(move |answer| answer.as_of >= Some(since))
     }
 
     /// On whose word these answers make a quorum.
@@ -499,6 +547,14 @@ impl Polls {
     pub fn unknown_members(&self, juror: PeerId) -> usize {
         let theirs = self.voters.get(&juror).filter(|_| self.panel.seats > 0);
         theirs.map_or(0, |voter| voter.seats.saturating_sub(self.panel.seats))
+    }
+
+    pub fn list_of(&self, now: Time, juror: PeerId) -> JurorsList {
+        match self.voters.get(&juror).filter(|voter| voter.has_other_list) {
+            None => JurorsList::Same,
+            Some(Voter { as_of: Some(at), .. }) if now - *at < STALE_AFTER => JurorsList::InTouch,
+            Some(_) => JurorsList::OutOfTouch,
+        }
     }
 }
 
@@ -545,10 +601,11 @@ impl Answer {
         }
         let held = spans::of_heights(held.into_iter());
         let mut used = spans::of_heights(used.into_iter());
-        used.extend(table.pruned_of_others());
+        used.extend(table.pruned_blocks().highest_first());
         (
             Answer {
                 asked_at: now,
+                as_of: Some(now),
                 is_settled,
                 is_cut: false,
                 floor: table.floor(),

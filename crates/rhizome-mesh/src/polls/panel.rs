@@ -1,5 +1,7 @@
 //! Whom a node polls, and how many of them must agree.
 
+use std::collections::BTreeSet;
+
 use rhizome_link::PeerId;
 use rhizome_overlay::{Jury, Roster, Standing};
 
@@ -69,9 +71,14 @@ impl Basis {
         }
     }
 
-    /// Whether the jury is a list without this node.
-    pub fn is_outsider(&self) -> bool {
-        matches!(self, Basis::Jury(jury) if jury.is_listed && !jury.has_me)
+    /// What two nodes have alike if their juries are the same list, and 0 for any that is not a list.
+    pub fn digest(&self, config: &Config) -> u64 {
+        let Basis::Jury(jury @ Jury { is_listed: true, .. }) = self else { return 0 };
+        let others = jury.others.iter().map(|&member| config.roster.member(member).key);
+        let me = Some(config.identity.key()).filter(|_| jury.has_me);
+        let keys: BTreeSet<_> = others.chain(me).map(|key| key.0).collect();
+        let hash = blake3::hash(&Vec::from_iter(keys).concat());
+        hash.as_bytes().first_chunk().copied().map_or(0, u64::from_be_bytes)
     }
 
     /// A node counts itself only once it `is_settled`, since its own disk may be old or empty. Peers that

@@ -10,7 +10,7 @@ use crate::names::Height;
 use crate::spans::Span;
 
 /// The bytes that an answer has beyond a poll with no room.
-const ANSWER_EXTRA: usize = 14;
+const ANSWER_EXTRA: usize = 6;
 
 /// Asks which blocks the receiver holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +22,8 @@ pub struct Poll {
     pub hops: u8,
     /// The greatest [age](PollAnswer::age) that the sender can use.
     pub max_age: Duration,
+    /// A digest of the witnesses that are the jury by the sender's roster, or 0 if it lists none.
+    pub list: u64,
     /// The bytes that the answer may spend on spans. The poll is padded, so that it is no shorter than an
     /// answer with no age.
     pub room: usize,
@@ -36,9 +38,9 @@ pub struct PollAnswer {
     pub is_settled: bool,
     /// With more room its floor would be lower.
     pub is_cut: bool,
-    /// Its roster lists a jury without it, and it is out of touch with that.
-    pub is_outsider: bool,
-    /// If the poll had hops: how long ago the sender was last up to date.
+    /// The poll had no hops, and its [list](Poll::list) is not the sender's.
+    pub has_other_list: bool,
+    /// If the poll had hops or another list: how long ago the sender was last up to date.
     pub age: Duration,
     /// The sender cannot tell whether the heights up to this one had blocks.
     pub floor: Height,
@@ -56,14 +58,16 @@ impl Poll {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<Poll, Malformed> {
         let (stamp, hops) = (rest.try_get_u64()?, rest.try_get_u8()?);
         let max_age = Duration::from_nanos(take_varint(rest)?);
+        let list = rest.try_get_u64()?;
         let room = std::mem::take(rest).len().checked_sub(ANSWER_EXTRA).ok_or(Malformed)?;
-        Ok(Poll { stamp, hops, max_age, room })
+        Ok(Poll { stamp, hops, max_age, list, room })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.stamp);
         out.put_u8(self.hops);
         put_varint(out, self.max_age.as_nanos() as u64);
+        out.put_u64(self.list);
         out.put_bytes(0, ANSWER_EXTRA + self.room);
     }
 }
@@ -71,7 +75,7 @@ impl Poll {
 impl PollAnswer {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<PollAnswer, Malformed> {
         let (stamp, flags) = (rest.try_get_u64()?, rest.try_get_u8()?);
-        let [is_settled, is_cut, is_outsider] = [1, 2, 4].map(|bit| flags & bit != 0);
+        let [is_settled, is_cut, has_other_list] = [1, 2, 4].map(|bit| flags & bit != 0);
         let age = Duration::from_nanos(take_varint(rest)?);
         let (floor, needs) = (Height(rest.try_get_u64()?), rest.try_get_u16()?);
         let seats = rest.try_get_u16()?;
@@ -80,7 +84,7 @@ impl PollAnswer {
             stamp,
             is_settled,
             is_cut,
-            is_outsider,
+            has_other_list,
             age,
             floor,
             needs,
@@ -95,7 +99,7 @@ impl PollAnswer {
         out.put_u8(
             u8::from(self.is_settled)
                 | u8::from(self.is_cut) << 1
-                | u8::from(self.is_outsider) << 2,
+                | u8::from(self.has_other_list) << 2,
         );
         put_varint(out, self.age.as_nanos() as u64);
         out.put_u64(self.floor.0);

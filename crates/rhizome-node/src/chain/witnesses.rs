@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use rhizome_mesh::{Config, Height, Jury, PeerId, PublicKey, Roster, Standing};
+use rhizome_mesh::{Config, Height, JurorsList, Jury, PeerId, PublicKey, Roster, Standing};
 
 /// With more, the quorums of 64 witnesses would be so large that a tenth of them being down could stop a
 /// producer.
@@ -70,6 +70,13 @@ pub(super) struct Jurors {
 impl Jurors {
     pub fn keys(&self) -> &[PublicKey] {
         &self.keys
+    }
+
+    /// Whether a member's receipt counts. If its list differs, this node's may be an old one. The block then spreads
+    /// to the new jury if the member is in touch with that, but a rival may have got there first.
+    pub fn counts(&self, member: &PublicKey, list: JurorsList) -> bool {
+        self.keys.contains(member)
+            && (list == JurorsList::Same || list == JurorsList::InTouch && !self.has_rival)
     }
 
     /// How many must have stored this node's block, if the jury has `more` members that its roster lacks.
