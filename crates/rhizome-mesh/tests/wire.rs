@@ -162,7 +162,7 @@ fn frames_are_as_the_document_says() {
 fn frames_change_only_with_the_version() {
     let frames: Vec<u8> = vectors().into_iter().flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
-    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (8, "16312f418850ce5e"));
+    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (9, "4d1c4d3646a05143"));
 }
 
 /// Another version of the erasure code's crate must not change them unnoticed.
