@@ -61,7 +61,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (166)
+## Fixed (167)
 
 | Bug | Found by |
 |---|---|
@@ -125,6 +125,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
 | [N7. With one neighbour the producer sends all its reserve parity](n07-sole-neighbour-gets-all-parity.md) | outside review |
 | [N12. After a deep dip a producer rations its honest neighbours](n12-dip-rations-honest-neighbours.md) | outside review |
+| [A producer drops its only honest neighbour, with a dead member for its replacement](neighbour-is-dropped-for-a-dead-one.md) | a tester of the operator's tools |
 | [O1. A returning follower loses the oldest blocks that it missed](o01-returning-follower-loses-the-oldest.md) | a tester of the operator's tools |
 | [O2. After `max_block_size` is lowered, a wiped producer signs a confirmed height again](o02-smaller-blocks-hide-own-headers.md) | a tester of the operator's tools |
 | [O3. Rolling back to 0.2.0 strands the blocks that were stored since](o03-rollback-strands-blocks.md) | a tester of the operator's tools |

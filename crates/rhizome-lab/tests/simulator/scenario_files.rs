@@ -49,3 +49,11 @@ fn no_scenario_file_breaks_a_promise() {
 
     assert_none_breaks(files, |file| breaches(file));
 }
+
+/// What `rhizome devnet` plays on up to four cores. The producer's one honest neighbour has nobody to pass blocks to.
+#[test]
+fn a_producer_keeps_its_only_honest_neighbour_while_the_other_is_down() {
+    let mut scenario = scenario(include_str!("../../src/scenario/first-minute.toml"));
+    (scenario.nodes, scenario.blocks) = (4, 9);
+    crate::assert_held(&scenario, &play(&scenario, Arithmetic::Full, 1), &["on-time"]);
+}
