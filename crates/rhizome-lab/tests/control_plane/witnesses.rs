@@ -1,7 +1,7 @@
 //! Whom a producer hears before it signs, and how it reaches those that are not its neighbours.
 
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Height, MemberAddress, Pin, PublicKey, Roster, Schedule};
+use rhizome_mesh::{Height, Member, MemberAddress, Pin, PublicKey, Roster, Schedule};
 use rhizome_node::PublishError;
 
 use crate::chain;
@@ -437,4 +437,40 @@ fn a_producer_with_an_old_list_confirms_no_height_that_another_has_confirmed() {
     cut_off(&mut net, []);
     net.run(10_000);
     assert!(!net.confirm(0, 1).is_safe());
+}
+
+/// Node 0 is hidden behind node 1. Of ten members, `stale` have missed a change of the roster.
+fn hidden_with(old: Vec<Member>, new: Vec<Member>, stale: &[usize]) -> Net {
+    let [old, new] = [old, new].map(|mut all| {
+        all[0].address = MemberAddress::default();
+        roster(all, Schedule::Any)
+    });
+    let mut net = Net::new(10, new);
+    stale.iter().for_each(|&node| net.nodes[node].config.roster = old.clone().into());
+    net.nodes[0].config.pins = vec![pin(1)];
+    net.nodes[1].config.pins = vec![Pin::of(&identity(0), MemberAddress::default())];
+    net.start_all();
+    net
+}
+
+#[test]
+fn a_hidden_producer_with_an_old_list_confirms_nothing_once_its_sentry_is_out_of_touch() {
+    for stale in [&[0][..], &[0, 1]] {
+        let [mut old, mut new] = [members(10, 1), members(10, 1)];
+        old[0].witnesses = (2..5).map(|node| identity(node).key()).collect();
+        new[0].witnesses = (2..9).map(|node| identity(node).key()).collect();
+        let mut net = hidden_with(old, new, stale);
+        assert_eq!(put(&mut net, 1, 0), Ok(()));
+        cut_off(&mut net, 0..4);
+        net.run(5000);
+        assert!(put(&mut net, 2, 0).unwrap_err().starts_with("Unconfirmed"), "{stale:?}");
+    }
+}
+
+#[test]
+fn a_hidden_producer_with_an_old_roster_confirms_nothing_on_a_minority_of_the_new_one() {
+    let mut net = hidden_with(members(7, 1), members(10, 1), &[0]);
+    assert_eq!(put(&mut net, 1, 0), Ok(()));
+    cut_off(&mut net, 0..5);
+    assert!(put(&mut net, 2, 0).unwrap_err().starts_with("Unconfirmed"));
 }

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 
-use self::panel::{Basis, Panel};
+use self::panel::{Basis, Panel, digest_of_list};
 use crate::backend::Backend;
 use crate::config::{Config, READY_WINDOW};
 use crate::gate::Gate;
@@ -113,7 +113,7 @@ pub enum JurorsList {
 
 pub(crate) struct Polls {
     basis: Basis,
-    /// The basis's [digest](Basis::digest).
+    /// The [`digest_of_list`] when the basis was chosen.
     list: u64,
     /// When the roster listed another jury, which may lack the blocks that the old one confirmed. The old one is
     /// polled until it has agreed once more.
@@ -148,7 +148,7 @@ impl Polls {
         let basis = Basis::of(config, around.me, next_height(table));
         Polls {
             panel: basis.panel(false, &config.roster, around),
-            list: basis.digest(config),
+            list: digest_of_list(config, next_height(table)),
             basis,
             handover: None,
             run: config.roster.terms().run_of(next_height(table).0),
@@ -203,7 +203,7 @@ impl Polls {
     fn reseat<B: Backend>(&mut self, config: &Config, around: &Neighbourhood, table: &Table<B>) {
         self.run = config.roster.terms().run_of(next_height(table).0);
         (self.basis, self.handover) = (Basis::of(config, around.me, next_height(table)), None);
-        self.list = self.basis.digest(config);
+        self.list = digest_of_list(config, next_height(table));
         self.panel = self.basis.panel(self.is_settled, &config.roster, around);
         self.voters.retain(|voter, _| self.panel.members.contains(voter));
     }
@@ -342,7 +342,8 @@ impl Polls {
         let sent_at = Time::from_nanos(stamp.wrapping_sub(self.offset));
         let is_recent = |time: &Time| now - *time < STALE_AFTER;
         let as_of = (age <= sent_at - Time::ZERO).then(|| sent_at - age).filter(is_recent);
-        let asked_at = if has_other_list { Some(sent_at).filter(is_recent) } else { as_of };
+        let asked_at =
+            if self.panel.is_second_hand { as_of } else { Some(sent_at).filter(is_recent) };
         let is_asked = sent_at <= now && self.panel.members.contains(&from);
         let Some(asked_at) = asked_at.filter(|_| is_asked) else { return };
         let voter = self.voters.entry(from).or_default();
@@ -387,12 +388,15 @@ impl Polls {
             self.is_thorough = room >= MAX_SPAN_BYTES;
         }
         let (mut answer, oldest) = Answer::of(now, self.is_settled, table);
-        let has_other_list = hops == 0 && list != self.list;
+        let (mut has_other_list, mut seats) = (list != self.list, self.panel.seats);
         let mut age = Duration::ZERO;
         if hops > 0 {
             let as_of = self.as_of(now).filter(|&as_of| now - as_of < STALE_AFTER)?;
             age = now - as_of;
             self.add_quorums_word(&mut answer, as_of);
+            // A hidden producer and its sentries may all have missed a reload.
+            has_other_list |= self.in_every_quorum(|voter| voter.has_other_list);
+            seats = seats.max(self.in_every_quorum(|voter| voter.seats));
         } else if has_other_list {
             age = self.in_touch_at(now).map_or(STALE_AFTER, |at| STALE_AFTER.min(now - at));
             room = room.saturating_sub(AGE_BYTES);
@@ -403,7 +407,7 @@ impl Polls {
         let needs = used_len + fitting_spans(newest, MAX_SPAN_BYTES).1;
         answer.cut_to(room.min(used_len), room.saturating_sub(used_len));
         let Answer { is_settled, is_cut, floor, held, used, .. } = answer;
-        let seats = u16::try_from(self.panel.seats).unwrap_or(u16::MAX);
+        let seats = u16::try_from(seats).unwrap_or(u16::MAX);
         Some(PollAnswer {
             stamp,
             is_settled,
@@ -543,18 +547,42 @@ impl Polls {
         self.panel.needed == 0 || needed.into_iter().zip(1..).any(|(needed, votes)| needed <= votes)
     }
 
-    /// How many more public members a juror's roster has than this node's, if those are the jury by both.
-    pub fn unknown_members(&self, juror: PeerId) -> usize {
-        let theirs = self.voters.get(&juror).filter(|_| self.panel.seats > 0);
-        theirs.map_or(0, |voter| voter.seats.saturating_sub(self.panel.seats))
+    /// How many public members a juror's roster has, if those are the jury by both rosters, and else 0.
+    pub fn seats_of(&self, juror: PeerId) -> usize {
+        if self.list == 0 { self.said_by(juror, |voter| voter.seats) } else { 0 }
     }
 
     pub fn list_of(&self, now: Time, juror: PeerId) -> JurorsList {
-        match self.voters.get(&juror).filter(|voter| voter.has_other_list) {
-            None => JurorsList::Same,
-            Some(Voter { as_of: Some(at), .. }) if now - *at < STALE_AFTER => JurorsList::InTouch,
-            Some(_) => JurorsList::OutOfTouch,
+        let as_of = if self.panel.is_second_hand {
+            self.as_of(now)
+        } else {
+            self.said_by(juror, |voter| voter.as_of)
+        };
+        if !self.said_by(juror, |voter| voter.has_other_list) {
+            JurorsList::Same
+        } else if as_of.is_some_and(|at| now - at < STALE_AFTER) {
+            JurorsList::InTouch
+        } else {
+            JurorsList::OutOfTouch
         }
+    }
+
+    /// What a juror last said. A hidden producer polls no juror, so its pins speak for all.
+    fn said_by<T: Ord + Default>(&self, juror: PeerId, said: fn(&Voter) -> T) -> T {
+        if self.panel.is_second_hand {
+            self.in_every_quorum(said)
+        } else {
+            self.voters.get(&juror).map(said).unwrap_or_default()
+        }
+    }
+
+    /// The highest value that some member of every quorum has reached.
+    fn in_every_quorum<T: Ord + Default>(&self, said: fn(&Voter) -> T) -> T {
+        let voters = self.panel.members.iter().filter_map(|member| self.voters.get(member));
+        let mut values: Vec<_> = voters.map(said).collect();
+        values.sort_unstable();
+        let spare = self.panel.members.len().saturating_sub(self.panel.needed);
+        values.into_iter().nth_back(spare).unwrap_or_default()
     }
 }
 

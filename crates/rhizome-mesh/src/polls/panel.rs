@@ -71,16 +71,6 @@ impl Basis {
         }
     }
 
-    /// What two nodes have alike if their juries are the same list, and 0 for any that is not a list.
-    pub fn digest(&self, config: &Config) -> u64 {
-        let Basis::Jury(jury @ Jury { is_listed: true, .. }) = self else { return 0 };
-        let others = jury.others.iter().map(|&member| config.roster.member(member).key);
-        let me = Some(config.identity.key()).filter(|_| jury.has_me);
-        let keys: BTreeSet<_> = others.chain(me).map(|key| key.0).collect();
-        let hash = blake3::hash(&Vec::from_iter(keys).concat());
-        hash.as_bytes().first_chunk().copied().map_or(0, u64::from_be_bytes)
-    }
-
     /// A node counts itself only once it `is_settled`, since its own disk may be old or empty. Peers that
     /// are cut off are known to be hostile, and have no say.
     pub fn panel(&self, is_settled: bool, roster: &Roster, around: &Neighbourhood) -> Panel {
@@ -144,4 +134,17 @@ impl Panel {
         let needed = if is_peer { 1 } else { members.len().div_ceil(2).max(1) };
         Panel { members, needed, is_second_hand: true, ..Panel::default() }
     }
+}
+
+/// What two nodes have alike if their rosters list the same jury for a height, and 0 if none is listed.
+pub(super) fn digest_of_list(config: &Config, height: Height) -> u64 {
+    let jury = config.roster.jury(&config.identity, height.0);
+    if !jury.is_listed {
+        return 0;
+    }
+    let others = jury.others.iter().map(|&member| config.roster.member(member).key);
+    let me = Some(config.identity.key()).filter(|_| jury.has_me);
+    let keys: BTreeSet<_> = others.chain(me).map(|key| key.0).collect();
+    let hash = blake3::hash(&Vec::from_iter(keys).concat());
+    hash.as_bytes().first_chunk().copied().map_or(0, u64::from_be_bytes)
 }

@@ -38,7 +38,7 @@ pub struct PollAnswer {
     pub is_settled: bool,
     /// With more room its floor would be lower.
     pub is_cut: bool,
-    /// The poll had no hops, and its [list](Poll::list) is not the sender's.
+    /// The poll's [list](Poll::list) is not the sender's or, if the poll had hops, not that of its quorums.
     pub has_other_list: bool,
     /// If the poll had hops or another list: how long ago the sender was last up to date.
     pub age: Duration,
@@ -46,7 +46,8 @@ pub struct PollAnswer {
     pub floor: Height,
     /// The room that its newest blocks take. If the poll had less, the answer is incomplete.
     pub needs: u16,
-    /// The number of public members by its roster if they are its jury, and else 0.
+    /// The number of public members by its roster if they are its jury, and else 0. If the poll had hops, its
+    /// quorums' rosters count too.
     pub seats: u16,
     /// The heights whose blocks it can supply, highest first.
     pub held: Vec<Span>,
