@@ -640,6 +640,41 @@ fn a_node_that_has_missed_the_growth_of_a_list_denies_nothing() {
     }
 }
 
+/// What node 8 answers for a block that was confirmed while it was on an island, after all have reloaded these lists.
+fn after_changes(lists: &[&[usize]], island: &[usize]) -> &'static str {
+    let mut net = Net::new(9, listing(lists[0]));
+    net.start_all();
+    cut_off(&mut net, island.iter().copied());
+    confirm(&mut net, 1);
+    for list in &lists[1..] {
+        net.reload(&listing(list));
+        net.run(7000);
+    }
+    net.request(8, 1)
+}
+
+#[test]
+fn one_change_of_a_short_list_lets_no_island_deny_a_block() {
+    assert_eq!(after_changes(&[&[1, 2, 3], &[1, 2, 4]], &[1, 4, 8]), "not_ready");
+    assert_eq!(after_changes(&[&[1, 2], &[1, 2, 3]], &[1, 3, 8]), "not_ready");
+}
+
+#[test]
+fn nor_do_two_changes_of_a_longer_one() {
+    let lists: [&[usize]; 3] = [&[1, 2, 3, 4], &[1, 2, 3, 5], &[1, 2, 5, 6]];
+    assert_eq!(after_changes(&lists, &[1, 5, 6, 8]), "not_ready");
+}
+
+#[test]
+fn nodes_are_ready_again_once_one_of_two_dead_witnesses_of_four_has_been_replaced() {
+    let mut net = Net::new(9, listing(&[1, 2, 3, 4]));
+    net.start_all();
+    [3, 4].into_iter().for_each(|node| net.stop(node));
+    net.run(8000);
+    net.reload(&listing(&[1, 2, 3, 5]));
+    assert!(net.run_until(3000, |net| net.is_ready(8)));
+}
+
 #[test]
 fn a_node_that_has_missed_the_first_list_denies_nothing() {
     let mut net = Net::new(9, listing(&[1, 2, 3]));
@@ -648,6 +683,24 @@ fn a_node_that_has_missed_the_first_list_denies_nothing() {
     cut_off(&mut net, 4..9);
     confirm(&mut net, 1);
     assert_eq!(net.request(8, 1), "not_ready");
+}
+
+/// Open: see `journal/bugs/t15-old-roster-makes-a-minority-enough.md`.
+#[test]
+#[should_panic(expected = "it denies a confirmed block")]
+fn most_of_an_old_list_deny_nothing_beside_one_that_has_the_new() {
+    let listing = |witnesses| {
+        let mut all = members(10, 1);
+        all[0].witnesses = keys(witnesses);
+        roster(all, TURNS)
+    };
+    let mut net = Net::new(10, listing(1..10));
+    (1..3).for_each(|node| net.nodes[node].config.roster = listing(1..4).into());
+    net.start_all();
+    cut_off(&mut net, 1..4);
+    confirm(&mut net, 1);
+    net.run(6000);
+    assert_ne!(net.request(1, 1), "404", "it denies a confirmed block");
 }
 
 /// Old and new lists, of which each pair is reloaded one node at a time.

@@ -45,6 +45,22 @@ fn one_equivocation_does_not_keep_a_node_unready() {
 }
 
 #[test]
+fn a_node_that_returns_to_a_disputed_height_is_not_ready_before_it_has_tried_for_a_block() {
+    let mut net = Net::new(8, roster(members(8, 1), TURNS));
+    net.start_all();
+    net.nodes[7].side = 1;
+    chain(&mut net, [1], 6000, &[]);
+    let is_piece = |frame: &Frame<'_>| matches!(frame, Frame::Piece(..));
+    (0..7).for_each(|node| net.nodes[node].filter = Some(Box::new(move |frame| !is_piece(frame))));
+    net.nodes[7].side = 0;
+    assert!(net.run_until(30_000, |net| net.get(7, 1) == "fetching"));
+    net.run(300);
+    (0..7).for_each(|node| net.show(node, 7, &net.dud(0, 1, 1)));
+    assert!(!net.run_until(1500, |net| net.is_ready(7)), "it has neither block");
+    assert!(net.run_until(30_000, |net| net.is_ready(7)), "one try is enough");
+}
+
+#[test]
 fn a_height_that_a_sole_producer_skipped_is_denied_although_a_neighbour_offers_it() {
     let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
     net.nodes[2].filter = Some(Box::new(|frame| !is_inventory(frame)));

@@ -399,7 +399,11 @@ fn members_remember_the_blocks_under_a_forgotten_header_across_their_restarts() 
         net.nodes[7].config.retain_blocks = 1000;
         net.start(7);
         net.run(20_000);
+        assert!(net.is_ready(7));
         assert_eq!(net.request(7, 12), "not_ready");
+        net.stop(7);
+        net.nodes[7].config.retain_blocks = 128;
+        assert_returns_with_a_gap(net);
     }
 }
 

@@ -390,19 +390,64 @@ fn a_producer_with_an_old_roster_confirms_nothing_on_a_minority_of_the_new_one()
     assert!(put(&mut net, 2, 0).is_err());
 }
 
-/// Node 0 has missed the growth of the producers' list from nodes 2 to 4 to nodes 2 to 8.
+/// Of nine members, so many may sign any height, and all of them list these witnesses.
+fn listing(producers: usize, witnesses: std::ops::Range<usize>) -> Roster {
+    let mut all = members(9, producers);
+    for producer in &mut all[..producers] {
+        producer.witnesses = witnesses.clone().map(|node| identity(node).key()).collect();
+    }
+    roster(all, Schedule::Any).with_positions(rhizome_mesh::Positions::Trusted)
+}
+
+/// Node 0 has missed the growth of the producers' list.
 fn with_an_old_list(producers: usize) -> Net {
-    let listing = |witnesses: std::ops::Range<usize>| {
-        let mut all = members(9, producers);
-        for producer in &mut all[..producers] {
-            producer.witnesses = witnesses.clone().map(|node| identity(node).key()).collect();
-        }
-        roster(all, Schedule::Any).with_positions(rhizome_mesh::Positions::Trusted)
-    };
-    let mut net = Net::new(9, listing(2..9));
-    net.nodes[0].config.roster = listing(2..5).into();
+    let mut net = Net::new(9, listing(producers, 2..9));
+    net.nodes[0].config.roster = listing(producers, 2..5).into();
     net.start_all();
     net
+}
+
+#[test]
+fn a_block_that_waits_across_a_reload_needs_the_new_quorum() {
+    for (old, new, is_safe) in [(2..5, 2..9, false), (2..9, 2..5, true)] {
+        let mut net = Net::new(9, listing(1, old));
+        net.start_all();
+        cut_off(&mut net, [0, 2]);
+        net.produce(1);
+        net.run(100);
+        net.begin_confirming(0, 1);
+        net.reload(&listing(1, new));
+        cut_off(&mut net, [0, 2, 3]);
+        net.run(11_000);
+        assert_eq!(net.nodes[0].confirmations.last().map(|it| it.is_safe()), Some(is_safe));
+    }
+}
+
+#[test]
+fn a_producer_whose_old_jury_is_gone_confirms_on_witnesses_that_have_restarted() {
+    let mut net = Net::new(9, listing(2, 2..5));
+    net.start_all();
+    (2..5).for_each(|node| net.stop(node));
+    net.reload(&listing(2, 5..8));
+    (5..9).for_each(|node| net.stop(node));
+    (5..9).for_each(|node| net.start(node));
+    net.run(15_000);
+    assert_eq!(put(&mut net, 1, 0), Ok(()));
+}
+
+/// Open: see `journal/bugs/t15-old-roster-makes-a-minority-enough.md`.
+#[test]
+#[should_panic(expected = "two blocks are confirmed")]
+fn a_producer_that_misses_a_leap_of_the_list_during_a_cut_confirms_no_height_twice() {
+    let mut net = Net::new(9, listing(2, 2..5));
+    net.start_all();
+    cut_off(&mut net, [0, 2, 3]);
+    let (new, now) = (listing(2, 2..9), net.now);
+    (1..9).for_each(|node| _ = net.mesh(node).set_roster(now, &new).unwrap());
+    let first = put(&mut net, 1, 0);
+    assert_eq!(net.publish(1, 1, bytes(1, 1000, 1)), Ok(()));
+    net.run(10);
+    assert!(!(first.is_ok() && net.confirm(1, 1).is_safe()), "two blocks are confirmed");
 }
 
 #[test]

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 
-use self::panel::{Basis, Panel, digest_of_list};
+use self::panel::{Basis, Change, Panel, digest_of_list};
 use crate::backend::Backend;
 use crate::config::{Config, READY_WINDOW};
 use crate::gate::Gate;
@@ -113,11 +113,13 @@ pub enum JurorsList {
 
 pub(crate) struct Polls {
     basis: Basis,
-    /// The [`digest_of_list`] when the basis was chosen.
+    /// The [`digest_of_list`] by the roster in force, during a handover too.
     list: u64,
     /// When the roster listed another jury, which may lack the blocks that the old one confirmed. The old one is
     /// polled until it has agreed once more.
     handover: Option<Time>,
+    /// When the jury last changed by a [step](Change::Step).
+    stepped_at: Option<Time>,
     /// The run of terms that the basis is for.
     run: usize,
     panel: Panel,
@@ -135,6 +137,8 @@ pub(crate) struct Polls {
     resumed_at: Time,
     /// This node has caught up since its start.
     is_settled: bool,
+    /// It was not up to date at the last upkeep.
+    is_behind: bool,
 }
 
 impl Polls {
@@ -151,6 +155,7 @@ impl Polls {
             list: digest_of_list(config, next_height(table)),
             basis,
             handover: None,
+            stepped_at: None,
             run: config.roster.terms().run_of(next_height(table).0),
             voters: BTreeMap::new(),
             offset,
@@ -161,6 +166,7 @@ impl Polls {
             ran_at: now,
             resumed_at: now,
             is_settled: false,
+            is_behind: true,
         }
     }
 
@@ -173,12 +179,19 @@ impl Polls {
         table: &Table<B>,
     ) {
         let new = Basis::of(config, around.me, next_height(table));
-        if self.basis.leaps_to(&new) {
+        let change = self.basis.change_to(&new);
+        let is_second_step = change == Change::Step && self.in_touch_at(now) < self.stepped_at;
+        if change == Change::Leap || is_second_step {
             self.basis.drop_departed(&config.roster);
             self.panel = self.basis.panel(self.is_settled, &config.roster, around);
+            self.list = digest_of_list(config, next_height(table));
             self.handover = Some(now);
             self.renew(now);
         } else {
+            if change == Change::Step {
+                self.stepped_at = Some(now);
+                self.renew(now);
+            }
             self.reseat(config, around, table);
         }
     }
@@ -284,6 +297,7 @@ impl Polls {
             self.renew(now - LEEWAY);
         }
         self.review_basis(now, config, around, own.table);
+        self.is_behind = self.word(now).is_err();
         self.panel = self.basis.panel(self.is_settled, &config.roster, around);
         let is_stale = |answer: &mut Answer| now - answer.asked_at >= STALE_AFTER;
         for voter in self.voters.values_mut() {
@@ -295,7 +309,7 @@ impl Polls {
 
     /// Goes through the answers again, since this node may have got blocks.
     pub fn review<B: Backend>(&mut self, own: &Holdings<'_, B>) {
-        self.voters.values_mut().for_each(|voter| voter.review(own));
+        self.voters.values_mut().for_each(|voter| voter.review(own, self.is_behind));
     }
 
     /// The polls that are due: one for each member that has yet to answer, until a quorum agree.
@@ -372,7 +386,7 @@ impl Polls {
                 held,
                 used,
             });
-            voter.review(own);
+            voter.review(own, self.is_behind);
         }
     }
 
@@ -678,13 +692,14 @@ impl Answer {
 }
 
 impl Voter {
-    fn review<B: Backend>(&mut self, own: &Holdings<'_, B>) {
+    fn review<B: Backend>(&mut self, own: &Holdings<'_, B>, is_behind: bool) {
         let agreed_at = self.agreed.as_ref().map(|agreed| agreed.asked_at);
         let Some(latest) = self.latest.as_ref().filter(|it| Some(it.asked_at) > agreed_at) else {
             return;
         };
-        let is_met = |it: &mut Answer| it.asked_at < latest.asked_at && own.covers(&it.held);
-        if own.covers(&latest.held) {
+        let is_met =
+            |it: &mut Answer| it.asked_at < latest.asked_at && own.covers(&it.held, is_behind);
+        if own.covers(&latest.held, is_behind) {
             (self.agreed, self.awaited) = (Some(latest.clone()), None);
             return;
         } else if let Some(met) = self.awaited.take_if(is_met) {
@@ -714,7 +729,10 @@ impl<B: Backend> Holdings<'_, B> {
 
     /// Whether this node has the newest of these blocks. Entered heights and others are counted apart, so that
     /// no producer's surplus hides the chain's blocks.
-    fn covers(&self, held: &[Span]) -> bool {
+    ///
+    /// A node that `is_behind` tries once for a disputed block. One that is up to date does not wait for that, or
+    /// an equivocator could make it unready.
+    fn covers(&self, held: &[Span], is_behind: bool) -> bool {
         let position = self.table.position();
         let mut left = [READY_WINDOW.min(self.table.retain()); 2];
         let heights =
@@ -726,6 +744,7 @@ impl<B: Backend> Holdings<'_, B> {
                 left.checked_sub(1).is_none_or(|less| {
                     *left = less;
                     self.has(height)
+                        && !(is_behind && self.table.listed(height).is_some_and(Entry::is_untried))
                 })
             },
         )

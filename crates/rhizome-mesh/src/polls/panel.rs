@@ -17,6 +17,18 @@ pub(super) enum Basis {
     Pins,
 }
 
+/// Of a jury of so many, more store each block than a quorum needs to meet.
+const SPARES_ONE: usize = 4;
+
+/// What a new roster does to a listed jury, or to one that it lists.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Change {
+    None,
+    /// Every quorum of the new jury has the blocks that the old one confirmed, but two steps may be a leap.
+    Step,
+    Leap,
+}
+
 /// The peers to poll just now.
 #[derive(Default)]
 pub(super) struct Panel {
@@ -54,15 +66,20 @@ impl Basis {
         matches!(self, Basis::Jury(jury) if jury.is_listed)
     }
 
-    /// Whether another jury may lack the blocks of this one: a list comes or goes, or changes by more than one
-    /// witness.
-    pub fn leaps_to(&self, new: &Basis) -> bool {
-        let (Basis::Jury(old), Basis::Jury(new)) = (self, new) else { return false };
+    /// How far another jury is from this one.
+    pub fn change_to(&self, new: &Basis) -> Change {
+        let (Basis::Jury(old), Basis::Jury(new)) = (self, new) else { return Change::None };
         let beyond = |one: &Jury, other: &Jury| {
             let members = one.others.iter().filter(|member| !other.others.contains(member));
             members.count() + usize::from(one.has_me && !other.has_me)
         };
-        (old.is_listed || new.is_listed) && beyond(old, new).max(beyond(new, old)) > 1
+        let size = old.others.len() + usize::from(old.has_me);
+        match beyond(old, new).max(beyond(new, old)) {
+            _ if !old.is_listed && !new.is_listed => Change::None,
+            0 => Change::None,
+            1 if size >= SPARES_ONE => Change::Step,
+            _ => Change::Leap,
+        }
     }
 
     pub fn drop_departed(&mut self, roster: &Roster) {

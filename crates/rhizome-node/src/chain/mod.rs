@@ -129,6 +129,7 @@ impl Chain {
     /// Ends the wait for a block whose copy here is damaged. Others can get it only if the client
     /// puts it again, which it does once it has its answer.
     pub fn handle_damaged<B: Backend>(&mut self, now: Time, mesh: &Mesh<B>, name: BlockName) {
+        self.follow_roster(mesh);
         self.receipts.handle_damaged(now, mesh, &self.witnesses, name);
     }
 
@@ -190,6 +191,8 @@ impl Chain {
     fn follow_roster<B: Backend>(&mut self, mesh: &Mesh<B>) {
         if !self.witnesses.are_of(mesh.config()) {
             self.witnesses = Witnesses::new(mesh.config());
+            let Chain { witnesses, recall, receipts } = self;
+            receipts.follow_roster(mesh, witnesses, |height| recall.quorum_at(height, witnesses));
         }
     }
 }
