@@ -61,7 +61,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (167)
+## Fixed (169)
 
 | Bug | Found by |
 |---|---|
@@ -186,6 +186,8 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [T19. After all nodes restart, one is ready without a confirmed block](t19-ready-after-the-position-falls-back.md) | a tester of the core |
 | [T20. Two producers both get a 201 once the first has lost its disk](t20-producers-disk-counts-towards-the-jury.md) | a tester of the core |
 | [T23. After its host leaps, a node is ready without the newest blocks](t23-stale-headers-take-the-places.md) | a tester of the fix of [T17](t17-node-never-learns-the-position.md) |
+| [T24. A block that waits for receipts across a reload keeps the old quorum](t24-waiting-block-keeps-the-old-quorum.md) | a tester of the fix of [T15](t15-old-roster-makes-a-minority-enough.md) |
+| [T25. A returning node is ready with neither block of a disputed height](t25-ready-at-a-disputed-height.md) | a tester of the promises |
 | [A `Transport` forgets its cut-offs at a restart](transport-forgets-cut-offs.md) | a developer |
 | [U1 = S13. A block that came by hash first is not offered after a restart](u01-promoted-rival-is-not-recorded.md) | outside review |
 | [U5. A judging client that was away for some minutes gets next to no blocks](u05-judge-that-was-away-starves.md) | outside review |

@@ -6,10 +6,12 @@
 
 **Cause.** Either edit made all public members the jury, although only the list had the blocks.
 
-**Fix.** A witness that has left only leaves the jury. After a change to or from a list that is by more than one member, a node polls what the roster has left of the old jury until that has agreed once more. A first form also stopped at any new block, and a tester showed that an island has those too. Another waited for deleted witnesses, for good.
+**Fix.** A witness that has left only leaves the jury. After a change to or from a list, a node polls the old jury until that has agreed once more. It skips that only for one change to a list of four or more, and not twice in a row.
+Deleted witnesses count as down, and if they are half, the public members stand in.
+Testers broke four earlier forms. One stopped at any new block, which an island has too. One waited for deleted witnesses for good, and one left them out of the count. One skipped a single change of a list of three.
 
-**Test.** `the_jury_stays_the_list_when_one_of_its_witnesses_leaves` and `a_node_hears_the_old_jury_once_more_*` in `crates/rhizome-lab/tests/control_plane/polls.rs`.
+**Test.** `the_jury_stays_the_list_*`, `a_node_hears_the_old_jury_once_more_*`, `one_change_of_a_short_list_*` and the two that follow it, in `crates/rhizome-lab/tests/control_plane/polls.rs`.
 
-**Cost.** After such a change a node denies nothing for a round trip. If the old jury is gone, it is not ready until it is restarted.
+**Cost.** After such a change a node denies nothing for a round trip. If the old jury is down for good, it is not ready until their entries are deleted or it is restarted.
 
-**Still open.** Several changes of one witness each during one cut add up unnoticed. And a node that *starts* on such an island with the new roster cannot know the old lists: it looks just like a member of a network that never had them. `a_node_that_starts_on_an_island_*` beside the others is expected to fail. Change lists while the mesh is whole.
+**Still open.** A node that *starts* on such an island with the new roster cannot know the old lists: it looks just like a member of a network that never had them. `a_node_that_starts_on_an_island_*` beside the others is expected to fail. Nor can a majority of the public members know of blocks that only deleted witnesses and the rest have. Change lists while the mesh is whole.

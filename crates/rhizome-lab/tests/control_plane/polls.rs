@@ -628,8 +628,10 @@ fn by_an_old_list(old: &[usize], new: &[usize], after_ms: u64) -> &'static str {
 }
 
 #[test]
-fn witnesses_that_have_been_replaced_do_not_vote_by_an_old_list_once_they_are_out_of_touch() {
-    assert_eq!(by_an_old_list(&[1, 2, 3, 4, 5], &[3, 4, 5, 6, 7], 6000), "not_ready");
+fn witnesses_that_have_been_replaced_do_not_vote_by_an_old_list() {
+    for after_ms in [0, 6000] {
+        assert_eq!(by_an_old_list(&[1, 2, 3, 4, 5], &[3, 4, 5, 6, 7], after_ms), "not_ready");
+    }
 }
 
 #[test]
@@ -657,6 +659,21 @@ fn after_changes(lists: &[&[usize]], island: &[usize]) -> &'static str {
 fn one_change_of_a_short_list_lets_no_island_deny_a_block() {
     assert_eq!(after_changes(&[&[1, 2, 3], &[1, 2, 4]], &[1, 4, 8]), "not_ready");
     assert_eq!(after_changes(&[&[1, 2], &[1, 2, 3]], &[1, 3, 8]), "not_ready");
+}
+
+#[test]
+fn nor_does_the_deletion_of_most_of_a_list() {
+    let mut net = Net::new(9, listing(&[1, 2, 3]));
+    net.start_all();
+    cut_off(&mut net, [1, 4, 8]);
+    confirm(&mut net, 1);
+    let mut all = members(9, 1);
+    all[0].witnesses = [keys(1..2), keys(4..6)].concat();
+    all.drain(2..4);
+    (2..4).for_each(|node| net.stop(node));
+    net.reload(&roster(all, TURNS));
+    net.run(7000);
+    assert_eq!(net.request(8, 1), "not_ready");
 }
 
 #[test]

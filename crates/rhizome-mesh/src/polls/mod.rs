@@ -182,7 +182,7 @@ impl Polls {
         let change = self.basis.change_to(&new);
         let is_second_step = change == Change::Step && self.in_touch_at(now) < self.stepped_at;
         if change == Change::Leap || is_second_step {
-            self.basis.drop_departed(&config.roster);
+            self.basis.follow_departures(config);
             self.panel = self.basis.panel(self.is_settled, &config.roster, around);
             self.list = digest_of_list(config, next_height(table));
             self.handover = Some(now);

@@ -82,9 +82,15 @@ impl Basis {
         }
     }
 
-    pub fn drop_departed(&mut self, roster: &Roster) {
-        if let Basis::Jury(jury) = self {
-            jury.others.retain(|&member| roster.standing(member) != Standing::Follower);
+    /// Makes an old jury fit to be polled under a new roster. Listed witnesses that have left count as down. If
+    /// that leaves no quorum, the public members are all who can still say what was confirmed.
+    pub fn follow_departures(&mut self, config: &Config) {
+        let Basis::Jury(jury) = self else { return };
+        let has_left = |&&member: &&PeerId| config.roster.standing(member) == Standing::Follower;
+        let departed = jury.others.iter().filter(has_left).count();
+        let size = jury.others.len() + usize::from(jury.has_me);
+        if departed > 0 && (!jury.is_listed || departed * 2 >= size) {
+            *jury = config.roster.public_jury(&config.identity);
         }
     }
 

@@ -42,7 +42,12 @@ impl Roster {
                 is_listed: true,
             };
         }
-        let others = self.public_lot(identity);
+        self.public_jury(identity)
+    }
+
+    /// The jury where the roster lists none.
+    pub fn public_jury(&self, identity: &Identity) -> Jury {
+        let (me, others) = (self.find(&identity.key()), self.public_lot(identity));
         let is_public = me.is_some_and(|me| self.standing(me) == Standing::Public);
         let is_lot = others.len() + usize::from(is_public) < self.public_len();
         Jury { others, has_me: is_public && !is_lot, is_lot, is_listed: false }
