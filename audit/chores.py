@@ -3,6 +3,7 @@
 import http.client
 import json
 import multiprocessing
+import os
 import signal
 import socket
 import subprocess
@@ -164,6 +165,23 @@ class Chores(Operated):
         self.cancel(PRODUCER, asker=4, loss=0.1)
         # The 201 needed only five copies, and the final reading takes no `fetching` for an answer.
         self.await_everywhere(self.newest.value)
+
+
+class Hindsight(Operated):
+    """Two blocks are late at one node within a minute, and it is killed. `CONTROL=1` stops it cleanly."""
+
+    nodes, honest, first_loss, SLOW = 5, range(5), 0.1, 2
+
+    def tell(self):
+        self.bed.throttle(20, [self.SLOW])
+        for _ in range(2):
+            self.fill(1, 8 * MIB)
+            time.sleep(12)
+        self.bed.kill(self.SLOW, signal.SIGTERM if os.environ.get("CONTROL") else signal.SIGKILL)
+        self.start([self.SLOW])
+        time.sleep(4)
+        for height in 1, 2:
+            self.expect(f"the trace of late block {height}", [200], self.call(self.SLOW, "GET", f"/v1/trace/{height}"))
 
 
 class Terms(Operated):

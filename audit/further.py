@@ -266,3 +266,54 @@ def all_timed_on_time(h):
     if not times:
         yield "no block was timed"
     return f"{len(times)} owed, the slowest in {max(times.values(), default=0):.2f} s"
+
+
+def one_winner(h):
+    """Of the blocks that producers put at one height, at most one is ever confirmed."""
+    bids, winners = defaultdict(set), defaultdict(dict)
+    for put in h.of["put"]:
+        bids[put["height"]].add(put["hash"])
+        if put["status"] in (200, 201):
+            winners[put["height"]].setdefault(put["hash"], put)
+    for height, puts in winners.items():
+        if len(puts) > 1:
+            yield f"{height} was confirmed twice: {[h.when(put) for put in puts.values()]}"
+    contested = [height for height, hashes in bids.items() if len(hashes) > 1]
+    if not any(height in winners for height in contested or bids):
+        yield "no contested height had a winner"
+    return f"{len(winners)} of {len(bids)} heights had a winner, and {sum(height in winners for height in contested)} of the {len(contested)} contested ones"
+
+
+def winners_everywhere(h):
+    """Once all is calm, each node gives each confirmed block by hash within 3 s, whatever it had delivered there."""
+    asks = {(ask["node"], ask["height"], ask["hash"]): ask for ask in h.of["by-hash"] if ask.get("why") == "winner"}
+    rivals = 0
+    for node in h.honest:
+        for height, put in h.confirmed.items():
+            ask = asks.get((node, height, put["hash"]), {"status": None, "took": 0})
+            rivals += h.delivered[h.disk(node, h.end)].get(height, put)["hash"] != put["hash"]
+            if ask["status"] != 200 or ask["took"] > 3:
+                yield f"node {node} said {ask['status']} after {ask['took']:.1f} s for the winner of {height}"
+    return f"{len(asks)} asked for, {rivals} of them at a node that had delivered a loser"
+
+
+def stays_readable(h):
+    """A block that a client has seen delivered is served from that disk until the watermark passes it, ready or not."""
+    gets = [get for get in h.of["get"] if get["status"] and h.delivered_at(get["node"], get["began"], get["height"]) < get["began"]
+            and h.disk(get["node"], get["began"]) == h.disk(get["node"], get["t"]) and get["height"] >= h.oldest_kept(get["t"])]
+    for get in gets:
+        if get["status"] != 200:
+            yield f"{h.when(get)} said {get['status']} {get['answer'].get('error')} for {get['height']}, which it had delivered"
+    return f"{len(gets)} reads of delivered blocks"
+
+
+def refused_is_unsent(h):
+    """A block whose every put was refused as `not_ready` or `busy` was never signed, so no node delivers it."""
+    answers = defaultdict(set)
+    for put in h.of["put"]:
+        answers[put["height"], put["hash"]].add(put["answer"].get("error"))
+    refused = {block for block, errors in answers.items() if errors <= {"not_ready", "busy"}}
+    for event in h.of["event"]:
+        if event["event"] == "delivered" and (event["height"], event["hash"]) in refused:
+            yield f"{h.when(event)} delivered a block at {event['height']} that was only ever refused"
+    return f"{len(refused)} blocks were only ever refused"

@@ -218,6 +218,18 @@ def about_story(h):
         further.all_timed_on_time: lambda: [
             ("one delivery is late", change("event", {"node": 2, "height": last_of(2)}, plus("t", 1.5)), "took"),
             ("nothing is timed", change("put", {}, to(timed=False), False), "no block")],
+        further.one_winner: lambda: [
+            ("a loser is confirmed too", change("put", {"status": 201}, lambda r: [r, {**r, "hash": "0"}]), "twice"),
+            ("nobody ever wins", change("put", {}, to(status=409), False), "no contested")],
+        further.winners_everywhere: lambda: [
+            ("a winner cannot be had", change("by-hash", {"why": "winner"}, to(status=503)), "503"),
+            ("a winner takes 3.1 s", change("by-hash", {"why": "winner"}, to(took=3.1)), "3.1"),
+            ("a winner is not asked for", change("by-hash", {"why": "winner"}, drop), "None")],
+        further.stays_readable: lambda: [
+            ("a delivered block is `fetching`", change("get", {"why": "delivered", "status": 200}, to(status=503, answer={"error": "fetching"})))],
+        further.refused_is_unsent: lambda: [
+            ("a refused block is delivered", change("put", {"hash": put["hash"]}, to(status=503, answer={"error": "not_ready"}), False))
+            for put in list(h.confirmed.values())[-1:]],
         further.told: lambda: [("the story broke off", change("told", {}, drop))],
         strict.cases: lambda: [(name[:34], change("case", {"name": name}, to(got="a lie")), "a lie")
                                for name in list(dict.fromkeys(case["name"] for case in h.of["case"]))[-25:]],

@@ -1,0 +1,15 @@
+# A kill loses the trace of a block that was late within the last minute
+
+**Status:** open. **Found by:** a tester of the promises.
+
+**How it showed.** Two blocks were late 12 s apart, and the node was killed 12 s later. After its restart the second had no trace. Real processes, 3 runs of 3, and none of 3 with a clean stop.
+
+**Cause.** The recorder writes at most one file a minute, and the next waits in memory.
+
+**Fix.** None.
+
+**Test.** `audit/run.py hindsight` shows it.
+
+**Cost.** None.
+
+**Still open.** All of it.
