@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Found by:** a tester of the promises.
 
-**How it showed.** Two producers had signed one height, and one had got a 201. A node that returned empty said ready for up to 0.7 s before it had either block. Real processes, 2 runs of 2.
+**How it showed.** Two producers had signed one height, and one had got a 201. A node that returned empty said ready for up to 0.7 s before it had either block. Real processes, 3 runs of 3.
 
 **Cause.** A node did not wait for a disputed block at all, so that [an equivocator](c17-equivocation-keeps-a-node-unready.md) could not keep it unready.
 
