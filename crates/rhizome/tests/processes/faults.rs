@@ -387,6 +387,26 @@ fn nodes_whose_logs_are_replaced_by_copies_confirm_nothing() {
 }
 
 #[test]
+fn nodes_whose_logs_are_overwritten_in_place_lose_no_block_once_they_confirm_another() {
+    let mut network = Network::ready(2);
+    network.spread([1]);
+    let logs = ["deliveries.log", "deliveries.mirror"];
+    let paths = network.nodes.iter().flat_map(|node| logs.map(|log| node.path(log)));
+    let backup = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+    network.spread([2]);
+    for (bytes, path) in backup {
+        fs::write(path, bytes).unwrap();
+    }
+    let is_confirmed = || matches!(network.nodes[0].put(3, &block(3)).status, 200 | 201);
+    eventually("block 3 is confirmed", || is_confirmed().then_some(()));
+    network.nodes.iter_mut().for_each(|node| node.kill());
+    network.nodes.iter_mut().for_each(|node| node.start());
+    for node in &network.nodes {
+        node.assert_delivered_once(1..=3);
+    }
+}
+
+#[test]
 fn block_files_that_vanish_under_a_running_node_are_fetched_again_unasked() {
     let network = Network::ready(3);
     network.spread(1..=4);

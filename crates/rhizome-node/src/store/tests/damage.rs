@@ -4,7 +4,7 @@ use std::io;
 
 use rhizome_mesh::CutOff;
 
-use super::fake_disk::{Failure, Survivors};
+use super::fake_disk::{Failure, FakeDisk, Survivors};
 use super::{HISTORY, TestBlock, delivered, entries, open, story, try_open};
 use crate::entry::CursorError;
 use crate::store::disk::Disk;
@@ -249,4 +249,39 @@ fn a_start_that_fails_does_not_make_the_next_one_distrust_the_mirror() {
         disk.set_full(false);
         assert_eq!(entries(&open(&disk), None), entries(&store, None));
     }
+}
+
+/// As by `cp -a backup/. data`, which keeps the inodes.
+fn overwrite(disk: &FakeDisk, backup: &FakeDisk, names: &[&str]) {
+    for name in names {
+        let bytes = backup.read(name, usize::MAX).unwrap();
+        disk.tamper(name, |file| *file = bytes);
+    }
+}
+
+#[test]
+fn a_log_that_is_overwritten_with_an_older_copy_is_written_anew_before_a_record_counts() {
+    for names in [&[LOG, MIRROR][..], &[LOG], &[MIRROR]] {
+        for lost in [LOG, MIRROR] {
+            let (disk, store) = delivered([1]);
+            let backup = disk.backup();
+            TestBlock::at(2).deliver(&store).unwrap();
+            overwrite(&disk, &backup, names);
+            let deliver = || TestBlock::at(3).deliver(&store);
+            deliver().or_else(|_| deliver()).unwrap();
+            store.tidy().unwrap();
+            disk.remove(lost).unwrap();
+            assert_eq!(story(&open(&disk)), "1 2 3", "{names:?} overwritten, and {lost} lost");
+        }
+    }
+}
+
+#[test]
+fn no_record_counts_beside_those_of_a_longer_log_that_has_overwritten_the_nodes_own() {
+    let (backup, _) = delivered(1..=3);
+    let (disk, store) = delivered([]);
+    overwrite(&disk, &backup, &[LOG, MIRROR]);
+    let deliver = || TestBlock::at(7).deliver(&store);
+    deliver().or_else(|_| deliver()).unwrap();
+    assert_eq!(story(&open(&disk)), "7");
 }
