@@ -61,7 +61,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (167)
+## Fixed (170)
 
 | Bug | Found by |
 |---|---|
@@ -89,6 +89,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [D5. One damaged inode in the data directory stops a node until the file system is checked](d05-damaged-inode-stops-a-node.md) | a tester of the store. That the first fix lost blocks was found by a tester of the link and the store |
 | [D7. Block files that vanish under a running node are not fetched again](d07-files-vanish-under-a-running-node.md) | a tester of the promises |
 | [D8. Nodes whose data directories are swapped for copies while they run confirm blocks that a restart loses](d08-directory-is-swapped-under-a-node.md) | a tester of the last fixes |
+| [D9. Nodes whose logs are overwritten in place while they run confirm blocks that a restart loses](d09-log-is-overwritten-in-place.md) | a tester of the operator's tools |
 | [The default `publish_quorum` does not follow a reloaded roster](default-quorum-ignores-a-reload.md) | a developer |
 | [E3. A node is ready while it repairs a block that has only just been published](e03-ready-while-a-new-block-is-repaired.md) | the sixth edition of the fault mixes |
 | [Early headers that wait keep a node from asking for those that its position has passed](early-headers-keep-out-passed-ones.md) | a developer, when a test came to fail on its own seed |
@@ -137,6 +138,8 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [O11. After the cure of a wrong leap, the new key leaps too](o11-new-key-follows-the-wrong-leap.md) | a tester of the operator's tools and the clients |
 | [O12. The Python client saves an empty file for an answer that is cut within its headers](o12-python-client-saves-an-empty-block.md) | a tester of the operator's tools and the clients |
 | [O13. The Python client passes over heights if it has no cursor yet](o13-python-client-passes-over-heights.md) | a tester of the operator's tools and the clients |
+| [O14. A change of key draws a warning about the position, and an upgrade that needs one draws none](o14-warnings-about-the-position-mislead.md) | a tester of the operator's tools |
+| [O15. `publish` ignores `first_height`, one error is not JSON, and `bearer` is refused](o15-small-faults-of-publish-and-the-api.md) | a tester of the operator's tools |
 | [P1 = S1, C13. An honest producer gets a 201 for two blocks at one height](p01-two-confirmations-at-one-height.md) | outside review |
 | [P3. Nodes that are cut off together say ready, and deny confirmed blocks](p03-island-says-ready.md) | outside review |
 | [P4. With several producers and no position, a new node takes no block for 10 s](p04-trusted-producers-wait-ten-seconds.md) | outside review |

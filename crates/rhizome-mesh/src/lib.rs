@@ -97,6 +97,7 @@ pub use rhizome_link::{Offer, PeerId, Time};
 pub use rhizome_overlay::{
     AddressError, Identity, Jury, KeyFileError, Member, MemberAddress, MemberFault, Pin, Place,
     Positions, PublicKey, Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError,
+    WithoutPosition,
 };
 pub use spans::Span;
 pub use table::Hold;

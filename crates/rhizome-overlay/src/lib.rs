@@ -20,5 +20,5 @@ pub use overlay::{
 };
 pub use roster::{
     AddressError, Committee, Jury, Keepers, Member, MemberAddress, MemberFault, Place, Positions,
-    Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError, Terms,
+    Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError, Terms, WithoutPosition,
 };

@@ -1,6 +1,6 @@
 //! What a node says about itself.
 
-use rhizome_mesh::{CutOff, MemberAddress, PeerStatus, Positions, PublicKey, Standing, Time};
+use rhizome_mesh::{CutOff, MemberAddress, PeerStatus, PublicKey, Standing, Time, WithoutPosition};
 use serde::{Deserialize, Serialize};
 
 use crate::{Driver, Holdings, Host, Publish};
@@ -43,6 +43,9 @@ pub struct Status {
     pub downlink_mbit: Option<f32>,
     /// How many blocks the node's host has delivered.
     pub seq: u64,
+    /// The lowest height that the roster lets a block have.
+    #[serde(default)]
+    pub first_height: u64,
     /// The heights that the node holds, as runs with both ends included.
     pub heights: Vec<(u64, u64)>,
     /// The lowest height that the node holds.
@@ -117,6 +120,7 @@ impl Status {
             uplink_mbit: mesh.uplink_mbit,
             downlink_mbit: mesh.downlink_mbit,
             seq: delivered,
+            first_height: roster.first_height(),
             heights: held
                 .chunk_by(|low, high| high - low == 1)
                 .map(|run| (run[0], run[run.len() - 1]))
@@ -137,15 +141,14 @@ impl Status {
 /// Only a chain that has had blocks shows either fault.
 fn position_warning<H: Host>(driver: &Driver<H>) -> Option<String> {
     let (status, roster) = (driver.mesh.status(), driver.mesh.roster());
-    let producers = roster.producers().len();
-    match (status.position, status.newest_known?) {
-        (None, _) if roster.positions() == Positions::Given => Some(
+    match (status.position, roster.without_position(), status.newest_known?) {
+        (None, Some(WithoutPosition::WaitsAsAsked | WithoutPosition::WaitsByDefault), _) => Some(
             "it has no position, and takes no block beyond the horizon until it or enough producers are given one".into(),
         ),
-        (None, _) if producers > 1 => Some(format!(
+        (None, Some(WithoutPosition::Trusts { producers }), _) => Some(format!(
             "it has {producers} producers and no position, so any of them can stop the rest"
         )),
-        (Some(position), newest) if position > newest.plus(Publish::MAX_STEP) => Some(format!(
+        (Some(position), _, newest) if position > newest.plus(Publish::MAX_STEP) => Some(format!(
             "its position is {position}, far above the newest block, {newest}; only a restart lowers it"
         )),
         _ if status.is_crowded => Some(

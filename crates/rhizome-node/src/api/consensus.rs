@@ -1,7 +1,7 @@
 //! What a consensus tells its node: the position, the coming producers, and which blocks matter.
 
+use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
-use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::sse::{Event, KeepAlive};
 use axum::response::{IntoResponse, Sse};
@@ -11,9 +11,9 @@ use rhizome_mesh::Height;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use super::Ctx;
 use super::blocks::parse_height;
 use super::error::Refusal;
+use super::{Ctx, Parameter};
 use crate::{Admission, BlockHash, BlockName, PublicKey};
 
 type Body = Result<Bytes, BytesRejection>;
@@ -48,7 +48,7 @@ pub async fn expect(State(context): Ctx, body: Body) -> Result<StatusCode, Refus
 /// `POST /v1/blocks/{height}/cancel`
 pub async fn cancel(
     State(context): Ctx,
-    Path(height): Path<String>,
+    Parameter(height): Parameter,
     body: Body,
 ) -> Result<StatusCode, Refusal> {
     #[derive(Deserialize)]
@@ -79,7 +79,7 @@ pub async fn questions(State(context): Ctx) -> Result<impl IntoResponse, Refusal
 /// `PUT /v1/headers/{id}`
 pub async fn answer(
     State(context): Ctx,
-    Path(id): Path<String>,
+    Parameter(id): Parameter,
     body: Body,
 ) -> Result<StatusCode, Refusal> {
     #[derive(Deserialize)]

@@ -32,6 +32,20 @@ impl Positions {
     }
 }
 
+/// What becomes of a node that is given no position, where that matters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WithoutPosition {
+    /// It takes no block beyond the horizon, because the roster says that positions are given.
+    WaitsAsAsked,
+    /// It does the same where terms overlap, because the roster does not say.
+    WaitsByDefault,
+    /// Any of several producers can stop the rest.
+    Trusts {
+        /// The most that are in office at once.
+        producers: usize,
+    },
+}
+
 /// The producers whose hosts lead the nodes that have no host, or one that is behind.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Keepers {

@@ -5,7 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::process::ExitCode;
 
-use rhizome_mesh::Offer;
+use rhizome_mesh::{Offer, WithoutPosition};
 use rhizome_node::{
     Config, OpenError, Settings, SmallBuffers, Standing, StartError, UnreachableMembers,
 };
@@ -105,6 +105,9 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
     }
     if [config.uplink_mbit, config.downlink_mbit].iter().flatten().any(|&mbit| mbit < ENOUGH_MBIT) {
         warnings.push(format!("below {ENOUGH_MBIT} Mbit/s, large blocks may be late"));
+    }
+    if config.roster.without_position() == Some(WithoutPosition::WaitsByDefault) {
+        warnings.push("several producers are in office at once, so blocks stop after the horizon unless hosts give the position; if they do, put `positions = \"given\"` in the roster, and if not, a clock or `positions = \"trusted\"`".into());
     }
     warnings.extend(config.trusted_producers());
     if is_producer && config.publish_quorum == Some(0) && config.roster.len() > 1 {

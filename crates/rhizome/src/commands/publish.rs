@@ -16,7 +16,7 @@ use crate::output::stdout;
 pub struct Args {
     /// The block's bytes, or `-` for standard input.
     file: PathBuf,
-    /// The block's height [default: the one after the newest that the node knows of].
+    /// The block's height [default: the one after the newest that the node knows of, or the chain's first].
     #[arg(long)]
     height: Option<u64>,
     // This lets a producer sign a height more than 2^20 above the last known one. It is off because a time or a hash
@@ -39,7 +39,10 @@ pub fn run(Args { file, height, leap, client }: Args) -> anyhow::Result<ExitCode
     }
     let height = match height {
         Some(height) => height,
-        None => client.status()?.newest_height.unwrap_or(0).saturating_add(1),
+        None => {
+            let status = client.status()?;
+            status.newest_height.unwrap_or(0).saturating_add(1).max(status.first_height)
+        }
     };
     let answer = client.send(Method::PUT, &format!("/v1/blocks/{height}?leap={leap}"), &bytes);
     let answer = answer.map_err(|error| match error.downcast_ref::<Refusal>() {

@@ -208,6 +208,35 @@ fn a_token_guards_all_but_the_probes() {
     assert_eq!(node.request("GET", "/livez", &[("host", "node.example")], &[]).status, 200);
 }
 
+#[test]
+fn the_bearer_scheme_may_be_in_any_case_but_not_the_token() {
+    let mut network = Network::laid_out(2, |layout| {
+        layout.nodes[0].settings.api_token_file = Some("token".into())
+    });
+    let node = &mut network.nodes[0];
+    fs::write(node.files.config.with_file_name("token"), "sixteen-letters-or-more").unwrap();
+    node.start();
+    let status = |shown| node.request("GET", "/v1/status", &[("authorization", shown)], &[]).status;
+    assert_eq!(status("bearer sixteen-letters-or-more"), 200);
+    assert_eq!(status("bearer SIXTEEN-letters-or-more"), 401);
+    assert_eq!(status("Digest sixteen-letters-or-more"), 401);
+}
+
+#[test]
+fn a_path_that_is_not_utf_8_is_refused_in_json() {
+    let network = Network::ready(2);
+    for (method, path, body, status, error) in [
+        ("GET", "/v1/blocks/%ff", "", 400, "bad_height"),
+        ("PUT", "/v1/blocks/%ff", "block", 400, "bad_height"),
+        ("POST", "/v1/blocks/%ff/cancel", "{}", 400, "bad_height"),
+        ("GET", "/v1/trace/%ff", "", 400, "bad_height"),
+        ("DELETE", "/v1/peers/%ff/cut-off", "", 400, "bad_key"),
+        ("PUT", "/v1/headers/%ff", r#"{"relay": true}"#, 404, "not_asked"),
+    ] {
+        network.nodes[0].request(method, path, &[], body.as_bytes()).assert_error(status, error);
+    }
+}
+
 /// A web page can reach a loopback API by making its own name resolve to 127.0.0.1.
 #[test]
 fn an_api_without_a_token_refuses_requests_that_name_another_host() {

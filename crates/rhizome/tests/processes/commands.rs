@@ -11,6 +11,7 @@ use rhizome_node::{Config, Entry};
 use rustix::process::Signal;
 
 use crate::bad_input::assert_refused;
+use crate::membership::{laid_out, roster, start_with};
 use crate::network::{Network, Node, addresses, block, eventually, rhizome};
 
 #[track_caller]
@@ -119,6 +120,20 @@ fn the_settings_that_a_clients_flag_names_beat_its_variables() {
     assert!(is_of(other, command.env("RHIZOME_API", other.files.api.to_string())));
     assert!(is_of(named, command.arg("--config").arg(&named.files.config)));
     assert!(is_of(named, command.env("RHIZOME_API_TOKEN_FILE", "/dev/null")));
+}
+
+#[test]
+fn publish_begins_a_new_chain_at_its_first_height() {
+    let (mut network, members) = laid_out(2, |_| {});
+    let late = roster(Schedule::Any, &members, &[0, 1]).with_first_height(500.try_into().unwrap());
+    network.nodes.iter_mut().for_each(|node| start_with(node, &late));
+    network.nodes.iter().for_each(Node::await_ready);
+    let file = network.dir.path().join("block");
+    fs::write(&file, "block").unwrap();
+    for height in [500, 501] {
+        let said = text(client(&network.nodes[0], &["publish"]).arg(&file));
+        assert!(said.contains(&format!("\"height\":{height}")), "{said}");
+    }
 }
 
 #[test]

@@ -3,10 +3,11 @@
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use rhizome_node::{BlockHash, Positions};
+use rhizome_node::{BlockHash, Positions, Roster, Schedule};
 use serde_json::{Value, json};
 
 use crate::commands::text;
+use crate::membership::{laid_out, reload, roster, start_with};
 use crate::network::{Answer, Network, Node, block, eventually, noise, rhizome};
 
 fn send(node: &Node, method: &str, path: &str, body: Value) -> Answer {
@@ -15,6 +16,12 @@ fn send(node: &Node, method: &str, path: &str, body: Value) -> Answer {
 
 fn status(node: &Node) -> String {
     text(rhizome(["status", "--config"]).arg(&node.files.config))
+}
+
+fn config_warnings(node: &Node) -> String {
+    let check = rhizome(["config", "check", "--config"]).arg(&node.files.config).output().unwrap();
+    assert!(check.status.success());
+    String::from_utf8(check.stderr).unwrap()
 }
 
 #[test]
@@ -101,6 +108,40 @@ fn a_missing_position_and_blocks_that_no_position_has_named_draw_warnings() {
     assert!(status(relay).contains("it has no position, and takes no block"), "{}", status(relay));
     send(relay, "PUT", "/v1/position", json!({ "height": 100 }));
     assert!(status(relay).contains("that no position has named"), "{}", status(relay));
+}
+
+#[test]
+fn config_check_warns_of_producers_in_office_together_unless_the_roster_says_who_leads() {
+    for positions in [None, Some(Positions::Given), Some(Positions::Trusted)] {
+        let network = Network::laid_out(3, |layout| {
+            (layout.nodes[1].producer, layout.positions) = (true, positions);
+        });
+        let said = config_warnings(&network.nodes[2]);
+        assert_eq!(said.contains("blocks stop after the horizon"), positions.is_none(), "{said}");
+    }
+}
+
+#[test]
+fn keys_whose_terms_follow_each_other_draw_no_warning_about_the_position() {
+    let (mut network, mut members) = laid_out(3, |layout| {
+        layout.nodes.iter_mut().for_each(|node| node.producer = true);
+    });
+    (members[0].last_height, members[1].first_height) = (Some(40), Some(41));
+    (members[1].last_height, members[2].first_height) = (Some(80), Some(81));
+    let two = roster(Schedule::Any, &members, &[0, 1]);
+    network.nodes[..2].iter_mut().for_each(|node| start_with(node, &two));
+    let node = &network.nodes[0];
+    assert_eq!(node.publish(1, &block(1)).status, 201);
+    let warns = |roster: Roster| {
+        reload(node, &roster);
+        [status(node).contains("no position"), config_warnings(node).contains("the horizon")]
+    };
+    assert_eq!(warns(two), [false, false]);
+    let three = roster(Schedule::Any, &members, &[0, 1, 2]);
+    assert_eq!(warns(three.clone()), [false, false]);
+    assert_eq!(warns(three.with_positions(Positions::Given)), [true, false]);
+    members[2].first_height = Some(80);
+    assert_eq!(warns(roster(Schedule::Any, &members, &[0, 1, 2])), [true, true]);
 }
 
 #[test]
