@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 
-use self::panel::{Basis, Panel};
+use self::panel::{Basis, Change, Panel, digest_of_list};
 use crate::backend::Backend;
 use crate::config::{Config, READY_WINDOW};
 use crate::gate::Gate;
@@ -113,11 +113,13 @@ pub enum JurorsList {
 
 pub(crate) struct Polls {
     basis: Basis,
-    /// The basis's [digest](Basis::digest).
+    /// The [`digest_of_list`] by the roster in force, during a handover too.
     list: u64,
     /// When the roster listed another jury, which may lack the blocks that the old one confirmed. The old one is
     /// polled until it has agreed once more.
     handover: Option<Time>,
+    /// When the jury last changed by a [step](Change::Step).
+    stepped_at: Option<Time>,
     /// The run of terms that the basis is for.
     run: usize,
     panel: Panel,
@@ -135,6 +137,8 @@ pub(crate) struct Polls {
     resumed_at: Time,
     /// This node has caught up since its start.
     is_settled: bool,
+    /// It was not up to date at the last upkeep.
+    is_behind: bool,
 }
 
 impl Polls {
@@ -148,9 +152,10 @@ impl Polls {
         let basis = Basis::of(config, around.me, next_height(table));
         Polls {
             panel: basis.panel(false, &config.roster, around),
-            list: basis.digest(config),
+            list: digest_of_list(config, next_height(table)),
             basis,
             handover: None,
+            stepped_at: None,
             run: config.roster.terms().run_of(next_height(table).0),
             voters: BTreeMap::new(),
             offset,
@@ -161,6 +166,7 @@ impl Polls {
             ran_at: now,
             resumed_at: now,
             is_settled: false,
+            is_behind: true,
         }
     }
 
@@ -173,12 +179,19 @@ impl Polls {
         table: &Table<B>,
     ) {
         let new = Basis::of(config, around.me, next_height(table));
-        if self.basis.leaps_to(&new) {
-            self.basis.drop_departed(&config.roster);
+        let change = self.basis.change_to(&new);
+        let is_second_step = change == Change::Step && self.in_touch_at(now) < self.stepped_at;
+        if change == Change::Leap || is_second_step {
+            self.basis.follow_departures(config);
             self.panel = self.basis.panel(self.is_settled, &config.roster, around);
+            self.list = digest_of_list(config, next_height(table));
             self.handover = Some(now);
             self.renew(now);
         } else {
+            if change == Change::Step {
+                self.stepped_at = Some(now);
+                self.renew(now);
+            }
             self.reseat(config, around, table);
         }
     }
@@ -203,7 +216,7 @@ impl Polls {
     fn reseat<B: Backend>(&mut self, config: &Config, around: &Neighbourhood, table: &Table<B>) {
         self.run = config.roster.terms().run_of(next_height(table).0);
         (self.basis, self.handover) = (Basis::of(config, around.me, next_height(table)), None);
-        self.list = self.basis.digest(config);
+        self.list = digest_of_list(config, next_height(table));
         self.panel = self.basis.panel(self.is_settled, &config.roster, around);
         self.voters.retain(|voter, _| self.panel.members.contains(voter));
     }
@@ -284,6 +297,7 @@ impl Polls {
             self.renew(now - LEEWAY);
         }
         self.review_basis(now, config, around, own.table);
+        self.is_behind = self.word(now).is_err();
         self.panel = self.basis.panel(self.is_settled, &config.roster, around);
         let is_stale = |answer: &mut Answer| now - answer.asked_at >= STALE_AFTER;
         for voter in self.voters.values_mut() {
@@ -295,7 +309,7 @@ impl Polls {
 
     /// Goes through the answers again, since this node may have got blocks.
     pub fn review<B: Backend>(&mut self, own: &Holdings<'_, B>) {
-        self.voters.values_mut().for_each(|voter| voter.review(own));
+        self.voters.values_mut().for_each(|voter| voter.review(own, self.is_behind));
     }
 
     /// The polls that are due: one for each member that has yet to answer, until a quorum agree.
@@ -342,7 +356,8 @@ impl Polls {
         let sent_at = Time::from_nanos(stamp.wrapping_sub(self.offset));
         let is_recent = |time: &Time| now - *time < STALE_AFTER;
         let as_of = (age <= sent_at - Time::ZERO).then(|| sent_at - age).filter(is_recent);
-        let asked_at = if has_other_list { Some(sent_at).filter(is_recent) } else { as_of };
+        let asked_at =
+            if self.panel.is_second_hand { as_of } else { Some(sent_at).filter(is_recent) };
         let is_asked = sent_at <= now && self.panel.members.contains(&from);
         let Some(asked_at) = asked_at.filter(|_| is_asked) else { return };
         let voter = self.voters.entry(from).or_default();
@@ -371,7 +386,7 @@ impl Polls {
                 held,
                 used,
             });
-            voter.review(own);
+            voter.review(own, self.is_behind);
         }
     }
 
@@ -387,12 +402,15 @@ impl Polls {
             self.is_thorough = room >= MAX_SPAN_BYTES;
         }
         let (mut answer, oldest) = Answer::of(now, self.is_settled, table);
-        let has_other_list = hops == 0 && list != self.list;
+        let (mut has_other_list, mut seats) = (list != self.list, self.panel.seats);
         let mut age = Duration::ZERO;
         if hops > 0 {
             let as_of = self.as_of(now).filter(|&as_of| now - as_of < STALE_AFTER)?;
             age = now - as_of;
             self.add_quorums_word(&mut answer, as_of);
+            // A hidden producer and its sentries may all have missed a reload.
+            has_other_list |= self.in_every_quorum(|voter| voter.has_other_list);
+            seats = seats.max(self.in_every_quorum(|voter| voter.seats));
         } else if has_other_list {
             age = self.in_touch_at(now).map_or(STALE_AFTER, |at| STALE_AFTER.min(now - at));
             room = room.saturating_sub(AGE_BYTES);
@@ -403,7 +421,7 @@ impl Polls {
         let needs = used_len + fitting_spans(newest, MAX_SPAN_BYTES).1;
         answer.cut_to(room.min(used_len), room.saturating_sub(used_len));
         let Answer { is_settled, is_cut, floor, held, used, .. } = answer;
-        let seats = u16::try_from(self.panel.seats).unwrap_or(u16::MAX);
+        let seats = u16::try_from(seats).unwrap_or(u16::MAX);
         Some(PollAnswer {
             stamp,
             is_settled,
@@ -543,18 +561,42 @@ impl Polls {
         self.panel.needed == 0 || needed.into_iter().zip(1..).any(|(needed, votes)| needed <= votes)
     }
 
-    /// How many more public members a juror's roster has than this node's, if those are the jury by both.
-    pub fn unknown_members(&self, juror: PeerId) -> usize {
-        let theirs = self.voters.get(&juror).filter(|_| self.panel.seats > 0);
-        theirs.map_or(0, |voter| voter.seats.saturating_sub(self.panel.seats))
+    /// How many public members a juror's roster has, if those are the jury by both rosters, and else 0.
+    pub fn seats_of(&self, juror: PeerId) -> usize {
+        if self.list == 0 { self.said_by(juror, |voter| voter.seats) } else { 0 }
     }
 
     pub fn list_of(&self, now: Time, juror: PeerId) -> JurorsList {
-        match self.voters.get(&juror).filter(|voter| voter.has_other_list) {
-            None => JurorsList::Same,
-            Some(Voter { as_of: Some(at), .. }) if now - *at < STALE_AFTER => JurorsList::InTouch,
-            Some(_) => JurorsList::OutOfTouch,
+        let as_of = if self.panel.is_second_hand {
+            self.as_of(now)
+        } else {
+            self.said_by(juror, |voter| voter.as_of)
+        };
+        if !self.said_by(juror, |voter| voter.has_other_list) {
+            JurorsList::Same
+        } else if as_of.is_some_and(|at| now - at < STALE_AFTER) {
+            JurorsList::InTouch
+        } else {
+            JurorsList::OutOfTouch
         }
+    }
+
+    /// What a juror last said. A hidden producer polls no juror, so its pins speak for all.
+    fn said_by<T: Ord + Default>(&self, juror: PeerId, said: fn(&Voter) -> T) -> T {
+        if self.panel.is_second_hand {
+            self.in_every_quorum(said)
+        } else {
+            self.voters.get(&juror).map(said).unwrap_or_default()
+        }
+    }
+
+    /// The highest value that some member of every quorum has reached.
+    fn in_every_quorum<T: Ord + Default>(&self, said: fn(&Voter) -> T) -> T {
+        let voters = self.panel.members.iter().filter_map(|member| self.voters.get(member));
+        let mut values: Vec<_> = voters.map(said).collect();
+        values.sort_unstable();
+        let spare = self.panel.members.len().saturating_sub(self.panel.needed);
+        values.into_iter().nth_back(spare).unwrap_or_default()
     }
 }
 
@@ -650,13 +692,14 @@ impl Answer {
 }
 
 impl Voter {
-    fn review<B: Backend>(&mut self, own: &Holdings<'_, B>) {
+    fn review<B: Backend>(&mut self, own: &Holdings<'_, B>, is_behind: bool) {
         let agreed_at = self.agreed.as_ref().map(|agreed| agreed.asked_at);
         let Some(latest) = self.latest.as_ref().filter(|it| Some(it.asked_at) > agreed_at) else {
             return;
         };
-        let is_met = |it: &mut Answer| it.asked_at < latest.asked_at && own.covers(&it.held);
-        if own.covers(&latest.held) {
+        let is_met =
+            |it: &mut Answer| it.asked_at < latest.asked_at && own.covers(&it.held, is_behind);
+        if own.covers(&latest.held, is_behind) {
             (self.agreed, self.awaited) = (Some(latest.clone()), None);
             return;
         } else if let Some(met) = self.awaited.take_if(is_met) {
@@ -686,7 +729,10 @@ impl<B: Backend> Holdings<'_, B> {
 
     /// Whether this node has the newest of these blocks. Entered heights and others are counted apart, so that
     /// no producer's surplus hides the chain's blocks.
-    fn covers(&self, held: &[Span]) -> bool {
+    ///
+    /// A node that `is_behind` tries once for a disputed block. One that is up to date does not wait for that, or
+    /// an equivocator could make it unready.
+    fn covers(&self, held: &[Span], is_behind: bool) -> bool {
         let position = self.table.position();
         let mut left = [READY_WINDOW.min(self.table.retain()); 2];
         let heights =
@@ -698,6 +744,7 @@ impl<B: Backend> Holdings<'_, B> {
                 left.checked_sub(1).is_none_or(|less| {
                     *left = less;
                     self.has(height)
+                        && !(is_behind && self.table.listed(height).is_some_and(Entry::is_untried))
                 })
             },
         )

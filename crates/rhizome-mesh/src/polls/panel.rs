@@ -17,6 +17,18 @@ pub(super) enum Basis {
     Pins,
 }
 
+/// Of a jury of so many, more store each block than a quorum needs to meet.
+const SPARES_ONE: usize = 4;
+
+/// What a new roster does to a listed jury, or to one that it lists.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Change {
+    None,
+    /// Every quorum of the new jury has the blocks that the old one confirmed, but two steps may be a leap.
+    Step,
+    Leap,
+}
+
 /// The peers to poll just now.
 #[derive(Default)]
 pub(super) struct Panel {
@@ -54,31 +66,32 @@ impl Basis {
         matches!(self, Basis::Jury(jury) if jury.is_listed)
     }
 
-    /// Whether another jury may lack the blocks of this one: a list comes or goes, or changes by more than one
-    /// witness.
-    pub fn leaps_to(&self, new: &Basis) -> bool {
-        let (Basis::Jury(old), Basis::Jury(new)) = (self, new) else { return false };
+    /// How far another jury is from this one.
+    pub fn change_to(&self, new: &Basis) -> Change {
+        let (Basis::Jury(old), Basis::Jury(new)) = (self, new) else { return Change::None };
         let beyond = |one: &Jury, other: &Jury| {
             let members = one.others.iter().filter(|member| !other.others.contains(member));
             members.count() + usize::from(one.has_me && !other.has_me)
         };
-        (old.is_listed || new.is_listed) && beyond(old, new).max(beyond(new, old)) > 1
-    }
-
-    pub fn drop_departed(&mut self, roster: &Roster) {
-        if let Basis::Jury(jury) = self {
-            jury.others.retain(|&member| roster.standing(member) != Standing::Follower);
+        let size = old.others.len() + usize::from(old.has_me);
+        match beyond(old, new).max(beyond(new, old)) {
+            _ if !old.is_listed && !new.is_listed => Change::None,
+            0 => Change::None,
+            1 if size >= SPARES_ONE => Change::Step,
+            _ => Change::Leap,
         }
     }
 
-    /// What two nodes have alike if their juries are the same list, and 0 for any that is not a list.
-    pub fn digest(&self, config: &Config) -> u64 {
-        let Basis::Jury(jury @ Jury { is_listed: true, .. }) = self else { return 0 };
-        let others = jury.others.iter().map(|&member| config.roster.member(member).key);
-        let me = Some(config.identity.key()).filter(|_| jury.has_me);
-        let keys: BTreeSet<_> = others.chain(me).map(|key| key.0).collect();
-        let hash = blake3::hash(&Vec::from_iter(keys).concat());
-        hash.as_bytes().first_chunk().copied().map_or(0, u64::from_be_bytes)
+    /// Makes an old jury fit to be polled under a new roster. Listed witnesses that have left count as down. If
+    /// that leaves no quorum, the public members are all who can still say what was confirmed.
+    pub fn follow_departures(&mut self, config: &Config) {
+        let Basis::Jury(jury) = self else { return };
+        let has_left = |&&member: &&PeerId| config.roster.standing(member) == Standing::Follower;
+        let departed = jury.others.iter().filter(has_left).count();
+        let size = jury.others.len() + usize::from(jury.has_me);
+        if departed > 0 && (!jury.is_listed || departed * 2 >= size) {
+            *jury = config.roster.public_jury(&config.identity);
+        }
     }
 
     /// A node counts itself only once it `is_settled`, since its own disk may be old or empty. Peers that
@@ -144,4 +157,17 @@ impl Panel {
         let needed = if is_peer { 1 } else { members.len().div_ceil(2).max(1) };
         Panel { members, needed, is_second_hand: true, ..Panel::default() }
     }
+}
+
+/// What two nodes have alike if their rosters list the same jury for a height, and 0 if none is listed.
+pub(super) fn digest_of_list(config: &Config, height: Height) -> u64 {
+    let jury = config.roster.jury(&config.identity, height.0);
+    if !jury.is_listed {
+        return 0;
+    }
+    let others = jury.others.iter().map(|&member| config.roster.member(member).key);
+    let me = Some(config.identity.key()).filter(|_| jury.has_me);
+    let keys: BTreeSet<_> = others.chain(me).map(|key| key.0).collect();
+    let hash = blake3::hash(&Vec::from_iter(keys).concat());
+    hash.as_bytes().first_chunk().copied().map_or(0, u64::from_be_bytes)
 }
