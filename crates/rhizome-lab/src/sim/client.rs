@@ -100,8 +100,9 @@ impl Client {
                     self.records.push(record(now, Fact::Confirmed { node, height }));
                     self.end(call, Outcome::Accepted, false);
                 }
+                // No retry can confirm the block, but it is signed, and may be delivered.
                 Err(PublishError::TooOld | PublishError::Conflict { .. }) => {
-                    self.end(call, Outcome::Refused, false)
+                    self.end(call, Outcome::Unknown, false)
                 }
                 Err(_) => self.end(call, Outcome::Unknown, true),
             }

@@ -46,10 +46,11 @@ fn one_equivocation_does_not_keep_a_node_unready() {
 
 #[test]
 fn a_node_that_returns_to_a_disputed_height_is_not_ready_before_it_has_tried_for_a_block() {
-    let mut net = Net::new(8, roster(members(8, 1), TURNS));
+    let mut net = Net::new(8, roster(members(8, 2), TURNS));
     net.start_all();
+    net.tell(0..8, 0);
     net.nodes[7].side = 1;
-    chain(&mut net, [1], 6000, &[]);
+    chain(&mut net, [1], 6000, &range(0..8));
     let is_piece = |frame: &Frame<'_>| matches!(frame, Frame::Piece(..));
     (0..7).for_each(|node| net.nodes[node].filter = Some(Box::new(move |frame| !is_piece(frame))));
     net.nodes[7].side = 0;

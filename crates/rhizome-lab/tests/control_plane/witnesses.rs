@@ -427,10 +427,11 @@ fn a_block_that_waits_across_a_reload_needs_the_new_quorum() {
 fn a_producer_whose_old_jury_is_gone_confirms_on_witnesses_that_have_restarted() {
     let mut net = Net::new(9, listing(2, 2..5));
     net.start_all();
-    (2..5).for_each(|node| net.stop(node));
-    net.reload(&listing(2, 5..8));
-    (5..9).for_each(|node| net.stop(node));
-    (5..9).for_each(|node| net.start(node));
+    (2..4).for_each(|node| net.stop(node));
+    net.reload(&listing(2, 4..7));
+    (4..9).for_each(|node| net.stop(node));
+    (4..9).for_each(|node| net.start(node));
+    net.stop(6);
     net.run(15_000);
     assert_eq!(put(&mut net, 1, 0), Ok(()));
 }
