@@ -36,7 +36,7 @@ After changes to the rate controller the test failed on seeds 8 and 16. On both,
 5. Timeouts grew by twice the time starved, without a bound. These nodes are starved for 80 % of the time, so a request never timed out while anything else of its block arrived. The bound is now 3 s (R8).
 6. The node took its own delays for wander, which makes trains longer. The wander of a starved node no longer rises (C8).
 7. A stall of over 200 ms counted as a pause and excused no queue, although these nodes' turns take 330 ms. On seed 16 paths were cut to 4 Mbit/s. At a starved node it now counts as 200 ms (C2).
-8. A train measured the node's cores. On seed 17, in a trial of the other three fixes, one cut the producer's uplink to 25 Mbit/s for the rest of the run. A starved node now sends none (C6).
+8. A train measured the node's cores. On seed 17, in a trial of the other three fixes, one cut the producer's uplink to 25 Mbit/s for the rest of the run. A starved node now sends one only below 87 Mbit/s (C6). A tester showed that with none at all, a producer that is often stalled took 1.9 s for a block after a dip.
 
 | Simulated | Seeds | With a p99 over 22 s | Mean p99 | Worst p99 |
 |---|--:|--:|--:|--:|
@@ -51,6 +51,6 @@ The bound of 1.5 s does better here, but it fails `a_starved_node_leaves_a_paren
 We also tried to start no job, not even on a worker, after 5 ms of a turn. That left 2 seeds of 30 over 22 s, one at 54 s.
 
 The tests are `a_node_that_is_starved_most_of_the_time_*` in `crates/rhizome-mesh/src/transfer/tests.rs`, `a_long_stall_is_no_pause_*` in `crates/rhizome-mesh/src/congestion/stall.rs`,
-and `the_delays_of_a_starved_host_*` and `a_starved_host_sends_no_train_*` in `crates/rhizome-mesh/src/congestion/tests.rs`.
+and `the_delays_of_a_starved_host_*` and both of `a_starved_host_*` in `crates/rhizome-mesh/src/congestion/tests.rs`.
 
 The cost is that a node which stays starved learns its uplink's rate only from blocks, and does not learn that its delays have begun to wander. None of this was measured on real processes.

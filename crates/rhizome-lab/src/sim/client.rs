@@ -100,9 +100,14 @@ impl Client {
                     self.records.push(record(now, Fact::Confirmed { node, height }));
                     self.end(call, Outcome::Accepted, false);
                 }
-                // No retry can confirm the block, but it is signed, and may be delivered.
                 Err(PublishError::TooOld | PublishError::Conflict { .. }) => {
-                    self.end(call, Outcome::Unknown, false)
+                    // No retry can confirm the block, but if this call had it signed, it may be delivered.
+                    let is_first = self.saved.iter().filter(|&&saved| saved == height).count() == 1;
+                    self.end(
+                        call,
+                        if is_first { Outcome::Unknown } else { Outcome::Refused },
+                        false,
+                    )
                 }
                 Err(_) => self.end(call, Outcome::Unknown, true),
             }

@@ -520,3 +520,34 @@ fn a_hidden_producer_with_an_old_roster_confirms_nothing_on_a_minority_of_the_ne
     cut_off(&mut net, 0..5);
     assert!(put(&mut net, 2, 0).unwrap_err().starts_with("Unconfirmed"));
 }
+
+#[test]
+fn a_hidden_producer_hears_of_a_new_list_from_a_sentry_that_is_cut_off() {
+    let [mut old, mut new] = [members(10, 1), members(10, 1)];
+    old[0].witnesses = (2..5).map(|node| identity(node).key()).collect();
+    new[0].witnesses = (2..9).map(|node| identity(node).key()).collect();
+    new[0].address = MemberAddress::default();
+    let mut net = hidden_with(old.clone(), old, &[]);
+    cut_off(&mut net, 0..4);
+    net.run(8000);
+    let (new, now) = (roster(new, Schedule::Any), net.now);
+    (1..10).for_each(|node| _ = net.mesh(node).set_roster(now, &new).unwrap());
+    net.run(15_000);
+    assert!(put(&mut net, 1, 0).unwrap_err().starts_with("Unconfirmed"));
+}
+
+#[test]
+fn a_producer_that_loses_its_place_confirms_no_block_that_was_waiting() {
+    let mut net = Net::new(12, roster(members(12, 1), Schedule::Any));
+    net.start_all();
+    cut_off(&mut net, 0..3);
+    net.produce(1);
+    net.run(100);
+    net.begin_confirming(0, 1);
+    net.run(100);
+    let mut standby = members(12, 2);
+    standby[0] = members(12, 0).remove(0);
+    net.reload(&roster(standby, Schedule::Any));
+    net.run(11_000);
+    assert_eq!(net.nodes[0].confirmations.last().map(|it| it.is_safe()), Some(false));
+}

@@ -44,6 +44,12 @@ fn a_node_that_returns_denies_no_block_which_the_others_have_pruned() {
     assert_kept("up-to-date", 145);
 }
 
+/// A producer resumes, signs a height that its witnesses have pruned, and then says `too_old`.
+#[test]
+fn a_block_that_is_signed_too_late_to_be_confirmed_counts_as_published() {
+    assert_kept("right-bytes", 9_602_284);
+}
+
 /// Open: see `journal/bugs/e01-relays-stall-without-keepers.md`.
 #[test]
 #[should_panic(expected = "broke on-time")]

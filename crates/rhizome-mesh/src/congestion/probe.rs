@@ -160,7 +160,7 @@ impl Probe {
         // A train delays a block, so a busy node sends one only if that could double its rate. Even
         // then it waits a little for a pause.
         let has_fallen = is_slow && limit.rate() < limit.uncut() / 2.0;
-        let is_urgent = has_fallen || (is_stale && limit.rate() < ALIKE * FIRST_GUESS / 2.0);
+        let is_urgent = has_fallen || (is_stale && limit.is_very_slow());
         if now < self.due_at || !(is_idle || (is_urgent && now - self.due_at >= self.backoff / 8)) {
             return;
         }

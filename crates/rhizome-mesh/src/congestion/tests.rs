@@ -387,6 +387,18 @@ fn a_starved_host_sends_no_train_until_it_has_a_core_again() {
 }
 
 #[test]
+fn a_starved_host_finds_its_uplink_again_after_a_dip() {
+    let mut node = Node::new(300.0, None);
+    node.run(5000, |_| {});
+    node.uplink = 20.0 * MBIT;
+    node.run(7000, Node::flood);
+    node.uplink = 300.0 * MBIT;
+    (0..5).for_each(|_| starve(&mut node));
+    node.run(6000, starve);
+    assert!(node.uplink_mbit() > 170.0, "{}", node.uplink_mbit());
+}
+
+#[test]
 fn the_delays_of_a_starved_host_are_not_wander() {
     let wanders = |host: fn(&mut Node)| {
         let mut node = Node::new(1000.0, None);

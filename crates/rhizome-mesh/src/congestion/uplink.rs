@@ -289,8 +289,8 @@ impl UplinkControl {
         if !(awaits_train || self.probe.is_sending()) && self.witnesses().count() > 0 {
             self.limit.expire(now, POLICY.usual);
             let is_idle = host.is_idle && !self.awaits_feedback();
-            // The train of a starved host would measure its cores, and not its line.
-            if !host.is_starved {
+            // The train of a starved host would measure its cores, so it is risked only where little can be lost.
+            if !host.is_starved || self.limit.is_very_slow() {
                 self.probe.start_if_due(now, &self.limit, is_idle, host.wander);
             }
         }

@@ -356,11 +356,13 @@ impl Polls {
         let sent_at = Time::from_nanos(stamp.wrapping_sub(self.offset));
         let is_recent = |time: &Time| now - *time < STALE_AFTER;
         let as_of = (age <= sent_at - Time::ZERO).then(|| sent_at - age).filter(is_recent);
-        let asked_at =
-            if self.panel.is_second_hand { as_of } else { Some(sent_at).filter(is_recent) };
-        let is_asked = sent_at <= now && self.panel.members.contains(&from);
-        let Some(asked_at) = asked_at.filter(|_| is_asked) else { return };
+        if sent_at > now || !is_recent(&sent_at) || !self.panel.members.contains(&from) {
+            return;
+        }
         let voter = self.voters.entry(from).or_default();
+        voter.has_other_list |= has_other_list;
+        let asked_at = if self.panel.is_second_hand { as_of } else { Some(sent_at) };
+        let Some(asked_at) = asked_at else { return };
         (voter.needs, voter.seats) = (needs.into(), seats.into());
         voter.was_cut |= is_cut;
         let len = |spans: &[Span]| fitting_spans(spans.iter().cloned(), MAX_SPAN_BYTES).1;
@@ -390,7 +392,7 @@ impl Polls {
         }
     }
 
-    /// Answers a poll. One that has hops gets no answer while this node is stale, and may make it poll in turn.
+    /// Answers a poll. One that has hops gets no vote while this node is stale, and may make it poll in turn.
     pub fn handle_poll<B: Backend>(
         &mut self,
         now: Time,
@@ -405,12 +407,17 @@ impl Polls {
         let (mut has_other_list, mut seats) = (list != self.list, self.panel.seats);
         let mut age = Duration::ZERO;
         if hops > 0 {
-            let as_of = self.as_of(now).filter(|&as_of| now - as_of < STALE_AFTER)?;
-            age = now - as_of;
-            self.add_quorums_word(&mut answer, as_of);
             // A hidden producer and its sentries may all have missed a reload.
             has_other_list |= self.in_every_quorum(|voter| voter.has_other_list);
             seats = seats.max(self.in_every_quorum(|voter| voter.seats));
+            match self.as_of(now).filter(|&as_of| now - as_of < STALE_AFTER) {
+                Some(as_of) => {
+                    age = now - as_of;
+                    self.add_quorums_word(&mut answer, as_of);
+                }
+                None if has_other_list => age = STALE_AFTER,
+                None => return None,
+            }
         } else if has_other_list {
             age = self.in_touch_at(now).map_or(STALE_AFTER, |at| STALE_AFTER.min(now - at));
             room = room.saturating_sub(AGE_BYTES);

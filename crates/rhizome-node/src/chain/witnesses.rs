@@ -99,6 +99,7 @@ impl Jurors {
 pub(super) struct Witnesses {
     roster: Arc<Roster>,
     keys: Vec<PublicKey>,
+    is_producer: bool,
 }
 
 impl Witnesses {
@@ -114,7 +115,7 @@ impl Witnesses {
                 keys.extend(pinned.filter(|key| roster.standing_of(key) != Standing::Follower));
             }
         }
-        Witnesses { roster: Arc::clone(roster), keys }
+        Witnesses { roster: Arc::clone(roster), keys, is_producer }
     }
 
     /// Whether these are the witnesses of `config`. Any change of the pins makes a new roster too.
@@ -124,6 +125,10 @@ impl Witnesses {
 
     pub fn keys(&self) -> &[PublicKey] {
         &self.keys
+    }
+
+    pub fn is_producer(&self) -> bool {
+        self.is_producer
     }
 
     pub fn quorums(&self) -> Quorums {
