@@ -1,15 +1,22 @@
 # T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too
 
-**Status:** open. **Found by:** a tester of the promises.
+**Status:** partly fixed. **Found by:** a tester of the promises.
 
 **How it showed.** Twelve members were up, five of them behind NATs with no forwarded port. Every block reached all twelve, and every `PUT` got 503 `unconfirmed`. Real processes, 4 puts of 4. 0.2.0 gave 201.
 
-**Cause.** It is a cost of [the witnesses](../../docs/witnesses.md): receipts go straight to the producer, and two closed NATs cannot reach each other.
+**Cause.** It is a cost of [the witnesses](../../docs/witnesses.md): receipts go straight to the producer, and two closed NATs cannot reach each other. Polls have the same fault.
 
-**Fix.** None was built. Receipts would have to be routed through the mesh, which is a new protocol. The refusal is true, and no block is lost.
+**Fix.** After 16 requests to a member with no reply, a public node gives each further one to a neighbour too, as a hidden producer does. Neighbours take turns.
+One that has a link with the member sends the request to that link's address, and hands the reply back. It can neither read nor forge them, and no quorum has changed.
+It forwards 128 a second for each neighbour, to no hidden member and to no other address. Only a reply to a request that went straight ends the detour, so no neighbour can end it.
 
-**Test.** `a_producer_behind_a_closed_nat_confirms_*` in `crates/rhizome-lab/tests/control_plane/witnesses.rs` is expected to fail.
+Punching was not tried. A NAT that picks a new port for each destination defeats it, and the audit's does.
 
-**Cost.** None.
+**Test.** `a_producer_behind_a_closed_nat_confirms_*` and `members_behind_closed_nats_*` in `crates/rhizome-lab/tests/control_plane/witnesses.rs`, and three in `crates/rhizome-mesh/src/messages.rs`.
+On real processes the audit's `walled` got 201 for 56 puts of 56, and for 0 of 4 before, in one run each. Its checker called one block late, at 1.76 s: all of that node's neighbours were killed as the block came.
+Simulated without loss, one seed each, the producer confirmed with 20 of 24, 24 of 64, 70 of 100 and 90 of 200 members behind closed NATs.
 
-**Still open.** All of it. Forward the producer's port, or list `witnesses` that it can reach.
+**Cost.** Each request to a member that is down is sent twice, after the first 16. Those 16 take a producer up to 1.6 s, once. No format has changed.
+
+**Still open.** A member that has no neighbour in common with the asker stays out of reach. That gets likelier as a mesh grows. With 48 of 64 behind closed NATs, the producer had 39 of its 40 receipts, simulated.
+`a_producer_confirms_although_many_witnesses_*` is expected to fail. Forward the members' ports, or list `witnesses` that can be reached.

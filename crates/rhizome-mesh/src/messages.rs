@@ -3,12 +3,14 @@
 //!
 //! A frame to a neighbour goes on the link. Any other public member is reached with a
 //! [direct datagram](DirectKey), which may have one reply. A hidden producer sends nothing except on its
-//! links, so its sentries forward its datagrams, which they cannot read.
+//! links, so its sentries forward its datagrams, which they cannot read. A public member's neighbours do the
+//! same while an addressee does not answer, since one behind a closed NAT hears only those that it has dialled.
 //!
 //! Invariants:
 //! - A direct request gets at most one reply, which is no larger, and its sender takes at most one.
 //! - Requests that anyone could have replayed share one small ration, and cannot use up that of their sender.
 //! - A sentry keeps part of its ration of forwards for each hidden producer.
+//! - A public member's request is forwarded only to the address of a link, so it cannot be aimed at a third party.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -33,7 +35,12 @@ const MAX_QUEUED: usize = 512;
 const OWN_FORWARDS: u32 = 1024;
 /// How many more it forwards for all of them together.
 const SHARED_FORWARDS: u32 = 3072;
-/// How many of one producer's forwarded requests a sentry remembers: those of a second, at its ration.
+/// How many requests a node forwards in a second for one public neighbour.
+const DETOURS: u32 = 128;
+/// After so many requests in a row with no reply, a public member sends each through a neighbour too. Neither loss
+/// nor a block's usual way to a witness leaves as many unanswered.
+const DETOUR_AFTER: u32 = 16;
+/// How many of one member's forwarded requests a node remembers: those of a second, at a hidden producer's ration.
 const MAX_FORWARDED: usize = (OWN_FORWARDS + SHARED_FORWARDS) as usize;
 /// How many of its requests to one member a producer still takes replies to: five seconds of its fastest
 /// polls, to two addresses.
@@ -89,6 +96,21 @@ pub(crate) enum Direct {
     PollAnswer(PeerId, PollAnswer),
 }
 
+impl Direct {
+    fn message(head: DirectHead, bytes: &[u8], path: ReplyPath) -> Direct {
+        let (from, bytes) = (PublicKey(head.from), Bytes::copy_from_slice(bytes));
+        Direct::Message(Message { from, bytes, path })
+    }
+
+    fn of_reply((sender, head): (PeerId, DirectHead), payload: &[u8]) -> Option<Direct> {
+        match Frame::parse(payload).ok()? {
+            Frame::Message(bytes) => Some(Direct::message(head, bytes, ReplyPath::None)),
+            Frame::PollAnswer(answer) => Some(Direct::PollAnswer(sender, answer)),
+            _ => None,
+        }
+    }
+}
+
 /// What this node keeps for one member that it exchanges messages with.
 struct Correspondent {
     /// The member's link key when the direct key was derived, and that key.
@@ -98,13 +120,21 @@ struct Correspondent {
     messages: Budget,
     /// A member sends at most 23 polls a second.
     polls: Budget,
-    /// This node's requests to the member.
+    /// The requests that this node has sent straight to the member.
     asked: Tickets<MAX_ASKED>,
-    /// How many of those this node has given to its sentries, who take turns.
+    /// How many frames have gone that way since the last reply to one of those requests.
+    unanswered: u32,
+    /// The requests to the member that this node has given to neighbours. Their replies leave `unanswered` as it
+    /// is, or a neighbour could save some up to keep the others from being asked.
+    entrusted: Tickets<MAX_ASKED>,
+    /// How many requests this node has given to neighbours, who take turns.
     turn: usize,
-    /// The requests that this node has forwarded as the member's sentry.
+    /// The requests that this node has forwarded for the member.
     forwarded: Tickets<MAX_FORWARDED>,
+    /// The member's ration of those if it is a hidden producer.
     forwards: Budget,
+    /// Its ration if it is public.
+    detours: Budget,
 }
 
 impl Default for Correspondent {
@@ -115,10 +145,24 @@ impl Default for Correspondent {
             messages: Budget::per_second(500, 200),
             polls: Budget::per_second(32, 32),
             asked: Tickets::default(),
+            unanswered: 0,
+            entrusted: Tickets::default(),
             turn: 0,
             forwarded: Tickets::default(),
             forwards: Budget::per_second(OWN_FORWARDS, 128),
+            detours: Budget::per_second(DETOURS, 32),
         }
+    }
+}
+
+impl Correspondent {
+    /// Uses up the request that an authentic reply answers, and returns whether there was one.
+    fn redeem(&mut self, reply: DirectHead) -> bool {
+        let went_straight = self.asked.redeem(reply);
+        if went_straight {
+            self.unanswered = 0;
+        }
+        went_straight || self.entrusted.redeem(reply)
     }
 }
 
@@ -173,16 +217,34 @@ impl Messages {
                     self.queue(address, request);
                 }
             }
-        } else if is_public(to) {
-            let sentries = neighbours.sources().filter(|(_, sentry)| is_public(sentry.id));
-            let turn = &mut self.correspondents.entry(to).or_default().turn;
-            *turn = turn.wrapping_add(1);
-            let sentry = sentries.clone().nth(*turn % sentries.count().max(1));
-            if let Some((_, sentry)) = sentry
-                && let Some(request) = self.request(to, frame, config)
-            {
-                uplink.queue_control(sentry.id, &Frame::Forward(&request));
+            let unanswered = &mut self.correspondents.entry(to).or_default().unanswered;
+            *unanswered = unanswered.saturating_add(1);
+            if *unanswered > DETOUR_AFTER {
+                self.entrust(to, frame, config, around, uplink);
             }
+        } else if is_public(to) {
+            self.entrust(to, frame, config, around, uplink);
+        }
+    }
+
+    /// Gives a request to the public neighbour whose turn it is.
+    fn entrust(
+        &mut self,
+        to: PeerId,
+        frame: &Frame<'_>,
+        config: &Config,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) {
+        let sources = around.neighbours.sources().map(|(_, source)| source.id);
+        let public = sources.filter(|&source| config.roster.standing(source) == Standing::Public);
+        let turn = &mut self.correspondents.entry(to).or_default().turn;
+        *turn = turn.wrapping_add(1);
+        if let Some(neighbour) = public.clone().nth(*turn % public.count().max(1))
+            && let Some(request) = self.seal_request(to, frame, config)
+        {
+            self.correspondents.entry(to).or_default().entrusted.push(&request);
+            uplink.queue_control(neighbour, &Frame::Forward(&request));
         }
     }
 
@@ -229,7 +291,7 @@ impl Messages {
     }
 
     /// Takes in a direct datagram from the socket. A reply to a request that this node has forwarded
-    /// goes on to the hidden producer.
+    /// goes on to the neighbour that asked.
     pub fn handle_datagram(
         &mut self,
         now: Time,
@@ -242,35 +304,33 @@ impl Messages {
         if roster.standing(around.me) != Standing::Public || datagram.len() > MAX_DIRECT_LEN {
             return None;
         } else if to != around.me {
-            around.neighbours.slot_of(to).filter(|_| roster.standing(to) == Standing::Hidden)?;
+            around.neighbours.slot_of(to)?;
             if self.correspondents.get_mut(&to)?.forwarded.redeem(head) {
                 uplink.queue_control(to, &Frame::Forward(datagram));
             }
             return None;
         }
         let (id, bytes) = self.open(head, datagram, config, around)?;
+        if head.is_reply {
+            return Direct::of_reply((id, head), &bytes);
+        }
         let (ticket, room) = (DirectHead::ticket(datagram), bytes.len());
         let path = ReplyPath::Direct { address: source, ticket, room };
-        let message = |bytes, path| {
-            let (from, bytes) = (PublicKey(head.from), Bytes::copy_from_slice(bytes));
-            Direct::Message(Message { from, bytes, path })
-        };
         let sender = self.correspondents.entry(id).or_default();
-        let (ration, request) = match (Frame::parse(&bytes).ok()?, head.is_reply) {
-            (Frame::Message(bytes), true) => return Some(message(bytes, ReplyPath::None)),
-            (Frame::PollAnswer(answer), true) => return Some(Direct::PollAnswer(id, answer)),
-            (Frame::Message(bytes), false) if roster.member(id).producer => {
-                (&mut sender.messages, message(bytes, path))
+        let (ration, request) = match Frame::parse(&bytes).ok()? {
+            Frame::Message(bytes) if roster.member(id).producer => {
+                (&mut sender.messages, Direct::message(head, bytes, path))
             }
-            (Frame::Poll(poll), false) => (&mut sender.polls, Direct::Poll(id, poll, path)),
+            Frame::Poll(poll) => (&mut sender.polls, Direct::Poll(id, poll, path)),
             _ => return None,
         };
         let ration = if sender.seen.insert(head.number) { ration } else { &mut self.stale };
         ration.take(now).then_some(request)
     }
 
-    /// Takes in a direct datagram from a neighbour: a reply that a sentry hands to this node, or a hidden
-    /// producer's request, which goes on to the addresses that `locate` gives.
+    /// Takes in a direct datagram from a neighbour: a reply that it hands back to this node, or a request
+    /// of its own for a public member. That goes on to the address of the member's link. With no link, only a
+    /// hidden producer's goes on, to the addresses that `locate` gives.
     pub fn handle_forward(
         &mut self,
         now: Time,
@@ -278,25 +338,32 @@ impl Messages {
         locate: impl FnOnce(PeerId) -> Addresses,
         config: &Config,
         around: &Neighbourhood,
-    ) -> Option<Message> {
+    ) -> Option<Direct> {
         let (roster, head) = (&config.roster, DirectHead::parse(datagram)?);
         let to = roster.find(&PublicKey(head.to))?;
         if head.is_reply && to == around.me {
-            let (_, frame) = self.open(head, datagram, config, around)?;
-            let Ok(Frame::Message(bytes)) = Frame::parse(&frame) else { return None };
-            let bytes = Bytes::copy_from_slice(bytes);
-            return Some(Message { from: PublicKey(head.from), bytes, path: ReplyPath::None });
-        }
-        let (sender, standings) = (roster.member(from), [from, around.me, to]);
-        if standings.map(|peer| roster.standing(peer))
-            == [Standing::Hidden, Standing::Public, Standing::Public]
-            && sender.producer
-            && (head.is_reply, head.from) == (false, sender.key.0)
-            && let producer = self.correspondents.entry(from).or_default()
-            && (producer.forwards.take(now) || self.forwards.take(now))
+            let (sender, bytes) = self.open(head, datagram, config, around)?;
+            return Direct::of_reply((sender, head), &bytes);
+        } else if [around.me, to].map(|peer| roster.standing(peer)) != [Standing::Public; 2]
+            || (head.is_reply, head.from) != (false, roster.member(from).key.0)
         {
-            producer.forwarded.push(datagram);
-            locate(to).iter().for_each(|address| self.queue(address, datagram.to_vec()));
+            return None;
+        }
+        let addressee = around.neighbours.slot_of(to).and_then(|slot| around.neighbours.get(slot));
+        let linked_at = addressee.map(|addressee| addressee.link.path.address);
+        let sender = self.correspondents.entry(from).or_default();
+        let is_allowed = match roster.standing(from) {
+            Standing::Public => linked_at.is_some() && sender.detours.take(now),
+            Standing::Hidden if roster.member(from).producer => {
+                sender.forwards.take(now) || self.forwards.take(now)
+            }
+            Standing::Hidden | Standing::Follower => false,
+        };
+        if is_allowed {
+            sender.forwarded.push(datagram);
+            for address in linked_at.map_or_else(|| locate(to), Addresses::from).iter() {
+                self.queue(address, datagram.to_vec());
+            }
         }
         None
     }
@@ -323,17 +390,22 @@ impl Messages {
             return None;
         }
         let bytes = self.key(sender, config)?.open(datagram)?;
-        let is_taken = !head.is_reply || self.correspondents.get_mut(&sender)?.asked.redeem(head);
+        let is_taken = !head.is_reply || self.correspondents.get_mut(&sender)?.redeem(head);
         is_taken.then_some((sender, bytes))
     }
 
+    /// A request that goes straight to the member.
     fn request(&mut self, to: PeerId, frame: &Frame<'_>, config: &Config) -> Option<Vec<u8>> {
+        let request = self.seal_request(to, frame, config)?;
+        self.correspondents.get_mut(&to)?.asked.push(&request);
+        Some(request)
+    }
+
+    fn seal_request(&mut self, to: PeerId, frame: &Frame<'_>, config: &Config) -> Option<Vec<u8>> {
         self.number += 1;
         let (addressee, from) = (config.roster.member(to).key.0, config.identity.key().0);
         let head = DirectHead { is_reply: false, to: addressee, from, number: self.number };
-        let request = self.key(to, config)?.seal(head, &frame.to_vec());
-        self.correspondents.get_mut(&to)?.asked.push(&request);
-        Some(request)
+        Some(self.key(to, config)?.seal(head, &frame.to_vec()))
     }
 
     /// The key is derived once for each link key, so forged datagrams cost no curve arithmetic beyond that.
@@ -360,7 +432,7 @@ mod tests {
     use rhizome_overlay::{Member, MemberAddress, Roster, Schedule};
 
     use super::*;
-    use crate::fixtures::{ME, PRODUCER, at, config, identity, neighbourhood, peer};
+    use crate::fixtures::{ME, PRODUCER, at, config, identity, link, neighbourhood, peer};
 
     const SOURCE: SocketAddr =
         SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::BROADCAST), 9);
@@ -530,6 +602,67 @@ mod tests {
             node.handle_datagram(at(9000), datagram, &config, &around, &mut uplink)
         });
         assert_eq!(taken.count(), 32);
+    }
+
+    /// What a node with four neighbours forwards of 1,000 copies of a request, now and a second later.
+    fn forwarded(config: &Config, (from, to): (PeerId, PeerId), request: &[u8]) -> [usize; 2] {
+        let (mut node, around) = (Messages::default(), neighbourhood(ME, &[20; 4]));
+        let mut request = request.to_vec();
+        request[1..33].copy_from_slice(&identity(to).key().0);
+        let mut forward = |ms| {
+            node.handle_forward(at(ms), (from, &request), |_| SOURCE.into(), config, &around);
+            let mut out = Vec::new();
+            let Some(address) = node.poll_transmit(&mut out) else { return false };
+            assert_eq!((address, &out), (link(at(0), 20).path.address, &request));
+            true
+        };
+        [(0..1000).filter(|_| forward(0)).count(), (1..=1000).filter(|&ms| forward(ms)).count()]
+    }
+
+    #[test]
+    fn a_public_neighbours_own_requests_are_forwarded_within_a_ration_and_only_to_public_neighbours()
+     {
+        let config = behind_a_sentry(ME);
+        let (hidden, sender, public, stranger) = (peer(0), peer(2), peer(3), peer(4));
+        let request = request(&mut Messages::default(), sender);
+        assert_eq!(forwarded(&config, (sender, public), &request), [32, 128]);
+        for ends in [(sender, stranger), (sender, hidden), (sender, ME), (public, sender)] {
+            assert_eq!(forwarded(&config, ends, &request), [0, 0], "{ends:?}");
+        }
+    }
+
+    #[test]
+    fn a_sentry_forwards_to_a_neighbour_where_its_link_is() {
+        let request = request(&mut Messages::default(), peer(0));
+        assert_ne!(forwarded(&behind_a_sentry(ME), (peer(0), peer(3)), &request), [0, 0]);
+    }
+
+    #[test]
+    fn neighbours_take_turns_to_forward_until_a_member_answers_what_went_straight() {
+        let (config, around) = (config(PRODUCER), neighbourhood(PRODUCER, &[20, 20]));
+        let (mut producer, mut uplink) = (Messages::default(), Uplink::new(1));
+        // Gives the request that went straight, and any that went to a neighbour.
+        let mut ask = |producer: &mut Messages| {
+            let (to, frame, mut straight) = ((ME, SOURCE.into()), Frame::Message(&[7]), Vec::new());
+            producer.send(at(0), to, &frame, &config, &around, &mut uplink);
+            assert_eq!(producer.poll_transmit(&mut straight), Some(SOURCE));
+            (straight, uplink.poll_control().map(|sent| (sent.peer, sent.frames[1..].to_vec())))
+        };
+        let answer = |producer: &mut Messages, request: &[u8]| {
+            let (to, from) = (identity(PRODUCER).key().0, identity(ME).key().0);
+            let head = DirectHead { is_reply: true, to, from, number: DirectHead::ticket(request) };
+            let reply =
+                producer.key(ME, &config).unwrap().seal(head, &Frame::Message(&[]).to_vec());
+            let (datagram, uplink) = ((SOURCE, head, &reply[..]), &mut Uplink::new(1));
+            assert!(producer.handle_datagram(at(0), datagram, &config, &around, uplink).is_some());
+        };
+        assert!((0..DETOUR_AFTER).all(|_| ask(&mut producer).1.is_none()));
+        let (first, entrusted) = ask(&mut producer).1.unwrap();
+        answer(&mut producer, &entrusted);
+        let (straight, next) = ask(&mut producer);
+        assert_eq!((first, next.map(|(second, _)| second)), (peer(1), Some(peer(0))));
+        answer(&mut producer, &straight);
+        assert_eq!(ask(&mut producer).1, None);
     }
 
     #[test]

@@ -359,9 +359,7 @@ fn two_producers_confirm_no_height_twice_although_the_first_loses_its_disk() {
     }
 }
 
-/// Open: see `journal/bugs/t22-closed-nats-stop-confirmations.md`.
 #[test]
-#[should_panic(expected = "no block is confirmed")]
 fn a_producer_behind_a_closed_nat_confirms_although_a_third_of_its_witnesses_are_too() {
     let mut net = Net::new(12, roster(members(12, 1), Schedule::Any));
     (0..5).for_each(|node| net.nodes[node].is_behind_nat = true);
@@ -370,6 +368,34 @@ fn a_producer_behind_a_closed_nat_confirms_although_a_third_of_its_witnesses_are
     net.run(2000);
     assert_eq!(net.undelivered(4, [1]), 0);
     assert!(net.confirm(0, 1).is_safe(), "no block is confirmed");
+}
+
+#[test]
+fn members_behind_closed_nats_start_and_confirm_through_neighbours_but_not_as_a_minority() {
+    let mut net = Net::new(24, roster(members(24, 1), Schedule::Any));
+    (0..14).for_each(|node| net.nodes[node].is_behind_nat = true);
+    net.loss = 0.2;
+    (0..24).for_each(|node| net.start(node));
+    let all_are_ready = |net: &Net| (0..24).all(|node| net.is_ready(node));
+    assert!(net.run_until(20_000, all_are_ready), "not all are ready");
+    assert_eq!(put(&mut net, 1, 0), Ok(()));
+
+    let minority = || (0..7).chain(14..19);
+    cut_off(&mut net, minority());
+    net.run(8000);
+    assert!(put(&mut net, 2, 0).unwrap_err().starts_with("Unconfirmed"));
+    assert!(!minority().any(|node| net.is_ready(node)));
+}
+
+/// Open: see `journal/bugs/t22-closed-nats-stop-confirmations.md`.
+#[test]
+#[should_panic(expected = "Unconfirmed")]
+fn a_producer_confirms_although_many_witnesses_behind_closed_nats_share_no_neighbour_with_it() {
+    let mut net = Net::new(64, roster(members(64, 1), Schedule::Any));
+    (0..48).for_each(|node| net.nodes[node].is_behind_nat = true);
+    (0..64).for_each(|node| net.start(node));
+    net.run(20_000);
+    assert_eq!(put(&mut net, 1, 0), Ok(()));
 }
 
 #[test]

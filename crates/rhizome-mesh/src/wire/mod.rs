@@ -135,7 +135,7 @@ pub enum Frame<'a> {
     PollAnswer(PollAnswer),
     /// Bytes from the sender's host to the receiver's.
     Message(&'a [u8]),
-    /// A sealed direct datagram between a hidden producer and a member, which a sentry passes on.
+    /// A sealed direct datagram between two members, which a neighbour of the one that asks passes on.
     Forward(&'a [u8]),
     /// A frame of a later release, which is ignored.
     Unknown {
