@@ -61,6 +61,8 @@ impl Sampler {
             (Control, Some((control_bytes - past.control_bytes) as f32 / 1e3)),
         ];
         trace.state(now, None, &node);
+        // After a pause of this node's, what its neighbours have sent may still be in the socket.
+        let read_through = around.socket.read_through(now);
         for (slot, neighbour) in around.neighbours.iter() {
             let (link, stripes) = (&neighbour.link, trees.subscriptions(slot));
             let (grant, idle_loss) =
@@ -72,7 +74,7 @@ impl Sampler {
                 (LossOut, Some(link.loss_out * 100.0)),
                 (IdleLossIn, Some(idle_loss.0 * 100.0)),
                 (IdleLossOut, Some(idle_loss.1 * 100.0)),
-                (Silence, Some(in_ms(now - link.last_heard))),
+                (Silence, Some(in_ms(read_through - link.last_heard))),
                 (PathLimit, neighbour.rates.path_limit.map(in_mbit)),
                 (Grant, grant.map(|grant| in_mbit(grant.bits_per_s))),
                 (PeerBacklog, Some(in_ms(neighbour.backlog))),
@@ -82,5 +84,26 @@ impl Sampler {
             ];
             trace.state(now, Some(neighbour.id), &values);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rhizome_trace::Event;
+
+    use super::*;
+    use crate::Recovered;
+    use crate::backend::Ristretto;
+    use crate::fixtures::{ME, at, config, neighbourhood};
+
+    #[test]
+    fn a_neighbour_is_not_silent_for_the_time_that_this_node_has_left_its_socket_unread() {
+        let table = Table::<Ristretto>::new(at(0), &Recovered::default(), &config(ME));
+        let mut around = neighbourhood(ME, &[20]);
+        around.socket.set_read_through(at(30));
+        Sampler::default().handle_upkeep(at(1000), &around, &table, Duration::ZERO, 0);
+        let last = around.trace.snapshot(0).records().last().unwrap().unwrap();
+        let Event::State { values, .. } = last.event else { panic!("no sample") };
+        assert!(values.contains(&(Silence, 30)), "{values:?}");
     }
 }

@@ -56,7 +56,7 @@ pub enum Quantity {
     LossIn,
     /// The share of the packets to the neighbour that are lost.
     LossOut,
-    /// The time since the neighbour was last heard.
+    /// The time since the neighbour was last heard, up to when the node has read its socket.
     Silence,
     /// The most that the node lets arrive over one link.
     PathLimit,
