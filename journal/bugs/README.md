@@ -5,7 +5,7 @@ One file for each bug that was found in `767bc62` or since: how it showed, its c
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums. Findings that are one bug share a file.
 
-## Open (18)
+## Open (17)
 
 | Bug | Found by |
 |---|---|
@@ -25,10 +25,9 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A mesh that is short of cores does not tell its publisher to wait](starved-mesh-never-says-busy.md) | a developer, once [the checker](k13-checker-passes-breaches.md) judged `stable` for cores |
 | [T18. A header that its producer has forgotten hides the gap of confirmed blocks](t18-forgotten-header-hides-blocks.md) | a tester of the core |
 | [T21. After an upgrade, the last block that 0.2.0 confirmed can be denied or confirmed twice](t21-upgrade-denies-the-last-block.md) | testers of the promises and of the operator's tools |
-| [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (28)
+## Partly fixed (29)
 
 | Bug | Found by |
 |---|---|
@@ -55,13 +54,14 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [T14. One edit of the roster swaps the whole jury](t14-one-edit-swaps-the-jury.md) | a tester of the core |
 | [T15. A node with an old roster takes a minority for a quorum](t15-old-roster-makes-a-minority-enough.md) | a tester of the core |
 | [T17. With two producers, a node that is far behind never learns the position](t17-node-never-learns-the-position.md) | a tester of the core |
+| [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
 | [V4. A chain that begins above height 1 reports a gap below its first block](v04-gap-below-the-first-block.md) | a tester of the promises |
 | [V5. On a fast chain, a node that was away for less than the window loses blocks](v05-fast-chain-outruns-catch-up.md) | a tester of the promises |
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (166)
+## Fixed (170)
 
 | Bug | Found by |
 |---|---|
@@ -93,9 +93,11 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [E3. A node is ready while it repairs a block that has only just been published](e03-ready-while-a-new-block-is-repaired.md) | the sixth edition of the fault mixes |
 | [Early headers that wait keep a node from asking for those that its position has passed](early-headers-keep-out-passed-ones.md) | a developer, when a test came to fail on its own seed |
 | [A SIGHUP early in a start ends the node](early-sighup-ends-a-node.md) | a developer |
+| [`explain` blames a neighbour for a silence that did not happen](explain-blames-a-silence-of-its-own.md) | a tester |
 | [F1. A follower of a follower gets a false 404 by hash](f01-second-tier-denies-a-block.md) | a tester of fetching |
 | [F2. A false 404 by hash after the holder has lost its packets for 0.7 s](f02-short-outage-hides-a-holder.md) | a tester of fetching |
 | [`fsck` can bring back the note of an earlier clean stop](fsck-brings-back-a-clean-stop.md) | a tester |
+| [A client that half-closes its connection gets no answer](half-closed-client-gets-no-answer.md) | a tester |
 | [Under jitter and bursts, an uplink stays a fifth above its line](jitter-hides-an-overshoot.md) | a developer, when `scenarios/bursty-loss.toml` came to break `polite` on its own seed |
 | [K1 = C14. Two false receipts lose a confirmed block](k01-false-receipts-lose-a-block.md) | outside review |
 | [K12 and N11. The lab reported breaches that were its own](k12-lab-raises-false-alarms.md) | outside review |
@@ -167,6 +169,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [S16. If the first start fails at one point, the data directory's name is never synced](s16-directory-name-is-never-synced.md) | outside review |
 | [A hostile sentry, or a producer that shares one, can crowd out a hidden producer's polls](sentries-crowd-out-polls.md) | a developer, from a tester's lead |
 | [The simplex example votes before its store has the block](simplex-votes-before-it-syncs.md) | a tester |
+| [Four stalled uploads make every other `PUT` `busy`](stalled-uploads-take-all-room.md) | a tester |
 | [A node whose cores are wholly used misses blocks until the load ends](starved-node-falls-behind.md) | a developer, when a test came to fail on its own seed |
 | [T1. Two producers both get a 201 at one height](t01-two-producers-confirm-one-height.md) | a tester of the core |
 | [T2. Blocks of a standby, or a forgotten block, pass with no `gap`](t02-silent-gap-after-a-standby.md) | testers of the promises, the core and the clients |
@@ -185,6 +188,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [T19. After all nodes restart, one is ready without a confirmed block](t19-ready-after-the-position-falls-back.md) | a tester of the core |
 | [T20. Two producers both get a 201 once the first has lost its disk](t20-producers-disk-counts-towards-the-jury.md) | a tester of the core |
 | [T23. After its host leaps, a node is ready without the newest blocks](t23-stale-headers-take-the-places.md) | a tester of the fix of [T17](t17-node-never-learns-the-position.md) |
+| [The documents do not say that a kill loses the trace that is due](traces-are-saved-once-a-minute-unsaid.md) | a tester |
 | [A `Transport` forgets its cut-offs at a restart](transport-forgets-cut-offs.md) | a developer |
 | [U1 = S13. A block that came by hash first is not offered after a restart](u01-promoted-rival-is-not-recorded.md) | outside review |
 | [U5. A judging client that was away for some minutes gets next to no blocks](u05-judge-that-was-away-starves.md) | outside review |

@@ -21,6 +21,8 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 use tracing::warn;
 
+use super::socket::Socket;
+
 /// Half of the usual limit on open files, so that clients cannot leave the store without any.
 const MAX_TRUSTED: usize = 512;
 /// The rest are for probes, and for clients that have yet to send a request.
@@ -35,6 +37,7 @@ pub struct Connection {
     /// Only a trusted connection has one.
     seat: OnceLock<OwnedSemaphorePermit>,
     closing: Notify,
+    streaming: Notify,
 }
 
 impl Connection {
@@ -48,6 +51,12 @@ impl Connection {
     /// Ends the connection, and drops what is waiting to be sent on it.
     pub fn close(&self) {
         self.closing.notify_one();
+    }
+
+    /// Says that the answer has no end. The connection then ends as soon as the client closes its sending side,
+    /// or a reader that has left would keep its seat until a write fails.
+    pub fn begin_stream(&self) {
+        self.streaming.notify_one();
     }
 
     fn is_trusted(&self) -> bool {
@@ -70,8 +79,8 @@ pub async fn accept(listener: TcpListener, router: Router) {
                         task.abort();
                     }
                     let (from, seats) = (from.ip(), Arc::clone(&seats));
-                    let (seat, closing) = Default::default();
-                    let connection = Arc::new(Connection { from, seats, seat, closing });
+                    let (seat, closing, streaming) = Default::default();
+                    let connection = Arc::new(Connection { from, seats, seat, closing, streaming });
                     let task = tasks.spawn(serve(stream, router.clone(), Arc::clone(&connection)));
                     open.push_back((connection, task));
                 }
@@ -106,12 +115,20 @@ async fn serve(stream: TcpStream, router: Router, connection: Arc<Connection>) {
         request.extensions_mut().insert(Arc::clone(&connection));
         router.call(request)
     });
+    let socket = Socket(Arc::new(stream));
     let serving = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(PATIENCE)
-        .serve_connection(TokioIo::new(stream), service);
+        // A client that has closed its sending side may still want its answer (RFC 9112, section 9.6).
+        .half_close(true)
+        .serve_connection(TokioIo::new(socket.clone()), service);
+    let reader_left = async {
+        connection.streaming.notified().await;
+        socket.ended().await
+    };
     tokio::select! {
         _ = serving => {}
+        () = reader_left => {}
         () = connection.closing.notified() => {}
     }
 }

@@ -1,5 +1,8 @@
 //! What a consensus tells its node: the position, the coming producers, and which blocks matter.
 
+use std::sync::Arc;
+
+use axum::Extension;
 use axum::extract::rejection::BytesRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -13,6 +16,7 @@ use serde::de::DeserializeOwned;
 
 use super::Ctx;
 use super::blocks::parse_height;
+use super::connections::Connection;
 use super::error::Refusal;
 use crate::{Admission, BlockHash, BlockName, PublicKey};
 
@@ -62,7 +66,10 @@ pub async fn cancel(
 }
 
 /// `GET /v1/headers`
-pub async fn questions(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {
+pub async fn questions(
+    State(context): Ctx,
+    Extension(connection): Extension<Arc<Connection>>,
+) -> Result<impl IntoResponse, Refusal> {
     let questions = context.node.questions().ok_or_else(|| {
         let message = "this node asks about no header; set `client_judges = true`";
         Refusal::new(StatusCode::CONFLICT, "not_judging", message)
@@ -70,6 +77,7 @@ pub async fn questions(State(context): Ctx) -> Result<impl IntoResponse, Refusal
     let events = stream::unfold(questions, async |mut questions| {
         Some((Event::default().event("header").json_data(questions.next().await), questions))
     });
+    connection.begin_stream();
     // Some proxies and clients pass nothing on until the body has begun.
     let opening = stream::iter([Ok(Event::default().comment("headers"))]);
     let stopped = async move { context.node.stopped().await };

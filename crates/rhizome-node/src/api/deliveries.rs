@@ -1,5 +1,8 @@
 //! `GET /v1/deliveries`
 
+use std::sync::Arc;
+
+use axum::Extension;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::HeaderMap;
@@ -9,6 +12,7 @@ use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 
 use super::Ctx;
+use super::connections::Connection;
 use super::error::Refusal;
 use crate::{CursorError, Deliveries, Entry};
 
@@ -19,6 +23,7 @@ pub struct Start {
 
 pub async fn stream(
     State(context): Ctx,
+    Extension(connection): Extension<Arc<Connection>>,
     start: Result<Query<Start>, QueryRejection>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Refusal> {
@@ -33,6 +38,7 @@ pub async fn stream(
         .map(|text| text.parse())
         .transpose()?;
     let events = stream::unfold(Some(context.node.deliveries(cursor)?), next_event);
+    connection.begin_stream();
     // Some proxies and clients pass nothing on until the body has begun.
     let opening = stream::iter([Ok(Event::default().comment("deliveries"))]);
     Ok(Sse::new(opening.chain(events)).keep_alive(KeepAlive::default()))

@@ -1,6 +1,6 @@
 //! Bounds on the bytes of the blocks that are on their way from or to clients.
 
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,17 +12,17 @@ use super::connections::Connection;
 /// How long a request waits for room.
 const PATIENCE: Duration = Duration::from_secs(4);
 
-pub struct Room(Arc<Semaphore>);
+struct Room(Arc<Semaphore>);
 
-/// The room for downloads. A client may keep its part of `main` however slowly it reads. While that is full, a download
-/// begins in `spare` and goes on waiting for `main`. If that wait fails before the download has ended, its
-/// connection is closed. So slow readers cannot keep a quick one from a block.
-pub struct Downloads {
+/// The room for uploads, or that for downloads. A client may keep its part of `main` however slow it is. While that is
+/// full, a transfer begins in `spare` and goes on waiting for `main`. If that wait fails before the transfer has
+/// ended, the transfer fails too. So slow clients cannot hold up a quick one.
+pub struct Rooms {
     main: Room,
     spare: Room,
 }
 
-/// The room of one download.
+/// The room of one transfer.
 pub struct Place {
     permit: OwnedSemaphorePermit,
     /// The wait for the main room, if `permit` is of the spare one.
@@ -36,18 +36,18 @@ pub enum Lease {
 }
 
 impl Room {
-    pub fn new(bytes: usize) -> Self {
+    fn new(bytes: usize) -> Self {
         Self(Arc::new(Semaphore::new(bytes)))
     }
 
     /// `None` if no room comes free in time.
-    pub fn take(&self, bytes: usize) -> impl Future<Output = Option<OwnedSemaphorePermit>> + use<> {
+    fn take(&self, bytes: usize) -> impl Future<Output = Option<OwnedSemaphorePermit>> + use<> {
         let permit = timeout(PATIENCE, self.0.clone().acquire_many_owned(bytes as u32));
         async { permit.await.ok()?.ok() }
     }
 }
 
-impl Downloads {
+impl Rooms {
     pub fn new(main: usize, spare: usize) -> Self {
         Self { main: Room::new(main), spare: Room::new(spare) }
     }
@@ -64,6 +64,22 @@ impl Downloads {
 }
 
 impl Place {
+    /// Waits for an upload, and gives it with the room that it keeps. `None` if it has had no main room in time.
+    pub async fn receive<T>(
+        self,
+        upload: impl Future<Output = T>,
+    ) -> Option<(T, OwnedSemaphorePermit)> {
+        let (Place { mut permit, wait }, mut upload) = (self, pin!(upload));
+        if let Some(wait) = wait {
+            tokio::select! {
+                biased;
+                body = &mut upload => return Some((body, permit)),
+                main = wait => permit = main?,
+            }
+        }
+        Some((upload.await, permit))
+    }
+
     /// Says that the block is about to be sent on this connection.
     pub fn begin(self, connection: &Arc<Connection>) -> Lease {
         let Some(wait) = self.wait else { return Lease::Main { _permit: self.permit } };

@@ -1,8 +1,9 @@
 //! Every answer of the HTTP API.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::sync::Barrier;
+use std::time::Instant;
 use std::{fs, thread};
 
 use rhizome_codec::{GENERATION_PIECES, Geometry};
@@ -330,4 +331,44 @@ fn readers_that_take_all_the_room_do_not_keep_others_from_a_block() {
     assert!(node.block(2).body == block(2));
     node.await_bytes(1, &large);
     assert!(gets_all(slow.swap_remove(0)), "a reader that had room was cut off");
+}
+
+#[test]
+fn uploads_that_take_all_the_room_do_not_keep_others_from_publishing() {
+    let network = Network::ready(2);
+    let node = &network.nodes[0];
+    // The node asks for a body once it has room for it, and a chunked one may be of the largest size.
+    let begin = |height| {
+        let headers = "host: localhost\r\nexpect: 100-continue\r\ntransfer-encoding: chunked";
+        let mut stream =
+            hold(node, &format!("PUT /v1/blocks/{height} HTTP/1.1\r\n{headers}\r\n\r\n"));
+        assert_eq!(next_line(&mut stream, "HTTP"), "HTTP/1.1 100 Continue");
+        stream
+    };
+    let mut stalled = [2, 3, 4, 5].map(begin);
+    assert_eq!(node.put(1, &block(1)).status, 201);
+    assert_eq!(next_line(&mut begin(6), "HTTP"), "HTTP/1.1 503 Service Unavailable");
+    stalled[0].get_mut().write_all(b"4\r\nslow\r\n0\r\n\r\n").unwrap();
+    assert_eq!(next_line(&mut stalled[0], "HTTP"), "HTTP/1.1 201 Created");
+}
+
+#[test]
+fn a_client_that_closes_its_sending_side_gets_its_answer_and_a_stream_ends() {
+    let network = Network::ready(2);
+    let ask = |request: &str, body: &str| {
+        let headers = format!("host: localhost\r\ncontent-length: {}", body.len());
+        let mut stream =
+            hold(&network.nodes[0], &format!("{request} HTTP/1.1\r\n{headers}\r\n\r\n{body}"));
+        stream.get_ref().shutdown(Shutdown::Write).unwrap();
+        let (mut answer, mut part, began) = (String::new(), String::new(), Instant::now());
+        while stream.read_line(&mut part).unwrap() > 0 {
+            answer += &std::mem::take(&mut part);
+            assert!(began.elapsed() < PATIENCE / 3, "the answer does not end");
+        }
+        answer
+    };
+    assert!(ask("PUT /v1/blocks/1", "the block").starts_with("HTTP/1.1 201"));
+    assert!(ask("GET /v1/blocks/1", "").ends_with("the block"));
+    assert!(ask("GET /v1/blocks/2", "").starts_with("HTTP/1.1 404"));
+    ask("GET /v1/deliveries", "");
 }
