@@ -6,9 +6,12 @@
 
 **Cause.** It is a cost of [the witnesses](../../docs/witnesses.md): receipts go straight to the producer, and two closed NATs cannot reach each other. Polls have the same fault.
 
-**Fix.** After 16 requests to a member with no reply, a public node gives each further one to a neighbour too, as a hidden producer does. Neighbours take turns.
+**Fix.** Once a public node has asked a member for 1.5 s with no reply, it gives each further request to a neighbour too, as a hidden producer does. Neighbours take turns.
 One that has a link with the member sends the request to that link's address, and hands the reply back. It can neither read nor forge them, and no quorum has changed.
 It forwards 128 a second for each neighbour, to no hidden member and to no other address. Only a reply to a request that went straight ends the detour, so no neighbour can end it.
+
+The first attempt counted 16 unanswered requests instead. Those add up in a sound mesh too, since a quorum does not wait for everyone. It moved one simulated test onto a bad run:
+a block took 2.6 s after its producer's restart, where 23 other seeds took under 2 s. Why that run was slow is not known.
 
 Punching was not tried. A NAT that picks a new port for each destination defeats it, and the audit's does.
 
@@ -16,7 +19,7 @@ Punching was not tried. A NAT that picks a new port for each destination defeats
 On real processes the audit's `walled` got 201 for 56 puts of 56, and for 0 of 4 before, in one run each. Its checker called one block late, at 1.76 s: all of that node's neighbours were killed as the block came.
 Simulated without loss, one seed each, the producer confirmed with 20 of 24, 24 of 64, 70 of 100 and 90 of 200 members behind closed NATs.
 
-**Cost.** Each request to a member that is down is sent twice, after the first 16. Those 16 take a producer up to 1.6 s, once. No format has changed.
+**Cost.** A node that lacks its quorum for 1.5 s sends each request to a silent member twice, until that member answers. The first wait that needs a detour takes those 1.5 s. No format has changed.
 
 **Still open.** A member that has no neighbour in common with the asker stays out of reach. That gets likelier as a mesh grows. With 48 of 64 behind closed NATs, the producer had 39 of its 40 receipts, simulated.
 `a_producer_confirms_although_many_witnesses_*` is expected to fail. Forward the members' ports, or list `witnesses` that can be reached.

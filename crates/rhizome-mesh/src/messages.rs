@@ -37,9 +37,11 @@ const OWN_FORWARDS: u32 = 1024;
 const SHARED_FORWARDS: u32 = 3072;
 /// How many requests a node forwards in a second for one public neighbour.
 const DETOURS: u32 = 128;
-/// After so many requests in a row with no reply, a public member sends each through a neighbour too. Neither loss
-/// nor a block's usual way to a witness leaves as many unanswered.
-const DETOUR_AFTER: u32 = 16;
+/// A public member that has asked another for this long with no reply sends each request through a neighbour too.
+/// A witness is silent until it has the block, which may take as long.
+const DETOUR_AFTER: Duration = Duration::from_millis(1500);
+/// No poll or message is repeated as slowly. So after this pause the quorum has done without the member.
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// How many of one member's forwarded requests a node remembers: those of a second, at a hidden producer's ration.
 const MAX_FORWARDED: usize = (OWN_FORWARDS + SHARED_FORWARDS) as usize;
 /// How many of its requests to one member a producer still takes replies to: five seconds of its fastest
@@ -122,8 +124,8 @@ struct Correspondent {
     polls: Budget,
     /// The requests that this node has sent straight to the member.
     asked: Tickets<MAX_ASKED>,
-    /// How many frames have gone that way since the last reply to one of those requests.
-    unanswered: u32,
+    /// The times of the first and the last of a run of those requests that have had no reply.
+    unanswered: Option<(Time, Time)>,
     /// The requests to the member that this node has given to neighbours. Their replies leave `unanswered` as it
     /// is, or a neighbour could save some up to keep the others from being asked.
     entrusted: Tickets<MAX_ASKED>,
@@ -145,7 +147,7 @@ impl Default for Correspondent {
             messages: Budget::per_second(500, 200),
             polls: Budget::per_second(32, 32),
             asked: Tickets::default(),
-            unanswered: 0,
+            unanswered: None,
             entrusted: Tickets::default(),
             turn: 0,
             forwarded: Tickets::default(),
@@ -156,11 +158,24 @@ impl Default for Correspondent {
 }
 
 impl Correspondent {
+    /// Returns for how long requests have gone straight with no reply. A pause ends that run, unless it has
+    /// already called for a detour.
+    fn record_request(&mut self, now: Time) -> Duration {
+        let first = match self.unanswered {
+            Some((first, last)) if now - last <= LONGEST_PAUSE || last - first >= DETOUR_AFTER => {
+                first
+            }
+            _ => now,
+        };
+        self.unanswered = Some((first, now));
+        now - first
+    }
+
     /// Uses up the request that an authentic reply answers, and returns whether there was one.
     fn redeem(&mut self, reply: DirectHead) -> bool {
         let went_straight = self.asked.redeem(reply);
         if went_straight {
-            self.unanswered = 0;
+            self.unanswered = None;
         }
         went_straight || self.entrusted.redeem(reply)
     }
@@ -217,9 +232,7 @@ impl Messages {
                     self.queue(address, request);
                 }
             }
-            let unanswered = &mut self.correspondents.entry(to).or_default().unanswered;
-            *unanswered = unanswered.saturating_add(1);
-            if *unanswered > DETOUR_AFTER {
+            if self.correspondents.entry(to).or_default().record_request(now) >= DETOUR_AFTER {
                 self.entrust(to, frame, config, around, uplink);
             }
         } else if is_public(to) {
@@ -642,9 +655,9 @@ mod tests {
         let (config, around) = (config(PRODUCER), neighbourhood(PRODUCER, &[20, 20]));
         let (mut producer, mut uplink) = (Messages::default(), Uplink::new(1));
         // Gives the request that went straight, and any that went to a neighbour.
-        let mut ask = |producer: &mut Messages| {
+        let mut ask = |producer: &mut Messages, ms| {
             let (to, frame, mut straight) = ((ME, SOURCE.into()), Frame::Message(&[7]), Vec::new());
-            producer.send(at(0), to, &frame, &config, &around, &mut uplink);
+            producer.send(at(ms), to, &frame, &config, &around, &mut uplink);
             assert_eq!(producer.poll_transmit(&mut straight), Some(SOURCE));
             (straight, uplink.poll_control().map(|sent| (sent.peer, sent.frames[1..].to_vec())))
         };
@@ -656,13 +669,15 @@ mod tests {
             let (datagram, uplink) = ((SOURCE, head, &reply[..]), &mut Uplink::new(1));
             assert!(producer.handle_datagram(at(0), datagram, &config, &around, uplink).is_some());
         };
-        assert!((0..DETOUR_AFTER).all(|_| ask(&mut producer).1.is_none()));
-        let (first, entrusted) = ask(&mut producer).1.unwrap();
+        for ms in [0, 400, 800, 1200, 2000, 2400, 2800, 3200] {
+            assert_eq!(ask(&mut producer, ms).1, None, "at {ms} ms");
+        }
+        let (first, entrusted) = ask(&mut producer, 3600).1.unwrap();
         answer(&mut producer, &entrusted);
-        let (straight, next) = ask(&mut producer);
+        let (straight, next) = ask(&mut producer, 6000);
         assert_eq!((first, next.map(|(second, _)| second)), (peer(1), Some(peer(0))));
         answer(&mut producer, &straight);
-        assert_eq!(ask(&mut producer).1, None);
+        assert_eq!(ask(&mut producer, 6100).1, None);
     }
 
     #[test]
