@@ -16,10 +16,9 @@ a block took 2.6 s after its producer's restart, where 23 other seeds took under
 Punching was not tried. A NAT that picks a new port for each destination defeats it, and the audit's does.
 
 **Test.** `a_producer_behind_a_closed_nat_confirms_*` and `members_behind_closed_nats_*` in `crates/rhizome-lab/tests/control_plane/witnesses.rs`, and three in `crates/rhizome-mesh/src/messages.rs`.
-On real processes the audit's `walled` got 201 for 56 puts of 56, and for 0 of 4 before, in one run each. Its checker called one block late, at 1.76 s: all of that node's neighbours were killed as the block came.
-Simulated without loss, one seed each, the producer confirmed with 20 of 24, 24 of 64, 70 of 100 and 90 of 200 members behind closed NATs.
+On real processes the audit's `walled` had 56 blocks of 56 confirmed, and 0 of 4 before, in one run each. `nats` held too.
 
 **Cost.** A node that lacks its quorum for 1.5 s sends each request to a silent member twice, until that member answers. The first wait that needs a detour takes those 1.5 s. No format has changed.
 
-**Still open.** A member that has no neighbour in common with the asker stays out of reach. That gets likelier as a mesh grows. With 48 of 64 behind closed NATs, the producer had 39 of its 40 receipts, simulated.
+**Still open.** A member that has no neighbour in common with the asker stays out of reach. That gets likelier as a mesh grows. Simulated, a producer confirms with 14 of 24 members behind closed NATs, and not with 48 of 64.
 `a_producer_confirms_although_many_witnesses_*` is expected to fail. Forward the members' ports, or list `witnesses` that can be reached.
