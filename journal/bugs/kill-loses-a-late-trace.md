@@ -6,9 +6,9 @@
 
 **Cause.** The recorder writes at most one file a minute, and the next waits in memory.
 
-**Fix.** None.
+**Fix.** None. Saving more often would load a node that is already late, for the sake of a diagnosis. The documents now give the limit.
 
-**Test.** `audit/run.py hindsight` shows it.
+**Test.** `a_second_late_block_is_saved_within_seconds` in `crates/rhizome-transport/src/runtime/traces.rs` is expected to fail, and `audit/run.py hindsight` shows it.
 
 **Cost.** None.
 

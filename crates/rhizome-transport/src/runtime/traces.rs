@@ -122,4 +122,25 @@ mod tests {
             (10..30).filter(|&it| restarted.covering(Height(it)).is_some()).collect();
         assert_eq!(found, Vec::from_iter(14..22));
     }
+
+    /// Open: see `journal/bugs/kill-loses-a-late-trace.md`.
+    #[test]
+    #[should_panic(expected = "a kill would lose it")]
+    fn a_second_late_block_is_saved_within_seconds() {
+        let dir = tempfile::tempdir().unwrap();
+        let traces = Traces::new(Recorder::new(1 << 20), Some(dir.path().into()));
+        let saved = std::thread::scope(|scope| {
+            scope.spawn(|| traces.run());
+            traces.record_late(Height(1));
+            while files(dir.path()).is_empty() {
+                std::thread::sleep(Duration::from_millis(50));
+            }
+            traces.record_late(Height(2));
+            std::thread::sleep(AFTERMATH + Duration::from_secs(1));
+            let saved = files(dir.path()).len();
+            traces.close();
+            saved
+        });
+        assert_eq!(saved, 2, "a kill would lose it");
+    }
 }
