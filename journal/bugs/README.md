@@ -62,7 +62,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (172)
+## Fixed (173)
 
 | Bug | Found by |
 |---|---|
@@ -148,6 +148,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [P8 = K4. By hash, 404 for a block that is arriving, or after a pause](p08-by-hash-denies-a-block.md) | outside review |
 | [P13. One of several producers still signs after it has been cut off for 5 s](p13-cut-off-producer-still-signs.md) | outside review |
 | [A test of `cancel` fails now and then](padding-fails-a-test-of-cancel.md) | CI |
+| [The disk stories of `cut-off` fail now and then, because the polluter has nothing to relay](polluter-has-nothing-to-relay.md) | a developer |
 | [R3. A node that has lost its block files says ready at once](r03-lost-files-are-ready.md) | a tester of the core |
 | [R4. A returning member loses the oldest blocks that it missed](r04-returning-member-loses-the-oldest.md) | a tester of the core |
 | [R5 = D6. A client's reads stop the check of stored blocks, and the check takes over a minute](r05-reads-stop-the-check-of-files.md) | a tester of the core, and a tester of the store |
