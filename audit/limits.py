@@ -145,12 +145,12 @@ class Exile(Operated):
 
 
 class Schism(Exile):
-    """The same, but each producer lists its own half as its witnesses. So both halves confirm blocks all the while."""
+    """The same, but the producers have `publish_copies = 0`, and so no witnesses. So both halves confirm blocks all the while."""
 
     def __init__(self, bed, journal):
         super().__init__(bed, journal)
         for producer in 0, 1:
-            self.list_witnesses(producer, range(producer + 2, 12, 2))
+            self.add(producer, "publish_copies = 0\n")
 
     def part(self):
         self.phase("apart", quorum=True)

@@ -282,10 +282,8 @@ def rounding(net):
 def split(net, can_confirm):
     """26 nodes are split in half for 11 minutes. Each half has a producer, which goes on taking its turns."""
     net.lay_out([f"127.0.{1 + node % 2}.{1 + node}:{7400 + node}" for node in range(26)], "--producers 2 --turn 1 --trusted --max-block-size 100000")
-    roster = net.dir / "net/roster.toml"
     for producer in (0, 1) if can_confirm else ():
-        key, half = f'\nkey = "{net.members[producer]["key"]}"', [member["key"] for member in net.members[producer + 2::2]]
-        roster.write_text(roster.read_text().replace(key, f"{key}\nwitnesses = {json.dumps(half)}"))
+        net.configure(producer, "publish_copies = 0")
     net.start_all()
     time.sleep(15)
     height, pool = 0, ThreadPoolExecutor(16)
@@ -326,7 +324,7 @@ def partition(net):
 
 @case
 def schism(net):
-    """Each producer lists its own half as its witnesses, so both halves confirm blocks."""
+    """The producers have `publish_copies = 0`, and so no witnesses. So both halves confirm blocks."""
     return split(net, can_confirm=True)
 
 
