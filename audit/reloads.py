@@ -51,6 +51,26 @@ def hidden_producer_misses_a_reload_during_a_cut():
 
 
 @case
+def hidden_producer_and_a_sentry_miss_it():
+    """The same, but sentry 3 misses the reload too."""
+    net = missed(9, 2, [[2, 3, 4]], (lambda net: None) if CONTROL else behind_sentries)
+    net.cut([0, 2, 3]), time.sleep(3), reload(net, listing(net, range(2, 9)), [1, 2, *range(4, 9)]), time.sleep(15)
+    return confirm_both(net)
+
+
+@case
+def hidden_producer_reloads_after_stale_sentries():
+    """Two witnesses of three die, and all get a new list, the hidden producer last. It is first in the control."""
+    net = missed(9, 1, [[4, 5, 6]], behind_sentries)
+    net.stop(5), net.stop(6), time.sleep(6)
+    for nodes in [[1, 2, 3, 4, 7, 8], [0]][::-1 if CONTROL else 1]:
+        reload(net, listing(net, [4, 7, 8]), nodes), time.sleep(4)
+    answers = [net.put(0, 2) for _ in range(2)]
+    print(f"PUT gave {answers}; ready: {[i for i in net.running if net.is_ready(i)]}")
+    return answers[0] != 201
+
+
+@case
 def one_change_of_three_on_one_side():
     """One witness of three is replaced on one side of a cut. The control has four."""
     net = missed(9, 2, [[2, 3, 4, 6][:3 + CONTROL]])
