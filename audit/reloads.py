@@ -60,13 +60,15 @@ def hidden_producer_and_a_sentry_miss_it():
 
 @case
 def hidden_producer_reloads_after_stale_sentries():
-    """Two witnesses of three die, and all get a new list, the hidden producer last. It is first in the control."""
-    net = missed(9, 1, [[4, 5, 6]], behind_sentries)
+    """Two witnesses of three die, and all get a new list, the hidden producer last. The control's is public."""
+    net = missed(9, 1, [[4, 5, 6]], (lambda net: None) if CONTROL else behind_sentries)
     net.stop(5), net.stop(6), time.sleep(6)
-    for nodes in [[1, 2, 3, 4, 7, 8], [0]][::-1 if CONTROL else 1]:
+    for nodes in [[1, 2, 3, 4, 7, 8], [0]]:
         reload(net, listing(net, [4, 7, 8]), nodes), time.sleep(4)
     answers = [net.put(0, 2) for _ in range(2)]
     print(f"PUT gave {answers}; ready: {[i for i in net.running if net.is_ready(i)]}")
+    net.stop(0), net.start([0]), time.sleep(4)
+    print(f"after its restart: {net.put(0, 3)}")
     return answers[0] != 201
 
 
