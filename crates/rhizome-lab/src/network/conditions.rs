@@ -29,6 +29,8 @@ pub struct Conditions {
     /// Bit errors cause the loss: the shares above apply to a packet as large as the MTU, and a
     /// smaller packet is lost less often.
     pub loss_by_size: bool,
+    /// Every packet takes this much longer than the map says, as after a change of route.
+    pub detour_ms: f64,
     /// The delay wanders by up to this much, without changing the order of packets.
     pub jitter_ms: f64,
     /// The share of packets that are held back, so that others pass them.
@@ -86,6 +88,7 @@ pub struct Change {
     pub calm_loss: Option<f64>,
     pub burst_on: Option<BurstScope>,
     pub loss_by_size: Option<bool>,
+    pub detour_ms: Option<f64>,
     pub jitter_ms: Option<f64>,
     pub reorder: Option<f64>,
     pub reorder_ms: Option<f64>,
@@ -103,6 +106,7 @@ impl Change {
             calm_loss: self.calm_loss.unwrap_or(before.calm_loss),
             burst_on: self.burst_on.unwrap_or(before.burst_on),
             loss_by_size: self.loss_by_size.unwrap_or(before.loss_by_size),
+            detour_ms: self.detour_ms.unwrap_or(before.detour_ms),
             jitter_ms: self.jitter_ms.unwrap_or(before.jitter_ms),
             reorder: self.reorder.unwrap_or(before.reorder),
             reorder_ms: self.reorder_ms.unwrap_or(before.reorder_ms),

@@ -128,6 +128,7 @@ impl Network {
             key,
             first_leg: self.leg(from, to, 0),
             loss: Loss::new(&conditions, loss, burst_key),
+            detour_ns: (conditions.detour_ms * 1e6) as u64,
             jitter_ns: (conditions.jitter_ms * 1e6) as u64,
             reorder: Chance::new(conditions.reorder),
             reorder_ns: (conditions.reorder_ms * 1e6) as u64,
@@ -185,6 +186,7 @@ pub struct Path {
     key: u64,
     first_leg: Leg,
     loss: Loss,
+    detour_ns: u64,
     jitter_ns: u64,
     reorder: Chance,
     reorder_ns: u64,
@@ -281,7 +283,7 @@ impl Uplink {
             (true, most) => self.rng.next_u64() % most,
         };
         Some(Flight {
-            arrives: left + path.first_leg.delay_ns + jitter + held,
+            arrives: left + path.first_leg.delay_ns + path.detour_ns + jitter + held,
             duplicated: path.duplicate.hits(&mut self.rng),
         })
     }

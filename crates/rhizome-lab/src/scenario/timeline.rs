@@ -243,6 +243,7 @@ pub(super) fn checked(change: Change) -> Result<Change, ScenarioError> {
         ("burst_ms", change.burst_ms, 10_000.0),
         ("burst_loss", change.burst_loss, 1.0),
         ("calm_loss", change.calm_loss, 1.0),
+        ("detour_ms", change.detour_ms, 10_000.0),
         ("jitter_ms", change.jitter_ms, 10_000.0),
         ("reorder", change.reorder, 1.0),
         ("reorder_ms", change.reorder_ms, 10_000.0),
