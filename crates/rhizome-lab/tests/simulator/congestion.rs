@@ -191,9 +191,8 @@ fn on_most_seeds_all_of_them_come_in_their_turn() {
     assert!(in_turn.nth(8).is_some());
 }
 
-/// Open: see `journal/bugs/starved-mesh-never-says-busy.md`.
 #[test]
-#[should_panic(expected = "nobody was told to wait")]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 fn a_mesh_that_is_short_of_cores_tells_its_publisher_to_wait() {
     // The last interval only lets the run go on.
     let load = "nodes = 6\nblocks = 6\nblock_intervals_s = [0.75, 0.75, 0.75, 0.75, 40.0]";

@@ -35,25 +35,35 @@ pub(super) struct BlockQueue<T> {
     busy_since: Time,
     /// The next block's time has come, but the window is full.
     is_held: bool,
+    /// The block that was let go last had waited for over [`MAX_WAIT`].
+    was_overdue: bool,
     /// The uplink's rate in bit/s, for which the times are right.
     rate: Option<u64>,
 }
 
 impl<T> Default for BlockQueue<T> {
     fn default() -> Self {
-        let (free_at, busy_since) = (Time::ZERO, Time::ZERO);
-        BlockQueue { waiting: VecDeque::new(), free_at, busy_since, is_held: false, rate: None }
+        BlockQueue {
+            waiting: VecDeque::new(),
+            free_at: Time::ZERO,
+            busy_since: Time::ZERO,
+            is_held: false,
+            was_overdue: false,
+            rate: None,
+        }
     }
 }
 
 impl<T> BlockQueue<T> {
-    /// Whether a block should be refused: the uplink has enough to do, a block has waited long, or the uplink
-    /// has long been idle and so much is `in_flight` that the window will stay shut for as long again.
+    /// Whether a block should be refused: the uplink has enough to do, a block has waited long, or the window
+    /// has been slow and so much is `in_flight` that it will stay shut for as long again.
     pub fn is_full(&self, now: Time, in_flight: impl FnOnce() -> InFlight) -> bool {
         let is_overdue = |&(.., came_at): &(T, Duration, Time)| now - came_at > MAX_WAIT;
+        // A client that makes one call at a time never finds a block waiting, nor the uplink long idle.
+        let has_been_slow = self.was_overdue || now - self.free_at > MAX_WAIT;
         self.wait(now) > MAX_WAIT
             || self.waiting.front().is_some_and(is_overdue)
-            || (now - self.free_at > MAX_WAIT && !in_flight().after(MAX_WAIT).has_room())
+            || (has_been_slow && !in_flight().after(MAX_WAIT).has_room())
     }
 
     /// Whether a block that comes now is part of a backlog, and not just of a short burst.
@@ -99,7 +109,9 @@ impl<T> BlockQueue<T> {
     pub fn pop(&mut self, now: Time, has_room: impl FnOnce() -> bool) -> Option<T> {
         let is_due = !self.waiting.is_empty() && now >= self.free_at - LEAD;
         self.is_held = is_due && !has_room();
-        let (block, sending_time, _) = self.waiting.pop_front_if(|_| is_due && !self.is_held)?;
+        let (block, sending_time, came_at) =
+            self.waiting.pop_front_if(|_| is_due && !self.is_held)?;
+        self.was_overdue = now - came_at > MAX_WAIT;
         self.free_at = self.free_at.max(now) + sending_time;
         Some(block)
     }
@@ -173,6 +185,19 @@ mod tests {
         let taking = |taken| move || InFlight { lacking: 100, taken };
         assert_eq!([1600, 1601].map(|ms| queue.is_full(at(ms), taking(2.0))), [false, true]);
         assert!(!queue.is_full(at(1601), taking(20.0)));
+    }
+
+    #[test]
+    fn the_call_after_a_block_that_was_held_for_long_is_refused_while_the_window_is_shut() {
+        let mut queue = BlockQueue::default();
+        let shut = || InFlight { lacking: 100, taken: 2.0 };
+        let refusals = [(0, 1201), (2000, 3200)].map(|(came_ms, left_ms)| {
+            queue.push(at(came_ms), (), SENDING);
+            assert!(queue.pop(at(left_ms), room).is_some());
+            assert!(!queue.is_full(at(left_ms + 200), InFlight::default));
+            queue.is_full(at(left_ms + 200), shut)
+        });
+        assert_eq!(refusals, [true, false]);
     }
 
     #[test]
