@@ -16,5 +16,6 @@ queues kept it from rising. In one run the producer went from 100 to 63 Mbit/s i
 
 **Cost.** An uplink may keep a queue of 12 ms. At 100 Mbit/s with queues of 5 ms, the worst queue dropped 5 to 11 %, where it had dropped 7 to 10, on three seeds.
 
-**Still open.** On real processes `lines` now carried 89 %, in one run. The draws have not been played again, so it is not known whether this was their only cause. In one simulated run of three, six nodes at 600 Mbit/s
-with partial bursts carried 46 % before the fix, while the producer's limit was right. That was not traced, and has no test.
+**Still open.** On real processes `lines` now carried 89 %, in one run. The draws have not been played again, so it is not known whether this was their only cause. Simulated, six nodes at 600 Mbit/s
+with partial bursts still carry too little: 41 to 78 % in three runs of four. No queue drops anything, and in an earlier run the producer's limit was right. That was not traced.
+`overloaded_lines_carry_four_fifths_of_what_they_can_through_partial_bursts`, in `limits.rs` too, is expected to fail.

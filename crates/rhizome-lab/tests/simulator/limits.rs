@@ -84,6 +84,12 @@ fn loss_that_comes_in_partial_bursts_is_lean() {
 
 #[test]
 #[should_panic(expected = "broke lean")]
+fn small_blocks_are_lean_when_the_loss_comes_in_partial_bursts() {
+    assert_kept("lean", &["lean-bursts-small"]);
+}
+
+#[test]
+#[should_panic(expected = "broke lean")]
 fn rare_blocks_are_lean() {
     assert_kept("lean", &["rare-blocks"]);
 }
@@ -140,6 +146,12 @@ fn overloaded_lines_carry_four_fifths_of_what_they_can_on_every_seed() {
 }
 
 #[test]
+#[should_panic(expected = "broke stable")]
+fn overloaded_lines_carry_four_fifths_of_what_they_can_through_partial_bursts() {
+    assert_kept("stable", &["overloaded-bursts"]);
+}
+
+#[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 #[should_panic(expected = "broke on-time")]
 fn nodes_that_share_their_cores_are_on_time() {
@@ -167,7 +179,18 @@ fn a_downlinks_ceiling_holds_when_the_loss_ends() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke on-time")]
 fn delays_that_begin_to_wander_under_load_make_no_block_late() {
     assert_kept("on-time", &["delays-rise"]);
+}
+
+#[test]
+fn a_delay_that_rises_under_load_stalls_no_block() {
+    let report = check::judge(play(&file("detour"), Arithmetic::Hollow, 1).records);
+    assert!(report.latency_ms.by_block.values().all(|block| block.max < 2000.0), "{report}");
+}
+
+#[test]
+#[should_panic(expected = "broke on-time")]
+fn a_delay_that_rises_under_load_makes_no_block_late() {
+    assert_kept("on-time", &["detour"]);
 }
