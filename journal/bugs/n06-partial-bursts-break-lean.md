@@ -18,5 +18,5 @@ Two refinements lost. Covering the median sample above 27 % of loss made the blo
 With bursts that lose 50 %, at a mean of 30 %, an earlier form of the rule took the p99 of 60 nodes from 864 to 990 ms.
 The margin is thin among twelve nodes: with 12 % of loss between the bursts, one of six runs of four blocks received 1.402.
 
-**Still open.** On real processes, `audit/run.py weather` gave 1.42 and 1.45 times the blocks, where it had given 1.82. That still breaks `lean`. Two later runs on busy cores gave 1.31 and 1.40. With blocks of 8 MiB the simulator keeps the promise, on 36 further runs.
+**Still open.** On real processes, `audit/run.py weather` gave 1.42 and 1.45 times the blocks, where it had given 1.82. That still breaks `lean`. Three later runs on busy cores gave 1.31 to 1.40. With blocks of 8 MiB the simulator keeps the promise, on 36 further runs.
 With blocks of 1 MiB it gives 1.35 to 1.46 on four seeds, where steady loss gives 1.29 to 1.32. `small_blocks_are_lean_when_the_loss_comes_in_partial_bursts`, in `limits.rs` too, is expected to fail.

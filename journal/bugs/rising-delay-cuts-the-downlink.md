@@ -12,10 +12,10 @@ Uplinks follow their load down in the same way. After that the node is never idl
 | The slowest block, in seconds | Before | After |
 |---|---|---|
 | Simulated, a steady rise of 120 ms, three seeds | 8.6, 2.3, 7.2 | 1.4, 1.7, 1.6 |
-| Real processes, `wander` with `CONTROL=1` | 5.4 | 1.8 |
-| Real processes, the swings of `weather` | 3.5 | 2.0 |
+| Real processes, `wander` with `CONTROL=1` | 5.4 | 1.6 |
+| Real processes, the swings of `weather` | 3.5 | 1.4 |
 
-Those are single real runs, two meshes at a time on seven busy cores. Five other rules lost in simulation:
+Those are single real runs on seven cores, which a second mesh shared: all the time before, and for one minute after. With the cores shared all the time, the first rule below gave 1.8 and 2.0 s. Five other rules lost in simulation:
 
 - The same rule for any delay, however short, let a downlink of 40 Mbit/s drop 10.9 % in `a_node_that_was_away_for_less_than_the_window_misses_nothing`. A rise of 25 ms needs no rule: blocks took under 1 s.
 - Taking only a light sample for unmeasured left 1.6 to 2.1 s, and nodes received 1.71 times the blocks, against 1.46.
@@ -29,5 +29,6 @@ Those are single real runs, two meshes at a time on seven busy cores. Five other
 **Cost.** A slow line with a deep queue may be found only once it drops packets. With queues of 500 ms, on three simulated seeds: when all lines fell to 100 Mbit/s, the worst queue dropped 16 % where it had dropped 5, and the slowest block took 2.7 s where it had taken 2.1.
 When one node's fell to 60, its slowest block took 2.1 s where it had taken 2.0. Of 60 fresh fault mixes of edition 3, 36 broke `polite` where 35 had, and the other promises broke as before.
 
-**Still open.** Blocks take up to 1.7 s in simulation and 2.0 s on real processes, and nodes receive 1.5 and 1.7 times the blocks. Routes and timeouts go by the old least delays for up to 10 s, which is the likely cause.
+**Still open.** Blocks take up to 1.7 s in simulation and 1.6 s on real processes, and nodes receive 1.5 and 1.7 times the blocks. Routes and timeouts go by the old least delays for up to 10 s, which is the likely cause.
+On real processes a queue dropped 10.3 % once the delay had fallen again, which breaks `polite`. It had dropped 6.2 % before the fix.
 `a_delay_that_rises_under_load_makes_no_block_late`, in `limits.rs` too, is expected to fail.
