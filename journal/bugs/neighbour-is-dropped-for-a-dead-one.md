@@ -6,7 +6,7 @@
 
 **Cause.** Of four nodes, one pollutes and one is down. The last has nobody to pass blocks to, which looks like withholding. A neighbour is shunned only if someone could replace it, but the dead member counted.
 
-**Fix.** Below ten links, a neighbour that still answers is not dropped for a member that is absent.
+**Fix.** Below ten links, a neighbour that still answers is not dropped for a member that has ceased to answer. One that has never answered still counts, since it may just not have been asked.
 
 **Test.** `a_producer_keeps_its_only_honest_neighbour_while_the_other_is_down` in `crates/rhizome-lab/tests/simulator/scenario_files.rs`.
 

@@ -12,6 +12,6 @@ Testers broke four earlier forms. One stopped at any new block, which an island 
 
 **Test.** `the_jury_stays_the_list_*`, `a_node_hears_the_old_jury_once_more_*`, `one_change_of_a_short_list_*` and the two that follow it, in `crates/rhizome-lab/tests/control_plane/polls.rs`.
 
-**Cost.** After such a change a node denies nothing for a round trip. If the old jury is down for good, it is not ready until their entries are deleted or it is restarted.
+**Cost.** After such a change a node denies nothing for a round trip. If the old jury is down for good, it is not ready until their entries are deleted or it is restarted. That includes one dead witness of two, and two of three, and the 503 does not name the cure.
 
 **Still open.** A node that *starts* on such an island with the new roster cannot know the old lists: it looks just like a member of a network that never had them. `a_node_that_starts_on_an_island_*` beside the others is expected to fail. Nor can a majority of the public members know of blocks that only deleted witnesses and the rest have. Change lists while the mesh is whole.

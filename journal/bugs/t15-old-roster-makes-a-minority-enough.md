@@ -19,6 +19,6 @@ While lists differ, a 404 took up to 2.1 s on real processes (was 0.4). A produc
 
 **Still open.** Each case needs a list that is out of date by more changes than [the documents allow](../../docs/witnesses.md#who-they-are) at once, and has a test that is expected to fail.
 
-- A quorum of the old list that all have the old roster outvote one who has the new (`most_of_an_old_list_*`). If one vote could stop them, so could one liar.
+- A quorum of the old list that all have the old roster outvote one who has the new (`most_of_an_old_list_*`). If one vote could stop them, so could one liar. The same goes for a hidden producer's sentries, and for a node that is two lists behind and hears from those that are one behind.
 - A producer learns of its jurors' reload only by its next poll, and may confirm meanwhile (`a_producer_that_misses_a_leap_*`). A digest in each receipt would close those 2 s, but not the case in which the jurors reload just after their receipts.
 - A sole producer with an old list sees a cut only after 5 s (`*_just_after_a_cut`). Waiting until the juror's own quorum list the block would close that, but would add up to 2.5 s to every 201 during every change of lists.

@@ -1,6 +1,6 @@
 # T25. A returning node is ready with neither block of a disputed height
 
-**Status:** fixed. **Found by:** a tester of the promises.
+**Status:** partly fixed. **Found by:** a tester of the promises.
 
 **How it showed.** Two producers had signed one height, and one had got a 201. A node that returned empty said ready for up to 0.7 s before it had either block. Real processes, 3 runs of 3.
 
@@ -11,3 +11,7 @@
 **Test.** `a_node_that_returns_to_a_disputed_height_*` in `crates/rhizome-lab/tests/control_plane/readiness.rs`, and `audit/run.py duel`.
 
 **Cost.** A returning node that is shown an equivocator's dud is ready one failed attempt later, which is about 4 s.
+
+**Still open.** After a failed try the node is ready without either block: once for 2.5 s in four real runs of `duel`. It denies neither.
+To the node, a confirmed block that does not come looks just like a dud whose rival was confirmed, and a node takes no second block of a height unasked. So waiting longer would let any equivocator keep it unready.
+`nor_is_it_ready_once_that_try_has_failed` is expected to fail.

@@ -44,8 +44,8 @@ fn one_equivocation_does_not_keep_a_node_unready() {
     assert!(net.run_until(600_000, |net| net.is_ready(7)), "it has every block, and is not ready");
 }
 
-#[test]
-fn a_node_that_returns_to_a_disputed_height_is_not_ready_before_it_has_tried_for_a_block() {
+/// Node 7 returns, and hears that the block which it lacks has a rival. No piece reaches it.
+fn returning_to_a_dispute() -> Net {
     let mut net = Net::new(8, roster(members(8, 2), TURNS));
     net.start_all();
     net.tell(0..8, 0);
@@ -57,8 +57,21 @@ fn a_node_that_returns_to_a_disputed_height_is_not_ready_before_it_has_tried_for
     assert!(net.run_until(30_000, |net| net.get(7, 1) == "fetching"));
     net.run(300);
     (0..7).for_each(|node| net.show(node, 7, &net.dud(0, 1, 1)));
+    net
+}
+
+#[test]
+fn a_node_that_returns_to_a_disputed_height_is_not_ready_before_it_has_tried_for_a_block() {
+    let mut net = returning_to_a_dispute();
     assert!(!net.run_until(1500, |net| net.is_ready(7)), "it has neither block");
-    assert!(net.run_until(30_000, |net| net.is_ready(7)), "one try is enough");
+}
+
+/// Open: see `journal/bugs/t25-ready-at-a-disputed-height.md`.
+#[test]
+#[should_panic(expected = "it has neither block")]
+fn nor_is_it_ready_once_that_try_has_failed() {
+    let mut net = returning_to_a_dispute();
+    assert!(!net.run_until(30_000, |net| net.is_ready(7)), "it has neither block");
 }
 
 #[test]

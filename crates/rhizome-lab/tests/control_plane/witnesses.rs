@@ -577,3 +577,21 @@ fn a_producer_that_loses_its_place_confirms_no_block_that_was_waiting() {
     net.run(11_000);
     assert_eq!(net.nodes[0].confirmations.last().map(|it| it.is_safe()), Some(false));
 }
+
+#[test]
+fn a_hidden_producer_confirms_again_once_it_has_the_list_of_its_stale_sentry() {
+    let [mut old, mut new] = [members(10, 1), members(10, 1)];
+    old[0].witnesses = (2..5).map(|node| identity(node).key()).collect();
+    new[0].witnesses = (4..7).map(|node| identity(node).key()).collect();
+    new[0].address = MemberAddress::default();
+    let mut net = hidden_with(old.clone(), old, &[]);
+    (2..4).for_each(|node| net.stop(node));
+    net.run(8000);
+    let new = roster(new, Schedule::Any);
+    for nodes in [&[1, 4, 5, 6, 7, 8, 9][..], &[0]] {
+        let now = net.now;
+        nodes.iter().for_each(|&node| _ = net.mesh(node).set_roster(now, &new).unwrap());
+        net.run(3000);
+    }
+    assert_eq!(put(&mut net, 1, 0), Ok(()));
+}

@@ -360,10 +360,10 @@ impl Polls {
             return;
         }
         let voter = self.voters.entry(from).or_default();
-        voter.has_other_list |= has_other_list;
+        (voter.has_other_list, voter.seats) = (has_other_list, seats.into());
         let asked_at = if self.panel.is_second_hand { as_of } else { Some(sent_at) };
         let Some(asked_at) = asked_at else { return };
-        (voter.needs, voter.seats) = (needs.into(), seats.into());
+        voter.needs = needs.into();
         voter.was_cut |= is_cut;
         let len = |spans: &[Span]| fitting_spans(spans.iter().cloned(), MAX_SPAN_BYTES).1;
         let is_whole = len(&held) + len(&used) >= voter.needs;
@@ -377,7 +377,7 @@ impl Polls {
                     .highest_first()
                     .collect()
             };
-            (voter.has_other_list, voter.as_of) = (has_other_list, voter.as_of.max(as_of));
+            voter.as_of = voter.as_of.max(as_of);
             voter.latest = Some(Answer {
                 asked_at,
                 as_of: voter.as_of,
@@ -398,7 +398,7 @@ impl Polls {
         now: Time,
         Poll { stamp, hops, max_age, list, mut room }: Poll,
         table: &Table<B>,
-    ) -> Option<PollAnswer> {
+    ) -> PollAnswer {
         if hops > 1 && self.wanted < now - max_age {
             (self.wanted, self.hops) = (now, hops.min(MAX_HOPS) - 1);
             self.is_thorough = room >= MAX_SPAN_BYTES;
@@ -415,8 +415,7 @@ impl Polls {
                     age = now - as_of;
                     self.add_quorums_word(&mut answer, as_of);
                 }
-                None if has_other_list => age = STALE_AFTER,
-                None => return None,
+                None => age = STALE_AFTER,
             }
         } else if has_other_list {
             age = self.in_touch_at(now).map_or(STALE_AFTER, |at| STALE_AFTER.min(now - at));
@@ -429,7 +428,7 @@ impl Polls {
         answer.cut_to(room.min(used_len), room.saturating_sub(used_len));
         let Answer { is_settled, is_cut, floor, held, used, .. } = answer;
         let seats = u16::try_from(seats).unwrap_or(u16::MAX);
-        Some(PollAnswer {
+        PollAnswer {
             stamp,
             is_settled,
             is_cut,
@@ -440,7 +439,7 @@ impl Polls {
             seats,
             held,
             used,
-        })
+        }
     }
 
     /// Makes an answer list all that this node's quorum would not deny. It can be up to date without some of those
