@@ -6,7 +6,7 @@
 
 **Cause.** A wait fixed its quorum and jurors when it began, but counted the receipts of today's witnesses.
 
-**Fix.** A reload gives every wait its quorum and jurors anew. A tester showed that a first form gave a deposed producer a quorum of none, so such a node now confirms nothing.
+**Fix.** A reload gives every wait its quorum and jurors anew. A tester showed that a first form gave a deposed producer a quorum of none, and another that a term which was cut short did not count. So a node confirms no block at a height that it may no longer sign.
 
 **Test.** `a_block_that_waits_across_a_reload_needs_the_new_quorum` and `a_producer_that_loses_its_place_*` in `crates/rhizome-lab/tests/control_plane/witnesses.rs`, and `growth_during_a_put` in `audit/lists.py`.
 

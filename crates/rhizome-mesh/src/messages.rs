@@ -682,7 +682,7 @@ mod tests {
     }
 
     #[test]
-    fn a_node_forwards_nothing_for_a_public_neighbour() {
+    fn a_public_members_request_is_not_forwarded_to_one_with_no_link() {
         let (mut relay, request) =
             (Messages::default(), request(&mut Messages::default(), PRODUCER));
         let (config, around) = (config(PeerId(2)), neighbourhood(PeerId(2), &[]));

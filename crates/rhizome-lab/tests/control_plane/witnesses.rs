@@ -579,6 +579,21 @@ fn a_producer_that_loses_its_place_confirms_no_block_that_was_waiting() {
 }
 
 #[test]
+fn nor_does_one_whose_term_is_cut_short() {
+    let mut net = Net::new(8, roster(members(8, 1), Schedule::Any));
+    net.start_all();
+    chain(&mut net, 1..=2, 500, &[]);
+    cut_off(&mut net, [0]);
+    net.begin_confirming(0, 2);
+    let mut standby = members(8, 2);
+    (standby[0].last_height, standby[1].first_height) = (Some(1), Some(2));
+    net.reload(&roster(standby, Schedule::Any));
+    cut_off(&mut net, []);
+    net.run(11_000);
+    assert_eq!(net.nodes[0].confirmations.last().map(|it| it.is_safe()), Some(false));
+}
+
+#[test]
 fn a_hidden_producer_confirms_again_once_it_has_the_list_of_its_stale_sentry() {
     let [mut old, mut new] = [members(10, 1), members(10, 1)];
     old[0].witnesses = (2..5).map(|node| identity(node).key()).collect();
@@ -594,4 +609,25 @@ fn a_hidden_producer_confirms_again_once_it_has_the_list_of_its_stale_sentry() {
         net.run(3000);
     }
     assert_eq!(put(&mut net, 1, 0), Ok(()));
+}
+
+#[test]
+fn a_sentry_that_is_a_juror_speaks_for_itself_although_the_other_has_the_old_list() {
+    let listing = |witnesses: std::ops::Range<usize>| {
+        let mut all = members(9, 2);
+        for producer in &mut all[..2] {
+            producer.witnesses = witnesses.clone().map(|node| identity(node).key()).collect();
+        }
+        all[0].address = MemberAddress::default();
+        roster(all, Schedule::Any).with_positions(rhizome_mesh::Positions::Trusted)
+    };
+    let mut net = Net::new(9, listing(2..9));
+    [0, 2, 4].into_iter().for_each(|node| net.nodes[node].config.roster = listing(2..5).into());
+    net.nodes[0].config.pins = vec![pin(2), pin(3)];
+    for sentry in [2, 3] {
+        net.nodes[sentry].config.pins = vec![Pin::of(&identity(0), MemberAddress::default())];
+    }
+    net.start_all();
+    cut_off(&mut net, [0, 2, 3]);
+    assert!(put(&mut net, 1, 0).unwrap_err().starts_with("Unconfirmed"));
 }

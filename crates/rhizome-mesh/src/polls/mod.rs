@@ -587,13 +587,10 @@ impl Polls {
         }
     }
 
-    /// What a juror last said. A hidden producer polls no juror, so its pins speak for all.
+    /// What a juror last said. A hidden producer polls only its pins, so those speak for all others too.
     fn said_by<T: Ord + Default>(&self, juror: PeerId, said: fn(&Voter) -> T) -> T {
-        if self.panel.is_second_hand {
-            self.in_every_quorum(said)
-        } else {
-            self.voters.get(&juror).map(said).unwrap_or_default()
-        }
+        let own = self.voters.get(&juror).map(said).unwrap_or_default();
+        if self.panel.is_second_hand { own.max(self.in_every_quorum(said)) } else { own }
     }
 
     /// The highest value that some member of every quorum has reached.

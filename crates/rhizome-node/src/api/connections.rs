@@ -15,7 +15,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
@@ -27,12 +27,15 @@ use super::socket::Socket;
 const MAX_TRUSTED: usize = 512;
 /// The rest are for probes, and for clients that have yet to send a request.
 const MAX_CONNECTIONS: usize = MAX_TRUSTED + 64;
+/// With fewer seats free, clients that have closed their sending side are taken to have left.
+const SCARCE_SEATS: usize = 64;
 /// How long a client may send no request, or leave an answer unread.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Each request has its connection among its extensions.
 pub struct Connection {
     from: IpAddr,
+    socket: Socket,
     seats: Arc<Semaphore>,
     /// Only a trusted connection has one.
     seat: OnceLock<OwnedSemaphorePermit>,
@@ -78,10 +81,13 @@ pub async fn accept(listener: TcpListener, router: Router) {
                     if tasks.len() == MAX_CONNECTIONS && let Some(task) = to_close(&open) {
                         task.abort();
                     }
-                    let (from, seats) = (from.ip(), Arc::clone(&seats));
+                    if seats.available_permits() < SCARCE_SEATS {
+                        open.iter().filter(|(it, _)| it.socket.has_ended()).for_each(|(_, task)| task.abort());
+                    }
+                    let (from, socket, seats) = (from.ip(), Socket(Arc::new(stream)), Arc::clone(&seats));
                     let (seat, closing, streaming) = Default::default();
-                    let connection = Arc::new(Connection { from, seats, seat, closing, streaming });
-                    let task = tasks.spawn(serve(stream, router.clone(), Arc::clone(&connection)));
+                    let connection = Arc::new(Connection { from, socket, seats, seat, closing, streaming });
+                    let task = tasks.spawn(serve(router.clone(), Arc::clone(&connection)));
                     open.push_back((connection, task));
                 }
                 Err(error) => {
@@ -105,17 +111,17 @@ fn to_close(open: &VecDeque<(Arc<Connection>, AbortHandle)>) -> Option<&AbortHan
 }
 
 /// An error here is one client's own affair, so none is reported.
-async fn serve(stream: TcpStream, router: Router, connection: Arc<Connection>) {
+async fn serve(router: Router, connection: Arc<Connection>) {
+    let socket = &connection.socket;
     // Nagle's algorithm would hold an event back until the one before it is acknowledged.
-    let _ = stream.set_nodelay(true);
+    let _ = socket.0.set_nodelay(true);
     #[cfg(target_os = "linux")]
-    let _ = rustix::net::sockopt::set_tcp_user_timeout(&stream, PATIENCE.as_millis() as u32);
+    let _ = rustix::net::sockopt::set_tcp_user_timeout(&*socket.0, PATIENCE.as_millis() as u32);
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: Request<_>| {
         request.extensions_mut().insert(Arc::clone(&connection));
         router.call(request)
     });
-    let socket = Socket(Arc::new(stream));
     let serving = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(PATIENCE)

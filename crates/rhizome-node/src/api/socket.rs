@@ -5,13 +5,19 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use futures_util::FutureExt;
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 #[derive(Clone)]
 pub struct Socket(pub Arc<TcpStream>);
 
 impl Socket {
+    /// Whether the client has closed its sending side.
+    pub fn has_ended(&self) -> bool {
+        matches!(self.0.ready(Interest::READABLE).now_or_never(), Some(Ok(ready)) if ready.is_read_closed())
+    }
+
     /// Returns once the client has closed its sending side, unless unread bytes come before that.
     pub async fn ended(&self) {
         if let Ok(1..) = self.0.peek(&mut [0]).await {

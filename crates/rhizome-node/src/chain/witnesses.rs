@@ -99,7 +99,6 @@ impl Jurors {
 pub(super) struct Witnesses {
     roster: Arc<Roster>,
     keys: Vec<PublicKey>,
-    is_producer: bool,
 }
 
 impl Witnesses {
@@ -115,7 +114,7 @@ impl Witnesses {
                 keys.extend(pinned.filter(|key| roster.standing_of(key) != Standing::Follower));
             }
         }
-        Witnesses { roster: Arc::clone(roster), keys, is_producer }
+        Witnesses { roster: Arc::clone(roster), keys }
     }
 
     /// Whether these are the witnesses of `config`. Any change of the pins makes a new roster too.
@@ -125,10 +124,6 @@ impl Witnesses {
 
     pub fn keys(&self) -> &[PublicKey] {
         &self.keys
-    }
-
-    pub fn is_producer(&self) -> bool {
-        self.is_producer
     }
 
     pub fn quorums(&self) -> Quorums {

@@ -401,3 +401,17 @@ fn a_client_that_closes_its_sending_side_gets_its_answer_and_a_stream_ends() {
     assert!(ask("GET /v1/blocks/2", "").starts_with("HTTP/1.1 404"));
     ask("GET /v1/deliveries", "");
 }
+
+/// Each waits 10 s for a witness that is down.
+#[test]
+fn abandoned_puts_leave_room_for_other_clients() {
+    let mut network = Network::ready(2);
+    network.nodes[1].kill();
+    let put = "PUT /v1/blocks/1 HTTP/1.1\r\nhost: localhost\r\ncontent-length: 1\r\n\r\nx";
+    (0..600).for_each(|_| drop(hold(&network.nodes[0], put)));
+    let is_served = |_| {
+        thread::sleep(std::time::Duration::from_millis(200));
+        network.nodes[0].get("/v1/status").status == 200
+    };
+    assert!((0..15).any(is_served), "all seats are taken");
+}
