@@ -237,3 +237,14 @@ At `0c5d4e1`, 20 of the mixes 2001 to 3000 broke something, and none gave a fals
 
 After the fixes of T6 to T10, 11 of the mixes 5001 to 6000 broke something, and none gave a false 410 or gap. Four were the short moments of unreadiness above.
 Four were late, all with two producers, and were not traced. In 5152, 5774 and 5853 a node denied a block or was ready without it: in each, at least three of five or six members had lost their disks or had old ones, which is [beyond any quorum](../docs/readiness.md#what-cannot-be-had).
+
+At `650212e`, 80 of the 5,000 fresh mixes from 9600000 broke something, and none gave a false 410 or gap:
+
+| Mixes | Broke | Why |
+|--:|---|---|
+| 52 | `ready` | Moments of unreadiness. They were not traced one by one. |
+| 20 | `on-time` | Not traced. Four also broke `recovers`, and one `isolated`. |
+| 4 | `polite` | Not traced. |
+| 3 | `up-to-date` | In 9602777, 9603063 and 9603312, a third of the disks or more were lost or old. |
+| 2 | `catch-up` | In 9600898 and 9602784 a node waits for the position, and says so. That looks like [T17](bugs/t17-node-never-learns-the-position.md). |
+| 1 | `right-bytes` | A false alarm in 9602284: the simulated client took `too_old` for a block that was never signed. It is mended there, but not in the client of real runs. |
