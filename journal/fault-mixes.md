@@ -242,7 +242,7 @@ At `650212e`, 80 of the 5,000 fresh mixes from 9600000 broke something, and none
 
 | Mixes | Broke | Why |
 |--:|---|---|
-| 52 | `ready` | Moments of unreadiness. They were not traced one by one. |
+| 51 | `ready` | A node was catching up for a moment, with no fault. They were not traced one by one. |
 | 20 | `on-time` | Not traced. Four also broke `recovers`, and one `isolated`. |
 | 4 | `polite` | Not traced. |
 | 3 | `up-to-date` | In 9602777, 9603063 and 9603312, a third of the disks or more were lost or old. |
