@@ -28,6 +28,7 @@ Those are single real runs on seven cores, which a second mesh shared: all the t
 
 **Cost.** A slow line with a deep queue may be found only once it drops packets. With queues of 500 ms, on three simulated seeds: when all lines fell to 100 Mbit/s, the worst queue dropped 16 % where it had dropped 5, and the slowest block took 2.7 s where it had taken 2.1.
 When one node's fell to 60, its slowest block took 2.1 s where it had taken 2.0. Of 60 fresh fault mixes of edition 3, 36 broke `polite` where 35 had, and the other promises broke as before.
+Where two of twelve nodes have steady downlinks of 40 Mbit/s with queues of 250 ms, a tester's 24 simulated seeds had drops on 8 (was none), of up to 18.6 %. `polite` broke on 2 (was none), and the slowest block took 2.3 s (was 1.4). The rule stays, since the stalls were far longer.
 
 **Still open.** Blocks take up to 1.7 s in simulation and 1.6 s on real processes, and nodes receive 1.5 and 1.7 times the blocks. Routes and timeouts go by the old least delays for up to 10 s, which is the likely cause.
 On real processes a queue dropped 10.3 % once the delay had fallen again, which breaks `polite`. It had dropped 6.2 % before the fix.

@@ -9,7 +9,7 @@ Where producers list their `witnesses`, the same followed missed changes of a li
 **Cause.** A node counted answers and receipts by its own roster alone, although those who gave them knew better.
 
 **Fix.** An answer gives the number of public members by its sender's roster, and counts only towards a majority of that. So do that member's receipts.
-A poll has a digest of the asker's list. A member with another list counts only as of the time when it was last in touch with its own. Its receipt counts only for 5 s after that, and never where another producer may sign the height. A hidden producer hears both from its sentries, and of another list even while they are stale.
+A poll has a digest of the asker's list. A member with another list counts only as of the time when it was last in touch with its own. Its receipt counts only for 5 s after that, and never where another producer may sign the height. A hidden producer hears both from its sentries, and of another list even while they are stale. One that has just restarted cannot take that back.
 Two earlier forms were undone, since ordinary rolling reloads then left most nodes unready for over 10 s: comparing lists by their size, and ignoring every witness that is not on its own list.
 
 **Test.** `a_node_with_an_old_roster_*`, `a_node_that_has_missed_the_*`, `witnesses_that_have_been_replaced_*` and the tests of rolling changes in `crates/rhizome-lab/tests/control_plane/polls.rs`, and `a_producer_with_an_old_*` and `a_hidden_producer_with_an_old_*` in `witnesses.rs` beside it.

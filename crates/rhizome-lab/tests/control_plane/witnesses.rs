@@ -631,3 +631,19 @@ fn a_sentry_that_is_a_juror_speaks_for_itself_although_the_other_has_the_old_lis
     cut_off(&mut net, [0, 2, 3]);
     assert!(put(&mut net, 1, 0).unwrap_err().starts_with("Unconfirmed"));
 }
+
+#[test]
+fn a_sentry_that_restarts_on_an_island_does_not_take_back_its_word_of_another_list() {
+    let [mut old, mut new] = [members(10, 1), members(10, 1)];
+    old[0].witnesses = (2..5).map(|node| identity(node).key()).collect();
+    new[0].witnesses = (2..9).map(|node| identity(node).key()).collect();
+    let mut net = hidden_with(old, new, &[0, 1]);
+    cut_off(&mut net, 0..4);
+    net.run(6000);
+    net.stop(1);
+    cut_off(&mut net, 0..2);
+    net.start(1);
+    net.run(3000);
+    let list = net.nodes[0].mesh.as_ref().unwrap().list_of(net.now, &identity(2).key());
+    assert_eq!(list, rhizome_mesh::JurorsList::OutOfTouch);
+}

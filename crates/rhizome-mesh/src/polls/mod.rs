@@ -360,7 +360,13 @@ impl Polls {
             return;
         }
         let voter = self.voters.entry(from).or_default();
-        (voter.has_other_list, voter.seats) = (has_other_list, seats.into());
+        if self.panel.is_second_hand && as_of.is_none() && !is_settled {
+            // A pin that has just started has forgotten what its jurors said.
+            voter.has_other_list |= has_other_list;
+            voter.seats = voter.seats.max(seats.into());
+        } else {
+            (voter.has_other_list, voter.seats) = (has_other_list, seats.into());
+        }
         let asked_at = if self.panel.is_second_hand { as_of } else { Some(sent_at) };
         let Some(asked_at) = asked_at else { return };
         voter.needs = needs.into();
