@@ -248,3 +248,14 @@ At `650212e`, 80 of the 5,000 fresh mixes from 9600000 broke something, and none
 | 3 | `up-to-date` | In 9602777, 9603063 and 9603312, a third of the disks or more were lost or old. |
 | 2 | `catch-up` | In 9600898 and 9602784 a node waits for the position, and says so. That looks like [T17](bugs/t17-node-never-learns-the-position.md). |
 | 1 | `right-bytes` | A false alarm in 9602284: the simulated client took `too_old` for a block that was never signed. It is mended there, but not in the client of real runs. |
+
+At `0f2bc47`, other fresh draws gave these. None gave wrong bytes, a repeated delivery or a lost confirmed block.
+
+| Draws | From | Broke |
+|---|--:|---|
+| 500 of edition 1 | 9100000 | Nothing |
+| 500 of edition 2 | 9200000 | `polite` once. `catch-up` in 9200020, where a node says 503 for an unconfirmed block of which every copy was damaged or lost. |
+| 250 of edition 3 | 9300000 | `polite` 163, `lean` 28, `on-time` 1. `cut-off` in 9300039, where a node served a polluter 32 ms too long, which was not traced. |
+| 500 of edition 4 | 9400000 | `polite` 8 |
+| 500 of edition 5 | 9500000 | `on-time` in 9500338, not traced |
+| 1,000 disturbances | 9700000 | `polite` 21, `lean` 3, `stable` 3, `on-time` 1, `neighbours` 1, and `recovers` never |
