@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -324,10 +326,23 @@ impl Stream {
 }
 
 /// Addresses that no other test is using, but for a chance of one in thirty million.
+/// A node that listens on all of the host's addresses must take its port from [`host_port`].
 pub fn addresses(count: usize) -> impl Iterator<Item = SocketAddr> {
     let (a, b, port) =
         (rand::random_range(128..255), rand::random(), rand::random_range(20_000..21_000));
     (1..=count as u8).map(move |host| ([127, a, b, host], port).into())
+}
+
+/// A port that is free on every address of the host. No two tests of this process get the same one.
+/// It is above those of [`addresses`], and below those that the system hands out.
+pub fn host_port() -> u16 {
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(30_002..32_000).into());
+    loop {
+        let address = (Ipv4Addr::UNSPECIFIED, NEXT.fetch_add(1, Ordering::Relaxed));
+        if UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok() {
+            return address.1;
+        }
+    }
 }
 
 pub fn rhizome<'a>(args: impl IntoIterator<Item = &'a str>) -> Command {

@@ -1,6 +1,6 @@
 //! Host names, both IP versions, a NAT that changes ports, and a path with a small MTU.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use rhizome_node::Config;
 use serde_json::Value;
 
 use crate::commands::{client, text};
-use crate::network::{Network, Node, addresses, eventually};
+use crate::network::{Network, Node, addresses, eventually, host_port};
 
 /// The node that is behind the middlebox.
 const INSIDE: usize = 2;
@@ -106,13 +106,11 @@ fn members_have_names_several_addresses_and_either_ip_version() {
     if !has_ipv6 {
         eprintln!("this host has no IPv6, so only names and several addresses are tested");
     }
-    let free = [(); 4].map(|()| UdpSocket::bind("0.0.0.0:0").unwrap());
-    let [a, b, c, d] = free.map(|socket| socket.local_addr().unwrap().port());
-    let dead = addresses(1).next().unwrap();
+    let [a, b, c, d, unused] = [(); 5].map(|()| host_port());
     let other_version = format!("{}:{c}", if has_ipv6 { "[::1]" } else { "127.0.0.1" });
     let written = [
         format!("localhost:{a}"),
-        format!("{dead},127.0.0.1:{b}"),
+        format!("127.0.0.1:{unused},127.0.0.1:{b}"),
         other_version,
         format!("127.0.0.1:{d}"),
     ];
@@ -120,6 +118,8 @@ fn members_have_names_several_addresses_and_either_ip_version() {
         for (node, address) in layout.nodes.iter_mut().zip(&written) {
             node.address = address.parse().unwrap();
         }
+        // By default it would listen on the port of its first address, which must lead nowhere.
+        layout.nodes[1].settings.listen = Some((Ipv6Addr::UNSPECIFIED, b).into());
     });
     let network = network.start();
     network.spread(1..=2);
@@ -144,11 +144,9 @@ fn a_node_of_another_version_is_named_in_the_log_with_both_versions() {
 
 #[test]
 fn members_that_have_only_names_find_each_other() {
-    let free = [(); 2].map(|()| UdpSocket::bind("0.0.0.0:0").unwrap());
-    let ports = free.map(|socket| socket.local_addr().unwrap().port());
     let network = Network::laid_out(2, |layout| {
-        for (node, port) in layout.nodes.iter_mut().zip(ports) {
-            node.address = format!("localhost:{port}").parse().unwrap();
+        for node in &mut layout.nodes {
+            node.address = format!("localhost:{}", host_port()).parse().unwrap();
         }
     });
     network.start().spread([1]);
