@@ -215,8 +215,8 @@ tree, told the loss beforehand, received less in all twelve: 1.10 times the bloc
 
 ### Under a consensus
 
-[integrations/simplex](../integrations/simplex/README.md#against-the-engines-own-broadcast) has the time between finalised blocks among 16 validators,
-with Rhizome and with the engine's own broadcast.
+[integrations/simplex](../integrations/simplex/README.md#against-the-engines-own-network) has the time between finalised blocks among seven validators,
+with Rhizome and with the engine's own network.
 
 ## Many machines
 
