@@ -93,6 +93,12 @@ impl Entry {
     }
 }
 
+impl Cursor {
+    /// The place before any log's first record. A reader that has had no entry resumes from here, and so learns if the
+    /// log has forgotten some since.
+    pub const START: Self = Self { seq: 0, chain: 0 };
+}
+
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{:016x}", self.seq, self.chain)

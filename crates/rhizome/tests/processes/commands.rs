@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 
 use rhizome_mesh::{Roster, Schedule};
 use rhizome_node::{Config, Entry};
@@ -178,6 +178,48 @@ fn watch_goes_on_across_a_restart_with_nothing_missed_or_repeated() {
             .map(Entry::Delivered)
             .collect::<Vec<_>>()
     );
+}
+
+/// Breaks the stream of a `watch` before its first event. `watch` finds its node again after `blocks` blocks.
+fn watch_after_a_break_before_the_first_event(blocks: u64) -> Output {
+    let network = Network::laid_out(1, |layout| {
+        let settings = &mut layout.nodes[0].settings;
+        (settings.publish_copies, settings.retain_blocks) = (Some(0), Some(8));
+    });
+    let mut network = network.start();
+    let node = &mut network.nodes[0];
+    node.kill();
+    // The listener plays the beginning of the node's stream, so that the test knows when `watch` has connected.
+    let listener = TcpListener::bind(node.files.api).unwrap();
+    let mut watch = client(node, &["watch", "--count", "1"]);
+    let watch = watch.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut stream, _) = listener.accept().unwrap();
+    BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+    stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n: deliveries\n\n").unwrap();
+    drop((listener, stream));
+
+    // The node's API is elsewhere meanwhile.
+    let api = std::mem::replace(&mut node.files.api, addresses(1).next().unwrap());
+    node.start_as(node.command().args(["--api", &node.files.api.to_string()]));
+    (1..=blocks).for_each(|height| assert_eq!(node.publish(height, b"block").status, 201));
+    node.kill();
+    node.files.api = api;
+    node.start();
+    watch.wait_with_output().unwrap()
+}
+
+#[test]
+fn watch_begins_with_the_first_block_after_a_break_before_its_first_event() {
+    let Output { status, stdout, .. } = watch_after_a_break_before_the_first_event(20);
+    assert!(status.success() && String::from_utf8(stdout).unwrap().contains("\"seq\":1,"));
+}
+
+#[test]
+fn watch_fails_if_the_log_has_forgotten_events_during_a_break_before_its_first() {
+    // A producer's log has three records for each block, and keeps 4,096.
+    let Output { status, stdout, stderr } = watch_after_a_break_before_the_first_event(1600);
+    assert_eq!(String::from_utf8(stdout).unwrap(), "");
+    assert!(!status.success() && String::from_utf8(stderr).unwrap().contains("cursor_too_old"));
 }
 
 #[test]
