@@ -11,7 +11,7 @@ A member's own `first_height` would not do, since the key before it may have lef
 
 **Test.** `gaps_begin_at_the_height_at_which_the_roster_says_that_the_chain_does` in `crates/rhizome-lab/tests/control_plane/watermark.rs`, and `audit/positions.py late_start`.
 
-**Cost.** One more setting of the roster. Raising it on a running chain disowns the blocks below.
+**Cost.** One more setting of the roster. A node [refuses one that is above its blocks](first-height-above-confirmed-blocks.md).
 
 **Still open.** Without the setting a client still gets one `gap` for heights that never had a block. That has no cure: to a node with an empty disk, a new chain and a replaced key
 show the same roster and the same headers. `the_heights_below_the_first_block_of_a_chain_are_no_gap` is expected to fail.

@@ -12,7 +12,7 @@ use rhizome_transport::{DEFAULT_PORT, TransportConfig, own_entry};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::store::{Directory, Label, OpenError, Opening};
+use crate::store::{Directory, Label, Ledger, OpenError, Opening};
 
 /// Twice the 64 blocks that a returning node must be able to fetch, because that window moves while it
 /// catches up.
@@ -156,6 +156,21 @@ pub enum ConfigError {
         "this hidden producer cannot reach its witnesses; give it a `[[pin]]` of a public member, or list its pins as its `witnesses` in the roster"
     )]
     NoPublicSentry,
+    /// Nodes that lack the blocks below the roster's `first_height` would report no gap for them.
+    #[error(
+        "the roster's `first_height` is {first}, but this node has had a block at height {block}"
+    )]
+    BlockBeforeFirstHeight {
+        /// The roster's `first_height`.
+        first: u64,
+        /// The lowest height at which the node's log has a block.
+        block: u64,
+    },
+    /// The node cannot tell whether a higher `first_height` would hide blocks.
+    #[error(
+        "a reload cannot raise `first_height` once the node's log has forgotten where the chain began"
+    )]
+    FirstHeightRaised,
     /// The API would be open to the network.
     #[error("the API address {0} is not loopback, so `api_token_file` is needed")]
     TokenNeeded(SocketAddr),
@@ -323,6 +338,15 @@ pub(crate) fn check_sentries(config: &rhizome_mesh::Config) -> Result<(), Config
         Err(ConfigError::NoPublicSentry)
     } else {
         Ok(())
+    }
+}
+
+/// Rejects a roster whose chain begins above a block in the log.
+pub(crate) fn check_first_height(roster: &Roster, ledger: &Ledger) -> Result<(), ConfigError> {
+    let first = roster.first_height();
+    match ledger.lowest_block() {
+        Some(block) if block < first => Err(ConfigError::BlockBeforeFirstHeight { first, block }),
+        _ => Ok(()),
     }
 }
 

@@ -7,7 +7,7 @@ use rhizome_mesh::{Pin, Roster};
 use tokio::sync::oneshot;
 use tracing::error;
 
-use crate::config::{check_sentries, read_roster};
+use crate::config::{check_first_height, check_sentries, read_roster};
 use crate::{ConfigError, Node, ReloadError, Reloaded, Settings, Stopped};
 
 type Change = (Option<Roster>, Option<Vec<Pin>>);
@@ -64,6 +64,15 @@ impl Node {
         let transport = &self.0.transport;
         let in_force = transport.ask(|driver| driver.mesh.config().clone()).await;
         let mut next = in_force.map_err(rhizome_transport::ReloadError::from)?;
+        if let Some(roster) = &roster
+            && roster.first_height() > next.roster.first_height()
+        {
+            let ledger = self.0.shared.store.ledger();
+            check_first_height(roster, &ledger)?;
+            if !ledger.is_whole() {
+                return Err(ConfigError::FirstHeightRaised.into());
+            }
+        }
         next.roster = roster.clone().map_or(next.roster, Arc::new);
         next.pins = pins.clone().unwrap_or(next.pins);
         check_sentries(&next)?;

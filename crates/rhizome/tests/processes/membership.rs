@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::Write;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::Ordering::SeqCst;
@@ -205,6 +206,46 @@ fn a_producer_hands_over_at_a_height_and_its_blocks_can_still_be_fetched() {
     start_with(late, &without);
     late.await_ready();
     late.await_blocks([3]);
+}
+
+/// A lone producer that has these blocks, and its roster for any `first_height`.
+fn alone_with_blocks(heights: RangeInclusive<u64>) -> (Network, impl Fn(u64) -> Roster) {
+    let (mut network, members) = laid_out(1, |layout| {
+        let settings = &mut layout.nodes[0].settings;
+        (settings.publish_copies, settings.retain_blocks) = (Some(0), Some(4));
+    });
+    let from = move |first: u64| {
+        roster(Schedule::Any, &members, &[0]).with_first_height(first.try_into().unwrap())
+    };
+    start_with(&mut network.nodes[0], &from(1));
+    heights.for_each(|height| assert_eq!(network.nodes[0].publish(height, b"block").status, 201));
+    (network, from)
+}
+
+#[test]
+fn a_first_height_above_a_block_is_refused_by_a_reload_and_by_a_start() {
+    let (mut network, from) = alone_with_blocks(10..=20);
+    let node = &mut network.nodes[0];
+    // The node holds block 20, and has pruned block 10.
+    for first in [21, 11] {
+        fs::write(roster_file(node), from(first).to_toml()).unwrap();
+        assert_refused(&mut client(node, &["reload"]), "a block at height 10");
+        assert_eq!(node.get("/v1/status").json()["first_height"], 1);
+    }
+    node.kill();
+    assert_refused(&mut node.command(), "a block at height 10");
+    start_with(node, &from(1));
+    reload(node, &from(10));
+}
+
+#[test]
+fn a_reload_cannot_raise_the_first_height_once_the_log_has_forgotten_the_first_blocks() {
+    // A producer's log has three records for each block, and keeps 4,096.
+    let (network, from) = alone_with_blocks(1..=1600);
+    let node = &network.nodes[0];
+    fs::write(roster_file(node), from(2).to_toml()).unwrap();
+    assert_refused(&mut client(node, &["reload"]), "cannot raise `first_height`");
+    reload(node, &from(1));
 }
 
 #[test]
