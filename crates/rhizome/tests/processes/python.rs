@@ -201,3 +201,29 @@ assert lines == ['missed 1-8', 'saved 9'], lines
 ",
     );
 }
+
+#[test]
+fn the_python_client_publishes_again_wherever_the_answer_is_cut() {
+    run_with_client(
+        r#"
+import socket, threading
+client.RETRY_SECONDS = 0
+def answer(status, body):
+    return b'HTTP/1.1 %s\r\ncontent-length: %d\r\n\r\n%s' % (status, len(body), body)
+created = answer(b'201 Created', b'{"height": 1}')
+busy = answer(b'503 Service Unavailable', b'{"error": "busy", "message": ""}')
+cut = [whole[:end] for whole in (created, busy) for end in range(len(whole))]
+server = socket.create_server(('127.0.0.1', 0))
+def serve():
+    for answer in *cut, created:
+        with server.accept()[0] as connection:
+            request = b''
+            while not request.endswith(b'the block'):
+                request += connection.recv(4096)
+            connection.sendall(answer)
+threading.Thread(target=serve, daemon=True).start()
+node = client.Node('127.0.0.1:%d' % server.getsockname()[1], patience=60)
+assert node.publish(1, b'the block') == {'height': 1}
+"#,
+    );
+}
