@@ -37,11 +37,20 @@ impl Store {
         self.write(self.path(block.name(), "proof"), &block.proof())
     }
 
-    pub fn progress(&self) -> Option<Progress> {
-        let mut bytes = &fs::read(self.0.join("progress")).ok()?[..];
-        let [epoch, committee, view, count] = [(); 4].map(|()| bytes.get_u64());
-        let (committee, origin) = (Committee(committee), Digest(*bytes.first_chunk()?));
-        Some(Progress { epoch, committee, origin, view, count })
+    /// `None` if no block has been executed. A file that cannot be read is an error, not genesis.
+    pub fn progress(&self) -> io::Result<Option<Progress>> {
+        let file = match fs::read(self.0.join("progress")) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let Some((mut numbers, origin)) =
+            file.split_last_chunk().filter(|(numbers, _)| numbers.len() == size_of::<[u64; 4]>())
+        else {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "it has the wrong length"));
+        };
+        let [epoch, committee, view, count] = [(); 4].map(|()| numbers.get_u64());
+        let (committee, origin) = (Committee(committee), Digest(*origin));
+        Ok(Some(Progress { epoch, committee, origin, view, count }))
     }
 
     pub fn set_progress(&self, progress: Progress) -> io::Result<()> {
@@ -77,5 +86,29 @@ impl Archive for Store {
     fn load(&self, name: BlockName) -> Option<Block> {
         let proof = fs::read(self.path(name, "proof")).ok()?;
         Block::from_parts(&proof, fs::read(self.path(name, "block")).ok()?.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_missing_progress_file_means_genesis() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, file) = (Store::open(dir.path().into()).unwrap(), dir.path().join("progress"));
+        assert!(store.progress().unwrap().is_none());
+
+        let (committee, origin) = (Committee(15), Digest([7; 32]));
+        store.set_progress(Progress { epoch: 1, committee, origin, view: 2, count: 3 }).unwrap();
+        assert_eq!(store.progress().unwrap().unwrap().count, 3);
+        let whole = fs::read(&file).unwrap();
+        for len in (0..whole.len()).rev() {
+            fs::write(&file, &whole[..len]).unwrap();
+            assert!(store.progress().is_err(), "a file of {len} bytes is no error");
+        }
+        fs::remove_file(&file).unwrap();
+        fs::create_dir(&file).unwrap();
+        assert!(store.progress().is_err());
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{future, io, process, thread};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use clap::ValueEnum;
 use commonware_consensus::simplex::elector::{self, Random, RandomVersion, RoundRobin};
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipPolicy};
@@ -135,7 +135,7 @@ async fn validate(context: Context, args: Args) -> Result<()> {
     let store = Arc::new(Store::open(args.dir.join("blocks"))?);
     let committee = Committee::of_first(founders);
     let genesis = Progress { epoch: 0, committee, origin: Digest([0; 32]), view: 0, count: 0 };
-    let progress = store.progress().unwrap_or(genesis);
+    let progress = store.progress().context("cannot read `blocks/progress`")?.unwrap_or(genesis);
     let node = Node { context, args, nodes, store };
     if node.args.tcp_votes || node.args.without_rhizome {
         node.run_on_tcp(progress).await
