@@ -1,10 +1,9 @@
 //! What a consensus tells its node: the position, the coming producers, and which blocks matter.
 
-use axum::extract::State;
 use std::sync::Arc;
 
 use axum::Extension;
-use axum::extract::rejection::BytesRejection;
+use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use axum::response::sse::{Event, KeepAlive};
 use axum::response::{IntoResponse, Sse};
@@ -13,14 +12,25 @@ use futures_util::{StreamExt, stream};
 use rhizome_mesh::Height;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 
-use super::blocks::parse_height;
+use super::blocks::{UPLOAD_PATIENCE, parse_height, too_slow};
 use super::connections::Connection;
 use super::error::Refusal;
 use super::{Ctx, Parameter};
 use crate::{Admission, BlockHash, BlockName, PublicKey};
 
-type Body = Result<Bytes, BytesRejection>;
+/// A request's whole body. A client that stalls within it is refused, or it would keep its seat for ever.
+pub struct Body(Bytes);
+
+impl<S: Send + Sync> FromRequest<S> for Body {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
+        let read = timeout(UPLOAD_PATIENCE, Bytes::from_request(request, state));
+        read.await.map_err(|_| too_slow())?.map(Self).map_err(|error| bad_body(error.body_text()))
+    }
+}
 
 #[derive(Deserialize)]
 struct OneHeight {
@@ -105,8 +115,10 @@ pub async fn answer(
 }
 
 /// Reads the body as JSON whatever its content type, so that a plain `curl -d` will do.
-fn parse<T: DeserializeOwned>(body: Body) -> Result<T, Refusal> {
-    let bad_body = |error: String| Refusal::new(StatusCode::BAD_REQUEST, "bad_body", error);
-    let body = body.map_err(|error| bad_body(error.body_text()))?;
+fn parse<T: DeserializeOwned>(Body(body): Body) -> Result<T, Refusal> {
     serde_json::from_slice(&body).map_err(|error| bad_body(error.to_string()))
+}
+
+fn bad_body(error: String) -> Refusal {
+    Refusal::new(StatusCode::BAD_REQUEST, "bad_body", error)
 }

@@ -415,3 +415,21 @@ fn abandoned_puts_leave_room_for_other_clients() {
     };
     assert!((0..15).any(is_served), "all seats are taken");
 }
+
+#[test]
+fn a_request_whose_json_body_stalls_is_refused() {
+    let network = Network::ready(1);
+    let routes = [
+        "PUT /v1/position",
+        "PUT /v1/highest-signed",
+        "PUT /v1/producers",
+        "PUT /v1/headers/1",
+        "POST /v1/blocks/1/cancel",
+    ];
+    let rest = "HTTP/1.1\r\nhost: localhost\r\ncontent-length: 20\r\n\r\n{";
+    for mut stream in routes.map(|route| hold(&network.nodes[0], &format!("{route} {rest}"))) {
+        stream.get_ref().set_read_timeout(Some(PATIENCE)).unwrap();
+        assert_eq!(next_line(&mut stream, "HTTP"), "HTTP/1.1 408 Request Timeout");
+        stream.read_to_end(&mut Vec::new()).expect("the connection keeps its seat");
+    }
+}
