@@ -37,6 +37,7 @@ pub fn run(Args { file, height, leap, client }: Args) -> anyhow::Result<ExitCode
     } else {
         bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
     }
+    let is_guessed = height.is_none();
     let height = match height {
         Some(height) => height,
         None => {
@@ -46,6 +47,10 @@ pub fn run(Args { file, height, leap, client }: Args) -> anyhow::Result<ExitCode
     };
     let answer = client.send(Method::PUT, &format!("/v1/blocks/{height}?leap={leap}"), &bytes);
     let answer = answer.map_err(|error| match error.downcast_ref::<Refusal>() {
+        // The node may not have heard of the newest blocks, so the height may be taken.
+        Some(refusal) if is_guessed && refusal.error == "not_ready" => {
+            error.context("nothing is signed; run the same command again")
+        }
         // Without the height, a second try would publish the same bytes as another block.
         Some(refusal) if refusal.is_temporary => error.context(format!(
             "block {height} is not confirmed; to try again, give `--height {height}`"

@@ -405,3 +405,21 @@ fn a_publish_whose_outcome_is_open_names_its_height() {
         assert_refused(publish.arg(dir.path().join("block")), "give `--height 2`");
     }
 }
+
+#[test]
+fn publish_does_not_advise_the_height_of_a_producer_that_is_not_ready() {
+    let mut network = Network::ready(3);
+    network.spread([1]);
+    network.nodes.iter_mut().for_each(Node::kill);
+    fs::remove_dir_all(&network.nodes[0].files.data_dir).unwrap();
+    network.nodes[0].start();
+    let file = network.dir.path().join("block");
+    fs::write(&file, block(2)).unwrap();
+    let refused = client(&network.nodes[0], &["publish"]).arg(&file).output().unwrap();
+    let said = String::from_utf8(refused.stderr).unwrap();
+    assert!(said.contains("not_ready") && !said.contains("--height 1"), "{said}");
+
+    network.nodes[1..].iter_mut().for_each(Node::start);
+    network.nodes[0].await_ready();
+    assert!(text(client(&network.nodes[0], &["publish"]).arg(&file)).contains("\"height\":2"));
+}
