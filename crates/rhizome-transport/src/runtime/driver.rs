@@ -206,7 +206,7 @@ impl<H: Host> Driver<H> {
 
             for message in mailbox.take() {
                 match message {
-                    Message::Done(done) => self.mesh.handle_done(now, done),
+                    Message::Done(done) => self.mesh.handle_done(self.now(), done),
                     Message::Call(call) => call(&mut self),
                     Message::Stop => return,
                 }
@@ -231,11 +231,14 @@ impl<H: Host> Driver<H> {
         let (mut datagrams, mut more) = (0, true);
         // Empty datagrams are not handed over, so the calls have a bound of their own.
         for _ in 0..Allowance::BACKLOG {
+            // The thread may have stalled since `now`. A poll must not be answered as of a time before it was sent.
+            let mut read_at = None;
             more = self.socket.receive(|from, arrived, datagram| {
+                let read_at = *read_at.get_or_insert_with(|| Time::ZERO + self.started.elapsed());
                 datagrams += 1;
                 let waited = unix_time.saturating_sub(arrived.unwrap_or(unix_time));
                 self.mesh.set_read_through(now - waited);
-                self.mesh.handle_datagram(now, from, datagram);
+                self.mesh.handle_datagram(read_at, from, datagram);
             });
             if !more || datagrams >= Allowance::BACKLOG {
                 break;
@@ -322,5 +325,69 @@ impl<H: Host> Environment for Real<'_, H> {
 
     fn fetched(&mut self, fetched: Fetched) {
         self.fetching.end(fetched);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+    use std::thread;
+
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::{Identity, Member, MemberAddress, Schedule, Transport, TransportConfig};
+
+    async fn poll_members(node: &Transport) -> Time {
+        let begin = |driver: &mut Driver<_>| {
+            let now = driver.now();
+            driver.mesh.poll_members(now);
+            now
+        };
+        node.ask(begin).await.unwrap()
+    }
+
+    async fn denies(node: &Transport, since: Time) -> bool {
+        node.ask(move |driver| driver.mesh.is_absent(Height(1), since).is_ok()).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_pin_that_stalls_before_it_reads_a_poll_does_not_make_its_word_look_newer() {
+        let (subnet, port) = (rand::random(), rand::random_range(20_000..30_000));
+        let address = |index: usize| SocketAddr::from(([127, 120, subnet, index as u8 + 1], port));
+        let identities = [0, 1, 2].map(|index| Identity::from_secret([index; 32]));
+        let members = vec![
+            Member::producer(&identities[0], address(0), 1500).unwrap(),
+            Member::relay(&identities[1], address(1)),
+        ];
+        let roster = Roster::new("stall", 1500, 1 << 20, Schedule::Any, members).unwrap();
+        let start = |index: usize, pins| {
+            let config = TransportConfig::new(identities[index].clone(), roster.clone());
+            Transport::start(TransportConfig { pins, listen: Some(address(index)), ..config })
+                .unwrap()
+        };
+        let (producer, _events) = start(0, vec![]);
+        let (pin, _events) = start(1, vec![Pin::of(&identities[2], MemberAddress::default())]);
+        let (follower, _events) = start(2, vec![Pin::of(&identities[1], address(1))]);
+        follower.ready().await.unwrap();
+        let since = poll_members(&follower).await;
+        while !denies(&follower, since).await {
+            sleep(Duration::from_millis(5)).await;
+        }
+        producer.stop().await;
+
+        let (has_read_clock, stalls) = oneshot::channel();
+        pin.remote().tell(move |driver| {
+            let (now, unix_time) = (driver.now(), UNIX_EPOCH.elapsed().unwrap());
+            has_read_clock.send(()).unwrap();
+            thread::sleep(Duration::from_millis(800));
+            driver.receive(now, unix_time);
+        });
+        stalls.await.unwrap();
+        let since = poll_members(&follower).await;
+        for _ in 0..75 {
+            sleep(Duration::from_millis(20)).await;
+            assert!(!denies(&follower, since).await, "no member has been asked since the request");
+        }
     }
 }
