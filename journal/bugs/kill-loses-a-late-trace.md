@@ -6,7 +6,7 @@
 
 **Cause.** The recorder writes at most one file a minute, and the next waits in memory.
 
-**Fix.** None. Saving more often would load a node that is already late, for the sake of a diagnosis. The documents now give the limit.
+**Fix.** None. Saving more often would load a node that is already late, for the sake of a diagnosis. A ration of eight files in a row was written and not kept: only eight are stored, so half a minute of late blocks would push out every earlier trace. The documents give the limit.
 
 **Test.** `a_second_late_block_is_saved_within_seconds` in `crates/rhizome-transport/src/runtime/traces.rs` is expected to fail, and `audit/run.py hindsight` shows it.
 
