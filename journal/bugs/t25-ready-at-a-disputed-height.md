@@ -12,6 +12,6 @@
 
 **Cost.** A returning node that is shown an equivocator's dud is ready one failed attempt later, which is about 4 s.
 
-**Still open.** After a failed try the node is ready without either block: once for 2.5 s in four real runs of `duel`. It denies neither.
-To the node, a confirmed block that does not come looks just like a dud whose rival was confirmed, and a node takes no second block of a height unasked. So waiting longer would let any equivocator keep it unready.
+**Still open.** After a failed try the node is ready without either block: for up to 6 s in real runs of `duel`. It denies neither.
+To the node, a confirmed block that does not come looks just like a dud whose rival was confirmed, and a node [takes no second block](dead-header-blocks-its-rival.md) of a height unasked. So waiting longer would let any equivocator keep it unready.
 `nor_is_it_ready_once_that_try_has_failed` is expected to fail.

@@ -472,3 +472,27 @@ fn a_block_that_its_producer_cancels_in_flight_is_asked_for_as_soon_as_it_stalls
         assert!(took.as_millis() < 1000, "{took:?} after {sent_ms} ms");
     }
 }
+
+#[test]
+fn a_stored_block_that_is_cancelled_and_then_fetched_is_offered_and_confirmed_again() {
+    let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
+    net.start_all();
+    net.stop(4);
+    net.produce(1);
+    net.run(5000);
+    let (name, now) = (net.signed[0].name(), net.now);
+    (0..4).for_each(|node| net.mesh(node).cancel(now, name));
+    net.start(4);
+    net.run(3000);
+    let now = net.now;
+    // Its query makes the others load the block, so they have it in memory when their own hosts ask.
+    net.mesh(4).fetch(now, name);
+    net.run(100);
+    net.wipe(4);
+    let now = net.now;
+    (0..4).for_each(|node| net.mesh(node).fetch(now, name));
+    net.start(4);
+    net.run(10_000);
+    assert_eq!(net.undelivered(4, [1]), 0);
+    assert!(net.confirm(0, 1).is_safe());
+}

@@ -376,14 +376,14 @@ fn listed_witnesses_are_polled_before_the_first_term_and_across_a_change_of_key(
     // The old key signs this many blocks, and the new one begins here.
     for (blocks, first) in [(0, 100), (4, 6), (5, 8)] {
         let mut all = members(12, 2);
-        let witnesses: Vec<_> = (2..4).map(|node| identity(node).key()).collect();
+        let witnesses = keys(2..5);
         (all[0].witnesses, all[1].witnesses) = (witnesses.clone(), witnesses);
         (all[0].last_height, all[1].first_height) = (Some(5), Some(first));
         let mut net = Net::new(12, roster(all, TURNS));
         net.start_all();
         chain(&mut net, 1..=blocks, 100, &[]);
         net.tell(0..12, first - 1);
-        cut_off(&mut net, (0..11).filter(|node| ![1, 3].contains(node)));
+        cut_off(&mut net, (0..11).filter(|node| ![1, 3, 4].contains(node)));
         confirm(&mut net, first);
         assert_eq!(net.request(7, first), "not_ready", "from {first}");
     }
@@ -532,6 +532,31 @@ fn a_node_that_has_cancelled_one_producers_block_does_not_deny_anothers() {
 }
 
 #[test]
+fn nor_does_one_that_has_cancelled_a_block_which_the_sole_producer_has_forgotten() {
+    let mut net = Net::new(8, roster(members(8, 1), Schedule::Any));
+    net.start_all();
+    cut_off(&mut net, [0, 7]);
+    let (now, forgotten) = (net.now, bytes(1, 1000, 1));
+    net.mesh(7).cancel(now, BlockName { height: Height(1), hash: <Hollow>::hash(&forgotten) });
+    assert_eq!(net.publish(0, 1, forgotten), Ok(()));
+    net.run(500);
+    net.wipe(0);
+    net.nodes[0].side = 0;
+    net.start(0);
+    net.run(15_000);
+    assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
+    net.run(10);
+    assert!(net.confirm(0, 1).is_safe());
+    // The answers to a poll may come before the second header does.
+    for node in &mut net.nodes[..7] {
+        node.filter = Some(Box::new(|frame| !matches!(frame, Frame::Header { .. })));
+    }
+    net.nodes[7].side = 0;
+    assert!(net.run_until(15_000, |net| net.is_ready(7)));
+    assert_eq!(net.request(7, 1), "not_ready");
+}
+
+#[test]
 fn a_node_is_not_ready_without_the_block_that_a_restart_of_all_has_left_beyond_the_horizon() {
     let mut net = Net::new(8, roster(members(8, 3), Schedule::Turns { length: 20 }));
     net.start_all();
@@ -658,7 +683,7 @@ fn after_changes(lists: &[&[usize]], island: &[usize]) -> &'static str {
 #[test]
 fn one_change_of_a_short_list_lets_no_island_deny_a_block() {
     assert_eq!(after_changes(&[&[1, 2, 3], &[1, 2, 4]], &[1, 4, 8]), "not_ready");
-    assert_eq!(after_changes(&[&[1, 2], &[1, 2, 3]], &[1, 3, 8]), "not_ready");
+    assert_eq!(after_changes(&[&[1, 2, 3], &[1, 2, 3, 4]], &[1, 4, 8]), "not_ready");
 }
 
 #[test]
@@ -782,4 +807,88 @@ fn nodes_are_ready_after_listed_witnesses_have_been_replaced_and_deleted() {
         net.run(8000);
         assert!(net.is_ready(7));
     }
+}
+
+#[test]
+fn a_member_that_becomes_a_follower_does_not_take_its_pins_last_vote_for_its_word() {
+    let mut net = Net::new(8, roster(members(8, 1), Schedule::Any));
+    link(&mut net, 6, 7);
+    net.start_all();
+    cut_off(&mut net, [6, 7]);
+    confirm(&mut net, 1);
+    net.run(12_000);
+    let (without, now) = (roster(members(7, 1), Schedule::Any), net.now);
+    (6..8).for_each(|node| _ = net.mesh(node).set_roster(now, &without).unwrap());
+    assert!(!net.run_until(8000, |net| net.is_ready(7)));
+}
+
+#[test]
+fn the_only_public_member_polls_the_listed_witnesses_after_it_has_lost_its_disk() {
+    let mut all = members(11, 1);
+    all[0].witnesses = keys(1..5);
+    let hidden = || (0..11).filter(|&node| node != 1);
+    hidden().for_each(|node| all[node].address = MemberAddress::default());
+    let mut net = Net::new(11, roster(all, Schedule::Any));
+    let hidden_pin = |node| Pin::of(&identity(node), MemberAddress::default());
+    net.nodes[1].config.pins = hidden().map(hidden_pin).collect();
+    hidden().for_each(|node| net.nodes[node].config.pins = vec![pin(1)]);
+    (2..5).for_each(|node| link(&mut net, 0, node));
+    net.start_all();
+    cut_off(&mut net, 5..11);
+    confirm(&mut net, 1);
+    net.wipe(1);
+    cut_off(&mut net, [1]);
+    net.start(1);
+    net.run(15_000);
+    assert_eq!([1, 7].map(|node| net.request(node, 1)), ["not_ready"; 2]);
+}
+
+#[test]
+fn one_hidden_witness_changes_the_jury_by_one() {
+    let [old, new] = [4, 11].map(|last| {
+        let mut all = members(12, 1);
+        all[0].witnesses = [keys(1..4), keys(last..last + 1)].concat();
+        all[11].address = MemberAddress::default();
+        roster(all, TURNS)
+    });
+    let mut net = Net::new(12, old);
+    net.nodes[11].config.pins.push(pin(10));
+    net.nodes[10].config.pins.push(Pin::of(&identity(11), MemberAddress::default()));
+    net.start_all();
+    let now = net.now;
+    (5..12).for_each(|node| _ = net.mesh(node).set_roster(now, &new).unwrap());
+    net.run(5000);
+    cut_off(&mut net, 5..12);
+    confirm(&mut net, 1);
+    net.run(7000);
+    assert_eq!(net.request(9, 1), "not_ready");
+}
+
+/// Most of the first key's witnesses are cut off with it, and the next key, which lists none, confirms height 11.
+fn island_before_a_term_with_another_jury() -> Net {
+    let mut all = members(18, 2);
+    (all[0].witnesses, all[0].last_height, all[1].first_height) = (keys(2..6), Some(10), Some(11));
+    let mut net = Net::new(18, roster(all, TURNS));
+    net.start_all();
+    chain(&mut net, 1..=5, 100, &[]);
+    net.run(1000);
+    cut_off(&mut net, [0, 2, 3, 4]);
+    net.tell([1].into_iter().chain(5..18), 10);
+    net.run(8000);
+    confirm(&mut net, 11);
+    net.run(8000);
+    net
+}
+
+#[test]
+fn an_island_denies_no_height_of_a_later_term_that_has_another_jury() {
+    let mut net = island_before_a_term_with_another_jury();
+    assert_eq!([6, 11].map(|height| net.request(3, height)), ["404", "not_ready"]);
+}
+
+/// Open: see `journal/bugs/island-denies-the-next-terms-blocks.md`.
+#[test]
+#[should_panic(expected = "it lacks a confirmed block")]
+fn nor_is_it_ready_once_that_term_has_begun() {
+    assert!(!island_before_a_term_with_another_jury().is_ready(3), "it lacks a confirmed block");
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rhizome_mesh::wire::{Frame, Inventory};
 use rhizome_mesh::{Admission, Header, Height, Positions, Schedule};
 
-use crate::net::{Net, TURNS, bytes, members, roster};
+use crate::net::{Net, TURNS, bytes, members, pin, roster};
 use crate::{chain, is_inventory, range};
 
 #[test]
@@ -72,6 +72,46 @@ fn a_node_that_returns_to_a_disputed_height_is_not_ready_before_it_has_tried_for
 fn nor_is_it_ready_once_that_try_has_failed() {
     let mut net = returning_to_a_dispute();
     assert!(!net.run_until(30_000, |net| net.is_ready(7)), "it has neither block");
+}
+
+/// Open: see `journal/bugs/no-link-at-a-round-trip-of-a-second.md`.
+#[test]
+#[should_panic(expected = "it never gets a link")]
+fn a_node_whose_round_trips_take_seconds_gets_a_link() {
+    let links = |delay_ms| {
+        let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+        net.nodes[3].delay_ms = delay_ms;
+        (0..4).for_each(|node| net.start(node));
+        net.run_until(30_000, |net| !net.neighbours(3).is_empty())
+    };
+    assert!(links(400));
+    assert!(links(1100), "it never gets a link");
+}
+
+/// A follower hears of a block that its only pin does not have, and then of another producer's that it has.
+fn following_the_wrong_header(has_same_bytes: bool) -> Net {
+    let mut net = Net::new(5, roster(members(4, 2), Schedule::Any));
+    net.nodes[4].config.pins = vec![pin(3)];
+    net.nodes[3].config.pins = vec![pin(4)];
+    net.start_all();
+    net.show(3, 4, &net.dud(1, 1, 1));
+    net.run(100);
+    assert_eq!(net.publish(0, 1, bytes(1, 1000, has_same_bytes.into())), Ok(()));
+    net.run(20_000);
+    assert_eq!(net.nodes[4].disk.disputed.is_empty(), has_same_bytes);
+    net
+}
+
+#[test]
+fn a_node_that_cannot_get_a_block_takes_it_under_another_producers_header() {
+    assert_eq!(following_the_wrong_header(true).get(4, 1), "200");
+}
+
+/// Open: see `journal/bugs/dead-header-blocks-its-rival.md`.
+#[test]
+#[should_panic(expected = "it comes only by hash")]
+fn a_node_that_cannot_get_the_first_block_of_a_disputed_height_takes_the_other() {
+    assert_eq!(following_the_wrong_header(false).get(4, 1), "200", "it comes only by hash");
 }
 
 #[test]

@@ -450,7 +450,7 @@ fn a_block_that_waits_across_a_reload_needs_the_new_quorum() {
 }
 
 #[test]
-fn a_producer_whose_old_jury_is_gone_confirms_on_witnesses_that_have_restarted() {
+fn a_producer_with_a_rival_whose_old_jury_is_gone_confirms_only_after_a_restart() {
     let mut net = Net::new(9, listing(2, 2..5));
     net.start_all();
     (2..4).for_each(|node| net.stop(node));
@@ -459,12 +459,15 @@ fn a_producer_whose_old_jury_is_gone_confirms_on_witnesses_that_have_restarted()
     (4..9).for_each(|node| net.start(node));
     net.stop(6);
     net.run(15_000);
-    assert_eq!(put(&mut net, 1, 0), Ok(()));
+    // To the producer, the old jury may as well be cut off with its rival.
+    assert!(put(&mut net, 1, 0).unwrap_err().starts_with("Unconfirmed"));
+    net.start(6);
+    net.start(0);
+    net.run(15_000);
+    assert_eq!(put(&mut net, 2, 0), Ok(()));
 }
 
-/// Open: see `journal/bugs/t15-old-roster-makes-a-minority-enough.md`.
 #[test]
-#[should_panic(expected = "two blocks are confirmed")]
 fn a_producer_that_misses_a_leap_of_the_list_during_a_cut_confirms_no_height_twice() {
     let mut net = Net::new(9, listing(2, 2..5));
     net.start_all();
@@ -489,9 +492,7 @@ fn a_producer_with_an_old_list_confirms_nothing_once_its_witnesses_are_out_of_to
     assert!(net.confirm(0, 2).is_safe());
 }
 
-/// Open: see `journal/bugs/t15-old-roster-makes-a-minority-enough.md`.
 #[test]
-#[should_panic(expected = "the other side can deny it")]
 fn a_producer_with_an_old_list_confirms_nothing_just_after_a_cut() {
     let mut net = with_an_old_list(1);
     cut_off(&mut net, [0, 2, 3]);
@@ -645,5 +646,148 @@ fn a_sentry_that_restarts_on_an_island_does_not_take_back_its_word_of_another_li
     net.start(1);
     net.run(3000);
     let list = net.nodes[0].mesh.as_ref().unwrap().list_of(net.now, &identity(2).key());
-    assert_eq!(list, rhizome_mesh::JurorsList::OutOfTouch);
+    let is_stale = |at: rhizome_mesh::Time| net.now - at >= std::time::Duration::from_secs(5);
+    assert!(
+        matches!(list, rhizome_mesh::JurorsList::Other { in_touch_at } if in_touch_at.is_none_or(is_stale))
+    );
+}
+
+#[test]
+fn a_sentry_that_is_out_of_touch_does_not_outvote_one_that_knows_of_a_larger_roster() {
+    let [old, new] = [4, 10].map(|public| {
+        let mut all = members(public + 1, 1);
+        all[0].address = MemberAddress::default();
+        roster(all, Schedule::Any)
+    });
+    let mut net = Net::new(11, new.clone());
+    (0..5).for_each(|node| net.nodes[node].config.roster = old.clone().into());
+    net.nodes[0].config.pins = vec![pin(1), pin(2)];
+    for sentry in [1, 2] {
+        net.nodes[sentry].config.pins = vec![Pin::of(&identity(0), MemberAddress::default())];
+    }
+    (0..5).for_each(|node| net.start(node));
+    net.run(15_000);
+    net.nodes[2].cut_from = (1..11).collect();
+    let now = net.now;
+    [1, 3, 4].into_iter().for_each(|node| _ = net.mesh(node).set_roster(now, &new).unwrap());
+    net.run(15_000);
+    assert!(put(&mut net, 1, 0).unwrap_err().starts_with("Unconfirmed"));
+}
+
+#[test]
+fn where_pins_are_the_jury_a_block_needs_half_of_them_besides_its_witnesses() {
+    for is_public in [true, false] {
+        let mut all = members(8, 1);
+        all[0].witnesses = (1..4).map(|node| identity(node).key()).collect();
+        let hidden = all.iter_mut().skip(usize::from(is_public));
+        hidden.for_each(|member| member.address = MemberAddress::default());
+        let mut net = Net::new(8, roster(all, Schedule::Any));
+        for node in 1..8 {
+            net.nodes[node].config.pins = vec![pin(0)];
+            net.nodes[0].config.pins.push(Pin::of(&identity(node), MemberAddress::default()));
+        }
+        net.start_all();
+        net.stop(7);
+        assert_eq!(put(&mut net, 1, 0), Ok(()));
+        (4..7).for_each(|node| net.stop(node));
+        assert!(put(&mut net, 2, 0).is_err(), "the four that are down could deny it");
+    }
+}
+
+fn reload_at(net: &mut Net, nodes: impl IntoIterator<Item = usize>, roster: &Roster) {
+    let now = net.now;
+    nodes.into_iter().for_each(|node| _ = net.mesh(node).set_roster(now, roster).unwrap());
+}
+
+/// How many of the two producers get a confirmation for a block of their own at one height.
+fn confirmed_of_two(net: &mut Net, height: u64) -> usize {
+    let confirms = |&producer: &usize| {
+        let is_signed = net.publish(producer, height, bytes(height, 1000, producer as u64)).is_ok();
+        net.run(10);
+        is_signed && net.confirm(producer, height).is_safe()
+    };
+    (0..2).filter(confirms).count()
+}
+
+#[test]
+fn a_producer_and_its_standby_do_not_confirm_one_height_with_one_of_two_witnesses_each() {
+    let [old, new] = [0, 1].map(|producer| {
+        let mut all = members(8, 2);
+        all[producer].witnesses = vec![identity(2).key(), identity(3).key()];
+        all[1 - producer] = members(8, 0).swap_remove(1 - producer);
+        roster(all, Schedule::Any)
+    });
+    let mut net = Net::new(8, old);
+    net.start_all();
+    reload_at(&mut net, [1, 3, 5, 7], &new);
+    net.run(4000);
+    assert_eq!(confirmed_of_two(&mut net, 1), 0);
+    net.reload(&new);
+    net.run(4000);
+    assert_eq!(confirmed_of_two(&mut net, 2), 1);
+}
+
+#[test]
+fn a_producer_that_takes_over_heights_needs_their_former_jury_until_that_has_reloaded() {
+    let [old, new] = [None, Some(1)].map(|last_height| {
+        let mut all = members(12, 2);
+        all[0].witnesses = (2..6).map(|node| identity(node).key()).collect();
+        all[1].witnesses = (8..12).map(|node| identity(node).key()).collect();
+        all[0].last_height = last_height;
+        roster(all, Schedule::Turns { length: 1 }).with_positions(rhizome_mesh::Positions::Trusted)
+    });
+    let mut net = Net::new(12, old);
+    net.start_all();
+    let height = (2..).find(|&height| net.owner(height) == 0).unwrap();
+    chain(&mut net, 1..height, 500, &[]);
+    reload_at(&mut net, [1, 8, 9, 10, 11], &new);
+    net.run(4000);
+    assert_eq!(confirmed_of_two(&mut net, height), 1);
+
+    net.reload(&new);
+    net.run(4000);
+    assert_eq!(confirmed_of_two(&mut net, height + 2), 1);
+    (2..8).for_each(|node| net.stop(node));
+    assert_eq!(confirmed_of_two(&mut net, height + 4), 1);
+}
+
+#[test]
+fn sentries_that_are_out_of_touch_still_tell_of_another_list() {
+    let [old, new] = [2..5, 8..13].map(|listed| {
+        let mut all = members(13, 2);
+        all[0].address = MemberAddress::default();
+        for producer in &mut all[..2] {
+            producer.witnesses = listed.clone().map(|node| identity(node).key()).collect();
+        }
+        roster(all, Schedule::Any).with_positions(rhizome_mesh::Positions::Trusted)
+    });
+    let mut net = Net::new(13, old);
+    for sentry in 5..8 {
+        net.nodes[0].config.pins.push(pin(sentry));
+        net.nodes[sentry].config.pins = vec![Pin::of(&identity(0), MemberAddress::default())];
+    }
+    net.start_all();
+    reload_at(&mut net, [1].into_iter().chain(6..13), &new);
+    net.run(5000);
+    cut_off(&mut net, [0].into_iter().chain(2..8));
+    net.run(10_000);
+    assert_eq!(confirmed_of_two(&mut net, 1), 1);
+}
+
+/// Open: see `journal/bugs/t15-old-roster-makes-a-minority-enough.md`.
+#[test]
+#[should_panic(expected = "the new jury denies it")]
+fn a_producer_with_an_old_list_confirms_nothing_that_has_yet_to_reach_the_new_jury() {
+    let mut net = Net::new(16, roster(members(16, 1), Schedule::Any));
+    net.start_all();
+    let mut all = members(16, 1);
+    all[0].witnesses = (12..16).map(|node| identity(node).key()).collect();
+    reload_at(&mut net, 1..16, &roster(all, Schedule::Any));
+    net.run(6000);
+    (12..16).for_each(|node| net.nodes[node].held_jobs = Some(Vec::new()));
+    let is_confirmed = put(&mut net, 1, 0).is_ok();
+    cut_off(&mut net, 12..16);
+    (12..16).for_each(|node| net.nodes[node].held_jobs = None);
+    net.run(20_000);
+    assert!(!is_confirmed || net.request(13, 1) != "404", "the new jury denies it");
 }

@@ -105,10 +105,11 @@ pub(crate) enum Word {
 pub enum JurorsList {
     /// It is the same, or the juror has never answered.
     Same,
-    /// It differs, and the juror has lately been in touch with those that it lists.
-    InTouch,
-    /// It differs, and blocks may be confirmed without the juror.
-    OutOfTouch,
+    /// It differs, so blocks may be confirmed without the juror.
+    Other {
+        /// When the juror was last in touch with those that it lists.
+        in_touch_at: Option<Time>,
+    },
 }
 
 pub(crate) struct Polls {
@@ -120,6 +121,8 @@ pub(crate) struct Polls {
     handover: Option<Time>,
     /// When the jury last changed by a [step](Change::Step).
     stepped_at: Option<Time>,
+    /// When a reload last changed the `list`.
+    relisted_at: Option<Time>,
     /// The run of terms that the basis is for.
     run: usize,
     panel: Panel,
@@ -156,6 +159,7 @@ impl Polls {
             basis,
             handover: None,
             stepped_at: None,
+            relisted_at: None,
             run: config.roster.terms().run_of(next_height(table).0),
             voters: BTreeMap::new(),
             offset,
@@ -180,6 +184,10 @@ impl Polls {
     ) {
         let new = Basis::of(config, around.me, next_height(table));
         let change = self.basis.change_to(&new);
+        if self.list != digest_of_list(config, next_height(table)) {
+            self.relisted_at = Some(now);
+            self.renew(now);
+        }
         let is_second_step = change == Change::Step && self.in_touch_at(now) < self.stepped_at;
         if change == Change::Leap || is_second_step {
             self.basis.follow_departures(config);
@@ -217,8 +225,15 @@ impl Polls {
         self.run = config.roster.terms().run_of(next_height(table).0);
         (self.basis, self.handover) = (Basis::of(config, around.me, next_height(table)), None);
         self.list = digest_of_list(config, next_height(table));
-        self.panel = self.basis.panel(self.is_settled, &config.roster, around);
-        self.voters.retain(|voter, _| self.panel.members.contains(voter));
+        let panel = self.basis.panel(self.is_settled, &config.roster, around);
+        if panel.is_second_hand && !self.panel.is_second_hand {
+            // A juror's answer does not say that it is up to date, as a pin's does. Another offset makes those
+            // that are still on their way seem too old.
+            self.voters.clear();
+            self.offset = self.offset.wrapping_add(STALE_AFTER.as_nanos() as u64);
+        }
+        self.voters.retain(|voter, _| panel.members.contains(voter));
+        self.panel = panel;
     }
 
     pub fn is_settled(&self) -> bool {
@@ -254,23 +269,25 @@ impl Polls {
     }
 
     /// Whether a quorum have shown, in answer to polls that were sent after `since`, that they have had no block at
-    /// this height that is of use to this node.
+    /// this height. Their answers do not say which block they have, so one that this node has no use for counts too.
     pub fn is_absent<B: Backend>(
         &self,
         height: Height,
         since: Time,
+        config: &Config,
         own: &Holdings<'_, B>,
     ) -> Result<(), NotReady> {
-        if self.handover.is_some() {
+        // A later term may have begun without this node, and have another jury.
+        let has_other_jury = config.roster.terms().run_of(height.0) > self.run
+            && digest_of_list(config, height) != self.list;
+        if self.handover.is_some() || has_other_jury {
             return Err(NotReady::OutOfTouch { agreed: 0, needed: self.panel.needed });
         }
-        let is_wanted = !own.has(height) || own.may_have_rival(height);
         let answers = self.fresh(since, |voter| &voter.latest);
         // A sole producer's header shows what those who have pruned the height cannot.
         let is_excluded = own.table.is_excluded(height);
-        let is_blind = |answer: &&Answer| is_wanted && height <= answer.floor && !is_excluded;
-        let lists =
-            |answer: &&Answer| is_wanted && answer.listed().any(|span| span.contains(&height));
+        let is_blind = |answer: &&Answer| height <= answer.floor && !is_excluded;
+        let lists = |answer: &&Answer| answer.listed().any(|span| span.contains(&height));
         let spare = self.panel.members.len().saturating_sub(self.panel.needed);
         match self.count(answers.clone().filter(|answer| !is_blind(answer) && !lists(answer))) {
             Ok(_) => Ok(()),
@@ -579,18 +596,21 @@ impl Polls {
     }
 
     pub fn list_of(&self, now: Time, juror: PeerId) -> JurorsList {
-        let as_of = if self.panel.is_second_hand {
+        let in_touch_at = if self.panel.is_second_hand {
             self.as_of(now)
         } else {
             self.said_by(juror, |voter| voter.as_of)
         };
-        if !self.said_by(juror, |voter| voter.has_other_list) {
-            JurorsList::Same
-        } else if as_of.is_some_and(|at| now - at < STALE_AFTER) {
-            JurorsList::InTouch
+        if self.said_by(juror, |voter| voter.has_other_list) {
+            JurorsList::Other { in_touch_at }
         } else {
-            JurorsList::OutOfTouch
+            JurorsList::Same
         }
+    }
+
+    /// Whether a reload has listed other witnesses, and this node has not been in touch since.
+    pub fn is_changing_jury(&self, now: Time) -> bool {
+        self.in_touch_at(now) < self.relisted_at
     }
 
     /// What a juror last said. A hidden producer polls only its pins, so those speak for all others too.
@@ -599,13 +619,20 @@ impl Polls {
         if self.panel.is_second_hand { own.max(self.in_every_quorum(said)) } else { own }
     }
 
-    /// The highest value that some member of every quorum has reached.
+    /// The highest value that some member of every quorum has reached. A pin that is out of touch cannot tell
+    /// that nothing has changed, so a pin's word stands unless a quorum that are in touch say less.
     fn in_every_quorum<T: Ord + Default>(&self, said: fn(&Voter) -> T) -> T {
-        let voters = self.panel.members.iter().filter_map(|member| self.voters.get(member));
-        let mut values: Vec<_> = voters.map(said).collect();
+        let Panel { members, needed, is_second_hand, .. } = &self.panel;
+        let voters = members.iter().filter_map(|member| self.voters.get(member));
+        let counted = voters.clone().filter(|voter| !is_second_hand || voter.latest.is_some());
+        let mut values: Vec<_> = counted.map(said).collect();
         values.sort_unstable();
-        let spare = self.panel.members.len().saturating_sub(self.panel.needed);
-        values.into_iter().nth_back(spare).unwrap_or_default()
+        if *is_second_hand {
+            values.into_iter().nth(needed - 1).or_else(|| voters.map(said).max())
+        } else {
+            values.into_iter().nth_back(members.len().saturating_sub(*needed))
+        }
+        .unwrap_or_default()
     }
 }
 
@@ -727,13 +754,6 @@ impl<B: Backend> Holdings<'_, B> {
             None if height <= self.table.floor() => true,
             None => self.gate.has_turned_down(height, self.table),
         }
-    }
-
-    /// Whether members may have another block at a height than the one that this node has no use for. Their
-    /// answers do not say which they have.
-    fn may_have_rival(&self, height: Height) -> bool {
-        self.table.listed(height).is_some_and(Entry::is_spoilt)
-            || self.table.roster().is_shared(height.0)
     }
 
     /// Whether this node has the newest of these blocks. Entered heights and others are counted apart, so that

@@ -58,7 +58,12 @@ impl Basis {
         } else {
             // No other member is public, so a producer's witnesses are its pins.
             let pinned = config.pins.iter().filter_map(|pin| roster.find(&pin.key));
-            Basis::Jury(Jury { others: pinned.collect(), has_me: true, ..Jury::default() })
+            let mut jury = pinned.chain([me]).collect();
+            if let Some(listed) = hidden_list(roster, me, height).filter(|it| it.is_subset(&jury)) {
+                jury = listed;
+            }
+            let has_me = jury.remove(&me);
+            Basis::Jury(Jury { others: Vec::from_iter(jury), has_me, ..Jury::default() })
         }
     }
 
@@ -157,6 +162,17 @@ impl Panel {
         let needed = if is_peer { 1 } else { members.len().div_ceil(2).max(1) };
         Panel { members, needed, is_second_hand: true, ..Panel::default() }
     }
+}
+
+/// The witnesses that all producers of a height list, if this node is none of those producers and the list can
+/// spare one. They do not know this node's pins, so most of those may lack a confirmed block.
+fn hidden_list(roster: &Roster, me: PeerId, height: Height) -> Option<BTreeSet<PeerId>> {
+    let mut lists = roster.next_in_office(height.0).map(|producer| {
+        let listed = roster.member(producer).witnesses.iter().filter_map(|key| roster.find(key));
+        (producer != me).then(|| BTreeSet::from_iter(listed))
+    });
+    let first = lists.next()?.filter(|list| list.len() >= SPARES_ONE)?;
+    lists.all(|other| other.as_ref() == Some(&first)).then_some(first)
 }
 
 /// What two nodes have alike if their rosters list the same jury for a height, and 0 if none is listed.

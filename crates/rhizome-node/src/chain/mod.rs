@@ -190,9 +190,10 @@ impl Chain {
 
     fn follow_roster<B: Backend>(&mut self, mesh: &Mesh<B>) {
         if !self.witnesses.are_of(mesh.config()) {
-            self.witnesses = Witnesses::new(mesh.config());
+            let old = std::mem::replace(&mut self.witnesses, Witnesses::new(mesh.config()));
             let Chain { witnesses, recall, receipts } = self;
-            receipts.follow_roster(mesh, witnesses, |height| recall.quorum_at(height, witnesses));
+            let quorum_at = |height| recall.quorum_at(height, witnesses);
+            receipts.follow_roster(mesh, (&old, witnesses), quorum_at);
         }
     }
 }

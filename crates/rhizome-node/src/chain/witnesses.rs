@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use rhizome_mesh::{Config, Height, JurorsList, Jury, PeerId, PublicKey, Roster, Standing};
+use rhizome_mesh::{Config, Height, JurorsList, Jury, PeerId, PublicKey, Roster, Standing, Time};
 
 /// With more, the quorums of 64 witnesses would be so large that a tenth of them being down could stop a
 /// producer.
@@ -28,7 +28,7 @@ impl Quorums {
     /// which an old disk, a second process or a new key has signed at one height cannot both get one.
     ///
     /// Two witnesses are the exception, or three nodes could not spare one. Both are asked, so the producer
-    /// knows every height that either has used. Only above those does one receipt suffice.
+    /// knows every height that either has used. Only above those, and among three members, does one receipt suffice.
     pub fn of(witnesses: usize) -> Quorums {
         let faults = (witnesses.saturating_sub(1) / 3).min(MAX_FAULTS);
         let both = if witnesses == 0 { 0 } else { witnesses + faults + 1 };
@@ -73,10 +73,19 @@ impl Jurors {
     }
 
     /// Whether a member's receipt counts. If its list differs, this node's may be an old one. The block then spreads
-    /// to the new jury if the member is in touch with that, but a rival may have got there first.
-    pub fn counts(&self, member: &PublicKey, list: JurorsList) -> bool {
+    /// to the new jury if the member has been in touch with that since, but a rival may have got there first.
+    pub fn counts(&self, member: &PublicKey, list: JurorsList, received_at: Time) -> bool {
         self.keys.contains(member)
-            && (list == JurorsList::Same || list == JurorsList::InTouch && !self.has_rival)
+            && match list {
+                JurorsList::Same => true,
+                JurorsList::Other { in_touch_at } => {
+                    !self.has_rival && in_touch_at >= Some(received_at)
+                }
+            }
+    }
+
+    pub fn has_rival(&self) -> bool {
+        self.has_rival
     }
 
     /// How many must have stored this node's block, if the jury has `more` members that its roster lacks.
@@ -127,17 +136,34 @@ impl Witnesses {
     }
 
     pub fn quorums(&self) -> Quorums {
-        Quorums::of(self.keys.len())
+        let quorums = Quorums::of(self.keys.len());
+        // One of two witnesses may have missed the reload that made a third member the producer.
+        let needs_both = self.keys.len() == 2 && self.roster.len() > 3;
+        if needs_both { Quorums { confirm: 2, ..quorums } } else { quorums }
     }
 
-    /// Those whom other nodes poll for a height. They are the
-    /// witnesses, unless this producer's entry lists others than the rest do.
-    pub fn jurors(&self, config: &Config, height: Height) -> Jurors {
+    /// Each group that other nodes poll for a height.
+    pub fn juries(&self, config: &Config, height: Height) -> Vec<Jurors> {
         let Config { roster, identity, pins, .. } = config;
-        let is_public = |key: &PublicKey| roster.standing_of(key) == Standing::Public;
-        let reaches_public =
-            is_public(&identity.key()) || pins.iter().any(|pin| is_public(&pin.key));
-        let jury = if reaches_public && !self.keys.is_empty() {
+        let mut juries = vec![self.jurors(config, height)];
+        // With no other public member, this node polls its pins for them all, whichever it lists as witnesses.
+        let is_public = roster.standing_of(&identity.key()) == Standing::Public;
+        if roster.public_len() == usize::from(is_public) && !self.keys.is_empty() {
+            let keys = pins.iter().map(|pin| pin.key).filter(|key| roster.find(key).is_some());
+            juries.push(Jurors {
+                keys: keys.collect(),
+                has_me: true,
+                drawn_from: None,
+                has_rival: false,
+            });
+        }
+        juries
+    }
+
+    /// The height's jury. They are the witnesses, unless this producer's entry lists others than the rest do.
+    fn jurors(&self, config: &Config, height: Height) -> Jurors {
+        let Config { roster, identity, .. } = config;
+        let jury = if self.reaches_jury(config) {
             roster.jury(identity, height.0)
         } else {
             let others = self.keys.iter().filter_map(|key| roster.find(key)).collect();
@@ -152,6 +178,50 @@ impl Witnesses {
             drawn_from: jury.is_lot.then(|| roster.public_len()),
             has_rival: roster.producers().iter().any(is_rival),
         }
+    }
+
+    /// The jury of a height by a `former` roster, if that gave it only to another producer and had another jury.
+    /// That producer may have missed the reload, so it is a rival.
+    pub fn former_jurors(
+        &self,
+        former: &Roster,
+        config: &Config,
+        height: Height,
+    ) -> Option<Jurors> {
+        let Config { roster, identity, .. } = config;
+        let jury_by = |roster: &Roster| {
+            let jury = roster.jury(identity, height.0);
+            (Vec::from_iter(jury.others.iter().map(|&id| roster.member(id).key)), jury)
+        };
+        let ((mut keys, old), (new_keys, new)) = (jury_by(former), jury_by(roster));
+        let owners = former.producers().iter().filter(|&&id| former.may_produce(id, height.0));
+        let owners = Vec::from_iter(owners.map(|&id| former.member(id).key));
+        let had_another = !owners.is_empty() && !owners.contains(&identity.key());
+        let has_changed = (old.is_listed || new.is_listed) && keys != new_keys;
+        keys.retain(|key| roster.find(key).is_some());
+        (had_another && has_changed && self.reaches_jury(config)).then(|| Jurors {
+            keys,
+            has_me: old.has_me,
+            drawn_from: old.is_lot.then(|| former.public_len()),
+            has_rival: true,
+        })
+    }
+
+    /// The roster of these witnesses, if `config` has other producers, terms or lists.
+    pub fn former_roster(&self, config: &Config) -> Option<Arc<Roster>> {
+        let terms = |roster: &Roster| {
+            let producers = roster.producers().iter().map(|&id| roster.member(id));
+            let entries =
+                producers.map(|it| (it.key, it.first_height, it.last_height, it.witnesses.clone()));
+            (roster.schedule(), Vec::from_iter(entries))
+        };
+        (terms(&self.roster) != terms(&config.roster)).then(|| Arc::clone(&self.roster))
+    }
+
+    fn reaches_jury(&self, Config { roster, identity, pins, .. }: &Config) -> bool {
+        let is_public = |key: &PublicKey| roster.standing_of(key) == Standing::Public;
+        !self.keys.is_empty()
+            && (is_public(&identity.key()) || pins.iter().any(|pin| is_public(&pin.key)))
     }
 
     /// How many of these members are witnesses.

@@ -51,7 +51,7 @@ fn a_client_that_judges_decides_which_blocks_its_node_takes() {
         assert_eq!(send(judge, "PUT", &path, json!({ "relay": relay })).status, 204);
     }
     judge.await_blocks([2]);
-    judge.block(1).assert_error(404, "not_found");
+    assert_is_only_elsewhere(judge, 1);
     let unknown = format!("/v1/headers/{}", BlockHash::default());
     send(judge, "PUT", &unknown, json!({ "relay": true })).assert_error(404, "not_asked");
 }
@@ -73,7 +73,14 @@ fn a_cancelled_block_stops_coming() {
     let hash = producer.publish(1, &noise(1, 8 << 20)).json()["hash"].clone();
     eventually("the block is on its way", || (relay.block(1).status == 503).then_some(()));
     assert_eq!(send(relay, "POST", "/v1/blocks/1/cancel", json!({ "hash": hash })).status, 204);
-    relay.block(1).assert_error(404, "not_found");
+    assert_is_only_elsewhere(relay, 1);
+}
+
+/// The node neither has the block nor fetches it, and does not deny what the producer has.
+fn assert_is_only_elsewhere(node: &Node, height: u64) {
+    let response = node.block(height);
+    response.assert_error(503, "not_ready");
+    assert!(response.json()["message"].as_str().unwrap().contains("ask for it by its hash"));
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# The only public member denies a confirmed block after it has lost its disk
+
+**Status:** fixed. **Found by:** a tester of the operator's changes.
+
+**How it showed.** Ten hidden members pinned one public relay, and the producer listed four witnesses. Six others were away for a block, and the relay came back empty with those. It said ready and 404. Real processes, 3 runs of 3.
+
+**Cause.** The relay polled most of its pins, which the producer cannot know.
+
+**Fix.** It polls the listed witnesses, if all producers list the same four or more and it pins them all.
+
+**Test.** `the_only_public_member_polls_the_listed_witnesses_*` in `crates/rhizome-lab/tests/control_plane/polls.rs`.
+
+**Cost.** Its readiness then depends on those. Without such a list the relay is a jury of one, which survives no lost disk.
