@@ -79,7 +79,7 @@ class Chores(Operated):
     """Blocks are cancelled in flight, a late one is explained, and a producer reaches too few members."""
 
     nodes, honest, first_loss, FOLLOWERS = 8, range(8), 0.1, (6, 7)
-    unprompted = [3, 4, 5]  # Each cancels a block, and may then deny it.
+    unprompted = [3, 4, 5]  # Each cancels a block, and is then ready without it.
 
     def __init__(self, bed, journal):
         super().__init__(bed, journal)
@@ -112,6 +112,8 @@ class Chores(Operated):
         self.bed.throttle(300, [node])
         self.bed.loss(self.first_loss)
         time.sleep(3)
+        if node != PRODUCER:
+            self.expect("a cancelled block is neither fetched nor denied", [503, "not_ready"], self.call(node, "GET", f"/v1/blocks/{height}"))
         self.clients[asker].get(height, self.hashes[height])
         put.join()
 

@@ -92,6 +92,18 @@ def reload_during_a_cut():
 
 
 @case
+def cut_just_after_a_reload():
+    """The same, but the cut follows the reload, at four moments between two polls of producer 0. This is open (T15). The control waits 3 s."""
+    broke = False
+    for moment in 0, 0.5, 1, 1.5:
+        net = missed(9, 2, [[2, 3, 4]])
+        time.sleep(moment), reload(net, listing(net, range(2, 9)), [*range(2, 9), 1]), time.sleep(3 if CONTROL else 0.25), net.cut([0, 2, 3])
+        broke |= confirm_both(net)
+        net.heal(), [net.stop(i) for i in range(9)]
+    return broke
+
+
+@case
 def old_list_at_two_witnesses():
     """Nodes 1 and 2 have missed the growth. Node 3 has not, and is on their island and on their list."""
     return denies(missed(11, 1, [[1, 2, 3], (range(1, 10), [1, 2])]), [1, 2, 3], 1)
@@ -106,18 +118,32 @@ def three_lists():
     return was_denied
 
 
-@case
-def restarts_after_a_lost_jury():
+def lost_jury(producers):
     """Four of seven witnesses die. All get a list of the other three, which are then restarted. The control restarts the producer too."""
-    net = missed(9, 2, [range(2, 9)])
+    net = missed(9, producers, [range(2, 9)])
     [net.stop(i) for i in range(5, 9)], net.roster(listing(net, [2, 3, 4])), time.sleep(3)
     before = net.put(0, 2)
     for i in [2, 3, 4, 0][:3 + CONTROL]:
         net.stop(i), net.start([i]), time.sleep(2)
     time.sleep(5)
-    status, body = net.call(0, "PUT", "/v1/blocks/3", "block")
+    status, body = net.call(0, "PUT", "/v1/blocks/3", "block 3")
     print(f"PUT gave {before} after the reload, and {status} after the restarts: {body[:250]}; ready: {[net.is_ready(i) for i in range(5)]}")
-    return status != 201
+    return net, before, status
+
+
+@case
+def restarts_after_a_lost_jury():
+    return lost_jury(1)[2] != 201
+
+
+@case
+def a_rival_after_a_lost_jury():
+    """The old jury may as well be cut off with the other producer, so nothing is confirmed until this one has restarted too."""
+    net, *answers = lost_jury(2)
+    net.stop(0), net.start([0]), time.sleep(7)
+    answers += [net.put(0, height) for height in (2, 3, 4)]
+    print(f"after its own restart, the same two blocks and a new one got {answers[2:]}")
+    return answers != [503, 201 if CONTROL else 503, 200, 200, 201]
 
 
 @case

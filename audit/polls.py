@@ -76,25 +76,32 @@ def late_first_height():
 
 
 def change_keys(count, listed, newest, first_height, island):
-    """Both keys list the same witnesses, and the old one's term ends at 5."""
+    """Both keys list the same witnesses, and the old one's term ends at 5. Returns the network once it is cut."""
     net = Net(count, 2)
     old, new, *relays = net.members
     net.roster([producer(old, witnesses(net, listed), "last_height = 5"), producer(new, witnesses(net, listed), f"first_height = {first_height}"), *relays])
     net.form(range(count)), net.chain(range(1, newest + 1)), time.sleep(1)
-    net.cut(island), net.chain(range(8, 12), producer=1), time.sleep(7)
-    return is_denied(net, 7, 9)
+    net.cut(island)
+    return net
 
 
 @case
 def between_terms():
     """Two heights are in nobody's term."""
-    return change_keys(12, [2, 3, 4], newest=5, first_height=6 if CONTROL else 8, island=range(5, 12))
+    net = change_keys(12, [2, 3, 4], newest=5, first_height=6 if CONTROL else 8, island=range(5, 12))
+    net.chain(range(8, 12), producer=1), time.sleep(7)
+    return is_denied(net, 7, 9)
 
 
 @case
 def unused_last_height():
-    """The old key's last height has no block. The list is even, so each key is on its own jury."""
-    return change_keys(8, [2, 3], newest=5 if CONTROL else 4, first_height=6, island=[0, 2, 7])
+    """The old key's last height has no block. It is cut off with one of two witnesses, and neither side may take that for a quorum."""
+    net = change_keys(8, [2, 3], newest=5 if CONTROL else 4, first_height=6, island=[0, 2, 7])
+    during, was_denied = net.put(1, 9), is_denied(net, 7, 9)
+    net.heal()
+    after = until(30, lambda: net.put(1, 9) == 200 and net.get(7, 9) == 200)
+    print(f"PUT gave {during} during the cut; confirmed and delivered after it: {after}")
+    return was_denied or during != 503 or not after
 
 
 @case

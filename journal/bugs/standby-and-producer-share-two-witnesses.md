@@ -10,4 +10,4 @@
 
 **Test.** `a_producer_and_its_standby_do_not_confirm_*` in `crates/rhizome-lab/tests/control_plane/witnesses.rs`.
 
-**Cost.** In a roster of four or more, a producer with two witnesses confirms nothing while one is down. A jury of two already left nodes unready then.
+**Cost.** In a roster of four or more, a producer with two witnesses confirms nothing while one is down. A jury of two already left nodes unready then, but two hidden sentries that are its witnesses could spare one.

@@ -22,4 +22,4 @@ While lists differ, a sole producer's 201 waits for the next polls: 1.8 s in the
 
 - A quorum of the old list that all have the old roster outvote one who has the new (`most_of_an_old_list_*`). If one vote could stop them, so could one liar. The same goes for a hidden producer's sentries, and for a node that is two lists behind and hears from those that are one behind.
 - A producer with an old list confirms a block that has yet to reach the new jury. If that is cut off just then, it denies the block (`*_yet_to_reach_the_new_jury`). Waiting until the jurors are in touch only narrowed this. To wait until their quorums list the block, answers would have to say so. A producer that reloads first is safe.
-- A producer learns of its jurors' reload only by its next poll, and may confirm meanwhile. A digest in each receipt would close those 2 s, but not the case in which the jurors reload just after their receipts.
+- A producer learns of its jurors' reload only by its next poll, and may confirm meanwhile (`cut_just_after_a_reload` in `audit/lists.py`). A digest in each receipt would close those 2 s, but not the case in which the jurors reload just after their receipts.
