@@ -6,8 +6,8 @@
 
 **Cause.** The cancel ended the transfer, so the disk's answer found none. The table never learnt that the block was delivered, and answers to polls did not list it. A reload could drop its header, and the disk's answer then counted for the next block at that height.
 
-**Fix.** A block whose transfer ends while the disk has it counts as delivered.
+**Fix.** The table keeps the header until the disk has answered, and takes that answer without a transfer. The first form counted the block as delivered at once, and a tester showed that a failed write then shut its height for good.
 
 **Test.** `a_block_that_is_cancelled_on_its_way_to_the_disk_*` in `crates/rhizome-mesh/src/table/tests.rs`.
 
-**Cost.** If the disk then refuses it, the node still lists the height, which can only turn a 404 into a 503.
+**Cost.** None.

@@ -10,4 +10,4 @@
 
 **Test.** `a_block_that_came_unasked_is_not_handed_over_by_hash_before_its_delivery` in `crates/rhizome-node/tests/disk_faults.rs`.
 
-**Cost.** A fetch of a block that is still arriving takes two syncs longer. A node whose disk fails or hangs answers 503 for such a block, as for a rival, where it gave the bytes from memory. `Mesh::wants` is new.
+**Cost.** A fetch of a block that is still arriving takes two syncs longer. A node whose disk fails or hangs answers 503 `busy` for such a block after 5.5 s, as for a rival, where it gave the bytes from memory. `Mesh::wants` is new.

@@ -6,8 +6,8 @@
 
 **Cause.** A fetch undid the cancel only if the block had to come over the network.
 
-**Fix.** So does a fetch of a delivered block, except at its producer, which reads its own without sending it.
+**Fix.** So does a fetch of a delivered block, except at its producer, which reads its own without sending it. That writes nothing, so it does not count as a sign of a sound disk. At first it did, and a tester saw a node with a full disk say ready.
 
-**Test.** `a_stored_block_that_is_cancelled_and_then_fetched_*` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`.
+**Test.** `a_stored_block_that_is_cancelled_and_then_fetched_*` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`, and `a_cancelled_block_that_is_asked_for_again_*` in `crates/rhizome-node/tests/disk_faults.rs`.
 
-**Cost.** None. A block that all its holders have cancelled and none has fetched still moves only by hash, as `cancel` says, and does not keep a node unready.
+**Cost.** None. A block that all its holders have cancelled and none has fetched still moves only by hash, as `cancel` says, and keeps no member unready. A follower whose only pin has cancelled a confirmed block lacks it, and says so.

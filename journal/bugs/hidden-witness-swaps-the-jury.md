@@ -1,13 +1,15 @@
 # One hidden witness swaps the whole jury
 
-**Status:** fixed. **Found by:** a tester of the operator's changes.
+**Status:** open. **Found by:** a tester of the operator's changes.
 
 **How it showed.** One witness of four was replaced by a hidden member, or lost its address. The mesh was cut in the middle of the reloads. One side got a 201, and the other said ready and 404. Real processes, 3 runs of 3.
 
-**Cause.** A list with any hidden member was no jury, so one edit moved it between the list and all public members.
+**Cause.** A list with any hidden member is no jury, so one edit moves it between the list and all public members.
 
-**Fix.** Hidden witnesses are left out of the jury, if three public ones remain.
+**Fix.** None. Leaving hidden witnesses out of the jury cured this, and was undone, since a tester showed worse bugs in it. Hidden receipts filled the quorum, so the smaller jury survived no fault: one lost disk or one later change gave false 404s and two 201s. To need the whole quorum from the public witnesses would make the hidden ones useless.
 
-**Test.** `one_hidden_witness_changes_the_jury_by_one` in `crates/rhizome-lab/tests/control_plane/polls.rs`.
+**Test.** `one_hidden_witness_changes_the_jury_by_one` in `crates/rhizome-lab/tests/control_plane/polls.rs` is expected to fail.
 
-**Cost.** Under such a list, nodes depend on its public witnesses for readiness, and no longer on all public members. With under three of them, a change still counts as one of a short list ([T15](t15-old-roster-makes-a-minority-enough.md)).
+**Cost.** None.
+
+**Still open.** All of it. A list's first hidden member, and its last, count as a change of the whole list ([T15](t15-old-roster-makes-a-minority-enough.md)).

@@ -10,4 +10,4 @@
 
 **Test.** `where_pins_are_the_jury_*` in `crates/rhizome-lab/tests/control_plane/witnesses.rs`.
 
-**Cost.** Such a producer confirms nothing while over half of its pins are down, whichever it lists.
+**Cost.** Such a producer confirms nothing while over half of its pins are down, whichever it lists. Pins of members that have yet to start count as down.

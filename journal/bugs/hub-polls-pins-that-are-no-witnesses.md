@@ -6,8 +6,8 @@
 
 **Cause.** The relay polled most of its pins, which the producer cannot know.
 
-**Fix.** It polls the listed witnesses, if all producers list the same four or more and it pins them all.
+**Fix.** It polls the listed witnesses, if the producers of all terms list the same four or more and it pins them all. The first form went by the next height's producers alone, and a tester had it deny a later term's block.
 
-**Test.** `the_only_public_member_polls_the_listed_witnesses_*` in `crates/rhizome-lab/tests/control_plane/polls.rs`.
+**Test.** `the_only_public_member_polls_the_listed_witnesses_*` and the test after it, in `crates/rhizome-lab/tests/control_plane/polls.rs`.
 
 **Cost.** Its readiness then depends on those. Without such a list the relay is a jury of one, which survives no lost disk.

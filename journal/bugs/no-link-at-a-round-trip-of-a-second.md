@@ -1,10 +1,10 @@
-# A node whose round trips take a second gets no link
+# A node whose round trips take over a second gets no blocks
 
 **Status:** open. **Found by:** a tester of the core.
 
-**How it showed.** Behind a line with a round trip of 1 s or more, a node never got a neighbour. It said that it was not ready. Real processes. In simulation that takes 2 s.
+**How it showed.** A hidden member behind a delaying proxy got blocks at round trips of up to 1 s. Above that it was never ready and got none, and its link came and went or never formed. From 2 s it never linked. Real processes, 2 runs.
 
-**Cause.** A dial lasts 2 s, and a probe is good for as long.
+**Cause.** A link allows for a round trip of at most 1 s, and a dial lasts 2 s.
 
 **Fix.** None. The timers of the link, the polls and the repairs all assume round trips well below a second, and no block could be on time there.
 

@@ -14,4 +14,4 @@ Testers broke four earlier forms. One stopped at any new block, which an island 
 
 **Cost.** After such a change a node denies nothing for a round trip. If the old jury is down for good, it is not ready until their entries are deleted or it is restarted. That includes one dead witness of two, and two of three, and the 503 does not name the cure.
 
-**Still open.** A node that *starts* on such an island with the new roster cannot know the old lists: it looks just like a member of a network that never had them. `a_node_that_starts_on_an_island_*` beside the others is expected to fail. A producer that takes the new roster by a restart forgets the old list in the same way, and may confirm a height that a producer on the island confirms too. Nor can a majority of the public members know of blocks that only deleted witnesses and the rest have. Change lists while the mesh is whole.
+**Still open.** A node that *starts* on such an island with the new roster cannot know the old lists: it looks just like a member of a network that never had them. `a_node_that_starts_on_an_island_*` beside the others is expected to fail. A producer that takes the new roster by a restart forgets the old list in the same way, and may confirm a height that a producer on the island confirms too (`a_producer_that_takes_a_new_list_by_a_restart_*` in `witnesses.rs`). Nor can a majority of the public members know of blocks that only deleted witnesses and the rest have. Change lists while the mesh is whole.

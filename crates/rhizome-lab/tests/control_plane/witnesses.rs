@@ -449,22 +449,62 @@ fn a_block_that_waits_across_a_reload_needs_the_new_quorum() {
     }
 }
 
-#[test]
-fn a_producer_with_a_rival_whose_old_jury_is_gone_confirms_only_after_a_restart() {
-    let mut net = Net::new(9, listing(2, 2..5));
+/// Most of the old list are gone, and all but one of the new list have restarted.
+fn after_a_lost_jury(producers: usize) -> Net {
+    let mut net = Net::new(9, listing(producers, 2..5));
     net.start_all();
     (2..4).for_each(|node| net.stop(node));
-    net.reload(&listing(2, 4..7));
+    net.reload(&listing(producers, 4..7));
     (4..9).for_each(|node| net.stop(node));
     (4..9).for_each(|node| net.start(node));
     net.stop(6);
     net.run(15_000);
+    net
+}
+
+#[test]
+fn a_sole_producer_whose_old_jury_is_gone_confirms_on_witnesses_that_have_restarted() {
+    assert_eq!(put(&mut after_a_lost_jury(1), 1, 0), Ok(()));
+}
+
+#[test]
+fn a_producer_with_a_rival_whose_old_jury_is_gone_confirms_only_after_a_restart() {
+    let mut net = after_a_lost_jury(2);
     // To the producer, the old jury may as well be cut off with its rival.
     assert!(put(&mut net, 1, 0).unwrap_err().starts_with("Unconfirmed"));
-    net.start(6);
     net.start(0);
     net.run(15_000);
+    assert!(net.confirm(0, 1).is_safe());
     assert_eq!(put(&mut net, 2, 0), Ok(()));
+}
+
+/// Open: see `journal/bugs/t15-old-roster-makes-a-minority-enough.md`.
+#[test]
+#[should_panic(expected = "two blocks are confirmed")]
+fn a_producer_that_misses_a_leap_of_the_list_just_before_a_cut_confirms_no_height_twice() {
+    for since_a_poll in [0, 500, 1000, 1500] {
+        let mut net = Net::new(9, listing(2, 2..5));
+        net.start_all();
+        net.run(since_a_poll);
+        reload_at(&mut net, 1..9, &listing(2, 2..9));
+        net.run(250);
+        cut_off(&mut net, [0, 2, 3]);
+        assert!(confirmed_of_two(&mut net, 1) < 2, "two blocks are confirmed");
+    }
+}
+
+/// Open: see `journal/bugs/t14-one-edit-swaps-the-jury.md`.
+#[test]
+#[should_panic(expected = "two blocks are confirmed")]
+fn a_producer_that_takes_a_new_list_by_a_restart_during_a_cut_confirms_no_height_twice() {
+    let mut net = Net::new(9, listing(2, 2..5));
+    net.start_all();
+    cut_off(&mut net, [0, 2, 3]);
+    reload_at(&mut net, 4..9, &listing(2, 4..9));
+    net.nodes[1].config.roster = listing(2, 4..9).into();
+    net.start(1);
+    net.run(6000);
+    assert!(confirmed_of_two(&mut net, 1) < 2, "two blocks are confirmed");
 }
 
 #[test]
@@ -687,16 +727,18 @@ fn where_pins_are_the_jury_a_block_needs_half_of_them_besides_its_witnesses() {
             net.nodes[0].config.pins.push(Pin::of(&identity(node), MemberAddress::default()));
         }
         net.start_all();
-        net.stop(7);
+        (5..8).for_each(|node| net.stop(node));
         assert_eq!(put(&mut net, 1, 0), Ok(()));
-        (4..7).for_each(|node| net.stop(node));
+        net.stop(4);
         assert!(put(&mut net, 2, 0).is_err(), "the four that are down could deny it");
     }
 }
 
 fn reload_at(net: &mut Net, nodes: impl IntoIterator<Item = usize>, roster: &Roster) {
     let now = net.now;
-    nodes.into_iter().for_each(|node| _ = net.mesh(node).set_roster(now, roster).unwrap());
+    for node in nodes {
+        net.mesh(node).set_roster(now, roster).expect("a roster of the same network");
+    }
 }
 
 /// How many of the two producers get a confirmation for a block of their own at one height.
@@ -790,4 +832,36 @@ fn a_producer_with_an_old_list_confirms_nothing_that_has_yet_to_reach_the_new_ju
     (12..16).for_each(|node| net.nodes[node].held_jobs = None);
     net.run(20_000);
     assert!(!is_confirmed || net.request(13, 1) != "404", "the new jury denies it");
+}
+
+#[test]
+fn a_producer_that_takes_over_among_four_members_can_spare_one() {
+    let [old, new] = [0, 1].map(|producer| {
+        let mut all = members(4, 2);
+        let others = (0..4).filter(|&node| node != producer);
+        all[producer].witnesses = others.map(|node| identity(node).key()).collect();
+        all[1 - producer] = members(4, 0).swap_remove(1 - producer);
+        roster(all, Schedule::Any)
+    });
+    let mut net = Net::new(4, old);
+    net.start_all();
+    net.stop(3);
+    net.reload(&new);
+    net.run(4000);
+    assert_eq!(confirmed_of_two(&mut net, 1), 1);
+}
+
+#[test]
+fn where_pins_are_the_jury_half_of_them_may_be_down() {
+    let mut all = members(9, 1);
+    all[0].witnesses = (1..5).map(|node| identity(node).key()).collect();
+    all[1..].iter_mut().for_each(|member| member.address = MemberAddress::default());
+    let mut net = Net::new(9, roster(all, Schedule::Any));
+    for node in 1..9 {
+        net.nodes[node].config.pins = vec![pin(0)];
+        net.nodes[0].config.pins.push(Pin::of(&identity(node), MemberAddress::default()));
+    }
+    net.start_all();
+    (5..9).for_each(|node| net.stop(node));
+    assert_eq!(put(&mut net, 1, 0), Ok(()));
 }

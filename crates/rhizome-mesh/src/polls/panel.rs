@@ -59,7 +59,7 @@ impl Basis {
             // No other member is public, so a producer's witnesses are its pins.
             let pinned = config.pins.iter().filter_map(|pin| roster.find(&pin.key));
             let mut jury = pinned.chain([me]).collect();
-            if let Some(listed) = hidden_list(roster, me, height).filter(|it| it.is_subset(&jury)) {
+            if let Some(listed) = hidden_list(roster, me).filter(|it| it.is_subset(&jury)) {
                 jury = listed;
             }
             let has_me = jury.remove(&me);
@@ -164,10 +164,10 @@ impl Panel {
     }
 }
 
-/// The witnesses that all producers of a height list, if this node is none of those producers and the list can
+/// The witnesses that the producers of all terms list, if this node is none of them and the list can
 /// spare one. They do not know this node's pins, so most of those may lack a confirmed block.
-fn hidden_list(roster: &Roster, me: PeerId, height: Height) -> Option<BTreeSet<PeerId>> {
-    let mut lists = roster.next_in_office(height.0).map(|producer| {
+fn hidden_list(roster: &Roster, me: PeerId) -> Option<BTreeSet<PeerId>> {
+    let mut lists = roster.producers().iter().map(|&producer| {
         let listed = roster.member(producer).witnesses.iter().filter_map(|key| roster.find(key));
         (producer != me).then(|| BTreeSet::from_iter(listed))
     });

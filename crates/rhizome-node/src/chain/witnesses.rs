@@ -65,6 +65,8 @@ pub(super) struct Jurors {
     drawn_from: Option<usize>,
     /// Another producer may sign the height too.
     has_rival: bool,
+    /// That producer goes by a roster which this node has left behind, so this node's own vote is against it.
+    is_former: bool,
 }
 
 impl Jurors {
@@ -97,6 +99,7 @@ impl Jurors {
         let others = self.keys.len() + more;
         match self.drawn_from {
             Some(all) => Jury::most_of_lot(self.keys.len()) * (all + more) / all,
+            None if self.is_former && self.has_me => others.div_ceil(2),
             None if self.has_rival => (others / 2 + 1).min(others),
             None if others == 2 => 1,
             None => (others + usize::from(self.has_me)).div_ceil(2).min(others),
@@ -152,9 +155,10 @@ impl Witnesses {
             let keys = pins.iter().map(|pin| pin.key).filter(|key| roster.find(key).is_some());
             juries.push(Jurors {
                 keys: keys.collect(),
-                has_me: true,
+                has_me: false,
                 drawn_from: None,
                 has_rival: false,
+                is_former: false,
             });
         }
         juries
@@ -177,6 +181,7 @@ impl Witnesses {
             has_me: jury.has_me,
             drawn_from: jury.is_lot.then(|| roster.public_len()),
             has_rival: roster.producers().iter().any(is_rival),
+            is_former: false,
         }
     }
 
@@ -204,6 +209,7 @@ impl Witnesses {
             has_me: old.has_me,
             drawn_from: old.is_lot.then(|| former.public_len()),
             has_rival: true,
+            is_former: true,
         })
     }
 

@@ -28,9 +28,6 @@ impl Jury {
     }
 }
 
-/// A list with hidden witnesses needs so many public ones to be a jury: all but one of the shortest safe list.
-const FEWEST_BESIDE_HIDDEN: usize = 3;
-
 impl Roster {
     /// The jury of the node with this identity, for the blocks around a height: the public members, unless the
     /// roster lists others. It changes only where a [term](Self::terms) begins or ends.
@@ -71,12 +68,10 @@ impl Roster {
         let public = |key| self.find(key).filter(|&id| self.standing(id) == Standing::Public);
         let common = |with_itself: bool| {
             let mut lists = in_office.iter().map(|&producer| {
-                // A witness that has left or is hidden changes the jury by one, as it would for any other list.
+                // A witness that has left changes the jury by one, as it would for any other list.
                 let members = producer.witnesses.iter().filter(|key| self.find(key).is_some());
-                let mut listed: BTreeSet<_> = members.clone().filter_map(public).collect();
-                if listed.len() < members.count().clamp(1, FEWEST_BESIDE_HIDDEN) {
-                    return None;
-                }
+                let listed: Option<BTreeSet<_>> = members.map(public).collect();
+                let mut listed = listed.filter(|listed| !listed.is_empty())?;
                 listed.extend(public(&producer.key).filter(|_| with_itself));
                 Some(listed)
             });

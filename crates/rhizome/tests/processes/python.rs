@@ -227,3 +227,17 @@ assert node.publish(1, b'the block') == {'height': 1}
 "#,
     );
 }
+
+#[test]
+fn the_python_client_resumes_from_the_start_of_the_log_after_a_stream_without_events() {
+    run_with_client(
+        r#"
+import io
+streams, asked = [b'', b'event: gap\ndata: {"cursor": "1-1"}\n\n'], []
+node = client.Node('127.0.0.1:1')
+node._ask = lambda method, path: asked.append(path) or io.BytesIO(streams.pop(0))
+next(node.deliveries())
+assert asked == ['/v1/deliveries?after=', '/v1/deliveries?after=0-0'], asked
+"#,
+    );
+}
