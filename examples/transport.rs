@@ -12,9 +12,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
     // A real validator has only its own secret, and gets the roster from its chain.
     let identities = [(); 3].map(|()| Identity::from_secret(rand::random()));
     let mut members = Vec::new();
-    for identity in &identities {
-        let free_port = UdpSocket::bind("127.0.0.1:0")?.local_addr()?;
-        members.push(Member::producer(identity, free_port, Roster::DEFAULT_MTU)?);
+    let sockets = [(); 3].map(|()| UdpSocket::bind("127.0.0.1:0"));
+    for (identity, socket) in identities.iter().zip(sockets) {
+        members.push(Member::producer(identity, socket?.local_addr()?, Roster::DEFAULT_MTU)?);
     }
     let turns = Schedule::Turns { length: 1 };
     let roster = Roster::new("example", Roster::DEFAULT_MTU, 8 << 20, turns, members)?;

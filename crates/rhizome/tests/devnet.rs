@@ -193,7 +193,9 @@ fn separate_recorders_of_a_kept_devnet_are_judged_together() {
     let (dir, mut command) = devnet("nodes = 3\nwarmup_s = 3\nblocks = 1\nblock_sizes = [1000]");
     let mut kept = run_until(command.arg("--keep"), "# node 2");
     let network = fs::read_dir(dir.path().join("disks")).unwrap().next().unwrap().unwrap().path();
-    let clock = std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    // No devnet takes this address, and the system does not hand out the port.
+    let clock =
+        format!("127.255.{}.1:{}", rand::random::<u8>(), rand::random_range(20_000..30_000));
     let record = |node: u32, arguments: &[&str]| {
         let mut command = rhizome();
         command.arg("record").arg(network.join(format!("node-{node}/rhizome.toml")));

@@ -28,7 +28,6 @@ use rhizome_transport::{Event, Events, Transport, TransportConfig};
 use crate::app::{App, Carrier, Setup};
 use crate::attacks::Attacker;
 use crate::committee::{Committee, NAMESPACE, Nodes, Scheme, identity};
-use crate::network::free_address;
 use crate::store::{Progress, Store};
 use crate::sync;
 
@@ -366,8 +365,8 @@ fn transport_config(args: &Args, committee: Committee, is_twin: bool) -> Result<
     let address = |other: usize| match (args.twin, me, other) {
         (Some(twin), VICTIM, 0) => twin,
         (Some(twin), 0, 0) if is_twin => twin,
-        // The twin knows only the victim, and the first transport only the rest.
-        (Some(_), 0, 1..) if is_twin != (other == VICTIM) => free_address(),
+        // The twin knows only the victim, and the first transport only the rest. No validator gets so low a port.
+        (Some(_), 0, 1..) if is_twin != (other == VICTIM) => ([127, 0, 0, 1], other as u16).into(),
         _ => args.addresses[other],
     };
     let nodes = Nodes::new(me, (0..args.addresses.len()).map(address).collect());
