@@ -24,10 +24,7 @@ pub(crate) struct Sampler {
 
 impl Sampler {
     pub fn record_late_timer(&mut self, late: Duration) {
-        // The first timer is set for the beginning of time.
-        if self.sampled_at != Time::ZERO {
-            self.stalled += late.saturating_sub(TIMER_SLACK);
-        }
+        self.stalled += late.saturating_sub(TIMER_SLACK);
     }
 
     pub fn record_job(&mut self, took: Duration) {
@@ -92,9 +89,28 @@ mod tests {
     use rhizome_trace::Event;
 
     use super::*;
-    use crate::Recovered;
     use crate::backend::Ristretto;
     use crate::fixtures::{ME, at, config, neighbourhood};
+    use crate::{Mesh, Recovered};
+
+    #[test]
+    fn a_pause_before_the_first_sample_is_a_stall_and_the_time_before_the_start_is_none() {
+        for start in [0, 60_000] {
+            let mut mesh =
+                Mesh::<Ristretto>::new(at(start), config(ME), Recovered::default(), [1; 32])
+                    .unwrap();
+            mesh.handle_timeout(at(start));
+            mesh.handle_timeout(at(start + 2000));
+            let trace = mesh.recorder().snapshot(0);
+            let states = trace.records().filter_map(|record| match record.unwrap().event {
+                Event::State { values, .. } => Some(values),
+                _ => None,
+            });
+            let stalls = states.flatten().filter(|&(quantity, _)| quantity == Stalled);
+            let stalled_ms = stalls.map(|(_, ms)| ms as u64).sum::<u64>();
+            assert!((1800..=2000).contains(&stalled_ms), "{stalled_ms} ms");
+        }
+    }
 
     #[test]
     fn a_neighbour_is_not_silent_for_the_time_that_this_node_has_left_its_socket_unread() {
