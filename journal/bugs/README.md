@@ -66,7 +66,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (192)
+## Fixed (194)
 
 | Bug | Found by |
 |---|---|
@@ -99,6 +99,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [The default `publish_quorum` does not follow a reloaded roster](default-quorum-ignores-a-reload.md) | a developer |
 | [E3. A node is ready while it repairs a block that has only just been published](e03-ready-while-a-new-block-is-repaired.md) | the sixth edition of the fault mixes |
 | [Early headers that wait keep a node from asking for those that its position has passed](early-headers-keep-out-passed-ones.md) | a developer, when a test came to fail on its own seed |
+| [A pause just after a node's start is not in its trace, so a test of `explain` fails now and then](early-pause-leaves-no-trace.md) | a developer |
 | [A SIGHUP early in a start ends the node](early-sighup-ends-a-node.md) | a developer |
 | [`explain` blames a neighbour for a silence that did not happen](explain-blames-a-silence-of-its-own.md) | a tester |
 | [F1. A follower of a follower gets a false 404 by hash](f01-second-tier-denies-a-block.md) | a tester of fetching |
@@ -215,6 +216,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [T20. Two producers both get a 201 once the first has lost its disk](t20-producers-disk-counts-towards-the-jury.md) | a tester of the core |
 | [T23. After its host leaps, a node is ready without the newest blocks](t23-stale-headers-take-the-places.md) | a tester of the fix of [T17](t17-node-never-learns-the-position.md) |
 | [T24. A block that waits for receipts across a reload keeps the old quorum](t24-waiting-block-keeps-the-old-quorum.md) | a tester of the fix of [T15](t15-old-roster-makes-a-minority-enough.md) |
+| [A test's node cannot start now and then, because another test has its port](tests-take-each-others-ports.md) | CI |
 | [A `Transport` forgets its cut-offs at a restart](transport-forgets-cut-offs.md) | a developer |
 | [U1 = S13. A block that came by hash first is not offered after a restart](u01-promoted-rival-is-not-recorded.md) | outside review |
 | [U5. A judging client that was away for some minutes gets next to no blocks](u05-judge-that-was-away-starves.md) | outside review |
