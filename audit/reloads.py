@@ -74,11 +74,12 @@ def hidden_producer_reloads_after_stale_sentries():
 
 @case
 def one_change_of_three_on_one_side():
-    """One witness of three is replaced on one side of a cut. The control has four."""
+    """One witness of three is replaced on one side of a cut. Only a block that got no 201 may be denied. The control has four."""
     net = missed(9, 2, [[2, 3, 4, 6][:3 + CONTROL]])
     net.cut([0, 2, 4, 8]), reload(net, listing(net, [2, 3, 5, 6][:3 + CONTROL]), [1, 3, 5, 6, 7]), time.sleep(6)
-    net.put(1, 8)
-    return is_denied(net, 8, 8, holder=1) | confirm_both(net)
+    status = net.put(1, 8)
+    print(f"PUT 8 gave {status}")
+    return (is_denied(net, 8, 8, holder=1) and status in (200, 201)) | confirm_both(net)
 
 
 def mend(lists, dead, delete=False, pause=0.0):
