@@ -6,8 +6,8 @@
 
 **Cause.** The cancel ended the transfer, so the disk's answer found none. The table never learnt that the block was delivered, and answers to polls did not list it. A reload could drop its header, and the disk's answer then counted for the next block at that height.
 
-**Fix.** The table keeps the header until the disk has answered, and takes that answer without a transfer. The first form counted the block as delivered at once, and a tester showed that a failed write then shut its height for good.
+**Fix.** The table keeps the header until the disk has answered, and takes that answer without a transfer. The first form counted the block as delivered at once, and a tester showed that a failed write then shut its height for good. A producer also lists its own cancelled block before that answer, since another tester got the 404 from a slow or full disk. No tester has attacked that last change.
 
-**Test.** `a_block_that_is_cancelled_on_its_way_to_the_disk_*` in `crates/rhizome-mesh/src/table/tests.rs`.
+**Test.** `a_block_that_is_cancelled_on_its_way_to_the_disk_*` in `crates/rhizome-mesh/src/table/tests.rs`, and `a_producer_lists_its_cancelled_block_*` in `polls/mod.rs`.
 
-**Cost.** None.
+**Cost.** Among three members, a block that its producer has cancelled gives 503 and no 404, even if it was never confirmed.

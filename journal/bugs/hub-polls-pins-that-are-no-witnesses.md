@@ -11,3 +11,4 @@
 **Test.** `the_only_public_member_polls_the_listed_witnesses_*` and the test after it, in `crates/rhizome-lab/tests/control_plane/polls.rs`.
 
 **Cost.** Its readiness then depends on those. Without such a list the relay is a jury of one, which survives no lost disk.
+It also brings [T14's open case](t14-one-edit-swaps-the-jury.md) to such a relay: if the whole list has changed, and it starts empty on an island with most of the new one, it denies the old list's blocks. A tester showed that in 3 runs of 3, and not before the fix. The fix stays, since the old bug needed no change of lists.

@@ -657,7 +657,7 @@ impl Answer {
         let newest = table.within(Height::ZERO..=limit).rev().filter(|entry| entry.counts());
         let new = newest.take_while(|entry| !entry.is_recovered);
         let has_gone_on = new.count() >= READY_WINDOW.min(table.retain());
-        // Witnesses may confirm a block of this node's before it has been stored here.
+        // Witnesses may confirm a block of this node's before it has been stored here, and its host may cancel it then.
         let is_sending =
             |entry: &Entry<B>| entry.transfer().is_some_and(|open| open.block().is_own());
         let (mut held, mut used, mut entered, mut oldest) =
@@ -673,7 +673,7 @@ impl Answer {
                 if entered == READY_WINDOW {
                     oldest = oldest.max(height);
                 }
-            } else if entry.is_delivered {
+            } else if entry.is_delivered || !is_wanted && table.is_own(&entry.header) {
                 used.push(height);
             }
         }
@@ -777,5 +777,25 @@ impl<B: Backend> Holdings<'_, B> {
                 })
             },
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Recovered;
+    use crate::backend::Ristretto;
+    use crate::fixtures::{ME, at, config, header, identity, neighbourhood};
+    use crate::header::Header;
+
+    #[test]
+    fn a_producer_lists_its_cancelled_block_before_the_disk_has_delivered_it() {
+        let mut table = Table::<Ristretto>::new(at(0), &Recovered::default(), &config(ME));
+        let (around, me) = (neighbourhood(ME, &[10]), identity(ME));
+        let fields = Header { producer: me.key(), ..header(1, 1000).fields().clone() };
+        let own = fields.sign::<Ristretto>(&me);
+        table.list(at(0), own.clone(), None, &around);
+        table.cancel(at(0), own.name(), &around);
+        assert_eq!(Answer::of(at(0), true, &table).0.used, [Height(1)..=Height(1)]);
     }
 }
