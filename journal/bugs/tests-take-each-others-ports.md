@@ -14,6 +14,9 @@ The simplex chain's `free_address` no longer gives a port twice in one process. 
 - A test of the recorders gave up a port of the system's range before the clock's server took it. It now takes one outside that range.
 - `examples/transport.rs` gave up each free port before it asked for the next, so it could get one twice.
 
-**Test.** The same tests. With the old layout's addresses, two real nodes gave the same error. In a trace of `bind` over all tests of real processes, every socket on `[::]` or `0.0.0.0` had a port of `host_port`.
+Those counters kept tests apart only within one process, and nextest gives each test its own. Now `ports::reserve` serves the command's tests, the simplex chain and one test of the transport,
+which had drawn ports of 127.0.0.1 at random. It holds a marker socket for each port until its process ends, which also keeps two checkouts apart.
+
+**Test.** The same tests, and `no_port_is_reserved_twice`. With the old layout's addresses, two real nodes gave the same error. In a trace of `bind` over all tests of real processes, every socket on `[::]` or `0.0.0.0` had a port of `host_port`.
 
 **Cost.** None.

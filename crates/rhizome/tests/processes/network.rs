@@ -1,13 +1,14 @@
 //! A few node processes on loopback addresses of their own, and a plain HTTP client for them.
 
+#[path = "../../../rhizome-transport/tests/ports/mod.rs"]
+mod ports;
+
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -333,16 +334,9 @@ pub fn addresses(count: usize) -> impl Iterator<Item = SocketAddr> {
     (1..=count as u8).map(move |host| ([127, a, b, host], port).into())
 }
 
-/// A port that is free on every address of the host. No two tests of this process get the same one.
-/// It is above those of [`addresses`], and below those that the system hands out.
+/// A port that is free on every address of the host, and that no other test gets.
 pub fn host_port() -> u16 {
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(30_002..32_000).into());
-    loop {
-        let address = (Ipv4Addr::UNSPECIFIED, NEXT.fetch_add(1, Ordering::Relaxed));
-        if UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok() {
-            return address.1;
-        }
-    }
+    ports::reserve(1)
 }
 
 pub fn rhizome<'a>(args: impl IntoIterator<Item = &'a str>) -> Command {

@@ -1,11 +1,13 @@
 //! Validator processes on this machine, and what they have printed.
 
+#[path = "../../../../../crates/rhizome-transport/tests/ports/mod.rs"]
+mod ports;
+
 use std::io::{BufRead, BufReader};
-use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicU16, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -116,19 +118,7 @@ impl Drop for Network {
     }
 }
 
-/// An even port that is free for the engine's TCP and Rhizome's blocks, with the next one free for votes.
-/// It is below those that the system hands out, and no two calls in one process give the same.
+/// A port that is free for the engine's TCP and Rhizome's blocks, with the next one free for votes.
 pub fn free_address() -> SocketAddr {
-    static NEXT: LazyLock<AtomicU16> =
-        LazyLock::new(|| AtomicU16::new(2 * rand::random_range(5_000..15_000)));
-    loop {
-        let port = NEXT.fetch_add(2, Ordering::Relaxed);
-        let [address, votes] =
-            [port, port + 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-        if TcpListener::bind(address).is_ok()
-            && UdpSocket::bind(address).and(UdpSocket::bind(votes)).is_ok()
-        {
-            return address;
-        }
-    }
+    ([127, 0, 0, 1], ports::reserve(2)).into()
 }
