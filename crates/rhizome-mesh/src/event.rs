@@ -130,6 +130,10 @@ pub struct Recovered {
     pub bulletins: Bytes,
     /// The last [`Event::Signers`].
     pub signers: Bytes,
+    /// The last [`Event::Epoch`]. It is empty if there was none, or if the disk has damaged it.
+    pub epoch: Bytes,
+    /// Which release began the disk.
+    pub origin: Origin,
     /// Blocks that this node signed but has not delivered to itself.
     pub unfinished: Vec<(SignedHeader, Bytes)>,
     /// Peers that stay cut off.
@@ -139,6 +143,24 @@ pub struct Recovered {
     /// The last [`Event::Rates`].
     pub rates: Rates,
 }
+
+/// Which release began a node's disk, and so by which rule its oldest blocks were confirmed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Origin {
+    /// The host has no disk, and gets no [`Event::Epoch`].
+    #[default]
+    Memory,
+    /// A release with epochs.
+    Own,
+    /// Release 0.3.0, in which each producer had a jury.
+    Juries,
+    /// An earlier release, which counted copies. A disk that 0.3.0 took over counts here if it still
+    /// held a block of that earlier release.
+    Copies,
+}
+
+/// The most bytes in an [`Event::Epoch`].
+pub const MAX_EPOCH_LEN: usize = 16 << 10;
 
 /// What a node has found out about its own line.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -224,6 +246,10 @@ pub enum Event {
     /// Who signed the blocks that have been pruned, for nodes that return after a fail-over. Store it as durably.
     /// It needs no checksum either.
     Signers(Bytes),
+    /// The witnesses in office, in at most [`MAX_EPOCH_LEN`] bytes. Replace the last record atomically, with a
+    /// checksum, and sync it. Then call [`handle_epoch_saved`](crate::Mesh::handle_epoch_saved); no other
+    /// comes before that. The record must not outlive a block that was reported as stored before it.
+    Epoch(Bytes),
     /// Another member's host has [sent](crate::Mesh::send_message) this node's host some bytes.
     Message(Message),
     /// A peer was cut off. Store this durably.

@@ -83,7 +83,9 @@ mod fixtures;
 pub use allowance::Allowance;
 pub use backend::{Backend, Ristretto};
 pub use config::{Config, ConfigError, Tuning};
-pub use event::{Block, CutOff, Event, Fetched, Message, NoBlock, Rates, Recovered};
+pub use event::{
+    Block, CutOff, Event, Fetched, MAX_EPOCH_LEN, Message, NoBlock, Origin, Rates, Recovered,
+};
 pub use header::{Header, Hub, SignedHeader};
 pub use job::{Done, Job, Work};
 pub use judge::{Admission, Judge};

@@ -206,6 +206,7 @@ impl Host for Memory {
             | FromMesh::Message(_)
             | FromMesh::Neighbours(_)
             | FromMesh::Signers(_)
+            | FromMesh::Epoch(_)
             | FromMesh::Rates(_) => {}
         }
     }

@@ -96,6 +96,8 @@ impl Disk {
                 let synced = self.transfer(now, thread, rest) + self.sync;
                 self.unlogged.insert(synced, request);
             }
+            // The file is synced first. Its name then takes a sync as a record does.
+            Write::Epoch(_) => self.unlogged.insert(now + self.sync, request),
             Write::Note(_) => self.unlogged.insert(now, request),
             Write::Neighbours(_)
             | Write::Rates(_)

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use rhizome_mesh::{Block, BlockName, CutOff, PublicKey, Rates, Recovered, SignedHeader, Span};
+use rhizome_mesh::{
+    Block, BlockName, CutOff, Origin, PublicKey, Rates, Recovered, SignedHeader, Span,
+};
 use rhizome_node::Entry;
 use rhizome_node::sans_io::{self as node, Found, Header, Ledger, Note, Request, Write};
 
@@ -32,6 +34,7 @@ pub(super) struct Store {
     entered: Vec<Span>,
     bulletins: Bytes,
     signers: Bytes,
+    epoch: Bytes,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,6 +51,7 @@ enum Health {
 pub(super) enum Report {
     Saved { height: u64, saved: bool },
     Stored { height: u64, stored: bool },
+    EpochSaved,
     Loaded { name: BlockName, block: Option<Block> },
 }
 
@@ -68,6 +72,7 @@ impl Store {
             entered: Vec::new(),
             bulletins: Bytes::new(),
             signers: Bytes::new(),
+            epoch: Bytes::new(),
         }
     }
 
@@ -104,6 +109,8 @@ impl Store {
             entered,
             bulletins: self.bulletins.clone(),
             signers: self.signers.clone(),
+            epoch: self.epoch.clone(),
+            origin: Origin::Own,
         })
     }
 
@@ -202,6 +209,10 @@ impl Store {
             Write::Neighbours(keys) => self.neighbours = keys,
             Write::Bulletins(bytes) => self.bulletins = bytes,
             Write::Signers(bytes) => self.signers = bytes,
+            Write::Epoch(bytes) => {
+                self.epoch = bytes;
+                return Some(Report::EpochSaved);
+            }
             Write::Entered(spans) => self.entered = spans,
             Write::Rates(rates) => self.rates = rates,
             Write::Ahead(_) | Write::Discard { .. } | Write::Note(Note::Evidence(_)) => {}

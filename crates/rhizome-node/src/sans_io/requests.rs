@@ -56,6 +56,8 @@ pub enum Write {
     Bulletins(Bytes),
     /// Who signed the pruned blocks.
     Signers(Bytes),
+    /// The witnesses in office, for [`Mesh::handle_epoch_saved`](rhizome_mesh::Mesh::handle_epoch_saved).
+    Epoch(Bytes),
 }
 
 /// Something to record, in the order in which the mesh reported it.
@@ -119,6 +121,7 @@ impl Requests {
             Event::GivenPosition => (CatchUp, Write::GivenPosition),
             Event::Bulletins(bytes) => (CatchUp, Write::Bulletins(bytes)),
             Event::Signers(bytes) => (CatchUp, Write::Signers(bytes)),
+            Event::Epoch(bytes) => (Live, Write::Epoch(bytes)),
             Event::Entered(spans) => (CatchUp, Write::Entered(spans)),
             Event::CutOff(cut_off) => {
                 warn!(

@@ -139,11 +139,20 @@ pub fn read_signed(disk: &dyn Disk, header: &Header) -> io::Result<Bytes> {
 
 /// The block's bytes and manifests, if both are intact.
 pub fn read(disk: &dyn Disk, name: &str, header: &Header) -> io::Result<(Bytes, Vec<Bytes>)> {
+    let (places, manifests) = read_trailer(disk, name, header)?;
+    Ok((checked(header, disk.read_parts(name, &places)?.into())?, manifests))
+}
+
+/// The places of the block's chunks, and its manifests.
+pub fn read_trailer(
+    disk: &dyn Disk,
+    name: &str,
+    header: &Header,
+) -> io::Result<(Vec<Range<usize>>, Vec<Bytes>)> {
     let trailer =
         disk.read_parts(name, slice::from_ref(&(header.size..max_file_len(header.size))))?;
-    let (places, manifests) = parse_trailer(header, trailer.into())
-        .ok_or_else(|| damaged("its manifests do not match their checksum"))?;
-    Ok((checked(header, disk.read_parts(name, &places)?.into())?, manifests))
+    parse_trailer(header, trailer.into())
+        .ok_or_else(|| damaged("its manifests do not match their checksum"))
 }
 
 /// Whether the file can be read, and does not hold the block.

@@ -8,14 +8,19 @@
 
 use std::fmt;
 
-use super::OpenError;
+use rhizome_mesh::{Origin, SignedHeader};
+
 use super::disk::Disk;
 use super::ledger::Ledger;
 use super::log::Log;
-use super::record::Label;
+use super::record::{Header, Label};
+use super::{OpenError, blocks};
 
 /// The blocks of this format and later ones can still be used.
 const BLOCKS_KEPT_FROM: u32 = 5;
+
+/// The format of 0.3.0, the only release that confirmed blocks by each producer's jury.
+const JURIES: u32 = 6;
 
 /// What a node does with its data directory when it starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,11 +38,15 @@ pub enum Opening {
 
 impl Opening {
     pub(crate) fn of(disk: &dyn Disk, label: Label) -> Result<Self, OpenError> {
-        Ok(match Log::format(disk, label)? {
+        Ok(Self::of_labels(&Log::labels(disk, label)?, label))
+    }
+
+    pub(super) fn of_labels(found: &[Label], label: Label) -> Self {
+        match found.iter().map(|found| found.format).min() {
             None => Opening::Create,
             Some(from) if from < label.format => Opening::Migrate { from },
             Some(_) => Opening::Use,
-        })
+        }
     }
 }
 
@@ -60,6 +69,31 @@ impl fmt::Display for Opening {
             ),
         }
     }
+}
+
+/// The origin that a label states. One label is enough, since a crash may have come between the two.
+pub(super) fn noted_origin(labels: &[Label]) -> Option<Origin> {
+    labels.iter().find(|label| label.format > JURIES).map(|label| label.origin)
+}
+
+/// The origin of a directory whose labels state none.
+pub(super) fn infer_origin(disk: &dyn Disk, opening: Opening, ledger: &Ledger) -> Origin {
+    let mut delivered = ledger.heights().filter_map(|height| ledger.delivered(height));
+    match opening {
+        Opening::Create if ledger.last_index() == 0 => Origin::Own,
+        Opening::Migrate { from: JURIES } if !delivered.any(|block| is_of_0_2(disk, block)) => {
+            Origin::Juries
+        }
+        // That includes a log that has lost both labels, and so may be of any release.
+        _ => Origin::Copies,
+    }
+}
+
+/// Whether 0.2.0 stored the block: its trailer has manifests, and no generators.
+fn is_of_0_2(disk: &dyn Disk, header: &Header) -> bool {
+    let Ok(signed) = SignedHeader::parse(&header.signed) else { return false };
+    let trailer = blocks::read_trailer(disk, &blocks::file_name(header.height), header);
+    trailer.is_ok_and(|(_, parts)| parts.len() == signed.fields().geometry.sources())
 }
 
 /// The blocks of formats before [`BLOCKS_KEPT_FROM`] have headers that no node takes any more. Pruning them keeps their

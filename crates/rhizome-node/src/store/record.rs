@@ -10,7 +10,7 @@
 //! `before` counts the earlier records that were written and synced together with this one.
 
 use bytes::{Buf, BufMut, Bytes};
-use rhizome_mesh::{BlockHash, BlockName, CutOff, Height, PublicKey, SignedHeader};
+use rhizome_mesh::{BlockHash, BlockName, CutOff, Height, Origin, PublicKey, SignedHeader};
 
 pub const SLOT: usize = 512;
 const CHECKSUM: usize = 16;
@@ -209,6 +209,8 @@ pub struct Label {
     pub format: u32,
     pub network: [u8; 32],
     pub key: PublicKey,
+    /// It means something only from format 7 on.
+    pub origin: Origin,
 }
 
 impl Label {
@@ -216,10 +218,10 @@ impl Label {
     const CHECKSUM_KEY: &[u8; 32] = b"rhizome v1 data directory label.";
 
     /// The format that this release writes. It [migrates](super::migration) earlier ones.
-    pub const FORMAT: u32 = 6;
+    pub const FORMAT: u32 = 7;
 
     pub fn new(network: [u8; 32], key: PublicKey) -> Self {
-        Self { format: Self::FORMAT, network, key }
+        Self { format: Self::FORMAT, network, key, origin: Origin::Own }
     }
 
     /// The key for the checksums of this owner's records.
@@ -228,8 +230,13 @@ impl Label {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let slot =
-            [&[0; CHECKSUM][..], &self.format.to_le_bytes(), &self.network, &self.key.0].concat();
+        let origin = match self.origin {
+            Origin::Memory | Origin::Own => 0,
+            Origin::Juries => 1,
+            Origin::Copies => 2,
+        };
+        let format = self.format.to_le_bytes();
+        let slot = [&[0; CHECKSUM][..], &format, &self.network, &self.key.0, &[origin]].concat();
         seal(slot, Self::CHECKSUM_KEY)
     }
 
@@ -239,6 +246,11 @@ impl Label {
             format: body.try_get_u32_le().ok()?,
             network: array(body)?,
             key: array(body)?.into(),
+            origin: match body.try_get_u8().ok()? {
+                0 => Origin::Own,
+                1 => Origin::Juries,
+                _ => Origin::Copies,
+            },
         })
     }
 }

@@ -64,7 +64,7 @@ fn a_directory_of_format_5_keeps_its_blocks_and_is_closed_to_its_release() {
         let (store, _) = try_open(&disk).unwrap();
         [1, 3].into_iter().for_each(|height| TestBlock::at(height).assert_held(&store));
         assert_eq!(entries(&store, Some(cursor)).unwrap().len(), 1);
-        assert!(matches!(open_as_old(&disk), Err(OpenError::Format(6))));
+        assert!(matches!(open_as_old(&disk), Err(OpenError::Format(Label::FORMAT))));
         if was_whole {
             return;
         }
@@ -83,7 +83,7 @@ fn a_directory_of_format_5_on_a_full_disk_opens_and_is_migrated_before_its_first
     TestBlock::at(1).assert_held(&store);
     disk.set_full(false);
     TestBlock::at(2).deliver(&store).unwrap();
-    assert!(matches!(open_as_old(&disk.backup()), Err(OpenError::Format(6))));
+    assert!(matches!(open_as_old(&disk.backup()), Err(OpenError::Format(Label::FORMAT))));
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 mod crashes;
 mod damage;
+#[cfg(test)]
+mod epoch;
 mod fake_disk;
 #[cfg(test)]
 mod full_disk;

@@ -1,0 +1,93 @@
+//! The file `epoch`: the mesh's record of the witnesses in office.
+//!
+//! The file holds the record twice, in different pages. One rename replaces both copies, so neither is
+//! ever older than the other. Numbers are little-endian.
+//!
+//! ```text
+//! checksum 32 | index of the log's last record 8 | length 4 | bytes
+//! ```
+//!
+//! A witness in office vouches for the blocks in its log. So an epoch counts only beside a log that
+//! reaches the index.
+
+use std::{io, slice};
+
+use bytes::Bytes;
+use rhizome_mesh::MAX_EPOCH_LEN;
+use tracing::error;
+
+use super::Store;
+
+const EPOCH: &str = "epoch";
+/// The room for each copy: the longest record, and a page for what precedes its bytes.
+const COPY_LEN: usize = MAX_EPOCH_LEN + 4096;
+
+impl Store {
+    /// Replaces the epoch durably. After an error, a restart may find either epoch.
+    pub fn save_epoch(&self, bytes: &[u8]) -> io::Result<()> {
+        if bytes.len() > MAX_EPOCH_LEN {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the epoch is too long"));
+        }
+        // A full disk may have delayed the migration. An earlier release would ignore the epoch, so the
+        // log's label must shut that release out first.
+        self.make_room(&mut self.log.lock())?;
+        let (index, len) = (self.ledger().last_index(), bytes.len() as u32);
+        let body = [&index.to_le_bytes()[..], &len.to_le_bytes(), bytes].concat();
+        let copy = [blake3::keyed_hash(&self.owner, &body).as_bytes(), &body[..]].concat();
+        let padding = vec![0; COPY_LEN - copy.len()];
+        self.disk.replace(EPOCH, &[&copy[..], &padding, &copy].concat())?;
+        self.disk.sync_dir("")
+    }
+
+    /// The last epoch that was saved, or no bytes if there is none to rely on.
+    pub(super) fn recover_epoch(&self) -> io::Result<Bytes> {
+        const AFRESH: &str = "this node is no witness until it has learnt the epoch from others";
+        let (copy, damage) = match [0, COPY_LEN].map(|start| self.read_epoch(start)) {
+            [Ok(copy), other] | [other, Ok(copy)] => (copy, other.err()),
+            [Err(error), _] => {
+                if error.kind() != io::ErrorKind::NotFound {
+                    error!(%error, "cannot use the file `epoch`; {AFRESH}");
+                }
+                return Ok(Bytes::new());
+            }
+        };
+        if copy.index > self.ledger().last_index() {
+            error!("the log has lost records that the file `epoch` relies on; {AFRESH}");
+            // The file would count again once the log has grown.
+            self.disk.remove(EPOCH)?;
+            self.disk.sync_dir("")?;
+            return Ok(Bytes::new());
+        }
+        if let Some(error) = damage {
+            let is_repaired = self.save_epoch(&copy.bytes).is_ok();
+            error!(%error, is_repaired, "one of the two copies in the file `epoch` is unusable");
+        }
+        Ok(copy.bytes)
+    }
+
+    fn read_epoch(&self, start: usize) -> io::Result<Saved> {
+        let read = self.disk.read_parts(EPOCH, slice::from_ref(&(start..start + COPY_LEN)))?;
+        Saved::parse(&read, &self.owner)
+            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "its checksum is wrong"))
+    }
+}
+
+/// One of the file's copies.
+struct Saved {
+    index: u64,
+    bytes: Bytes,
+}
+
+impl Saved {
+    fn parse(copy: &[u8], owner: &[u8; 32]) -> Option<Saved> {
+        let (checksum, body) = copy.split_first_chunk::<32>()?;
+        let (index, rest) = body.split_first_chunk()?;
+        let (len, rest) = rest.split_first_chunk()?;
+        let bytes = rest.get(..u32::from_le_bytes(*len) as usize)?;
+        let body = &body[..index.len() + len.len() + bytes.len()];
+        (blake3::keyed_hash(owner, body) == *checksum).then(|| Saved {
+            index: u64::from_le_bytes(*index),
+            bytes: Bytes::copy_from_slice(bytes),
+        })
+    }
+}
