@@ -19,6 +19,7 @@ pub use overlay::{
     Beacon, Change, DialReason, MAX_NEIGHBOURS, Overlay, OverlayTuning, Pin, Role, eligible, lot,
 };
 pub use roster::{
-    AddressError, Committee, Jury, Keepers, Member, MemberAddress, MemberFault, Place, Positions,
-    Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError, Terms, WithoutPosition,
+    AddressError, Committee, Digest, Genesis, Jury, Keepers, Member, MemberAddress, MemberFault,
+    Place, Positions, Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError, Terms,
+    WithoutPosition, WitnessSet,
 };

@@ -33,7 +33,8 @@ impl Roster {
     /// roster lists others. It changes only where a [term](Self::terms) begins or ends.
     pub fn jury(&self, identity: &Identity, height: u64) -> Jury {
         let me = self.find(&identity.key());
-        if let Some(mut listed) = self.common_witnesses(height) {
+        if let Some(listed) = self.common_witnesses(height) {
+            let mut listed: BTreeSet<_> = listed.iter().filter_map(|key| self.find(key)).collect();
             let has_me = me.is_some_and(|me| listed.remove(&me));
             return Jury {
                 others: listed.into_iter().collect(),
@@ -51,34 +52,5 @@ impl Roster {
         let is_public = me.is_some_and(|me| self.standing(me) == Standing::Public);
         let is_lot = others.len() + usize::from(is_public) < self.public_len();
         Jury { others, has_me: is_public && !is_lot, is_lot, is_listed: false }
-    }
-
-    /// The producers whose terms cover a height, or else the next height that any term covers.
-    pub fn next_in_office(&self, height: u64) -> impl Iterator<Item = PeerId> {
-        let terms = self.producers().iter().map(|&id| (id, self.member(id).term()));
-        let left = terms.filter(move |(_, term)| *term.end() >= height);
-        let next = left.clone().map(|(_, term)| height.max(*term.start())).min();
-        left.filter(move |(_, term)| Some(*term.start()) <= next).map(|(id, _)| id)
-    }
-
-    /// The public members that every producer in office lists as its witnesses, with or without itself. A list of
-    /// one producer among several does not count, or that producer could keep every node waiting.
-    fn common_witnesses(&self, height: u64) -> Option<BTreeSet<PeerId>> {
-        let in_office: Vec<_> = self.next_in_office(height).map(|id| self.member(id)).collect();
-        let public = |key| self.find(key).filter(|&id| self.standing(id) == Standing::Public);
-        let common = |with_itself: bool| {
-            let mut lists = in_office.iter().map(|&producer| {
-                // A witness that has left changes the jury by one, as it would for any other list.
-                let members = producer.witnesses.iter().filter(|key| self.find(key).is_some());
-                let listed: Option<BTreeSet<_>> = members.map(public).collect();
-                let mut listed = listed.filter(|listed| !listed.is_empty())?;
-                listed.extend(public(&producer.key).filter(|_| with_itself));
-                Some(listed)
-            });
-            let first = lists.next()??;
-            lists.all(|other| other.as_ref() == Some(&first)).then_some(first)
-        };
-        // Without the producers, the jury stays the same when they change their keys.
-        common(false).or_else(|| common(true))
     }
 }

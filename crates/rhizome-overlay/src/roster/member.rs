@@ -7,7 +7,7 @@ use ed25519_dalek::VerifyingKey;
 use rhizome_codec::{Generators, POINT_BYTES, Trapdoor};
 use serde::{Deserialize, Serialize};
 
-use super::{MemberAddress, RosterError, width_at};
+use super::{MemberAddress, RosterError, WitnessSet, width_at};
 use crate::identity::Identity;
 use crate::link_proof::LinkProof;
 use crate::names::PublicKey;
@@ -31,6 +31,9 @@ pub struct Member {
     /// admits the member draws it, after the key is final, as [`Roster::sift`](super::Roster::sift) does.
     #[serde(default, with = "hex")]
     pub salt: [u8; 16],
+    /// The member's weight in every quorum. With 0 it is no witness.
+    #[serde(default = "default_stake")]
+    pub stake: u64,
     /// Whether the member may sign blocks.
     #[serde(default)]
     pub producer: bool,
@@ -43,10 +46,14 @@ pub struct Member {
     /// The last height that this producer may sign. Ending its term here, rather than removing its
     /// entry, keeps its earlier blocks valid.
     pub last_height: Option<u64>,
-    /// The members that confirm this producer's blocks, and that it asks after a start. If there are
-    /// none, the producer [draws them](super::Roster::witnesses) from all public members.
+    /// The members that should confirm blocks in this producer's term, in place of all public members. The list
+    /// [counts](super::Roster::wish) only if all producers of that term have the same.
     #[serde(default)]
     pub witnesses: Vec<PublicKey>,
+}
+
+fn default_stake() -> u64 {
+    Member::DEFAULT_STAKE
 }
 
 /// What the roster makes of a key.
@@ -95,17 +102,24 @@ pub enum MemberFault {
     /// The term is empty, or is a relay's.
     #[error("`first_height` and `last_height` are for producers, and must be in that order")]
     Term,
-    /// The list of witnesses is a relay's, is too long, or has a key twice or the member's own.
+    /// The list of witnesses is a relay's, is too long, or has a key twice.
     #[error(
-        "`witnesses` are for producers, and must be at most {} other keys, each once",
+        "`witnesses` are for producers, and must be at most {} keys, each once",
         Member::MAX_WITNESSES
     )]
     Witnesses,
+    /// The stake is more than a roster file can hold.
+    #[error("`stake` must be at most {}", Member::MAX_STAKE)]
+    Stake,
 }
 
 impl Member {
-    /// The most witnesses that a producer has.
-    pub const MAX_WITNESSES: usize = 64;
+    /// The most witnesses that a producer lists.
+    pub const MAX_WITNESSES: usize = WitnessSet::SEATS;
+    /// The [`stake`](Self::stake) of an entry that names none.
+    pub const DEFAULT_STAKE: u64 = 1;
+    /// The largest whole number of TOML.
+    pub const MAX_STAKE: u64 = i64::MAX as u64;
     /// The [`salt`](Self::salt) of an entry that names none.
     pub const NO_SALT: [u8; 16] = [0; 16];
 
@@ -126,6 +140,7 @@ impl Member {
             link_key,
             link_proof: None,
             salt: Self::NO_SALT,
+            stake: Self::DEFAULT_STAKE,
             producer: false,
             generators: Vec::new(),
             first_height: None,
@@ -159,6 +174,9 @@ impl Member {
         text.extend(self.link_proof.map(|proof| format!("link_proof = \"{proof}\"\n")));
         if self.salt != Self::NO_SALT {
             text += &format!("salt = \"{}\"\n", hex::encode(self.salt));
+        }
+        if self.stake != Self::DEFAULT_STAKE {
+            text += &format!("stake = {}\n", self.stake);
         }
         if self.producer {
             text +=
@@ -199,10 +217,13 @@ impl Member {
         if self.has_term() && !self.is_in_office(self.first_height.unwrap_or(1)) {
             return Err(MemberFault::Term);
         }
-        let distinct: BTreeSet<_> = self.witnesses.iter().filter(|&&key| key != self.key).collect();
+        let distinct: BTreeSet<_> = self.witnesses.iter().collect();
         let most = if self.producer { Self::MAX_WITNESSES } else { 0 };
         if distinct.len() < self.witnesses.len() || distinct.len() > most {
             return Err(MemberFault::Witnesses);
+        }
+        if self.stake > Self::MAX_STAKE {
+            return Err(MemberFault::Stake);
         }
         if !VerifyingKey::from_bytes(&self.key).is_ok_and(|key| !key.is_weak()) {
             return Err(MemberFault::Key);

@@ -1,0 +1,106 @@
+//! The witnesses that a roster asks for. They take office only by a handover from those before them.
+
+use std::collections::BTreeSet;
+
+use rhizome_link::PeerId;
+
+use super::{Member, Roster, Standing, WitnessSet};
+use crate::identity::Identity;
+use crate::names::PublicKey;
+
+impl Roster {
+    /// The witnesses for the blocks around a height, weighted by their stakes: those that all its producers list, or
+    /// else the public members, without the producers of other terms. Of more than [`WitnessSet::SEATS`] they are a
+    /// public lot. They change only where a [term](Self::terms) begins or ends.
+    pub fn wish(&self, height: u64) -> WitnessSet {
+        let candidates = self.candidates(height);
+        if candidates.len() <= WitnessSet::SEATS {
+            return candidates.iter().map(|member| (member.key, member.stake)).collect();
+        }
+        draw(&self.network_id(), candidates.into_iter())
+    }
+
+    /// If the [wish](Self::wish) is a lot: another of the same members, which only the node with this identity can
+    /// work out. Nobody can make a key that wins a seat there.
+    pub fn secret_lot(&self, identity: &Identity, height: u64) -> Option<WitnessSet> {
+        let candidates =
+            Some(self.candidates(height)).filter(|all| all.len() > WitnessSet::SEATS)?;
+        let others = candidates.into_iter().filter(|member| member.key != identity.key());
+        Some(draw(&identity.witness_seed(), others))
+    }
+
+    /// The members of whom 0.3.0 had half store a block around this height, whatever their stakes and terms.
+    pub fn jury_of_0_3(&self, height: u64) -> WitnessSet {
+        if let Some(listed) = self.common_witnesses(height) {
+            return WitnessSet::of_equals(listed);
+        }
+        let mut public = Vec::from_iter(self.public_members());
+        public.sort_by_cached_key(|member| lot(&self.network_id(), member));
+        WitnessSet::of_equals(public.iter().take(WitnessSet::SEATS + 1).map(|member| member.key))
+    }
+
+    /// Whether the members can form an epoch. They cannot if some are hidden and under two are public, since
+    /// then no set of witnesses could all reach each other.
+    pub fn has_epochs(&self) -> bool {
+        self.public_len() >= self.len().min(2)
+    }
+
+    /// The members that have an address.
+    pub fn public_members(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.ids().filter(|&id| self.standing(id) == Standing::Public).map(|id| self.member(id))
+    }
+
+    /// The producers whose terms cover a height, or else the next height that any term covers, or else the last.
+    pub fn next_in_office(&self, height: u64) -> impl Iterator<Item = PeerId> {
+        let terms = self.producers().iter().map(|&id| (id, self.member(id).term()));
+        let height = terms.clone().map(|(_, term)| height.min(*term.end())).max().unwrap_or(height);
+        let left = terms.filter(move |(_, term)| *term.end() >= height);
+        let next = left.clone().map(|(_, term)| height.max(*term.start())).min();
+        left.filter(move |(_, term)| Some(*term.start()) <= next).map(|(id, _)| id)
+    }
+
+    fn candidates(&self, height: u64) -> Vec<&Member> {
+        let staked = self.public_members().filter(|member| member.stake > 0);
+        let listed = self.common_witnesses(height).unwrap_or_default();
+        let in_office: BTreeSet<_> =
+            self.next_in_office(height).map(|id| self.member(id).key).collect();
+        let choices: [&dyn Fn(&Member) -> bool; 3] = [
+            &|member| listed.contains(&member.key),
+            &|member| !member.producer || in_office.contains(&member.key),
+            &|_| true,
+        ];
+        let mut choices =
+            choices.iter().map(|passes| Vec::from_iter(staked.clone().filter(|m| passes(m))));
+        choices.find(|chosen| !chosen.is_empty()).unwrap_or_default()
+    }
+
+    /// The public members that every producer in office lists as its witnesses, with or without itself. A list of
+    /// one producer among several does not count, or that producer could keep every node waiting.
+    pub(super) fn common_witnesses(&self, height: u64) -> Option<BTreeSet<PublicKey>> {
+        let in_office: Vec<_> = self.next_in_office(height).map(|id| self.member(id)).collect();
+        let public = |key: &PublicKey| (self.standing_of(key) == Standing::Public).then_some(*key);
+        let common = |with_itself: bool| {
+            let mut lists = in_office.iter().map(|&producer| {
+                let members = producer.witnesses.iter().filter(|key| self.find(key).is_some());
+                let listed: Option<BTreeSet<_>> = members.map(public).collect();
+                let mut listed = listed.filter(|listed| !listed.is_empty())?;
+                listed.extend(public(&producer.key).filter(|_| with_itself));
+                Some(listed)
+            });
+            let first = lists.next()??;
+            lists.all(|other| other.as_ref() == Some(&first)).then_some(first)
+        };
+        // Without the producers, the witnesses stay the same when those change their keys.
+        common(false).or_else(|| common(true)).filter(|listed| listed.len() <= WitnessSet::SEATS)
+    }
+}
+
+fn draw<'a>(seed: &[u8; 32], members: impl Iterator<Item = &'a Member>) -> WitnessSet {
+    WitnessSet::draw(members.map(|member| (member.key, member.stake, lot(seed, member))))
+}
+
+fn lot(seed: &[u8; 32], member: &Member) -> u32 {
+    let mut hasher = blake3::Hasher::new_keyed(seed);
+    let hash = hasher.update(b"seats").update(&member.key.0).update(&member.salt).finalize();
+    u32::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+}
