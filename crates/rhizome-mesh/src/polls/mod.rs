@@ -11,6 +11,7 @@
 //! - A member whose roster lists other witnesses may have the newer one. So its vote counts only as of the time when
 //!   it was *in touch* with those. Being in touch takes every vote as it comes, so no two nodes wait for each other.
 
+mod holdings;
 mod panel;
 
 use std::cmp::Reverse;
@@ -19,16 +20,17 @@ use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 
+pub(crate) use self::holdings::Holdings;
+use self::holdings::Listing;
 use self::panel::{Basis, Change, Panel, digest_of_list};
 use crate::backend::Backend;
-use crate::config::{Config, READY_WINDOW};
-use crate::gate::Gate;
+use crate::config::Config;
 use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::report::NotReady;
 use crate::spans::{self, Span, Spans};
-use crate::table::{Entry, Role, Table, Testimony};
-use crate::wire::{MAX_HEIGHTS, MAX_SPAN_BYTES, Poll, PollAnswer, fitting_spans};
+use crate::table::{Entry, Table, Testimony};
+use crate::wire::{MAX_SPAN_BYTES, Poll, PollAnswer, fitting_spans};
 
 /// How often a node polls when nobody waits for the result.
 const POLL_EVERY: Duration = Duration::from_secs(2);
@@ -83,12 +85,6 @@ struct Voter {
     as_of: Option<Time>,
     /// One of its answers has left old heights out.
     was_cut: bool,
-}
-
-/// The blocks that this node has, or has no use for.
-pub(crate) struct Holdings<'a, B: Backend> {
-    pub table: &'a Table<B>,
-    pub gate: &'a Gate,
 }
 
 /// On whose word a node is up to date.
@@ -236,6 +232,11 @@ impl Polls {
         self.panel = panel;
     }
 
+    /// Marks a request of this time, so that an answer to an earlier process does not fit it.
+    pub fn stamp(&self, now: Time) -> u64 {
+        now.as_nanos().wrapping_add(self.offset)
+    }
+
     pub fn is_settled(&self) -> bool {
         self.is_settled
     }
@@ -334,7 +335,7 @@ impl Polls {
         if now < self.send_at || self.word_since(self.wanted).is_ok() {
             return Vec::new();
         }
-        let stamp = now.as_nanos().wrapping_add(self.offset);
+        let stamp = self.stamp(now);
         let (hops, max_age) = if self.panel.is_second_hand {
             (self.hops, now - self.wanted)
         } else {
@@ -652,47 +653,9 @@ fn nth_highest(heights: impl Iterator<Item = Height>, n: usize) -> Height {
 impl Answer {
     /// What this node has, and the oldest of the heights that an asker needs in order to be ready.
     fn of<B: Backend>(now: Time, is_settled: bool, table: &Table<B>) -> (Answer, Height) {
-        let limit = table.position().limit();
-        // A restart may set the position back. Blocks beyond it are among the newest, until enough have come below them.
-        let newest = table.within(Height::ZERO..=limit).rev().filter(|entry| entry.counts());
-        let new = newest.take_while(|entry| !entry.is_recovered);
-        let has_gone_on = new.count() >= READY_WINDOW.min(table.retain());
-        // Witnesses may confirm a block of this node's before it has been stored here, and its host may cancel it then.
-        let is_sending =
-            |entry: &Entry<B>| entry.transfer().is_some_and(|open| open.block().is_own());
-        let (mut held, mut used, mut entered, mut oldest) =
-            (Vec::new(), Vec::new(), 0, Height::ZERO);
-        for entry in table.newest_first() {
-            let (height, is_wanted) = (entry.height(), entry.role == Role::Wanted);
-            if (entry.is_held() || is_wanted && is_sending(entry))
-                && entry.is_owned()
-                && (height <= limit || entry.is_recovered && !has_gone_on)
-            {
-                held.push(height);
-                entered += usize::from(entry.is_entered);
-                if entered == READY_WINDOW {
-                    oldest = oldest.max(height);
-                }
-            } else if entry.is_delivered || !is_wanted && table.is_own(&entry.header) {
-                used.push(height);
-            }
-        }
-        let held = spans::of_heights(held.into_iter());
-        let mut used = spans::of_heights(used.into_iter());
-        used.extend(table.pruned_blocks().highest_first());
-        (
-            Answer {
-                asked_at: now,
-                as_of: Some(now),
-                is_settled,
-                is_cut: false,
-                floor: table.floor(),
-                seats: 0,
-                held,
-                used,
-            },
-            oldest,
-        )
+        let (Listing { held, used, oldest }, floor) = (Listing::of(table), table.floor());
+        let (asked_at, as_of) = (now, Some(now));
+        (Answer { asked_at, as_of, is_settled, is_cut: false, floor, seats: 0, held, used }, oldest)
     }
 
     fn listed(&self) -> impl Iterator<Item = Span> {
@@ -742,60 +705,5 @@ impl Voter {
             self.agreed = Some(met);
         }
         self.awaited.get_or_insert_with(|| latest.clone());
-    }
-}
-
-impl<B: Backend> Holdings<'_, B> {
-    /// Whether the block at a height is held, or is none that this node waits for: the height is closed or
-    /// disputed, or the host has cancelled the block or its judge has turned it down.
-    fn has(&self, height: Height) -> bool {
-        match self.table.listed(height) {
-            Some(entry) => entry.is_held() || entry.role == Role::Cancelled || entry.is_spoilt(),
-            None if height <= self.table.floor() => true,
-            None => self.gate.has_turned_down(height, self.table),
-        }
-    }
-
-    /// Whether this node has the newest of these blocks. Entered heights and others are counted apart, so that
-    /// no producer's surplus hides the chain's blocks.
-    ///
-    /// A node that `is_behind` tries once for a disputed block. One that is up to date does not wait for that, or
-    /// an equivocator could make it unready.
-    fn covers(&self, held: &[Span], is_behind: bool) -> bool {
-        let position = self.table.position();
-        let mut left = [READY_WINDOW.min(self.table.retain()); 2];
-        let heights =
-            held.iter().flat_map(|span| (span.start().0..=span.end().0).rev().map(Height));
-        // No honest answer lists more than a table can have above its newest blocks.
-        heights.take(4 * MAX_HEIGHTS).take_while(|&height| height > self.table.floor()).all(
-            |height| {
-                let left = &mut left[usize::from(position.is_entered(height))];
-                left.checked_sub(1).is_none_or(|less| {
-                    *left = less;
-                    self.has(height)
-                        && !(is_behind && self.table.listed(height).is_some_and(Entry::is_untried))
-                })
-            },
-        )
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Recovered;
-    use crate::backend::Ristretto;
-    use crate::fixtures::{ME, at, config, header, identity, neighbourhood};
-    use crate::header::Header;
-
-    #[test]
-    fn a_producer_lists_its_cancelled_block_before_the_disk_has_delivered_it() {
-        let mut table = Table::<Ristretto>::new(at(0), &Recovered::default(), &config(ME));
-        let (around, me) = (neighbourhood(ME, &[10]), identity(ME));
-        let fields = Header { producer: me.key(), ..header(1, 1000).fields().clone() };
-        let own = fields.sign::<Ristretto>(&me);
-        table.list(at(0), own.clone(), None, &around);
-        table.cancel(at(0), own.name(), &around);
-        assert_eq!(Answer::of(at(0), true, &table).0.used, [Height(1)..=Height(1)]);
     }
 }

@@ -1,0 +1,114 @@
+//! What this node tells others that it holds, and whether it has what they hold.
+
+use crate::backend::Backend;
+use crate::config::READY_WINDOW;
+use crate::gate::Gate;
+use crate::names::Height;
+use crate::spans::{self, Span};
+use crate::table::{Entry, Role, Table};
+use crate::wire::MAX_HEIGHTS;
+
+/// The heights at which this node has had blocks, highest first.
+pub(crate) struct Listing {
+    /// It can supply these.
+    pub held: Vec<Span>,
+    /// It cannot supply these.
+    pub used: Vec<Span>,
+    /// The oldest of the heights that an asker needs in order to be ready.
+    pub oldest: Height,
+}
+
+impl Listing {
+    pub fn of<B: Backend>(table: &Table<B>) -> Listing {
+        let limit = table.position().limit();
+        // A restart may set the position back. Blocks beyond it are among the newest, until enough have come below them.
+        let newest = table.within(Height::ZERO..=limit).rev().filter(|entry| entry.counts());
+        let new = newest.take_while(|entry| !entry.is_recovered);
+        let has_gone_on = new.count() >= READY_WINDOW.min(table.retain());
+        // Witnesses may confirm a block of this node's before it has been stored here, and its host may cancel it then.
+        let is_sending =
+            |entry: &Entry<B>| entry.transfer().is_some_and(|open| open.block().is_own());
+        let (mut held, mut used, mut entered, mut oldest) =
+            (Vec::new(), Vec::new(), 0, Height::ZERO);
+        for entry in table.newest_first() {
+            let (height, is_wanted) = (entry.height(), entry.role == Role::Wanted);
+            if (entry.is_held() || is_wanted && is_sending(entry))
+                && entry.is_owned()
+                && (height <= limit || entry.is_recovered && !has_gone_on)
+            {
+                held.push(height);
+                entered += usize::from(entry.is_entered);
+                if entered == READY_WINDOW {
+                    oldest = oldest.max(height);
+                }
+            } else if entry.is_delivered || !is_wanted && table.is_own(&entry.header) {
+                used.push(height);
+            }
+        }
+        let held = spans::of_heights(held.into_iter());
+        let mut used = spans::of_heights(used.into_iter());
+        used.extend(table.pruned_blocks().highest_first());
+        Listing { held, used, oldest }
+    }
+}
+
+/// The blocks that this node has, or has no use for.
+pub(crate) struct Holdings<'a, B: Backend> {
+    pub table: &'a Table<B>,
+    pub gate: &'a Gate,
+}
+
+impl<B: Backend> Holdings<'_, B> {
+    /// Whether the block at a height is held, or is none that this node waits for: the height is closed or
+    /// disputed, or the host has cancelled the block or its judge has turned it down.
+    pub fn has(&self, height: Height) -> bool {
+        match self.table.listed(height) {
+            Some(entry) => entry.is_held() || entry.role == Role::Cancelled || entry.is_spoilt(),
+            None if height <= self.table.floor() => true,
+            None => self.gate.has_turned_down(height, self.table),
+        }
+    }
+
+    /// Whether this node has the newest of these blocks. Entered heights and others are counted apart, so that
+    /// no producer's surplus hides the chain's blocks.
+    ///
+    /// A node that `is_behind` tries once for a disputed block. One that is up to date does not wait for that, or
+    /// an equivocator could make it unready.
+    pub fn covers(&self, held: &[Span], is_behind: bool) -> bool {
+        let position = self.table.position();
+        let mut left = [READY_WINDOW.min(self.table.retain()); 2];
+        let heights =
+            held.iter().flat_map(|span| (span.start().0..=span.end().0).rev().map(Height));
+        // No honest answer lists more than a table can have above its newest blocks.
+        heights.take(4 * MAX_HEIGHTS).take_while(|&height| height > self.table.floor()).all(
+            |height| {
+                let left = &mut left[usize::from(position.is_entered(height))];
+                left.checked_sub(1).is_none_or(|less| {
+                    *left = less;
+                    self.has(height)
+                        && !(is_behind && self.table.listed(height).is_some_and(Entry::is_untried))
+                })
+            },
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Recovered;
+    use crate::backend::Ristretto;
+    use crate::fixtures::{ME, at, config, header, identity, neighbourhood};
+    use crate::header::Header;
+
+    #[test]
+    fn a_producer_lists_its_cancelled_block_before_the_disk_has_delivered_it() {
+        let mut table = Table::<Ristretto>::new(at(0), &Recovered::default(), &config(ME));
+        let (around, me) = (neighbourhood(ME, &[10]), identity(ME));
+        let fields = Header { producer: me.key(), ..header(1, 1000).fields().clone() };
+        let own = fields.sign::<Ristretto>(&me);
+        table.list(at(0), own.clone(), None, &around);
+        table.cancel(at(0), own.name(), &around);
+        assert_eq!(Listing::of(&table).used, [Height(1)..=Height(1)]);
+    }
+}
