@@ -9,10 +9,11 @@ use crate::header::SignedHeader;
 use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::slot::{Sender, Slot};
-use crate::table::{Role, Table};
+use crate::spans::Spans;
+use crate::table::{Entry, Role, Table};
 use crate::transfer::{queue_feedback, ranks_at_rest};
 use crate::uplink::Uplink;
-use crate::wire::{Feedback, Frame};
+use crate::wire::{Feedback, Frame, Name, Names, NamesRequest, Post};
 
 /// Sends a neighbour the headers that are listed for these heights.
 pub fn headers<B: Backend>(
@@ -28,6 +29,22 @@ pub fn headers<B: Backend>(
             uplink.queue_control(to.id, &Frame::Header { age, header: entry.header.as_bytes() });
         }
     }
+}
+
+/// Names the blocks that this node has delivered, for a node with this `post` and these `closed` heights.
+pub fn names<B: Backend>(
+    request: &NamesRequest,
+    (post, closed): (Post, &Spans),
+    table: &Table<B>,
+) -> Option<Names> {
+    let name = |entry: &Entry<B>| Name {
+        height: entry.height(),
+        hash: entry.header.hash(),
+        previous: table.promised_previous(entry),
+        is_held: entry.is_held() && entry.is_owned() && entry.height() <= table.position().limit(),
+    };
+    let names = table.newest_first().filter(|entry| entry.is_delivered).map(name);
+    request.answer((post, table.floor()), closed.highest_first(), names)
 }
 
 /// Answers feedback on a block that has no transfer. Returns the block's header if the neighbour

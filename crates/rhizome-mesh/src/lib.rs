@@ -57,6 +57,8 @@ mod transfer;
 // The table of blocks, and what the neighbours and other members say that they hold.
 mod inventories;
 mod polls;
+#[allow(dead_code)]
+mod survey;
 mod table;
 
 // What puts blocks into the table, and fills them.

@@ -1,5 +1,5 @@
 //! Frames between members that need not be neighbours: a producer's messages to its witnesses, and any
-//! member's [polls](crate::polls).
+//! member's [questions](Frame::is_question), such as [polls](crate::polls).
 //!
 //! A frame to a neighbour goes on the link. Any other public member is reached with a
 //! [direct datagram](DirectKey), which may have one reply. A hidden producer sends nothing except on its
@@ -16,15 +16,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rhizome_link::{Addresses, Budget, DirectHead, DirectKey, PeerId, Time};
 use rhizome_overlay::{PublicKey, Standing};
 
 use crate::config::Config;
-use crate::event::{Message, ReplyPath};
+use crate::event::ReplyPath;
 use crate::neighbourhood::Neighbourhood;
+use crate::neighbours::QUESTIONS;
 use crate::uplink::Uplink;
-use crate::wire::{Frame, Poll, PollAnswer};
+use crate::wire::Frame;
 
 /// The longest direct datagram. A frame with one inside fits the smallest MTU.
 const MAX_DIRECT_LEN: usize = 1024;
@@ -91,25 +91,18 @@ impl<const N: usize> Tickets<N> {
     }
 }
 
-/// A frame that has come in a direct datagram.
-pub(crate) enum Direct {
-    Message(Message),
-    Poll(PeerId, Poll, ReplyPath),
-    PollAnswer(PeerId, PollAnswer),
+/// A message, a question or an answer that has come in a direct datagram, within its sender's ration.
+pub(crate) struct Direct {
+    pub from: PeerId,
+    pub path: ReplyPath,
+    pub frame: Vec<u8>,
 }
 
 impl Direct {
-    fn message(head: DirectHead, bytes: &[u8], path: ReplyPath) -> Direct {
-        let (from, bytes) = (PublicKey(head.from), Bytes::copy_from_slice(bytes));
-        Direct::Message(Message { from, bytes, path })
-    }
-
-    fn of_reply((sender, head): (PeerId, DirectHead), payload: &[u8]) -> Option<Direct> {
-        match Frame::parse(payload).ok()? {
-            Frame::Message(bytes) => Some(Direct::message(head, bytes, ReplyPath::None)),
-            Frame::PollAnswer(answer) => Some(Direct::PollAnswer(sender, answer)),
-            _ => None,
-        }
+    fn of_reply(from: PeerId, frame: Vec<u8>) -> Option<Direct> {
+        let parsed = Frame::parse(&frame).ok()?;
+        let may_reply = parsed.is_answer() || matches!(parsed, Frame::Message(_));
+        may_reply.then_some(Direct { from, path: ReplyPath::None, frame })
     }
 }
 
@@ -122,6 +115,8 @@ struct Correspondent {
     messages: Budget,
     /// A member sends at most 23 polls a second.
     polls: Budget,
+    /// Its other questions.
+    questions: Budget,
     /// The requests that this node has sent straight to the member.
     asked: Tickets<MAX_ASKED>,
     /// The times of the first and the last of a run of those requests that have had no reply.
@@ -146,6 +141,7 @@ impl Default for Correspondent {
             seen: Seen::default(),
             messages: Budget::per_second(500, 200),
             polls: Budget::per_second(32, 32),
+            questions: Budget::per_second(QUESTIONS, QUESTIONS),
             asked: Tickets::default(),
             unanswered: None,
             entrusted: Tickets::default(),
@@ -288,19 +284,9 @@ impl Messages {
         }
     }
 
-    /// Takes in a neighbour's message, if its ration allows.
-    pub fn handle_frame(
-        &mut self,
-        now: Time,
-        from: PeerId,
-        bytes: &[u8],
-        config: &Config,
-    ) -> Option<Message> {
-        self.correspondents.entry(from).or_default().messages.take(now).then(|| Message {
-            from: config.roster.member(from).key,
-            bytes: Bytes::copy_from_slice(bytes),
-            path: ReplyPath::Link,
-        })
+    /// Whether a neighbour's message is within its ration. If so, it is counted.
+    pub fn allow_message(&mut self, now: Time, from: PeerId) -> bool {
+        self.correspondents.entry(from).or_default().messages.take(now)
     }
 
     /// Takes in a direct datagram from the socket. A reply to a request that this node has forwarded
@@ -325,20 +311,19 @@ impl Messages {
         }
         let (id, bytes) = self.open(head, datagram, config, around)?;
         if head.is_reply {
-            return Direct::of_reply((id, head), &bytes);
+            return Direct::of_reply(id, bytes);
         }
         let (ticket, room) = (DirectHead::ticket(datagram), bytes.len());
         let path = ReplyPath::Direct { address: source, ticket, room };
         let sender = self.correspondents.entry(id).or_default();
-        let (ration, request) = match Frame::parse(&bytes).ok()? {
-            Frame::Message(bytes) if roster.member(id).producer => {
-                (&mut sender.messages, Direct::message(head, bytes, path))
-            }
-            Frame::Poll(poll) => (&mut sender.polls, Direct::Poll(id, poll, path)),
+        let ration = match Frame::parse(&bytes).ok()? {
+            Frame::Message(_) if roster.member(id).producer => &mut sender.messages,
+            Frame::Poll(_) => &mut sender.polls,
+            frame if frame.is_question() => &mut sender.questions,
             _ => return None,
         };
         let ration = if sender.seen.insert(head.number) { ration } else { &mut self.stale };
-        ration.take(now).then_some(request)
+        ration.take(now).then_some(Direct { from: id, path, frame: bytes })
     }
 
     /// Takes in a direct datagram from a neighbour: a reply that it hands back to this node, or a request
@@ -356,7 +341,7 @@ impl Messages {
         let to = roster.find(&PublicKey(head.to))?;
         if head.is_reply && to == around.me {
             let (sender, bytes) = self.open(head, datagram, config, around)?;
-            return Direct::of_reply((sender, head), &bytes);
+            return Direct::of_reply(sender, bytes);
         } else if [around.me, to].map(|peer| roster.standing(peer)) != [Standing::Public; 2]
             || (head.is_reply, head.from) != (false, roster.member(from).key.0)
         {
@@ -446,6 +431,7 @@ mod tests {
 
     use super::*;
     use crate::fixtures::{ME, PRODUCER, at, config, identity, link, neighbourhood, peer};
+    use crate::wire::{MAX_DIRECT_FRAME, Poll, Post};
 
     const SOURCE: SocketAddr =
         SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::BROADCAST), 9);
@@ -455,7 +441,7 @@ mod tests {
     }
 
     /// How many of these datagrams a witness takes, if they all come at once.
-    fn taken(witness: &mut Messages, datagrams: &[Vec<u8>]) -> Vec<Message> {
+    fn taken(witness: &mut Messages, datagrams: &[Vec<u8>]) -> Vec<Direct> {
         let (config, around, mut uplink) = (config(ME), neighbourhood(ME, &[]), Uplink::new(1));
         let handle = |datagram: &Vec<u8>| {
             let head = DirectHead::parse(datagram)?;
@@ -467,17 +453,14 @@ mod tests {
                 &mut uplink,
             )
         };
-        let message =
-            |direct| if let Direct::Message(message) = direct { Some(message) } else { None };
-        datagrams.iter().filter_map(handle).filter_map(message).collect()
+        datagrams.iter().filter_map(handle).collect()
     }
 
     #[test]
     fn a_neighbour_has_only_so_many_messages_passed_to_the_host() {
-        let (mut messages, config) = (Messages::default(), config(ME));
-        let taken = [0, 100].map(|ms| {
-            (0..1000).filter_map(|_| messages.handle_frame(at(ms), PRODUCER, &[7], &config)).count()
-        });
+        let mut messages = Messages::default();
+        let taken = [0, 100]
+            .map(|ms| (0..1000).filter(|_| messages.allow_message(at(ms), PRODUCER)).count());
         assert_eq!(taken, [200, 50]);
     }
 
@@ -488,10 +471,7 @@ mod tests {
         let mut in_its_name = of_a_relay.clone();
         in_its_name[33..65].copy_from_slice(&identity(PRODUCER).key().0);
         let messages = taken(&mut Messages::default(), &[of_a_relay, in_its_name, genuine]);
-        assert_eq!(
-            Vec::from_iter(messages.iter().map(|message| message.from)),
-            [identity(PRODUCER).key()]
-        );
+        assert_eq!(Vec::from_iter(messages.iter().map(|message| message.from)), [PRODUCER]);
     }
 
     #[test]
@@ -616,6 +596,21 @@ mod tests {
             node.handle_datagram(at(9000), datagram, &config, &around, &mut uplink)
         });
         assert_eq!(taken.count(), 32);
+    }
+
+    #[test]
+    fn other_questions_have_a_ration_of_their_own_and_an_answer_is_no_request() {
+        let (mut node, mut relay, relays) =
+            (Messages::default(), Messages::default(), config(PeerId(2)));
+        let longest = Frame::EpochRequest { epoch: [1; 16], page: 0 };
+        assert_eq!(longest.to_vec().len(), MAX_DIRECT_FRAME);
+        assert_eq!(relay.request(ME, &longest, &relays).unwrap().len(), MAX_DIRECT_LEN);
+        let counts = [Frame::Post(Post::default()), longest, Frame::RollCall].map(|frame| {
+            let requests = (0..100).filter_map(|_| relay.request(ME, &frame, &relays));
+            taken(&mut node, &Vec::from_iter(requests)).len()
+        });
+        assert_eq!(counts, [0, 48, 0]);
+        assert!(node.correspondents.get_mut(&PeerId(2)).unwrap().polls.take(at(9000)));
     }
 
     /// What a node with four neighbours forwards of 1,000 copies of a request, now and a second later.

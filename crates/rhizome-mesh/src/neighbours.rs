@@ -27,6 +27,8 @@ const MAX_AGE: Duration = Duration::from_millis(200);
 const DRAIN_TIME: Duration = Duration::from_millis(500);
 /// A neighbour that has been silent for this long has most likely failed.
 pub(crate) const SILENT_AFTER: Duration = Duration::from_millis(700);
+/// How many of a sender's questions other than polls are answered in a second. One survey asks at most 23.
+pub(crate) const QUESTIONS: u32 = 48;
 /// The most departed neighbours that are remembered for [`DRAIN_TIME`].
 const MAX_DEPARTED: usize = 3;
 
@@ -68,6 +70,10 @@ struct Rations {
     backlists: Budget,
     /// Each goes through the table of blocks.
     polls: Budget,
+    /// Roll calls, and requests for epochs and names.
+    questions: Budget,
+    /// The answers to those.
+    answers: Budget,
 }
 
 impl Default for Rations {
@@ -79,6 +85,8 @@ impl Default for Rations {
             offers: Budget::per_second(1_000, 1_000),
             backlists: Budget::per_second(40, 40),
             polls: Budget::per_second(64, 64),
+            questions: Budget::per_second(QUESTIONS, QUESTIONS),
+            answers: Budget::per_second(2 * QUESTIONS, 2 * QUESTIONS),
         }
     }
 }
@@ -168,6 +176,7 @@ impl Neighbours {
     /// it lacks.
     pub fn heeds(&self, slot: Slot, frame: &Frame<'_>) -> bool {
         self.is_source(slot)
+            || frame.is_question()
             || matches!(
                 frame,
                 Frame::Feedback(_)
@@ -176,7 +185,6 @@ impl Neighbours {
                     | Frame::Backlist(_)
                     | Frame::HeaderRequest(_)
                     | Frame::BulletinRequest(_)
-                    | Frame::Poll(_)
                     | Frame::Query(_)
                     | Frame::GeneratorsRequest(_)
             )
@@ -284,6 +292,10 @@ impl Neighbours {
             Frame::Offer { .. } | Frame::Generators(..) => rations.offers.take(now),
             Frame::Backlist(_) => rations.backlists.take(now),
             Frame::Poll(_) | Frame::PollAnswer(_) => rations.polls.take(now),
+            Frame::RollCall | Frame::EpochRequest { .. } | Frame::NamesRequest(_) => {
+                rations.questions.take(now)
+            }
+            Frame::Post(_) | Frame::EpochPage { .. } | Frame::Names(_) => rations.answers.take(now),
             // The module `messages` rations these.
             Frame::Message(_) | Frame::Forward(_) => true,
             // The module `bulletins` rations the checks and the answers.
@@ -325,6 +337,7 @@ mod tests {
             (Frame::Header { age: None, header: &[] }, 2_000),
             (Frame::Offer { hops: 0, header: &[] }, 1_000),
             (Frame::Backlist(Backlist::fitting(Height::ZERO, std::iter::empty())), 40),
+            (Frame::RollCall, 48),
         ];
         for (ms, slot) in [(0, 0), (0, 1), (1000, 0)] {
             for (frame, ration) in &frames {

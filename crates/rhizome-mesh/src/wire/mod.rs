@@ -4,8 +4,10 @@
 
 mod advert;
 mod bulletin;
+mod epoch;
 mod feedback;
 mod inventory;
+mod names;
 mod poll;
 mod search;
 mod spans;
@@ -19,9 +21,11 @@ use rhizome_codec::payload_len;
 
 pub use advert::{Advert, Advertised, MAX_ADVERTS, STRIPES};
 pub use bulletin::{Bulletin, BulletinRequest};
+pub use epoch::{Digest, EPOCH_PAGE, Phase, Post};
 pub use feedback::{Feedback, MAX_REPORTS, RankReport};
 pub(crate) use inventory::find;
 pub use inventory::{Backlist, Inventory, MAX_HEIGHTS};
+pub use names::{Name, Names, NamesRequest};
 pub use poll::{Poll, PollAnswer};
 pub use search::{Flood, Query};
 pub(crate) use spans::{MAX_SPAN_BYTES, fitting as fitting_spans};
@@ -45,11 +49,20 @@ const FORWARD: u8 = 0x1f;
 const FINGERPRINTS: u8 = 0x20;
 const POLL: u8 = 0x21;
 const POLL_ANSWER: u8 = 0x22;
+const ROLL_CALL: u8 = 0x23;
+const POST: u8 = 0x24;
+const EPOCH_REQUEST: u8 = 0x25;
+const EPOCH_ANSWER: u8 = 0x26;
+const NAMES_REQUEST: u8 = 0x27;
+const NAMES: u8 = 0x28;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
 const OPTIONAL: RangeInclusive<u8> = 0x40..=0x7f;
 
 /// The most headers that one frame may ask for.
 pub const MAX_ASKED: usize = 16;
+
+/// The longest frame in a direct datagram, which has 1,024 bytes at most with its head and tag.
+pub const MAX_DIRECT_FRAME: usize = 935;
 
 /// The usual bytes around a piece's payload: IP, UDP, the link, the frame and the coefficients.
 const PIECE_OVERHEAD: usize = 90;
@@ -133,6 +146,30 @@ pub enum Frame<'a> {
     Poll(Poll),
     /// The blocks that the sender holds.
     PollAnswer(PollAnswer),
+    /// Asks for the receiver's post.
+    RollCall,
+    /// Where the sender stands among the epochs.
+    Post(Post),
+    /// Asks for a page of an epoch's bytes.
+    EpochRequest {
+        /// The epoch.
+        epoch: Digest,
+        /// The page's number, from 0.
+        page: u8,
+    },
+    /// A page of an epoch's bytes.
+    EpochPage {
+        /// The epoch.
+        epoch: Digest,
+        /// The page's number, from 0.
+        page: u8,
+        /// At most [`EPOCH_PAGE`] bytes.
+        bytes: &'a [u8],
+    },
+    /// Asks which blocks the receiver has delivered.
+    NamesRequest(NamesRequest),
+    /// The blocks that the sender has delivered.
+    Names(Names),
     /// Bytes from the sender's host to the receiver's.
     Message(&'a [u8]),
     /// A sealed direct datagram between two members, which a neighbour of the one that asks passes on.
@@ -214,6 +251,23 @@ impl<'a> Frame<'a> {
             BULLETIN_REQUEST => Frame::BulletinRequest(BulletinRequest::parse(rest)?),
             POLL => Frame::Poll(Poll::parse(rest)?),
             POLL_ANSWER => Frame::PollAnswer(PollAnswer::parse(rest)?),
+            ROLL_CALL => {
+                take::<{ Post::LEN }>(rest)?;
+                Frame::RollCall
+            }
+            POST => Frame::Post(Post::parse(rest)?),
+            EPOCH_REQUEST => {
+                let (epoch, page) = (take(rest)?, rest.try_get_u8()?);
+                take::<EPOCH_PAGE>(rest)?;
+                Frame::EpochRequest { epoch, page }
+            }
+            EPOCH_ANSWER if rest.len() < MAX_DIRECT_FRAME => Frame::EpochPage {
+                epoch: take(rest)?,
+                page: rest.try_get_u8()?,
+                bytes: std::mem::take(rest),
+            },
+            NAMES_REQUEST => Frame::NamesRequest(NamesRequest::parse(rest)?),
+            NAMES => Frame::Names(Names::parse(rest)?),
             MESSAGE => Frame::Message(std::mem::take(rest)),
             FORWARD => Frame::Forward(std::mem::take(rest)),
             kind if OPTIONAL.contains(&kind) => {
@@ -288,6 +342,34 @@ impl<'a> Frame<'a> {
                 out.put_u8(POLL_ANSWER);
                 answer.write(out);
             }
+            Frame::RollCall => {
+                out.put_u8(ROLL_CALL);
+                out.put_bytes(0, Post::LEN);
+            }
+            Frame::Post(post) => {
+                out.put_u8(POST);
+                post.write(out);
+            }
+            Frame::EpochRequest { epoch, page } => {
+                out.put_u8(EPOCH_REQUEST);
+                out.put_slice(epoch);
+                out.put_u8(*page);
+                out.put_bytes(0, EPOCH_PAGE);
+            }
+            Frame::EpochPage { epoch, page, bytes } => {
+                out.put_u8(EPOCH_ANSWER);
+                out.put_slice(epoch);
+                out.put_u8(*page);
+                out.put_slice(bytes);
+            }
+            Frame::NamesRequest(request) => {
+                out.put_u8(NAMES_REQUEST);
+                request.write(out);
+            }
+            Frame::Names(names) => {
+                out.put_u8(NAMES);
+                names.write(out);
+            }
             Frame::Message(bytes) => {
                 out.put_u8(MESSAGE);
                 out.put_slice(bytes);
@@ -320,6 +402,22 @@ impl<'a> Frame<'a> {
                 heights.iter().for_each(|&height| out.put_u64(height.0));
             }
         }
+    }
+
+    /// Whether any member may ask any other this, by link or by direct datagram. The answer is no longer.
+    pub fn is_question(&self) -> bool {
+        matches!(
+            self,
+            Frame::Poll(_) | Frame::RollCall | Frame::EpochRequest { .. } | Frame::NamesRequest(_)
+        )
+    }
+
+    /// Whether this answers such a [question](Self::is_question).
+    pub fn is_answer(&self) -> bool {
+        matches!(
+            self,
+            Frame::PollAnswer(_) | Frame::Post(_) | Frame::EpochPage { .. } | Frame::Names(_)
+        )
     }
 
     /// The frame as a payload of its own.

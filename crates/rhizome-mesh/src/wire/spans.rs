@@ -62,7 +62,7 @@ fn numbers(span: &Span, above: Option<&Span>) -> [u64; 2] {
     [above.map_or(last, |above| above.start().0 - last), last - first]
 }
 
-fn varint_len(value: u64) -> usize {
+pub(super) fn varint_len(value: u64) -> usize {
     value.max(1).ilog2() as usize / 7 + 1
 }
 
