@@ -63,6 +63,8 @@ pub struct Counters {
     pub links_lost: u64,
     /// Times that a link moved to another address of its peer.
     pub migrations: u64,
+    /// Proofs that another process runs with this endpoint's key.
+    pub twin_sightings: u64,
 }
 
 impl Counters {
@@ -76,7 +78,8 @@ impl Counters {
         Dropped::ALL.into_iter().map(|reason| (reason.name(), self.dropped(reason)))
     }
 
-    pub(crate) fn count(&mut self, reason: Dropped) {
+    /// Counts one datagram as dropped.
+    pub fn count(&mut self, reason: Dropped) {
         self.dropped[reason as usize] += 1;
     }
 }

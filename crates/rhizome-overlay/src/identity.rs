@@ -89,6 +89,11 @@ impl Identity {
         blake3::derive_key("rhizome v1 witness seed", &*self.secret).into()
     }
 
+    /// The secret by which two processes with this identity know each other.
+    pub(crate) fn twin_key(&self) -> Zeroizing<[u8; 32]> {
+        blake3::derive_key("rhizome v1 twin key", &*self.secret).into()
+    }
+
     /// The seed of the logarithms behind a producer's generators.
     pub fn trapdoor_seed(&self) -> Zeroizing<[u8; 32]> {
         blake3::derive_key("rhizome v1 trapdoor seed", &*self.secret).into()

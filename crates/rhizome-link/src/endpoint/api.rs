@@ -1,5 +1,8 @@
 //! An endpoint's configuration and events.
 
+use std::fmt;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::{Addresses, CloseReason, Offer, PeerId};
@@ -31,6 +34,33 @@ pub struct Contact {
     pub addresses: Addresses,
     /// Its X25519 public key.
     pub link_key: [u8; 32],
+}
+
+/// A node that this one cannot link with, because the two speak different protocols.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Mismatch {
+    /// The source of the node's datagram.
+    pub from: SocketAddr,
+    /// The versions that this node speaks.
+    pub ours: RangeInclusive<u8>,
+    /// The versions that the other speaks. `None` if its roster has another network name or MTU.
+    pub theirs: Option<RangeInclusive<u8>>,
+}
+
+impl fmt::Display for Mismatch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Mismatch { from, ours, theirs } = self;
+        let span = |versions: &RangeInclusive<u8>| match (versions.start(), versions.end()) {
+            (oldest, newest) if oldest == newest => newest.to_string(),
+            (oldest, newest) => format!("{oldest} to {newest}"),
+        };
+        match theirs.as_ref().map(span) {
+            Some(theirs) => {
+                write!(f, "{from} speaks protocol version {theirs}, and this node {}", span(ours))
+            }
+            None => write!(f, "the roster of {from} has another network name or MTU"),
+        }
+    }
 }
 
 /// Something that the owner of an endpoint should know.

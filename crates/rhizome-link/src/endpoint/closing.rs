@@ -7,13 +7,12 @@
 //! Each link's keys `K` are kept too, to open what the peer sent before it heard of the close.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::outbox::Outbox;
-use crate::Time;
 use crate::link::COPIES;
 use crate::wire::{Header, Index, Sealed};
+use crate::{Route, Time};
 
 /// By then the peer's own timeout has ended the link.
 const LINGER: Duration = Duration::from_secs(2);
@@ -28,7 +27,7 @@ pub(super) struct Closing<K> {
 struct Closed<K> {
     keys: K,
     index: Index,
-    to: SocketAddr,
+    to: Route,
     packet: Vec<u8>,
     closed_at: Time,
     sent_at: Time,
@@ -44,7 +43,7 @@ impl<K> Closing<K> {
         &mut self,
         now: Time,
         index: Index,
-        to: SocketAddr,
+        to: Route,
         packet: Vec<u8>,
         keys: K,
         outbox: &mut Outbox,
@@ -92,7 +91,7 @@ mod tests {
         closing.insert(
             Time::ZERO,
             [7; 3],
-            ([127, 0, 0, 1], 1).into(),
+            std::net::SocketAddr::from(([127, 0, 0, 1], 1)).into(),
             vec![0; 25],
             (),
             &mut outbox,

@@ -1,9 +1,9 @@
 //! A bounded queue of the endpoint's own datagrams, which `poll_transmit` drains.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 
 use crate::wire::{Message, NetworkTag};
+use crate::{Offload, Route, Sending};
 
 const CAPACITY: usize = 1024;
 /// Replies go to sources that anyone can forge, so they leave the rest of the queue to the links.
@@ -18,8 +18,7 @@ pub(super) enum Priority {
 }
 
 struct Queued {
-    priority: Priority,
-    to: SocketAddr,
+    sending: Sending,
     datagram: Vec<u8>,
     copies: u8,
 }
@@ -34,24 +33,30 @@ impl Outbox {
         Outbox { queue: VecDeque::new(), network }
     }
 
-    pub fn send_message(&mut self, to: SocketAddr, message: Message, copies: u8) {
+    pub fn send_message(&mut self, to: Route, message: Message, copies: u8) {
         self.send(to, message.to_bytes(self.network), copies);
     }
 
-    pub(super) fn reply(&mut self, to: SocketAddr, message: Message, priority: Priority) {
-        self.push(Queued { priority, to, datagram: message.to_bytes(self.network), copies: 1 });
+    pub(super) fn reply(&mut self, to: Route, message: Message, priority: Priority) {
+        let datagram = message.to_bytes(self.network);
+        let is_expendable = priority == Priority::Expendable;
+        let sending = Sending { is_expendable, ..Sending::single(to, datagram.len()) };
+        self.push(Queued { sending, datagram, copies: 1 });
     }
 
-    pub fn send(&mut self, to: SocketAddr, datagram: Vec<u8>, copies: u8) {
-        self.push(Queued { priority: Priority::Kept, to, datagram, copies });
+    pub fn send(&mut self, to: Route, datagram: Vec<u8>, copies: u8) {
+        self.push(Queued { sending: Sending::single(to, datagram.len()), datagram, copies });
+    }
+
+    /// Queues datagrams of `segment_size` bytes, which must leave in one segmented send.
+    pub fn send_segmented(&mut self, to: Route, run: Vec<u8>, segment_size: usize) {
+        let sending = Sending { offload: Offload::Required, ..Sending::single(to, segment_size) };
+        self.push(Queued { sending, datagram: run, copies: 1 });
     }
 
     /// A full outbox drops the datagram, as the network might have.
     fn push(&mut self, queued: Queued) {
-        let capacity = match queued.priority {
-            Priority::Kept => CAPACITY,
-            Priority::Expendable => CAPACITY_FOR_REPLIES,
-        };
+        let capacity = if queued.sending.is_expendable { CAPACITY_FOR_REPLIES } else { CAPACITY };
         if self.queue.len() < capacity && queued.copies > 0 {
             self.queue.push_back(queued);
         }
@@ -59,36 +64,40 @@ impl Outbox {
 
     #[inline]
     pub fn is_next_expendable(&self) -> bool {
-        self.queue.front().is_some_and(|next| next.priority == Priority::Expendable)
+        self.queue.front().is_some_and(|next| next.sending.is_expendable)
     }
 
     #[inline]
-    pub fn pop(&mut self, out: &mut Vec<u8>) -> Option<SocketAddr> {
+    pub fn pop(&mut self, out: &mut Vec<u8>) -> Option<Sending> {
         let next = self.queue.front_mut()?;
         out.extend_from_slice(&next.datagram);
-        let to = next.to;
+        let sending = next.sending;
         next.copies -= 1;
         if next.copies == 0 {
             self.queue.pop_front();
         }
-        Some(to)
+        Some(sending)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddr;
+
     use super::*;
 
     #[test]
     fn replies_leave_room_for_a_links_packets() {
-        let (mut outbox, [stranger, peer]) =
-            (Outbox::new([0; 6]), [1, 2].map(|host| ([192, 0, 2, host], 1).into()));
+        let (mut outbox, [stranger, peer]) = (
+            Outbox::new([0; 6]),
+            [1, 2].map(|host| SocketAddr::from(([192, 0, 2, host], 1)).into()),
+        );
         for _ in 0..10 * CAPACITY {
             let cookie = Message::Cookie { mac1: [0; 16], cookie: [0; 16] };
             outbox.reply(stranger, cookie, Priority::Expendable);
         }
         (0..500).for_each(|_| outbox.send(peer, vec![0x41; 100], 1));
         let sent = std::iter::from_fn(|| outbox.pop(&mut Vec::new()));
-        assert_eq!(sent.filter(|&to| to == peer).count(), 500);
+        assert_eq!(sent.filter(|sending| sending.route == peer).count(), 500);
     }
 }

@@ -3,27 +3,33 @@
 //! A link moves only to an address at which the peer has received a random token, so not even the
 //! peer itself can aim it at a third party. And it leaves a listed address only when that has
 //! stopped working, so someone who copies packets and races them from elsewhere cannot divert it.
+//!
+//! The link sends from the address of this host that the peer sends to. While it fails, it also tries this
+//! host's other lines.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
-use crate::{Addresses, Time};
+use crate::{Addresses, Lines, Route, Time};
 
 pub(super) type Token = [u8; 8];
 
+/// For each line of this host, and the kernel's own choice.
 const MAX_CHALLENGES: usize = 2 * Addresses::MAX;
 const CHALLENGE_LIFETIME: Duration = Duration::from_secs(1);
 /// How often a link to an unlisted address tries the listed ones.
 const RETURN_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) struct Migration {
-    address: SocketAddr,
+    route: Route,
     listed: Addresses,
     /// Another address from which an authentic packet has come since the last poll.
-    source: Option<SocketAddr>,
+    source: Option<Route>,
+    /// The address of this host to which the peer last sent from the link's address.
+    arrival: Option<IpAddr>,
     /// Oldest first.
     challenges: VecDeque<Challenge>,
     return_at: Time,
@@ -31,69 +37,85 @@ pub(super) struct Migration {
 
 #[derive(Clone, Copy)]
 pub(super) struct Challenge {
-    pub address: SocketAddr,
+    pub route: Route,
     pub token: Token,
     pub first_sent: Time,
 }
 
 impl Migration {
-    /// The handshake has shown that the peer receives at `address`.
-    pub fn new(address: SocketAddr, listed: Addresses) -> Migration {
-        let challenges = VecDeque::new();
-        Migration { address, listed, source: None, challenges, return_at: Time::ZERO }
+    /// The handshake has shown that the peer receives by `route`.
+    pub fn new(route: Route, listed: Addresses) -> Migration {
+        let (arrival, challenges) = (route.local, VecDeque::new());
+        Migration { route, listed, source: None, arrival, challenges, return_at: Time::ZERO }
     }
 
     #[inline]
-    pub fn address(&self) -> SocketAddr {
-        self.address
+    pub fn route(&self) -> Route {
+        self.route
     }
 
-    /// Records the source of an authentic packet that is no shorter than a challenge.
+    /// Records the route of an authentic packet that is no shorter than a challenge.
     #[inline]
-    pub fn record_source(&mut self, from: SocketAddr) {
-        if from != self.address {
+    pub fn record_source(&mut self, from: Route) {
+        if from.remote != self.route.remote {
             self.source = Some(from);
+        } else if from.local != self.arrival {
+            // Only a change is followed, or a line that receives and cannot send would undo each move away from it.
+            (self.arrival, self.route.local) = (from.local, from.local);
         }
     }
 
-    /// The challenges to send now. An unlisted address gets at most one for each packet from it.
+    /// The challenges to send now. An unlisted address gets at most one for each packet from it, unless it is
+    /// the link's own.
     pub fn poll_challenges(
         &mut self,
         now: Time,
         failing: bool,
+        lines: Lines,
         rng: &mut impl Rng,
     ) -> Vec<Challenge> {
-        let source = self.source.take().filter(|&from| failing && !self.listed.contains(from));
-        let returning = !self.listed.contains(self.address) && now >= self.return_at;
+        let (current, listed) = (self.route, self.listed);
+        let is_listed = |route: Route| listed.contains(route.remote);
+        let source = self
+            .source
+            .take()
+            .filter(|&from| failing && (!is_listed(from) || from.local.is_some()));
+        let returning = !is_listed(current) && now >= self.return_at;
         if !failing && !returning {
             return Vec::new();
         }
         self.return_at = now + RETURN_EVERY;
         self.challenges.retain(|challenge| now - challenge.first_sent < CHALLENGE_LIFETIME);
-        let current = self.address;
-        let candidates = self.listed.iter().chain(source).filter(|&address| address != current);
-        candidates.map(|address| self.challenge(now, address, rng)).collect()
+        let others = listed.iter().filter(|&address| address != current.remote);
+        let remotes = others.chain(failing.then_some(current.remote));
+        let candidates = remotes.flat_map(|remote| lines.routes(remote)).chain(source);
+        let room = MAX_CHALLENGES * (1 + lines.0.iter().count());
+        let candidates = candidates.filter(|&route| route != current);
+        candidates.map(|route| self.challenge(now, route, room, rng)).collect()
     }
 
-    /// Moves to the address that this token was sent to, and returns the challenge.
+    /// Moves to the route by which this token was sent, and returns the challenge.
     pub fn handle_answer(&mut self, now: Time, token: &[u8]) -> Option<Challenge> {
         let challenge = *self.challenges.iter().find(|challenge| challenge.token == token)?;
         if now - challenge.first_sent >= CHALLENGE_LIFETIME {
             return None;
         }
-        self.address = challenge.address;
+        if challenge.route.remote != self.route.remote && challenge.route.local.is_none() {
+            self.arrival = None;
+        }
+        self.route = challenge.route;
         self.challenges.clear();
         Some(challenge)
     }
 
-    fn challenge(&mut self, now: Time, address: SocketAddr, rng: &mut impl Rng) -> Challenge {
-        if let Some(open) = self.challenges.iter().find(|open| open.address == address) {
+    fn challenge(&mut self, now: Time, route: Route, room: usize, rng: &mut impl Rng) -> Challenge {
+        if let Some(open) = self.challenges.iter().find(|open| open.route == route) {
             return *open;
         }
-        if self.challenges.len() == MAX_CHALLENGES {
+        if self.challenges.len() >= room {
             self.challenges.pop_front();
         }
-        let challenge = Challenge { address, token: rng.random(), first_sent: now };
+        let challenge = Challenge { route, token: rng.random(), first_sent: now };
         self.challenges.push_back(challenge);
         challenge
     }
@@ -101,6 +123,8 @@ impl Migration {
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddr;
+
     use rand::SeedableRng;
     use rand::rngs::StdRng;
 
@@ -112,14 +136,18 @@ mod tests {
 
     fn challenged(migration: &mut Migration, ms: u64, failing: bool) -> Vec<SocketAddr> {
         let (now, rng) = (Time::ZERO + Duration::from_millis(ms), &mut StdRng::seed_from_u64(ms));
-        migration.poll_challenges(now, failing, rng).iter().map(|sent| sent.address).collect()
+        migration
+            .poll_challenges(now, failing, Lines::default(), rng)
+            .iter()
+            .map(|sent| sent.route.remote)
+            .collect()
     }
 
     #[test]
     fn a_working_link_to_an_unlisted_address_tries_the_listed_one_once_a_second_and_no_other() {
-        let mut migration = Migration::new(address(2), address(1).into());
+        let mut migration = Migration::new(address(2).into(), address(1).into());
         let sent = [5000, 5900, 6000].map(|ms| {
-            migration.record_source(address(3));
+            migration.record_source(address(3).into());
             challenged(&mut migration, ms, false)
         });
         assert_eq!(sent, [vec![address(1)], vec![], vec![address(1)]]);
@@ -127,10 +155,11 @@ mod tests {
 
     #[test]
     fn a_working_link_to_a_listed_address_challenges_nobody() {
-        let mut migration = Migration::new(address(1), [1, 2].map(address).into_iter().collect());
-        migration.record_source(address(3));
+        let mut migration =
+            Migration::new(address(1).into(), [1, 2].map(address).into_iter().collect());
+        migration.record_source(address(3).into());
         assert_eq!(challenged(&mut migration, 5000, false), []);
-        migration.record_source(address(3));
+        migration.record_source(address(3).into());
         assert_eq!(challenged(&mut migration, 5100, true), [2, 3].map(address));
     }
 }

@@ -3,6 +3,7 @@
 mod attacks;
 mod feedback;
 mod handshake;
+mod hosts;
 mod limits;
 mod liveness;
 mod measuring;

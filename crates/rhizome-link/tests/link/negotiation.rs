@@ -37,6 +37,8 @@ fn with_no_common_version_there_is_no_link_and_both_ends_know_why() {
     assert!(
         net.nodes.iter().all(|node| node.endpoint.counters().dropped(Dropped::OtherVersion) > 0)
     );
+    let named = net.nodes[0].endpoint.mismatch().unwrap().1.to_string();
+    assert_eq!(named, "127.0.0.2:7400 speaks protocol version 6 to 7, and this node 4 to 5");
 }
 
 #[test]

@@ -112,7 +112,7 @@ fn a_flood_of_probes_with_a_members_forged_address_keeps_no_member_from_its_echo
     for (port, pass) in [(7400, &[][..]), (9, &[]), (7400, &[0; 16])] {
         let (mut sentry, mut relay) = (start(SENTRY, &[HIDDEN]), start(RELAY, &[]));
         let (source, forged) =
-            ((address(RELAY).ip(), port).into(), [&forged_probe(RELAY), pass].concat());
+            (SocketAddr::new(address(RELAY).ip(), port), [&forged_probe(RELAY), pass].concat());
         let mut probes = vec![true_probe(&mut relay, SENTRY)];
         for _ in 0..1000 {
             sentry.handle_datagram(Time::ZERO, source, &mut forged.clone());
@@ -164,4 +164,28 @@ fn only_the_first_copy_of_an_echo_makes_a_node_review_its_links() {
         !sent(&mut relay, now, HIDDEN).is_empty()
     });
     assert_eq!(reviews, [true, false]);
+}
+
+#[test]
+fn a_pin_or_a_member_with_a_name_is_reported_for_as_long_as_another_node_answers_in_its_place() {
+    for (node, pinned) in [(HIDDEN, &[SENTRY][..]), (RELAY, &[])] {
+        for (owner, is_reported) in [(SENTRY, false), (HIDDEN + RELAY - node, true)] {
+            let (mut asker, mut other) = (start(node, pinned), start(owner, &[node]));
+            asker.set_addresses(PeerId(SENTRY.into()), address(SENTRY).into());
+            let mut reports = 0;
+            for tick in 0..1000 {
+                let now = Time::ZERO + ms(10 * tick);
+                asker.handle_timeout(now);
+                for mut datagram in sent(&mut asker, now, SENTRY) {
+                    other.handle_datagram(now, address(node), &mut datagram);
+                }
+                for mut datagram in sent(&mut other, now, node) {
+                    asker.handle_datagram(now, address(SENTRY), &mut datagram);
+                }
+                other.handle_timeout(now);
+                reports += asker.take_silent(now).count();
+            }
+            assert!(if is_reported { reports >= 3 } else { reports == 0 }, "{reports} at {node}");
+        }
+    }
 }
