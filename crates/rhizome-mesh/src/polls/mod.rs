@@ -30,7 +30,7 @@ use crate::neighbourhood::Neighbourhood;
 use crate::report::NotReady;
 use crate::spans::{self, Span, Spans};
 use crate::table::{Entry, Table, Testimony};
-use crate::wire::{MAX_SPAN_BYTES, Poll, PollAnswer, fitting_spans};
+use crate::wire::{MAX_SPAN_BYTES, Poll, PollAnswer, Post, fitting_spans};
 
 /// How often a node polls when nobody waits for the result.
 const POLL_EVERY: Duration = Duration::from_secs(2);
@@ -235,6 +235,27 @@ impl Polls {
     /// Marks a request of this time, so that an answer to an earlier process does not fit it.
     pub fn stamp(&self, now: Time) -> u64 {
         now.as_nanos().wrapping_add(self.offset)
+    }
+
+    /// Whose word this node goes by: the witnesses', or its pins'.
+    #[allow(dead_code)]
+    pub fn members(&self) -> impl Iterator<Item = PeerId> + Clone {
+        self.panel.members.iter().copied()
+    }
+
+    /// Whether those are its pins.
+    #[allow(dead_code)]
+    pub fn is_second_hand(&self) -> bool {
+        self.panel.is_second_hand
+    }
+
+    /// Whether these members, each with its post, are enough for a read. This node may count `with_me`.
+    #[allow(dead_code)]
+    pub fn is_most(&self, who: impl Iterator<Item = (PeerId, Post)>, with_me: bool) -> bool {
+        let votes = who.filter(|(member, _)| self.panel.members.contains(member)).count();
+        let is_most_alone = self.panel.is_second_hand || votes * 2 > self.panel.members.len() + 1;
+        votes >= self.panel.needed
+            && (with_me || is_most_alone || votes == self.panel.members.len())
     }
 
     pub fn is_settled(&self) -> bool {
