@@ -35,7 +35,7 @@ rule_files: [$REPOSITORY/deploy/alerts.yml]
 scrape_configs: [{job_name: rhizome, static_configs: [{targets: ["127.0.0.1:7400", "127.0.0.1:7401", "127.0.0.1:7402", "127.0.0.1:7403"]}]}]
 END
 prometheus --config.file prometheus.yml --storage.tsdb.path series 2> prometheus.log &
-for height in {2..16}; do curl -fs -o /dev/null -T block http://127.0.0.1:7400/v1/blocks/$height; sleep 1; done
+for height in {2..16}; do curl -fs -o /dev/null -H "Authorization: Bearer $(cat net/node-0/data/api-token)" -T block http://127.0.0.1:7400/v1/blocks/$height; sleep 1; done
 step explain rhizome explain 16 --config net/node-3/rhizome.toml
 step completions rhizome completions bash
 kill "${nodes[3]}"; unset 'nodes[3]'; sleep 8

@@ -19,6 +19,9 @@ import sys
 import tempfile
 import time
 
+# The nodes inherit it, so these clients need no token.
+os.environ["RHIZOME_API_OPEN"] = "true"
+
 PORT = 7400
 CASES, NETS = {}, []
 

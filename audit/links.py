@@ -18,6 +18,9 @@ from pathlib import Path
 
 from blake3 import blake3
 
+# The nodes inherit it, so these clients need no token.
+os.environ["RHIZOME_API_OPEN"] = "true"
+
 CASES = {}
 # All that a stranger's datagrams take is in the public roster.
 NETWORK = blake3(struct.pack("<I", 1500) + b"test", derive_key_context="rhizome v1 network id").digest()

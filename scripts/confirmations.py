@@ -16,14 +16,22 @@ import subprocess
 import sys
 import tempfile
 import time
+from pathlib import Path
 from statistics import median
+
+# Each node's token, by its address.
+TOKENS: dict[str, str] = {}
 
 
 def put(api, height, body):
     try:
         connection = http.client.HTTPConnection(api, timeout=30)
-        connection.request("PUT", f"/v1/blocks/{height}", body)
-        return connection.getresponse().status
+        connection.request("PUT", f"/v1/blocks/{height}", body, {"Authorization": f"Bearer {TOKENS.get(api)}"})
+        answer = connection.getresponse()
+        if answer.status == 401:
+            # This script has started the node, so it trusts the answer.
+            TOKENS[api] = Path(json.load(answer)["token_file"]).read_text().strip()
+        return answer.status
     except OSError:
         return 0
 

@@ -12,6 +12,7 @@ use rhizome_transport::{DEFAULT_PORT, TransportConfig, own_entry};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::TokenFile;
 use crate::store::{Directory, Label, Ledger, OpenError, Opening};
 
 /// Twice the 64 blocks that a returning node must be able to fetch, because that window moves while it
@@ -35,11 +36,16 @@ pub struct Settings {
     pub listen: Option<SocketAddr>,
     /// The TCP address of the HTTP API. By default the UDP port's number, on loopback.
     pub api: Option<SocketAddr>,
-    // A token keeps other programs from publishing as the node. It is off because the API is on loopback by default,
-    // and clients then need no set-up. Set it on a producer or a shared host; any other address requires it. The gain
-    // was not measured. It has no journal entry.
-    /// A file with the bearer token that clients must show. Needed unless the API is on loopback.
+    // The operator's token guards reads too, and outlasts the data directory. It is off because a node on loopback makes
+    // its own. Set it behind a proxy, or for a client of another user; any other address requires it. There is no gain
+    // to measure. See journal/api-token.md.
+    /// A file with the [token](ApiConfig::token) that clients must show. Needed unless the API is on loopback.
     pub api_token_file: Option<PathBuf>,
+    // This spares clients the token. It is off because any local user can then have the node sign. Turn it on only
+    // where every program on the machine is trusted. There is no gain to measure. See journal/api-token.md.
+    /// See [`ApiConfig::open`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub api_open: bool,
     /// See [`Config::uplink_mbit`].
     pub uplink_mbit: Option<u32>,
     /// See [`Config::downlink_mbit`].
@@ -131,6 +137,10 @@ pub struct ApiConfig {
     pub address: SocketAddr,
     /// The bearer token that every request under `/v1` and `/metrics` must carry.
     pub token: Option<String>,
+    /// Without a `token`, the API makes one and keeps it here. Only calls that sign or change something need that one.
+    pub own_token: TokenFile,
+    /// Without a `token`, takes those calls from anybody on loopback.
+    pub open: bool,
 }
 
 /// Why the settings cannot be used.
@@ -172,7 +182,9 @@ pub enum ConfigError {
     )]
     FirstHeightRaised,
     /// The API would be open to the network.
-    #[error("the API address {0} is not loopback, so `api_token_file` is needed")]
+    #[error(
+        "the API address {0} is not loopback, so `api_token_file` is needed; `api_open` is for loopback only"
+    )]
     TokenNeeded(SocketAddr),
     /// The token could be guessed, or could not be sent in a header.
     #[error("the API token must be at least {MIN_TOKEN_LEN} printable characters without spaces")]
@@ -200,7 +212,7 @@ impl Settings {
     /// Reads the key, the roster and the token, fills in the defaults and checks the whole.
     pub fn resolve(self) -> Result<Config, ConfigError> {
         let (identity, roster) = (self.identity()?, read_roster(&self.roster)?);
-        let token = self.usual_api()?.token;
+        let usual_api = self.usual_api()?;
         let default = Config::with_pins(identity, Arc::new(roster), self.data_dir, self.pins)?;
         let listen = self.listen.unwrap_or(default.listen);
         let api = match default.roster.standing_of(&default.identity.key()) {
@@ -218,7 +230,7 @@ impl Settings {
             publish_copies: self.publish_copies.unwrap_or(default.publish_copies),
             workers: self.workers.unwrap_or(default.workers),
             client_judges: self.client_judges,
-            api: ApiConfig { address: self.api.unwrap_or(api), token },
+            api: ApiConfig { address: self.api.unwrap_or(api), ..usual_api },
             ..default
         };
         config.check()?;
@@ -236,7 +248,8 @@ impl Settings {
         let guess = default_api_address(&self.listen.map(Into::into).unwrap_or_default());
         let token = self.api_token_file.as_deref().map(read).transpose()?;
         let token = token.map(|text| text.trim().to_owned());
-        Ok(ApiConfig { address: self.api.unwrap_or(guess), token })
+        let own_token = TokenFile::in_data_dir(&self.data_dir);
+        Ok(ApiConfig { address: self.api.unwrap_or(guess), token, own_token, open: self.api_open })
     }
 }
 
@@ -303,10 +316,13 @@ impl Config {
         let address = member.map(|member| member.address.clone()).unwrap_or_default();
         let usual = TransportConfig { pins, ..TransportConfig::new(identity, roster) };
         usual.check()?;
+        let data_dir = data_dir.into();
+        let (address, own_token) =
+            (default_api_address(&address), TokenFile::in_data_dir(&data_dir));
         Ok(Self {
             roster_file: None,
             pins_file: None,
-            data_dir: data_dir.into(),
+            data_dir,
             listen: usual.listen_address(),
             uplink_mbit: None,
             downlink_mbit: None,
@@ -317,7 +333,7 @@ impl Config {
             judge: None,
             client_judges: false,
             tuning: usual.tuning,
-            api: ApiConfig { address: default_api_address(&address), token: None },
+            api: ApiConfig { address, token: None, own_token, open: false },
             identity: usual.identity,
             roster: usual.roster,
             pins: usual.pins,

@@ -43,6 +43,7 @@ mod runtime;
 pub mod sans_io;
 #[allow(missing_docs, reason = "parts of it are public only through the hidden `sans_io`")]
 mod store;
+mod token;
 
 #[cfg(feature = "http")]
 pub use api::{Api, RETRY_AFTER};
@@ -66,3 +67,4 @@ pub use rhizome_transport::{
 #[cfg(all(fuzzing, not(test)))]
 pub use store::tests::fuzz::check as fuzz_store;
 pub use store::{Directory, Disk, OpenError, Opening, Writable, Written};
+pub use token::{TokenFile, TokenHint};

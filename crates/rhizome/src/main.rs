@@ -1,6 +1,7 @@
 //! The `rhizome` command.
 #![warn(clippy::print_stdout, reason = "it panics on a closed pipe; use `output::stdout`")]
 
+mod address;
 mod client;
 mod commands;
 mod options;

@@ -21,6 +21,11 @@ pub struct Options {
     /// A file with the bearer token that API clients must show.
     #[arg(long, env = "RHIZOME_API_TOKEN_FILE", value_name = "FILE")]
     api_token_file: Option<PathBuf>,
+    // Off by default. `Settings::api_open` in rhizome-node says why, and when to set it.
+    /// Take calls that sign or change something with no token. Loopback only.
+    #[arg(long, env = "RHIZOME_API_OPEN", value_name = "BOOL", value_parser = switch)]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    api_open: Option<bool>,
     /// Where to keep blocks and the delivery log.
     #[arg(long, env = "RHIZOME_DATA_DIR", value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -33,6 +38,15 @@ pub struct Options {
     downlink_mbit: Option<u32>,
 }
 
+/// Reads a boolean variable in any of the usual spellings. One that is set to nothing is off.
+pub fn switch(text: &str) -> Result<bool, &'static str> {
+    match text.to_ascii_lowercase().as_str() {
+        "true" | "1" | "yes" | "on" => Ok(true),
+        "false" | "0" | "no" | "off" | "" => Ok(false),
+        _ => Err("give true, 1, yes or on, or else false, 0, no or off"),
+    }
+}
+
 impl Options {
     /// Flags beat variables, which beat the file.
     pub fn settings(self) -> Result<Settings, ConfigError> {
@@ -41,6 +55,7 @@ impl Options {
             listen: self.listen.or(file.listen),
             api: self.api.or(file.api),
             api_token_file: self.api_token_file.or(file.api_token_file),
+            api_open: self.api_open.unwrap_or(file.api_open),
             data_dir: self.data_dir.unwrap_or(file.data_dir),
             uplink_mbit: self.uplink_mbit.or(file.uplink_mbit),
             downlink_mbit: self.downlink_mbit.or(file.downlink_mbit),

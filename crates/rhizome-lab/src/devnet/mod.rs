@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use rhizome_mesh::Schedule;
+use rhizome_node::TokenFile;
 use rhizome_node::{Layout, LayoutError};
 use rhizome_trace::Trace;
 
@@ -213,7 +214,9 @@ impl<'a> Devnet<'a> {
     fn recorder(&self) -> Recorder {
         let mut recorder = Recorder::new(self.clock, self.nodes.iter().map(|node| node.files.key));
         for node in self.clients_nodes() {
-            let api = Api::new(self.nodes[node as usize].files.api, None);
+            let files = &self.nodes[node as usize].files;
+            let api =
+                Api::new(files.api, None).with_own_token(TokenFile::in_data_dir(&files.data_dir));
             let blocks: Vec<_> =
                 self.plan.blocks.iter().copied().filter(|block| block.producer == node).collect();
             if !blocks.is_empty() {

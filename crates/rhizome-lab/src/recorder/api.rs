@@ -2,8 +2,10 @@
 
 use std::io::{self, BufRead, BufReader};
 use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use rhizome_node::{TokenFile, TokenHint};
 use rhizome_trace::Trace;
 use serde::Deserialize;
 use ureq::http::Response;
@@ -22,6 +24,10 @@ pub struct Api {
     agent: Agent,
     address: SocketAddr,
     token: Option<String>,
+    /// Read for each call, because a node that has lost its disk makes another token.
+    own_token: Option<TokenFile>,
+    /// The file that the node has named, if its data directory is not where its settings say.
+    named_token: Arc<OnceLock<TokenFile>>,
 }
 
 /// One event of the stream of deliveries.
@@ -57,7 +63,18 @@ impl Api {
             .timeout_send_body(Some(PATIENCE))
             // A connection kept from before a restart would fail, and be held against the node.
             .max_idle_connections(0);
-        Self { agent: config.build().into(), address, token }
+        Self {
+            agent: config.build().into(),
+            address,
+            token,
+            own_token: None,
+            named_token: Arc::default(),
+        }
+    }
+
+    /// Says where the node keeps the token that it has made. Otherwise the first upload is sent twice, to find out.
+    pub fn with_own_token(self, file: TokenFile) -> Self {
+        Self { own_token: Some(file), ..self }
     }
 
     /// What the node's flight recorder holds, if the node answers.
@@ -70,8 +87,7 @@ impl Api {
     /// Publishes a block, and says how long to wait if another try could end differently.
     pub(super) fn publish(&self, height: u64, bytes: &[u8]) -> (Outcome, Option<Duration>) {
         let soon = Some(PUBLISH_RETRY);
-        let request = self.authorised(self.agent.put(self.url(&format!("/v1/blocks/{height}"))));
-        match request.config().timeout_global(Some(BODY_PATIENCE)).build().send(bytes) {
+        match self.put(&format!("/v1/blocks/{height}"), bytes, BODY_PATIENCE) {
             Ok(mut response) => match response.status().as_u16() {
                 200 | 201 => (Outcome::Accepted, None),
                 // After any other 503 the block may have been signed, and may be delivered.
@@ -94,9 +110,7 @@ impl Api {
 
     /// Gives the node the position, if it is there to take it.
     pub(super) fn set_position(&self, height: u64) {
-        let request = self.authorised(self.agent.put(self.url("/v1/position")));
-        let request = request.config().timeout_global(Some(PATIENCE)).build();
-        request.send(format!("{{\"height\": {height}}}")).ok();
+        self.put("/v1/position", format!("{{\"height\": {height}}}").as_bytes(), PATIENCE).ok();
     }
 
     /// Whether the node has this height on its disk.
@@ -183,15 +197,37 @@ impl Api {
             .call()
     }
 
-    fn authorised<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
-        match &self.token {
-            Some(token) => request.header("Authorization", format!("Bearer {token}")),
-            None => request,
+    fn put(&self, path: &str, body: &[u8], limit: Duration) -> Result<Response<Body>, ureq::Error> {
+        let send = || {
+            let own = || self.named_token.get().or(self.own_token.as_ref())?.read().ok();
+            let request = bearing(self.agent.put(self.url(path)), self.token.clone().or_else(own));
+            request.config().timeout_global(Some(limit)).build().send(body)
+        };
+        let mut response = send()?;
+        if response.status() == 401
+            && let Ok(hint) =
+                serde_json::from_reader::<_, TokenHint>(response.body_mut().as_reader())
+            && hint.token_for(self.address).is_some()
+        {
+            self.named_token.get_or_init(|| TokenFile(hint.token_file));
+            return send();
         }
+        Ok(response)
+    }
+
+    fn authorised<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
+        bearing(request, self.token.clone())
     }
 
     fn url(&self, path: &str) -> String {
         format!("http://{}{path}", self.address)
+    }
+}
+
+fn bearing<B>(request: RequestBuilder<B>, token: Option<String>) -> RequestBuilder<B> {
+    match token {
+        Some(token) => request.header("Authorization", format!("Bearer {token}")),
+        None => request,
     }
 }
 

@@ -24,7 +24,7 @@ impl Refusal {
         Self { status, body: json!({ "error": name, "message": message.to_string() }) }
     }
 
-    fn with(mut self, field: &str, value: impl Into<Value>) -> Self {
+    pub fn with(mut self, field: &str, value: impl Into<Value>) -> Self {
         self.body[field] = value.into();
         self
     }

@@ -18,7 +18,7 @@ pub struct Args {
 }
 
 pub fn run(Args { key, client }: Args) -> anyhow::Result<ExitCode> {
-    client.send(Method::DELETE, &format!("/v1/peers/{key}/cut-off"), ())?;
+    client.send(Method::DELETE, &format!("/v1/peers/{key}/cut-off"), &[])?;
     writeln!(stdout(), "{key} is no longer cut off")?;
     Ok(ExitCode::SUCCESS)
 }

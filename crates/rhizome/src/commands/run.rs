@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use tracing::level_filters::LevelFilter;
 use tracing::{error, info, warn};
 
-use crate::options::Options;
+use crate::options::{Options, switch};
 use crate::systemd;
 
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
@@ -35,7 +35,7 @@ pub struct Args {
     // JSON lets a collector read the log's fields. It is off because people read plain lines more easily. Turn it on
     // where logs are collected. No gain was measured. It has no journal entry.
     /// Log one JSON object to a line.
-    #[arg(long, env = "RHIZOME_LOG_JSON")]
+    #[arg(long, env = "RHIZOME_LOG_JSON", value_parser = switch)]
     log_json: bool,
     // This shows how a node does on a slow disk. It is off because it only slows the node, and is for the devnet alone
     // to give. There is no gain to measure. The flag has no journal entry.

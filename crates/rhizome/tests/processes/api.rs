@@ -245,7 +245,8 @@ fn an_api_without_a_token_refuses_requests_that_name_another_host() {
     let node = &network.nodes[0];
     for host in ["evil.example", "localhost.evil.example:7400", "0.0.0.0:7400", "[::2]", "a b"] {
         for (method, path) in [("PUT", "/v1/blocks/1"), ("GET", "/v1/status"), ("GET", "/readyz")] {
-            node.request(method, path, &[("host", host)], b"").assert_error(421, "foreign_host");
+            node.request_as_stranger(method, path, &[("host", host)], b"")
+                .assert_error(421, "foreign_host");
         }
     }
     for host in ["localhost", "LOCALHOST:7400", "127.0.0.1:1", "127.8.9.1", "[::1]:7400"] {
@@ -276,11 +277,12 @@ fn a_leap_in_height_is_refused_unless_the_request_says_that_it_means_it() {
     relay.await_blocks([1, sparse, epoch, epoch + 1]);
 }
 
-/// Opens a connection, sends these bytes, and keeps it open.
+/// Opens a connection, sends these bytes, and keeps it open. A `PUT` or a `POST` gets the node's own token.
 fn hold(node: &Node, request: &str) -> BufReader<TcpStream> {
     let mut stream = TcpStream::connect(node.files.api).unwrap();
     stream.set_read_timeout(Some(PATIENCE / 2)).unwrap();
-    stream.write_all(request.as_bytes()).unwrap();
+    let signed = request.replacen("\r\n", &format!("\r\nauthorization: {}\r\n", node.bearer()), 1);
+    stream.write_all(if request.starts_with('P') { &signed } else { request }.as_bytes()).unwrap();
     BufReader::new(stream)
 }
 
@@ -303,7 +305,8 @@ fn held_connections_shut_out_neither_the_tokens_owner_nor_the_probes() {
     network.nodes[0].start();
     let (node, bearer) = (&network.nodes[0], format!("Bearer {TOKEN}"));
     let authorized = [("Authorization", bearer.as_str())];
-    let watch = format!("GET /v1/deliveries HTTP/1.1\r\nAuthorization: {bearer}\r\n\r\n");
+    let watch =
+        format!("GET /v1/deliveries HTTP/1.1\r\nHost: a\r\nAuthorization: {bearer}\r\n\r\n");
     let watcher = || {
         let mut stream = hold(node, &watch);
         assert_eq!(next_line(&mut stream, "HTTP"), "HTTP/1.1 200 OK");
@@ -311,7 +314,11 @@ fn held_connections_shut_out_neither_the_tokens_owner_nor_the_probes() {
     };
 
     let mut first = watcher();
-    let requests = ["", "GET /livez HTTP/1.1\r\n\r\n", "GET /v1/status HTTP/1.1\r\n\r\n"];
+    let requests = [
+        "",
+        "GET /livez HTTP/1.1\r\nHost: a\r\n\r\n",
+        "GET /v1/status HTTP/1.1\r\nHost: a\r\n\r\n",
+    ];
     let strangers = Vec::from_iter((0..600).map(|index| hold(node, requests[index % 3])));
     drop(watcher());
     node.await_ready();

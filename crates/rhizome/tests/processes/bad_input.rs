@@ -89,9 +89,13 @@ fn garbage_on_either_port_is_counted_or_refused_and_harms_nothing() {
         }
     }
     let producer = &network.nodes[0];
-    let cut_short =
-        b"PUT /v1/blocks/1 HTTP/1.1\r\nhost: x\r\ncontent-length: 100\r\n\r\nhalf a block";
-    for request in [&noise(0, 5000)[..], cut_short, b"GET /v1/blocks/%ff HTTP/1.1\r\n\r\n"] {
+    let bearer = producer.bearer();
+    let cut_short = format!(
+        "PUT /v1/blocks/1 HTTP/1.1\r\nhost: x\r\nauthorization: {bearer}\r\ncontent-length: 100\r\n\r\nhalf a block"
+    );
+    for request in
+        [&noise(0, 5000)[..], cut_short.as_bytes(), b"GET /v1/blocks/%ff HTTP/1.1\r\n\r\n"]
+    {
         let mut stream = TcpStream::connect(producer.files.api).unwrap();
         stream.write_all(request).unwrap();
         let _ = stream.shutdown(Shutdown::Write);
@@ -140,6 +144,7 @@ fn a_body_in_any_coding_is_not_signed_as_the_block() {
     for codings in ["gzip, chunked", "gzip\r\nTransfer-Encoding: chunked", "chunked, chunked"] {
         let mut stream = TcpStream::connect(producer.files.api).unwrap();
         let head = "PUT /v1/blocks/1 HTTP/1.1\r\nHost: localhost\r\nConnection: close";
+        let head = format!("{head}\r\nAuthorization: {}", producer.bearer());
         write!(stream, "{head}\r\nTransfer-Encoding: {codings}\r\n\r\n5\r\ncoded\r\n0\r\n\r\n")
             .unwrap();
         let mut answer = String::new();

@@ -162,12 +162,17 @@ fn a_client_that_judges_and_was_away_for_400_blocks_gets_the_newest() {
         sleep(Duration::from_millis(20));
     }
     // It says yes to every header, and takes 20 ms for each. All 400 would take it 8 s.
-    let (api, questions) = (judge.files.api, judge.questions());
+    let (api, bearer, questions) = (judge.files.api, judge.bearer(), judge.questions());
     thread::spawn(move || {
         for question in questions {
             sleep(Duration::from_millis(20));
             let url = format!("http://{api}/v1/headers/{}", question["id"].as_str().unwrap());
-            let _ = ureq::put(url).config().proxy(None).build().send(r#"{"relay": true}"#);
+            let _ = ureq::put(url)
+                .header("authorization", &bearer)
+                .config()
+                .proxy(None)
+                .build()
+                .send(r#"{"relay": true}"#);
         }
     });
     eventually("it has the newest 64 blocks", || {

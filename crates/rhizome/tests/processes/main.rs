@@ -13,6 +13,7 @@ mod fast_links;
 mod faults;
 #[cfg(feature = "lab")]
 mod hostile;
+mod http;
 mod membership;
 mod monitoring;
 mod network;
@@ -20,5 +21,7 @@ mod openapi;
 mod paths;
 mod pins;
 mod position;
+mod proxy;
 mod python;
+mod token;
 mod upgrades;

@@ -9,10 +9,11 @@ use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
+use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rhizome_node::{Cursor, Delivery, Entry, LaidOutNode, Layout};
+use rhizome_node::{Cursor, Delivery, Entry, LaidOutNode, Layout, TokenFile};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -34,6 +35,8 @@ pub struct Node {
     /// The UDP address, or that of the API if the roster has no single one.
     pub address: SocketAddr,
     process: Option<Child>,
+    /// The token that was last read, for tests that remove the data directory under the node.
+    token: Mutex<String>,
 }
 
 pub struct Answer {
@@ -59,6 +62,7 @@ impl Network {
             address: plan.address.single().unwrap_or(files.api),
             files,
             process: None,
+            token: Mutex::default(),
         });
         Self { nodes: nodes.collect(), dir }
     }
@@ -169,7 +173,33 @@ impl Node {
         Agent::from(config.build()).run(request.body(body)?)
     }
 
+    /// The value of `Authorization` for the token that the node has made, if it has made one.
+    pub fn bearer(&self) -> String {
+        let mut token = self.token.lock().unwrap();
+        if let Ok(found) = TokenFile::in_data_dir(&self.files.data_dir).read() {
+            *token = found;
+        }
+        format!("Bearer {token}")
+    }
+
+    /// A request that changes something has the node's own token, unless the headers have another.
     pub fn request(
+        &self,
+        method: &str,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: &[u8],
+    ) -> Answer {
+        let (bearer, mut headers) = (self.bearer(), headers.to_vec());
+        if method != "GET"
+            && !headers.iter().any(|(name, _)| name.eq_ignore_ascii_case("authorization"))
+        {
+            headers.push(("authorization", &bearer));
+        }
+        self.request_as_stranger(method, path, &headers, body)
+    }
+
+    pub fn request_as_stranger(
         &self,
         method: &str,
         path: &str,

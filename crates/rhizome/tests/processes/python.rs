@@ -9,13 +9,17 @@ use crate::commands::text;
 use crate::network::{Network, Node, PATIENCE, block, noise};
 
 fn client(node: &Node) -> Command {
+    client_at(&node.files.api.to_string())
+}
+
+pub fn client_at(address: &str) -> Command {
     let mut command = Command::new("python3");
     command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/client.py"));
-    command.arg(node.files.api.to_string());
+    command.arg(address);
     command
 }
 
-fn lacks_python() -> bool {
+pub fn lacks_python() -> bool {
     let found = Command::new("python3").arg("--version").output();
     let lacks = !found.is_ok_and(|output| output.status.success());
     if lacks {
@@ -26,10 +30,10 @@ fn lacks_python() -> bool {
 }
 
 /// It would wait for its node for ever, so it must not outlive the test.
-struct Follower(Child, Receiver<String>);
+pub struct Follower(Child, Receiver<String>);
 
 impl Follower {
-    fn start(command: &mut Command) -> Self {
+    pub fn start(command: &mut Command) -> Self {
         let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
         let (sender, lines) = mpsc::channel();
         let output = BufReader::new(child.stdout.take().unwrap());
@@ -39,7 +43,7 @@ impl Follower {
         Self(child, lines)
     }
 
-    fn lines(&self, count: usize) -> Vec<String> {
+    pub fn lines(&self, count: usize) -> Vec<String> {
         let mut lines: Vec<_> =
             (0..count).map(|_| self.1.recv_timeout(PATIENCE).unwrap()).collect();
         lines.sort();

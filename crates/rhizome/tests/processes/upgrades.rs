@@ -99,6 +99,7 @@ fn a_network_is_upgraded_and_rolled_back_one_node_at_a_time_while_blocks_flow() 
     use std::{env, thread};
 
     use rhizome_mesh::Offer;
+    use rhizome_node::TokenFile;
     use rustix::process::Signal;
 
     use crate::network::{eventually, noise};
@@ -125,11 +126,17 @@ fn a_network_is_upgraded_and_rolled_back_one_node_at_a_time_while_blocks_flow() 
     network.nodes.iter().for_each(Node::await_ready);
     let block = |height| noise(height, 1 << 20);
     let (api, is_over) = (network.nodes[0].files.api, AtomicBool::new(false));
+    let token = TokenFile::in_data_dir(&network.nodes[0].files.data_dir);
     let publish = || {
         let config = ureq::Agent::config_builder().proxy(None).build();
         let agent = ureq::Agent::from(config);
-        let put =
-            |height| agent.put(format!("http://{api}/v1/blocks/{height}")).send(block(height));
+        let put = |height| {
+            let bearer = format!("Bearer {}", token.read().unwrap_or_default());
+            agent
+                .put(format!("http://{api}/v1/blocks/{height}"))
+                .header("authorization", bearer)
+                .send(block(height))
+        };
         let heights = (1..400).take_while(|_| !is_over.load(Ordering::Relaxed));
         heights.fold(0, |_, height| {
             let began = Instant::now();

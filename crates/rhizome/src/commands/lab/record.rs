@@ -122,6 +122,7 @@ fn start_recorder(
     for config in configs {
         let id = roster.find(&config.identity.key()).context("the nodes are not of one network")?;
         let (node, api) = (id.0, Api::new(config.api.address, config.api.token.clone()));
+        let api = api.with_own_token(config.api.own_token.clone());
         let (city, continent) =
             (roster.member(id).address.host().unwrap_or_default(), args.continent.clone());
         recorder.note(Fact::Node { node, city, continent, role: Role::Honest });

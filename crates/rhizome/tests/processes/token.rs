@@ -1,0 +1,161 @@
+//! The token that a node makes for itself, and how clients find it.
+
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+use std::{fs, thread};
+
+use rhizome_node::Settings;
+
+use crate::bad_input::assert_refused;
+use crate::commands::{client, text};
+use crate::network::{Network, Node, block, rhizome};
+use crate::proxy::read_request;
+use crate::python::{client_at, lacks_python};
+
+fn token(node: &Node) -> String {
+    fs::read_to_string(node.path("api-token")).unwrap()
+}
+
+#[test]
+fn every_call_that_changes_something_needs_the_token_and_no_read_does() {
+    let network = Network::ready(2);
+    let (node, other) = (&network.nodes[0], &network.nodes[1]);
+    let description = node.get("/openapi.json").json();
+    for (pattern, item) in description["paths"].as_object().unwrap() {
+        let path = pattern.replace("{height}", "1").replace("{key}", &"0".repeat(64));
+        for method in ["PUT", "POST", "DELETE"] {
+            if item.get(method.to_lowercase()).is_none() {
+                continue;
+            }
+            node.request_as_stranger(method, &path, &[], b"x").assert_error(401, "unauthorized");
+            node.request(method, &path, &[("authorization", &other.bearer())], b"x")
+                .assert_error(401, "unauthorized");
+        }
+    }
+    network.spread([1]);
+    for path in ["/v1/blocks/1", "/v1/status", "/v1/peers", "/metrics"] {
+        assert_eq!(node.request_as_stranger("GET", path, &[], &[]).status, 200, "{path}");
+    }
+    assert!(!node.log().contains(token(node).trim()));
+}
+
+#[test]
+fn the_token_is_private_outlasts_a_restart_and_is_made_anew_if_damaged() {
+    let mut network = Network::ready(1);
+    let node = &mut network.nodes[0];
+    let mode = |node: &Node| fs::metadata(node.path("api-token")).unwrap().permissions().mode();
+    let first = token(node);
+    assert_eq!(mode(node) & 0o777, 0o600);
+    node.kill();
+    node.start();
+    assert_eq!(token(node), first);
+
+    node.kill();
+    fs::write(node.path("api-token"), "").unwrap();
+    node.start();
+    assert!(token(node).len() == first.len() && token(node) != first);
+    assert_eq!(mode(node) & 0o777, 0o600);
+    node.request("PUT", "/v1/blocks/1", &[("authorization", "Bearer ")], b"x")
+        .assert_error(401, "unauthorized");
+    assert_eq!(node.publish(1, &block(1)).status, 201);
+}
+
+#[test]
+fn a_node_that_cannot_save_its_token_starts_closed_and_saves_it_later() {
+    let mut network = Network::laid_out(1, |_| {});
+    let node = &mut network.nodes[0];
+    fs::create_dir_all(node.path("api-token.draft")).unwrap();
+    node.start();
+    node.put(1, &block(1)).assert_error(401, "unauthorized");
+    fs::remove_dir(node.path("api-token.draft")).unwrap();
+    crate::network::eventually("the token is saved", || {
+        node.path("api-token").exists().then_some(())
+    });
+    assert_eq!(node.publish(1, &block(1)).status, 201);
+}
+
+#[test]
+fn api_open_takes_any_usual_spelling_and_never_overrides_a_given_token() {
+    let mut network = Network::laid_out(1, |layout| layout.nodes[0].settings.api_open = true);
+    let node = &mut network.nodes[0];
+    let given = network.dir.path().join("token");
+    fs::write(&given, "sixteen-letters-or-more").unwrap();
+    let mut status_with = |variables: &[(&str, &str)]| {
+        node.start_as(node.command().envs(variables.iter().copied()));
+        let answer = node.request_as_stranger("PUT", "/v1/position", &[], br#"{"height": 0}"#);
+        node.kill();
+        answer.status
+    };
+    assert_eq!(status_with(&[]), 204);
+    for (value, status) in [("true", 204), ("1", 204), ("Yes", 204), ("0", 401), ("false", 401)] {
+        assert_eq!(
+            status_with(&[("RHIZOME_API_OPEN", value), ("RHIZOME_LOG_JSON", value)]),
+            status
+        );
+    }
+    assert_eq!(status_with(&[("RHIZOME_API_TOKEN_FILE", given.to_str().unwrap())]), 401);
+    assert_eq!(
+        node.log()
+            .lines()
+            .filter(|line| line.starts_with('{') && line.contains("starting"))
+            .count(),
+        3
+    );
+    assert_refused(node.command().env("RHIZOME_API_OPEN", "maybe"), "give true");
+    assert_refused(node.command().args(["--api", "192.0.2.1:7400"]), "for loopback only");
+}
+
+#[test]
+fn clients_find_the_token_by_the_settings_or_by_the_address_wherever_the_data_is() {
+    let mut network = Network::laid_out(1, |_| {});
+    let (node, file) = (&mut network.nodes[0], network.dir.path().join("block"));
+    fs::write(&file, block(1)).unwrap();
+    let mut height = 0;
+    for data in
+        [Settings::read(&node.files.config).unwrap().data_dir, network.dir.path().join("moved")]
+    {
+        node.start_as(node.command().arg("--data-dir").arg(data));
+        node.await_ready();
+        let mut by_settings = rhizome(["publish", "--config", node.files.config.to_str().unwrap()]);
+        for command in [&mut by_settings, &mut client(node, &["publish"])] {
+            height += 1;
+            assert!(text(command.arg(format!("--height={height}")).arg(&file)).contains("200000"));
+        }
+        if !lacks_python() {
+            height += 1;
+            let mut python = client_at(&node.files.api.to_string());
+            assert!(
+                text(python.args(["publish", &height.to_string()]).arg(&file)).contains("200000")
+            );
+        }
+        node.kill();
+    }
+}
+
+#[test]
+fn a_listener_that_repeats_a_nodes_refusal_is_not_given_its_token() {
+    let network = Network::ready(1);
+    let (node, file) = (&network.nodes[0], network.dir.path().join("block"));
+    fs::write(&file, "x").unwrap();
+    let refusal = node.request_as_stranger("PUT", "/v1/blocks/1", &[], b"x").body;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (sender, requests) = std::sync::mpsc::channel();
+    thread::spawn(move || {
+        for mut stream in listener.incoming().map(Result::unwrap) {
+            sender.send(read_request(&mut stream).unwrap().0).unwrap();
+            write!(stream, "HTTP/1.1 401 No\r\ncontent-length: {}\r\n\r\n", refusal.len()).unwrap();
+            stream.write_all(&refusal).unwrap();
+            let _ = stream.read_to_end(&mut Vec::new());
+        }
+    });
+    let mut publish = rhizome(["publish", "--height", "1", "--api", &address]);
+    assert_refused(publish.arg(&file), "give `--api-token-file`");
+    if !lacks_python() {
+        let said = client_at(&address).args(["publish", "1"]).arg(&file).output().unwrap().stderr;
+        assert!(String::from_utf8(said).unwrap().contains("RHIZOME_API_TOKEN_FILE"));
+    }
+    let requests = String::from_iter(requests.try_iter());
+    assert!(requests.contains("PUT") && !requests.contains(token(node).trim()), "{requests}");
+}

@@ -1,0 +1,37 @@
+# The API's own token
+
+**Problem.** In 0.3.0 a `PUT` on loopback needed no token, so any local user could have a producer sign, or move its position.
+`curl` showed it. The fix had to leave `rhizome publish FILE --api ADDRESS` working, which names no file of the node.
+
+## Where the token is kept
+
+| Option | Verdict |
+|---|---|
+| Beside the settings | No. The unit mounts `/etc` read-only, and so may a container. |
+| Derived from the node's key | No. It would outlast a lost disk, but a leaked token could never be changed. |
+| New at each start | No. A client in another language would have to notice every restart. |
+| Random, in the data directory | Chosen. A lost disk changes it, so our clients read the file for each call. |
+
+A node that cannot write the file, as on a full disk, starts all the same and tries again every 3 s. It refuses changes meanwhile.
+
+## How a client with only an address finds it
+
+| Option | Verdict |
+|---|---|
+| A file in a well-known folder, named by the port | No. The unit has a private `/tmp`, and users have no folder in common. |
+| The owner of the client's socket, from `/proc/net/tcp` | No. A proxy or a tunnel of the node's user would lend its rights to everybody. |
+| The 401 names the file | Not alone. Any listener could name another node's file, and be sent that token. |
+| The 401 names the file, and has the hash of the token and the node's address | Chosen. A copy of the answer is of no use at another address. |
+
+The price is one upload more over loopback, for a client that was not given the settings. The lab's recorder is given them, so its times do not include that.
+None of the rejected options was built.
+
+## What stays as it was
+
+- An operator's `api_token_file` guards reads too. Behind a proxy every request comes from loopback, so opening reads would have exposed those nodes at the upgrade.
+- That token also beats `api_open`, which is the safe reading of two settings that disagree.
+
+## Still open
+
+A program that takes the port of a stopped node gets the token from the next client that publishes. Only TLS or a Unix socket would prevent that.
+Our clients do not send the node's own token with reads, because `watch` dials a stopped node twice a second.
