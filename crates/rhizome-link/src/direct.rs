@@ -1,13 +1,12 @@
 //! Direct datagrams: one request and one reply between two members that have no link.
 //!
-//! Neither end keeps a session. Both derive one key from their static link keys, and seal with
+//! Neither end keeps a session. Both derive one key from a secret that they share, and seal with
 //! AES-256-GCM-SIV (RFC 8452), which survives a repeated nonce. So a datagram is authentic and
 //! secret, but it can be replayed and has no forward secrecy. Rationing is the caller's business.
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use zeroize::Zeroizing;
 
-use crate::noise::shared_secret;
 use crate::wire::{DIRECT_REPLY, DIRECT_REQUEST, TAG_LEN};
 
 const HEAD_LEN: usize = 1 + 32 + 32 + 8;
@@ -63,10 +62,11 @@ impl DirectHead {
 pub struct DirectKey(Zeroizing<[u8; 32]>);
 
 impl DirectKey {
-    /// Both members get the same key, each from its own secret and the other's link key.
-    pub fn agree(link_secret: &[u8; 32], theirs: &[u8; 32], network_id: &[u8; 32]) -> Option<Self> {
-        let material = Zeroizing::new([*shared_secret(link_secret, theirs)?, *network_id]);
-        Some(DirectKey(blake3::derive_key("rhizome link 1 direct", material.as_flattened()).into()))
+    /// The key that follows from a secret of the two members and their keys in the roster, given in any order.
+    pub fn derive(shared: &[u8; 32], mut members: [[u8; 32]; 2], network_id: &[u8; 32]) -> Self {
+        members.sort_unstable();
+        let material = Zeroizing::new([*shared, members[0], members[1], *network_id]);
+        DirectKey(blake3::derive_key("rhizome link 2 direct", material.as_flattened()).into())
     }
 
     /// A whole datagram.
@@ -96,12 +96,11 @@ impl DirectKey {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::link_key;
 
     const HEAD: DirectHead = DirectHead { is_reply: false, to: [8; 32], from: [9; 32], number: 7 };
 
     fn key(own: u8, theirs: u8, network: u8) -> DirectKey {
-        DirectKey::agree(&[own; 32], &link_key(&[theirs; 32]), &[network; 32]).unwrap()
+        DirectKey::derive(&[7; 32], [[own; 32], [theirs; 32]], &[network; 32])
     }
 
     #[test]
@@ -124,10 +123,5 @@ mod tests {
             }
             assert_eq!(key.open(&datagram[..at]), None, "{at} bytes");
         }
-    }
-
-    #[test]
-    fn a_link_key_of_low_order_gives_no_key() {
-        assert!(DirectKey::agree(&[1; 32], &[0; 32], &[0; 32]).is_none());
     }
 }

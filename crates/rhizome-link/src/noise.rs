@@ -24,7 +24,7 @@ pub fn link_key(secret: &[u8; 32]) -> [u8; 32] {
 }
 
 /// The X25519 secret of two keys, unless `theirs` is of low order and so makes it public.
-pub(crate) fn shared_secret(secret: &[u8; 32], theirs: &Key) -> Option<Zeroizing<[u8; 32]>> {
+fn shared_secret(secret: &[u8; 32], theirs: &Key) -> Option<Zeroizing<[u8; 32]>> {
     let mut curve = DefaultResolver.resolve_dh(&DHChoice::Curve25519)?;
     let mut shared = Zeroizing::new([0; 32]);
     curve.set(secret);

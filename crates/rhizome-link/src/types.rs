@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use crate::{Protocol, Time, wire};
@@ -117,7 +117,9 @@ pub struct Grant {
 pub struct PathStats {
     /// The address that packets are sent to.
     pub address: SocketAddr,
-    /// The largest IP packet that is thought to reach it.
+    /// The address of this host that they leave from, unless the kernel chooses.
+    pub source: Option<IpAddr>,
+    /// The largest IP packet that is thought to reach the peer.
     pub mtu: usize,
     /// Packets that were sent in fragments.
     pub fragmented_out: u64,

@@ -1,7 +1,5 @@
 //! What the mesh asks of the disk and tells the rest of the node.
 
-use std::net::SocketAddr;
-
 use bytes::{Buf, BufMut, Bytes};
 use rhizome_overlay::PublicKey;
 use serde::{Deserialize, Serialize};
@@ -286,7 +284,7 @@ pub struct Message {
 pub(crate) enum ReplyPath {
     Link,
     Direct {
-        address: SocketAddr,
+        route: rhizome_link::Route,
         ticket: u64,
         /// The length of the request's frame, which the reply's may not exceed.
         room: usize,

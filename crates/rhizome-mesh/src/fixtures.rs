@@ -88,6 +88,7 @@ pub fn link(now: Time, rtt_ms: u64) -> LinkStats {
         bytes_out: 0,
         protocol: Protocol { version: Offer::CURRENT.newest, features: 0 },
         path: PathStats {
+            source: None,
             address: ([127, 0, 0, 1], 7000).into(),
             mtu: 1500,
             fragmented_out: 0,

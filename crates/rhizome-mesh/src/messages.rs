@@ -13,10 +13,12 @@
 //! - A public member's request is forwarded only to the address of a link, so it cannot be aimed at a third party.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use rhizome_link::{Addresses, Budget, DirectHead, DirectKey, PeerId, Time};
+use rhizome_link::{
+    Addresses, Budget, Counters, DirectHead, DirectKey, Dropped, Lines, PeerId, Route, Silences,
+    Time,
+};
 use rhizome_overlay::{PublicKey, Standing};
 
 use crate::config::Config;
@@ -42,6 +44,8 @@ const DETOURS: u32 = 128;
 const DETOUR_AFTER: Duration = Duration::from_millis(1500);
 /// No poll or message is repeated as slowly. So after this pause the quorum has done without the member.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// A node with several lines asks by the next when a member has not answered for this long.
+const NEXT_LINE_AFTER: Duration = Duration::from_millis(300);
 /// How many of one member's forwarded requests a node remembers: those of a second, at a hidden producer's ration.
 const MAX_FORWARDED: usize = (OWN_FORWARDS + SHARED_FORWARDS) as usize;
 /// How many of its requests to one member a producer still takes replies to: five seconds of its fastest
@@ -108,8 +112,11 @@ impl Direct {
 
 /// What this node keeps for one member that it exchanges messages with.
 struct Correspondent {
-    /// The member's link key when the direct key was derived, and that key.
-    key: Option<([u8; 32], Option<DirectKey>)>,
+    /// The direct key, once it has been derived.
+    key: Option<Option<DirectKey>>,
+    /// Which of this node's lines requests to the member take, and since when those have had no reply.
+    line: usize,
+    line_tried: Option<Time>,
     /// The member's authentic requests.
     seen: Seen,
     messages: Budget,
@@ -138,6 +145,8 @@ impl Default for Correspondent {
     fn default() -> Self {
         Correspondent {
             key: None,
+            line: 0,
+            line_tried: None,
             seen: Seen::default(),
             messages: Budget::per_second(500, 200),
             polls: Budget::per_second(32, 32),
@@ -186,7 +195,12 @@ pub(crate) struct Messages {
     stale: Budget,
     /// For the hidden producers that have used up their own rations.
     forwards: Budget,
-    outbox: VecDeque<(SocketAddr, Vec<u8>)>,
+    outbox: VecDeque<(Route, Vec<u8>)>,
+    pub lines: Lines,
+    /// Of the requests that this node sends to listed addresses, its own or not.
+    pub silences: Silences,
+    /// Of the direct datagrams from the socket.
+    pub counters: Counters,
 }
 
 impl Default for Messages {
@@ -197,6 +211,9 @@ impl Default for Messages {
             stale: Budget::per_second(200, 64),
             forwards: Budget::per_second(SHARED_FORWARDS, 128),
             outbox: VecDeque::new(),
+            lines: Lines::default(),
+            silences: Silences::default(),
+            counters: Counters::default(),
         }
     }
 }
@@ -223,9 +240,9 @@ impl Messages {
                 uplink.queue_control(to, frame);
             }
         } else if is_public(to) && is_public(around.me) {
-            for address in addresses.iter() {
+            for route in self.routes(now, to, addresses) {
                 if let Some(request) = self.request(to, frame, config) {
-                    self.queue(address, request);
+                    self.queue(route, request);
                 }
             }
             if self.correspondents.entry(to).or_default().record_request(now) >= DETOUR_AFTER {
@@ -233,6 +250,30 @@ impl Messages {
             }
         } else if is_public(to) {
             self.entrust(to, frame, config, around, uplink);
+        }
+    }
+
+    /// The routes for a request to a member's listed addresses, which is recorded.
+    fn routes(
+        &mut self,
+        now: Time,
+        to: PeerId,
+        addresses: Addresses,
+    ) -> impl Iterator<Item = Route> + use<> {
+        self.silences.record_request(now, to);
+        let member = self.correspondents.entry(to).or_default();
+        if now - *member.line_tried.get_or_insert(now) >= NEXT_LINE_AFTER {
+            (member.line, member.line_tried) = (member.line.wrapping_add(1), Some(now));
+        }
+        let (lines, line) = (self.lines, member.line);
+        addresses.iter().filter_map(move |to| lines.routes(to).nth(line % lines.routes(to).count()))
+    }
+
+    /// Records the reply to a request that went by [`routes`](Self::routes).
+    fn record_reply(&mut self, from: PeerId) {
+        self.silences.record_answer(from);
+        if let Some(member) = self.correspondents.get_mut(&from) {
+            member.line_tried = None;
         }
     }
 
@@ -271,13 +312,13 @@ impl Messages {
             ReplyPath::Link if around.neighbours.slot_of(peer).is_some() => {
                 self.send(now, (peer, Addresses::default()), frame, config, around, uplink)
             }
-            ReplyPath::Direct { address, ticket, room } => {
+            ReplyPath::Direct { route, ticket, room } => {
                 let (to, from) = (config.roster.member(peer).key.0, config.identity.key().0);
                 let head = DirectHead { is_reply: true, to, from, number: ticket };
                 let bytes = frame.to_vec();
                 if let Some(key) = self.key(peer, config).filter(|_| bytes.len() <= room) {
                     let reply = key.seal(head, &bytes);
-                    self.queue(address, reply);
+                    self.queue(route, reply);
                 }
             }
             ReplyPath::Link | ReplyPath::None => {}
@@ -294,36 +335,63 @@ impl Messages {
     pub fn handle_datagram(
         &mut self,
         now: Time,
-        (source, head, datagram): (SocketAddr, DirectHead, &[u8]),
+        (source, head, datagram): (impl Into<Route>, DirectHead, &[u8]),
         config: &Config,
         around: &Neighbourhood,
         uplink: &mut Uplink,
     ) -> Option<Direct> {
-        let (roster, to) = (&config.roster, config.roster.find(&PublicKey(head.to))?);
-        if roster.standing(around.me) != Standing::Public || datagram.len() > MAX_DIRECT_LEN {
-            return None;
-        } else if to != around.me {
-            around.neighbours.slot_of(to)?;
-            if self.correspondents.get_mut(&to)?.forwarded.redeem(head) {
-                uplink.queue_control(to, &Frame::Forward(datagram));
+        let roster = &config.roster;
+        let is_public = roster.standing(around.me) == Standing::Public;
+        let taken = match roster.find(&PublicKey(head.to)).filter(|_| is_public) {
+            _ if datagram.len() > MAX_DIRECT_LEN => Err(Dropped::Malformed),
+            None => Err(Dropped::Stranger),
+            Some(to) if to == around.me => {
+                self.take(now, (source.into(), head, datagram), config, around).map(Some)
             }
-            return None;
-        }
+            Some(to) => {
+                let asker = around.neighbours.slot_of(to).and(self.correspondents.get_mut(&to));
+                if asker.is_some_and(|asker| asker.forwarded.redeem(head)) {
+                    uplink.queue_control(to, &Frame::Forward(datagram));
+                    if let Some(from) = roster.find(&PublicKey(head.from)) {
+                        self.record_reply(from);
+                    }
+                    Ok(None)
+                } else {
+                    Err(Dropped::NoSession)
+                }
+            }
+        };
+        taken.inspect_err(|&reason| self.counters.count(reason)).ok()?
+    }
+
+    /// Takes in a direct datagram for this node.
+    fn take(
+        &mut self,
+        now: Time,
+        (route, head, datagram): (Route, DirectHead, &[u8]),
+        config: &Config,
+        around: &Neighbourhood,
+    ) -> Result<Direct, Dropped> {
         let (id, bytes) = self.open(head, datagram, config, around)?;
         if head.is_reply {
-            return Direct::of_reply(id, bytes);
+            self.record_reply(id);
+            return Direct::of_reply(id, bytes).ok_or(Dropped::Malformed);
         }
         let (ticket, room) = (DirectHead::ticket(datagram), bytes.len());
-        let path = ReplyPath::Direct { address: source, ticket, room };
+        let path = ReplyPath::Direct { route, ticket, room };
         let sender = self.correspondents.entry(id).or_default();
-        let ration = match Frame::parse(&bytes).ok()? {
-            Frame::Message(_) if roster.member(id).producer => &mut sender.messages,
+        let ration = match Frame::parse(&bytes).map_err(|_| Dropped::Malformed)? {
+            Frame::Message(_) if config.roster.member(id).producer => &mut sender.messages,
             Frame::Poll(_) => &mut sender.polls,
             frame if frame.is_question() => &mut sender.questions,
-            _ => return None,
+            _ => return Err(Dropped::Malformed),
         };
-        let ration = if sender.seen.insert(head.number) { ration } else { &mut self.stale };
-        ration.take(now).then_some(Direct { from: id, path, frame: bytes })
+        let (ration, excess) = if sender.seen.insert(head.number) {
+            (ration, Dropped::Overload)
+        } else {
+            (&mut self.stale, Dropped::Replayed)
+        };
+        ration.take(now).then_some(Direct { from: id, path, frame: bytes }).ok_or(excess)
     }
 
     /// Takes in a direct datagram from a neighbour: a reply that it hands back to this node, or a request
@@ -340,7 +408,7 @@ impl Messages {
         let (roster, head) = (&config.roster, DirectHead::parse(datagram)?);
         let to = roster.find(&PublicKey(head.to))?;
         if head.is_reply && to == around.me {
-            let (sender, bytes) = self.open(head, datagram, config, around)?;
+            let (sender, bytes) = self.open(head, datagram, config, around).ok()?;
             return Direct::of_reply(sender, bytes);
         } else if [around.me, to].map(|peer| roster.standing(peer)) != [Standing::Public; 2]
             || (head.is_reply, head.from) != (false, roster.member(from).key.0)
@@ -348,7 +416,9 @@ impl Messages {
             return None;
         }
         let addressee = around.neighbours.slot_of(to).and_then(|slot| around.neighbours.get(slot));
-        let linked_at = addressee.map(|addressee| addressee.link.path.address);
+        let linked_at = addressee
+            .map(|addressee| addressee.link.path)
+            .map(|path| Route { remote: path.address, local: path.source });
         let sender = self.correspondents.entry(from).or_default();
         let is_allowed = match roster.standing(from) {
             Standing::Public => linked_at.is_some() && sender.detours.take(now),
@@ -359,15 +429,19 @@ impl Messages {
         };
         if is_allowed {
             sender.forwarded.push(datagram);
-            for address in linked_at.map_or_else(|| locate(to), Addresses::from).iter() {
-                self.queue(address, datagram.to_vec());
+            if let Some(route) = linked_at {
+                self.queue(route, datagram.to_vec());
+            } else {
+                for route in self.routes(now, to, locate(to)) {
+                    self.queue(route, datagram.to_vec());
+                }
             }
         }
         None
     }
 
     /// Appends the next direct datagram, and says where to send it.
-    pub fn poll_transmit(&mut self, out: &mut Vec<u8>) -> Option<SocketAddr> {
+    pub fn poll_transmit(&mut self, out: &mut Vec<u8>) -> Option<Route> {
         let (to, datagram) = self.outbox.pop_front()?;
         out.extend_from_slice(&datagram);
         Some(to)
@@ -380,16 +454,20 @@ impl Messages {
         datagram: &[u8],
         config: &Config,
         around: &Neighbourhood,
-    ) -> Option<(PeerId, Vec<u8>)> {
-        let sender = config.roster.find(&PublicKey(head.from))?;
+    ) -> Result<(PeerId, Vec<u8>), Dropped> {
+        let sender = config.roster.find(&PublicKey(head.from)).ok_or(Dropped::Stranger)?;
         let is_expected = !head.is_reply
             || self.correspondents.get(&sender).is_some_and(|known| known.key.is_some());
-        if !is_expected || sender == around.me || around.scores.is_cut_off(sender) {
-            return None;
+        if sender == around.me || around.scores.is_cut_off(sender) {
+            return Err(Dropped::Stranger);
+        } else if !is_expected {
+            return Err(Dropped::NoSession);
         }
-        let bytes = self.key(sender, config)?.open(datagram)?;
-        let is_taken = !head.is_reply || self.correspondents.get_mut(&sender)?.redeem(head);
-        is_taken.then_some((sender, bytes))
+        let bytes =
+            self.key(sender, config).and_then(|key| key.open(datagram)).ok_or(Dropped::Forged)?;
+        let is_taken =
+            !head.is_reply || self.correspondents.entry(sender).or_default().redeem(head);
+        is_taken.then_some((sender, bytes)).ok_or(Dropped::Replayed)
     }
 
     /// A request that goes straight to the member.
@@ -406,19 +484,14 @@ impl Messages {
         Some(self.key(to, config)?.seal(head, &frame.to_vec()))
     }
 
-    /// The key is derived once for each link key, so forged datagrams cost no curve arithmetic beyond that.
+    /// The key is derived once for each member, so forged datagrams cost no curve arithmetic beyond that.
     fn key(&mut self, peer: PeerId, config: &Config) -> Option<&DirectKey> {
-        let link_key = config.roster.member(peer).link_key;
-        let known = &mut self.correspondents.entry(peer).or_default().key;
-        known.take_if(|(derived_for, _)| *derived_for != link_key);
-        let (_, key) = known.get_or_insert_with(|| {
-            let (secret, network) = (config.identity.link_secret(), config.roster.network_id());
-            (link_key, DirectKey::agree(&secret, &link_key, &network))
-        });
-        key.as_ref()
+        let Config { identity, roster, .. } = config;
+        let derive = || identity.direct_key(&roster.member(peer).key, &roster.network_id());
+        self.correspondents.entry(peer).or_default().key.get_or_insert_with(derive).as_ref()
     }
 
-    fn queue(&mut self, to: SocketAddr, datagram: Vec<u8>) {
+    fn queue(&mut self, to: Route, datagram: Vec<u8>) {
         if self.outbox.len() < MAX_QUEUED {
             self.outbox.push_back((to, datagram));
         }
@@ -427,6 +500,8 @@ impl Messages {
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddr;
+
     use rhizome_overlay::{Member, MemberAddress, Roster, Schedule};
 
     use super::*;
@@ -484,7 +559,7 @@ mod tests {
             let mut out = Vec::new();
             let (to, bytes) = ((PRODUCER, message.path), vec![0; len]);
             witness.reply(at(9000), to, &Frame::Message(&bytes), &config, &around, &mut uplink);
-            witness.poll_transmit(&mut out).map(|to| (to, out.len()))
+            witness.poll_transmit(&mut out).map(|to| (to.remote, out.len()))
         });
         assert_eq!(replies, [None, Some((SOURCE, request.len()))]);
     }
@@ -621,7 +696,9 @@ mod tests {
         let mut forward = |ms| {
             node.handle_forward(at(ms), (from, &request), |_| SOURCE.into(), config, &around);
             let mut out = Vec::new();
-            let Some(address) = node.poll_transmit(&mut out) else { return false };
+            let Some(Route { remote: address, .. }) = node.poll_transmit(&mut out) else {
+                return false;
+            };
             assert_eq!((address, &out), (link(at(0), 20).path.address, &request));
             true
         };
@@ -654,7 +731,7 @@ mod tests {
         let mut ask = |producer: &mut Messages, ms| {
             let (to, frame, mut straight) = ((ME, SOURCE.into()), Frame::Message(&[7]), Vec::new());
             producer.send(at(ms), to, &frame, &config, &around, &mut uplink);
-            assert_eq!(producer.poll_transmit(&mut straight), Some(SOURCE));
+            assert_eq!(producer.poll_transmit(&mut straight), Some(SOURCE.into()));
             (straight, uplink.poll_control().map(|sent| (sent.peer, sent.frames[1..].to_vec())))
         };
         let answer = |producer: &mut Messages, request: &[u8]| {
@@ -683,5 +760,79 @@ mod tests {
         let (config, around) = (config(PeerId(2)), neighbourhood(PeerId(2), &[]));
         relay.handle_forward(at(0), (PRODUCER, &request), |_| SOURCE.into(), &config, &around);
         assert_eq!(relay.poll_transmit(&mut Vec::new()), None);
+    }
+
+    #[test]
+    fn every_datagram_that_is_thrown_away_is_counted() {
+        let (mut witness, genuine) =
+            (Messages::default(), request(&mut Messages::default(), PRODUCER));
+        let mut forged = genuine.clone();
+        forged[80] ^= 1;
+        assert_eq!(taken(&mut witness, &[vec![forged], vec![genuine; 100]].concat()).len(), 65);
+        assert_eq!(
+            [Dropped::Forged, Dropped::Replayed].map(|reason| witness.counters.dropped(reason)),
+            [1, 35]
+        );
+    }
+
+    #[test]
+    fn a_member_that_does_not_answer_is_reported_and_asked_by_each_line_until_it_does() {
+        let (of_producer, around_producer) = (config(PRODUCER), neighbourhood(PRODUCER, &[]));
+        let (of_witness, around_witness) = (config(ME), neighbourhood(ME, &[]));
+        let lines = [1, 2].map(|host| SocketAddr::from(([192, 0, 2, host], 1)));
+        let mut producer =
+            Messages { lines: Lines(lines.into_iter().collect()), ..Messages::default() };
+        let (mut witness, uplink, frame) =
+            (Messages::default(), &mut Uplink::new(1), Frame::Message(&[7]));
+        producer.silences.watch(ME);
+        let mut round = |ms| {
+            let (mut request, mut reply) = (Vec::new(), Vec::new());
+            producer.send(
+                at(ms),
+                (ME, SOURCE.into()),
+                &frame,
+                &of_producer,
+                &around_producer,
+                uplink,
+            );
+            let local = producer.poll_transmit(&mut request).unwrap().local;
+            if local == Some(lines[1].ip()) && ms >= 1500 {
+                let route = Route { remote: lines[1], local: Some(SOURCE.ip()) };
+                let arrival = (route, DirectHead::parse(&request).unwrap(), &request[..]);
+                let asked = witness
+                    .handle_datagram(at(ms), arrival, &of_witness, &around_witness, uplink)
+                    .unwrap();
+                witness.reply(
+                    at(ms),
+                    (PRODUCER, asked.path),
+                    &frame,
+                    &of_witness,
+                    &around_witness,
+                    uplink,
+                );
+                assert_eq!(witness.poll_transmit(&mut reply), Some(route));
+                let arrival = (SOURCE, DirectHead::parse(&reply).unwrap(), &reply[..]);
+                producer
+                    .handle_datagram(at(ms), arrival, &of_producer, &around_producer, uplink)
+                    .unwrap();
+            }
+            (local, producer.silences.take(at(ms)).count())
+        };
+        let [first, second] = lines.map(|line| Some(line.ip()));
+        let unanswered = [0, 300, 600, 900, 1200].map(&mut round);
+        assert_eq!(unanswered, [(None, 0), (first, 0), (second, 0), (None, 0), (first, 1)]);
+        assert_eq!([1500, 1800, 3000, 5000].map(round), [(second, 0); 4]);
+    }
+
+    #[test]
+    fn a_sentry_reports_a_witness_that_does_not_answer_what_it_forwards() {
+        let (config, around) = (behind_a_sentry(ME), neighbourhood(ME, &[20, 20]));
+        let request = Messages::default()
+            .request(peer(5), &Frame::Message(&[]), &behind_a_sentry(peer(0)))
+            .unwrap();
+        let mut sentry = Messages::default();
+        sentry.silences.watch(peer(5));
+        sentry.handle_forward(at(0), (peer(0), &request), |_| SOURCE.into(), &config, &around);
+        assert_eq!(Vec::from_iter(sentry.silences.take(at(1000))), [peer(5)]);
     }
 }

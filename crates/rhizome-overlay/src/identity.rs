@@ -3,7 +3,8 @@
 use std::fmt;
 
 use curve25519_dalek::MontgomeryPoint;
-use ed25519_dalek::SigningKey;
+use ed25519_dalek::{SigningKey, VerifyingKey};
+use rhizome_link::DirectKey;
 use serde::Deserialize;
 use zeroize::Zeroizing;
 
@@ -11,7 +12,7 @@ use crate::names::PublicKey;
 
 /// Everything secret about one node.
 ///
-/// Signing, links and commitments each get a key of their own, so that a flaw in one of them says
+/// Signing, link handshakes and commitments each get a key of their own, so that a flaw in one of them says
 /// nothing about the others. Its secrets are wiped when it is dropped.
 #[derive(Clone)]
 pub struct Identity {
@@ -84,6 +85,18 @@ impl Identity {
         self.link_key
     }
 
+    /// The key of the direct datagrams with this member, unless its key is of low order or no point at all.
+    ///
+    /// Noise forbids other uses of its static keys, and a roster has only one other key. Its conversion to
+    /// X25519 is that of libsodium. See `journal/direct-key.md`.
+    pub fn direct_key(&self, theirs: &PublicKey, network_id: &[u8; 32]) -> Option<DirectKey> {
+        let point = VerifyingKey::from_bytes(theirs).ok()?.to_montgomery();
+        let shared =
+            Zeroizing::new(point.mul_clamped(self.signing_key.to_scalar_bytes()).to_bytes());
+        (*shared != [0; 32])
+            .then(|| DirectKey::derive(&shared, [self.key().0, theirs.0], network_id))
+    }
+
     /// The key of the lot by which a producer draws its witnesses.
     pub(crate) fn witness_seed(&self) -> Zeroizing<[u8; 32]> {
         blake3::derive_key("rhizome v1 witness seed", &*self.secret).into()
@@ -130,6 +143,20 @@ mod tests {
             MontgomeryPoint(a.link_key()).mul_clamped(b.link_secret()),
             MontgomeryPoint(b.link_key()).mul_clamped(a.link_secret())
         );
+    }
+
+    #[test]
+    fn direct_keys_follow_from_the_signing_keys_and_not_from_the_link_keys() {
+        let [a, b, c] = [1, 2, 3].map(|secret| Identity::from_secret([secret; 32]));
+        let key =
+            |own: &Identity, theirs: &Identity| own.direct_key(&theirs.key(), &[0; 32]).unwrap();
+        let head =
+            rhizome_link::DirectHead { is_reply: false, to: b.key().0, from: a.key().0, number: 1 };
+        let datagram = key(&a, &b).seal(head, b"a poll");
+        let with_other_link_key = Identity { signing_key: b.signing_key.clone(), ..c.clone() };
+        assert_eq!(key(&with_other_link_key, &a).open(&datagram).unwrap(), b"a poll");
+        assert_eq!(key(&c, &a).open(&datagram), None);
+        assert!(a.direct_key(&PublicKey([0; 32]), &[0; 32]).is_none(), "a key of low order");
     }
 
     #[test]

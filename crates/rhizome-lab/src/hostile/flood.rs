@@ -85,12 +85,7 @@ impl Replay {
 impl<B: LabBackend> Tactic<B> for Replay {
     fn admit(&mut self, scene: &mut Scene<B>, from: SocketAddr, datagram: &mut [u8]) -> bool {
         if !datagram.is_empty() && scene.rng.random_ratio(1, 4) {
-            let transmit = Transmit {
-                to: from,
-                segment_size: datagram.len(),
-                omitted: 0,
-                is_expendable: false,
-            };
+            let transmit = rhizome_link::Sending::single(from.into(), datagram.len()).into();
             self.record(&mut scene.rng, transmit, datagram);
         }
         true

@@ -63,11 +63,6 @@ impl Outbox {
     }
 
     #[inline]
-    pub fn is_next_expendable(&self) -> bool {
-        self.queue.front().is_some_and(|next| next.sending.is_expendable)
-    }
-
-    #[inline]
     pub fn pop(&mut self, out: &mut Vec<u8>) -> Option<Sending> {
         let next = self.queue.front_mut()?;
         out.extend_from_slice(&next.datagram);

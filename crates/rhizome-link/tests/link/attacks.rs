@@ -208,8 +208,7 @@ fn of_all_replies_only_a_few_to_a_pin_that_shows_its_pass_are_not_expendable() {
         for (port, datagram) in (0..1000).zip([probe, initiation].iter().cycle()) {
             let (from, mut reply) = (SocketAddr::new(STRANGER.ip(), port), Vec::new());
             sentry.handle_datagram(now, from, &mut datagram.clone(), |_| Some(contact(node)));
-            let is_expendable = sentry.is_next_expendable();
-            if sentry.poll_transmit(now, &mut reply).is_some() && !is_expendable {
+            if sentry.poll_sending(now, &mut reply).is_some_and(|sending| !sending.is_expendable) {
                 kinds.push(reply[0]);
             }
         }

@@ -11,11 +11,12 @@
 mod queue;
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use rhizome_link::{
-    BULK_OVERHEAD, Budget, CONTROL_OVERHEAD, Class, Grant, Pacer, PeerId, Time, ip_overhead,
+    BULK_OVERHEAD, Budget, CONTROL_OVERHEAD, Class, Grant, Offload, Pacer, PeerId, Route, Sending,
+    Time, ip_overhead,
 };
 
 use self::queue::Queue;
@@ -69,6 +70,10 @@ impl Outgoing {
 pub struct Transmit {
     /// Where the datagrams go.
     pub to: SocketAddr,
+    /// The address of this host that they leave from. `None` leaves the choice to the kernel.
+    pub source: Option<IpAddr>,
+    /// Whether they may go to the kernel in one piece.
+    pub offload: Offload,
     /// The length of each.
     pub segment_size: usize,
     /// Bytes that a simulation's backend leaves out of each, which still count against rates. It is
@@ -76,6 +81,28 @@ pub struct Transmit {
     pub omitted: usize,
     /// Whether it is a reply to a source that anyone could have forged, and must leave room for the links.
     pub is_expendable: bool,
+}
+
+impl From<Sending> for Transmit {
+    fn from(Sending { route, segment_size, offload, is_expendable }: Sending) -> Self {
+        Transmit {
+            to: route.remote,
+            source: route.local,
+            offload,
+            segment_size,
+            omitted: 0,
+            is_expendable,
+        }
+    }
+}
+
+impl Transmit {
+    /// What a socket needs of this.
+    pub fn sending(&self) -> Sending {
+        let Transmit { to: remote, source: local, offload, segment_size, is_expendable, .. } =
+            *self;
+        Sending { route: Route { remote, local }, segment_size, offload, is_expendable }
+    }
 }
 
 struct Outlet {
