@@ -104,6 +104,5 @@ pub use rhizome_overlay::{
     WithoutPosition,
 };
 pub use spans::Span;
-pub use table::Hold;
 pub use uplink::{Outgoing, Transmit};
 pub use wire::{Binding, Tag};

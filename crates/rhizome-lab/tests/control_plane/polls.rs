@@ -561,7 +561,14 @@ fn nor_does_one_that_has_cancelled_a_block_which_the_sole_producer_has_forgotten
 
 #[test]
 fn a_node_is_not_ready_without_the_block_that_a_restart_of_all_has_left_beyond_the_horizon() {
-    let mut net = Net::new(8, roster(members(8, 3), Schedule::Turns { length: 20 }));
+    let waited = (1..=8).filter(|&seed| waits_for_a_block_beyond_the_horizon(seed)).count();
+    assert!(waited > 0, "node 7 always got the block at once, so nothing was tested");
+}
+
+/// Whether node 7 went without block 41 until the hosts gave their position. It may get the block sooner.
+fn waits_for_a_block_beyond_the_horizon(seed: u64) -> bool {
+    let mut net =
+        Net::new(8, roster(members(8, 3), Schedule::Turns { length: 20 })).with_seed(seed);
     net.start_all();
     net.tell(0..8, 0);
     chain(&mut net, 1..=20, 100, &range(0..8));
@@ -572,12 +579,15 @@ fn a_node_is_not_ready_without_the_block_that_a_restart_of_all_has_left_beyond_t
     (0..8).for_each(|node| net.stop(node));
     (0..8).for_each(|node| net.start(node));
     net.tell(0..8, 0);
-    assert!(!net.run_until(20_000, |net| net.is_ready(7)));
+    let is_wrong = |net: &Net| net.is_ready(7) && net.get(7, 41) != "200";
+    assert!(!net.run_until(20_000, is_wrong));
     chain(&mut net, [21], 100, &[]);
-    assert!(!net.run_until(10_000, |net| net.is_ready(7)), "a late block hides the newest");
+    assert!(!net.run_until(10_000, is_wrong), "a late block hides the newest");
+    let has_waited = net.get(7, 41) != "200";
     net.tell(0..7, 40);
     assert!(net.run_until(30_000, |net| net.is_ready(7)));
     assert_eq!(net.get(7, 41), "200");
+    has_waited
 }
 
 /// Open: see `journal/bugs/t21-upgrade-denies-the-last-block.md`. A 201 of 0.2.0 meant three disks.

@@ -174,11 +174,19 @@ fn publish_fifth(world: &mut World<Hollow>) -> Result<(), PublishError> {
 }
 
 #[test]
-fn a_block_keeps_its_place_for_a_while_if_its_client_still_waits_for_receipts() {
+fn a_block_keeps_its_place_until_it_is_confirmed_whatever_the_inventories_say() {
     let mut world = spread_window();
     world.confirm(0, 1);
-    assert_eq!(publish_fifth(&mut world), Err(PublishError::Busy));
+    let is_busy = |world: &mut World<Hollow>| {
+        matches!(world.check_signing(0, 5), Err(rhizome_node::PublishError::Busy))
+    };
+    assert!(is_busy(&mut world));
     world.run(1600);
+    assert!(is_busy(&mut world));
+    let receipt = Chain::receipt(world.nodes[0].mesh.header(Height(1)).unwrap().name());
+    (0..2).for_each(|which| world.send(which, 0, &Frame::Message(&receipt).to_vec()));
+    world.settle();
+    world.check_signing(0, 5).unwrap();
     assert_eq!(publish_fifth(&mut world), Ok(()));
 }
 

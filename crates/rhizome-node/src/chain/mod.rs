@@ -9,23 +9,28 @@
 //! - No two blocks are confirmed at one height, and none is signed at or below a confirmed one.
 //! - A witness that is not faulty has stored each confirmed block.
 //!
+//! A producer signs nothing that would push an [`unconfirmed`] block out of the window.
+//!
 //! A block that was never confirmed can be forgotten with the disk, if it has reached no witness that
 //! answers. Its height may then be signed again. `docs/witnesses.md` says why no rule can prevent that.
 
 mod recall;
 mod receipts;
+mod unconfirmed;
 mod wire;
 mod witnesses;
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::ops::{Deref, RangeInclusive};
 
-use rhizome_mesh::{Backend, BlockName, Config, Height, Mesh, Message, Time};
+use rhizome_mesh::{Backend, BlockName, Config, Height, Mesh, Message, PublicKey, Time};
 
 use self::recall::Recall;
 pub use self::receipts::Confirmation;
 use self::receipts::Receipts;
-use self::wire::{History, MAX_RUNS, Nonce, Said};
+use self::unconfirmed::Unconfirmed;
+use self::wire::{DECLINED, History, MAX_RUNS, Nonce, Said};
 pub use self::witnesses::Quorums;
 use self::witnesses::Witnesses;
 pub(crate) use self::witnesses::lacks_a_public_sentry;
@@ -56,14 +61,25 @@ impl Records for Ledger {
 pub struct Chain {
     witnesses: Witnesses,
     recall: Recall,
+    /// The waits that clients have begun.
     receipts: Receipts,
+    /// The waits for the `unconfirmed` blocks for which no client waits.
+    unattended: Receipts,
+    unconfirmed: Unconfirmed,
+    ended: VecDeque<Confirmation>,
 }
 
 impl Chain {
     /// `nonce` must be new at every start.
     pub fn new(config: &Config, nonce: Nonce) -> Chain {
         let (witnesses, recall) = (Witnesses::new(config), Recall::new(nonce));
-        Chain { witnesses, recall, receipts: Receipts::default() }
+        let (receipts, unattended, unconfirmed, ended) = Default::default();
+        Chain { witnesses, recall, receipts, unattended, unconfirmed, ended }
+    }
+
+    /// How many of the blocks that this node has signed are not confirmed, and may yet be.
+    pub fn unconfirmed(&self) -> usize {
+        self.unconfirmed.own_len()
     }
 
     /// Whether the witnesses have said what this node has signed before its start.
@@ -98,6 +114,8 @@ impl Chain {
             || mesh.is_left_behind(height)
         {
             Err(PublishError::TooOld)
+        } else if self.has_witnesses() && self.unconfirmed.forbids(now, mesh, height) {
+            Err(PublishError::Busy)
         } else {
             Ok(())
         }
@@ -109,11 +127,12 @@ impl Chain {
         self.follow_roster(mesh);
         let quorum = self.recall.quorum_at(name.height, &self.witnesses);
         self.receipts.confirm(now, mesh, &self.witnesses, (name, quorum));
+        self.end_waits(now, mesh);
     }
 
     /// The next wait that has ended, with enough copies or not.
     pub fn poll_confirmation(&mut self) -> Option<Confirmation> {
-        self.receipts.poll_confirmation()
+        self.ended.pop_front()
     }
 
     /// Sends a receipt to the producer of a block that the disk has synced, if that is a neighbour.
@@ -131,6 +150,7 @@ impl Chain {
     pub fn handle_damaged<B: Backend>(&mut self, now: Time, mesh: &Mesh<B>, name: BlockName) {
         self.follow_roster(mesh);
         self.receipts.handle_damaged(now, mesh, &self.witnesses, name);
+        self.ended.extend(self.receipts.poll_confirmation());
     }
 
     /// Answers a producer's question from the `records`, or takes in a witness's answer.
@@ -144,17 +164,20 @@ impl Chain {
         self.follow_roster(mesh);
         let (from, witnesses) = (message.from, &self.witnesses);
         match Said::parse(&message.bytes) {
-            Some(Said::Receipts(names)) => {
-                self.receipts.handle_receipts(now, mesh, witnesses, (from, names))
-            }
+            Some(Said::Receipts(names)) => self.handle_receipts(now, mesh, from, names),
             Some(Said::History(nonce, history)) => {
                 self.recall.handle_history(now, mesh, witnesses, (from, nonce, history))
             }
             Some(Said::ReceiptsRequest(names)) => {
-                let held = names.iter().filter_map(|name| held(mesh, name.height));
-                let held: Vec<_> = held.filter(|&name| records.vouches_for(name)).collect();
-                if !held.is_empty() {
-                    mesh.reply(now, message, &Said::Receipts(held).to_vec());
+                let receipt = |name: BlockName| match held(mesh, name.height) {
+                    Some(held) => records.vouches_for(held).then_some(held),
+                    None => {
+                        mesh.declines(name).then(|| BlockName { hash: DECLINED.into(), ..name })
+                    }
+                };
+                let receipts: Vec<_> = names.into_iter().filter_map(receipt).collect();
+                if !receipts.is_empty() {
+                    mesh.reply(now, message, &Said::Receipts(receipts).to_vec());
                 }
             }
             Some(Said::HistoryRequest(nonce)) => {
@@ -176,6 +199,8 @@ impl Chain {
         self.follow_roster(mesh);
         self.recall.handle_timeout(now, mesh, &self.witnesses);
         self.receipts.handle_timeout(now, mesh, &self.witnesses);
+        self.end_waits(now, mesh);
+        self.review_unconfirmed(now, mesh);
     }
 
     /// When [`handle_timeout`](Self::handle_timeout) is next needed.
@@ -188,12 +213,71 @@ impl Chain {
         Said::Receipts(vec![name]).to_vec()
     }
 
+    /// A relay has none, and neither has a producer whose `publish_copies` is 0. Its own disk confirms a block.
+    fn has_witnesses(&self) -> bool {
+        !self.witnesses.keys().is_empty()
+    }
+
+    fn handle_receipts<B: Backend>(
+        &mut self,
+        now: Time,
+        mesh: &mut Mesh<B>,
+        from: PublicKey,
+        names: Vec<BlockName>,
+    ) {
+        let (declined, stored): (Vec<_>, Vec<_>) =
+            names.into_iter().partition(|name| name.hash == DECLINED.into());
+        for receipts in [&mut self.receipts, &mut self.unattended] {
+            receipts.handle_receipts(now, mesh, &self.witnesses, (from, stored.clone()));
+        }
+        self.end_waits(now, mesh);
+        for BlockName { height, .. } in declined {
+            let quorum = self.recall.quorum_at(height, &self.witnesses);
+            if let Some(members) = self.unconfirmed.handle_declined(from, height)
+                && self.witnesses.besides(members.iter()) < quorum
+            {
+                self.unconfirmed.give_up(mesh, height, "its witnesses have pruned or declined it");
+            }
+        }
+    }
+
+    /// Asks for the receipts of the unconfirmed blocks for which no client waits.
+    fn review_unconfirmed<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>) {
+        if !self.has_witnesses() {
+            return self.unconfirmed = Unconfirmed::default();
+        }
+        let Some(mut names) = self.unconfirmed.review(now, mesh) else { return };
+        names.retain(|name| !self.receipts.is_waiting(name.height));
+        self.unattended.retain(|height| names.iter().any(|name| name.height == height));
+        for name in names {
+            let quorum = self.recall.quorum_at(name.height, &self.witnesses);
+            self.unattended.confirm(now, mesh, &self.witnesses, (name, quorum));
+        }
+        self.unattended.handle_timeout(now, mesh, &self.witnesses);
+        self.end_waits(now, mesh);
+    }
+
+    /// Takes the waits that have ended to `unconfirmed`, and those that clients began to the host.
+    fn end_waits<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>) {
+        let attended = Vec::from_iter(std::iter::from_fn(|| self.receipts.poll_confirmation()));
+        self.ended.extend(&attended);
+        let unattended = std::iter::from_fn(|| self.unattended.poll_confirmation());
+        for ended in unattended.chain(attended) {
+            if ended.is_safe() {
+                self.unconfirmed.handle_confirmed(now, mesh, ended.height);
+            } else if ended.rival.is_some() {
+                self.unconfirmed.give_up(mesh, ended.height, "its witnesses have a rival");
+            }
+        }
+    }
+
     fn follow_roster<B: Backend>(&mut self, mesh: &Mesh<B>) {
         if !self.witnesses.are_of(mesh.config()) {
             let old = std::mem::replace(&mut self.witnesses, Witnesses::new(mesh.config()));
-            let Chain { witnesses, recall, receipts } = self;
+            let Chain { witnesses, recall, receipts, unattended, .. } = self;
             let quorum_at = |height| recall.quorum_at(height, witnesses);
             receipts.follow_roster(mesh, (&old, witnesses), quorum_at);
+            unattended.follow_roster(mesh, (&old, witnesses), quorum_at);
         }
     }
 }

@@ -19,12 +19,15 @@ pub const MAX_RUNS: usize = 8;
 /// The longest history, with as long a header as the log holds.
 const HISTORY_LEN: usize = 1 + size_of::<Nonce>() + 8 + 1 + MAX_RUNS * 16 + 384;
 
+/// In place of a receipt's hash: the sender will store no block unasked at this height.
+pub const DECLINED: [u8; 32] = [0; 32];
+
 /// Drawn at each start, so that no answer from before it counts.
 pub type Nonce = [u8; 16];
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Said<'a> {
-    /// The sender has synced these blocks, each as the one block of its height.
+    /// The sender has synced these blocks, each as the one block of its height, unless the hash is [`DECLINED`].
     Receipts(Vec<BlockName>),
     /// Asks for the receipts at the heights of these blocks.
     ReceiptsRequest(Vec<BlockName>),

@@ -1,0 +1,152 @@
+//! A producer pushes no block out of the window that it has accepted and not confirmed.
+
+use rhizome_mesh::{Height, Schedule};
+
+use crate::net::{Net, bytes, members, roster};
+
+const RETAIN: u64 = 16;
+
+/// Seven nodes with small windows, which the first 20 blocks have filled.
+fn running(producers: usize, schedule: Schedule) -> Net {
+    let mut net = Net::new(7, roster(members(7, producers), schedule));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = RETAIN as usize);
+    net.start_all();
+    assert_eq!(offer(&mut net, 1..=20), None);
+    net.run(3000);
+    net
+}
+
+/// Offers each height to its owner for 3 s, and returns the first that was refused. No client waits for copies.
+fn offer(net: &mut Net, heights: impl IntoIterator<Item = u64>) -> Option<u64> {
+    heights.into_iter().find(|&height| {
+        net.tell(0..7, height);
+        !(0..15).any(|_| {
+            let result = net.publish(net.owner(height), height, bytes(height, 1000, 0));
+            assert!(result.is_ok() || result == Err("Busy".into()), "{height}: {result:?}");
+            net.run(200);
+            result.is_ok()
+        })
+    })
+}
+
+fn cut_off(net: &mut Net, nodes: &[usize]) {
+    for (index, node) in net.nodes.iter_mut().enumerate() {
+        node.side = u8::from(nodes.contains(&index));
+    }
+}
+
+/// Heals the cut. The producers then go on, and every node gets every block.
+fn heal_and_go_on(net: &mut Net, next: u64) {
+    cut_off(net, &[]);
+    assert!(net.run_until(30_000, |net| (0..7).all(|node| net.unconfirmed(node) == 0)));
+    net.run(5000);
+    assert_eq!(offer(net, next..next + 2 * RETAIN), None);
+    net.run(3000);
+    for node in 0..7 {
+        assert_eq!(net.undelivered(node, 1..next + 2 * RETAIN), 0, "node {node}");
+    }
+}
+
+#[test]
+fn a_producer_on_the_small_side_is_busy_for_as_long_as_the_cut_lasts_and_then_goes_on() {
+    let mut net = running(1, Schedule::Any);
+    assert_eq!(net.unconfirmed(0), 0);
+    cut_off(&mut net, &[0, 6]);
+    assert_eq!(offer(&mut net, 21..100), Some(21 + RETAIN));
+    assert!(!net.confirm(0, 21).is_safe());
+    net.run(200_000);
+    assert_eq!(offer(&mut net, 21 + RETAIN..100), Some(21 + RETAIN));
+    assert_eq!(net.unconfirmed(0), RETAIN as usize);
+    heal_and_go_on(&mut net, 21 + RETAIN);
+}
+
+#[test]
+fn a_restart_does_not_make_a_producer_forget_its_unconfirmed_blocks() {
+    let mut net = running(1, Schedule::Any);
+    cut_off(&mut net, &[0, 6]);
+    assert_eq!(offer(&mut net, 21..100), Some(21 + RETAIN));
+    net.stop(0);
+    net.start(0);
+    net.vouch(0, 20 + RETAIN);
+    net.run(20_000);
+    let next = net.publish(0, 21 + RETAIN, bytes(21 + RETAIN, 1000, 0));
+    assert!(next.is_err() && net.unconfirmed(0) == RETAIN as usize, "{next:?}");
+    heal_and_go_on(&mut net, 21 + RETAIN);
+}
+
+#[test]
+fn the_next_producer_on_the_small_side_does_not_push_out_the_blocks_of_the_last() {
+    let mut net = running(2, Schedule::Turns { length: 30 });
+    cut_off(&mut net, &[0, 1]);
+    assert_eq!(offer(&mut net, 21..=25), None);
+    net.run(10_000);
+    assert_eq!(offer(&mut net, 26..100), Some(21 + RETAIN));
+    assert_ne!(net.owner(21), net.owner(21 + RETAIN));
+    assert_eq!(net.unconfirmed(0) + net.unconfirmed(1), RETAIN as usize);
+    heal_and_go_on(&mut net, 21 + RETAIN);
+}
+
+#[test]
+fn a_producer_that_wants_no_copies_has_no_unconfirmed_blocks() {
+    let mut net = Net::new(7, roster(members(7, 1), Schedule::Any));
+    (net.nodes[0].config.retain_blocks, net.nodes[0].config.publish_copies) = (8, 0);
+    net.start_all();
+    cut_off(&mut net, &[0, 6]);
+    assert_eq!((offer(&mut net, 1..40), net.unconfirmed(0)), (None, 0));
+}
+
+#[test]
+fn a_block_that_its_producer_cancels_holds_nothing_back() {
+    let mut net = running(1, Schedule::Any);
+    cut_off(&mut net, &[0, 6]);
+    assert_eq!(offer(&mut net, 21..100), Some(21 + RETAIN));
+    let (now, name) = (net.now, net.mesh(0).header(Height(21)).unwrap().name());
+    net.mesh(0).cancel(now, name);
+    assert_eq!(offer(&mut net, 21 + RETAIN..100), Some(22 + RETAIN));
+}
+
+#[test]
+fn a_block_that_the_witnesses_have_cancelled_holds_nothing_back() {
+    let mut net = running(1, Schedule::Any);
+    let (now, name) = (net.now, net.dud(0, 21, 0).name());
+    (1..7).for_each(|node| net.mesh(node).cancel(now, name));
+    assert_eq!(offer(&mut net, [21]), None);
+    net.run(1000);
+    assert_eq!((net.unconfirmed(0), net.undelivered(3, [21])), (0, 1));
+}
+
+#[test]
+fn a_block_whose_height_the_witnesses_have_given_to_a_rival_or_closed_holds_nothing_back() {
+    for last in [21, 21 + 4 * RETAIN] {
+        let mut net = Net::new(7, roster(members(7, 2), Schedule::Any));
+        net.nodes[1..6].iter_mut().for_each(|node| node.config.retain_blocks = RETAIN as usize);
+        net.start_all();
+        cut_off(&mut net, &[0, 6]);
+        for height in 21..=last {
+            net.tell(1..6, height);
+            assert_eq!(net.publish(1, height, bytes(height, 1000, 1)), Ok(()));
+            net.run(500);
+            if height == 21 {
+                net.tell([0, 6], height);
+                assert_eq!(net.publish(0, height, bytes(height, 1000, 0)), Ok(()));
+            }
+        }
+        net.run(1000);
+        assert_eq!(net.unconfirmed(0), 1);
+        cut_off(&mut net, &[]);
+        assert!(net.run_until(3000, |net| net.unconfirmed(0) == 0), "{last}");
+    }
+}
+
+/// The witnesses never get one block's pieces, and have no reason to decline it.
+#[test]
+fn a_block_that_the_witnesses_pass_over_in_silence_holds_its_producer_back_for_a_minute() {
+    use rhizome_mesh::wire::Frame;
+    let mut net = running(1, Schedule::Any);
+    let passes = |frame: &Frame<'_>| !matches!(frame, Frame::Piece(head, _) if head.height.0 == 21);
+    net.nodes[0].filter = Some(Box::new(passes));
+    assert_eq!(offer(&mut net, 21..100), Some(21 + RETAIN));
+    assert!(!net.run_until(45_000, |net| net.unconfirmed(0) == 0));
+    assert!(net.run_until(20_000, |net| net.unconfirmed(0) == 0));
+    assert_eq!(offer(&mut net, 21 + RETAIN..60), None);
+}
