@@ -1,0 +1,25 @@
+# Keeping unconfirmed blocks
+
+**Problem.** [A producer on the small side of a partition pruned its own blocks](bugs/a01-unconfirmed-blocks-are-pruned.md). It must stop first, yet never stop for good.
+
+## Options
+
+Only the last was built. The others were ruled out by reasoning.
+
+| Option | Why not |
+|---|---|
+| Hold a block for as long as its client waits | The wait ends after 10 s, and a client may die. Nothing would free the producer after the heal. |
+| Let a later confirmed block free all before it | After a heal, catch-up takes the newest blocks first. The oldest would be pushed out just before their turn. |
+| Keep unconfirmed blocks below the floor | The majority's window passes them all the same, and the disk has no bound. |
+| Ask for the receipts of every producer's blocks | That multiplies the receipts by the number of producers, for a rare case. |
+| Guard each block, and ask for its receipts with no client | Chosen. |
+
+## The cases
+
+- **Several producers.** The next producer has no unconfirmed block of its own, and would push out the last one's. So it also guards the blocks that came while it was out of touch.
+  It notices that within 5 s. A chain that makes a whole window in that time, across a change of producer, can still push some out.
+  So can a majority that goes on for a window: it has closed those heights, and the client gets 409.
+- **A block that can never be confirmed.** A rival's receipts show that. For a closed height, a cancel or a judge's refusal, silence looks like a partition, so the witness says that it *declines*.
+- **Any other cause** ends after 60 s in which the witnesses confirm a later block again and again, and no overdue one. A plain timeout would prune during a long cut.
+- **`publish_copies = 0`.** The producer's own disk confirms a block, so nothing is guarded.
+- **Blocks signed ahead of the position** push nothing out until the position reaches them, and then it is too late to refuse. So they count at once.
