@@ -324,7 +324,10 @@ fn members_remember_a_standbys_pruned_blocks_across_their_restarts() {
 
 #[test]
 fn a_node_that_prunes_while_it_cannot_ask_believes_only_the_exclusions_that_it_has_checked() {
-    let mut net = start_without(&members(8, 1), 0..0);
+    let mut net = Net::new(8, roster(members(8, 1), TURNS));
+    // With copies, a producer signs no more than a window while it is cut off.
+    net.nodes[0].config.publish_copies = 0;
+    net.start_all();
     chain(&mut net, (1..=9).step_by(2), 100, &[]);
     net.run(5000);
     (net.nodes[0].side, net.nodes[7].side) = (1, 1);
