@@ -8,7 +8,7 @@ use rhizome_lab::record::QueueId;
 use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::{Arithmetic, Edition, fault_mix};
 
-use crate::{assert_never_broken, on_many_seeds, play, scenario};
+use crate::{assert_never_broken, assert_no_complaint, on_many_seeds, play, scenario};
 
 fn file(name: &str) -> Scenario {
     let path = format!("{}/../../scenarios/limits/{name}.toml", env!("CARGO_MANIFEST_DIR"));
@@ -169,12 +169,12 @@ fn a_producer_with_many_hostile_first_hops_is_on_time() {
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 #[should_panic(expected = "exceeded its ceiling")]
 fn a_downlinks_ceiling_holds_when_the_loss_ends() {
-    for scenario in on_many_seeds(&[file("ceiling")]) {
-        let report = check::judge(play(&scenario, Arithmetic::Hollow, 1).records);
+    assert_no_complaint(on_many_seeds(&[file("ceiling")]), |scenario| {
+        let report = check::judge(play(scenario, Arithmetic::Hollow, 1).records);
         let meter = report.queues.iter().find(|used| used.queue == QueueId::Downlink(3));
         let dropped = meter.expect("the node's policer").later_blocks.dropped_bytes;
-        assert!(dropped == 0, "on seed {} the node exceeded its ceiling", scenario.seed);
-    }
+        (dropped > 0).then(|| format!("on seed {} the node exceeded its ceiling", scenario.seed))
+    });
 }
 
 #[test]
