@@ -12,14 +12,18 @@ devnet *args:
 sim *args:
     cargo run --release -- sim {{ args }}
 
-# Run the tests
+# Run the tests (needs cargo-nextest); `just test --run-ignored only` plays the long simulations
 test *args:
-    cargo test --workspace {{ args }}
+    cargo nextest run --workspace {{ args }}
 
 # Check formatting and lints
 lint:
     cargo fmt --all --check
     cargo clippy --workspace --all-targets --locked -- -D warnings
+
+# Check the Python files (needs ruff and mypy)
+lint-python:
+    .ci/python
 
 # Run everything that must pass before a change lands
 ci:

@@ -52,3 +52,8 @@ async fn main() -> Result<()> {
     tokio::join!(producer.stop(), validator.stop());
     Ok(())
 }
+
+#[test]
+fn the_example_runs() -> Result<()> {
+    main()
+}

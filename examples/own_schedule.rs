@@ -64,3 +64,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     tokio::join!(nodes[0].stop(), nodes[1].stop(), newcomer.stop());
     Ok(())
 }
+
+#[test]
+fn the_example_runs() -> Result<(), Box<dyn Error>> {
+    main()
+}

@@ -14,11 +14,12 @@ permissions:
 jobs:
   ci:
     runs-on: ubuntu-24.04
-    timeout-minutes: 120
+    timeout-minutes: 240
     steps:
       - uses: actions/checkout@v4
       - run: rustup toolchain install 1.95 --profile minimal --component clippy,rustfmt && rustup default 1.95
-      - run: .ci/run
+      # As root, so that it can install its tools and play the disk faults. With CI=true a skipped step fails.
+      - run: sudo env "PATH=$PATH" "HOME=$HOME" CI=true .ci/run
 
   # The tasks of the justfile that need more than Rust and a C compiler, or are needed only for a release.
   task:
