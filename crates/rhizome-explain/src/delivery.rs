@@ -263,7 +263,7 @@ impl Delivery<'_> {
     pub fn window(&self) -> Window {
         let sent = self.block.live.map_or(self.block.began, |live| live.born.max(self.block.began));
         let to = self.ended.min(sent.max(self.stages.opened().unwrap_or(sent)) + LONGEST_WINDOW_MS);
-        Window { height: self.block.height, from: self.block.began, to }
+        Window::of_block(self.block.height, self.block.began, to)
     }
 
     pub fn time_in(&self, phase: Phase) -> f64 {

@@ -206,7 +206,8 @@ pub(crate) fn limit_now(traces: &Traces, life: &Life) -> Option<Cause> {
         .filter(|block| block.2.is_some() || block.1 < life.to - DEADLINE_MS)
         .max_by(|a, b| a.1.total_cmp(&b.1));
     let block = Block::find(traces, newest?.0)?;
-    let window = Window { height: block.height, from: life.to - NOW_MS, to: life.to };
+    let window =
+        Window { height: block.height, from: life.to - NOW_MS, to: life.to, links_at: life.to };
     let healthy = healthy(&block, life, f64::INFINITY);
     let cases = blame::cases(&compare(&block, vec![life], window, &healthy), None);
     let limit = cases

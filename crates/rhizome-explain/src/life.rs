@@ -74,6 +74,15 @@ pub(crate) struct Window {
     pub height: u64,
     pub from: f64,
     pub to: f64,
+    /// When the node's links are counted: as a block began, or at the present.
+    pub links_at: f64,
+}
+
+impl Window {
+    /// The time in which a block was on its way.
+    pub fn of_block(height: u64, from: f64, to: f64) -> Window {
+        Window { height, from, to, links_at: from }
+    }
 }
 
 impl Sample {
@@ -178,7 +187,7 @@ impl Life {
             return Some((before.map_or(self.from, |live| live.at).min(stages.opened()?), true));
         };
         // A header does not age while it waits in the socket of a paused process.
-        let near = self.samples(None, Window { height, from: live.born, to: live.at }).first();
+        let near = self.samples(None, Window::of_block(height, live.born, live.at)).first();
         let pause =
             near.and_then(|sample| sample.get(Quantity::Stalled)).filter(|&ms| ms >= PAUSE_MS);
         let began = near.zip(pause).map_or(live.born, |(sample, pause)| sample.at - pause);

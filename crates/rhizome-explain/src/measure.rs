@@ -191,10 +191,11 @@ impl Measure {
             }
             Measure::Silence => quantile(values(Quantity::Silence), 1.0),
             Measure::Neighbours => {
-                let last = |peer| life.decisions(Quantity::Linked, Some(peer), window.from).last();
+                let last =
+                    |peer| life.decisions(Quantity::Linked, Some(peer), window.links_at).last();
                 let links = life.acquaintances().filter_map(last);
                 let count = links.clone().filter(|(_, decision)| decision.to > 0.0).count();
-                (links.count() > 0 || life.from > window.from).then_some(count as f64)
+                (links.count() > 0 || life.from > window.links_at).then_some(count as f64)
             }
             Measure::JobTime => quantile(values(Quantity::JobTime), 0.75),
             Measure::Offered => {

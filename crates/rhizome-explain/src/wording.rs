@@ -53,6 +53,9 @@ pub(crate) fn headline(traces: &Traces, finding: &Finding, window: Window) -> St
         }
         Measure::PathLimit => format!("a low limit on the path{}", bottleneck(worst, window)),
         Measure::Pace => "the producer sends slowly, and its own trace would say why".into(),
+        Measure::Neighbours if last_lost_link(worst, window).is_none() => {
+            "had not found its neighbours yet: it started just before, or later".into()
+        }
         Measure::Neighbours => {
             "had lost its links: it was cut off, paused or down just before".into()
         }
@@ -300,7 +303,7 @@ fn last_lost_link(difference: &Difference, window: Window) -> Option<String> {
     let ends = difference
         .life
         .acquaintances()
-        .flat_map(|peer| unlinkings(difference.life, Some(peer), window.from));
+        .flat_map(|peer| unlinkings(difference.life, Some(peer), window.links_at));
     let (at, decision) = ends.max_by(|a, b| a.0.total_cmp(&b.0))?;
     Some(format!("the last link ended {}: {}", when(*at, window), decision.reason))
 }

@@ -86,6 +86,15 @@ fn a_calm_run_has_no_cause_and_its_phases_add_up_to_what_the_client_saw() {
 }
 
 #[test]
+fn a_node_that_has_just_started_is_not_said_to_have_lost_links() {
+    let text = "nodes = 6\nblocks = 6\nwarmup_s = 1\nblock_sizes = [1000]\nblock_intervals_s = [0.2]\nlinks.loss = 0";
+    for trace in play(&scenario(text), Arithmetic::Hollow, 1).traces {
+        let limit = Traces::new([trace]).unwrap().limit_now();
+        assert!(limit.is_none(), "{limit:?}");
+    }
+}
+
+#[test]
 fn one_trace_shows_a_fault_of_the_node_itself_and_a_slow_producer() {
     let alone = |run: &Run, node: usize| Traces::new([run.traces[node].clone()]).unwrap();
     let slow = run(SLOW_DISK);
