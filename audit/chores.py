@@ -291,25 +291,25 @@ class Migration(Operated):
         self.phase("the new release")
         for node in self.honest:
             bed.kill(node, signal.SIGTERM if node % 2 else signal.SIGKILL)
-        bed.binary, loses_blocks = self.newer, False
+        bed.binary, is_retired = self.newer, False
         for node in self.honest:
             before = self.digest(node)
             check = subprocess.run([bed.binary, "config", "check", "--config", bed.config(node)], capture_output=True, text=True)
             self.journal.note("checked", node=node, said=check.stdout + check.stderr)
             self.expect(f"`config check` of {node} passes and changes nothing", [0, True], [check.returncode, before == self.digest(node)])
-            loses_blocks |= "from format 1" in check.stdout
+            is_retired |= "from format 1" in check.stdout
         self.start(self.honest)
         time.sleep(6)
         self.expect("cut-offs are kept", cut_offs, self.cut_offs())
         self.expect("an old height is not signed again", 409, self.put_until_answered(PRODUCER, last, b"a rival", why="rival"))
         for node in self.honest:
             statuses = {self.clients[node].get(height, why="migrated") for height in held[node]}
-            self.expect(f"the old blocks at {node}", [410 if loses_blocks else 200] * bool(held[node]), sorted(statuses))
+            self.expect(f"the old blocks at {node}", [200] * bool(held[node]), sorted(statuses))
         self.fill(3, 8 * MIB)
         self.kill([3])
         self.start([3], "empty")
         time.sleep(8)
         for node in self.honest:
             self.expect(f"a new block at {node}", 200, self.clients[node].get(last + 3, why="migrated"))
-        if not loses_blocks:
+        if not is_retired:
             self.expect("an old block at a node that came back empty", 200, self.clients[3].get(last - 50, why="migrated"))

@@ -13,11 +13,11 @@ use rhizome_mesh::{Origin, SignedHeader};
 use super::disk::Disk;
 use super::ledger::Ledger;
 use super::log::Log;
-use super::record::{Header, Label};
+use super::record::{Fact, Header, Label};
 use super::{OpenError, blocks};
 
-/// The blocks of this format and later ones can still be used.
-const BLOCKS_KEPT_FROM: u32 = 5;
+/// The blocks of this format and later ones can still be sent to other nodes.
+const BLOCKS_SENT_FROM: u32 = 5;
 
 /// The format of 0.3.0, the only release that confirmed blocks by each producer's jury.
 const JURIES: u32 = 6;
@@ -57,15 +57,16 @@ impl fmt::Display for Opening {
         match self {
             Opening::Create => write!(f, "is new, and will be in format {to}"),
             Opening::Use => write!(f, "is in format {to}, and will be used as it is"),
-            Opening::Migrate { from } if *from >= BLOCKS_KEPT_FROM => write!(
+            Opening::Migrate { from } if *from >= BLOCKS_SENT_FROM => write!(
                 f,
                 "will be migrated from format {from} to {to}: blocks, cursors and cut-offs are \
                  kept, and the earlier release can no longer use it"
             ),
             Opening::Migrate { from } => write!(
                 f,
-                "will be migrated from format {from} to {to}: cursors and cut-offs are kept, its \
-                 blocks are dropped, and the earlier release can no longer use it"
+                "will be migrated from format {from} to {to}: blocks, cursors and cut-offs are \
+                 kept, other nodes cannot fetch those blocks, and the earlier release can no \
+                 longer use it"
             ),
         }
     }
@@ -96,16 +97,17 @@ fn is_of_0_2(disk: &dyn Disk, header: &Header) -> bool {
     trailer.is_ok_and(|(_, parts)| parts.len() == signed.fields().geometry.sources())
 }
 
-/// The blocks of formats before [`BLOCKS_KEPT_FROM`] have headers that no node takes any more. Pruning them keeps their
-/// heights from being delivered or signed again. Returns whether the format is such a one.
+/// The blocks of formats before [`BLOCKS_SENT_FROM`] have headers that no node takes any more. This retires them,
+/// and raises the floor, so that their heights are not delivered or signed again. Returns whether the format is such a one.
 pub(super) fn migrate(from: u32, ledger: &mut Ledger) -> bool {
-    if from >= BLOCKS_KEPT_FROM {
+    if from >= BLOCKS_SENT_FROM {
         return false;
     }
     let signed = ledger.unfinished().map(|header| header.height).max();
     let delivered = ledger.heights().next_back();
     let height = delivered.max(signed).unwrap_or(0);
-    for fact in ledger.pruning(height, height) {
+    let pruning = ledger.pruning(height, height);
+    for fact in delivered.map(|_| Fact::Retired).into_iter().chain(pruning) {
         ledger.push(ledger.next(fact));
     }
     true

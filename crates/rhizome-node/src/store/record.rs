@@ -56,6 +56,9 @@ pub enum Fact {
     Pruned {
         height: u64,
     },
+    /// The blocks delivered so far have headers that no node takes any more. They stay readable here,
+    /// below the floor, until a later block is pruned.
+    Retired,
     CutOff(CutOff),
     Lifted {
         key: PublicKey,
@@ -138,6 +141,7 @@ impl Record {
                 slot.put_u8(7);
                 slot.put_u64_le(*height);
             }
+            Fact::Retired => slot.put_u8(13),
             Fact::CutOff(CutOff { key, reason, bad_pieces }) => {
                 slot.put_u8(4);
                 slot.put_slice(&key.0);
@@ -180,6 +184,7 @@ impl Record {
                 hashes: [array(body)?.into(), array(body)?.into()],
             },
             12 => Fact::Promoted(header(body)?),
+            13 => Fact::Retired,
             5 => Fact::Lifted { key: array(body)?.into() },
             // Kind 6 is taken: 0.2.0 wrote it for heights that it called skipped.
             7 => Fact::Pruned { height: number(body)? },

@@ -66,6 +66,10 @@ impl Store {
                 Err(_) => {}
             }
         }
+        let retired = self.ledger().retired(name.height.0).cloned();
+        if let Some(header) = retired.filter(|header| header.hash == name.hash) {
+            return self.read_retired(&header).map(|bytes| (header, bytes, Vec::new()));
+        }
         self.ledger().find(name).ok_or(ReadError::NotHeld)?;
         self.read(name.height.0)
     }

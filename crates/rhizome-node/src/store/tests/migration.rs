@@ -3,12 +3,12 @@
 use rhizome_mesh::CutOff;
 
 use super::fake_disk::{Failure, FakeDisk, Survivors};
-use super::{HISTORY, TestBlock, entries, story, try_open};
+use super::{HISTORY, TestBlock, entries, open, story, try_open};
 use crate::store::record::Record;
-use crate::store::{BLOCKS, Disk, Fact, Label, Ledger, OpenError, Store};
+use crate::store::{BLOCKS, Disk, Fact, Label, Ledger, OpenError, ReadError, Store};
 
 #[test]
-fn a_migration_cut_short_anywhere_keeps_the_log_and_lets_no_height_be_used_again() {
+fn a_migration_cut_short_anywhere_keeps_the_log_and_the_blocks_and_lets_no_height_be_used_again() {
     let label = Label { format: 1, ..Label::new([1; 32], [2; 32].into()) };
     let open_as_old = |disk: &FakeDisk| Store::open(disk.clone(), label, HISTORY, [0; 32]);
     for (operations, seed) in (0..).flat_map(|count| (0..8).map(move |seed| (count, seed))) {
@@ -35,12 +35,39 @@ fn a_migration_cut_short_anywhere_keeps_the_log_and_lets_no_height_be_used_again
         assert_eq!(store.ledger().cut_offs().count(), 1);
         let other = TestBlock::version(4, 1);
         assert!(store.sign(&other.header, &other.bytes).is_err());
-        assert_eq!(disk.list(BLOCKS).unwrap(), []);
+        for block in [1, 3].map(TestBlock::at) {
+            assert_eq!(store.read_named(block.header.name()).unwrap().1, block.bytes);
+        }
+        assert_eq!(disk.list(BLOCKS).unwrap().len(), 2);
         assert!(matches!(open_as_old(&disk), Err(OpenError::Format(Label::FORMAT))));
         if was_whole {
             return assert!(operations > 4);
         }
     }
+}
+
+#[test]
+fn retired_blocks_outlast_the_logs_history_and_go_with_the_first_later_block() {
+    let label = Label { format: 4, ..Label::new([1; 32], [2; 32].into()) };
+    let (disk, old) = (FakeDisk::default(), TestBlock::at(1));
+    old.deliver(&Store::open(disk.clone(), label, HISTORY, [0; 32]).unwrap().0).unwrap();
+    let read = |store: &Store| store.read_named(old.header.name()).map(|(_, bytes, _)| bytes);
+    let store = open(&disk);
+    store.prune(9).unwrap();
+    (10..13).for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
+    (0..3 * HISTORY as u8).for_each(|key| {
+        let cut_off = CutOff { key: [key; 32].into(), reason: "".into(), bad_pieces: 1 };
+        store.record_cut_off(&cut_off).unwrap();
+    });
+
+    let store = open(&disk);
+    assert_eq!(read(&store), Ok(old.bytes.clone()));
+    TestBlock::at(13).deliver(&store).unwrap();
+    assert_eq!(disk.list(BLOCKS).unwrap().len(), 3);
+    assert_eq!(
+        [read(&store), read(&open(&disk))],
+        [Err(ReadError::NotHeld), Err(ReadError::NotHeld)]
+    );
 }
 
 /// Release 0.2.0 cannot serve the blocks that this one stores, so it must not take the directory back.
