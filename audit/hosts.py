@@ -39,7 +39,7 @@ class Net:
         self.running, self.connections = {}, {}
         with open(f"{self.dir}/addresses", "w") as file:
             file.writelines(f"{self.host(i)}:{PORT}\n" for i in range(count))
-        turns = ["--turn", str(turn)] if turn else []
+        turns = ["--turn", str(turn)] if turn else ["--any-height"] * (producers > 1)
         self.cli("init", "--dir", f"{self.dir}/net", "--addresses", f"{self.dir}/addresses", "--producers", str(producers), *turns)
         self.head, *self.members = open(f"{self.dir}/net/roster.toml").read().split("[[member]]")
         NETS.append(self)

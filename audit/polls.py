@@ -21,11 +21,11 @@ def witnesses(net, nodes): return "witnesses = [%s]" % ", ".join(re.search('\nke
 
 
 def reload(net, members, nodes):
-    """Only these nodes get the roster."""
+    """Only these nodes get the roster. It may disown blocks, as a fail-over does."""
     with open(f"{net.dir}/net/roster.toml", "w") as file:
         file.write("[[member]]".join([net.head, *members]))
     for i in nodes:
-        assert net.call(i, "POST", "/v1/roster/reload")[0] == 200
+        assert net.call(i, "POST", "/v1/roster/reload?disown=true")[0] == 200
 
 
 def is_denied(net, node, height, holder=3):

@@ -79,7 +79,7 @@ impl Header {
     }
 
     /// Whether a network with this roster admits the header, if its signature holds.
-    pub(crate) fn fits(&self, roster: &Roster) -> bool {
+    pub fn fits(&self, roster: &Roster) -> bool {
         roster
             .find(&self.producer)
             .is_some_and(|producer| roster.may_produce(producer, self.height.0))

@@ -12,8 +12,9 @@ use rhizome_transport::{DEFAULT_PORT, TransportConfig, own_entry};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::StartError;
 use crate::TokenFile;
-use crate::store::{Directory, Label, Ledger, OpenError, Opening};
+use crate::store::{Directory, Disk, Label, Ledger, OpenError, Opening, Store};
 
 /// Twice the 64 blocks that a returning node must be able to fetch, because that window moves while it
 /// catches up.
@@ -123,6 +124,12 @@ pub struct Config {
     /// Whether a header that the `judge` lets pass also waits for the client to
     /// [answer](crate::Node::answer) a question about it.
     pub client_judges: bool,
+    // This lets a node start after a stolen key has been struck out. It is off because one deleted entry shifts the
+    // turns, and loses other producers' confirmed blocks for every node that lacks them. Set it for the one start after
+    // such a change. There is no gain to measure. See journal/bugs/roster-disowns-blocks.md.
+    /// Whether the node starts although the roster disowns blocks that it holds. The data directory remembers
+    /// those blocks, so later starts do not need this.
+    pub may_disown: bool,
     /// What only the lab has reason to change.
     #[doc(hidden)]
     pub tuning: Tuning,
@@ -175,6 +182,18 @@ pub enum ConfigError {
         first: u64,
         /// The lowest height at which the node's log has a block.
         block: u64,
+    },
+    /// The roster would not admit blocks that the node holds, so no other node could fetch them.
+    #[error(
+        "the roster disowns {count} blocks that this node holds, from height {lowest} to {highest}, and nodes that lack them could never fetch them; to retire a producer, keep its entry and give it a `last_height`; if this is meant, as after a stolen key, say so with `--disown`"
+    )]
+    Disowning {
+        /// How many blocks the roster disowns, beyond those that the last roster did.
+        count: usize,
+        /// The lowest of their heights.
+        lowest: u64,
+        /// The highest.
+        highest: u64,
     },
     /// The node cannot tell whether a higher `first_height` would hide blocks.
     #[error(
@@ -266,6 +285,26 @@ impl Config {
         Opening::of(&Directory::unlocked(&self.data_dir), label)
     }
 
+    /// Fails if a start would refuse the roster for the blocks in the data directory. It writes nothing either.
+    pub fn check_stored_blocks(&self) -> Result<(), StartError> {
+        let (disk, key) = (Directory::unlocked(&self.data_dir), self.identity.key());
+        let ledger = Store::peek(&disk, Label::new(self.roster.network_id(), key))
+            .map_err(|error| StartError::DataDir(self.data_dir.clone(), error.into()))?;
+        Ok(self.check_against(&ledger, &disk)?)
+    }
+
+    pub(crate) fn check_against(
+        &self,
+        ledger: &Ledger,
+        disk: &dyn Disk,
+    ) -> Result<(), ConfigError> {
+        check_first_height(&self.roster, ledger)?;
+        if self.may_disown {
+            return Ok(());
+        }
+        check_none_disowned(&ledger.newly_disowned(&self.roster, disk))
+    }
+
     /// Says so if nothing in these settings keeps one producer from taking another's heights.
     pub fn trusted_producers(&self) -> Option<String> {
         let (roster, is_judged) = (&self.roster, self.judge.is_some() || self.client_judges);
@@ -332,6 +371,7 @@ impl Config {
             workers: usual.worker_count(),
             judge: None,
             client_judges: false,
+            may_disown: false,
             tuning: usual.tuning,
             api: ApiConfig { address, token: None, own_token, open: false },
             identity: usual.identity,
@@ -355,6 +395,14 @@ pub(crate) fn check_sentries(config: &rhizome_mesh::Config) -> Result<(), Config
     } else {
         Ok(())
     }
+}
+
+/// Rejects a roster that disowns the blocks at these heights, if there are any.
+pub(crate) fn check_none_disowned(heights: &[u64]) -> Result<(), ConfigError> {
+    let Some((&lowest, &highest)) = heights.iter().min().zip(heights.iter().max()) else {
+        return Ok(());
+    };
+    Err(ConfigError::Disowning { count: heights.len(), lowest, highest })
 }
 
 /// Rejects a roster whose chain begins above a block in the log.

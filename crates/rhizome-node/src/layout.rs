@@ -1,6 +1,6 @@
 //! Lays out a whole network on disk: one roster, and a key and settings for each node.
 
-use std::fs::{self, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
@@ -47,6 +47,8 @@ pub struct NodePlan {
     pub standing: Standing,
     /// Whether the node may sign blocks.
     pub producer: bool,
+    /// See [`Member::salt`]. Draw one if anybody else has made the key.
+    pub salt: [u8; 16],
     /// What goes into the node's `rhizome.toml`, with paths relative to that file.
     pub settings: Settings,
 }
@@ -87,7 +89,7 @@ impl NodePlan {
             ..Settings::default()
         };
         let (identity, standing) = (Identity::from_secret(rand::random()), Standing::Public);
-        Self { identity, address, standing, producer, settings }
+        Self { identity, address, standing, producer, salt: Member::NO_SALT, settings }
     }
 }
 
@@ -125,11 +127,12 @@ impl Layout {
         let member = |node: &NodePlan| {
             let is_public = node.standing == Standing::Public;
             let address = if is_public { node.address.clone() } else { MemberAddress::default() };
-            if node.producer {
-                Member::producer(&node.identity, address, self.mtu)
+            let entry = if node.producer {
+                Member::producer(&node.identity, address, self.mtu)?
             } else {
-                Ok(Member::relay(&node.identity, address))
-            }
+                Member::relay(&node.identity, address)
+            };
+            Ok::<_, RosterError>(Member { salt: node.salt, ..entry })
         };
         let members = self.nodes.iter().filter(|node| node.standing != Standing::Follower);
         let members = members.map(member).collect::<Result<_, _>>()?;
@@ -169,10 +172,15 @@ pub fn write_key_file(path: &Path, identity: &Identity) -> Result<(), LayoutErro
 
 fn create(path: &Path, text: &str, mode: u32) -> Result<(), LayoutError> {
     let write = || {
-        fs::create_dir_all(path.parent().unwrap_or(path))?;
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
+        let path = std::path::absolute(path)?;
+        let parents = || path.ancestors().skip(1);
+        let missing = parents().take_while(|dir| !dir.exists()).count();
+        fs::create_dir_all(path.parent().unwrap_or(&path))?;
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&path)?;
         file.write_all(text.as_bytes())?;
-        file.sync_all()
+        file.sync_all()?;
+        // Otherwise a loss of power could take a key whose entry is already in others' rosters.
+        parents().take(missing + 1).try_for_each(|dir| File::open(dir)?.sync_all())
     };
     write().map_err(|error| LayoutError::Write(path.into(), error))
 }

@@ -7,7 +7,7 @@ use rhizome_mesh::{Pin, Roster};
 use tokio::sync::oneshot;
 use tracing::error;
 
-use crate::config::{check_first_height, check_sentries, read_roster};
+use crate::config::{check_first_height, check_none_disowned, check_sentries, read_roster};
 use crate::{ConfigError, Node, ReloadError, Reloaded, Settings, Stopped};
 
 type Change = (Option<Roster>, Option<Vec<Pin>>);
@@ -19,7 +19,17 @@ impl Node {
     }
 
     /// Reads the roster file and the pins of the settings file again, and changes to both or neither.
+    /// It refuses a roster that [disowns](ConfigError::Disowning) blocks which the node holds.
     pub async fn reload(&self) -> Result<Reloaded, ReloadError> {
+        self.reload_files(false).await
+    }
+
+    /// Like [`reload`](Self::reload), even if the roster disowns blocks. Nodes that lack those report gaps.
+    pub async fn reload_disowning(&self) -> Result<Reloaded, ReloadError> {
+        self.reload_files(true).await
+    }
+
+    pub(crate) async fn reload_files(&self, may_disown: bool) -> Result<Reloaded, ReloadError> {
         let file = self.0.roster_file.lock().await;
         let path = file.clone().ok_or(ReloadError::NoFile)?;
         let (roster_file, pins_file) = (path.clone(), self.0.pins_file.clone());
@@ -34,25 +44,36 @@ impl Node {
             Ok(_) => answer.await.map_err(|_| rhizome_transport::ReloadError::from(Stopped))?,
             Err(error) => Err(ConfigError::Read(path, error)),
         };
-        self.install(change).await
+        self.install(change, may_disown).await
     }
 
     /// Changes to another roster of the same network. Blocks go on flowing, and cut-offs stay with
-    /// their keys. Other nodes need not change at the same moment.
+    /// their keys. Other nodes need not change at the same moment. It refuses a roster that
+    /// [disowns](ConfigError::Disowning) blocks which the node holds.
     pub async fn set_roster(&self, roster: Roster) -> Result<Reloaded, ReloadError> {
         let _one_at_a_time = self.0.roster_file.lock().await;
-        self.install(Ok((Some(roster), None))).await
+        self.install(Ok((Some(roster), None)), false).await
+    }
+
+    /// Like [`set_roster`](Self::set_roster), even if the roster disowns blocks. Nodes that lack those report gaps.
+    pub async fn set_roster_disowning(&self, roster: Roster) -> Result<Reloaded, ReloadError> {
+        let _one_at_a_time = self.0.roster_file.lock().await;
+        self.install(Ok((Some(roster), None)), true).await
     }
 
     /// Replaces the [pins](crate::Config::pins). Links whose pins are the same stay up.
     pub async fn set_pins(&self, pins: Vec<Pin>) -> Result<Reloaded, ReloadError> {
         let _one_at_a_time = self.0.roster_file.lock().await;
-        self.install(Ok((None, Some(pins)))).await
+        self.install(Ok((None, Some(pins))), false).await
     }
 
-    async fn install(&self, change: Result<Change, ConfigError>) -> Result<Reloaded, ReloadError> {
+    async fn install(
+        &self,
+        change: Result<Change, ConfigError>,
+        may_disown: bool,
+    ) -> Result<Reloaded, ReloadError> {
         let outcome = match change {
-            Ok(change) => self.set_peers(change).await,
+            Ok(change) => self.set_peers(change, may_disown).await,
             Err(error) => Err(ReloadError::from(error)),
         };
         let error = outcome.as_ref().err().map(ToString::to_string);
@@ -60,7 +81,11 @@ impl Node {
         outcome.inspect_err(|error| error!(%error, "refused a roster or pins; the old ones stay"))
     }
 
-    async fn set_peers(&self, (roster, pins): Change) -> Result<Reloaded, ReloadError> {
+    async fn set_peers(
+        &self,
+        (roster, pins): Change,
+        may_disown: bool,
+    ) -> Result<Reloaded, ReloadError> {
         let transport = &self.0.transport;
         let in_force = transport.ask(|driver| driver.mesh.config().clone()).await;
         let mut next = in_force.map_err(rhizome_transport::ReloadError::from)?;
@@ -73,9 +98,17 @@ impl Node {
                 return Err(ConfigError::FirstHeightRaised.into());
             }
         }
+        if let Some(roster) = roster.as_ref().filter(|_| !may_disown) {
+            let ledger = self.0.shared.store.ledger();
+            let new =
+                ledger.disowned_by(roster).filter(|block| !block.is_disowned_by(&next.roster));
+            check_none_disowned(&Vec::from_iter(new.map(|block| block.height)))?;
+        }
         next.roster = roster.clone().map_or(next.roster, Arc::new);
         next.pins = pins.clone().unwrap_or(next.pins);
         check_sentries(&next)?;
-        Ok(transport.set_peers(roster, pins).await?)
+        let reloaded = transport.set_peers(roster, pins).await?;
+        self.0.shared.notes.remember_roster(next.roster);
+        Ok(reloaded)
     }
 }

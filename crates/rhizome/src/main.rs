@@ -22,6 +22,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     Keygen(commands::keygen::Args),
     Init(commands::init::Args),
+    Roster(commands::roster::Args),
     Config(commands::config::Args),
     Run(commands::run::Args),
     Publish(commands::publish::Args),
@@ -43,6 +44,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Keygen(args) => commands::keygen::run(args),
         Command::Init(args) => commands::init::run(args),
+        Command::Roster(args) => commands::roster::run(args),
         Command::Config(args) => commands::config::run(args),
         Command::Run(args) => commands::run::run(args),
         Command::Publish(args) => commands::publish::run(args),

@@ -311,12 +311,13 @@ impl Polls {
         let is_blind = |answer: &&Answer| height <= answer.floor && !is_excluded;
         let lists = |answer: &&Answer| answer.listed().any(|span| span.contains(&height));
         let spare = self.panel.members.len().saturating_sub(self.panel.needed);
+        let is_listed = answers.clone().filter(lists).count() > spare;
+        let holds = |answer: &Answer| answer.held.iter().any(|span| span.contains(&height));
         match self.count(answers.clone().filter(|answer| !is_blind(answer) && !lists(answer))) {
             Ok(_) => Ok(()),
             Err(_) if answers.clone().filter(is_blind).count() > spare => Err(NotReady::Pruned),
-            Err(_) if own.has(height) && answers.filter(lists).count() > spare => {
-                Err(NotReady::Rival)
-            }
+            Err(_) if is_listed && own.has(height) => Err(NotReady::Rival),
+            Err(_) if is_listed && !answers.clone().any(holds) => Err(NotReady::Disowned),
             Err(reason) => Err(reason),
         }
     }

@@ -8,7 +8,9 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
 
-use crate::{BlockError, CursorError, FetchError, LiftError, PublishError, ReloadError, Stopped};
+use crate::{
+    BlockError, ConfigError, CursorError, FetchError, LiftError, PublishError, ReloadError, Stopped,
+};
 
 /// What the `Retry-After` of a 503 says.
 pub const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -133,6 +135,9 @@ impl From<ReloadError> for Refusal {
         match error {
             ReloadError::Transport(rhizome_transport::ReloadError::Stopped(stopped)) => {
                 stopped.into()
+            }
+            ReloadError::Config(ConfigError::Disowning { .. }) => {
+                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "disowning", error)
             }
             _ => Self::new(StatusCode::UNPROCESSABLE_ENTITY, "bad_roster", error),
         }

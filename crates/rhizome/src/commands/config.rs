@@ -33,12 +33,19 @@ enum Action {
     /// Print the settings that `rhizome run` would use, and warn of what would hold it back.
     ///
     /// It reads the key and the roster too, says what would be done with the data directory, and is safe beside a running node.
-    Check(Options),
+    Check {
+        #[command(flatten)]
+        options: Options,
+        // `Config::may_disown` says why this is off.
+        /// Pass although the roster disowns blocks that the node holds. Nodes that lack those can never fetch them.
+        #[arg(long)]
+        disown: bool,
+    },
 }
 
-pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::Result<ExitCode> {
     let given = options.settings()?;
-    let config = given.clone().resolve()?;
+    let config = Config { may_disown: disown, ..given.clone().resolve()? };
     let roster = &config.roster;
     let is_producer =
         roster.find(&config.identity.key()).is_some_and(|id| roster.member(id).producer);
@@ -54,7 +61,10 @@ pub fn run(Args { action: Action::Check(options) }: Args) -> anyhow::Result<Exit
     let (version, Offer { oldest, newest, .. }) = (env!("CARGO_PKG_VERSION"), Offer::CURRENT);
     writeln!(stdout(), "# Release {version} links by protocol versions {oldest} to {newest}.")?;
     match config.opening() {
-        Ok(opening) => writeln!(stdout(), "# The data directory {opening}.")?,
+        Ok(opening) => {
+            writeln!(stdout(), "# The data directory {opening}.")?;
+            config.check_stored_blocks()?;
+        }
         Err(OpenError::Io(error)) if error.kind() == ErrorKind::PermissionDenied => {
             writeln!(stderr(), "warning: this user cannot check the data directory: {error}")?;
         }
@@ -110,6 +120,10 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
         warnings.push("several producers are in office at once, so blocks stop after the horizon unless hosts give the position; if they do, put `positions = \"given\"` in the roster, and if not, a clock or `positions = \"trusted\"`".into());
     }
     warnings.extend(config.trusted_producers());
+    #[cfg(all(target_arch = "x86_64", not(curve25519_dalek_backend = "avx512")))]
+    if is_x86_feature_detected!("avx512ifma") && !cfg!(target_feature = "avx512ifma") {
+        warnings.push("this build leaves the processor's AVX-512 unused for signatures; build it in a clone of the repository, with RUSTFLAGS unset".into());
+    }
     if is_producer && config.publish_quorum == Some(0) && config.roster.len() > 1 {
         warnings.push(
             "with `publish_quorum = 0`, a lost disk could make this node sign a height twice"

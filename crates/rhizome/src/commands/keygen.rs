@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 
 use crate::output::stdout;
 
-/// Write a new key file and print its roster entry.
+/// Write a new key file and print its entry, for `rhizome roster admit`.
 #[derive(clap::Args)]
 pub struct Args {
     /// The key file to write. An existing file is never overwritten.

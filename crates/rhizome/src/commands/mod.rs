@@ -11,6 +11,7 @@ pub mod lab;
 pub mod lift;
 pub mod publish;
 pub mod reload;
+pub mod roster;
 pub mod run;
 pub mod status;
 pub mod watch;

@@ -14,10 +14,15 @@ use crate::output::stdout;
 pub struct Args {
     #[command(flatten)]
     client: Client,
+    // `Config::may_disown` says why this is off.
+    /// Reload although the roster disowns blocks that the node holds. Nodes that lack those can never fetch them.
+    #[arg(long)]
+    disown: bool,
 }
 
-pub fn run(Args { client }: Args) -> anyhow::Result<ExitCode> {
-    let answer = client.send(Method::POST, "/v1/roster/reload", &[])?;
+pub fn run(Args { client, disown }: Args) -> anyhow::Result<ExitCode> {
+    let query = if disown { "?disown=true" } else { "" };
+    let answer = client.send(Method::POST, &format!("/v1/roster/reload{query}"), &[])?;
     let Reloaded { roster, members, joined, left, moved, disowned, pins, standing } =
         parse(answer)?;
     writeln!(
@@ -30,10 +35,10 @@ pub fn run(Args { client }: Args) -> anyhow::Result<ExitCode> {
         writeln!(stdout(), "this node has {pins} pins")?;
     }
     if disowned > 0 {
-        eprintln!(
-            "warning: it disowns {disowned} recent blocks, which nodes that missed them can no longer \
-             fetch; to retire a producer without this, keep its entry and give it a `last_height`"
-        );
+        writeln!(
+            stdout(),
+            "it disowns {disowned} recent blocks, which no node can fetch any more"
+        )?;
     }
     Ok(ExitCode::SUCCESS)
 }

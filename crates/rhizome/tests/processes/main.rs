@@ -2,12 +2,14 @@
 //! These tests assert what happens and never how fast, so that they pass on a busy machine.
 #![cfg(test)]
 
+mod admitting;
 mod api;
 mod bad_input;
 mod by_hash;
 mod commands;
 mod consensus;
 mod copies;
+mod disowning;
 mod explain;
 mod fast_links;
 mod faults;

@@ -36,7 +36,7 @@ pub fn roster(schedule: Schedule, members: &[Member], chosen: &[usize]) -> Roste
     Roster::new("test", 1500, 1 << 20, schedule, chosen).unwrap()
 }
 
-fn roster_file(node: &Node) -> PathBuf {
+pub fn roster_file(node: &Node) -> PathBuf {
     node.files.config.with_file_name("roster.toml")
 }
 
@@ -48,6 +48,11 @@ pub fn start_with(node: &mut Node, roster: &Roster) {
 pub fn reload(node: &Node, roster: &Roster) -> String {
     fs::write(roster_file(node), roster.to_toml()).unwrap();
     text(&mut client(node, &["reload"]))
+}
+
+pub fn reload_disowning(node: &Node, roster: &Roster) -> String {
+    fs::write(roster_file(node), roster.to_toml()).unwrap();
+    text(&mut client(node, &["reload", "--disown"]))
 }
 
 fn await_neighbours(node: &Node, members: &[Member], expected: &[usize]) {
@@ -200,7 +205,10 @@ fn a_producer_hands_over_at_a_height_and_its_blocks_can_still_be_fetched() {
     let without = roster(turns, &members, &[1, 2, 3]);
     for node in [&*new, relay] {
         fs::write(roster_file(node), without.to_toml()).unwrap();
-        assert_eq!(node.request("POST", "/v1/roster/reload", &[], &[]).json()["disowned"], 2);
+        assert_eq!(
+            node.request("POST", "/v1/roster/reload?disown=true", &[], &[]).json()["disowned"],
+            2
+        );
     }
     fs::remove_dir_all(&late.files.data_dir).unwrap();
     start_with(late, &without);
@@ -322,8 +330,11 @@ fn after_a_stolen_key() -> Network {
     network.nodes[4].kill();
     network.spread(4..=6);
     network.nodes[0].kill();
-    network.nodes[2..4].iter().for_each(|node| drop(reload(node, &new)));
-    [1, 4].into_iter().for_each(|index| start_with(&mut network.nodes[index], &new));
+    network.nodes[2..4].iter().for_each(|node| drop(reload_disowning(node, &new)));
+    start_with(&mut network.nodes[1], &new);
+    let away = &mut network.nodes[4];
+    fs::write(roster_file(away), new.to_toml()).unwrap();
+    away.start_as(away.command().arg("--disown"));
     network.nodes[1..].iter().for_each(Node::await_ready);
     network
 }

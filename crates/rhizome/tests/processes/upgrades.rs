@@ -28,6 +28,7 @@ fn seal(slot: &mut [u8], key: &[u8; 32]) {
 }
 
 /// The log is the one that release 0.1.0 wrote for this key and network, on delivering three blocks.
+/// Their files are gone.
 #[test]
 fn the_directory_of_the_first_release_is_migrated_and_its_cursors_go_on() {
     let mut network = Network::laid_out(2, |layout| {
@@ -40,7 +41,6 @@ fn the_directory_of_the_first_release_is_migrated_and_its_cursors_go_on() {
     let old = include_bytes!("deliveries-0.1.0.log");
     fs::create_dir_all(node.path("blocks")).unwrap();
     LOGS.iter().for_each(|name| fs::write(node.path(name), old).unwrap());
-    fs::write(node.path("blocks/3"), [0; 144]).unwrap();
     assert_check_passes(node, "will be migrated from format 1");
     assert_eq!(fs::read(node.path(LOGS[0])).unwrap(), old);
 
@@ -50,7 +50,6 @@ fn the_directory_of_the_first_release_is_migrated_and_its_cursors_go_on() {
     let resumed = node.stream("2-e34a2821acbb1e24".parse().ok()).deliveries(2);
     assert_eq!(Vec::from_iter(resumed.iter().map(|it| (it.seq, it.height))), [(3, 3), (4, 4)]);
     node.block(3).assert_error(410, "too_old");
-    assert!(!node.path("blocks/3").exists());
     assert_check_passes(node, "will be used as it is");
 }
 

@@ -1,0 +1,113 @@
+//! Rosters that disown blocks which nodes hold.
+
+use std::fs;
+use std::process::Command;
+
+use rhizome_node::{Entry, Member, Positions, Roster, Schedule};
+
+use crate::commands::client;
+use crate::membership::{laid_out, reload_disowning, roster, roster_file, start_with};
+use crate::network::{Network, Node, block, eventually, rhizome};
+
+fn check(node: &Node) -> Command {
+    let mut command = rhizome(["config", "check", "--config"]);
+    command.arg(&node.files.config);
+    command
+}
+
+#[track_caller]
+fn assert_refused(command: &mut Command) {
+    let output = command.output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("disowns 3 blocks"), "{output:?}");
+}
+
+fn taking_turns(members: &[Member], chosen: &[usize]) -> Roster {
+    roster(Schedule::Turns { length: 1 }, members, chosen).with_positions(Positions::Trusted)
+}
+
+/// Nodes 0 and 1 have signed heights 1 to 6 in turn, and node 1 has been stopped. Without its entry, the
+/// even heights are disowned.
+fn after_six_turns() -> (Network, Vec<Member>) {
+    let (mut network, members) = laid_out(6, |layout| {
+        layout.nodes[1].producer = true;
+        layout.nodes.iter_mut().for_each(|node| node.settings.retain_blocks = Some(8));
+    });
+    let first = taking_turns(&members, &[0, 1, 2, 3, 4, 5]);
+    network.nodes.iter_mut().for_each(|node| start_with(node, &first));
+    for height in 1..=6 {
+        let producer = &network.nodes[(height as usize - 1) % 2];
+        assert_eq!(producer.publish(height, &block(height)).status, 201);
+        network.nodes.iter().for_each(|node| node.await_blocks([height]));
+    }
+    network.nodes[1].kill();
+    (network, members)
+}
+
+#[test]
+fn a_roster_that_disowns_held_blocks_is_refused_until_the_operator_has_said_so_once() {
+    let (mut network, members) = after_six_turns();
+    let without = taking_turns(&members, &[0, 2, 3, 4, 5]);
+    let [.., reloaded, restarted] = &mut network.nodes[..] else { unreachable!() };
+
+    let in_force = reloaded.get("/v1/status").json()["roster"].clone();
+    fs::write(roster_file(reloaded), without.to_toml()).unwrap();
+    assert_refused(&mut check(reloaded));
+    assert_refused(&mut client(reloaded, &["reload"]));
+    reloaded.request("POST", "/v1/roster/reload", &[], &[]).assert_error(422, "disowning");
+    assert_eq!(reloaded.get("/v1/status").json()["roster"], in_force);
+    reload_disowning(reloaded, &without);
+    assert_eq!(reloaded.request("POST", "/v1/roster/reload", &[], &[]).status, 200);
+    eventually("the consent is on disk", || {
+        check(reloaded).output().ok()?.status.success().then_some(())
+    });
+
+    restarted.kill();
+    fs::write(roster_file(restarted), without.to_toml()).unwrap();
+    assert_refused(&mut restarted.command());
+    assert!(check(restarted).arg("--disown").output().unwrap().status.success());
+    assert_refused(&mut check(restarted));
+    restarted.start_as(restarted.command().arg("--disown"));
+
+    // The consent is for those blocks, so it outlasts a change that disowns no others.
+    for node in [reloaded, restarted] {
+        for chosen in [&[0, 2, 3, 4, 5][..], &[0, 3, 4, 5]] {
+            node.kill();
+            start_with(node, &taking_turns(&members, chosen));
+            node.await_blocks(1..=6);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_lacks_disowned_blocks_names_the_cause_and_reports_each_as_a_gap() {
+    let (mut network, members) = after_six_turns();
+    let without = taking_turns(&members, &[0, 2, 3, 4, 5]);
+    [0, 2, 3, 4, 5]
+        .into_iter()
+        .for_each(|node| drop(reload_disowning(&network.nodes[node], &without)));
+    let [producer, .., empty] = &mut network.nodes[..] else { unreachable!() };
+    empty.kill();
+    fs::remove_dir_all(&empty.files.data_dir).unwrap();
+    empty.start();
+    empty.await_blocks([1, 3, 5]);
+    eventually("the answer names the roster", || {
+        let refusal = empty.block(4).assert_error(503, "not_ready");
+        refusal["message"].as_str()?.contains("the roster disowns it").then_some(())
+    });
+
+    for height in 7..=20 {
+        assert_eq!(producer.publish(height, &block(height)).status, 201);
+        empty.await_blocks([height]);
+    }
+    eventually("the watermark passes", || (empty.block(7).status == 410).then_some(()));
+    assert_eq!(producer.publish(21, &block(21)).status, 201);
+    let mut stream = empty.stream(None);
+    let entries = std::iter::from_fn(|| stream.entry())
+        .take_while(|entry| !matches!(entry, Entry::Delivered(block) if block.height == 21));
+    let gaps = entries.filter_map(|entry| match entry {
+        Entry::Gap(gap) => Some((gap.from, gap.to)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(gaps), [(2, 2), (4, 4), (6, 6)]);
+}
