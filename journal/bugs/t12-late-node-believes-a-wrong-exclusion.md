@@ -16,3 +16,5 @@ the last answers, and the held blocks that refute one of its headers.
 
 **Cost.** A new file. A node that restarts in a minority and gets over 32 blocks there reports skipped heights as gaps, and keeps the blocks of 5 s more meanwhile. A `Transport` has no disk, and forgets at a restart. So does a member that loses its disk, and with half of the disks lost the gap is silent again.
 As with "ready", a node cannot see a cut for 5 s: one whose whole window passes in that time believes the header.
+
+**Since then.** [Proofs of skips](../skips.md) have replaced the file `signers` and the members' memory. The tests stay, but a node that was away now says 503, not 404, for the unused heights of such a skip.

@@ -11,3 +11,5 @@
 **Test.** `a_sole_producer_with_an_old_roster_reports_the_blocks_of_the_new_one` in `crates/rhizome-lab/tests/control_plane/terms.rs`.
 
 **Cost.** None measured.
+
+**Since then.** A header excludes nothing until [the witnesses have proven it](../skips.md), and those with the new roster promise nothing for this one.

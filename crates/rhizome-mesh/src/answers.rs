@@ -40,7 +40,11 @@ pub fn names<B: Backend>(
     let name = |entry: &Entry<B>| Name {
         height: entry.height(),
         hash: entry.header.hash(),
-        previous: table.promised_previous(entry),
+        previous: if request.is_second_hand {
+            table.proven_previous(entry)
+        } else {
+            table.promised_previous(entry)
+        },
         is_held: entry.is_held() && entry.is_owned() && entry.height() <= table.position().limit(),
     };
     let names = table.newest_first().filter(|entry| entry.is_delivered).map(name);

@@ -57,6 +57,7 @@ mod transfer;
 // The table of blocks, and what the neighbours and other members say that they hold.
 mod inventories;
 mod polls;
+mod skip_survey;
 #[allow(dead_code)]
 mod survey;
 mod table;

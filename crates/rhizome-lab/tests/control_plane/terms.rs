@@ -305,21 +305,26 @@ fn a_header_that_was_signed_as_a_standby_took_over_hides_none_of_its_blocks() {
     assert_eq!(net.nodes[7].disk.gaps, [(11, 20)]);
 }
 
+/// The members have pruned the skip, so only a proof from before the node went down shows what had no block.
 #[test]
-fn members_remember_a_standbys_pruned_blocks_across_their_restarts() {
-    let mut net = fail_over_after_a_skip();
-    net.stop(7);
-    net.run(30_000);
-    chain(&mut net, 31..=200, 50, &[]);
-    net.run(3000);
-    for node in [0, 2, 3, 4, 5, 6] {
-        net.stop(node);
-        net.start(node);
+fn a_node_that_returns_denies_only_the_proven_part_of_a_skip() {
+    for (stays_for, unused) in [(0, "not_ready"), (30_000, "404")] {
+        let mut net = fail_over_after_a_skip();
+        net.run(stays_for);
+        net.stop(7);
+        net.run(30_000);
+        chain(&mut net, 31..=200, 50, &[]);
+        net.run(3000);
+        for node in [0, 2, 3, 4, 5, 6] {
+            net.stop(node);
+            net.start(node);
+        }
+        net.nodes[7].config.retain_blocks = 1000;
+        net.start(7);
+        net.run(20_000);
+        assert!(net.is_ready(7));
+        assert_eq!([15, 25].map(|height| net.request(7, height)), ["not_ready", unused]);
     }
-    net.nodes[7].config.retain_blocks = 1000;
-    net.start(7);
-    net.run(20_000);
-    assert_eq!([15, 25].map(|height| net.request(7, height)), ["not_ready", "404"]);
 }
 
 #[test]
@@ -410,9 +415,7 @@ fn members_remember_the_blocks_under_a_forgotten_header_across_their_restarts() 
     }
 }
 
-/// Open: see `journal/bugs/t18-forgotten-header-hides-blocks.md`.
 #[test]
-#[should_panic(expected = "the gap is silent")]
 fn a_forgotten_header_hides_no_confirmed_block_of_a_sparse_chain() {
     assert_returns_with_a_gap(forget_a_skip_and_sign([12].into_iter().chain(15..=250)));
 }

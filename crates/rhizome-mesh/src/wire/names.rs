@@ -8,7 +8,7 @@ use crate::names::{BlockHash, Height};
 use crate::spans::Span;
 
 /// The bytes that an answer with no spans and no names has beyond a request with no padding.
-const ANSWER_EXTRA: usize = Post::LEN + 8 + 1;
+const ANSWER_EXTRA: usize = Post::LEN + 8;
 /// The most bytes that two LEB128 numbers take, and so a span.
 const TWO_NUMBERS: usize = 20;
 /// The most bytes that a name takes.
@@ -23,6 +23,9 @@ pub struct NamesRequest {
     pub stamp: u64,
     /// The heights. There is at least one.
     pub heights: Span,
+    /// The sender goes by its pins. So each [`Name::previous`] is to be what the receiver has proven, and not
+    /// what it has promised.
+    pub is_second_hand: bool,
     /// The bytes that the answer may spend on spans and names. The request is padded, so that it is no
     /// shorter than the answer.
     pub room: usize,
@@ -63,13 +66,13 @@ impl NamesRequest {
     /// The least room with which an answer always covers one height.
     pub const MIN_ROOM: usize = (MAX_ABOVE + 1) * MAX_NAME_LEN + TWO_NUMBERS;
     /// The most room that a direct datagram has.
-    pub const MAX_ROOM: usize = MAX_DIRECT_FRAME - (1 + 8 + 16) - ANSWER_EXTRA;
+    pub const MAX_ROOM: usize = MAX_DIRECT_FRAME - (1 + 8 + 16 + 1) - ANSWER_EXTRA;
 
     /// A request with room for a name at each height, or with all the room there is.
     pub fn new(stamp: u64, heights: Span) -> NamesRequest {
         let more = heights.end().0.saturating_sub(heights.start().0).min(Self::MAX_ROOM as u64);
         let room = (Self::MIN_ROOM + more as usize * MAX_NAME_LEN).min(Self::MAX_ROOM);
-        NamesRequest { stamp, heights, room }
+        NamesRequest { stamp, heights, is_second_hand: false, room }
     }
 
     /// The answer of a node that has these `closed` heights and `names`, both highest first and neither limited
@@ -115,13 +118,15 @@ impl NamesRequest {
 
     pub(super) fn parse(rest: &mut &[u8]) -> Result<NamesRequest, Malformed> {
         let (stamp, heights) = (rest.try_get_u64()?, take_heights(rest)?);
+        let is_second_hand = rest.try_get_u8()? & 1 != 0;
         let room = std::mem::take(rest).len().checked_sub(ANSWER_EXTRA).ok_or(Malformed)?;
-        Ok(NamesRequest { stamp, heights, room })
+        Ok(NamesRequest { stamp, heights, is_second_hand, room })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.stamp);
         put_heights(out, &self.heights);
+        out.put_u8(self.is_second_hand.into());
         out.put_bytes(0, ANSWER_EXTRA + self.room);
     }
 }

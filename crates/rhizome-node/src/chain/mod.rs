@@ -284,7 +284,8 @@ impl Chain {
 
 /// The one block at a height that this node gives receipts for. A rival that came by hash gets none.
 fn held<B: Backend>(mesh: &Mesh<B>, height: Height) -> Option<BlockName> {
-    mesh.header(height).map(|header| header.name()).filter(|&name| mesh.holds(name))
+    let name = mesh.header(height)?.name();
+    (mesh.holds(name) && !mesh.is_skipped(height)).then_some(name)
 }
 
 /// At most [`MAX_RUNS`] runs that cover these rising heights. The widest gaps stay open.

@@ -1,0 +1,191 @@
+//! Heights that a sole producer's header skips, and what makes those no gap.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use rhizome_mesh::wire::Frame;
+use rhizome_mesh::{Positions, Roster};
+
+use crate::chain;
+use crate::net::{Net, TURNS, bytes, members, pin, roster};
+
+/// Node 0 is the sole producer, and node 1 a standby that the roster leaves out.
+fn with_a_standby() -> Net {
+    let mut all = members(8, 2);
+    all.remove(1);
+    let mut net = Net::new(8, roster(all, TURNS));
+    (0..8).filter(|&node| node != 1).for_each(|node| net.start(node));
+    net.run(15_000);
+    net
+}
+
+/// Gives node 1 the place of node 0, whose blocks are disowned.
+fn fail_over(net: &mut Net) {
+    net.stop(0);
+    let mut all = members(8, 2);
+    all[0] = members(8, 0).remove(0);
+    net.reload(&roster(all, TURNS));
+    net.start(0);
+    net.start(1);
+    net.run(30_000);
+}
+
+/// Stops these nodes together, and starts them again.
+fn restart(net: &mut Net, nodes: std::ops::Range<usize>) {
+    nodes.clone().for_each(|node| net.stop(node));
+    nodes.for_each(|node| net.start(node));
+    net.run(15_000);
+}
+
+/// Whether a `PUT` gets a 201.
+fn is_confirmed(net: &mut Net, node: usize, height: u64) -> bool {
+    net.publish(node, height, bytes(height, 1000, 0)).is_ok() && {
+        net.run(200);
+        net.confirm(node, height).is_safe()
+    }
+}
+
+/// Counts the requests for names that one node sends.
+fn count_requests(net: &mut Net, node: usize) -> Rc<Cell<usize>> {
+    let count = Rc::new(Cell::new(0));
+    let counted = Rc::clone(&count);
+    net.nodes[node].filter = Some(Box::new(move |frame| {
+        counted.set(counted.get() + usize::from(matches!(frame, Frame::NamesRequest(_))));
+        true
+    }));
+    count
+}
+
+/// Any node may have a proof of the skip, and be away for as long as the standby is there.
+#[test]
+fn no_block_is_confirmed_under_a_stored_skip_after_a_reload_a_restart_or_a_lost_file() {
+    for (is_restarted, is_lost) in [(false, false), (true, false), (true, true)] {
+        let mut net = with_a_standby();
+        chain(&mut net, (1..=10).chain([30]), 100, &[]);
+        net.run(5000);
+        fail_over(&mut net);
+        if is_lost {
+            net.nodes.iter_mut().for_each(|node| node.disk.signers = Bytes::new());
+        }
+        if is_restarted {
+            restart(&mut net, 0..8);
+        }
+        assert!(!is_confirmed(&mut net, 1, 12), "restarted: {is_restarted}, lost: {is_lost}");
+        assert!(is_confirmed(&mut net, 1, 31));
+    }
+}
+
+#[test]
+fn a_header_that_comes_late_takes_no_receipt_from_a_block_under_its_skip() {
+    let mut net = with_a_standby();
+    chain(&mut net, 1..=10, 100, &[]);
+    (net.nodes[0].side, net.nodes[7].side) = (1, 1);
+    chain(&mut net, [14], 500, &[]);
+    net.wipe(0);
+    net.nodes[0].side = 0;
+    net.start(0);
+    net.run(15_000);
+    assert!(is_confirmed(&mut net, 0, 12));
+    net.nodes[7].side = 0;
+    assert!(net.run_until(30_000, |net| (2..7).all(|node| net.undelivered(node, [14]) == 0)));
+    assert!(net.confirm(0, 12).is_safe());
+}
+
+/// Node 0 signs as if it were alone, by a roster of its own. Its header skips the turns of node 1.
+#[test]
+fn one_of_several_producers_stops_no_confirmation_with_a_skip() {
+    let trusted = |all| roster(all, TURNS).with_positions(Positions::Trusted);
+    let mut net = Net::new(8, trusted(members(8, 2)));
+    net.nodes[0].config.roster = roster(members(8, 1), TURNS).into();
+    net.start_all();
+    chain(&mut net, [1, 11], 500, &[]);
+    assert_eq!(net.signed[1].fields().previous.0, 1);
+    assert!((1..8).all(|node| net.undelivered(node, [11]) == 0));
+    assert!(is_confirmed(&mut net, 1, 2));
+    restart(&mut net, 1..8);
+    assert!(is_confirmed(&mut net, 1, 4), "after a restart");
+    fail_over(&mut net);
+    assert!(is_confirmed(&mut net, 1, 5), "after its entry has gone");
+}
+
+#[test]
+fn a_new_key_confirms_blocks_under_the_leap_that_it_cures() {
+    let mut net = with_a_standby();
+    chain(&mut net, (1..=10).chain((1 << 40)..(1 << 40) + 100), 50, &[]);
+    fail_over(&mut net);
+    assert!(is_confirmed(&mut net, 1, 11));
+}
+
+#[test]
+fn a_leap_that_the_chain_goes_on_from_is_no_gap() {
+    let mut net = with_a_standby();
+    chain(&mut net, (1..=10).chain((1 << 40)..(1 << 40) + 200), 50, &[]);
+    for node in 2..8 {
+        assert!(net.nodes[node].disk.floor > 1 << 40);
+        assert_eq!(net.nodes[node].disk.gaps, []);
+    }
+}
+
+/// Node 7 and its follower, node 8, keep so many blocks.
+fn with_a_follower(roster: Roster, retain_blocks: usize) -> Net {
+    let mut net = Net::new(9, roster);
+    net.nodes[8].config.pins.push(pin(7));
+    net.nodes[7].config.pins.push(pin(8));
+    (7..9).for_each(|node| net.nodes[node].config.retain_blocks = retain_blocks);
+    net.start_all();
+    net
+}
+
+/// The producer signs 14 on an island with both, loses its disk, and confirms 12.
+#[test]
+fn neither_a_node_nor_its_follower_believes_a_header_that_only_they_have() {
+    let mut net = with_a_follower(roster(members(8, 1), TURNS), 300);
+    chain(&mut net, 1..=10, 100, &[]);
+    [0, 7, 8].into_iter().for_each(|node| net.nodes[node].side = 1);
+    chain(&mut net, [14], 5000, &[]);
+    assert_eq!([7, 8].map(|node| net.undelivered(node, [14])), [0, 0]);
+    net.wipe(0);
+    net.nodes[0].side = 0;
+    net.start(0);
+    net.run(15_000);
+    assert!(is_confirmed(&mut net, 0, 12));
+    chain(&mut net, 15..=250, 50, &[]);
+    net.nodes.iter_mut().for_each(|node| node.side = 0);
+    assert!(net.run_until(30_000, |net| net.is_ready(7) && net.is_ready(8)));
+    assert_eq!([7, 8].map(|node| net.request(node, 12)), ["not_ready"; 2]);
+    chain(&mut net, 251..=480, 50, &[]);
+    assert_eq!([7, 8].map(|node| net.nodes[node].disk.is_gap(12)), [true; 2], "a gap is silent");
+}
+
+#[test]
+fn a_node_that_has_lost_its_proofs_reports_gaps_only_where_it_cannot_ask_again() {
+    let mut net = Net::new(8, roster(members(8, 1), TURNS));
+    net.start_all();
+    chain(&mut net, (1..200).step_by(2), 50, &[]);
+    net.stop(7);
+    net.nodes[7].disk.signers = Bytes::new();
+    chain(&mut net, (201..300).step_by(2), 50, &[]);
+    net.run(5000);
+    let pruned = net.nodes[1].disk.floor;
+    net.start(7);
+    net.run(5000);
+    chain(&mut net, (301..500).step_by(2), 50, &[]);
+    let expected = Vec::from_iter((2..=pruned).step_by(2).map(|height| (height, height)));
+    assert_eq!((pruned, &net.nodes[7].disk.gaps), (44, &expected));
+}
+
+#[test]
+fn a_dense_chain_causes_no_survey_and_a_sparse_one_few() {
+    let mut net = Net::new(5, roster(members(5, 1), TURNS));
+    let requests = count_requests(&mut net, 4);
+    net.start_all();
+    chain(&mut net, 1..=200, 50, &[]);
+    assert_eq!((requests.get(), net.nodes[4].disk.signers.len()), (0, 0));
+    chain(&mut net, (1..=320).map(|at| at * 256), 50, &[]);
+    net.run(5000);
+    let each = requests.replace(0) / 4;
+    assert!((1..=32).contains(&each), "{each} requests to each member for 320 blocks");
+    net.run(60_000);
+    assert_eq!(requests.get(), 0, "all is proven");
+}

@@ -1,0 +1,189 @@
+//! Proving that the heights which a sole producer's headers skip will never have a confirmed block.
+//!
+//! A height is proven once over half of the witnesses have named the very block above it, have promised no receipt
+//! there, and have had nothing there or between. A witness that has pruned the height cannot say that. So a node
+//! does not wait until it needs a proof: it [surveys](crate::survey) its new skips in batches, and its disk keeps
+//! the proofs. A chain without skips causes no survey.
+//!
+//! A node that goes by its pins asks those what they have proven, since a pin may be cut off with the producer.
+
+use std::time::Duration;
+
+use rhizome_link::{PeerId, Time};
+
+use crate::backend::Backend;
+use crate::header::SignedHeader;
+use crate::names::Height;
+use crate::polls::Polls;
+use crate::survey::{Sheet, Survey};
+use crate::table::{Proof, Table};
+use crate::wire::{Names, NamesRequest};
+
+/// A batch is this many blocks, or an eighth of the window if that is less.
+const BATCH: usize = 16;
+/// A new skip waits this long for a batch, for each public member. A witness so gets 100 requests a second.
+const PAUSE_PER_MEMBER: Duration = Duration::from_millis(10);
+const LEAST_PAUSE: Duration = Duration::from_secs(2);
+/// While no block comes, a skip that a survey has left open is asked about this often.
+const RETRY_EVERY: Duration = Duration::from_secs(30);
+/// How long a survey goes on after over half have answered. Some of those may lack a block, or lie.
+const LINGER: Duration = Duration::from_millis(500);
+/// A survey that has had too few answers for this long makes way for one of the newer skips too.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+struct Running {
+    survey: Survey,
+    /// The heights of the blocks whose skips are asked about.
+    blocks: Vec<Height>,
+    /// When over half had answered.
+    answered_at: Option<Time>,
+    has_news: bool,
+}
+
+pub(crate) struct SkipSurvey {
+    running: Option<Running>,
+    /// When the last survey began, and the newest height then.
+    begun: (Time, Height),
+    /// When new skips are next asked about, however few. Each node keeps its own phase.
+    due_at: Time,
+}
+
+impl SkipSurvey {
+    pub fn new(now: Time) -> SkipSurvey {
+        SkipSurvey { running: None, begun: (now, Height::ZERO), due_at: now }
+    }
+
+    pub fn handle_names(&mut self, from: PeerId, names: &Names) {
+        if let Some(running) = &mut self.running {
+            running.survey.handle_names(from, names);
+            running.has_news = true;
+        }
+    }
+
+    /// Gives the table what the answers prove, begins a survey if one is due, and returns the requests to send.
+    pub fn handle_upkeep<B: Backend>(
+        &mut self,
+        now: Time,
+        polls: &Polls,
+        table: &mut Table<B>,
+    ) -> Vec<(PeerId, NamesRequest)> {
+        if let Some(running) = &mut self.running {
+            running.review(now, polls, table);
+        }
+        self.running.take_if(|running| running.is_over(now, table));
+        let is_busy = self.running.as_ref().is_some_and(|running| running.answered_at.is_none());
+        if (!is_busy || now - self.begun.0 >= PATIENCE) && self.is_due(now, table) {
+            self.running = Running::begin(polls.stamp(now), table);
+            self.begun = (now, table.newest().unwrap_or(Height::ZERO));
+        }
+        let Some(Running { survey, .. }) = &mut self.running else { return Vec::new() };
+        let mut requests = survey.poll_round(now, polls.members());
+        for (_, request) in &mut requests {
+            request.is_second_hand = polls.is_second_hand();
+        }
+        requests
+    }
+
+    fn is_due<B: Backend>(&mut self, now: Time, table: &Table<B>) -> bool {
+        let is_time = now >= self.due_at;
+        if is_time {
+            self.due_at =
+                now + LEAST_PAUSE.max(PAUSE_PER_MEMBER * table.roster().public_len() as u32);
+        }
+        let (asked, new): (Vec<_>, Vec<_>) = (table.open_skips().map(SignedHeader::height))
+            .partition(|&height| table.was_surveyed(height));
+        let batch = BATCH.min(table.retain().div_ceil(8));
+        let batch_begins = table.newest_first().nth(batch - 1).map(|entry| entry.height());
+        let is_new_due = new.first().is_some_and(|&oldest| {
+            is_time || Some(oldest) <= batch_begins || Some(oldest) == table.awaited_skip()
+        });
+        let is_retry_due =
+            Some(self.begun.1) < batch_begins || is_time && now - self.begun.0 >= RETRY_EVERY;
+        is_new_due || !asked.is_empty() && is_retry_due
+    }
+}
+
+impl Running {
+    fn begin<B: Backend>(stamp: u64, table: &Table<B>) -> Option<Running> {
+        let blocks = Vec::from_iter(table.open_skips().map(SignedHeader::height));
+        let lowest = table.open_skips().map(|header| header.fields().previous.plus(1)).min()?;
+        let survey = Survey::new(stamp, lowest..=*blocks.last()?);
+        Some(Running { survey, blocks, answered_at: None, has_news: true })
+    }
+
+    fn review<B: Backend>(&mut self, now: Time, polls: &Polls, table: &mut Table<B>) {
+        let sheets = Vec::from_iter(self.survey.sheets());
+        let answered = sheets.iter().map(|&(member, sheet)| (member, sheet.post));
+        if !std::mem::take(&mut self.has_news) || !polls.is_most(answered, true) {
+            return;
+        }
+        self.answered_at.get_or_insert(now);
+        let proofs = self.open(table).map(|header| {
+            let said = Vec::from_iter(sheets.iter().map(|(_, sheet)| Said::by(sheet, header)));
+            let own = Said::by_me(table, header);
+            let proof = conclude(header, &said, own, |is_for| {
+                let who = sheets.iter().zip(&said).filter(|(_, said)| is_for(said));
+                let who = who.map(|(&(member, sheet), _)| (member, sheet.post));
+                polls.is_most(who, is_for(&own))
+            });
+            (header.height(), proof)
+        });
+        table.record_proofs(Vec::from_iter(proofs));
+    }
+
+    /// The headers that are asked about and still open.
+    fn open<'a, B: Backend>(&self, table: &'a Table<B>) -> impl Iterator<Item = &'a SignedHeader> {
+        table.open_skips().filter(|header| self.blocks.binary_search(&header.height()).is_ok())
+    }
+
+    fn is_over<B: Backend>(&self, now: Time, table: &Table<B>) -> bool {
+        self.answered_at.is_some_and(|at| now - at >= LINGER) || self.open(table).next().is_none()
+    }
+}
+
+/// What one witness says of the skip below a block.
+#[derive(Clone, Copy)]
+struct Said {
+    /// The witness vouches for the heights between this one and the block's.
+    previous: Height,
+    /// The lowest `previous` that the witness could say later.
+    least: Height,
+}
+
+impl Said {
+    fn by(sheet: &Sheet, header: &SignedHeader) -> Said {
+        let below = header.height().below();
+        let used = sheet.names.range(..=below).next_back().map(|(&height, _)| height);
+        let used = used.max(sheet.closed.highest_up_to(below)).unwrap_or(Height::ZERO);
+        let name = sheet.names.get(&header.height()).filter(|name| name.hash == header.hash());
+        Said::new(header, used.max(sheet.floor), name.map(|name| name.previous))
+    }
+
+    fn by_me<B: Backend>(table: &Table<B>, header: &SignedHeader) -> Said {
+        let delivered = table.listed(header.height()).filter(|entry| entry.is_delivered);
+        let promised = delivered.map(|entry| table.promised_previous(entry));
+        Said::new(header, table.before(header.height()), promised)
+    }
+
+    /// The witness may have had blocks up to `used`.
+    fn new(header: &SignedHeader, used: Height, promised: Option<Height>) -> Said {
+        let below = header.height().below();
+        let least = header.fields().previous.max(used).min(below);
+        Said { previous: promised.unwrap_or(below).clamp(least, below), least }
+    }
+}
+
+/// Finds the longest part of a skip for which most witnesses vouch.
+fn conclude(
+    header: &SignedHeader,
+    said: &[Said],
+    own: Said,
+    do_most: impl Fn(&dyn Fn(&Said) -> bool) -> bool,
+) -> Proof {
+    let mut lows = Vec::from_iter(said.iter().chain([&own]).map(|said| said.previous));
+    lows.sort_unstable();
+    lows.dedup();
+    let proven = lows.into_iter().find(|&low| do_most(&|said| said.previous <= low));
+    let previous = proven.unwrap_or(header.height().below());
+    Proof { previous, is_final: do_most(&|said| said.least >= previous) }
+}

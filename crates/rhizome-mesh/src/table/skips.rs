@@ -1,0 +1,131 @@
+//! The heights that a sole producer's headers skip: what this node promises of those, and what it has proven.
+//!
+//! A header alone does not show that its skip has no block. The producer may lose its disk and sign there after
+//! all, or a standby may. So a witness gives no receipt under the skip of a block that it has delivered, and a
+//! skip is *proven* once over half of the witnesses [have said so](crate::skip_survey). No quorum can then confirm
+//! a block there. Only a proven skip is no gap.
+//!
+//! Invariants:
+//! - What a node promises for a block is fixed before the host gets the block. No later roster lessens it.
+//! - The promise is the whole skip, unless a *waiver* says less. So a disk that loses [`Skips::encode`]'s bytes
+//!   refuses more receipts and reports more gaps, never fewer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes};
+use rhizome_link::Time;
+
+use crate::header::SignedHeader;
+use crate::names::Height;
+
+/// How long a full table waits for a proof before it reports a skip as a gap.
+const WAIT: Duration = Duration::from_secs(5);
+/// A skip of more heights may be a client's mistake. The cure is a new key, which signs under that skip.
+const LEAP: u64 = 1 << 20;
+/// So a node promises a leap only once it has delivered this many blocks above. That leaves time for two surveys
+/// before a window of the default size closes the skip.
+const LEAP_STANDS_AFTER: usize = 104;
+/// The most waivers and proofs that are saved. Those of the lowest blocks are left out.
+const MAX_SAVED: usize = 4000;
+
+/// What the witnesses have shown of the skip below a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Proof {
+    /// No block can be confirmed between this height and the block's.
+    pub previous: Height,
+    /// No later survey can prove more.
+    pub is_final: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Skips {
+    /// By a block's height: what stands for the header's `previous` in this node's promise.
+    waivers: BTreeMap<Height, Height>,
+    /// By a block's height. A skip that no survey has covered has none.
+    proofs: BTreeMap<Height, Proof>,
+    /// The block whose skip holds the watermark back.
+    awaited: Option<Height>,
+    full_since: Option<Time>,
+}
+
+impl Skips {
+    /// Reads what [`Self::encode`] wrote.
+    pub fn decode(mut bytes: &[u8]) -> Skips {
+        let mut skips = Skips::default();
+        while let (Ok(kind), Ok(height), Ok(previous)) =
+            (bytes.try_get_u8(), bytes.try_get_u64(), bytes.try_get_u64())
+        {
+            let (height, previous) = (Height(height), Height(previous).min(Height(height).below()));
+            if kind == 0 {
+                skips.waivers.insert(height, previous);
+            } else {
+                skips.proofs.insert(height, Proof { previous, is_final: false });
+            }
+        }
+        skips
+    }
+
+    /// Gives 0 for each waiver and 1 for each proof, followed by the block's height and by `previous`.
+    pub fn encode(&self) -> Bytes {
+        let waivers = self.waivers.iter().map(|(&height, &previous)| (0, height, previous));
+        let proofs = self.proofs.iter().map(|(&height, proof)| (1, height, proof.previous));
+        let proofs = proofs.filter(|&(_, height, previous)| previous < height.below());
+        let mut bytes = Vec::new();
+        for (kind, height, previous) in waivers.rev().chain(proofs.rev()).take(MAX_SAVED) {
+            bytes.put_u8(kind);
+            bytes.put_u64(height.0);
+            bytes.put_u64(previous.0);
+        }
+        bytes.into()
+    }
+
+    /// Promises nothing up to `previous` for the block at a height, which the host does not have yet. Returns
+    /// whether there is something new to save.
+    pub fn waive(&mut self, height: Height, previous: Height) -> bool {
+        let waiver = self.waivers.entry(height).or_insert(Height::ZERO);
+        std::mem::replace(waiver, previous.max(*waiver)) < previous
+    }
+
+    /// The height above which this node gives no receipt, up to a delivered block with so many `later` ones.
+    pub fn promised(&self, header: &SignedHeader, later: impl Iterator) -> Height {
+        let waiver = self.waivers.get(&header.height()).copied().unwrap_or(Height::ZERO);
+        let (previous, below) = (header.fields().previous.max(waiver), header.height().below());
+        let may_be_cured = below > previous.plus(LEAP)
+            && later.take(LEAP_STANDS_AFTER).count() < LEAP_STANDS_AFTER;
+        if may_be_cured { below } else { previous }
+    }
+
+    pub fn proof(&self, height: Height) -> Option<Proof> {
+        self.proofs.get(&height).copied()
+    }
+
+    /// Takes in what a survey has shown for the block at a height. Returns whether there is something new to save.
+    pub fn record(&mut self, height: Height, proof: Proof) -> bool {
+        let proven = self.proof(height).map_or(height.below(), |known| known.previous);
+        self.proofs.insert(height, Proof { previous: proof.previous.min(proven), ..proof });
+        proof.previous < proven
+    }
+
+    pub fn awaited(&self) -> Option<Height> {
+        self.awaited
+    }
+
+    /// Records whether the table has more blocks than it may keep.
+    pub fn set_full(&mut self, now: Time, is_full: bool) {
+        self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
+    }
+
+    /// Whether the watermark waits for more proof of the skip below the block at a height.
+    pub fn wait(&mut self, now: Time, height: Height) -> bool {
+        self.awaited = Some(height);
+        self.full_since.is_none_or(|since| now - since < WAIT)
+    }
+
+    /// Forgets the blocks that have been pruned.
+    pub fn prune(&mut self, floor: Height) {
+        self.waivers = self.waivers.split_off(&floor.plus(1));
+        self.proofs = self.proofs.split_off(&floor.plus(1));
+        self.awaited.take_if(|height| height.below() <= floor);
+    }
+}
