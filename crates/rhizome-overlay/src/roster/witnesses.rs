@@ -20,7 +20,7 @@ pub struct WitnessSet {
 }
 
 impl WitnessSet {
-    /// The most seats that a set has. More members [draw](Self::draw) for them.
+    /// The most seats that a set has. More members draw for them.
     pub const SEATS: usize = 64;
 
     /// Gives each key the same weight.
