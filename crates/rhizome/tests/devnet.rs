@@ -146,13 +146,19 @@ fn a_starved_node_keeps_to_its_core_and_then_gets_the_others_back() {
     let scenario = format!("nodes = 3\nwarmup_s = 3\nblocks = 3\nblock_sizes = [1000]\n{starve}");
     let (dir, mut command) = devnet(&scenario);
     let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let parent = child.id().to_string();
+    // To read a process's arguments can take seconds if it is starved, so only the devnet's own are read.
+    let is_child = |process: &fs::DirEntry| {
+        let stat = fs::read_to_string(process.path().join("stat")).unwrap_or_default();
+        stat.rsplit_once(") ").and_then(|(_, fields)| fields.split(' ').nth(1)) == Some(&parent)
+    };
     // How many cores the least confined thread of node 1 may use.
     let cores = || {
         let is_node = |process: &fs::DirEntry| {
             let arguments = fs::read_to_string(process.path().join("cmdline")).unwrap_or_default();
             arguments.contains(&*dir.path().to_string_lossy()) && arguments.contains("node-1/")
         };
-        let process = fs::read_dir("/proc").ok()?.flatten().find(is_node)?;
+        let process = fs::read_dir("/proc").ok()?.flatten().filter(is_child).find(is_node)?;
         let threads = fs::read_dir(process.path().join("task")).ok()?.flatten();
         let ids = threads.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
         ids.filter_map(|id| Some(sched_getaffinity(Some(id)).ok()?.count())).max()
