@@ -24,8 +24,8 @@ const BATCH: usize = 16;
 /// A new skip waits this long for a batch, for each public member. A witness so gets 100 requests a second.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(10);
 const LEAST_PAUSE: Duration = Duration::from_secs(2);
-/// While no block comes, a skip that a survey has left open is asked about this often.
-const RETRY_EVERY: Duration = Duration::from_secs(30);
+/// While no block comes, a skip that a survey has left open waits twice as long each time, up to this.
+const LONGEST_RETRY: Duration = Duration::from_secs(30);
 /// How long a survey goes on after over half have answered. Some of those may lack a block, or lie.
 const LINGER: Duration = Duration::from_millis(500);
 /// A survey that has had too few answers for this long makes way for one of the newer skips too.
@@ -46,11 +46,18 @@ pub(crate) struct SkipSurvey {
     begun: (Time, Height),
     /// When new skips are next asked about, however few. Each node keeps its own phase.
     due_at: Time,
+    /// How long after the last survey began the skips that it left open are asked about again.
+    retry_after: Duration,
 }
 
 impl SkipSurvey {
     pub fn new(now: Time) -> SkipSurvey {
-        SkipSurvey { running: None, begun: (now, Height::ZERO), due_at: now }
+        SkipSurvey {
+            running: None,
+            begun: (now, Height::ZERO),
+            due_at: now,
+            retry_after: LEAST_PAUSE,
+        }
     }
 
     pub fn handle_names(&mut self, from: PeerId, names: &Names) {
@@ -73,6 +80,9 @@ impl SkipSurvey {
         self.running.take_if(|running| running.is_over(now, table));
         let is_busy = self.running.as_ref().is_some_and(|running| running.answered_at.is_none());
         if (!is_busy || now - self.begun.0 >= PATIENCE) && self.is_due(now, table) {
+            let is_retry = table.open_skips().all(|header| table.was_surveyed(header.height()));
+            self.retry_after =
+                if is_retry { LONGEST_RETRY.min(self.retry_after * 2) } else { LEAST_PAUSE };
             self.running = Running::begin(polls.stamp(now), table);
             self.begun = (now, table.newest().unwrap_or(Height::ZERO));
         }
@@ -98,7 +108,7 @@ impl SkipSurvey {
             is_time || Some(oldest) <= batch_begins || Some(oldest) == table.awaited_skip()
         });
         let is_retry_due =
-            Some(self.begun.1) < batch_begins || is_time && now - self.begun.0 >= RETRY_EVERY;
+            Some(self.begun.1) < batch_begins || is_time && now - self.begun.0 >= self.retry_after;
         is_new_due || !asked.is_empty() && is_retry_due
     }
 }
