@@ -33,6 +33,8 @@ pub enum Fact {
     Node { node: NodeId, city: String, continent: String, role: Role },
     /// The roster has no address for a node, which is hidden or a follower. So it is nobody's witness.
     Unlisted { node: NodeId },
+    /// The roster gives a node this stake. Without such a record it has 1.
+    Staked { node: NodeId, stake: u64 },
     /// A client or a clock gives each node the position, and these nodes may produce.
     PositionGiven { producers: Vec<NodeId> },
     /// A node's rate caps from now on, less what other people's traffic is due.

@@ -178,3 +178,16 @@ fn links_outside_the_envelope_belong_to_the_nodes_that_have_the_most_of_them() {
     assert_eq!(owners("from = 'node:1', to = 'node:2'"), [1, 2]);
     assert_eq!(owners("from = 'all'"), [0, 1, 2, 3, 4]);
 }
+
+#[test]
+fn a_groups_stake_reaches_the_plan_and_its_records() {
+    let text = "nodes = 4\n[[group]]\namong = 'node:1 node:2'\nstake = 40\n[[group]]\nstake = 0";
+    let plan = plan(text).unwrap();
+    assert_eq!(Vec::from_iter(plan.nodes.iter().map(|node| node.stake)), [1, 40, 40, 0]);
+    let records = plan.records(Setting::Simulated, false, 0).into_iter();
+    let staked = records.filter_map(|record| match record.fact {
+        Fact::Staked { node, stake } => Some((node, stake)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(staked), [(1, 40), (2, 40), (3, 0)]);
+}

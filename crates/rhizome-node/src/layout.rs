@@ -47,6 +47,8 @@ pub struct NodePlan {
     pub standing: Standing,
     /// Whether the node may sign blocks.
     pub producer: bool,
+    /// See [`Member::stake`].
+    pub stake: u64,
     /// See [`Member::salt`]. Draw one if anybody else has made the key.
     pub salt: [u8; 16],
     /// What goes into the node's `rhizome.toml`, with paths relative to that file.
@@ -89,7 +91,7 @@ impl NodePlan {
             ..Settings::default()
         };
         let (identity, standing) = (Identity::from_secret(rand::random()), Standing::Public);
-        Self { identity, address, standing, producer, salt: Member::NO_SALT, settings }
+        Self { identity, address, standing, producer, stake: 1, salt: Member::NO_SALT, settings }
     }
 }
 
@@ -132,7 +134,7 @@ impl Layout {
             } else {
                 Member::relay(&node.identity, address)
             };
-            Ok::<_, RosterError>(Member { salt: node.salt, ..entry })
+            Ok::<_, RosterError>(Member { stake: node.stake, salt: node.salt, ..entry })
         };
         let members = self.nodes.iter().filter(|node| node.standing != Standing::Follower);
         let members = members.map(member).collect::<Result<_, _>>()?;

@@ -100,7 +100,7 @@ impl<'a> Devnet<'a> {
         layout.clock = plan.position.clock(&plan.blocks, UNIX_EPOCH.elapsed().unwrap_or_default());
         for ((node, planned), addresses) in layout.nodes.iter_mut().zip(&plan.nodes).zip(&addresses)
         {
-            node.standing = planned.standing;
+            (node.standing, node.stake) = (planned.standing, planned.stake);
             node.settings.listen = Some(addresses.listen);
             node.settings.uplink_mbit = planned.told.map(|caps| caps.uplink_mbit);
             node.settings.downlink_mbit = planned.told.map(|caps| caps.downlink_mbit);

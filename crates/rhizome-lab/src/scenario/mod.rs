@@ -179,6 +179,8 @@ pub struct Group {
     pub cores: Option<f64>,
     /// How much longer than on a good disk each of their syncs takes.
     pub sync_ms: Option<f64>,
+    /// The stake of each in the roster; by default 1.
+    pub stake: Option<u64>,
     /// Makes them hostile, with this behaviour.
     pub hostile: Option<String>,
     /// Makes them observers.

@@ -51,6 +51,7 @@ impl<'a> Placement<'a> {
             sync_delay,
             role: Role::Honest,
             standing: Standing::Public,
+            stake: 1,
             upstreams: Vec::new(),
             disputes: Disputes::Ignore,
             is_told_position: false,
@@ -210,6 +211,7 @@ impl<'a> Placement<'a> {
             if group.standing != Standing::Public {
                 node.standing = group.standing;
             }
+            node.stake = group.stake.unwrap_or(node.stake);
             node.caps = changed_caps(node.caps, group.uplink_mbit, group.downlink_mbit)?;
             node.buffer = buffer(group.queue_ms, group.policer_kb)?.unwrap_or(node.buffer);
             self.told[*member as usize] = group.told.unwrap_or(self.told[*member as usize]);
