@@ -252,13 +252,14 @@ pub enum Event {
     Message(Message),
     /// A peer was cut off. Store this durably.
     CutOff(CutOff),
-    /// One producer signed two conflicting headers or manifests. Keep them.
+    /// One producer has signed two different blocks for a height. Keep their headers, which
+    /// [`Equivocation::verify`](crate::Equivocation::verify) checks.
     Evidence {
         /// The producer's key.
         producer: PublicKey,
         /// The height concerned.
         height: Height,
-        /// The header or manifest that this node accepted.
+        /// The header that this node accepted.
         first: Bytes,
         /// The other.
         second: Bytes,

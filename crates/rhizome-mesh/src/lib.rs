@@ -24,6 +24,7 @@ pub mod backend;
 mod backlists;
 mod config;
 mod event;
+mod evidence;
 mod header;
 mod judge;
 mod manifest;
@@ -89,6 +90,7 @@ pub use config::{Config, ConfigError, Tuning};
 pub use event::{
     Block, CutOff, Event, Fetched, MAX_EPOCH_LEN, Message, NoBlock, Origin, Rates, Recovered,
 };
+pub use evidence::{Equivocation, EvidenceError};
 pub use header::{Header, Hub, SignedHeader};
 pub use job::{Done, Job, Work};
 pub use judge::{Admission, Judge};

@@ -7,6 +7,7 @@ use rhizome_link::{PeerId, Time};
 
 use crate::backend::Backend;
 use crate::event::Event;
+use crate::evidence::Equivocation;
 use crate::header::SignedHeader;
 use crate::job::Task;
 use crate::neighbours::Neighbours;
@@ -41,7 +42,7 @@ impl<B: Backend> Output<B> {
         }
     }
 
-    /// Tells the host of a second header for a height. If it is for another block, neighbours are told
+    /// Tells the host of a second header for a height, if that is for another block. Neighbours are told
     /// too, since most nodes have only neighbours that heard the same header first.
     pub fn report_conflict(
         &mut self,
@@ -49,8 +50,8 @@ impl<B: Backend> Output<B> {
         second: &SignedHeader,
         neighbours: &Neighbours,
     ) {
-        let (producer, height) = (first.fields().producer, first.height());
-        if producer == second.fields().producer {
+        let height = first.height();
+        if let Ok(Equivocation { producer, .. }) = Equivocation::claimed_by(first, second) {
             let [first, second] =
                 [first, second].map(|bytes| Bytes::copy_from_slice(bytes.as_bytes()));
             self.events.push_back(Event::Evidence { producer, height, first, second });

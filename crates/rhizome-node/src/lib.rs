@@ -55,9 +55,9 @@ pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
 pub use node::{Deliveries, Node};
 pub use prometheus_client;
 pub use rhizome_mesh::{
-    Admission, Block, BlockHash, BlockName, Header, Height, Identity, Judge, Member, MemberAddress,
-    MemberFault, PeerStatus, Pin, Positions, PublicKey, Roster, RosterError, Schedule,
-    SignedHeader, SlotClock, Standing,
+    Admission, Block, BlockHash, BlockName, Equivocation, EvidenceError, Header, Height, Identity,
+    Judge, Member, MemberAddress, MemberFault, PeerStatus, Pin, Positions, PublicKey, Roster,
+    RosterError, Schedule, SignedHeader, SlotClock, Standing,
 };
 pub use rhizome_trace::Trace;
 pub use rhizome_transport::{

@@ -35,9 +35,9 @@ pub use host::{Holdings, Host, Mesh};
 pub use memory::{Archive, Event, Events, Memory};
 pub use prometheus_client;
 pub use rhizome_mesh::{
-    Admission, Block, BlockHash, BlockName, Header, Height, Identity, Judge, Member, MemberAddress,
-    MemberFault, PeerStatus, Pin, Positions, PublicKey, Roster, RosterError, Schedule,
-    SignedHeader, SlotClock, Standing,
+    Admission, Block, BlockHash, BlockName, Equivocation, EvidenceError, Header, Height, Identity,
+    Judge, Member, MemberAddress, MemberFault, PeerStatus, Pin, Positions, PublicKey, Roster,
+    RosterError, Schedule, SignedHeader, SlotClock, Standing,
 };
 pub use rhizome_trace::Trace;
 pub use runtime::{
