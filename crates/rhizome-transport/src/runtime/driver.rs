@@ -3,7 +3,7 @@
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use rhizome_link::Time;
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tracing::{info, warn};
 
+use super::clock::Clock;
 use super::engine::{Engine, Message, Remote};
 use super::fetching::Fetching;
 use super::mailbox::Mailbox;
@@ -37,7 +38,7 @@ pub struct Driver<H: Host> {
     engine: Arc<Engine<H>>,
     socket: Socket,
     resolver: Resolver,
-    started: Instant,
+    clock: Clock,
     dispatcher: Dispatcher<Reply>,
     fetching: Fetching,
     /// Room for the datagrams that are being sent.
@@ -67,9 +68,9 @@ pub struct Reloaded {
 }
 
 impl<H: Host> Driver<H> {
-    /// The mesh's clock, which started at zero.
+    /// The mesh's clock, which started at zero, and goes on while the machine is suspended.
     pub fn now(&self) -> Time {
-        Time::ZERO + self.started.elapsed()
+        self.clock.now()
     }
 
     /// The host's answer to [`Event::Signed`]. An error goes to the caller, and nothing is sent.
@@ -130,7 +131,7 @@ impl<H: Host> Driver<H> {
             engine,
             socket,
             resolver,
-            started: Instant::now(),
+            clock: Clock::start(),
             dispatcher: Dispatcher::default(),
             fetching: Fetching::default(),
             out: Vec::new(),
@@ -234,7 +235,7 @@ impl<H: Host> Driver<H> {
             // The thread may have stalled since `now`. A poll must not be answered as of a time before it was sent.
             let mut read_at = None;
             more = self.socket.receive(|from, arrived, datagram| {
-                let read_at = *read_at.get_or_insert_with(|| Time::ZERO + self.started.elapsed());
+                let read_at = *read_at.get_or_insert_with(|| self.clock.now());
                 datagrams += 1;
                 let waited = unix_time.saturating_sub(arrived.unwrap_or(unix_time));
                 self.mesh.set_read_through(now - waited);
@@ -260,8 +261,8 @@ impl<H: Host> Driver<H> {
     }
 
     fn split(&mut self) -> (&mut Dispatcher<Reply>, Real<'_, H>) {
-        let Self { dispatcher, engine, mesh, host, socket, out, fetching, started, .. } = self;
-        (dispatcher, Real { engine, mesh, host, socket, out, fetching, started: *started })
+        let Self { dispatcher, engine, mesh, host, socket, out, fetching, clock, .. } = self;
+        (dispatcher, Real { engine, mesh, host, socket, out, fetching, clock: *clock })
     }
 }
 
@@ -272,7 +273,7 @@ struct Real<'a, H: Host> {
     socket: &'a mut Socket,
     out: &'a mut Vec<u8>,
     fetching: &'a mut Fetching,
-    started: Instant,
+    clock: Clock,
 }
 
 impl<H: Host> Environment for Real<'_, H> {
@@ -289,7 +290,7 @@ impl<H: Host> Environment for Real<'_, H> {
     }
 
     fn now(&self) -> Time {
-        Time::ZERO + self.started.elapsed()
+        self.clock.now()
     }
 
     fn transmit(&mut self, now: Time) {

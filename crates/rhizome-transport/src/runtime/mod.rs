@@ -1,5 +1,6 @@
 //! The socket, the packet thread and the workers.
 
+mod clock;
 mod driver;
 mod engine;
 mod fetching;
