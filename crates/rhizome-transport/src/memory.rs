@@ -55,16 +55,26 @@ pub enum Event {
         /// The block that is taken unasked, and the other.
         hashes: [BlockHash; 2],
     },
-    /// One producer signed two conflicting headers or manifests.
+    /// One producer has signed two different blocks for a height. Two headers for the same bytes, as
+    /// after a restart, are no evidence.
     Evidence {
         /// The producer's key.
         producer: PublicKey,
-        /// The two conflicting headers or manifests, with their signatures.
+        /// The two signed headers, for [`Equivocation::verify`](crate::Equivocation::verify).
         signed: [Bytes; 2],
+    },
+    /// The window has passed these heights, and none was delivered. This is final, though a block that
+    /// an [`Archive`] has can still be fetched by hash.
+    Gap {
+        /// The lowest of the heights.
+        from: Height,
+        /// The highest.
+        to: Height,
     },
     /// This peer sent a bad piece, and is no longer spoken to.
     CutOff(PublicKey),
-    /// So many events were dropped, because the host was a whole window behind. Their blocks can be fetched.
+    /// So many events were dropped, because the host was a whole window behind. Their blocks can be fetched, but
+    /// gaps may have been among them.
     Missed(u64),
 }
 
@@ -127,14 +137,23 @@ impl Memory {
         }
     }
 
-    /// Drops the blocks up to `height`, and counts the gaps among them up to `last_block`.
+    /// Drops the blocks up to `height`, and reports the gaps among them up to `last_block`.
     fn prune(&mut self, height: Height, last_block: Height) {
         let pruned = self.blocks.extract_if(.., |name, _| name.height <= height);
-        for held in pruned.map(|(name, _)| name.height).chain([last_block.plus(1)]) {
-            self.gaps += u64::from(held > self.floor.plus(1));
+        for held in Vec::from_iter(pruned.map(|(name, _)| name.height)) {
+            self.report_gap(held.below().min(last_block));
             self.floor = self.floor.max(held);
         }
+        self.report_gap(last_block);
         self.floor = height;
+    }
+
+    /// Reports the heights above the floor and up to `to`, if there are any.
+    fn report_gap(&mut self, to: Height) {
+        if to > self.floor {
+            self.gaps += 1;
+            self.emit(Event::Gap { from: self.floor.plus(1), to });
+        }
     }
 
     fn save_cut_offs(&self) {
