@@ -31,8 +31,8 @@ impl Node {
 
     pub(crate) async fn reload_files(&self, may_disown: bool) -> Result<Reloaded, ReloadError> {
         let file = self.0.roster_file.lock().await;
-        let path = file.clone().ok_or(ReloadError::NoFile)?;
-        let (roster_file, pins_file) = (path.clone(), self.0.pins_file.clone());
+        let roster_file = file.clone().ok_or(ReloadError::NoFile)?;
+        let pins_file = self.0.pins_file.clone();
         let read = move || {
             let pins = pins_file.map(Settings::read).transpose()?.map(|settings| settings.pins);
             Ok((Some(read_roster(&roster_file)?), pins))
@@ -40,9 +40,11 @@ impl Node {
         // Thousands of keys take a while to check, and the caller's executor has deliveries to pass on.
         let (reply, answer) = oneshot::channel();
         let reader = thread::Builder::new().name("roster".into());
-        let change = match reader.spawn(move || drop(reply.send(read()))) {
+        let read_there = read.clone();
+        let change = match reader.spawn(move || drop(reply.send(read_there()))) {
             Ok(_) => answer.await.map_err(|_| rhizome_transport::ReloadError::from(Stopped))?,
-            Err(error) => Err(ConfigError::Read(path, error)),
+            // At a limit on threads a pause is better than an old roster.
+            Err(_) => read(),
         };
         self.install(change, may_disown).await
     }

@@ -4,6 +4,7 @@
 mod address;
 mod client;
 mod commands;
+mod log;
 mod options;
 mod output;
 mod systemd;

@@ -1,10 +1,11 @@
 //! Tells a service manager how the node is doing. Without one, nothing here does anything.
 
-use std::env;
+use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
+use std::{env, io};
 
 use rhizome_node::Node;
-use sd_notify::{NotifyState, notify};
+use sd_notify::NotifyState;
 use tokio::time::sleep;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -16,7 +17,11 @@ pub async fn report(node: Node) {
         return;
     }
     // A manager that has gone away is no reason to stop.
-    let _ = notify(&[NotifyState::Ready]);
+    while notify(&[NotifyState::Ready])
+        .is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    {
+        sleep(REPORT_EVERY).await;
+    }
     // The packet thread gives the answer, so the watchdog notices if it is stuck.
     while let Ok(status) = node.status().await {
         let text = match status.reason {
@@ -30,4 +35,13 @@ pub async fn report(node: Node) {
 
 pub fn stopping() {
     let _ = notify(&[NotifyState::Stopping]);
+}
+
+/// The library's own `notify` waits for a manager that has stopped reading, and this thread serves the API.
+fn notify(states: &[NotifyState]) -> io::Result<()> {
+    let Some(path) = env::var_os("NOTIFY_SOCKET") else { return Ok(()) };
+    let socket = UnixDatagram::unbound()?;
+    socket.set_nonblocking(true)?;
+    let message = String::from_iter(states.iter().map(|state| format!("{state}\n")));
+    socket.send_to(message.as_bytes(), path).map(drop)
 }

@@ -5,15 +5,17 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{io, path, thread};
 
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tracing::{info, warn};
 
 use super::connections::Connection;
 use super::error::Refusal;
+use super::seats::Pool;
 use super::{Ctx, refuse_unread};
 use crate::{ApiConfig, TokenFile, TokenHint};
 
@@ -100,17 +102,29 @@ fn save(file: TokenFile, token: String, api: Weak<TokenHint>) -> io::Result<()> 
 }
 
 /// Lets a request through to a route that is not a probe.
-pub async fn authorize(State(context): Ctx, request: Request, next: Next) -> Response {
+pub async fn authorize(
+    State(context): Ctx,
+    Extension(connection): Extension<Arc<Connection>>,
+    request: Request,
+    next: Next,
+) -> Response {
     if let Some(refusal) = context.guard.refusal(&request) {
         let refusal = refuse_unread(request, refusal).await;
         return ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response();
     }
-    if request.extensions().get::<Arc<Connection>>().is_some_and(|on| !on.trust()) {
-        let message = "too many connections are open";
-        let refusal = Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "busy", message);
-        return ([(header::CONNECTION, "close")], refusal).into_response();
+    // Every client has a token that the operator gave, so that one tells none apart.
+    if matches!(context.guard, Guard::Own(..)) && context.guard.is_shown_in(request.headers()) {
+        connection.favour();
     }
-    next.run(request).await
+    let reserve = if request.method().is_safe() { Pool::Reads } else { Pool::Changes };
+    let mut response = match connection.take_seat(reserve) {
+        Ok(()) => next.run(request).await,
+        Err(refusal) => refuse_unread(request, refusal).await,
+    };
+    if !connection.has_common_seat() {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
 }
 
 /// What needs no token is open to whoever can reach loopback, and a web page can. If the page

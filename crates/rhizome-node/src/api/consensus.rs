@@ -87,7 +87,9 @@ pub async fn questions(
     let events = stream::unfold(questions, async |mut questions| {
         Some((Event::default().event("header").json_data(questions.next().await), questions))
     });
-    connection.begin_stream();
+    // The node takes no block without its judge.
+    connection.favour();
+    connection.begin_stream()?;
     // Some proxies and clients pass nothing on until the body has begun.
     let opening = stream::iter([Ok(Event::default().comment("headers"))]);
     let stopped = async move { context.node.stopped().await };

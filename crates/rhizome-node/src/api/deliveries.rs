@@ -38,7 +38,7 @@ pub async fn stream(
         .map(|text| text.parse())
         .transpose()?;
     let events = stream::unfold(Some(context.node.deliveries(cursor)?), next_event);
-    connection.begin_stream();
+    connection.begin_stream()?;
     // Some proxies and clients pass nothing on until the body has begun.
     let opening = stream::iter([Ok(Event::default().comment("deliveries"))]);
     Ok(Sse::new(opening.chain(events)).keep_alive(KeepAlive::default()))

@@ -26,6 +26,15 @@ impl Refusal {
         Self { status, body: json!({ "error": name, "message": message.to_string() }) }
     }
 
+    /// The whole answer of a 503, for a connection that the HTTP server does not serve.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let (status, body, seconds) = (self.status, self.body.to_string(), RETRY_AFTER.as_secs());
+        let headers =
+            "content-type: application/json\r\ncache-control: no-store\r\nconnection: close";
+        let len = body.len();
+        format!("HTTP/1.1 {status}\r\n{headers}\r\nretry-after: {seconds}\r\ncontent-length: {len}\r\n\r\n{body}").into()
+    }
+
     pub fn with(mut self, field: &str, value: impl Into<Value>) -> Self {
         self.body[field] = value.into();
         self

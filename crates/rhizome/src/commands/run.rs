@@ -1,17 +1,20 @@
 //! `rhizome run`
 
-use std::io::{self, IsTerminal};
+use std::panic::{self, AssertUnwindSafe};
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use rhizome_node::{Api, Config, Node, StartError};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::SIGXFSZ;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
 use tracing::level_filters::LevelFilter;
 use tracing::{error, info, warn};
 
+use crate::log::Log;
 use crate::options::{Options, switch};
 use crate::systemd;
 
@@ -73,20 +76,21 @@ impl Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, KEEP_MEMORY_MS);
-    let logs = tracing_subscriber::fmt()
-        .with_max_level(args.log)
-        .with_target(false)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        // Otherwise a log on a full disk would make the logger itself panic.
-        .log_internal_errors(false);
-    if args.log_json {
-        logs.json().init()
-    } else {
-        logs.init()
-    }
-
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args))
+    // The usual soft limit is low only for programs that use `select`. If this fails, the API takes fewer connections.
+    let files = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let log = Log::start(args.log, args.log_json).context("cannot start the log's thread")?;
+    let serving = AssertUnwindSafe(|| runtime.block_on(serve(args, Arc::clone(&log))));
+    // `main` would print an error itself, and wait for a stalled reader with SIGTERM caught.
+    let outcome = panic::catch_unwind(serving).map(|outcome| {
+        outcome.unwrap_or_else(|error| {
+            log.push(format!("error: {error:#}\n").into());
+            ExitCode::from(2)
+        })
+    });
+    log.drain();
+    Ok(outcome.unwrap_or_else(|payload| panic::resume_unwind(payload)))
 }
 
 /// Touches the memory that the first blocks will need. On a new virtual machine a page's first use
@@ -96,7 +100,7 @@ fn warm_heap(max_block_size: usize) {
     std::hint::black_box(vec![vec![1u8; 1 << 20]; mib]);
 }
 
-async fn serve(args: Args) -> anyhow::Result<ExitCode> {
+async fn serve(args: Args, log: Arc<Log>) -> anyhow::Result<ExitCode> {
     // A large roster takes a while to check. A reload that is asked for meanwhile follows the start.
     let hangup = signal(SignalKind::hangup())?;
     let config = args.options.clone().settings()?.resolve()?;
@@ -110,7 +114,8 @@ async fn serve(args: Args) -> anyhow::Result<ExitCode> {
     let node = args.start(config)?;
     let api = Api::bind(&api)
         .await
-        .with_context(|| format!("cannot serve the API on {}", api.address))?;
+        .with_context(|| format!("cannot serve the API on {}", api.address))?
+        .with_metrics(move |registry| log.register_metrics(registry));
     tokio::spawn(reload_on(hangup, node.clone()));
     tokio::spawn(systemd::report(node.clone()));
     let failed = tokio::select! {

@@ -278,7 +278,7 @@ fn a_leap_in_height_is_refused_unless_the_request_says_that_it_means_it() {
 }
 
 /// Opens a connection, sends these bytes, and keeps it open. A `PUT` or a `POST` gets the node's own token.
-fn hold(node: &Node, request: &str) -> BufReader<TcpStream> {
+pub fn hold(node: &Node, request: &str) -> BufReader<TcpStream> {
     let mut stream = TcpStream::connect(node.files.api).unwrap();
     stream.set_read_timeout(Some(PATIENCE / 2)).unwrap();
     let signed = request.replacen("\r\n", &format!("\r\nauthorization: {}\r\n", node.bearer()), 1);
@@ -287,7 +287,7 @@ fn hold(node: &Node, request: &str) -> BufReader<TcpStream> {
 }
 
 /// Reads on to the next line that begins like this.
-fn next_line(stream: &mut BufReader<TcpStream>, start: &str) -> String {
+pub fn next_line(stream: &mut BufReader<TcpStream>, start: &str) -> String {
     stream.lines().map(Result::unwrap).find(|line| line.starts_with(start)).unwrap()
 }
 
@@ -332,11 +332,12 @@ fn held_connections_shut_out_neither_the_tokens_owner_nor_the_probes() {
     }));
     assert!(watchers[..500].iter().all(|(status, _)| status.contains("200")));
     assert!(watchers[515..].iter().all(|(status, _)| status.contains("503")));
-    node.request("GET", "/v1/status", &authorized, &[]).assert_error(503, "busy");
+    node.request("GET", "/v1/deliveries", &authorized, &[]).assert_error(503, "busy");
+    assert_eq!(node.request("GET", "/v1/status", &authorized, &[]).status, 200);
     assert_eq!(node.get("/livez").status, 200);
     drop(watchers);
     eventually("there is room again", || {
-        (node.request("GET", "/v1/status", &authorized, &[]).status == 200).then_some(())
+        next_line(&mut hold(node, &watch), "HTTP").contains("200").then_some(())
     });
 }
 

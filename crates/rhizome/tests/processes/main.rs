@@ -16,6 +16,7 @@ mod faults;
 #[cfg(feature = "lab")]
 mod hostile;
 mod http;
+mod limits;
 mod membership;
 mod monitoring;
 mod network;
@@ -25,5 +26,6 @@ mod pins;
 mod position;
 mod proxy;
 mod python;
+mod stalled_log;
 mod token;
 mod upgrades;

@@ -98,6 +98,10 @@ impl Node {
 
     pub fn start_as(&mut self, command: &mut Command) {
         self.spawn(command);
+        self.await_api();
+    }
+
+    pub fn await_api(&self) {
         eventually("the API answers", || self.send("GET", "/livez", &[], &[]).ok());
     }
 
@@ -110,13 +114,20 @@ impl Node {
     }
 
     pub fn spawn(&mut self, command: &mut Command) {
-        assert!(self.process.is_none());
         let log = File::options().create(true).append(true).open(self.log_file()).unwrap();
-        self.process = Some(command.stderr(log).spawn().unwrap());
+        self.adopt(command.stderr(log).spawn().unwrap());
+    }
+
+    pub fn adopt(&mut self, process: Child) {
+        assert!(self.process.replace(process).is_none());
+    }
+
+    pub fn pid(&self) -> Pid {
+        Pid::from_child(self.process.as_ref().unwrap())
     }
 
     pub fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(self.process.as_ref().unwrap()), signal).unwrap();
+        kill_process(self.pid(), signal).unwrap();
     }
 
     pub fn end(&mut self, signal: Signal) -> ExitStatus {

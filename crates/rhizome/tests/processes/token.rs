@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::{fs, thread};
 
 use rhizome_node::Settings;
+use rustix::process::Signal;
 
 use crate::bad_input::assert_refused;
 use crate::commands::{client, text};
@@ -84,7 +85,7 @@ fn api_open_takes_any_usual_spelling_and_never_overrides_a_given_token() {
     let mut status_with = |variables: &[(&str, &str)]| {
         node.start_as(node.command().envs(variables.iter().copied()));
         let answer = node.request_as_stranger("PUT", "/v1/position", &[], br#"{"height": 0}"#);
-        node.kill();
+        node.end(Signal::TERM);
         answer.status
     };
     assert_eq!(status_with(&[]), 204);
