@@ -33,7 +33,7 @@ groups:
 
       - alert: RhizomeGap
         # The counter starts at 0 with the process, and may rise before the first scrape.
-        expr: increase(rhizome_gaps_total[15m]) > 0 or (rhizome_gaps_total > 0 and rhizome_uptime_seconds < 900)
+        expr: increase(rhizome_misses_total[15m]) > 0 or (rhizome_misses_total > 0 and rhizome_uptime_seconds < 900)
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has given up heights that it never delivered"

@@ -136,7 +136,7 @@ impl Snapshot {
         page.gauge("blocks_missing", "Blocks that the node knows of and does not hold.", status.missing)?;
         page.gauge("blocks_damaged", "Delivered blocks whose files await repair.", status.damaged.len())?;
         page.counter("deliveries", "Blocks that the host has delivered. A disk counts them across restarts.", status.seq)?;
-        page.counter("gaps", "Runs of heights that the watermark has passed undelivered, and that may have had blocks.", self.holdings.gaps)?;
+        page.counter("gaps", "Runs of heights that the watermark has passed undelivered.", self.holdings.gaps)?;
         page.counter("equivocations", "Times that a producer was seen to sign two conflicting things.",
             vitals.equivocations)?;
         page.metric("delivery_seconds",
@@ -170,6 +170,7 @@ impl Snapshot {
             padding_bytes: "Bytes of padding sent to measure the uplink.",
             restored_generations: "Source generations worked out from parity, rather than waited for.",
             caught_up_blocks: "Missed blocks that were fetched later.",
+            misses: "Runs of heights that the watermark has passed undelivered, and that may have had blocks.",
             blocks_relayed_by_hash: "Blocks fetched only to pass them on to a node that asked by hash.",
             checks: "Batches of pieces given the homomorphic check.",
             bad_pieces: "Pieces that failed the homomorphic check.",

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
 
 use rhizome_mesh::{Roster, SignedHeader};
 
@@ -44,8 +43,7 @@ impl Header {
 
 impl Store {
     /// Notes that `roster` is in force, so that a start needs no consent for the blocks that it disowns.
-    pub fn remember_roster(&self, roster: &Arc<Roster>) -> io::Result<()> {
-        *self.roster.lock() = Some(Arc::clone(roster));
+    pub fn remember_roster(&self, roster: &Roster) -> io::Result<()> {
         let lines: Vec<_> = self.ledger().disowned_by(roster).map(line).collect();
         let text = format!("{}\n{}\n", roster.digest(), lines.join("\n"));
         if !self.disk.read(DISOWNED, MAX_BYTES).is_ok_and(|file| file == text.as_bytes()) {

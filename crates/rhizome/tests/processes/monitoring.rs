@@ -1,5 +1,8 @@
 //! What an operator sees of a node: metrics and the files that use them, status, and systemd.
 
+#[path = "deploying.rs"]
+mod deploying;
+
 use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
 use std::net::UdpSocket;

@@ -1,0 +1,15 @@
+# A roster disowns confirmed blocks with only a warning
+
+**Status:** fixed. **Found by:** a tester of the operator's tools.
+
+**How it showed.** Deleting one retired producer's entry shifted the turns, and disowned 16 blocks, mostly of other producers. `reload` warned and exited with 0. A relay that returned was ready without those blocks, and answered "cannot tell yet" for them.
+
+**Cause.** Nodes check old blocks against the roster that they have now, and nothing compared a new roster with the blocks on disk before taking it.
+
+**Fix.** A reload, a start and `config check` refuse a roster that disowns a delivered or signed block which the last roster did not. `--disown`, `?disown=true`, `Config::may_disown` and the `_disowning` calls say that it is meant. The file `disowned` remembers the consent by block, so that a later, harmless change needs no flag. It has the roster's digest too, for a block that was being stored during the reload.
+
+A node that lacks such a block says that the roster disowns it, once members list the height as used and none offers it. The `gap` comes when its watermark passes. We did not make it earlier: a gap is final, and until then the old roster brings the blocks back. Members also list a height as used while its block is cancelled or damaged.
+
+**Test.** `crates/rhizome/tests/processes/disowning.rs`.
+
+**Cost.** After a stolen key, a node that was down needs the flag at its next start. So does a directory of 0.3.0 that already holds disowned blocks. A node that holds none of the blocks takes the roster unasked.
