@@ -25,4 +25,5 @@ mod messenger;
 mod seen;
 
 pub use exchange::{Config, Exchange, LinkKey, MAX_MESSAGE_LEN, Message, Peer, SendError};
-pub use messenger::Messenger;
+pub use messenger::{Messenger, NamedPeer};
+pub use rhizome_overlay::MemberAddress;

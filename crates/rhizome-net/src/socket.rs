@@ -1,0 +1,433 @@
+//! The UDP socket, with batched receives and segmentation offload where the kernel has them.
+
+use std::io::{self, IoSliceMut};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use rhizome_link::{Offload, Route, Sending};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{Errno, FdFlags, fcntl_setfd};
+use rustix::net::{AddressFamily, SocketType, sockopt};
+use tracing::warn;
+
+use crate::buffers::SmallBuffers;
+use crate::drops::{Backlog, DropMeter};
+use crate::errors::ErrorQueue;
+use crate::own::refuse_foreign;
+
+/// The most that the kernel joins into one receive, or cuts one send into.
+const MAX_RUN_BYTES: usize = 65_000;
+const RECEIVE_SLOT: usize = 1 << 16;
+
+/// A UDP socket that never blocks.
+pub struct Socket {
+    socket: UdpSocket,
+    address: SocketAddr,
+    state: UdpSocketState,
+    /// The most datagrams in one send, as found at the start. `state` lowers its own figure for good at
+    /// any `EINVAL`, which one destination is enough to cause.
+    max_segments: usize,
+    slots: Vec<u8>,
+    errors: ErrorQueue,
+    backlog: Backlog,
+    drops: Arc<DropMeter>,
+    counters: SocketCounters,
+    /// The refused datagrams that are worth a warning.
+    faults: u64,
+}
+
+/// What went through the UDP socket since it was bound.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SocketCounters {
+    /// Datagrams that the kernel handed over, valid or not.
+    pub datagrams_received: u64,
+    /// Datagrams that the kernel took.
+    pub datagrams_sent: u64,
+    /// Datagrams that the kernel refused: for their size, or for lack of a route or of room in the
+    /// socket or the interface's queue.
+    pub datagrams_refused: u64,
+    /// Replies to unproven sources that were not sent, to keep room in the socket for the links.
+    pub datagrams_withheld: u64,
+}
+
+/// Whether a socket that is bound to `listen` can send to an address of this IP version.
+pub fn reaches(listen: SocketAddr, to: SocketAddr) -> bool {
+    listen.is_ipv4() == to.is_ipv4() || listen.ip() == Ipv6Addr::UNSPECIFIED
+}
+
+/// Binds `[::]` for both IP versions whatever the system's default is, or `0.0.0.0` on a host
+/// without IPv6.
+fn bind_everywhere(port: u16) -> io::Result<UdpSocket> {
+    let socket = match rustix::net::socket(AddressFamily::INET6, SocketType::DGRAM, None) {
+        Err(Errno::AFNOSUPPORT) => return UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)),
+        socket => socket?,
+    };
+    fcntl_setfd(&socket, FdFlags::CLOEXEC)?;
+    sockopt::set_ipv6_v6only(&socket, false)?;
+    rustix::net::bind(&socket, &SocketAddr::from((Ipv6Addr::UNSPECIFIED, port)))?;
+    Ok(socket.into())
+}
+
+/// A socket bound to `[::]` reports IPv4 addresses as mapped ones. A link-local address keeps its scope.
+fn route_of(meta: &RecvMeta, listen: SocketAddr) -> Route {
+    let mut remote = meta.addr;
+    remote.set_ip(remote.ip().to_canonical());
+    if let SocketAddr::V6(remote) = &mut remote {
+        remote.set_flowinfo(0);
+    }
+    let local = meta.dst_ip.filter(|_| listen.ip().is_unspecified());
+    Route { remote, local: local.map(|ip| ip.to_canonical()) }
+}
+
+impl Socket {
+    /// Binds a socket, and warns if its buffers are small.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = if address.ip() == Ipv6Addr::UNSPECIFIED {
+            bind_everywhere(address.port())?
+        } else {
+            UdpSocket::bind(address)?
+        };
+        refuse_foreign(address)?;
+        let state = UdpSocketState::new((&socket).into())?;
+        if let Some(small) = SmallBuffers::enlarge(&socket) {
+            warn!("{small}");
+        }
+        Ok(Self {
+            address: socket.local_addr()?,
+            errors: ErrorQueue::new(&socket),
+            backlog: Backlog::default(),
+            drops: Arc::new(DropMeter::new(rustix::fs::fstat(&socket)?.st_ino)),
+            socket,
+            max_segments: state.max_gso_segments(),
+            state,
+            slots: vec![0; BATCH_SIZE * RECEIVE_SLOT],
+            counters: SocketCounters::default(),
+            faults: 0,
+        })
+    }
+
+    /// Makes the socket send and receive datagrams one by one.
+    pub fn disable_offload(&mut self) {
+        self.max_segments = 1;
+        // A kernel that refuses this has no receive offload.
+        #[cfg(target_os = "linux")]
+        let _ = nix::sys::socket::setsockopt(
+            &self.socket,
+            nix::sys::socket::sockopt::UdpGroSegment,
+            &false,
+        );
+    }
+
+    /// Whether a run of datagrams can go to the kernel in one piece.
+    pub fn has_offload(&self) -> bool {
+        self.max_segments > 1
+    }
+
+    /// The address that the socket is bound to.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Totals since the socket was bound.
+    pub fn counters(&self) -> SocketCounters {
+        self.counters
+    }
+
+    /// What the kernel has dropped before it was read.
+    pub fn drops(&self) -> &Arc<DropMeter> {
+        &self.drops
+    }
+
+    /// Hands over one batch of waiting datagrams, each with its route, and its Unix time of arrival if the
+    /// kernel gives that. Returns whether more may be waiting.
+    pub fn receive(&mut self, mut handle: impl FnMut(Route, Option<Duration>, &mut [u8])) -> bool {
+        let mut slots = self.slots.chunks_mut(RECEIVE_SLOT);
+        let mut slots: [_; BATCH_SIZE] =
+            std::array::from_fn(|_| IoSliceMut::new(slots.next().unwrap_or_default()));
+        let mut metas = [RecvMeta::default(); BATCH_SIZE];
+        self.errors.resume(&self.socket);
+        let filled = match self.state.recv((&self.socket).into(), &mut slots, &mut metas) {
+            Ok(filled) => filled,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            // The echo of an earlier send.
+            Err(_) => return self.errors.drain(&self.state, &self.socket),
+        };
+        for (slot, meta) in slots.iter_mut().zip(&metas[..filled]) {
+            let (route, stride) = (route_of(meta, self.address), meta.stride.max(1));
+            let count = meta.len.div_ceil(stride).max(1);
+            self.counters.datagrams_received += count as u64;
+            self.backlog.add(meta.len, count);
+            if meta.len == 0 {
+                handle(route, meta.timestamp, &mut []);
+            }
+            for datagram in slot[..meta.len].chunks_mut(stride) {
+                handle(route, meta.timestamp, datagram);
+            }
+        }
+        self.backlog.report(&self.drops, filled < BATCH_SIZE);
+        filled == BATCH_SIZE
+    }
+
+    /// Sends a run of equal datagrams, unless it is expendable and room is short. What the kernel refuses is
+    /// lost, like any other packet. Returns false if the socket's buffer was full for any of them.
+    pub fn send(&mut self, sending: &Sending, datagrams: &[u8]) -> bool {
+        let &Sending { route, segment_size, offload, is_expendable } = sending;
+        // Peers are tried at all their addresses, so this is no fault.
+        if !reaches(self.address, route.remote) {
+            return true;
+        }
+        // The kernel holds a datagram for an absent host of its own subnet for 3 s, and charges it to
+        // this socket. Replies go to sources that anyone can forge, so half of the buffer is kept from them.
+        if is_expendable && !self.is_half_empty() {
+            self.counters.datagrams_withheld += datagrams.len().div_ceil(segment_size) as u64;
+            return true;
+        }
+        let most = if offload == Offload::Avoided { 1 } else { self.max_segments };
+        let segments = most.min(MAX_RUN_BYTES / segment_size).max(1);
+        let mut had_room = true;
+        for run in datagrams.chunks(segments * segment_size) {
+            had_room &= self.send_run(sending, run);
+        }
+        had_room
+    }
+
+    /// Linux calls a socket writable while half of its send buffer is free.
+    pub fn is_half_empty(&self) -> bool {
+        let mut watched = [PollFd::new(&self.socket, PollFlags::OUT)];
+        poll(&mut watched, Some(&Timespec::default())).is_err()
+            || watched[0].revents().contains(PollFlags::OUT)
+    }
+
+    fn send_run(&mut self, sending: &Sending, contents: &[u8]) -> bool {
+        let &Sending { route, segment_size, offload, .. } = sending;
+        let transmit = Transmit {
+            destination: route.remote,
+            ecn: None,
+            contents,
+            segment_size: Some(segment_size),
+            src_ip: route.local,
+        };
+        let count = contents.len().div_ceil(segment_size) as u64;
+        let sent = self.state.try_send((&self.socket).into(), &transmit);
+        let Err(error) = sent.or_else(|error| self.send_again(transmit, error)) else {
+            self.counters.datagrams_sent += count;
+            return true;
+        };
+        let errno = Errno::from_io_error(&error);
+        let lacks_offload = matches!(errno, Some(Errno::IO | Errno::INVAL)) && count > 1;
+        if lacks_offload && offload == Offload::Allowed {
+            return self.send(&Sending { offload: Offload::Avoided, ..*sending }, contents);
+        }
+        self.counters.datagrams_refused += count;
+        // A link finds out for itself what is too large for the interface, and which route lacks offload.
+        if errno != Some(Errno::MSGSIZE) && !lacks_offload {
+            let before = self.faults;
+            self.faults += count;
+            if before.checked_ilog2() != self.faults.checked_ilog2() {
+                warn!(destination = %route.remote, %error, so_far = self.faults, "the kernel refuses datagrams");
+            }
+        }
+        errno != Some(Errno::WOULDBLOCK)
+    }
+
+    /// Tries again while the error may be that of an earlier datagram, and then without the source address,
+    /// which the host may have lost.
+    #[cold]
+    fn send_again(&mut self, mut transmit: Transmit<'_>, mut error: io::Error) -> io::Result<()> {
+        // A full receive buffer keeps an ICMP error out of the queue, but it fails a call all the same.
+        let mut is_first = true;
+        loop {
+            let errno = Errno::from_io_error(&error);
+            if matches!(errno, Some(Errno::WOULDBLOCK | Errno::NOBUFS)) {
+                return Err(error);
+            }
+            let may_be_earlier =
+                self.errors.drain(&self.state, &self.socket) | std::mem::take(&mut is_first);
+            let may_be_source = matches!(
+                errno,
+                Some(Errno::INVAL | Errno::NETUNREACH | Errno::HOSTUNREACH | Errno::ADDRNOTAVAIL)
+            );
+            if !(may_be_earlier || (may_be_source && transmit.src_ip.take().is_some())) {
+                return Err(error);
+            }
+            match self.state.try_send((&self.socket).into(), &transmit) {
+                Ok(()) => return Ok(()),
+                Err(next) => error = next,
+            }
+        }
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+#[cfg(test)]
+#[cfg(target_os = "linux")]
+mod tests {
+    use super::*;
+
+    const COOKIE: [u8; 33] = [5; 33];
+    const BULK: [u8; 1000] = [7; 1000];
+
+    fn bind() -> Socket {
+        Socket::bind(([127, 0, 0, 1], 0).into()).unwrap()
+    }
+
+    fn run_to(to: SocketAddr, segment_size: usize) -> Sending {
+        Sending { offload: Offload::Allowed, ..Sending::single(to.into(), segment_size) }
+    }
+
+    /// The length of the next receive. A run that was sent in one call arrives in one.
+    fn next_len(receiver: &Socket) -> usize {
+        receiver.socket.set_nonblocking(false).unwrap();
+        receiver.socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        receiver.socket.recv(&mut [0; RECEIVE_SLOT]).unwrap()
+    }
+
+    /// Waits for a datagram, and then gives the routes of all that have come.
+    fn arrivals(receiver: &mut Socket) -> Vec<Route> {
+        let (mut routes, minute) = (Vec::new(), Timespec { tv_sec: 60, tv_nsec: 0 });
+        poll(&mut [PollFd::new(receiver, PollFlags::IN)], Some(&minute)).unwrap();
+        while receiver.receive(|route, _, _| routes.push(route)) {}
+        routes
+    }
+
+    #[test]
+    fn a_destination_that_the_kernel_refuses_does_not_end_segmentation_offload() {
+        let (mut sender, receiver, run) = (bind(), bind(), BULK.repeat(10));
+        sender.send(&run_to(receiver.address, BULK.len()), &run);
+        let before = next_len(&receiver);
+        let receiver = bind();
+        sender.send(&run_to(([127, 0, 0, 1], 0).into(), BULK.len()), &run);
+        assert_eq!(sender.counters.datagrams_refused, 10);
+        sender.send(&run_to(receiver.address, BULK.len()), &run);
+        assert_eq!(next_len(&receiver), before);
+    }
+
+    #[test]
+    fn a_run_that_the_kernel_refuses_is_sent_one_by_one_unless_it_is_a_test() {
+        let (mut sender, receiver) = (bind(), bind());
+        // No kernel takes so many segments.
+        sender.max_segments = 1000;
+        sender.send(&run_to(receiver.address, 1), &BULK);
+        assert_eq!((sender.counters.datagrams_sent, sender.counters.datagrams_refused), (1000, 0));
+        sender.send(&Sending { offload: Offload::Required, ..run_to(receiver.address, 1) }, &BULK);
+        assert_eq!(
+            (sender.counters.datagrams_sent, sender.counters.datagrams_refused),
+            (1000, 1000)
+        );
+    }
+
+    #[test]
+    fn a_run_is_not_segmented_if_the_link_or_either_socket_does_without() {
+        let first_len = |offload, disabled: Option<usize>| {
+            let mut sockets = [bind(), bind()];
+            if let Some(end) = disabled {
+                sockets[end].disable_offload();
+            }
+            let sending = Sending { offload, ..run_to(sockets[1].address, BULK.len()) };
+            sockets[0].send(&sending, &BULK.repeat(10));
+            next_len(&sockets[1])
+        };
+        assert_eq!(first_len(Offload::Avoided, None), BULK.len());
+        assert_eq!([0, 1].map(|end| first_len(Offload::Allowed, Some(end))), [BULK.len(); 2]);
+    }
+
+    #[test]
+    fn nothing_expendable_goes_into_a_send_buffer_that_is_half_full() {
+        let (mut sender, receiver) = (bind(), bind());
+        let cookie =
+            |is_expendable| Sending { is_expendable, ..run_to(receiver.address, COOKIE.len()) };
+        sender.send(&cookie(true), &COOKIE);
+        assert_eq!(sender.counters.datagrams_sent, 1);
+
+        // A corked datagram is charged to the socket, like one that waits for its host's link address.
+        sockopt::set_socket_send_buffer_size(&sender.socket, 40_000).unwrap();
+        let more = rustix::net::SendFlags::MORE;
+        rustix::net::sendto(&sender.socket, &[0; 50_000], more, &receiver.address).unwrap();
+        sender.send(&cookie(true), &COOKIE);
+        assert_eq!((sender.counters.datagrams_sent, sender.counters.datagrams_withheld), (1, 1));
+        sender.send(&cookie(false), &COOKIE);
+        assert_eq!(sender.counters.datagrams_sent, 2);
+    }
+
+    #[test]
+    fn a_reply_leaves_from_the_address_that_was_asked_or_from_any_if_that_is_gone() {
+        for listen in ["0.0.0.0:0", "[::]:0"] {
+            let (mut server, mut client) = (Socket::bind(listen.parse().unwrap()).unwrap(), bind());
+            let asked = SocketAddr::from(([127, 0, 0, 9], server.address.port()));
+            client.send(&run_to(asked, 1), &[1]);
+            let route = arrivals(&mut server)[0];
+            server.send(&Sending::single(route, 1), &[2]);
+            assert_eq!(arrivals(&mut client), [asked.into()]);
+
+            server.send(
+                &Sending::single(Route { local: Some([192, 0, 2, 1].into()), ..route }, 1),
+                &[3],
+            );
+            assert_eq!(arrivals(&mut client)[0].remote.ip(), Ipv4Addr::LOCALHOST);
+        }
+    }
+
+    #[test]
+    fn a_link_local_source_keeps_its_scope() {
+        let (mut meta, local) = (RecvMeta::default(), "fe80::2".parse().ok());
+        (meta.addr, meta.dst_ip) = ("[fe80::1%3]:7400".parse().unwrap(), local);
+        assert_eq!(
+            route_of(&meta, "[::]:7400".parse().unwrap()),
+            Route { remote: meta.addr, local }
+        );
+    }
+
+    #[test]
+    fn datagrams_that_are_empty_or_too_large_are_counted() {
+        let (mut sender, mut receiver) = (bind(), bind());
+        sender.send(&run_to(receiver.address, 70_000), &[0; 70_000]);
+        assert_eq!(sender.counters.datagrams_refused, 1);
+        sender.socket.send_to(&[], receiver.address).unwrap();
+        assert_eq!((arrivals(&mut receiver).len(), receiver.counters.datagrams_received), (1, 1));
+    }
+
+    #[test]
+    fn what_was_read_and_what_was_dropped_add_up_to_what_was_sent() {
+        let (mut sender, mut receiver) = (bind(), bind());
+        sockopt::set_socket_recv_buffer_size(&receiver.socket, 100_000).unwrap();
+        for segments in [40, 1, 10] {
+            for _ in 0..500 {
+                sender.send(&run_to(receiver.address, BULK.len()), &BULK.repeat(segments));
+            }
+            arrivals(&mut receiver);
+            let dropped = receiver.drops.read().unwrap().datagrams;
+            assert!(dropped > 0);
+            assert_eq!(
+                receiver.counters.datagrams_received + dropped,
+                sender.counters.datagrams_sent
+            );
+        }
+    }
+
+    #[test]
+    fn the_errors_of_a_dead_peer_cost_a_live_one_no_datagram() {
+        let (mut sender, mut live, dead) = (bind(), bind(), bind());
+        // A socket that is connected elsewhere holds its port, and the kernel reports the port as closed.
+        dead.socket.connect(live.address).unwrap();
+        assert!(
+            nix::sys::socket::getsockopt(&sender.socket, nix::sys::socket::sockopt::Ipv4RecvErr)
+                .unwrap()
+        );
+        for _ in 0..2000 {
+            sender.send(&run_to(dead.address, 1), &[1]);
+            sender.send(&run_to(live.address, 1), &[1]);
+            assert_eq!(arrivals(&mut live).len(), 1);
+        }
+        assert_eq!((sender.counters.datagrams_sent, sender.counters.datagrams_refused), (4000, 0));
+        let pending = poll(&mut [PollFd::new(&sender, PollFlags::IN)], Some(&Timespec::default()));
+        assert_eq!(pending, Ok(0), "an error would keep the socket's thread from sleeping");
+    }
+}
