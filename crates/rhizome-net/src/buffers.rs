@@ -11,7 +11,7 @@ pub(crate) const SOCKET_BUFFER: usize = 4 << 20;
 /// The system grants a socket less buffer than a node asks for. The message names the fix.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
-    "a socket gets buffers of only {bytes} bytes, so a busy node will drop packets; run `sysctl -w net.core.rmem_max={SOCKET_BUFFER} net.core.wmem_max={SOCKET_BUFFER}`"
+    "a socket gets buffers of only {bytes} bytes, so a busy node will drop packets; raise `net.core.rmem_max` and `net.core.wmem_max` to at least {SOCKET_BUFFER}, as `raise-buffers.sh` does"
 )]
 pub struct SmallBuffers {
     bytes: usize,

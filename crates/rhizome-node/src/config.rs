@@ -47,6 +47,8 @@ pub struct Settings {
     /// See [`ApiConfig::open`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub api_open: bool,
+    /// See [`Config::offload`]. By default true.
+    pub offload: Option<bool>,
     /// See [`Config::uplink_mbit`].
     pub uplink_mbit: Option<u32>,
     /// See [`Config::downlink_mbit`].
@@ -92,6 +94,9 @@ pub struct Config {
     /// The UDP address to bind; `[::]` is every address of both IP versions.
     /// Behind NAT it differs from the one in the roster.
     pub listen: SocketAddr,
+    /// Whether the kernel and the network card may segment and join runs of datagrams, which saves CPU. A link whose
+    /// segmented sends are lost does without by itself.
+    pub offload: bool,
     // The two ceilings leave the rest of a shared line to others. They are off because a node measures its rates
     // itself. Set them where the line is shared or metered. What other traffic gains was not measured; true ceilings
     // changed the p99 by -14 ± 5 ms at the target's links (simulated, 100 nodes). See journal/measured-limits.md.
@@ -242,6 +247,7 @@ impl Settings {
             roster_file: Some(self.roster),
             pins_file: self.file,
             listen,
+            offload: self.offload.unwrap_or(default.offload),
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             retain_blocks: self.retain_blocks.unwrap_or(default.retain_blocks),
@@ -322,6 +328,7 @@ impl Config {
         TransportConfig {
             pins: self.pins.clone(),
             listen: Some(self.listen),
+            offload: self.offload,
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             retain_blocks: self.retain_blocks,
@@ -363,6 +370,7 @@ impl Config {
             pins_file: None,
             data_dir,
             listen: usual.listen_address(),
+            offload: usual.offload,
             uplink_mbit: None,
             downlink_mbit: None,
             retain_blocks: DEFAULT_RETAIN_BLOCKS,

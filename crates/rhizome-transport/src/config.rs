@@ -1,12 +1,13 @@
 //! What a transport needs to start.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv6Addr, SocketAddr};
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 
 use rhizome_mesh::{Identity, Judge, Member, MemberAddress, Pin, Roster, Tuning};
+use rhizome_net::is_own;
 
 use crate::{Archive, ConfigError, cut_offs};
 
@@ -31,6 +32,9 @@ pub struct TransportConfig {
     pub pins: Vec<Pin>,
     /// The UDP address to bind, if not that of the roster.
     pub listen: Option<SocketAddr>,
+    /// Whether the kernel and the network card may segment and join runs of datagrams, which saves CPU. A link whose
+    /// segmented sends are lost does without by itself.
+    pub offload: bool,
     // The two ceilings leave the rest of a shared line to others. They are off because a node measures its rates
     // itself. Set them where the line is shared or metered. What other traffic gains was not measured; true ceilings
     // changed the p99 by -14 ± 5 ms at the target's links (simulated, 100 nodes). See journal/measured-limits.md.
@@ -82,6 +86,7 @@ impl TransportConfig {
             roster,
             pins: Vec::new(),
             listen: None,
+            offload: true,
             uplink_mbit: None,
             downlink_mbit: None,
             retain_blocks: DEFAULT_RETAIN_BLOCKS,
@@ -183,17 +188,12 @@ fn default_listen_address(own: &MemberAddress, roster: &Roster) -> SocketAddr {
 
 /// Whether this address is the host's, and a member has the same port on another of them.
 fn shares_port(own: SocketAddr, roster: &Roster) -> bool {
-    let is_local = |ip: IpAddr| UdpSocket::bind((ip, 0)).is_ok();
-    // Every host can bind these, so one entry could claim to be beside every node.
-    let is_everywhere = |ip: IpAddr| {
-        ip.is_unspecified()
-            || ip.is_multicast()
-            || ip == Ipv4Addr::BROADCAST
-            || (ip.is_loopback() && !own.ip().is_loopback())
-    };
+    // Every host has these, so one entry could claim to be beside every node.
+    let is_everywhere =
+        |other: &SocketAddr| other.ip().to_canonical().is_loopback() && !own.ip().is_loopback();
     let addresses = roster.ids().filter_map(|id| roster.member(id).address.single());
-    let mut others = (addresses.filter(|other| other.port() == own.port()))
-        .map(|other| other.ip().to_canonical())
-        .filter(|&ip| ip != own.ip() && !is_everywhere(ip));
-    is_local(own.ip()) && others.any(is_local)
+    let mut others = addresses.filter(|other| {
+        other.port() == own.port() && other.ip().to_canonical() != own.ip() && !is_everywhere(other)
+    });
+    is_own(own) && others.any(is_own)
 }

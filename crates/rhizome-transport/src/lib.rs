@@ -39,10 +39,9 @@ pub use rhizome_mesh::{
     Judge, Member, MemberAddress, MemberFault, PeerStatus, Pin, Positions, PublicKey, Roster,
     RosterError, Schedule, SignedHeader, SlotClock, Standing,
 };
+pub use rhizome_net::SmallBuffers;
 pub use rhizome_trace::Trace;
-pub use runtime::{
-    Bound, Closed, Driver, Queue, Reloaded, Remote, SmallBuffers, UnreachableMembers,
-};
+pub use runtime::{Bound, Closed, Driver, Queue, Reloaded, Remote, UnreachableMembers};
 pub use sans_io::{Publish, Published};
 pub use status::{CutOffPeer, Peers, Status};
 pub use transport::Transport;

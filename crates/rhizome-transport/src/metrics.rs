@@ -4,7 +4,7 @@
 //! that thread for a [`Snapshot`], so the path of a packet pays for no atomics.
 
 use std::fmt;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use prometheus_client::collector::Collector;
@@ -15,9 +15,10 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::{MetricType, TypedMetric};
 use prometheus_client::registry::Registry;
+use rhizome_link::Dropped;
 use rhizome_mesh::{Counters, PeerStatus};
+use rhizome_net::{DropMeter, SocketCounters};
 
-use crate::runtime::{SocketCounters, kernel_drops};
 use crate::sans_io::Vitals;
 use crate::{Driver, Holdings, Host, Peers, Remote, Status};
 
@@ -56,7 +57,8 @@ struct Snapshot {
     mesh: Counters,
     links: rhizome_link::Counters,
     socket: SocketCounters,
-    socket_inode: Option<u64>,
+    socket_drops: Arc<DropMeter>,
+    dropped: [(&'static str, u64); Dropped::ALL.len()],
     vitals: Vitals,
     holdings: Holdings,
     worked: Duration,
@@ -65,14 +67,15 @@ struct Snapshot {
 
 impl Snapshot {
     fn of<H: Host>(driver: &Driver<H>) -> Self {
-        let ((socket, socket_inode), (worked, jobs_waiting)) = (driver.socket(), driver.workers());
+        let (socket, (worked, jobs_waiting)) = (driver.socket(), driver.workers());
         Self {
             status: Status::of(driver),
             peers: Peers::of(driver),
             mesh: driver.mesh.counters().clone(),
             links: *driver.mesh.overlay().counters(),
-            socket,
-            socket_inode,
+            socket: socket.counters(),
+            socket_drops: Arc::clone(socket.drops()),
+            dropped: Dropped::ALL.map(|reason| (reason.name(), driver.mesh.dropped(reason))),
             vitals: driver.vitals().clone(),
             holdings: driver.host.holdings(),
             worked,
@@ -189,17 +192,25 @@ impl Snapshot {
         counters!(page, self.socket => SocketCounters {
             datagrams_received: "Datagrams that the kernel handed over, valid or not.",
             datagrams_sent: "Datagrams that the kernel took.",
-            datagrams_refused: "Datagrams that the kernel would not send.",
+            datagrams_refused: "Datagrams that the kernel would not send: too large, with no route, or with no room in the socket or the interface's queue.",
+            datagrams_withheld: "Replies to unproven sources that were not sent, to keep room in the socket for the links.",
         });
-        if let Some(drops) = self.socket_inode.and_then(kernel_drops) {
+        if let Some(drops) = self.socket_drops.read() {
             page.counter("socket_drops",
-                "Datagrams that the kernel dropped because the socket's buffer was full. Linux only.", drops)?;
+                "Datagrams that the kernel dropped at the socket, as when its buffer was full. A run that offload had joined counts as long as those that were read. Linux only.",
+                drops.datagrams)?;
+            page.counter("socket_dropped_runs", "The kernel's own count of those drops, in which a joined run is one. Linux only.",
+                drops.runs)?;
         }
         let links = &self.links;
         page.family("datagrams_dropped", "Datagrams that arrived and were thrown away, by reason.",
-            "reason", links.drops(), ConstCounter::new)?;
-        page.counter("handshakes", "Link handshakes, as dialler or responder.", links.handshakes)?;
+            "reason", self.dropped, ConstCounter::new)?;
+        page.counter("handshakes", "Link handshakes begun or answered, one for each address tried, finished or not.", links.handshakes)?;
         page.counter("link_migrations", "Times that a link moved to another address of its peer.", links.migrations)?;
+        page.gauge("offload", "1 if the socket has segmentation offload and may use it.", u32::from(self.status.offload))?;
+        page.gauge("links_with_broken_offload", "Links whose segmented sends are lost, and that do without.",
+            self.status.links_with_broken_offload)?;
+        page.counter("twin_sightings", "Proofs that another process runs with this node's key.", links.twin_sightings)?;
         page.counter("links_lost", "Links that ended in silence.", links.links_lost)
     }
 
@@ -220,8 +231,9 @@ impl Snapshot {
             page.family(name, help, "address", values, ConstGauge::new)
         };
         each("neighbour_rtt_seconds", "The smoothed round trip to a neighbour.", |peer| peer.rtt_ms / 1e3)?;
-        each("neighbour_loss_in_ratio", "The share of a neighbour's packets that are lost.", |peer| peer.loss_in)?;
-        each("neighbour_loss_out_ratio", "The share of our packets to a neighbour that are lost.",
+        each("neighbour_loss_in_ratio", "The share of a neighbour's packets that are lost, outages aside.",
+            |peer| peer.loss_in)?;
+        each("neighbour_loss_out_ratio", "The share of our packets that a neighbour reports as lost, up to 0.6.",
             |peer| peer.loss_out)?;
         each("neighbour_random_loss_in_ratio", "The part of the loss inward that is there while the node is idle.",
             |peer| peer.random_loss_in)?;

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Driver, Holdings, Host, Publish};
 
+const MISMATCH_SHOWN_S: u64 = 60;
+
 /// What a node holds, and how it is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -67,6 +69,18 @@ pub struct Status {
     pub last_block_s: Option<u64>,
     /// Seconds since a neighbour sent a header that its roster does not allow, if one has.
     pub last_foreign_header_s: Option<u64>,
+    /// Seconds since a neighbour proved that another process runs with this node's key, if one has.
+    #[serde(default)]
+    pub last_twin_s: Option<u64>,
+    /// A node that was ignored in the last minute for its protocol version, network name or MTU.
+    #[serde(default)]
+    pub mismatch: Option<String>,
+    /// Whether the socket has segmentation offload, and the settings allow it.
+    #[serde(default)]
+    pub offload: bool,
+    /// How many links have found that their segmented sends are lost, and do without.
+    #[serde(default)]
+    pub links_with_broken_offload: usize,
 }
 
 /// Whom a node talks to, and whom it will not.
@@ -100,6 +114,7 @@ impl Status {
         let (mesh, roster, reason) =
             (driver.mesh.status(), driver.mesh.roster(), driver.readiness().err());
         let (vitals, key) = (driver.vitals(), driver.mesh.config().identity.key());
+        let overlay = driver.mesh.overlay();
         let seconds_since = |then: Time| (driver.now() - then).as_secs();
         let Holdings { delivered, heights: held, damaged, .. } = driver.host.holdings();
         Self {
@@ -133,6 +148,13 @@ impl Status {
             damaged,
             delivery_ms: vitals.recent.iter().map(|took| took.as_millis() as u64).collect(),
             last_block_s: vitals.last_stored.map(seconds_since),
+            last_twin_s: overlay.twin_sighted().map(seconds_since),
+            mismatch: overlay
+                .mismatch()
+                .filter(|&&(at, _)| seconds_since(at) < MISMATCH_SHOWN_S)
+                .map(|(_, mismatch)| mismatch.to_string()),
+            offload: driver.socket().has_offload(),
+            links_with_broken_offload: overlay.links_with_broken_offload(),
             last_foreign_header_s: vitals.last_foreign_header.map(seconds_since),
         }
     }

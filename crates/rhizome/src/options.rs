@@ -29,6 +29,9 @@ pub struct Options {
     /// Where to keep blocks and the delivery log.
     #[arg(long, env = "RHIZOME_DATA_DIR", value_name = "DIR")]
     data_dir: Option<PathBuf>,
+    /// Whether the kernel and the network card may segment and join datagrams. By default true.
+    #[arg(long, env = "RHIZOME_OFFLOAD", value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
+    offload: Option<bool>,
     // The ceilings are off by default. `Config::uplink_mbit` in rhizome-node says why, from journal/measured-limits.md.
     /// A ceiling on the rate to send at. Below it the node finds the rate itself.
     #[arg(long, env = "RHIZOME_UPLINK_MBIT", value_name = "MBIT/S")]
@@ -57,6 +60,7 @@ impl Options {
             api_token_file: self.api_token_file.or(file.api_token_file),
             api_open: self.api_open.unwrap_or(file.api_open),
             data_dir: self.data_dir.unwrap_or(file.data_dir),
+            offload: self.offload.or(file.offload),
             uplink_mbit: self.uplink_mbit.or(file.uplink_mbit),
             downlink_mbit: self.downlink_mbit.or(file.downlink_mbit),
             ..file

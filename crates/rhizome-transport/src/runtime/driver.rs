@@ -12,6 +12,7 @@ use rhizome_mesh::{
     Allowance, Block, BlockName, Done, Event, Fetched, Job, NoBlock, Pin, Ristretto, Roster,
     Standing,
 };
+use rhizome_net::Socket;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tracing::{info, warn};
@@ -20,8 +21,7 @@ use super::clock::Clock;
 use super::engine::{Engine, Message, Remote};
 use super::fetching::Fetching;
 use super::mailbox::Mailbox;
-use super::resolver::Resolver;
-use super::socket::{Socket, SocketCounters};
+use super::network::Network;
 use crate::sans_io::{Dispatcher, Environment, Outcome, Repeat, Vitals};
 use crate::{Host, Mesh, NotReady, Publish, PublishError, ReloadError};
 
@@ -37,7 +37,7 @@ pub struct Driver<H: Host> {
     pub roster_error: Option<String>,
     engine: Arc<Engine<H>>,
     socket: Socket,
-    resolver: Resolver,
+    pub(super) network: Network,
     clock: Clock,
     dispatcher: Dispatcher<Reply>,
     fetching: Fetching,
@@ -99,9 +99,8 @@ impl<H: Host> Driver<H> {
         self.dispatcher.vitals()
     }
 
-    /// The socket's totals, and the inode for [`kernel_drops`](super::kernel_drops).
-    pub(crate) fn socket(&self) -> (SocketCounters, Option<u64>) {
-        (self.socket.counters, self.socket.inode())
+    pub(crate) fn socket(&self) -> &Socket {
+        &self.socket
     }
 
     /// The time that the workers have spent on jobs, and how many jobs wait for one.
@@ -113,24 +112,15 @@ impl<H: Host> Driver<H> {
     }
 
     pub(super) fn new(engine: Arc<Engine<H>>, mesh: Mesh, host: H, socket: Socket) -> Self {
-        let remote = Remote::new(Arc::clone(&engine));
-        let mut resolver = Resolver::new(move |peer, entry, addresses| {
-            remote.tell(move |driver| {
-                // The roster may have changed while this call waited.
-                if *driver.mesh.config().address(peer) == entry {
-                    driver.mesh.set_addresses(peer, addresses);
-                }
-            });
-        });
-        resolver.set_contacts(mesh.config().contacts());
-        socket.warn_of_unreachable(mesh.config());
+        let mut network = Network::new(socket.address(), Remote::new(Arc::clone(&engine)));
+        network.set_contacts(mesh.config());
         Self {
             mesh,
             host,
             roster_error: None,
             engine,
             socket,
-            resolver,
+            network,
             clock: Clock::start(),
             dispatcher: Dispatcher::default(),
             fetching: Fetching::default(),
@@ -162,8 +152,7 @@ impl<H: Host> Driver<H> {
         let disowned = self.mesh.set_peers(self.now(), next.as_ref().unwrap_or(&old), pins)?;
         let new = self.mesh.roster();
         *self.engine.roster.lock() = new.clone();
-        self.resolver.set_contacts(self.mesh.config().contacts());
-        self.socket.warn_of_unreachable(self.mesh.config());
+        self.network.set_contacts(self.mesh.config());
 
         let stayed: Vec<_> =
             old.ids().filter(|&id| new.find(&old.member(id).key).is_some()).collect();
@@ -199,6 +188,7 @@ impl<H: Host> Driver<H> {
         loop {
             let (now, unix_time) = (self.now(), UNIX_EPOCH.elapsed().unwrap_or_default());
             self.mesh.handle_clock(now, unix_time);
+            self.network.review(now, &mut self.mesh);
 
             let more = readable && self.receive(now, unix_time);
             if !more {
@@ -230,7 +220,7 @@ impl<H: Host> Driver<H> {
     /// Empties the socket, unless it has a backlog. Returns whether more may be waiting.
     fn receive(&mut self, now: Time, unix_time: Duration) -> bool {
         let (mut datagrams, mut more) = (0, true);
-        // Empty datagrams are not handed over, so the calls have a bound of their own.
+        // A call that meets an ICMP error hands nothing over, so the calls have a bound of their own.
         for _ in 0..Allowance::BACKLOG {
             // The thread may have stalled since `now`. A poll must not be answered as of a time before it was sent.
             let mut read_at = None;
@@ -295,7 +285,7 @@ impl<H: Host> Environment for Real<'_, H> {
 
     fn transmit(&mut self, now: Time) {
         while let Some(transmit) = self.mesh.poll_transmit(now, self.out) {
-            self.socket.transmit(&transmit, self.out);
+            self.socket.send(&transmit.sending(), self.out);
         }
     }
 

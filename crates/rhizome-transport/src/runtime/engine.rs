@@ -11,12 +11,12 @@ use parking_lot::Mutex;
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use rhizome_link::Time;
 use rhizome_mesh::{Done, Identity, Job, Recovered, Ristretto, Roster};
+use rhizome_net::Socket;
 use tokio::sync::{Semaphore, oneshot, watch};
 
 use super::driver::Driver;
 use super::mailbox::{Address, Mailbox, mailbox};
 use super::queue::Queue;
-use super::socket::Socket;
 use super::traces::Traces;
 use crate::{ConfigError, Host, Mesh, StartError, Stopped, Transport, TransportConfig};
 
@@ -66,12 +66,19 @@ impl<H: Host> Bound<H> {
     pub fn new(config: &TransportConfig, recovered: Recovered) -> Result<Self, StartError> {
         config.check()?;
         let listen = config.listen_address();
-        let socket = Socket::bind(listen).map_err(|error| StartError::Listen(listen, error))?;
+        let mut socket = Socket::bind(listen).map_err(|error| StartError::Listen(listen, error))?;
+        if !config.offload {
+            socket.disable_offload();
+        }
         rhizome_mesh::prepare_parity();
         let mut mesh = Mesh::new(Time::ZERO, config.for_mesh(), recovered, rand::random())
             .map_err(ConfigError::from)?;
         // The thread's own generator would keep its key.
         mesh.set_entropy(&UnwrapErr(SysRng).random());
+        mesh.watch_for_twins(rand::random());
+        if socket.has_offload() {
+            mesh.enable_offload();
+        }
         if let Some(judge) = &config.judge {
             mesh.set_judge(Arc::clone(judge));
         }

@@ -75,6 +75,7 @@ pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::
     writeln!(stdout(), "# Blocks of the largest size would take {disk_mib} MiB of disk.")?;
     let effective = Settings {
         listen: Some(config.listen),
+        offload: Some(config.offload),
         api: Some(config.api.address),
         uplink_mbit: config.uplink_mbit,
         downlink_mbit: config.downlink_mbit,

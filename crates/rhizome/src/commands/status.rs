@@ -18,7 +18,7 @@ const HEAVY_LOSS: f32 = 0.45;
 /// Below this rate a block of 8 MiB may be late.
 const ENOUGH_MBIT: f32 = 180.0;
 const FEW_NEIGHBOURS: usize = 4;
-/// For this long, a header that the roster does not allow counts against the node's health.
+/// For this long, a twin, or a header that the roster does not allow, counts against the node's health.
 const RECENT_S: u64 = 60;
 
 /// Say whether a node is healthy, and who is to blame if not. Exits with 1 if it is not ready.
@@ -48,7 +48,7 @@ pub fn run(Args { json, client }: Args) -> anyhow::Result<ExitCode> {
     let unlinked = peers.unlinked_pins.iter().map(|key| format!("it has no link to its pin {key}"));
     let problems = [own_problems(&status), unlinked.collect(), blame(&peers.neighbours)].concat();
     let limits = rate_limits(status.uplink_mbit, status.downlink_mbit, &peers.neighbours);
-    let notes = [limits, narrow_paths(&peers.neighbours)].concat();
+    let notes = [limits, narrow_paths(&peers.neighbours), host_notes(&status)].concat();
     // A node of another version still has a status.
     let limit = client.traces("/v1/trace").map(|traces| traces.limit_now());
     let verdict = if status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE };
@@ -82,17 +82,21 @@ pub fn run(Args { json, client }: Args) -> anyhow::Result<ExitCode> {
 
 fn own_problems(status: &Status) -> Vec<String> {
     let mut problems = Vec::new();
+    if status.last_twin_s.is_some_and(|seconds| seconds < RECENT_S) {
+        problems.push("another process runs with the same key, and the two take links from each other; stop one".into());
+    }
     let late = status.delivery_ms.iter().filter(|&&ms| ms > DEADLINE_MS).count();
     let all = status.delivery_ms.len();
     if late * 20 > all {
         problems.push(format!("{late} of the last {all} blocks took over {DEADLINE_MS} ms"));
     }
     let (neighbours, others) = (status.neighbours, status.public_members.saturating_sub(1));
-    if status.standing == Standing::Public && neighbours < FEW_NEIGHBOURS.min(others) {
+    if has_few_links(status) {
         problems.push(format!(
             "it has links to only {neighbours} of the other {others} public members"
         ));
     }
+    problems.extend(status.mismatch.clone().filter(|_| lacks_links(status)));
     problems.extend(status.signing_error.clone());
     problems.extend(status.position_warning.clone());
     if let Some(error) = &status.roster_error {
@@ -107,6 +111,29 @@ fn own_problems(status: &Status) -> Vec<String> {
         problems.push(format!("the files of blocks {:?} are damaged", status.damaged));
     }
     problems
+}
+
+fn has_few_links(status: &Status) -> bool {
+    let others = status.public_members.saturating_sub(1);
+    status.standing == Standing::Public && status.neighbours < FEW_NEIGHBOURS.min(others)
+}
+
+/// Anyone can send a datagram of another protocol, so that is a problem only for a node that lacks links.
+fn lacks_links(status: &Status) -> bool {
+    !status.ready || has_few_links(status)
+}
+
+fn host_notes(status: &Status) -> Vec<String> {
+    let mut notes = Vec::from_iter(status.mismatch.clone().filter(|_| !lacks_links(status)));
+    let (broken, all) = (status.links_with_broken_offload, status.neighbours);
+    if !status.offload {
+        notes.push("segmentation offload is off or missing, which costs CPU".into());
+    } else if broken > 0 {
+        notes.push(format!(
+            "segmented sends (GSO) do not arrive on {broken} of its {all} links, so those do without offload, which costs CPU; check the network card and its driver"
+        ));
+    }
+    notes
 }
 
 /// What is wrong with single neighbours, the least trusted first, or else with this node's own line.
