@@ -48,7 +48,7 @@ mkdir -p "$ROOT" "$WORK"/{upper,work}; mount -t overlay root -o "lowerdir=/,uppe
 mount --rbind /dev "$ROOT/dev"; mount -t proc proc "$ROOT/proc"; mount -t tmpfs run "$ROOT/run"
 inside() { chroot "$ROOT" bash -ec "cd /run; sudo() { \"\$@\"; }; $1"; }
 if [ -n "$PACKAGE" ]; then
-    cp "$PACKAGE" "$ROOT/run/rhizome.deb"; step package inside 'dpkg -i rhizome.deb; id rhizome; ls /usr/share/rhizome/{alerts.yml,grafana.json,60-rhizome.conf}'
+    cp "$PACKAGE" "$ROOT/run/rhizome.deb"; step package inside 'dpkg -i rhizome.deb; id rhizome; ls /usr/share/rhizome/{alerts.yml,grafana.json,raise-buffers.sh}'
     step keys inside "$(written 'rhizome keygen --out' | grep -v 'Not with the package')"
 else
     mkdir -p "$ROOT/run/target/release"; cp "$WORK/bin/rhizome" "$ROOT/run/target/release/"; cp "$REPOSITORY/deploy/rhizome.service" "$ROOT/etc/systemd/system/"

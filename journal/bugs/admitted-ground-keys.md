@@ -1,6 +1,6 @@
 # Ground keys outrank everyone at a victim
 
-**Status:** partly fixed. **Found by:** outside review.
+**Status:** fixed. **Found by:** outside review.
 
 **How it showed.** The best four of 4,000 keys won all four of a victim's random slots among 100 members.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Roster: a new optional field. API: `sift` takes a seed.
 
-**Still open.** A node cannot tell whether a salt was drawn fairly. Whoever keeps a roster file by hand must draw one for each entry that a stranger sends. `keys_that_are_added_to_a_roster_by_hand_do_not_win_all_of_a_victims_random_slots`, in the same file, shows what happens otherwise, and is expected to fail (a tester of the link and the store found that this case had no such test). An attacker who leaves and joins again gets one new draw for each seat.
+**Limits.** A node cannot tell whether a salt was drawn fairly, so a roster file's keeper must add strangers' entries with [`rhizome roster admit`](init-gives-no-turns.md). `keys_that_are_admitted_to_a_roster_file_do_not_win_all_of_a_victims_random_slots` tests that, and its control shows what pasting them in does. An attacker who leaves and joins again gets one new draw for each seat.

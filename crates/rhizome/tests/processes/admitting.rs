@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Output;
 
-use rhizome_node::{Member, Roster, Schedule};
+use rhizome_mesh::PeerId;
+use rhizome_node::{Identity, Member, Roster, Schedule};
+use rhizome_overlay::lot;
 
 use crate::network::rhizome;
 
@@ -69,4 +72,35 @@ fn admit_replaces_an_entrys_salt_and_leaves_the_roster_alone_if_it_refuses() {
     assert!(admit("c").status.success());
     let all = salts(&read_roster(&path));
     assert!(all.len() == 3 && all.is_superset(&first_salts));
+}
+
+/// The winners of the first member's four slots that go by lot alone.
+fn by_lot(roster: &Roster) -> Vec<Member> {
+    let mut ids = Vec::from_iter(roster.ids().skip(1));
+    ids.sort_by_cached_key(|&id| lot(roster, PeerId(0), id).to_bits());
+    Vec::from_iter(ids[..4].iter().map(|&id| roster.member(id).clone()))
+}
+
+/// Four honest picks among 100 members would all win once in millions.
+#[test]
+fn keys_that_are_admitted_to_a_roster_file_do_not_win_all_of_a_victims_random_slots() {
+    let identity = |seed: u16| Identity::from_secret(blake3::hash(&seed.to_le_bytes()).into());
+    let address = |seed| SocketAddr::from(([192, 0, 2, 1], seed));
+    let relay = |seed| Member::relay(&identity(seed), address(seed));
+    let roster =
+        |entries: Vec<Member>| Roster::new("test", 1500, 1, Schedule::Any, entries).unwrap();
+    let victim = Member::producer(&identity(100), address(100), 1500).unwrap();
+    let honest = Vec::from_iter([victim.clone()].into_iter().chain((1..100).map(relay)));
+    let candidates = (1000..5000).map(|seed| Member { salt: [7; 16], ..relay(seed) });
+    let ground = by_lot(&roster([victim].into_iter().chain(candidates).collect()));
+    assert_eq!(by_lot(&roster([&honest[..], &ground].concat())), ground, "the control");
+
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("roster.toml");
+    fs::write(&path, roster(honest).to_toml()).unwrap();
+    fs::write(dir.path().join("ground"), String::from_iter(ground.iter().map(Member::to_toml)))
+        .unwrap();
+    assert!(run(dir.path(), "roster admit --roster roster.toml ground").status.success());
+    let is_ground = |winner: &Member| ground.iter().any(|entry| entry.key == winner.key);
+    assert!(!by_lot(&read_roster(&path)).iter().all(is_ground));
 }

@@ -9,6 +9,7 @@ mod by_hash;
 mod commands;
 mod consensus;
 mod copies;
+mod deploying;
 mod disowning;
 mod explain;
 mod fast_links;

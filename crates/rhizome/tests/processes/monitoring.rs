@@ -1,8 +1,5 @@
 //! What an operator sees of a node: metrics and the files that use them, status, and systemd.
 
-#[path = "deploying.rs"]
-mod deploying;
-
 use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
 use std::net::UdpSocket;
@@ -197,7 +194,7 @@ fn config_check_prints_the_effective_settings_and_warns() {
         fs::read_to_string(format!("/proc/sys/net/core/{name}")).ok()?.trim().parse::<u32>().ok()
     };
     if let Some(limit) = limit("rmem_max").min(limit("wmem_max")) {
-        assert_eq!(warnings.contains("sysctl -w net.core.rmem_max="), limit < 4 << 20);
+        assert_eq!(warnings.contains("raise `net.core.rmem_max`"), limit < 4 << 20);
     }
     assert_refused(check.args(["--api", "192.0.2.1:7400"]), "`api_token_file` is needed");
 }
