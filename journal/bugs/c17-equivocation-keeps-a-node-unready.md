@@ -8,7 +8,7 @@ not ready ten minutes later.
 **Cause.** Most neighbours offered the height, so the dud was never overlooked.
 
 **Fix.** An offer names only a height. Where a rival is known, a block that has failed twice no longer counts, however many offer that
-height.
+height. The polls still wait for a block there, and a rival that came by hash will do. The node [fetches one unasked](../inquiries.md).
 
 **Test.** `one_equivocation_does_not_keep_a_node_unready` in `crates/rhizome-lab/tests/control_plane/readiness.rs`. It has no real-process
 case.

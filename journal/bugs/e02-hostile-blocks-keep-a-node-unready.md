@@ -8,6 +8,7 @@ blocks decoded at three honest nodes and never at a fourth, which was still "cat
 **Cause.** `Fetcher::has_caught_up` counts a block that most neighbours offer, however often it has failed and whatever the polls say. The `framer`'s block failed its hash at every attempt.
 
 **Fix.** A block no longer counts once it has failed its hash, which only its producer can cause, or has failed twice and is disputed.
+That holds for neighbours' offers. The polls excuse only a block that has failed its hash, and only once [members have named that very block](../inquiries.md).
 
 **Test.** `a_hostile_block_that_never_decodes_keeps_no_node_unready` in `crates/rhizome-lab/tests/simulator/readiness.rs`.
 

@@ -10,4 +10,8 @@
 
 **Test.** `a_stored_block_that_is_cancelled_and_then_fetched_*` in `crates/rhizome-lab/tests/control_plane/by_hash.rs`, and `a_cancelled_block_that_is_asked_for_again_*` in `crates/rhizome-node/tests/disk_faults.rs`.
 
-**Cost.** None. A block that all its holders have cancelled and none has fetched still moves only by hash, as `cancel` says, and keeps no member unready. A follower whose only pin has cancelled a confirmed block lacks it, and says so.
+**Cost.** None.
+
+**A second bug.** A cancel took a stored block out of its holder's answers to polls. So a node that had missed a confirmed block was ready without it if all holders had cancelled it.
+Now a cancel unlists nothing, and that node [asks for the name](../inquiries.md) and fetches the block by hash. `a_node_is_not_ready_before_it_has_the_confirmed_blocks_that_all_holders_have_cancelled` in `crates/rhizome-lab/tests/control_plane/inquiries.rs` shows it.
+The cost is that a returning node also fetches dead proposals which members had stored. A follower whose only pin cancelled a confirmed block before storing it still lacks it, and says so.

@@ -37,6 +37,7 @@ pub fn names<B: Backend>(
     (post, closed): (Post, &Spans),
     table: &Table<B>,
 ) -> Option<Names> {
+    let holds = table.lists_as_held();
     let name = |entry: &Entry<B>| Name {
         height: entry.height(),
         hash: entry.header.hash(),
@@ -45,7 +46,7 @@ pub fn names<B: Backend>(
         } else {
             table.promised_previous(entry)
         },
-        is_held: entry.is_held() && entry.is_owned() && entry.height() <= table.position().limit(),
+        is_held: holds(entry),
     };
     let names = table.newest_first().filter(|entry| entry.is_delivered).map(name);
     request.answer((post, table.floor()), closed.highest_first(), names)

@@ -59,7 +59,6 @@ mod transfer;
 mod inventories;
 mod polls;
 mod skip_survey;
-#[allow(dead_code)]
 mod survey;
 mod table;
 
@@ -69,6 +68,7 @@ mod bulletins;
 mod comparisons;
 mod fetcher;
 mod gate;
+mod inquiries;
 mod intake;
 mod loads;
 mod produce;

@@ -66,9 +66,7 @@ fn a_node_that_returns_to_a_disputed_height_is_not_ready_before_it_has_tried_for
     assert!(!net.run_until(1500, |net| net.is_ready(7)), "it has neither block");
 }
 
-/// Open: see `journal/bugs/t25-ready-at-a-disputed-height.md`.
 #[test]
-#[should_panic(expected = "it has neither block")]
 fn nor_is_it_ready_once_that_try_has_failed() {
     let mut net = returning_to_a_dispute();
     assert!(!net.run_until(30_000, |net| net.is_ready(7)), "it has neither block");
@@ -107,9 +105,7 @@ fn a_node_that_cannot_get_a_block_takes_it_under_another_producers_header() {
     assert_eq!(following_the_wrong_header(true).get(4, 1), "200");
 }
 
-/// Open: see `journal/bugs/dead-header-blocks-its-rival.md`.
 #[test]
-#[should_panic(expected = "it comes only by hash")]
 fn a_node_that_cannot_get_the_first_block_of_a_disputed_height_takes_the_other() {
     assert_eq!(following_the_wrong_header(false).get(4, 1), "200", "it comes only by hash");
 }

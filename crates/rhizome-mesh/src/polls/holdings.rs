@@ -5,12 +5,12 @@ use crate::config::READY_WINDOW;
 use crate::gate::Gate;
 use crate::names::Height;
 use crate::spans::{self, Span};
-use crate::table::{Entry, Role, Table};
+use crate::table::{Role, Table};
 use crate::wire::MAX_HEIGHTS;
 
 /// The heights at which this node has had blocks, highest first.
 pub(crate) struct Listing {
-    /// It can supply these.
+    /// It can supply these, if only by hash: a cancel unlists nothing.
     pub held: Vec<Span>,
     /// It cannot supply these.
     pub used: Vec<Span>,
@@ -20,22 +20,12 @@ pub(crate) struct Listing {
 
 impl Listing {
     pub fn of<B: Backend>(table: &Table<B>) -> Listing {
-        let limit = table.position().limit();
-        // A restart may set the position back. Blocks beyond it are among the newest, until enough have come below them.
-        let newest = table.within(Height::ZERO..=limit).rev().filter(|entry| entry.counts());
-        let new = newest.take_while(|entry| !entry.is_recovered);
-        let has_gone_on = new.count() >= READY_WINDOW.min(table.retain());
-        // Witnesses may confirm a block of this node's before it has been stored here, and its host may cancel it then.
-        let is_sending =
-            |entry: &Entry<B>| entry.transfer().is_some_and(|open| open.block().is_own());
+        let holds = table.lists_as_held();
         let (mut held, mut used, mut entered, mut oldest) =
             (Vec::new(), Vec::new(), 0, Height::ZERO);
         for entry in table.newest_first() {
             let (height, is_wanted) = (entry.height(), entry.role == Role::Wanted);
-            if (entry.is_held() || is_wanted && is_sending(entry))
-                && entry.is_owned()
-                && (height <= limit || entry.is_recovered && !has_gone_on)
-            {
+            if holds(entry) {
                 held.push(height);
                 entered += usize::from(entry.is_entered);
                 if entered == READY_WINDOW {
@@ -59,11 +49,11 @@ pub(crate) struct Holdings<'a, B: Backend> {
 }
 
 impl<B: Backend> Holdings<'_, B> {
-    /// Whether the block at a height is held, or is none that this node waits for: the height is closed or
-    /// disputed, or the host has cancelled the block or its judge has turned it down.
+    /// Whether the block at a height is held, or is none that this node waits for: the height is closed,
+    /// the host has a rival, or it has cancelled the block or its judge has turned it down. A dispute is no excuse.
     pub fn has(&self, height: Height) -> bool {
         match self.table.listed(height) {
-            Some(entry) => entry.is_held() || entry.role == Role::Cancelled || entry.is_spoilt(),
+            Some(entry) => !entry.is_awaited(),
             None if height <= self.table.floor() => true,
             None => self.gate.has_turned_down(height, self.table),
         }
@@ -71,10 +61,7 @@ impl<B: Backend> Holdings<'_, B> {
 
     /// Whether this node has the newest of these blocks. Entered heights and others are counted apart, so that
     /// no producer's surplus hides the chain's blocks.
-    ///
-    /// A node that `is_behind` tries once for a disputed block. One that is up to date does not wait for that, or
-    /// an equivocator could make it unready.
-    pub fn covers(&self, held: &[Span], is_behind: bool) -> bool {
+    pub fn covers(&self, held: &[Span]) -> bool {
         let position = self.table.position();
         let mut left = [READY_WINDOW.min(self.table.retain()); 2];
         let heights =
@@ -86,7 +73,6 @@ impl<B: Backend> Holdings<'_, B> {
                 left.checked_sub(1).is_none_or(|less| {
                     *left = less;
                     self.has(height)
-                        && !(is_behind && self.table.listed(height).is_some_and(Entry::is_untried))
                 })
             },
         )

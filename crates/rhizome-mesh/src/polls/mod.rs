@@ -136,8 +136,6 @@ pub(crate) struct Polls {
     resumed_at: Time,
     /// This node has caught up since its start.
     is_settled: bool,
-    /// It was not up to date at the last upkeep.
-    is_behind: bool,
 }
 
 impl Polls {
@@ -166,7 +164,6 @@ impl Polls {
             ran_at: now,
             resumed_at: now,
             is_settled: false,
-            is_behind: true,
         }
     }
 
@@ -238,7 +235,6 @@ impl Polls {
     }
 
     /// Whose word this node goes by: the witnesses', or its pins'.
-    #[allow(dead_code)]
     pub fn members(&self) -> impl Iterator<Item = PeerId> + Clone {
         self.panel.members.iter().copied()
     }
@@ -250,7 +246,6 @@ impl Polls {
     }
 
     /// Whether these members, each with its post, are enough for a read. This node may count `with_me`.
-    #[allow(dead_code)]
     pub fn is_most(&self, who: impl Iterator<Item = (PeerId, Post)>, with_me: bool) -> bool {
         let votes = who.filter(|(member, _)| self.panel.members.contains(member)).count();
         let is_most_alone = self.panel.is_second_hand || votes * 2 > self.panel.members.len() + 1;
@@ -337,7 +332,6 @@ impl Polls {
             self.renew(now - LEEWAY);
         }
         self.review_basis(now, config, around, own.table);
-        self.is_behind = self.word(now).is_err();
         self.panel = self.basis.panel(self.is_settled, &config.roster, around);
         let is_stale = |answer: &mut Answer| now - answer.asked_at >= STALE_AFTER;
         for voter in self.voters.values_mut() {
@@ -349,7 +343,7 @@ impl Polls {
 
     /// Goes through the answers again, since this node may have got blocks.
     pub fn review<B: Backend>(&mut self, own: &Holdings<'_, B>) {
-        self.voters.values_mut().for_each(|voter| voter.review(own, self.is_behind));
+        self.voters.values_mut().for_each(|voter| voter.review(own));
     }
 
     /// The polls that are due: one for each member that has yet to answer, until a quorum agree.
@@ -434,7 +428,7 @@ impl Polls {
                 held,
                 used,
             });
-            voter.review(own, self.is_behind);
+            voter.review(own);
         }
     }
 
@@ -525,6 +519,22 @@ impl Polls {
         let (held, listed) =
             (held.into_iter().collect(), spans::shared_by(enough, listed).into_iter().collect());
         Some(Testimony { until, newest: self.newest(), held, listed })
+    }
+
+    /// Those of the `stuck` heights that members hold, if they alone keep a quorum from agreeing. The heights
+    /// that most hold come first.
+    pub fn awaited(&self, stuck: &[Height]) -> Vec<Height> {
+        let answers = self.fresh(Time::ZERO, |voter| &voter.latest);
+        let holds = |answer: &Answer, height| answer.held.iter().any(|span| span.contains(height));
+        let holds_none = |answer: &&Answer| !stuck.iter().any(|height| holds(answer, height));
+        if !self.is_quorum(answers.clone()) || self.is_quorum(answers.clone().filter(holds_none)) {
+            return Vec::new();
+        }
+        let holders = |height| answers.clone().filter(|answer| holds(answer, height)).count();
+        let mut counted = Vec::from_iter(stuck.iter().map(|height| (holders(height), *height)));
+        counted.retain(|&(holders, _)| holders > 0);
+        counted.sort_unstable();
+        counted.into_iter().rev().map(|(_, height)| height).collect()
     }
 
     /// The highest height at or above which a quorum hold a block, or 0.
@@ -713,14 +723,13 @@ impl Answer {
 }
 
 impl Voter {
-    fn review<B: Backend>(&mut self, own: &Holdings<'_, B>, is_behind: bool) {
+    fn review<B: Backend>(&mut self, own: &Holdings<'_, B>) {
         let agreed_at = self.agreed.as_ref().map(|agreed| agreed.asked_at);
         let Some(latest) = self.latest.as_ref().filter(|it| Some(it.asked_at) > agreed_at) else {
             return;
         };
-        let is_met =
-            |it: &mut Answer| it.asked_at < latest.asked_at && own.covers(&it.held, is_behind);
-        if own.covers(&latest.held, is_behind) {
+        let is_met = |it: &mut Answer| it.asked_at < latest.asked_at && own.covers(&it.held);
+        if own.covers(&latest.held) {
             (self.agreed, self.awaited) = (Some(latest.clone()), None);
             return;
         } else if let Some(met) = self.awaited.take_if(is_met) {

@@ -78,7 +78,7 @@ pub(super) struct Search {
     used_at: Time,
     /// When the host last waited for the block, or a neighbour last requested it.
     wanted_at: Option<Time>,
-    /// The host's wait, if it is waiting.
+    /// The wait of the host or of an inquiry, if either is waiting.
     own: Option<Wait>,
     /// The place in line of the host's last wait, if the next may have it too.
     kept_place: Option<Time>,
@@ -164,21 +164,37 @@ impl Search {
         self.own.as_mut()
     }
 
+    /// Begins the host's wait, in place of any inquiry's.
     pub fn begin_own(&mut self, now: Time) {
-        if self.own.is_none() {
-            self.own = Some(Wait::new(now, self.kept_place.take().unwrap_or(now)));
-            (self.flood, self.lookup) = (None, Lookup::Due(None));
-            (self.offers, self.upstream, self.pulling_since, self.widened_at) = Default::default();
+        if !self.is_for_host() {
+            let place = self.kept_place.take().unwrap_or(now);
+            self.begin(Wait::new(now, place));
         }
     }
 
-    /// Ends the host's wait, and returns whether it was waiting. The search and its transfer are
+    /// Begins an inquiry's wait, unless this node is waiting already.
+    pub fn begin_unasked(&mut self, now: Time) {
+        if self.own.is_none() {
+            self.begin(Wait::unasked(now));
+        }
+    }
+
+    fn begin(&mut self, wait: Wait) {
+        (self.own, self.flood, self.lookup) = (Some(wait), None, Lookup::Due(None));
+        (self.offers, self.upstream, self.pulling_since, self.widened_at) = Default::default();
+    }
+
+    pub fn is_for_host(&self) -> bool {
+        self.own.as_ref().is_some_and(Wait::is_for_host)
+    }
+
+    /// Ends this node's wait, and returns whether the host was waiting. The search and its transfer are
     /// kept for [`KEPT_FOR`], in case the host asks again. So is its place in line, if it `keeps_place`.
     pub fn end_own(&mut self, now: Time, keeps_place: bool) -> bool {
         let Some(wait) = self.own.take() else { return false };
         (self.used_at, self.wanted_at) = (now, Some(now));
-        self.kept_place = keeps_place.then_some(wait.place());
-        true
+        self.kept_place = (keeps_place && wait.is_for_host()).then_some(wait.place());
+        wait.is_for_host()
     }
 
     /// The greatest length that an offer gives for the block.

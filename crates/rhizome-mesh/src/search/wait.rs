@@ -1,4 +1,4 @@
-//! The host's wait for one block: its place in line, and what the node may say if the block does not come.
+//! This node's wait for one block: its place in line, and what the node may say if the block does not come.
 //!
 //! Invariant: silence counts as "not found" only if neighbours passed the query on a second time, and the node was
 //! listening. A flood is over in 300 ms, which a holder may miss although it is in reach.
@@ -19,6 +19,8 @@ const FLOOD_AFTER: Duration = Duration::from_millis(200);
 const ANSWERED_WITHIN: Duration = Duration::from_secs(2);
 
 pub(super) struct Wait {
+    /// The host has asked for the block. Otherwise an [inquiry](crate::inquiries) has.
+    is_for_host: bool,
     since: Time,
     /// The earliest place goes first.
     place: Time,
@@ -40,6 +42,7 @@ pub(super) struct Wait {
 impl Wait {
     pub fn new(now: Time, place: Time) -> Wait {
         Wait {
+            is_for_host: true,
             since: now,
             place,
             first_turn_at: None,
@@ -50,6 +53,15 @@ impl Wait {
             flood: None,
             is_in_doubt: false,
         }
+    }
+
+    /// The wait of an inquiry, which is last in line.
+    pub fn unasked(now: Time) -> Wait {
+        Wait { is_for_host: false, ..Wait::new(now, Time::MAX) }
+    }
+
+    pub fn is_for_host(&self) -> bool {
+        self.is_for_host
     }
 
     pub fn since(&self) -> Time {

@@ -1,0 +1,209 @@
+//! Getting a block at a height where this node cannot get that of its first header, and other members have one.
+//!
+//! Neighbours and polls speak only of heights. So the node [surveys](crate::survey) the members for the names at
+//! such a height, and [searches](crate::search) for the block that most of them name. That finds a rival of a dud,
+//! and a block that all its holders have cancelled.
+//!
+//! Invariants:
+//! - An inquiry begins only for heights that keep the polls from agreeing, so a dud that nobody holds costs nothing.
+//! - The first header gives way only if over half name other blocks. Otherwise a rival comes as one does that the
+//!   host has asked for, and gets no receipt.
+//! - A rival is sought only once over half have answered, so a node that is cut off with a loser does not take it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rhizome_link::{PeerId, Time};
+
+use crate::backend::Backend;
+use crate::names::{BlockHash, BlockName, Height};
+use crate::polls::Polls;
+use crate::search::Searches;
+use crate::survey::Survey;
+use crate::table::{Entry, Table};
+use crate::wire::{Names, NamesRequest, Post};
+
+/// The most blocks that are sought at once.
+const MAX_SOUGHT: usize = 16;
+/// A survey also covers the awaited heights that are this near to the first, since one page names them all.
+const NEARBY: u64 = 10;
+/// A block may still be spreading, so those who have named none are asked once more after this time.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(400);
+/// How long a survey waits for over half to agree, before it goes by fewer.
+const SETTLE_AFTER: Duration = Duration::from_millis(800);
+/// How long it waits for over half to answer.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+/// The wait after an inquiry that has brought no block. Each further one doubles the wait.
+const FIRST_BACKOFF: Duration = Duration::from_millis(125);
+const MAX_DOUBLINGS: u32 = 6;
+
+/// What has been tried for one height.
+#[derive(Default)]
+struct Inquiry {
+    /// The block that is being sought.
+    sought: Option<BlockHash>,
+    /// The blocks that have been sought. Liars may name one that does not exist.
+    tried: BTreeSet<BlockHash>,
+    failures: u32,
+    retry_at: Time,
+}
+
+/// One survey, and the heights that wait for it.
+struct Round {
+    survey: Survey,
+    heights: Vec<Height>,
+    began: Time,
+    has_asked_again: bool,
+}
+
+/// The block to seek.
+struct Choice {
+    hash: BlockHash,
+    /// Over half name other blocks than that of the first header.
+    is_outvoted: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Inquiries {
+    by_height: BTreeMap<Height, Inquiry>,
+    /// There is one at a time, since members ration their answers.
+    round: Option<Round>,
+}
+
+impl Inquiries {
+    /// Follows the searches, and begins a survey for some of the `stuck` heights if the polls await them.
+    pub fn handle_upkeep(
+        &mut self,
+        now: Time,
+        stuck: &[Height],
+        polls: &Polls,
+        searches: &Searches,
+    ) {
+        for (&height, inquiry) in &mut self.by_height {
+            let is_over = |&mut hash: &mut BlockHash| !searches.is_own(BlockName { height, hash });
+            if inquiry.sought.take_if(is_over).is_some() {
+                inquiry.fail(now);
+            }
+        }
+        self.by_height.retain(|height, inquiry| inquiry.sought.is_some() || stuck.contains(height));
+        let sought = self.by_height.values().filter(|inquiry| inquiry.sought.is_some()).count();
+        if self.round.is_some() || stuck.is_empty() {
+            return;
+        }
+        let mut heights = polls.awaited(stuck);
+        let inquiry = |height: &Height| self.by_height.get(height);
+        heights.retain(|height| inquiry(height).is_none_or(|inquiry| inquiry.is_due(now)));
+        heights.sort_by_key(|height| inquiry(height).map_or(0, |inquiry| inquiry.failures));
+        let Some(&first) = heights.first() else { return };
+        heights.retain(|height| height.0.abs_diff(first.0) <= NEARBY);
+        heights.truncate(MAX_SOUGHT.saturating_sub(sought));
+        if let Some((&lowest, &highest)) = heights.iter().min().zip(heights.iter().max()) {
+            // Another kind of survey may begin in the same instant, and must not share the stamp.
+            let survey = Survey::new(!polls.stamp(now), lowest..=highest);
+            self.round = Some(Round { survey, heights, began: now, has_asked_again: false });
+        }
+    }
+
+    /// The requests that are due.
+    pub fn poll_round(&mut self, now: Time, polls: &Polls) -> Vec<(PeerId, NamesRequest)> {
+        let Some(round) = &mut self.round else { return Vec::new() };
+        if now - round.began >= ASK_AGAIN_AFTER
+            && !std::mem::replace(&mut round.has_asked_again, true)
+        {
+            let blank = round.survey.sheets().filter(|(_, sheet)| {
+                round.heights.iter().all(|height| !sheet.names.contains_key(height))
+            });
+            for member in Vec::from_iter(blank.map(|(member, _)| member)) {
+                round.survey.forget(member);
+            }
+        }
+        round.survey.poll_round(now, polls.members())
+    }
+
+    pub fn handle_names(&mut self, from: PeerId, names: &Names) {
+        if let Some(round) = &mut self.round {
+            round.survey.handle_names(from, names);
+        }
+    }
+
+    /// Decides the heights of which the survey has shown enough, and gives the blocks to search for.
+    pub fn poll_sought<B: Backend>(
+        &mut self,
+        now: Time,
+        polls: &Polls,
+        table: &mut Table<B>,
+    ) -> Vec<BlockName> {
+        let Some(round) = &mut self.round else { return Vec::new() };
+        let (waited, mut sought) = (now - round.began, Vec::new());
+        round.heights.retain(|&height| {
+            let Some(entry) = table.listed(height).filter(|entry| entry.is_awaited()) else {
+                return false;
+            };
+            let inquiry = self.by_height.entry(height).or_default();
+            let Some(Choice { hash, is_outvoted }) =
+                inquiry.choose(entry, &round.survey, waited, polls)
+            else {
+                if waited >= GIVE_UP_AFTER {
+                    inquiry.fail(now);
+                }
+                return waited < GIVE_UP_AFTER;
+            };
+            let name = BlockName { height, hash };
+            if table.aim_at(name, is_outvoted) {
+                inquiry.sought = Some(hash);
+                inquiry.tried.insert(hash);
+                sought.push(name);
+            }
+            false
+        });
+        self.round.take_if(|round| round.heights.is_empty());
+        sought
+    }
+}
+
+impl Inquiry {
+    fn is_due(&self, now: Time) -> bool {
+        self.sought.is_none() && self.retry_at <= now
+    }
+
+    fn fail(&mut self, now: Time) {
+        self.retry_at = now + FIRST_BACKOFF * (1 << self.failures.min(MAX_DOUBLINGS));
+        self.failures += 1;
+    }
+
+    /// The block to seek at an entry's height, if the answers so far are enough to tell.
+    fn choose<B: Backend>(
+        &mut self,
+        entry: &Entry<B>,
+        survey: &Survey,
+        waited: Duration,
+        polls: &Polls,
+    ) -> Option<Choice> {
+        let (first, mut namers) = (entry.header.hash(), BTreeMap::<_, Vec<(PeerId, Post)>>::new());
+        for (member, sheet) in survey.sheets() {
+            if let Some(name) = sheet.names.get(&entry.height()).filter(|name| name.is_held) {
+                namers.entry(name.hash).or_default().push((member, sheet.post));
+            }
+        }
+        let others = namers.iter().filter(|(hash, _)| **hash != first).flat_map(|(_, who)| who);
+        let is_outvoted = polls.is_most(others.copied(), false);
+        let is_most = |who: &[(PeerId, Post)]| polls.is_most(who.iter().copied(), false);
+        // Half of a node's pins are enough, so two blocks may each have most. The first then stands.
+        let by_most = namers.iter().filter(|(_, who)| is_most(who)).map(|(&hash, _)| hash);
+        if let Some(hash) = by_most.max_by_key(|&hash| hash == first) {
+            return Some(Choice { hash, is_outvoted: hash != first });
+        }
+        let answered = survey.sheets().map(|(member, sheet)| (member, sheet.post));
+        let is_unopposed = !entry.is_spoilt() && namers.keys().eq([&first]);
+        if !is_unopposed && (waited < SETTLE_AFTER || !polls.is_most(answered, true)) {
+            return None;
+        }
+        self.tried.retain(|hash| namers.contains_key(hash));
+        if self.tried.len() == namers.len() {
+            self.tried.clear();
+        }
+        let untried = namers.iter().filter(|(hash, _)| !self.tried.contains(hash));
+        let (&hash, _) = untried.max_by_key(|&(&hash, who)| (who.len(), hash == first))?;
+        Some(Choice { hash, is_outvoted })
+    }
+}
