@@ -118,6 +118,10 @@ pub struct Recovered {
     pub held: Vec<SignedHeader>,
     /// Delivered blocks whose bytes are damaged or missing, to be fetched again.
     pub lost: Vec<SignedHeader>,
+    /// The blocks of [`Event::Rival`] that are kept.
+    pub rivals: Vec<BlockName>,
+    /// The last [`Event::Released`].
+    pub released: Height,
     /// The highest height that has been pruned, or 0.
     pub floor: Height,
     /// The host has given a position before, so the node prunes nothing until the host gives one again.
@@ -266,6 +270,9 @@ pub enum Event {
     },
     /// The keys of the present neighbours, to try first at the next start.
     Neighbours(Vec<PublicKey>),
+    /// The host has [released](crate::Mesh::release) all of this node's own blocks up to this height. Storing that
+    /// needs no sync: with an older height, the host only asks again about more blocks after a start.
+    Released(Height),
     /// The rates to start from at the next start.
     Rates(Rates),
 }

@@ -226,6 +226,7 @@ impl Host for Memory {
             | FromMesh::Neighbours(_)
             | FromMesh::Signers(_)
             | FromMesh::Epoch(_)
+            | FromMesh::Released(_)
             | FromMesh::Rates(_) => {}
         }
     }

@@ -101,6 +101,7 @@ impl Disk {
             Write::Note(_) => self.unlogged.insert(now, request),
             Write::Neighbours(_)
             | Write::Rates(_)
+            | Write::Released(_)
             | Write::GivenPosition
             | Write::Entered(_)
             | Write::Signers(_)

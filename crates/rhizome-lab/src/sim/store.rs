@@ -30,6 +30,7 @@ pub(super) struct Store {
     cut_offs: Vec<CutOff>,
     pub neighbours: Vec<PublicKey>,
     rates: Rates,
+    released: u64,
     was_given_position: bool,
     entered: Vec<Span>,
     bulletins: Bytes,
@@ -68,6 +69,7 @@ impl Store {
             cut_offs: Vec::new(),
             neighbours: Vec::new(),
             rates: Rates::default(),
+            released: 0,
             was_given_position: false,
             entered: Vec::new(),
             bulletins: Bytes::new(),
@@ -105,6 +107,7 @@ impl Store {
             unfinished,
             neighbours,
             rates,
+            released: self.released,
             was_given_position,
             entered,
             bulletins: self.bulletins.clone(),
@@ -214,6 +217,7 @@ impl Store {
                 return Some(Report::EpochSaved);
             }
             Write::Entered(spans) => self.entered = spans,
+            Write::Released(height) => self.released = height,
             Write::Rates(rates) => self.rates = rates,
             Write::Ahead(_) | Write::Discard { .. } | Write::Note(Note::Evidence(_)) => {}
         }

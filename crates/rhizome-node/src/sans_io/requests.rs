@@ -48,6 +48,8 @@ pub enum Write {
     Neighbours(Vec<PublicKey>),
     /// The rates to start from after a restart.
     Rates(Rates),
+    /// This node's own blocks up to this height need no receipts after a restart.
+    Released(u64),
     /// After a restart, wait for the host's position before pruning.
     GivenPosition,
     /// Where the chain was, for after a restart.
@@ -143,6 +145,7 @@ impl Requests {
                 debug!(count = keys.len(), "the neighbours have changed");
                 (CatchUp, Write::Neighbours(keys))
             }
+            Event::Released(height) => (CatchUp, Write::Released(height.0)),
             Event::Rates(rates) => (CatchUp, Write::Rates(rates)),
         };
         Some(Request::Write(priority, write))
