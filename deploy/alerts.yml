@@ -16,6 +16,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not been ready for two minutes"
 
+      - alert: RhizomeKeyUsedTwice
+        # The counter starts at 0 with the process, and may rise before the first scrape.
+        expr: >-
+          increase(rhizome_twin_sightings_total[10m]) > 0
+            or (rhizome_twin_sightings_total > 0 and rhizome_uptime_seconds < 600)
+        labels: { severity: critical }
+        annotations:
+          summary: "Another process runs with the key of {{ $labels.instance }}"
+
       - alert: RhizomeNoBlocks
         expr: increase(rhizome_deliveries_total[2m]) == 0 and rhizome_deliveries_total > 0
         labels: { severity: critical }

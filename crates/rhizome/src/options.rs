@@ -30,7 +30,7 @@ pub struct Options {
     #[arg(long, env = "RHIZOME_DATA_DIR", value_name = "DIR")]
     data_dir: Option<PathBuf>,
     /// Whether the kernel and the network card may segment and join datagrams. By default true.
-    #[arg(long, env = "RHIZOME_OFFLOAD", value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(long, env = "RHIZOME_OFFLOAD", value_name = "BOOL", value_parser = switch)]
     offload: Option<bool>,
     // The ceilings are off by default. `Config::uplink_mbit` in rhizome-node says why, from journal/measured-limits.md.
     /// A ceiling on the rate to send at. Below it the node finds the rate itself.

@@ -16,6 +16,7 @@ mod fast_links;
 mod faults;
 #[cfg(feature = "lab")]
 mod hostile;
+mod hosts;
 mod http;
 mod limits;
 mod membership;
