@@ -6,8 +6,9 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_codec::{Geometry, Share, make_parity};
 use rhizome_mesh::wire::{
-    Advert, Advertised, Backlist, Bulletin, BulletinRequest, Feedback, Flood, Frame, Inventory,
-    PieceHead, Poll, PollAnswer, Query, RankReport, STRIPES,
+    Advert, Advertised, Backlist, Bulletin, BulletinRequest, EPOCH_PAGE, Feedback, Flood, Frame,
+    Inventory, Name, Names, NamesRequest, Phase, PieceHead, Poll, PollAnswer, Post, Query,
+    RankReport, STRIPES,
 };
 use rhizome_mesh::{Header, Height, Identity, Manifest, Ristretto, SignedHeader};
 
@@ -139,6 +140,32 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
             }),
         ),
     ];
+    written(frames)
+}
+
+/// The same for the frames of epochs and names.
+fn epoch_vectors() -> Vec<(&'static str, Vec<u8>)> {
+    let (epoch, parent, wish) = ([1; 16], [2; 16], [3; 16]);
+    let post = Post { phase: Phase::InOffice, number: 6, epoch, parent, wish };
+    let name = |height, previous, is_held| Name {
+        height: Height(height),
+        hash: [4; 32].into(),
+        previous: Height(previous),
+        is_held,
+    };
+    let (stamp, heights) = (9, Height(2)..=Height(8));
+    let request = NamesRequest { stamp, heights: heights.clone(), is_second_hand: true, room: 4 };
+    let (closed, names) = (vec![Height(3)..=Height(4)], vec![name(9, 7, true), name(7, 6, false)]);
+    written([
+        ("roll-call", Frame::RollCall),
+        ("post", Frame::Post(post)),
+        ("epoch-page", Frame::EpochPage { epoch, page: 1, bytes: &[0xee; 4] }),
+        ("names-request", Frame::NamesRequest(request)),
+        ("names", Frame::Names(Names { stamp, post, floor: Height(1), heights, closed, names })),
+    ])
+}
+
+fn written<const N: usize>(frames: [(&'static str, Frame<'_>); N]) -> Vec<(&'static str, Vec<u8>)> {
     let written = frames.map(|(name, frame)| {
         let bytes = frame.to_vec();
         assert_eq!(Frame::parse(&bytes), Ok(frame), "{name} changed on its way through the wire");
@@ -150,7 +177,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
 #[test]
 fn frames_are_as_the_document_says() {
     let document: String = PROTOCOL.split_whitespace().collect();
-    for (name, bytes) in vectors() {
+    for (name, bytes) in [vectors(), epoch_vectors()].concat() {
         let line = format!("{name}:{};", hex::encode(bytes));
         assert!(document.contains(&line), "docs/protocol.md lacks\n{line}");
     }
@@ -163,6 +190,21 @@ fn frames_change_only_with_the_version() {
     let frames: Vec<u8> = vectors().into_iter().flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
     assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (9, "4d1c4d3646a05143"));
+}
+
+#[test]
+fn a_request_for_an_epoch_or_a_post_is_as_long_as_its_longest_answer() {
+    let (epoch, page) = ([1; 16], 2);
+    let request = Frame::EpochRequest { epoch, page }.to_vec();
+    assert_eq!(request, [&[0x25][..], &epoch, &[page], &[0; 917]].concat());
+    let answer = |bytes| Frame::EpochPage { epoch, page, bytes }.to_vec();
+    assert_eq!(answer(&[7; EPOCH_PAGE]).len(), request.len());
+    assert!(Frame::parse(&answer(&[7; EPOCH_PAGE + 1])).is_err());
+    assert_eq!(Frame::RollCall.to_vec().len(), Frame::Post(Post::default()).to_vec().len());
+    for unpadded in [request, Frame::RollCall.to_vec()] {
+        assert!(Frame::parse(&unpadded).is_ok());
+        assert!(Frame::parse(&unpadded[..unpadded.len() - 1]).is_err());
+    }
 }
 
 /// Another version of the erasure code's crate must not change them unnoticed.
@@ -216,7 +258,7 @@ fn a_manifest_holds_only_for_its_own_header_and_generation() {
 #[test]
 fn whatever_parses_is_written_back_with_the_same_meaning() {
     let mut rng = SmallRng::seed_from_u64(1);
-    for (_, bytes) in vectors() {
+    for (_, bytes) in [vectors(), epoch_vectors()].concat() {
         for _ in 0..20_000 {
             let mut mangled = bytes[..rng.random_range(1..=bytes.len())].to_vec();
             let at = rng.random_range(0..mangled.len());
