@@ -36,8 +36,7 @@ impl Listing {
             }
         }
         let held = spans::of_heights(held.into_iter());
-        let mut used = spans::of_heights(used.into_iter());
-        used.extend(table.pruned_blocks().highest_first());
+        let used = spans::of_heights(used.into_iter());
         Listing { held, used, oldest }
     }
 }

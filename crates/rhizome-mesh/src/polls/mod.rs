@@ -29,7 +29,7 @@ use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::report::NotReady;
 use crate::spans::{self, Span, Spans};
-use crate::table::{Entry, Table, Testimony};
+use crate::table::{Entry, Table};
 use crate::wire::{MAX_SPAN_BYTES, Poll, PollAnswer, Post, fitting_spans};
 
 /// How often a node polls when nobody waits for the result.
@@ -240,7 +240,6 @@ impl Polls {
     }
 
     /// Whether those are its pins.
-    #[allow(dead_code)]
     pub fn is_second_hand(&self) -> bool {
         self.panel.is_second_hand
     }
@@ -301,7 +300,7 @@ impl Polls {
             return Err(NotReady::OutOfTouch { agreed: 0, needed: self.panel.needed });
         }
         let answers = self.fresh(since, |voter| &voter.latest);
-        // A sole producer's header shows what those who have pruned the height cannot.
+        // The proof of a skip shows what those who have pruned the height cannot.
         let is_excluded = own.table.is_excluded(height);
         let is_blind = |answer: &&Answer| height <= answer.floor && !is_excluded;
         let lists = |answer: &&Answer| answer.listed().any(|span| span.contains(&height));
@@ -506,19 +505,6 @@ impl Polls {
         answer.used = listed.without(&held).highest_first().collect();
         answer.held = held.highest_first().collect();
         answer.is_cut = agreed.iter().any(|it| it.is_cut);
-    }
-
-    /// What the latest answers show, if they make a quorum. Some members have missed a block or lost their
-    /// disks, so it is enough that more list a height than may be lying.
-    pub fn testimony(&self, now: Time) -> Option<Testimony> {
-        let answers = self.fresh(Time::ZERO, |voter| &voter.latest);
-        let until = self.quorums_time(now, answers.clone(), |answer| answer.as_of)? + STALE_AFTER;
-        let enough = self.panel.most_liars() + 1;
-        let held = spans::shared_by(enough, answers.clone().flat_map(|answer| &answer.held));
-        let listed = answers.flat_map(|answer| answer.held.iter().chain(&answer.used));
-        let (held, listed) =
-            (held.into_iter().collect(), spans::shared_by(enough, listed).into_iter().collect());
-        Some(Testimony { until, newest: self.newest(), held, listed })
     }
 
     /// Those of the `stuck` heights that members hold, if they alone keep a quorum from agreeing. The heights

@@ -124,11 +124,6 @@ impl Basis {
 }
 
 impl Panel {
-    /// Under a third of a jury, or fewer pins than are needed.
-    pub fn most_liars(&self) -> usize {
-        if self.is_second_hand { self.needed - 1 } else { self.members.len().saturating_sub(1) / 3 }
-    }
-
     /// How many must agree by the roster of a member whose jury has so many seats. This node's may be an old one.
     pub fn needed_of(&self, seats: usize) -> usize {
         if self.seats == 0 || seats <= self.seats {
