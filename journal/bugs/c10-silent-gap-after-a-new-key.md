@@ -16,3 +16,5 @@ producer. Any other header names the height just below. That needs nothing of th
 
 **Cost.** A chain whose first block is above height 1 gives one `gap` for the heights below it, since no node can tell that from a replaced
 key.
+
+**Since then.** A first block skips from 0 again, which is safe now that [a skip needs a proof](../skips.md).

@@ -296,7 +296,7 @@ fn a_height_that_was_skipped_within_a_sole_term_is_denied_although_a_neighbour_o
 
 #[test]
 fn heights_outside_a_chain_are_denied_although_a_neighbour_offers_them() {
-    // A neighbour has 3 s to send the headers.
-    assert_eq!(beside_a_liar(members(4, 1), 100), ["fetching", "404", "fetching"]);
+    // A neighbour has 3 s to send the header of a height that no other header skips.
+    assert_eq!(beside_a_liar(members(4, 1), 100), ["404", "404", "fetching"]);
     assert_eq!(beside_a_liar(members(4, 1), 3100), ["404"; 3]);
 }

@@ -159,6 +159,31 @@ fn neither_a_node_nor_its_follower_believes_a_header_that_only_they_have() {
 }
 
 #[test]
+fn a_follower_denies_and_passes_the_skips_that_its_pin_has_proven() {
+    let mut net = with_a_follower(roster(members(8, 1), TURNS), 200);
+    chain(&mut net, (1..=180).map(|at| at * 256), 50, &[]);
+    net.run(5000);
+    assert!(net.nodes[1].disk.floor > 512);
+    assert_eq!([7, 8].map(|node| net.request(node, 300)), ["404"; 2]);
+    chain(&mut net, (181..=400).map(|at| at * 256), 50, &[]);
+    assert!(net.nodes[8].disk.floor > 150 * 256);
+    assert!(net.nodes.iter().all(|node| node.disk.gaps.is_empty()));
+}
+
+#[test]
+fn a_sparse_chain_has_no_gap_under_loss_with_small_windows_and_a_member_down() {
+    let mut net = Net::new(8, roster(members(8, 1), TURNS));
+    (1..4).for_each(|node| net.nodes[node].config.retain_blocks = 8);
+    (4..7).for_each(|node| net.nodes[node].config.retain_blocks = 16);
+    net.start_all();
+    net.stop(1);
+    net.loss = 0.2;
+    chain(&mut net, (1..=200).map(|at| at * 256), 700, &[]);
+    assert!(net.nodes[7].disk.floor > 50 * 256);
+    assert_eq!(Vec::from_iter(net.nodes.iter().flat_map(|node| node.disk.gaps.clone())), []);
+}
+
+#[test]
 fn a_node_that_has_lost_its_proofs_reports_gaps_only_where_it_cannot_ask_again() {
     let mut net = Net::new(8, roster(members(8, 1), TURNS));
     net.start_all();

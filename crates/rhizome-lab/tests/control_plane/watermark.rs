@@ -156,9 +156,7 @@ fn no_gap_is_silent_if_the_new_key_has_missed_the_same_blocks() {
     });
 }
 
-/// Open: see `journal/bugs/v04-gap-below-the-first-block.md`.
 #[test]
-#[should_panic(expected = "no block was ever there")]
 fn the_heights_below_the_first_block_of_a_chain_are_no_gap() {
     let mut net = Net::new(4, roster(members(4, 1), TURNS));
     net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
