@@ -130,8 +130,8 @@ pub struct Recovered {
     pub entered: Vec<Span>,
     /// The last [`Event::Bulletins`].
     pub bulletins: Bytes,
-    /// The last [`Event::Signers`].
-    pub signers: Bytes,
+    /// The last [`Event::Skips`]. It is empty if there was none, or if the disk has damaged it.
+    pub skips: Bytes,
     /// The last [`Event::Epoch`]. It is empty if there was none, or if the disk has damaged it.
     pub epoch: Bytes,
     /// Which release began the disk.
@@ -233,8 +233,8 @@ pub enum Event {
     Prune {
         /// The highest height that is no longer kept.
         height: Height,
-        /// A sole producer has signed that the heights above this one, up to `height`, have no
-        /// block. They are no gap.
+        /// A sole producer has skipped the heights above this one, up to `height`, and the witnesses
+        /// will confirm no block there. They are no gap.
         last_block: Height,
     },
     /// The host has given its first position since the start. Remember that as
@@ -245,9 +245,9 @@ pub enum Event {
     Entered(Vec<Span>),
     /// The keepers' newest bulletins, to start from at the next start. Store them as durably. They need no checksum.
     Bulletins(Bytes),
-    /// Who signed the blocks that have been pruned, for nodes that return after a fail-over. Store it as durably.
-    /// It needs no checksum either.
-    Signers(Bytes),
+    /// What this node has proven and waived of the heights that headers skip. Store it as durably, with a
+    /// checksum. Losing it costs needless gaps and receipts, but no right answer.
+    Skips(Bytes),
     /// The witnesses in office, in at most [`MAX_EPOCH_LEN`] bytes. Replace the last record atomically, with a
     /// checksum, and sync it. Then call [`handle_epoch_saved`](crate::Mesh::handle_epoch_saved); no other
     /// comes before that. The record must not outlive a block that was reported as stored before it.

@@ -17,6 +17,8 @@ pub struct Holdings {
     pub heights: Vec<u64>,
     /// The delivered heights whose blocks await repair.
     pub damaged: Vec<u64>,
+    /// What is wrong with the host's other files.
+    pub file_errors: Vec<String>,
     /// How many runs of heights the watermark has passed undelivered since the start.
     pub gaps: u64,
     /// The peers that are cut off.

@@ -224,7 +224,7 @@ impl Host for Memory {
             | FromMesh::Bulletins(_)
             | FromMesh::Message(_)
             | FromMesh::Neighbours(_)
-            | FromMesh::Signers(_)
+            | FromMesh::Skips(_)
             | FromMesh::Epoch(_)
             | FromMesh::Released(_)
             | FromMesh::Rates(_) => {}

@@ -63,6 +63,9 @@ pub struct Status {
     pub missing: usize,
     /// The delivered heights whose files await repair.
     pub damaged: Vec<u64>,
+    /// Which files beside the log and the blocks were damaged at the start, or cannot be written.
+    #[serde(default)]
+    pub file_errors: Vec<String>,
     /// How long the node's last 32 live blocks took from their producers to its disk, newest first.
     pub delivery_ms: Vec<u64>,
     /// Seconds since the node last stored a block, if it has since it started.
@@ -116,7 +119,8 @@ impl Status {
         let (vitals, key) = (driver.vitals(), driver.mesh.config().identity.key());
         let overlay = driver.mesh.overlay();
         let seconds_since = |then: Time| (driver.now() - then).as_secs();
-        let Holdings { delivered, heights: held, damaged, .. } = driver.host.holdings();
+        let Holdings { delivered, heights: held, damaged, file_errors, .. } =
+            driver.host.holdings();
         Self {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             key,
@@ -146,6 +150,7 @@ impl Status {
             position_warning: position_warning(driver),
             missing: mesh.missing,
             damaged,
+            file_errors,
             delivery_ms: vitals.recent.iter().map(|took| took.as_millis() as u64).collect(),
             last_block_s: vitals.last_stored.map(seconds_since),
             last_twin_s: overlay.twin_sighted().map(seconds_since),

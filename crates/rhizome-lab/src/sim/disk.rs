@@ -104,7 +104,7 @@ impl Disk {
             | Write::Released(_)
             | Write::GivenPosition
             | Write::Entered(_)
-            | Write::Signers(_)
+            | Write::Skips(_)
             | Write::Bulletins(_) => self.finishing.insert(self.threads[thread].max(now), request),
         }
     }

@@ -34,7 +34,7 @@ pub(super) struct Store {
     was_given_position: bool,
     entered: Vec<Span>,
     bulletins: Bytes,
-    signers: Bytes,
+    skips: Bytes,
     epoch: Bytes,
 }
 
@@ -73,7 +73,7 @@ impl Store {
             was_given_position: false,
             entered: Vec::new(),
             bulletins: Bytes::new(),
-            signers: Bytes::new(),
+            skips: Bytes::new(),
             epoch: Bytes::new(),
         }
     }
@@ -111,7 +111,7 @@ impl Store {
             was_given_position,
             entered,
             bulletins: self.bulletins.clone(),
-            signers: self.signers.clone(),
+            skips: self.skips.clone(),
             epoch: self.epoch.clone(),
             origin: Origin::Own,
         })
@@ -211,7 +211,7 @@ impl Store {
             Write::Note(Note::CutOff(cut_off)) => self.record_cut_off(cut_off),
             Write::Neighbours(keys) => self.neighbours = keys,
             Write::Bulletins(bytes) => self.bulletins = bytes,
-            Write::Signers(bytes) => self.signers = bytes,
+            Write::Skips(bytes) => self.skips = bytes,
             Write::Epoch(bytes) => {
                 self.epoch = bytes;
                 return Some(Report::EpochSaved);

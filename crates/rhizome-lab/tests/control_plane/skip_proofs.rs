@@ -66,7 +66,7 @@ fn no_block_is_confirmed_under_a_stored_skip_after_a_reload_a_restart_or_a_lost_
         net.run(5000);
         fail_over(&mut net);
         if is_lost {
-            net.nodes.iter_mut().for_each(|node| node.disk.signers = Bytes::new());
+            net.nodes.iter_mut().for_each(|node| node.disk.skips = Bytes::new());
         }
         if is_restarted {
             restart(&mut net, 0..8);
@@ -189,7 +189,7 @@ fn a_node_that_has_lost_its_proofs_reports_gaps_only_where_it_cannot_ask_again()
     net.start_all();
     chain(&mut net, (1..200).step_by(2), 50, &[]);
     net.stop(7);
-    net.nodes[7].disk.signers = Bytes::new();
+    net.nodes[7].disk.skips = Bytes::new();
     chain(&mut net, (201..300).step_by(2), 50, &[]);
     net.run(5000);
     let pruned = net.nodes[1].disk.floor;
@@ -206,7 +206,7 @@ fn a_dense_chain_causes_no_survey_and_a_sparse_one_few() {
     let requests = count_requests(&mut net, 4);
     net.start_all();
     chain(&mut net, 1..=200, 50, &[]);
-    assert_eq!((requests.get(), net.nodes[4].disk.signers.len()), (0, 0));
+    assert_eq!((requests.get(), net.nodes[4].disk.skips.len()), (0, 0));
     chain(&mut net, (1..=320).map(|at| at * 256), 50, &[]);
     net.run(5000);
     let each = requests.replace(0) / 4;

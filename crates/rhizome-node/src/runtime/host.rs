@@ -149,11 +149,13 @@ impl Host for NodeHost {
         let (damaged, reads_waiting) = (store.damaged(), reader.waiting());
         let (live_bytes_waiting, catch_up_bytes_waiting) =
             (live.waiting_bytes(), catch_up.waiting_bytes());
+        let file_errors = store.file_errors();
         let ledger = store.ledger();
         Holdings {
             delivered: ledger.seq(),
             heights: ledger.heights().filter(|height| !damaged.contains(height)).collect(),
             damaged,
+            file_errors,
             gaps: store.gaps(),
             cut_offs: ledger.cut_offs().cloned().collect(),
             reads_waiting,

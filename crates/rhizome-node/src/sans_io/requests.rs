@@ -57,7 +57,7 @@ pub enum Write {
     /// What the keepers said of that.
     Bulletins(Bytes),
     /// Who signed the pruned blocks.
-    Signers(Bytes),
+    Skips(Bytes),
     /// The witnesses in office, for [`Mesh::handle_epoch_saved`](rhizome_mesh::Mesh::handle_epoch_saved).
     Epoch(Bytes),
 }
@@ -122,7 +122,7 @@ impl Requests {
             }
             Event::GivenPosition => (CatchUp, Write::GivenPosition),
             Event::Bulletins(bytes) => (CatchUp, Write::Bulletins(bytes)),
-            Event::Signers(bytes) => (CatchUp, Write::Signers(bytes)),
+            Event::Skips(bytes) => (CatchUp, Write::Skips(bytes)),
             Event::Epoch(bytes) => (Live, Write::Epoch(bytes)),
             Event::Entered(spans) => (CatchUp, Write::Entered(spans)),
             Event::CutOff(cut_off) => {

@@ -110,6 +110,7 @@ fn own_problems(status: &Status) -> Vec<String> {
     if !status.damaged.is_empty() {
         problems.push(format!("the files of blocks {:?} are damaged", status.damaged));
     }
+    problems.extend(status.file_errors.clone());
     problems
 }
 

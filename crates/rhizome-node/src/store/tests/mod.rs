@@ -6,6 +6,8 @@ mod damage;
 mod epoch;
 mod fake_disk;
 #[cfg(test)]
+mod file_errors;
+#[cfg(test)]
 mod formats;
 #[cfg(test)]
 mod full_disk;
