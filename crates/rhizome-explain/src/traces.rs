@@ -37,7 +37,7 @@ pub enum ExplainError {
     File(PathBuf, TraceError),
     /// A trace's events cannot be decoded.
     #[error("cannot use a trace: {0}")]
-    Trace(#[from] TraceError),
+    Trace(TraceError),
     /// The directory has no trace files.
     #[error("there are no .trace files in {0}")]
     NoTraces(PathBuf),
@@ -51,6 +51,13 @@ pub enum ExplainError {
     /// The chosen node has no trace from the block's time.
     #[error("there is no trace of node {0} from the time of that block")]
     UnknownNode(u32),
+}
+
+// With `#[from]` the cause would be a source too, and be printed twice.
+impl From<TraceError> for ExplainError {
+    fn from(error: TraceError) -> Self {
+        Self::Trace(error)
+    }
 }
 
 impl Traces {

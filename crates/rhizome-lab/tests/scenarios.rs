@@ -7,6 +7,7 @@ use rhizome_lab::map::Map;
 use rhizome_lab::plan::{Action, Disk, Ending, Plan, Role};
 use rhizome_lab::record::{Fact, Setting};
 use rhizome_lab::scenario::{Options, Scenario, ScenarioError};
+use rhizome_lab::sim::{Draw, Edition, fault_mix};
 
 fn plan(text: &str) -> Result<Plan, ScenarioError> {
     Scenario::parse(text)?.resolve(Map::built_in())
@@ -152,11 +153,91 @@ fn mistakes_are_refused_and_named() {
 }
 
 #[test]
-fn every_attack_scenario_resolves_at_its_own_size() {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    for file in directory.join("attacks").read_dir().unwrap().map(|entry| entry.unwrap().path()) {
-        let text = std::fs::read_to_string(&file).unwrap();
-        plan(&text).unwrap_or_else(|error| panic!("{file:?}: {error}"));
+fn whatever_would_strike_nobody_is_refused() {
+    // `#` stands for the selection.
+    let faults = [
+        "do = 'stop', nodes = #",
+        "do = 'kill', nodes = #",
+        "do = 'power-loss', nodes = #",
+        "do = 'pause', nodes = #",
+        "do = 'partition', sides = [#, 'all']",
+        "do = 'partition', sides = ['node:2', 'node:3', #]",
+        "do = 'links', from = #, set = { loss = 1 }",
+        "do = 'links', to = #, set = { loss = 1 }",
+        "do = 'caps', nodes = #, uplink_mbit = 1",
+        "do = 'starve', nodes = #, cores = 1",
+        "do = 'traffic', nodes = #, flow = 'bbr'",
+    ];
+    let others = [
+        "group = [{ among = #, hostile = 'mixed' }]",
+        "group = [{ count = 1, beside = # }]",
+        "bottleneck = [{ name = 'pipe', mbit = 1, site = # }]",
+        "bottleneck = [{ name = 'pipe', mbit = 1, route = [#, 'all'] }]",
+        "bottleneck = [{ name = 'pipe', mbit = 1, route = ['node:2', #] }]",
+    ];
+    let in_paris = "nodes = 4\ncities = ['Paris', 'Paris', 'Paris', 'Paris']";
+    let faults = faults.map(|fault| format!("fault = [{{ {fault} }}]"));
+    for text in faults.iter().map(String::as_str).chain(others) {
+        let with =
+            |nodes| plan(&format!("{in_paris}\n{}", text.replace('#', &format!("'{nodes}'"))));
+        with("node:1").unwrap_or_else(|error| panic!("{text}: {error}"));
+        for nobody in
+            ["", " ", "!node:1", "all !all", "hostile", "sentries", "city:Tokyo", "continent:asia"]
+        {
+            let error = with(nobody).map(drop).expect_err(text).to_string();
+            assert!(error.contains("nobody"), "{text} with `{nobody}`: {error}");
+        }
+    }
+}
+
+#[test]
+fn whatever_would_change_nothing_is_refused() {
+    for (text, named) in [
+        ("fault = [{ do = 'partition', sides = ['all', 'node:1'] }]", "fault 1: nobody"),
+        ("fault = [{ do = 'links', from = 'node:1', to = 'node:1', set.loss = 1 }]", "itself"),
+        ("fault = [{ do = 'links', set = {} }]", "changes nothing"),
+        ("fault = [{ do = 'caps', nodes = 'all' }]", "changes nothing"),
+        ("fault = [{ do = 'pause', nodes = 'all', for_s = 0 }]", "changes nothing"),
+        ("bottleneck = [{ name = 'pipe', mbit = 1, site = 'all' }]", "nobody"),
+        ("group = [{ hostile = 'mixed', count = 0 }]", "nobody"),
+        ("group = [{ hostile = 'mixed', fraction = 0 }]", "nobody"),
+        ("group = [{ name = 'rest' }, { hostile = 'mixed' }]", "nobody"),
+    ] {
+        let error = plan(text).map(drop).expect_err(text).to_string();
+        assert!(error.contains(named), "{text}: {error}");
+    }
+    assert_eq!(
+        plan("fault = [{ do = 'kill', nodes = 'node:1', for_s = 0 }]").unwrap().steps.len(),
+        2
+    );
+}
+
+#[test]
+fn no_drawn_scenario_is_refused() {
+    use Edition::*;
+    for seed in 1..=1000 {
+        let mixes =
+            [First, Second, Third, Fourth, Fifth, Sixth].map(|edition| fault_mix(edition, seed));
+        let draws = [None, Some(12), Some(100)].map(|nodes| Draw::new(seed, nodes).scenario());
+        for scenario in mixes.iter().chain(&draws) {
+            scenario
+                .resolve(Map::built_in())
+                .unwrap_or_else(|error| panic!("{error}: {scenario:?}"));
+        }
+    }
+}
+
+#[test]
+fn every_scenario_file_resolves_at_its_own_size() {
+    let mut paths = vec![Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")];
+    while let Some(path) = paths.pop() {
+        // The regression suite gives its files their sizes.
+        if path.is_dir() && !path.ends_with("regression") {
+            paths.extend(path.read_dir().unwrap().map(|entry| entry.unwrap().path()));
+        } else if path.extension().is_some_and(|extension| extension == "toml") {
+            let text = std::fs::read_to_string(&path).unwrap();
+            plan(&text).unwrap_or_else(|error| panic!("{path:?}: {error}"));
+        }
     }
 }
 

@@ -53,3 +53,31 @@ fn a_batch_without_a_baseline_fails_if_a_run_breaks_a_promise() {
     assert_eq!(sim(dir.path(), "batch small.toml --seeds 1..2").0, Some(0));
     assert_eq!(sim(dir.path(), "batch slow.toml --seeds 1..2").0, Some(1));
 }
+
+#[test]
+fn a_mistake_in_a_file_is_told_once_and_with_the_files_name() {
+    let dir = tempfile::tempdir().unwrap();
+    for (name, text) in [
+        ("typo.toml", "block_size = 1"),
+        ("idle.toml", "fault = [{ do = 'kill', nodes = '' }]"),
+        ("calm.toml", "hostile_kinds = ['polluter']"),
+        ("map.csv", "no matrix"),
+        ("suite.txt", "typo.toml"),
+    ] {
+        fs::write(dir.path().join(name), text).unwrap();
+    }
+    for (args, file, mistake) in [
+        ("sim typo.toml", "typo.toml", "unknown field"),
+        ("devnet typo.toml", "typo.toml", "unknown field"),
+        ("sim batch --suite suite.txt", "typo.toml", "unknown field"),
+        ("sim idle.toml", "idle.toml", "fault 1: nobody"),
+        ("sim calm.toml", "calm.toml", "given to nobody"),
+        ("sim --cities map.csv", "map.csv", "line 1"),
+    ] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_rhizome"));
+        let output = command.args(args.split(' ')).current_dir(&dir).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success(), "{args}");
+        assert_eq!([file, mistake].map(|words| said.matches(words).count()), [1, 1], "{said}");
+    }
+}

@@ -62,6 +62,9 @@ pub struct Bottleneck {
     pub queue_ms: Option<f64>,
     /// The burst that it lets through, if it is a policer.
     pub policer_kb: Option<u64>,
+    /// Whether it may carry nothing. A fault mix draws its routes before its nodes have cities.
+    #[serde(skip)]
+    pub may_be_idle: bool,
 }
 
 impl Bottleneck {
@@ -77,9 +80,12 @@ impl Bottleneck {
             (None, Some([near, far])) => (near, far.as_str(), [Position::Midway; 2]),
             _ => return Err(invalid(format!("bottleneck `{name}` needs a site or a route"))),
         };
-        let inside: NodeSet = placement.select(inside)?.into_iter().collect();
-        let outside = placement.select(outside)?.into_iter();
-        let outside: NodeSet = outside.filter(|&node| !inside.contains(node)).collect();
+        let (inside, mut outside) = (placement.select(inside)?, placement.select(outside)?);
+        outside.retain(|node| inside.binary_search(node).is_err());
+        if (inside.is_empty() || outside.is_empty()) && !self.may_be_idle {
+            return Err(invalid(format!("bottleneck `{name}` has nobody on one side")));
+        }
+        let [inside, outside] = [inside, outside].map(NodeSet::from_iter);
         let line = Line {
             mbit: rate(self.mbit)?,
             later_mbit: Vec::new(),

@@ -160,6 +160,8 @@ pub struct Group {
     /// The share of the whole mesh that is drawn, rounded up. With `count` as well, the lesser
     /// applies.
     pub fraction: Option<f64>,
+    /// The fewest that are drawn, however small the mesh is.
+    pub at_least: usize,
     /// Moves them to this city.
     pub city: Option<String>,
     /// Moves them to the city of the first node in this selection, which hostile members take as
@@ -302,10 +304,13 @@ pub enum ScenarioError {
     Read(PathBuf, std::io::Error),
     /// The scenario is not the TOML expected.
     #[error("{0}")]
-    Syntax(#[from] toml::de::Error),
+    Syntax(toml::de::Error),
     /// The matrix of cities is malformed.
-    #[error("bad cities file: {0}")]
-    Map(#[from] MapError),
+    #[error("bad cities file {}: {}", .0.display(), .1)]
+    Map(PathBuf, MapError),
+    /// Another of these errors is in a scenario file, or in what overrides it.
+    #[error("{}: {}", .0.display(), .1)]
+    InFile(PathBuf, Box<ScenarioError>),
     /// A value is out of range, names nothing or contradicts another.
     #[error("{0}")]
     Invalid(String),
@@ -314,7 +319,7 @@ pub enum ScenarioError {
 impl Scenario {
     /// Reads a scenario's TOML.
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
-        Ok(toml::from_str(text)?)
+        toml::from_str(text).map_err(ScenarioError::Syntax)
     }
 
     /// Seats one hostile node beside the first producer, and two observers anywhere. A kind that

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use super::{Scenario, ScenarioError, Told};
+use super::{Scenario, ScenarioError, Told, invalid};
 use crate::map::Map;
 use crate::plan::Plan;
 
@@ -72,18 +72,24 @@ impl Options {
 
     /// A run that shows what Rhizome is for, with a polluter and a node that is killed.
     pub fn plan_first_minute(&self) -> Result<Plan, ScenarioError> {
-        self.resolve(Scenario::parse(include_str!("first-minute.toml"))?)
+        self.resolve(Scenario::parse(include_str!("first-minute.toml"))?, self.map()?)
     }
 
     /// Reads the files, applies the overrides and resolves the scenario.
     pub fn plan(&self) -> Result<Plan, ScenarioError> {
-        self.resolve(match &self.scenario {
-            Some(path) => Scenario::parse(&read(path)?)?,
-            None => Scenario::default(),
-        })
+        let map = self.map()?;
+        let Some(path) = &self.scenario else { return self.resolve(Scenario::default(), map) };
+        Scenario::parse(&read(path)?)
+            .and_then(|scenario| self.resolve(scenario, map))
+            .map_err(|error| ScenarioError::InFile(path.clone(), error.into()))
     }
 
-    fn resolve(&self, mut scenario: Scenario) -> Result<Plan, ScenarioError> {
+    fn map(&self) -> Result<Map, ScenarioError> {
+        let Some(path) = &self.cities else { return Ok(Map::built_in()) };
+        Map::parse_csv(&read(path)?).map_err(|error| ScenarioError::Map(path.clone(), error))
+    }
+
+    fn resolve(&self, mut scenario: Scenario, map: Map) -> Result<Plan, ScenarioError> {
         scenario.nodes = self.nodes.unwrap_or(scenario.nodes);
         scenario.blocks = self.blocks.unwrap_or(scenario.blocks);
         scenario.block_sizes = self.block_size.map_or(scenario.block_sizes, |size| vec![size]);
@@ -100,13 +106,14 @@ impl Options {
         if !self.hostile_kinds.is_empty() {
             scenario.hostile_kinds.clone_from(&self.hostile_kinds);
         }
+        // `--hostile 0` asks for the same run without its attackers, to compare the two.
+        if scenario.hostile == 0.0 && !scenario.hostile_kinds.is_empty() && self.hostile.is_none() {
+            return Err(invalid("`hostile_kinds` are given to nobody, because `hostile` is 0"));
+        }
         if let Some(kind) = &self.attacker {
             scenario.add_attacker(kind);
         }
-        scenario.resolve(match &self.cities {
-            Some(path) => Map::parse_csv(&read(path)?)?,
-            None => Map::built_in(),
-        })
+        scenario.resolve(map)
     }
 }
 

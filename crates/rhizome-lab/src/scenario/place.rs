@@ -127,6 +127,15 @@ impl<'a> Placement<'a> {
         Ok(chosen.into_iter().collect())
     }
 
+    /// The same, where a selection of nobody would leave a run untroubled that claims to be troubled.
+    pub(super) fn select_some(&self, selection: &str) -> Result<Vec<NodeId>, ScenarioError> {
+        let nodes = self.select(selection)?;
+        if nodes.is_empty() {
+            return Err(invalid(format!("nobody is in the selection `{selection}`")));
+        }
+        Ok(nodes)
+    }
+
     fn named(&self, word: &str) -> Result<BTreeSet<NodeId>, ScenarioError> {
         let those = |test: &dyn Fn(usize, &NodePlan) -> bool| {
             self.nodes
@@ -174,7 +183,7 @@ impl<'a> Placement<'a> {
         rng: &mut impl Rng,
     ) -> Result<Vec<NodeId>, ScenarioError> {
         let mut members = match &group.among {
-            Some(selection) => self.select(selection)?,
+            Some(selection) => self.select_some(selection)?,
             None => self.ungrouped.iter().copied().collect(),
         };
         match group.standing {
@@ -183,22 +192,19 @@ impl<'a> Placement<'a> {
         }
         let share = group.fraction.map(|fraction| self.share(fraction)).transpose()?;
         let count = group.count.into_iter().chain(share).min().unwrap_or(members.len());
+        let count = count.max(group.at_least);
+        // With `count = 0` a run can go without a group, but not claim attackers that it lacks.
+        if members.is_empty() || (count == 0 && group.hostile.is_some()) {
+            return Err(invalid(format!("nobody is in group `{}`", group.name)));
+        }
         members.truncate(within(
             &format!("the size of group `{}`", group.name),
             count,
             0..=members.len(),
         )?);
 
-        let target =
-            match &group.beside {
-                Some(selection) => {
-                    let first = self.select(selection)?.first().copied();
-                    Some(first.ok_or_else(|| {
-                        invalid(format!("nobody is in `{selection}` to sit beside"))
-                    })?)
-                }
-                None => None,
-            };
+        let beside = group.beside.as_deref().map(|selection| self.select_some(selection));
+        let target = beside.transpose()?.map(|nodes| nodes[0]);
         let city = group.city.as_deref().map(|name| self.city(name)).transpose()?;
         let city = city.or(target.map(|target| self.nodes[target as usize].city));
         for (member, dealt) in members.iter().zip(mix().iter().cycle()) {

@@ -39,12 +39,10 @@ impl Timeline {
         placement: &mut Placement,
     ) -> Result<Self, ScenarioError> {
         let mut timeline = Self::default();
-        for fault in faults {
-            let earliest = -warmup.as_secs_f64();
-            let at_s = within("at_s", fault.at_s.unwrap_or(earliest), earliest..=MAX_SECONDS)?;
-            let start = Duration::from_secs_f64(at_s - earliest);
-            let length = fault.for_s.map_or(Ok(FOREVER), |length| seconds("for_s", length))?;
-            timeline.add(&fault.kind, start..start.saturating_add(length), placement)?;
+        for (fault, number) in faults.iter().zip(1..) {
+            span(fault, warmup)
+                .and_then(|during| timeline.add(&fault.kind, during, placement))
+                .map_err(|error| invalid(format!("fault {number}: {error}")))?;
         }
         timeline.steps.sort_by_key(|step| step.at);
         timeline.partitions.sort_by_key(|partition| partition.during.start);
@@ -84,33 +82,47 @@ impl Timeline {
                 self.add_outage(outage, Ending::PowerLoss, during, placement)?
             }
             FaultKind::Pause { nodes } => {
-                for node in placement.select(nodes)? {
+                for node in placement.select_some(nodes)? {
                     self.add_absence(node, during.clone(), Action::Pause, Action::Resume)?;
                 }
             }
             FaultKind::Partition { sides: selections, one_way } => {
                 within("the number of sides", selections.len(), 2..=64)?;
                 let mut taken = BTreeSet::new();
-                let mut sides = Vec::new();
+                let mut sides: Vec<Vec<_>> = Vec::new();
                 for selection in selections {
                     sides.push(
                         placement
-                            .select(selection)?
+                            .select_some(selection)?
                             .into_iter()
                             .filter(|&node| taken.insert(node))
                             .collect(),
                     );
                 }
+                if sides.iter().filter(|side| !side.is_empty()).count() < 2 {
+                    return Err(invalid("nobody is left for any side but the first"));
+                }
                 self.partitions.push(Partition { during, sides, one_way: *one_way });
             }
             FaultKind::Links { from, to, set } => {
-                let from =
-                    placement.select(from.as_deref().unwrap_or("all"))?.into_iter().collect();
-                let to = placement.select(to.as_deref().unwrap_or("all"))?.into_iter().collect();
+                let from = placement.select_some(from.as_deref().unwrap_or("all"))?;
+                let to = placement.select_some(to.as_deref().unwrap_or("all"))?;
+                if from.len() == 1 && from == to {
+                    return Err(invalid("nobody has a link to itself"));
+                }
+                if *set == Change::default() {
+                    return Err(invalid("`set` changes nothing"));
+                }
+                let (from, to) = (from.into_iter().collect(), to.into_iter().collect());
                 self.link_rules.push(LinkRule { during, from, to, change: checked(*set)? });
             }
             FaultKind::Caps { nodes, uplink_mbit, downlink_mbit } => {
-                for node in placement.select(nodes)? {
+                if uplink_mbit.is_none() && downlink_mbit.is_none() {
+                    return Err(invalid(
+                        "without `uplink_mbit` or `downlink_mbit` it changes nothing",
+                    ));
+                }
+                for node in placement.select_some(nodes)? {
                     self.cap_changes.entry(node).or_default().push((
                         during.clone(),
                         *uplink_mbit,
@@ -119,7 +131,7 @@ impl Timeline {
                 }
             }
             &FaultKind::Starve { ref nodes, cores } => {
-                let nodes = placement.select(nodes)?;
+                let nodes = placement.select_some(nodes)?;
                 let cores = placement.unused_cores(cores, nodes.len())?;
                 for node in nodes {
                     placement.nodes[node as usize].starved.push((during.clone(), cores));
@@ -152,8 +164,8 @@ impl Timeline {
         during: Range<Duration>,
         placement: &Placement,
     ) -> Result<(), ScenarioError> {
-        let nodes = placement.select(&outage.nodes)?;
-        let gap = seconds("over_s", outage.over_s)? / nodes.len().max(1) as u32;
+        let nodes = placement.select_some(&outage.nodes)?;
+        let gap = seconds("over_s", outage.over_s)? / nodes.len() as u32;
         let age = seconds("disk_age_s", outage.disk_age_s.unwrap_or(DEFAULT_DISK_AGE_S))?;
         for (node, place) in nodes.into_iter().zip(0..) {
             let during = during.start + gap * place..during.end.saturating_add(gap * place);
@@ -195,6 +207,21 @@ impl Timeline {
     }
 }
 
+/// When a fault is in force, counted from the nodes' start.
+fn span(fault: &Fault, warmup: Duration) -> Result<Range<Duration>, ScenarioError> {
+    let earliest = -warmup.as_secs_f64();
+    let at_s = within("at_s", fault.at_s.unwrap_or(earliest), earliest..=MAX_SECONDS)?;
+    let start = Duration::from_secs_f64(at_s - earliest);
+    let length = fault.for_s.map_or(Ok(FOREVER), |length| seconds("for_s", length))?;
+    // A node that starts again at once has still lost its memory.
+    let restarts =
+        matches!(fault.kind, FaultKind::Stop(_) | FaultKind::Kill(_) | FaultKind::PowerLoss(_));
+    if length.is_zero() && !restarts {
+        return Err(invalid("`for_s` is 0, so it changes nothing"));
+    }
+    Ok(start..start.saturating_add(length))
+}
+
 fn add_traffic(
     flow: Flow,
     bottleneck: Option<&str>,
@@ -208,7 +235,7 @@ fn add_traffic(
             placement.bottlenecks[index].line.cross_traffic.push(flow);
         }
         (None, Some(nodes)) => {
-            for node in placement.select(nodes)? {
+            for node in placement.select_some(nodes)? {
                 let node = &mut placement.nodes[node as usize];
                 let flows =
                     if inward { &mut node.downlink_traffic } else { &mut node.uplink_traffic };

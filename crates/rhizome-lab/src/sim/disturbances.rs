@@ -11,6 +11,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
+use crate::map::Map;
 use crate::scenario::Scenario;
 
 const BLOCK_INTERVAL_S: f64 = 2.0;
@@ -113,8 +114,17 @@ impl Draw {
         // Kills go first, because a pause must spare the nodes that are down.
         disturbances.iter().rev().for_each(|&disturbance| writer.add(disturbance));
 
-        let mut draw = Self { seed, disturbances, inside_envelope, text: String::new() };
-        draw.text = format!("# Draw {seed}: {draw}.\nseed = {seed}\n{}", writer.finish());
+        let pause = writer.pause_beside_kills.take();
+        let text = format!("seed = {seed}\n{}", writer.finish());
+        let mut draw = Self { seed, disturbances, inside_envelope, text };
+        // Only the plan tells whether the kills have left the pause anybody to strike.
+        if let Some(pause) = pause
+            && draw.scenario().resolve(Map::built_in()).is_err()
+        {
+            draw.text = draw.text.replace(&pause, "");
+            draw.disturbances.retain(|&disturbance| disturbance != Disturbance::Pause);
+        }
+        draw.text = format!("# Draw {seed}: {draw}.\n{}", draw.text);
         draw
     }
 
@@ -144,6 +154,8 @@ struct Writer {
     groups: usize,
     /// Words that take the killed nodes out of a selection.
     not_killed: String,
+    /// The table of a pause that spares the killed nodes.
+    pause_beside_kills: Option<String>,
     /// The intervals between the first blocks.
     intervals_s: Vec<f64>,
     /// When the last disturbance ends, and how many blocks may have piled up by then.
@@ -162,6 +174,7 @@ impl Writer {
             tables: String::new(),
             groups: 0,
             not_killed: String::new(),
+            pause_beside_kills: None,
             intervals_s: Vec::new(),
             calm_s: 0.0,
             backlog: 0.0,
@@ -196,7 +209,10 @@ impl Writer {
             Disturbance::Pause => {
                 let (during, nodes) = (self.during(0.05), self.target());
                 let keys = format!("nodes = \"{nodes}{}\"", self.not_killed);
+                let start = self.tables.len();
                 self.fault("pause", &during, &keys, true);
+                self.pause_beside_kills =
+                    (!self.not_killed.is_empty()).then(|| self.tables[start..].into());
             }
             Disturbance::Starvation => {
                 let (during, nodes) = (self.during(0.5), self.target());

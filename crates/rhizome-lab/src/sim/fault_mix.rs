@@ -329,6 +329,7 @@ impl Draw {
             mbit: self.pick(&[100, 300, 1000]),
             queue_ms: Some(queue_ms),
             policer_kb,
+            may_be_idle: true,
         }
     }
 
