@@ -35,6 +35,11 @@ benchmarks *args:
     cd baselines && cargo build --release --locked
     scripts/benchmarks.py {{ args }}
 
+# Test the harness of the other systems (needs sudo, TUN, TBF and BBR, and an idle machine)
+[env("CARGO_TARGET_X86_64_UNKNOWN_LINUX_GNU_RUNNER", "sudo")]
+rivals:
+    cd baselines && cargo test --release --locked -- --include-ignored
+
 # Build the Debian package into target/debian (needs cargo-deb)
 deb:
     cargo deb -p rhizome-cli --locked

@@ -34,6 +34,8 @@ jobs:
             setup: "true"
           - task: unoptimised
             setup: "true"
+          - task: rivals
+            setup: sudo modprobe tcp_bbr
           - task: deb
             setup: cargo install --locked cargo-deb
           - task: deny
