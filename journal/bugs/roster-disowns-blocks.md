@@ -13,3 +13,5 @@ A node that lacks such a block says that the roster disowns it, once members lis
 **Test.** `crates/rhizome/tests/processes/disowning.rs`.
 
 **Cost.** After a stolen key, a node that was down needs the flag at its next start. So does a directory of 0.3.0 that already holds disowned blocks. A node that holds none of the blocks takes the roster unasked.
+
+**A wrong step.** At first the new reason ended the wait for a 404 at once. A node that had just started then said 503 for a height that it could deny a moment later, which `a_node_whose_client_knows_nothing_yet_catches_up_by_its_neighbours_position` showed. The caller now waits its 3 s, as before.

@@ -43,12 +43,16 @@ impl Denials {
             mesh.poll_members(now);
             self.polled_at = now;
         }
+        // A later answer may show that a height which seemed disowned has no block.
         self.waiting.retain(|&Waiting { height, since, ref done }| {
             now - since < ANSWER_WITHIN
                 && !done.is_closed()
                 && mesh.header(height).is_none_or(|header| !mesh.holds(header.name()))
                 && !mesh.is_coming(now, height)
-                && matches!(mesh.is_absent(height, since), Err(NotReady::OutOfTouch { .. }))
+                && matches!(
+                    mesh.is_absent(height, since),
+                    Err(NotReady::OutOfTouch { .. } | NotReady::Disowned)
+                )
         });
     }
 
