@@ -52,6 +52,8 @@ async fn opens_whole(fixture: &str, from: u32, origin: Origin) {
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
             for node in &nodes {
+                // A confirmation may come before the producer has delivered the block to itself.
+                node.delivered(newest).await.unwrap();
                 assert!(matches!(node.block(2).await, Err(BlockError::TooOld { .. })));
                 for height in 3..=newest {
                     assert_eq!(node.block(height).await.unwrap(), block(height));
