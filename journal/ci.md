@@ -14,12 +14,12 @@ That run's times by the clock say nothing of an idle machine, and crowded caches
 | Build simplex | | 19 |
 | Clippy, rustdoc and the fuzz targets | | about 13 |
 | Ordinary and long tests | 18-25 | over 230 |
-| Baseline | 3 | over 90 |
+| Baseline | 3 | over 102 |
 | Disk stories | 3-4 | 4.5, in 143 s |
 | Simplex's tests | | 1, in 51 s |
 | Installing Chromium | | 0.3, in 35 s |
 
-The run was ended before the baseline and the last few simulations had finished. The sum is over 405 core-minutes, so **32 cores need at least 13 minutes**, and the run is bound by CPU and no longer by its order.
+The run was ended before the baseline and nine tests had finished. The sum is over 420 core-minutes, so **32 cores need at least 13 minutes**, and the run is bound by CPU and no longer by its order.
 Each 32 core-minutes of new tests add a minute. The largest tests are `no_scenario_file_breaks_a_promise` (over 30), `no_kind_of_attacker_does_harm_in_the_long_run` (over 25) and the second edition's mixes (13).
 All tests on real processes take about 6. `target/ci/logs/test-times.txt` has every test's figures.
 
