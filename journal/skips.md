@@ -30,6 +30,11 @@ The burden of proof is reversed. Nobody remembers what has been pruned.
 | A follower reaches only its pins. | A pin's promise: the pin may be on the producer's island. | A pin tells a follower what it has proven. |
 | When to ask? | When the watermark nears, or for a 404. By then the witnesses have pruned, if their window is shorter or the node was away. | After 16 blocks, or 2 s, or 10 ms for each public member if that is longer. |
 
+Leaving out the waivers, the rule for leaps or the pins' proofs each fails its test in `skip_proofs.rs`.
+One guess was wrong: an open skip was at first asked about again only after 30 s. After a partition the witnesses get the block just after the first survey, so the wait now begins at 2 s.
+
+On real processes, one run each, `skips_are_no_gap`, `forgotten_in_a_short_stretch` and `forgotten_long_ago` of `audit/lists.py` held.
+
 ## Cost
 
 - A dense chain sends no frame and writes no file for this. It used to write `signers` twice, and list a span in every answer.
