@@ -23,3 +23,9 @@ Only the last was built. The others were ruled out by reasoning.
 - **Any other cause** ends after 60 s in which the witnesses confirm a later block again and again, and no overdue one. A plain timeout would prune during a long cut.
 - **`publish_copies = 0`.** The producer's own disk confirms a block, so nothing is guarded.
 - **Blocks signed ahead of the position** push nothing out until the position reaches them, and then it is too late to refuse. So they count at once.
+- **A restart.** The first version forgot what was confirmed, and guarded the whole window again. A producer that was started on its operator's word was then busy at once. The file `confirmed` now has a height, and needs no sync.
+- **A burst among several producers.** The first version refused what the window's slack had room for, and a test of backlogs failed. Such a burst may now use the slack, where the producer keeps it until it is confirmed.
+
+## The lab's checker
+
+A refusal starts no clock if a block that it would have pushed out was unconfirmed, and too few witnesses were in reach in the 4 s before. Three simulated scenarios had relied on a producer that goes on without a quorum.

@@ -72,6 +72,7 @@ mod inquiries;
 mod intake;
 mod loads;
 mod produce;
+mod rivals;
 mod search;
 mod verify;
 

@@ -26,8 +26,8 @@ struct Log {
     by_seq: BTreeMap<u64, (u64, Hash)>,
     /// The number of each block's first delivery.
     by_block: BTreeMap<(u64, Hash), u64>,
-    /// The block of each height that came unasked.
-    unasked: BTreeMap<u64, Hash>,
+    /// The block of each height that came first, whether or not it was asked for.
+    first: BTreeMap<u64, Hash>,
     reading: Option<Reading>,
     /// The node has started with another disk, which the next reading will be of.
     replaced: bool,
@@ -155,11 +155,12 @@ impl Log {
         let previous = reading.reached.replace(seq);
         let before = *self.by_seq.entry(seq).or_insert(block);
         let first_seq = *self.by_block.entry(block).or_insert(seq);
+        let is_second = *self.first.entry(block.0).or_insert(block.1) != block.1;
         if before != block {
             Some(format!("changed delivery {seq} from block {} to block {}", before.0, block.0))
         } else if first_seq != seq {
             Some(format!("delivered block {} twice, as deliveries {first_seq} and {seq}", block.0))
-        } else if !is_asked && *self.unasked.entry(block.0).or_insert(block.1) != block.1 {
+        } else if is_second && !is_asked {
             Some(format!(
                 "delivered block {} twice, with other bytes that nobody asked for",
                 block.0

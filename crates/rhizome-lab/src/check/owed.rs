@@ -1,5 +1,6 @@
 //! Which deliveries were owed, and how long each took.
 
+use super::confirmed;
 use super::history::{Call, History, MILLISECOND, SECOND};
 use super::witnesses::{Quorum, has_quorum};
 use crate::plan::NodeId;
@@ -96,7 +97,8 @@ pub(super) fn had_to_refuse(history: &History, height: u64, call: &Call) -> bool
     call.outcome == Outcome::Refused
         && (lacks_a_quorum(history, call)
             || is_stale_turn(history, height, call)
-            || would_overrun_the_window(history, height, call))
+            || would_overrun_the_window(history, height, call)
+            || would_prune_an_unconfirmed_block(history, height, call))
 }
 
 /// Whether a producer has never had its quorums, of peers and of witnesses, within reach for long enough
@@ -128,6 +130,17 @@ fn would_overrun_the_window(history: &History, height: u64, call: &Call) -> bool
     leaving.flat_map(|(_, block)| block.signed()).any(|older| {
         older.producer == call.producer && (older.at..older.at + DEADLINE).contains(&call.at)
     })
+}
+
+/// Whether signing a height would have pruned a block that was signed and not confirmed, while too few
+/// witnesses were in reach to confirm any.
+fn would_prune_an_unconfirmed_block(history: &History, height: u64, call: &Call) -> bool {
+    let mut leaving = history.blocks.range(..=height.saturating_sub(history.retain_blocks as u64));
+    let lately = call.at.saturating_sub(SETTLED)..call.at + 1;
+    leaving.any(|(_, block)| {
+        block.signed().any(|older| older.at < call.at)
+            && block.accepted().is_none_or(|accepted| accepted.at + confirmed::WAIT > call.at)
+    }) && !has_quorum(history, (call.producer, Quorum::Confirm), &lately, |_| true)
 }
 
 /// Whether other producers had got half a window beyond a height, as when a client comes back from

@@ -196,9 +196,7 @@ fn so_does_one_whose_line_is_slow() {
     assert_fetching_ends_on_a_slow_line(|net| (9..12).for_each(|node| net.nodes[node].side = 1));
 }
 
-/// Open: see `journal/bugs/c20-fetching-outlasts-the-holders.md`.
 #[test]
-#[should_panic(expected = "it still says `fetching`")]
 fn a_slow_node_soon_stops_saying_fetching_when_the_producer_dies_in_mid_block() {
     assert_fetching_ends_on_a_slow_line(|net| net.stop(0));
 }

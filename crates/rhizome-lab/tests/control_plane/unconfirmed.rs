@@ -75,6 +75,19 @@ fn a_restart_does_not_make_a_producer_forget_its_unconfirmed_blocks() {
 }
 
 #[test]
+fn nor_does_it_make_a_producer_wait_for_the_blocks_that_were_confirmed() {
+    let mut net = running(1, Schedule::Any);
+    net.stop(0);
+    cut_off(&mut net, &[0, 5, 6]);
+    net.nodes[0].quorum = Some(1);
+    net.start(0);
+    net.vouch(0, 20);
+    net.run(20_000);
+    assert_eq!(net.unconfirmed(0), 0);
+    assert_eq!(offer(&mut net, 21..100), Some(21 + RETAIN));
+}
+
+#[test]
 fn the_next_producer_on_the_small_side_does_not_push_out_the_blocks_of_the_last() {
     let mut net = running(2, Schedule::Turns { length: 30 });
     cut_off(&mut net, &[0, 1]);
@@ -84,6 +97,21 @@ fn the_next_producer_on_the_small_side_does_not_push_out_the_blocks_of_the_last(
     assert_ne!(net.owner(21), net.owner(21 + RETAIN));
     assert_eq!(net.unconfirmed(0) + net.unconfirmed(1), RETAIN as usize);
     heal_and_go_on(&mut net, 21 + RETAIN);
+}
+
+#[test]
+fn a_burst_that_overflows_into_the_windows_slack_is_kept_there() {
+    let mut net = running(2, Schedule::Turns { length: 1000 });
+    let (producer, mut next) = (net.owner(21), 21);
+    cut_off(&mut net, &[producer, 6]);
+    net.tell(0..7, 80);
+    while net.publish(producer, next, bytes(next, 1000, 0)).is_ok() {
+        net.run(30);
+        next += 1;
+    }
+    assert!(next > 21 + RETAIN);
+    net.run(20_000);
+    assert_eq!((net.get(producer, 21), net.unconfirmed(producer) as u64), ("200", next - 21));
 }
 
 #[test]

@@ -56,7 +56,7 @@ impl Unconfirmed {
     pub fn forbids<B: Backend>(&mut self, now: Time, mesh: &Mesh<B>, height: Height) -> bool {
         self.follow_mesh(now, mesh);
         let oldest = self.blocks.keys().next().copied();
-        oldest.is_some() && oldest <= mesh.pushed_out_by(height)
+        oldest.is_some() && oldest <= mesh.pushed_out_by(now, height)
     }
 
     /// The blocks whose receipts are to be asked for, oldest first, once a review is due.

@@ -1,0 +1,85 @@
+//! A node that has delivered a block by hash delivers no other at that height unasked.
+
+use std::sync::Arc;
+
+use rhizome_mesh::wire::Frame;
+use rhizome_mesh::{Admission, BlockName, Header, Height, Schedule};
+
+use crate::net::{Net, bytes, identity, members, roster};
+
+/// Nodes 0 and 6 are cut off while height 1 gets two blocks. Node 0 sends no pieces of its own, the loser,
+/// and its header only if `is_shown`. Node 6 then fetches the winner by hash.
+fn with_the_winner_by_hash(is_shown: bool) -> (Net, BlockName) {
+    let mut net = Net::new(7, roster(members(7, 2), Schedule::Any));
+    net.start_all();
+    net.tell(0..7, 1);
+    ignore_the_winner(&mut net);
+    (net.nodes[0].side, net.nodes[6].side) = (1, 1);
+    net.nodes[0].filter = Some(Box::new(move |frame| match frame {
+        Frame::Piece(..) => false,
+        Frame::Header { .. } => is_shown,
+        _ => true,
+    }));
+    for producer in 0..2 {
+        assert_eq!(net.publish(producer, 1, bytes(1, 1000, producer as u64)), Ok(()));
+    }
+    net.run(500);
+    let [loser, winner] =
+        [0, 1].map(|node| net.mesh(node).header(Height(1)).expect("a header").name());
+    net.nodes.iter_mut().for_each(|node| node.side = 0);
+    fetch(&mut net, winner);
+    assert!(net.nodes[6].disk.archive.contains_key(&winner));
+    assert_eq!(
+        net.mesh(6).header(Height(1)).map(|header| header.name()),
+        is_shown.then_some(loser)
+    );
+    (net, loser)
+}
+
+/// Node 6 takes the winner only by hash. Otherwise that would become its height's own block.
+fn ignore_the_winner(net: &mut Net) {
+    let judge = |header: &Header| {
+        if header.producer == identity(1).key() { Admission::Ignore } else { Admission::Relay }
+    };
+    net.mesh(6).set_judge(Arc::new(judge));
+}
+
+fn fetch(net: &mut Net, name: BlockName) {
+    let now = net.now;
+    net.mesh(6).fetch(now, name);
+    assert!(net.run_until(5000, |net| net.nodes[6].fetched.contains(&(name, Ok(())))));
+}
+
+fn assert_the_loser_comes_only_by_hash(mut net: Net, loser: BlockName) {
+    net.nodes[0].filter = None;
+    net.run(30_000);
+    assert_eq!(net.mesh(6).header(Height(1)).expect("a header").name(), loser);
+    assert!(net.nodes[6].disk.blocks.is_empty(), "the loser was delivered unasked");
+    assert!(net.is_ready(6));
+    fetch(&mut net, loser);
+    net.run(100);
+    let disk = &net.nodes[6].disk;
+    assert!(disk.blocks.values().chain(disk.archive.values()).any(|block| block.name() == loser));
+}
+
+#[test]
+fn a_block_whose_header_came_first_is_not_delivered_after_its_rival() {
+    let (net, loser) = with_the_winner_by_hash(true);
+    assert_the_loser_comes_only_by_hash(net, loser);
+}
+
+#[test]
+fn nor_is_one_whose_header_comes_later() {
+    let (net, loser) = with_the_winner_by_hash(false);
+    assert_the_loser_comes_only_by_hash(net, loser);
+}
+
+#[test]
+fn nor_after_a_restart() {
+    let (mut net, loser) = with_the_winner_by_hash(true);
+    net.stop(6);
+    net.start(6);
+    net.tell([6], 1);
+    ignore_the_winner(&mut net);
+    assert_the_loser_comes_only_by_hash(net, loser);
+}
