@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Admission, BlockName, Header, Height, Schedule};
+use rhizome_mesh::{Admission, BlockName, Header, Height, MemberAddress, Schedule};
 
 use crate::net::{Net, TURNS, bytes, members, pin, roster};
 use crate::{chain, range};
@@ -207,4 +207,25 @@ fn nobody_is_asked_for_names_in_a_lossy_mesh_or_for_a_dud_that_nobody_holds() {
     net.run(20_000);
     assert!(net.mesh(7).header(Height(21)).is_some());
     assert_eq!(requests.get(), 0);
+}
+
+/// Most members are no neighbours, and the hidden one has only its pin to ask.
+#[test]
+fn in_a_larger_and_lossy_mesh_the_victims_of_a_dud_take_the_rival() {
+    let mut all = members(21, 2);
+    all[20].address = MemberAddress::default();
+    let mut net = Net::new(21, roster(all, Schedule::Any));
+    (net.nodes[20].config.pins, net.nodes[1].config.pins) = (vec![pin(1)], vec![pin(20)]);
+    net.start_all();
+    let public = net.neighbours(1).into_iter().filter(|&node| node != 0 && node != 20);
+    let victims = Vec::from_iter(public.take(3).chain([20]));
+    victims.iter().for_each(|&victim| net.show(1, victim, &net.dud(1, 1, 1)));
+    net.loss = 0.3;
+    assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
+    net.run(10_000);
+    let name = net.signed[0].name();
+    for victim in victims {
+        assert_eq!(net.nodes[victim].disk.disputed, [1], "{victim} never had the dud first");
+        assert_eq!((stored(&net, victim, 1), net.is_ready(victim)), (Some(name), true));
+    }
 }
