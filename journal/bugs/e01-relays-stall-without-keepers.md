@@ -10,7 +10,8 @@ stop at the relays' horizon, so they are up to 26 s late and are not confirmed m
 **Fix.** None, and none was tried. To a node without a host, one honest producer that goes on alone looks just like a hostile one that signs its future turns.
 Following it would bring back [the loss of the window](c05-one-producer-erases-nodes.md).
 
-**Test.** `relays_without_a_host_go_on_while_one_of_two_producers_is_down` in `crates/rhizome-lab/tests/simulator/readiness.rs` is expected to fail. The checker has no excuse for it.
+**Test.** `relays_without_a_host_go_on_while_two_of_three_producers_are_down` in `crates/rhizome-lab/tests/simulator/readiness.rs` is expected to fail. The checker has no excuse for it.
+It plays mix 348. Mix 243 no longer shows the fault: a third of its members are down, so its producer is rightly [busy](a01-unconfirmed-blocks-are-pruned.md) for want of a quorum.
 
 **Cost.** None.
 

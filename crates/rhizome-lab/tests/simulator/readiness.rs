@@ -53,8 +53,8 @@ fn a_block_that_is_signed_too_late_to_be_confirmed_counts_as_published() {
 /// Open: see `journal/bugs/e01-relays-stall-without-keepers.md`.
 #[test]
 #[should_panic(expected = "broke on-time")]
-fn relays_without_a_host_go_on_while_one_of_two_producers_is_down() {
-    assert_kept("on-time", 243);
+fn relays_without_a_host_go_on_while_two_of_three_producers_are_down() {
+    assert_kept("on-time", 348);
 }
 
 /// Open: see `journal/bugs/e02-hostile-blocks-keep-a-node-unready.md`.
