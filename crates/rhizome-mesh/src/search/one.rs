@@ -221,12 +221,17 @@ impl Search {
         is_needed
     }
 
-    /// Records that the store has answered. Returns the neighbour on whose behalf it was asked, if
-    /// any.
-    pub fn end_lookup(&mut self) -> Option<Slot> {
+    /// The neighbour on whose behalf the store is being asked, if any.
+    pub fn reader(&self) -> Option<Slot> {
         let Lookup::Running(asker) = self.lookup else { return None };
-        self.lookup = Lookup::Done;
         asker
+    }
+
+    /// Records that the store has answered.
+    pub fn end_lookup(&mut self) {
+        if matches!(self.lookup, Lookup::Running(_)) {
+            self.lookup = Lookup::Done;
+        }
     }
 
     pub fn is_held(&self) -> bool {
@@ -448,9 +453,9 @@ impl Search {
         pulls
     }
 
-    /// How a transfer of the block is coming along.
-    pub fn pace<B: Backend>(&self, now: Time, block: &Assembly<B>) -> Pace {
-        let began = block.opened_at().min(self.pulling_since.unwrap_or(now));
+    /// How a transfer of the block is coming along. The time up to `waited_until` does not count.
+    pub fn pace<B: Backend>(&self, now: Time, block: &Assembly<B>, waited_until: Time) -> Pace {
+        let began = block.opened_at().min(self.pulling_since.unwrap_or(now)).max(waited_until);
         let done = (block.sources() - block.lacking()) as f32 / block.sources() as f32;
         if block.is_own() || now - began < STARTS_WITHIN + DONE_WITHIN.mul_f32(done) {
             Pace::OnCourse
