@@ -15,4 +15,5 @@ That holds for neighbours' offers. The polls excuse only a block that has failed
 **Cost.** None.
 
 **Still open.** The moments of 0.1 s. The node then does lack a block that most neighbours hold, and hiding that would let it say ready just after a heal.
-`a_hostile_block_that_is_slow_to_come_leaves_a_node_ready` in the same file is expected to fail.
+`a_hostile_block_that_is_slow_to_come_leaves_a_node_ready` in the same file is expected to fail. It plays seeds until one shows a node "catching up", as 6 of 96 do.
+On 3 more of those seeds a node was unready with no fault because too few peers had shown that it lacks no block. Those runs have not been read.

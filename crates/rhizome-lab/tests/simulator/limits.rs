@@ -8,7 +8,10 @@ use rhizome_lab::record::QueueId;
 use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::{Arithmetic, Edition, fault_mix};
 
-use crate::{assert_never_broken, assert_no_complaint, on_many_seeds, play, scenario};
+use crate::{
+    assert_never_broken, assert_no_breach_says, assert_no_complaint, on_many_seeds, on_seeds_up_to,
+    play, scenario,
+};
 
 fn file(name: &str) -> Scenario {
     let path = format!("{}/../../scenarios/limits/{name}.toml", env!("CARGO_MANIFEST_DIR"));
@@ -113,6 +116,20 @@ fn random_loss_that_has_ended_does_not_excuse_a_policers_drops() {
 #[should_panic(expected = "broke neighbours")]
 fn a_stalled_block_has_twelve_peers_too() {
     assert_kept("neighbours", &["draw-400397", "draw-402029"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "peers, hostile ones included")]
+fn no_hostile_neighbour_is_a_thirteenth_peer() {
+    let polluters = scenario(
+        r#"nodes = 18
+        blocks = 8
+        warmup_s = 8
+        block_sizes = [2000000]
+        group = [{ count = 4, hostile = "polluter" }]"#,
+    );
+    assert_no_breach_says("peers, hostile ones included", on_seeds_up_to(64, polluters));
 }
 
 #[test]

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use rhizome_lab::record::Fact;
+use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::{Arithmetic, Run};
 
-use crate::{assert_held, play, scenario};
+use crate::{assert_held, assert_no_complaint, on_seeds_up_to, play, scenario};
 
 const MEMBERS: u32 = 20;
+const DEADLINE: Duration = Duration::from_millis(1500);
 
 /// The longest that a member waits for a block, if the producer has followers of this sort. One run's
 /// figure moves by a tenth with any change, so this is the mean of four.
@@ -42,9 +44,9 @@ fn a_producers_followers_cost_the_members_little_whatever_they_are_like() {
     }
 }
 
-#[test]
-fn slow_followers_do_not_make_a_hidden_producer_hold_its_blocks_back() {
-    let scenario = scenario(
+/// A hidden producer with one sentry and four slow followers, at 2.5 times the envelope's rate of blocks.
+fn behind_one_sentry() -> Scenario {
+    scenario(
         r#"nodes = 10
         blocks = 6
         block_intervals_s = [0.8]
@@ -52,15 +54,38 @@ fn slow_followers_do_not_make_a_hidden_producer_hold_its_blocks_back() {
             { count = 4, standing = "follower", pins = 1, pins_among = "producers", downlink_mbit = 10 },
             { among = "producers", standing = "hidden", pins = 1 },
         ]"#,
-    );
-    let run = play(&scenario, Arithmetic::Hollow, 2);
-    let slowest = run
-        .trace
-        .iter()
-        .filter(|row| row.node < 6)
-        .map(|row| row.latency.unwrap_or(Duration::MAX))
-        .max();
-    assert!(slowest < Some(Duration::from_millis(1500)), "{slowest:?}");
+    )
+}
+
+/// The longest that each of its six members waits for a block, from the least up.
+fn longest_waits(scenario: &Scenario) -> [Duration; 6] {
+    let run = play(scenario, Arithmetic::Hollow, 2);
+    let mut waits = [0, 1, 2, 3, 4, 5].map(|node| {
+        let rows = run.trace.iter().filter(|row| row.node == node);
+        rows.map(|row| row.latency.unwrap_or(Duration::MAX)).max().expect("deliveries")
+    });
+    waits.sort();
+    waits
+}
+
+/// A block that is held back is late at the producer and its sentry too. The others can be late for the reason below.
+#[test]
+fn slow_followers_do_not_make_a_hidden_producer_hold_its_blocks_back() {
+    let runs =
+        Vec::from_iter(on_seeds_up_to(8, behind_one_sentry()).map(|run| longest_waits(&run)));
+    assert!(runs.iter().all(|waits| waits[1] < Duration::from_millis(600)), "{runs:?}");
+    let on_time = runs.iter().filter(|waits| waits[5] < DEADLINE).count();
+    assert!(on_time * 2 >= runs.len(), "{runs:?}");
+}
+
+/// Open: see `journal/bugs/lone-sentry-falls-behind.md`.
+#[test]
+#[should_panic(expected = "a member waits")]
+fn nor_do_its_blocks_pile_up_behind_its_sentry() {
+    assert_no_complaint(on_seeds_up_to(64, behind_one_sentry()), |scenario| {
+        let [.., longest] = longest_waits(scenario);
+        (longest >= DEADLINE).then(|| format!("seed {}: a member waits {longest:?}", scenario.seed))
+    });
 }
 
 fn cut_offs(run: &Run) -> Vec<(u32, u32)> {

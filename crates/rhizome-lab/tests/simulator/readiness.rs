@@ -2,7 +2,7 @@
 
 use rhizome_lab::sim::{Edition, fault_mix};
 
-use crate::{assert_never_broken, on_many_seeds, scenario};
+use crate::{assert_never_broken, assert_no_breach_says, on_many_seeds, on_seeds_up_to, scenario};
 
 const PROBED: &str = "probes = true\nwarmup_s = 10\nblock_sizes = [50000]";
 const BESIDE_A_FRAMER: &str = r#"
@@ -61,7 +61,9 @@ fn relays_without_a_host_go_on_while_two_of_three_producers_are_down() {
 #[test]
 #[should_panic(expected = "with no fault: catching up")]
 fn a_hostile_block_that_is_slow_to_come_leaves_a_node_ready() {
-    assert_kept_on_many_seeds("ready", BESIDE_A_FRAMER);
+    // About one seed in sixteen shows it.
+    let scenarios = on_seeds_up_to(200, scenario(&format!("{PROBED}\n{BESIDE_A_FRAMER}")));
+    assert_no_breach_says("with no fault: catching up", scenarios);
 }
 
 /// See the same entry.
