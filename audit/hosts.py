@@ -32,11 +32,11 @@ def case(story):
 
 
 class Net:
-    binary = None
+    binary = ""
 
     def __init__(self, count, producers, turn=None):
         self.dir, self.count, self.producers, self.turn = tempfile.mkdtemp(), count, producers, turn
-        self.running, self.connections = {}, {}
+        self.running, self.connections, self.disowns = {}, {}, False
         with open(f"{self.dir}/addresses", "w") as file:
             file.writelines(f"{self.host(i)}:{PORT}\n" for i in range(count))
         turns = ["--turn", str(turn)] if turn else ["--any-height"] * (producers > 1)
@@ -56,15 +56,16 @@ class Net:
         for i, other in (a, b), (b, a):
             self.set(i, self.cli("keygen", "--existing", self.path(other, "node.key"), "--pin", "--address", f"{self.host(other)}:{PORT}"))
 
-    def roster(self, members):
+    def roster(self, members, disown=False):
         with open(f"{self.dir}/net/roster.toml", "w") as file:
             file.write("[[member]]".join([self.head, *members]))
         for i in self.running:
-            assert self.call(i, "POST", "/v1/roster/reload")[0] == 200
+            assert self.call(i, "POST", "/v1/roster/reload" + "?disown=true" * disown)[0] == 200
+        self.disowns |= disown
 
     def start(self, nodes):
         for i in nodes:
-            command = [Net.binary, "run", "--config", self.path(i, "rhizome.toml")]
+            command = [Net.binary, "run", "--config", self.path(i, "rhizome.toml"), *["--disown"] * self.disowns]
             self.running[i] = subprocess.Popen(command, stderr=subprocess.DEVNULL, env={**os.environ, "RHIZOME_LISTEN": f"{self.host(i)}:{PORT}"})
         for i in nodes:
             assert until(20, lambda: self.call(i, "GET", "/livez")[0] == 200), f"node {i} does not start"
@@ -241,7 +242,7 @@ def silent_gap():
     net = Net(6, 2)
     net.roster(net.members[:1] + net.members[2:]), net.form([0, 2, 3, 4, 5])
     net.chain(range(1, 11)), time.sleep(1), net.stop(5), net.chain(range(11, 21)), net.stop(0)
-    net.roster(net.members[1:]), net.form([1, 5]), net.chain(range(21, 201), producer=1), time.sleep(3)
+    net.roster(net.members[1:], disown=True), net.form([1, 5]), net.chain(range(21, 201), producer=1), time.sleep(3)
     gaps, delivered = net.gaps(5), net.delivered(5)
     silent = [h for h in range(1, 21) if h not in delivered and not any(a <= h <= b for a, b in gaps)]
     print(f"confirmed, never delivered and in no gap at node 5: {silent}; GET 15: {net.get(5, 15)}; its gaps: {gaps}")
@@ -258,10 +259,10 @@ def fail_back():
     away = [5] if os.environ.get("CONTROL") else [0, 5]
     for i in away:
         net.stop(i)
-    net.roster([as_relay(first), standby, *relays])
+    net.roster([as_relay(first), standby, *relays], disown=True)
     assert until(30, lambda: net.is_ready(1))
     net.chain(range(11, 21), producer=1), time.sleep(1)
-    net.roster([first, as_relay(standby), *relays]), net.form(away)
+    net.roster([first, as_relay(standby), *relays], disown=True), net.form(away)
     assert until(30, lambda: net.is_ready(0))
     net.chain(range(21, 201)), time.sleep(3)
     silent = {}
@@ -338,7 +339,7 @@ def retired():
     for height in range(44, 101, 4):
         assert net.put(3, height, "hostile") == 201
     net.members[3] = net.members[3].replace("producer = true", "producer = true\nlast_height = 3")
-    net.roster(net.members)
+    net.roster(net.members, disown=True)
     honest, refused = [0, 1, 2, 4, 5, 6, 7], []
     for height in range(1, 101):
         if net.put((height - 1) % 3, height) != 201:

@@ -52,6 +52,26 @@ def denies(net, island, node):
     return is_denied(net, node, 9, holder=0)
 
 
+def confirms_past(net, island, nodes, members):
+    """The island has too many of the witnesses in office, so the block waits for the heal. All then get the roster, and go on."""
+    net.cut(island)
+    during, was_ready = net.put(0, 9), [net.is_ready(i) for i in range(net.count) if i not in island]
+    net.heal()
+    after = until(30, lambda: net.put(0, 9) == 200)
+    was_denied = any([is_denied(net, i, 9, holder=0) for i in nodes])
+    net.roster(members)
+    goes_on = until(60, lambda: all(map(net.is_ready, net.running)) and net.put(0, 10) in (200, 201))
+    print(f"PUT gave {during} during the cut; confirmed after it: {after}; with one roster it goes on: {goes_on}")
+    return during != 503 or any(was_ready) or not after or was_denied or not goes_on
+
+
+def refound(net, above):
+    """The override, as docs/validators.md has it. Every running node gets the file."""
+    net.cli("roster", "refound", "--roster", f"{net.dir}/net/roster.toml", "--above", str(above), "--api", f"{net.host(0)}:{PORT}")
+    net.head, *members = open(f"{net.dir}/net/roster.toml").read().split("[[member]]")
+    net.roster(members)
+
+
 def confirm_both(net):
     answers = net.put(0, 9, "one"), net.put(1, 9, "other")
     print(f"two blocks for one height got {answers}")
@@ -61,7 +81,7 @@ def confirm_both(net):
 @case
 def old_list():
     """Node 8 has missed the growth of the list."""
-    return denies(missed(9, 1, [[1, 2, 4], ([1, 2, 4, 5, 6, 7], [8])]), [1, 2, 3, 8], 8)
+    return denies(missed(10, 1, [[1, 2, 4], ([1, 2, 4, 5, 6, 7, 9], [8])]), [1, 2, 3, 8], 8)
 
 
 @case
@@ -93,7 +113,7 @@ def reload_during_a_cut():
 
 @case
 def cut_just_after_a_reload():
-    """The same, but the cut follows the reload, at four moments between two polls of producer 0. This is open (T15). The control waits 3 s."""
+    """The same, but the cut follows the reload, at four moments between two polls of producer 0. The control waits 3 s."""
     broke = False
     for moment in 0, 0.5, 1, 1.5:
         net = missed(9, 2, [[2, 3, 4]])
@@ -105,17 +125,16 @@ def cut_just_after_a_reload():
 
 @case
 def old_list_at_two_witnesses():
-    """Nodes 1 and 2 have missed the growth. Node 3 has not, and is on their island and on their list."""
-    return denies(missed(11, 1, [[1, 2, 3], (range(1, 10), [1, 2])]), [1, 2, 3], 1)
+    """Nodes 1 and 2 have missed the growth. Node 3 has not, and is on their island and on their list. So the old list stays in office."""
+    net = missed(11, 1, [[1, 2, 3], (range(1, 10), [1, 2])])
+    return confirms_past(net, [1, 2, 3], [1], listing(net, range(1, 10)))
 
 
 @case
 def three_lists():
     """Node 10 has missed two changes, and nodes 1 and 2 the second. Node 3 has the newest list."""
     net = missed(11, 1, [[1, 2, 4], (range(1, 6), [10]), (range(1, 10), [1, 2, 10])])
-    was_denied = denies(net, [1, 2, 3, 10], 10)
-    is_denied(net, 1, 9, holder=0)
-    return was_denied
+    return confirms_past(net, [1, 2, 3, 10], [10, 1], listing(net, range(1, 10)))
 
 
 def lost_jury(producers):
@@ -131,19 +150,25 @@ def lost_jury(producers):
     return net, before, status
 
 
+def needs_refounding(net, *answers):
+    """The dead may as well be cut off, so no restart brings a 201. Refounding does, and leaves the first block as it was."""
+    net.stop(0), net.start([0]), time.sleep(7)
+    answers += (net.put(0, 3),)
+    refound(net, 3)
+    goes_on = until(30, lambda: all(map(net.is_ready, net.running)) and net.put(0, 4) in (200, 201))
+    answers += net.put(0, 1, "other"), net.get(1, 1)
+    print(f"the answers were {answers}; after the refounding it goes on: {goes_on}")
+    return answers != (503, 503, 503, 409, 200) or not goes_on
+
+
 @case
 def restarts_after_a_lost_jury():
-    return lost_jury(1)[2] != 201
+    return needs_refounding(*lost_jury(1))
 
 
 @case
 def a_rival_after_a_lost_jury():
-    """The old jury may as well be cut off with the other producer, so nothing is confirmed until this one has restarted too."""
-    net, *answers = lost_jury(2)
-    net.stop(0), net.start([0]), time.sleep(7)
-    answers += [net.put(0, height) for height in (2, 3, 4)]
-    print(f"after its own restart, the same two blocks and a new one got {answers[2:]}")
-    return answers != [503, 201 if CONTROL else 503, 200, 200, 201]
+    return needs_refounding(*lost_jury(2))
 
 
 @case
@@ -195,11 +220,11 @@ def members_join_during_a_put():
 
 @case
 def old_roster():
-    """Four members grow to ten, and node 3 misses it."""
+    """Four members grow to ten, and node 3 misses it. The four stay in office until it has the roster."""
     net = Net(10, 1)
     net.roster(net.members[:4]), net.form(range(4)), net.chain([1])
-    reload(net, net.members, range(3 + CONTROL)), net.form(range(4, 10))
-    return denies(net, [1, 2, 3], 3)
+    reload(net, net.members, range(3)), net.start(range(4, 10)), time.sleep(10)
+    return confirms_past(net, [1, 2, 3], [3, 6], net.members)
 
 
 def forget(heights, windows=(), restart=False):
