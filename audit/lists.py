@@ -65,9 +65,9 @@ def confirms_past(net, island, nodes, members):
     return during != 503 or any(was_ready) or not after or was_denied or not goes_on
 
 
-def refound(net, above):
+def refound(net, above, beside=0):
     """The override, as docs/validators.md has it. Every running node gets the file."""
-    net.cli("roster", "refound", "--roster", f"{net.dir}/net/roster.toml", "--above", str(above), "--api", f"{net.host(0)}:{PORT}")
+    net.cli("roster", "refound", "--roster", f"{net.dir}/net/roster.toml", "--above", str(above), "--api", f"{net.host(beside)}:{PORT}")
     net.head, *members = open(f"{net.dir}/net/roster.toml").read().split("[[member]]")
     net.roster(members)
 

@@ -180,13 +180,11 @@ class Offices:
         forgetful = [*self.planner.forgetful, HIDDEN, FOLLOWER]
         steps: Steps = [(0, partial(operator.back_up, node)) for node in forgetful]
         for node in dice.sample(NODES, count) + dice.sample(forgetful, 2):
-            at = dice.uniform(0, seconds - 3)
-            back = at + dice.choice([0.1, 1.6, 3])
-            disk = dice.choice(["empty", "old"] if node in forgetful else ["intact", "torn", "paused"])
-            if disk == "paused":
-                steps += [(at, partial(operator.pause, node)), (back, partial(operator.resume, node))]
-            else:
-                steps += [(at, partial(operator.kill, node)), (back, partial(operator.start, node, disk))]
+            at, disk = dice.uniform(0, seconds - 3), dice.choice(["empty", "old"] if node in forgetful else ["intact", "torn"])
+            steps += [(at, partial(operator.kill, node)), (at + dice.choice([0.1, 1.6, 3]), partial(operator.start, node, disk))]
+        for node in dice.sample(NODES, 2):
+            at = dice.uniform(0, seconds - 4)
+            steps += [(at, partial(operator.pause, node)), (at + dice.choice([0.5, 2, 4]), partial(operator.resume, node))]
         return steps
 
     def run(self, steps: Steps, seconds: float) -> None:
@@ -332,7 +330,8 @@ class Offices:
             if epoch := operator.status(RIVALS[0]).get("epoch"):
                 self.has_epochs, operator.head = True, f"genesis = {epoch['genesis']}\n{operator.head}"
                 self.settle()
-            rounds = [self.island, self.island, self.handover, self.roll, self.amnesia, self.handover, self.roll, self.overlap]
+            rounds = [self.island, self.island, self.handover, self.roll, self.amnesia, self.overlap]
+            rounds += [self.island, self.amnesia, self.handover, self.roll, self.overlap]
             for story in rounds + [self.refounding] * (self.has_epochs and self.planner.has_stake):
                 self.loss = self.dice.choice([0, 0.1, 0.2, 0.3])
                 self.journal.note("round", name=story.__name__, loss=self.loss)

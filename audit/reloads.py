@@ -12,7 +12,7 @@ import sys
 import time
 
 from hosts import CASES, PORT, Net, case, main, until
-from lists import begin, confirm_both, listing, missed
+from lists import begin, confirm_both, listing, missed, refound
 from polls import CONTROL, hidden, is_denied, relay, reload
 
 
@@ -60,7 +60,7 @@ def hidden_producer_and_a_sentry_miss_it():
 
 @case
 def hidden_producer_reloads_after_stale_sentries():
-    """Two witnesses of three die, and all get a new list, the hidden producer last. The control's is public."""
+    """Two witnesses of three die, and all get a new list, the hidden producer last. Only refounding brings a 201. The control's is public."""
     net = missed(9, 1, [[4, 5, 6]], (lambda net: None) if CONTROL else behind_sentries)
     net.stop(5), net.stop(6), time.sleep(6)
     for nodes in [[1, 2, 3, 4, 7, 8], [0]]:
@@ -68,8 +68,10 @@ def hidden_producer_reloads_after_stale_sentries():
     answers = [net.put(0, 2) for _ in range(2)]
     print(f"PUT gave {answers}; ready: {[i for i in net.running if net.is_ready(i)]}")
     net.stop(0), net.start([0]), time.sleep(4)
-    print(f"after its restart: {net.put(0, 3)}")
-    return answers[0] != 201
+    answers.append(net.put(0, 3)), refound(net, 3, beside=1)
+    goes_on = until(15, lambda: net.put(0, 4) in (200, 201))
+    print(f"after its restart: {answers[2]}; after the refounding it goes on: {goes_on}")
+    return answers != [503] * 3 or not goes_on
 
 
 @case
@@ -82,8 +84,11 @@ def one_change_of_three_on_one_side():
     return (is_denied(net, 8, 8, holder=1) and status in (200, 201)) | confirm_both(net)
 
 
-def mend(lists, dead, delete=False, pause=0.0):
-    """Witnesses die for good, and all get these lists. Every node must then be ready, and deny what does not exist."""
+def mend(lists, dead, delete=False, pause=0.0, refounds=True):
+    """Witnesses die for good, and all get these lists. Every node must then be ready, and deny what does not exist.
+
+    Where the dead leave no quorum, that takes a refounding, and nothing may be confirmed before it.
+    """
     net = Net(11, 1)
     net.members = [*net.members[:9], hidden(net.members[9])]
     net.pin(9, 7), net.pin(9, 8), net.pin(10, 9)
@@ -91,22 +96,24 @@ def mend(lists, dead, delete=False, pause=0.0):
     [net.stop(i) for i in dead], time.sleep(6)
     for nodes in lists[1:]:
         net.roster([entry for i, entry in enumerate(listing(net, nodes)) if not (delete and i in dead and i not in nodes)]), time.sleep(pause)
+    if refounds:
+        assert net.put(0, 3) == 503
+        refound(net, 3)
     began = time.time()
     until(15, lambda: all(map(net.is_ready, net.running)))
-    took, status, answers = time.time() - began, net.put(0, 3), [net.get(i, 99) for i in (1, 8, 10)]
+    took, status, answers = time.time() - began, net.put(0, 3 + refounds), [net.get(i, 99) for i in (1, 8, 10)]
     unready = [i for i in net.running if not net.is_ready(i)]
     print(f"unready after {took:.1f} s: {unready}; PUT gave {status}; GET 99: {answers}")
     return bool(unready) or status != 201 or answers != [404] * 3
 
 
 for name, arguments in {
-    "one_of_three": dict(lists=[[1, 2, 3], [1, 2, 4]], dead=[3]),
-    "one_of_three_deleted": dict(lists=[[1, 2, 3], [1, 2, 4]], dead=[3], delete=True),
+    "one_of_three": dict(lists=[[1, 2, 3], [1, 2, 4]], dead=[3], refounds=False),
+    "one_of_three_deleted": dict(lists=[[1, 2, 3], [1, 2, 4]], dead=[3], delete=True, refounds=False),
     "one_of_two_deleted": dict(lists=[[1, 2], [1, 3]], dead=[2], delete=True),
     "two_of_three_deleted": dict(lists=[[1, 2, 3], [1, 3, 4], [1, 4, 5]], dead=[2, 3], delete=True, pause=3),
     "two_of_four": dict(lists=[[1, 2, 3, 4], [1, 2, 3, 5], [1, 2, 5, 6]], dead=[3, 4]),
     "two_of_five_deleted": dict(lists=[[1, 2, 3, 4, 5], [1, 2, 3, 6, 7]], dead=[4, 5], delete=True),
-    # These need a restart, or the dead entries deleted.
     "one_of_two": dict(lists=[[1, 2], [1, 3]], dead=[2]),
     "two_of_three": dict(lists=[[1, 2, 3], [1, 3, 4], [1, 4, 5]], dead=[2, 3], pause=3),
 }.items():
