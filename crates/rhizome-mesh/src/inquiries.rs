@@ -104,6 +104,26 @@ impl Inquiries {
         }
     }
 
+    /// Gives the blocks to search for, of those that another survey has shown to be needed. Each height comes with its
+    /// names, the most likely first.
+    pub fn seek<B: Backend>(
+        &mut self,
+        now: Time,
+        named: Vec<(Height, Vec<BlockHash>)>,
+        table: &mut Table<B>,
+    ) -> Vec<BlockName> {
+        let busy = self.by_height.values().filter(|inquiry| inquiry.sought.is_some()).count();
+        let begin = |(height, hashes): (Height, Vec<BlockHash>)| {
+            let inquiry = Some(self.by_height.entry(height).or_default())
+                .filter(|inquiry| inquiry.is_due(now))?;
+            let hash = *hashes.get(inquiry.failures as usize % hashes.len().max(1))?;
+            let name = BlockName { height, hash };
+            inquiry.sought = table.aim_at(name, false).then_some(hash);
+            inquiry.sought.map(|_| name)
+        };
+        named.into_iter().filter_map(begin).take(MAX_SOUGHT.saturating_sub(busy)).collect()
+    }
+
     /// The requests that are due.
     pub fn poll_round(&mut self, now: Time, polls: &Polls) -> Vec<(PeerId, NamesRequest)> {
         let Some(round) = &mut self.round else { return Vec::new() };

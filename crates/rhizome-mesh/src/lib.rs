@@ -66,6 +66,7 @@ mod table;
 mod answers;
 mod bulletins;
 mod comparisons;
+mod epochs;
 mod fetcher;
 mod gate;
 mod inquiries;
@@ -88,6 +89,7 @@ mod fixtures;
 pub use allowance::Allowance;
 pub use backend::{Backend, Ristretto};
 pub use config::{Config, ConfigError, Tuning};
+pub use epochs::{Epoch, saved_epoch};
 pub use event::{
     Block, CutOff, Event, Fetched, MAX_EPOCH_LEN, Message, NoBlock, Origin, Rates, Recovered,
 };
@@ -98,14 +100,13 @@ pub use judge::{Admission, Judge};
 pub use manifest::Manifest;
 pub use mesh::Mesh;
 pub use names::{BlockHash, BlockName, Height};
-pub use polls::JurorsList;
-pub use report::{Counters, NotReady, PeerStatus, PublishError, Status};
+pub use report::{Counters, EpochStatus, NotReady, PeerStatus, PublishError, Status};
 pub use rhizome_codec::prepare_parity;
 pub use rhizome_link::{Offer, PeerId, Time};
 pub use rhizome_overlay::{
-    AddressError, Identity, Jury, KeyFileError, Member, MemberAddress, MemberFault, Pin, Place,
+    AddressError, Genesis, Identity, KeyFileError, Member, MemberAddress, MemberFault, Pin, Place,
     Positions, PublicKey, Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError,
-    WithoutPosition,
+    Votes, WithoutPosition, WitnessSet,
 };
 pub use spans::Span;
 pub use uplink::{Outgoing, Transmit};

@@ -663,8 +663,13 @@ mod tests {
         let (mut node, mut relay, relays) =
             (Messages::default(), Messages::default(), config(PeerId(2)));
         let (config, around, mut uplink) = (config(ME), neighbourhood(ME, &[]), Uplink::new(1));
-        let poll =
-            Frame::Poll(Poll { stamp: 1, hops: 0, max_age: Duration::ZERO, list: 0, room: 16 });
+        let poll = Frame::Poll(Poll {
+            stamp: 1,
+            hops: 0,
+            max_age: Duration::ZERO,
+            is_for_denial: false,
+            room: 16,
+        });
         let taken = (0..1000).filter_map(|_| {
             let request = relay.request(ME, &poll, &relays)?;
             let datagram = (SOURCE, DirectHead::parse(&request)?, &request[..]);

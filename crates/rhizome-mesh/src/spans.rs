@@ -1,7 +1,10 @@
 //! Sets of heights, as runs of consecutive ones.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+
+use rhizome_overlay::{PublicKey, Votes};
 
 use crate::names::Height;
 
@@ -16,6 +19,13 @@ const MAX_SPANS: usize = 1024;
 pub(crate) struct Spans(BTreeMap<Height, Height>);
 
 impl Spans {
+    pub const NONE: Spans = Spans(BTreeMap::new());
+
+    /// A set with all these heights. Where they are too many spans, it has some between them too, and forgets none.
+    pub fn covering(spans: Vec<Span>) -> Spans {
+        cover(spans, MAX_SPANS).into_iter().collect()
+    }
+
     pub fn contains(&self, height: Height) -> bool {
         self.0.range(..=height).next_back().is_some_and(|(_, &last)| height <= last)
     }
@@ -98,6 +108,58 @@ pub(crate) fn of_heights(heights: impl Iterator<Item = Height>) -> Vec<Span> {
         .collect()
 }
 
+/// At most so many spans, highest first, that have all these heights. The widest gaps stay open.
+pub(crate) fn cover(mut spans: Vec<Span>, most: usize) -> Vec<Span> {
+    spans.retain(|span| !span.is_empty());
+    spans.sort_unstable_by_key(|span| Reverse(*span.end()));
+    let join = |spans: &mut Vec<Span>, joins: &dyn Fn(&Span, &Span) -> bool| {
+        spans.dedup_by(|low, high| {
+            let is_joined = joins(low, high);
+            if is_joined {
+                *high = *low.start().min(high.start())..=*high.end();
+            }
+            is_joined
+        });
+    };
+    join(&mut spans, &|low, high| *high.start() <= low.end().plus(1));
+    let gaps = spans.windows(2).map(|pair| (pair[0].start().0 - pair[1].end().0, *pair[1].end()));
+    let mut gaps = Vec::from_iter(gaps);
+    gaps.sort_unstable_by_key(|&gap| Reverse(gap));
+    let narrow =
+        BTreeSet::from_iter(gaps.into_iter().skip(most.saturating_sub(1)).map(|(_, below)| below));
+    join(&mut spans, &|low, _| narrow.contains(low.end()));
+    spans
+}
+
+/// The heights at which the members whose lists have them are `enough`. There may be [more](Spans::covering).
+pub(crate) fn listed_by(lists: &[(PublicKey, Spans)], enough: impl Fn(Votes<'_>) -> bool) -> Spans {
+    // Where each member begins and ceases to list heights.
+    let mut edges = BTreeMap::<Height, Vec<(PublicKey, bool)>>::new();
+    for (member, spans) in lists {
+        for span in spans.highest_first() {
+            edges.entry(*span.start()).or_default().push((*member, true));
+            if *span.end() < Height::MAX {
+                edges.entry(span.end().plus(1)).or_default().push((*member, false));
+            }
+        }
+    }
+    let (mut edges, mut members, mut found) =
+        (edges.into_iter().peekable(), BTreeSet::new(), Vec::new());
+    while let Some((first, changes)) = edges.next() {
+        for (member, begins) in changes {
+            if begins {
+                members.insert(member)
+            } else {
+                members.remove(&member)
+            };
+        }
+        if !members.is_empty() && enough(&|member| members.contains(member)) {
+            found.push(first..=edges.peek().map_or(Height::MAX, |(next, _)| next.below()));
+        }
+    }
+    Spans::covering(found)
+}
+
 /// The heights that are in at least `enough` of these spans, lowest first.
 pub(crate) fn shared_by<'a>(enough: usize, spans: impl Iterator<Item = &'a Span>) -> Vec<Span> {
     // At one height, the spans that begin sort before those that end.
@@ -167,6 +229,32 @@ mod tests {
         assert!((1..=5000).map(|at| Height(at << 8)).all(|at| spans.insert(at..=at)));
         assert!(!spans.insert(Height(1)..=Height(1)) && spans.insert(Height::MAX..=Height::MAX));
         assert_eq!((spans.0.len(), spans.highest()), (MAX_SPANS, Some(Height::MAX)));
+    }
+
+    #[test]
+    fn a_cover_has_every_height_and_leaves_the_widest_gaps_open() {
+        let covered = |heights: &[u64], most| {
+            let spans = heights.iter().map(|&height| Height(height)..=Height(height)).collect();
+            Vec::from_iter(cover(spans, most).iter().map(|span| span.start().0..=span.end().0))
+        };
+        assert_eq!([covered(&[], 8), covered(&[1, 3, 2, 7, 2], 8)], [vec![], vec![7..=7, 1..=3]]);
+        assert_eq!(covered(&[2, 4, 9, 11, u64::MAX], 3), [u64::MAX..=u64::MAX, 9..=11, 2..=4]);
+    }
+
+    #[test]
+    fn a_height_is_listed_exactly_if_its_members_are_enough() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for _ in 0..200 {
+            let list = |member| (PublicKey([member; 32]), (0..9).map(|_| draw(&mut rng)).collect());
+            let lists: Vec<(_, Spans)> = (0..5).map(list).collect();
+            let weight =
+                |votes: Votes<'_>| (0..5).filter(|&at| votes(&PublicKey([at; 32]))).sum::<u8>();
+            let found = listed_by(&lists, |votes| weight(votes) > 4);
+            for height in (0..70).map(Height) {
+                let lists_it = |key: &PublicKey| lists[usize::from(key.0[0])].1.contains(height);
+                assert_eq!(found.contains(height), weight(&lists_it) > 4);
+            }
+        }
     }
 
     #[test]

@@ -120,7 +120,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
                 stamp: 9,
                 hops: 2,
                 max_age: Duration::from_nanos(5),
-                list: 7,
+                is_for_denial: true,
                 room: 4,
             }),
         ),
@@ -130,11 +130,11 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
                 stamp: 9,
                 is_settled: true,
                 is_cut: false,
-                has_other_list: false,
+                is_firm: true,
                 age: Duration::from_nanos(3),
                 floor: Height(1),
                 needs: 4,
-                seats: 8,
+                post: rhizome_mesh::wire::Post::default(),
                 held: vec![Height(5)..=Height(7), Height(2)..=Height(2)],
                 used: vec![Height(9)..=Height(9)],
             }),
@@ -187,7 +187,8 @@ fn frames_are_as_the_document_says() {
 /// `Offer::CURRENT`, and the store's format too if headers or manifests have changed.
 #[test]
 fn frames_change_only_with_the_version() {
-    let frames: Vec<u8> = vectors().into_iter().flat_map(|(_, bytes)| bytes).collect();
+    let frames: Vec<u8> =
+        vectors().into_iter().chain(epoch_vectors()).flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
     assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (9, "4d1c4d3646a05143"));
 }

@@ -175,7 +175,7 @@ pub enum ConfigError {
     Transport(#[from] rhizome_transport::ConfigError),
     /// The node could never sign, because hidden members forward nothing to its witnesses.
     #[error(
-        "this hidden producer cannot reach its witnesses; give it a `[[pin]]` of a public member, or list its pins as its `witnesses` in the roster"
+        "this hidden producer cannot reach its witnesses; give it a `[[pin]]` of a public member"
     )]
     NoPublicSentry,
     /// Nodes that lack the blocks below the roster's `first_height` would report no gap for them.

@@ -97,7 +97,7 @@ impl Identity {
             .then(|| DirectKey::derive(&shared, [self.key().0, theirs.0], network_id))
     }
 
-    /// The key of the lot by which a producer draws its witnesses.
+    /// The key of the lot by which a node draws the members that it polls.
     pub(crate) fn witness_seed(&self) -> Zeroizing<[u8; 32]> {
         blake3::derive_key("rhizome v1 witness seed", &*self.secret).into()
     }

@@ -19,7 +19,7 @@ pub use overlay::{
     Beacon, Change, DialReason, MAX_NEIGHBOURS, Overlay, OverlayTuning, Pin, Role, eligible, lot,
 };
 pub use roster::{
-    AddressError, Committee, Digest, Genesis, Jury, Keepers, Member, MemberAddress, MemberFault,
-    Place, Positions, Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError, Terms,
+    AddressError, Committee, Digest, Genesis, Keepers, Member, MemberAddress, MemberFault, Place,
+    Positions, Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError, Terms, Votes,
     WithoutPosition, WitnessSet,
 };

@@ -1,17 +1,21 @@
 //! Whether a producer had the quorums of witnesses that it needs to sign and to confirm.
+//!
+//! The quorums are worked out here, and not taken from the node, so that the checker can find the node wrong.
 
 use std::ops::Range;
 
 use super::history::{History, Node};
 use crate::plan::NodeId;
 
-/// A producer has at most this many witnesses. In a larger roster it draws them in secret.
-const MOST: usize = 64;
-/// If this share of a larger roster is missing, about one draw in a million has no quorum.
-const MISSING_SHARE: f64 = 0.15;
+/// More members with stake than this draw so many seats, by keys that the records do not show.
+const SEATS: usize = 64;
+/// A quorum of the seats is 43, so it can spare these.
+const SPARE_SEATS: usize = 21;
+/// If this share of the stake is missing, about one draw in a million has no quorum.
+const MISSING_SHARE: f64 = 0.11;
 
 /// What witnesses are needed for.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Quorum {
     /// To confirm a block.
     Confirm,
@@ -19,30 +23,50 @@ pub(super) enum Quorum {
     Ask,
 }
 
-/// Whether enough of a producer's witnesses were honest, within its reach all through a time, and `fit`.
-/// They are reached directly, so a node on no side of a partition is no bridge.
+/// Whether enough of the stake was the producer's own, or that of honest members which were within its reach all
+/// through a time, and `fit`. They are reached directly, so a node on no side of a partition is no bridge.
 pub(super) fn has_quorum(
     history: &History,
     (producer, quorum): (NodeId, Quorum),
     during: &Range<u64>,
     fit: impl Fn(&Node) -> bool,
 ) -> bool {
-    let all = history.nodes.iter().filter(|&(&id, node)| id != producer && !node.is_unlisted);
-    let is_missing = |&(&id, node): &(&NodeId, &Node)| {
-        history.is_hostile(id)
-            || !history.joined(producer, id, during)
-            || history.kept_apart(producer, id, during)
-            || !fit(node)
+    let is_present = |id, node| {
+        !history.is_hostile(id)
+            && history.joined(producer, id, during)
+            && !history.kept_apart(producer, id, during)
+            && fit(node)
     };
-    let (candidates, missing) = (all.clone().count(), all.filter(is_missing).count());
-    // These are worked out here, and not taken from the node, so that the checker can find it wrong.
-    let witnesses = candidates.min(MOST);
-    let both = witnesses + (witnesses.saturating_sub(1) / 3).min(15) + 1;
-    let needed = match quorum {
-        _ if witnesses == 2 => 2,
-        Quorum::Confirm => both.div_ceil(2),
-        Quorum::Ask => both / 2,
+    let (mut stakes, mut own, mut missing) = (Vec::new(), 0, Vec::new());
+    for (&id, node) in &history.nodes {
+        let stake = u128::from(node.stake.unwrap_or(1));
+        if node.is_unlisted || stake == 0 {
+            continue;
+        }
+        stakes.push(stake);
+        if id == producer {
+            own = stake;
+        } else if !is_present(id, node) {
+            missing.push(stake);
+        }
+    }
+    let [total, lacking] = [&stakes, &missing].map(|stakes| stakes.iter().sum::<u128>());
+    let are_equal = stakes.windows(2).all(|pair| pair[0] == pair[1]);
+    let is_quorum = match stakes.len() {
+        3 if are_equal => missing.len() <= 1,
+        ..=SEATS => 3 * lacking < total,
+        _ if are_equal && missing.len() <= SPARE_SEATS => true,
+        _ => lacking as f64 <= MISSING_SHARE * total as f64,
     };
-    missing <= witnesses.saturating_sub(needed)
-        || (candidates > MOST && missing as f64 <= MISSING_SHARE * candidates as f64)
+    let has_most_others = lacking == 0 || 2 * lacking < total - own;
+    is_quorum
+        && (has_most_others || quorum == Quorum::Confirm && !may_have_rivals(history, producer))
+}
+
+/// Whether another block may have been signed at a producer's heights: by itself before a start, or by another
+/// producer. Its own stake then proves nothing, and it needs over half of the others' too.
+fn may_have_rivals(history: &History, producer: NodeId) -> bool {
+    let mut calls = history.blocks.values().flat_map(|block| &block.calls);
+    history.nodes.get(&producer).is_some_and(|node| !node.starts.is_empty())
+        || calls.any(|call| call.producer != producer)
 }

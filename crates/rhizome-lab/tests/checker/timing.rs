@@ -139,7 +139,7 @@ fn a_refusal_is_excused_only_while_a_restarted_producer_has_never_had_a_quorum_i
             .add(15.0, Fact::Healed)
     };
     run(&[0, 1, 2], 0.5).holds("on-time");
-    // Of seven witnesses it needs five.
+    // Of eight members it needs six, itself included.
     run(&[0, 1, 2, 3, 4], 0.5).holds("on-time");
     run(&[0, 1, 2, 3, 4, 5], 0.5).breaks("on-time", "8500 ms");
     let unlisted = |run: Run, node| run.add(0.0, Fact::Unlisted { node });

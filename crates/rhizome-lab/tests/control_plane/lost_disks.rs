@@ -9,7 +9,6 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{BlockHash, Height, Schedule};
-use rhizome_node::sans_io::Quorums;
 
 use crate::net::{Disk, Net, bytes, members, roster};
 
@@ -43,7 +42,7 @@ impl Draw {
         };
         let mut net = Net::new(count, roster(members(count, 1), Schedule::Any)).with_seed(seed);
         net.loss = *[0.0, 0.0, 0.1, 0.3].choose(&mut rng).expect("a choice");
-        let faults = Quorums::of((count - 1).min(64)).faults;
+        let faults = ((count - 2) / 3).min(15);
         let faulty: Vec<_> = Vec::from_iter(1..count).sample(&mut rng, faults).copied().collect();
         for &node in faulty.iter().filter(|_| rng.random()) {
             net.nodes[node].is_liar = true;

@@ -5,8 +5,11 @@ use std::rc::Rc;
 
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::wire::{Frame, Inventory, PollAnswer};
-use rhizome_mesh::{Backend, BlockName, Height, Member, MemberAddress, Pin, Positions, Schedule};
+use rhizome_mesh::{
+    Backend, BlockName, Height, Member, MemberAddress, Origin, Pin, Positions, Schedule,
+};
 
+use crate::epochs::refounded;
 use crate::net::{Net, TURNS, bytes, identity, members, pin, roster};
 use crate::{chain, is_inventory, range};
 
@@ -345,11 +348,11 @@ fn one_members_false_floor_stops_no_denial() {
         stamp,
         is_settled: true,
         is_cut: false,
-        has_other_list: false,
+        is_firm: true,
         age,
         floor,
         needs: 0,
-        seats: 0,
+        post: net.mesh(1).post(),
         held,
         used,
     };
@@ -590,25 +593,34 @@ fn waits_for_a_block_beyond_the_horizon(seed: u64) -> bool {
     has_waited
 }
 
-/// Open: see `journal/bugs/t21-upgrade-denies-the-last-block.md`. A 201 of 0.2.0 meant three disks.
+/// A 201 of 0.2.0 meant three disks.
 #[test]
-#[should_panic(expected = "it denies a block that 0.2.0 confirmed")]
 fn a_majority_denies_no_block_that_only_three_disks_have() {
     let mut net = running(8);
     (3..8).for_each(|node| net.stop(node));
     chain(&mut net, [1], 1000, &[]);
     assert_eq!(net.undelivered(2, [1]), 0);
     (0..3).for_each(|node| net.stop(node));
+    for node in &mut net.nodes {
+        (node.disk.epoch, node.disk.origin) = (Default::default(), Origin::Copies);
+    }
     (3..8).for_each(|node| net.start(node));
     net.run(30_000);
     (3..8).for_each(|node| {
         assert_ne!(net.request(node, 1), "404", "it denies a block that 0.2.0 confirmed")
     });
+
+    // Six of eight are a quorum, and may still lack the block if one of its three disks is lost.
+    net.wipe(0);
+    net.start(0);
+    net.run(30_000);
+    assert_eq!([0, 3].map(|node| net.request(node, 1)), ["not_ready"; 2]);
+    net.start(1);
+    assert!(net.run_until(30_000, |net| net.is_ready(3)));
+    assert_eq!([1, 2].map(|height| net.request(3, height)), ["200", "404"]);
 }
 
-/// Open: see `journal/bugs/t14-one-edit-swaps-the-jury.md`.
 #[test]
-#[should_panic(expected = "it denies a confirmed block")]
 fn a_node_that_starts_on_an_island_after_the_lists_have_changed_denies_nothing() {
     let mut net = an_island_reloads(|all| all[0].witnesses = keys(2..8));
     (7..15).for_each(|node| net.stop(node));
@@ -654,12 +666,15 @@ fn listing(witnesses: &[usize]) -> rhizome_mesh::Roster {
     roster(all, TURNS)
 }
 
-/// What node 8 answers, so long after it was cut off with nodes 1 to 3, if it alone has an old list.
+/// What node 8 answers, so long after it was cut off with nodes 1 to 3, if it alone has missed a change of the list.
 fn by_an_old_list(old: &[usize], new: &[usize], after_ms: u64) -> &'static str {
-    let mut net = Net::new(9, listing(new));
-    net.nodes[8].config.roster = listing(old).into();
+    let mut net = Net::new(9, listing(old));
     net.start_all();
-    cut_off(&mut net, [1, 2, 3, 8]);
+    cut_off(&mut net, [8]);
+    let now = net.now;
+    (0..8).for_each(|node| _ = net.mesh(node).set_roster(now, &listing(new)).unwrap());
+    net.run(3000);
+    cut_off(&mut net, [1, 2, 3]);
     confirm(&mut net, 1);
     net.run(after_ms);
     net.request(8, 1)
@@ -675,7 +690,7 @@ fn witnesses_that_have_been_replaced_do_not_vote_by_an_old_list() {
 #[test]
 fn a_node_that_has_missed_the_growth_of_a_list_denies_nothing() {
     for after_ms in [0, 6000] {
-        let answer = by_an_old_list(&[1, 2, 4], &[1, 2, 4, 5, 6, 7], after_ms);
+        let answer = by_an_old_list(&[1, 2, 4], &[0, 1, 2, 4, 5, 6, 7], after_ms);
         assert_ne!(answer, "404", "it denies a confirmed block");
     }
 }
@@ -727,6 +742,8 @@ fn nodes_are_ready_again_once_one_of_two_dead_witnesses_of_four_has_been_replace
     [3, 4].into_iter().for_each(|node| net.stop(node));
     net.run(8000);
     net.reload(&listing(&[1, 2, 3, 5]));
+    assert!(!net.run_until(15_000, |net| net.is_ready(8)), "the two may only be cut off");
+    net.reload(&refounded(listing(&[1, 2, 3, 5]), 0));
     assert!(net.run_until(3000, |net| net.is_ready(8)));
 }
 
@@ -740,16 +757,14 @@ fn a_node_that_has_missed_the_first_list_denies_nothing() {
     assert_eq!(net.request(8, 1), "not_ready");
 }
 
-/// Open: see `journal/bugs/t15-old-roster-makes-a-minority-enough.md`.
 #[test]
-#[should_panic(expected = "it denies a confirmed block")]
 fn most_of_an_old_list_deny_nothing_beside_one_that_has_the_new() {
     let listing = |witnesses| {
-        let mut all = members(10, 1);
+        let mut all = members(11, 1);
         all[0].witnesses = keys(witnesses);
         roster(all, TURNS)
     };
-    let mut net = Net::new(10, listing(1..10));
+    let mut net = Net::new(11, listing(1..11));
     (1..3).for_each(|node| net.nodes[node].config.roster = listing(1..4).into());
     net.start_all();
     cut_off(&mut net, 1..4);
@@ -791,6 +806,8 @@ fn nodes_are_ready_deny_and_confirm_at_every_step_of_a_rolling_change_of_lists()
 fn nodes_that_all_start_half_way_through_a_change_of_lists_become_ready() {
     for (old, new) in CHANGES {
         let mut net = Net::new(9, listing(old));
+        net.start_all();
+        (0..9).for_each(|node| net.stop(node));
         (0..9).step_by(2).for_each(|node| net.nodes[node].config.roster = listing(new).into());
         net.start_all();
         assert!((0..9).all(|node| net.is_ready(node)), "from {old:?} to {new:?}");
@@ -814,6 +831,8 @@ fn nodes_are_ready_after_listed_witnesses_have_been_replaced_and_deleted() {
         let mut net = Net::new(9, listing(&[1, 2]));
         net.start_all();
         all[0].witnesses = [keys(1..deleted.start), keys(new)].concat();
+        net.reload(&roster(all.clone(), TURNS));
+        net.run(2000);
         deleted.clone().for_each(|node| net.stop(node));
         all.drain(deleted);
         net.reload(&roster(all, TURNS));
@@ -877,9 +896,7 @@ fn but_not_those_of_one_term_among_several() {
     assert_eq!(after_the_hubs_loss(&mut net, &[3, 4, 5], 2), ["not_ready"; 2]);
 }
 
-/// Open: see `journal/bugs/hidden-witness-swaps-the-jury.md`.
 #[test]
-#[should_panic(expected = "it denies a confirmed block")]
 fn one_hidden_witness_changes_the_jury_by_one() {
     let [old, new] = [4, 11].map(|last| {
         let mut all = members(12, 1);
@@ -900,31 +917,42 @@ fn one_hidden_witness_changes_the_jury_by_one() {
     assert_ne!(net.request(9, 1), "404", "it denies a confirmed block");
 }
 
-/// Most of the first key's witnesses are cut off with it, and the next key, which lists none, confirms height 11.
-fn island_before_a_term_with_another_jury() -> Net {
+/// Most of the first key's witnesses are cut off with it once it has signed so many blocks. The next key, which
+/// lists none, then signs height 11.
+fn island_before_a_term_with_another_jury(blocks: u64) -> Net {
     let mut all = members(18, 2);
     (all[0].witnesses, all[0].last_height, all[1].first_height) = (keys(2..6), Some(10), Some(11));
     let mut net = Net::new(18, roster(all, TURNS));
     net.start_all();
-    chain(&mut net, 1..=5, 100, &[]);
+    chain(&mut net, 1..=blocks, 100, &[]);
     net.run(1000);
     cut_off(&mut net, [0, 2, 3, 4]);
     net.tell([1].into_iter().chain(5..18), 10);
     net.run(8000);
-    confirm(&mut net, 11);
-    net.run(8000);
+    chain(&mut net, [11], 8000, &[]);
     net
 }
 
 #[test]
-fn an_island_denies_no_height_of_a_later_term_that_has_another_jury() {
-    let mut net = island_before_a_term_with_another_jury();
-    assert_eq!([6, 11].map(|height| net.request(3, height)), ["404", "not_ready"]);
+fn a_later_term_confirms_nothing_while_the_witnesses_in_office_are_cut_off() {
+    let mut net = island_before_a_term_with_another_jury(5);
+    assert!(!net.confirm(1, 11).is_safe(), "the island is ready without it");
+    assert_eq!(net.request(3, 6), "404");
+    net.nodes.iter_mut().for_each(|node| node.side = 0);
+    net.run(20_000);
+    assert!(net.confirm(1, 11).is_safe());
 }
 
-/// Open: see `journal/bugs/island-denies-the-next-terms-blocks.md`.
 #[test]
-#[should_panic(expected = "it lacks a confirmed block")]
+fn an_island_denies_no_height_of_a_later_term_that_has_another_jury() {
+    let mut net = island_before_a_term_with_another_jury(10);
+    assert!(net.confirm(1, 11).is_safe());
+    assert_eq!(net.request(3, 11), "not_ready");
+}
+
+#[test]
 fn nor_is_it_ready_once_that_term_has_begun() {
-    assert!(!island_before_a_term_with_another_jury().is_ready(3), "it lacks a confirmed block");
+    let mut net = island_before_a_term_with_another_jury(10);
+    assert!(net.confirm(1, 11).is_safe());
+    assert!(!net.is_ready(3), "it lacks a confirmed block");
 }

@@ -26,7 +26,8 @@ fn two_hostile_receipts_do_not_confirm_a_block_that_has_not_left() {
     net.start_all();
     assert_eq!(net.publish(0, 1, bytes(1, 8 << 20, 0)), Ok(()));
     net.run(15);
-    let receipt = Chain::receipt(net.mesh(1).header(Height(1)).unwrap().name());
+    let receipt =
+        Chain::receipt(net.mesh(1).post().epoch, net.mesh(1).header(Height(1)).unwrap().name());
     (1..3).for_each(|node| net.inject(node, 0, &Frame::Message(&receipt)));
     assert!(net.confirm(0, 1).is_safe());
     net.wipe(0);

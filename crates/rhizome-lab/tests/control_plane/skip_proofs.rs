@@ -203,8 +203,8 @@ fn a_node_that_has_lost_its_proofs_reports_gaps_only_where_it_cannot_ask_again()
 #[test]
 fn a_dense_chain_causes_no_survey_and_a_sparse_one_few() {
     let mut net = Net::new(5, roster(members(5, 1), TURNS));
-    let requests = count_requests(&mut net, 4);
     net.start_all();
+    let requests = count_requests(&mut net, 4);
     chain(&mut net, 1..=200, 50, &[]);
     assert_eq!((requests.get(), net.nodes[4].disk.skips.len()), (0, 0));
     chain(&mut net, (1..=320).map(|at| at * 256), 50, &[]);

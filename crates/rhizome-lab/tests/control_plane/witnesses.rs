@@ -1,10 +1,13 @@
 //! Whom a producer hears before it signs, and how it reaches those that are not its neighbours.
 
+use std::collections::BTreeSet;
+
 use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Height, Member, MemberAddress, Pin, PublicKey, Roster, Schedule};
 use rhizome_node::PublishError;
 
 use crate::chain;
+use crate::epochs::refounded;
 use crate::net::{Net, bytes, identity, members, pin, roster};
 
 fn running(count: usize) -> Net {
@@ -15,7 +18,8 @@ fn running(count: usize) -> Net {
 
 fn witnesses(net: &Net) -> Vec<usize> {
     let node = |key: &PublicKey| (0..net.nodes.len()).find(|&node| identity(node).key() == *key);
-    net.nodes[0].config.roster.witnesses(&identity(0)).iter().filter_map(node).collect()
+    let wish = net.nodes[0].config.roster.wish(1);
+    Vec::from_iter(BTreeSet::from_iter(wish.keys().filter_map(|key| node(&key))))
 }
 
 fn cut_off(net: &mut Net, nodes: impl IntoIterator<Item = usize>) {
@@ -30,21 +34,21 @@ fn put(net: &mut Net, height: u64, variant: u64) -> Result<(), String> {
 }
 
 #[test]
-fn of_100_members_a_block_needs_40_of_the_64_witnesses_and_so_does_a_start() {
+fn of_100_members_a_block_needs_43_of_the_64_witnesses_and_so_does_a_start() {
     let mut net = running(100);
     let all = witnesses(&net);
-    assert_eq!(all.len(), 64);
-    cut_off(&mut net, all[40..].to_vec());
+    assert_eq!((all.len(), all[0]), (64, 0), "the producer has a seat");
+    cut_off(&mut net, all[43..].to_vec());
     net.loss = 0.3;
     assert_eq!(put(&mut net, 1, 0), Ok(()));
-    cut_off(&mut net, all[39..].to_vec());
-    assert_eq!(put(&mut net, 2, 0).unwrap_err(), "Unconfirmed { copies: 39, needed: 40 }");
+    cut_off(&mut net, all[42..].to_vec());
+    assert_eq!(put(&mut net, 2, 0).unwrap_err(), "Unconfirmed { copies: 41, needed: 42 }");
 
     net.start(0);
     net.run(8000);
     let refusal = put(&mut net, 3, 0).unwrap_err();
-    assert_eq!(refusal, "NotReady(Witnesses { answered: 39, needed: 40 })");
-    cut_off(&mut net, all[40..].to_vec());
+    assert_eq!(refusal, "NotReady(Witnesses { answered: 41, needed: 42 })");
+    cut_off(&mut net, all[43..].to_vec());
     assert!(net.run_until(5000, |net| net.is_ready(0)));
     assert_eq!(put(&mut net, 3, 0), Ok(()));
 }
@@ -328,10 +332,10 @@ fn confirmed_by_each(net: &mut Net, height: u64) -> [bool; 2] {
 
 #[test]
 fn nor_do_two_that_list_different_witnesses_and_no_node_denies_what_either_has_confirmed() {
-    let mut members = members(12, 2);
+    let mut members = members(13, 2);
     members[0].witnesses = (2..5).map(|node| identity(node).key()).collect();
     members[1].witnesses = (5..8).map(|node| identity(node).key()).collect();
-    let mut net = Net::new(12, roster(members, Schedule::Any));
+    let mut net = Net::new(13, roster(members, Schedule::Any));
     net.start_all();
     cut_off(&mut net, [0, 2, 3, 4]);
     assert_eq!(confirmed_by_each(&mut net, 1), [false, true]);
@@ -389,7 +393,7 @@ fn members_behind_closed_nats_start_and_confirm_through_neighbours_but_not_as_a_
 
 /// Open: see `journal/bugs/t22-closed-nats-stop-confirmations.md`.
 #[test]
-#[should_panic(expected = "Unconfirmed")]
+#[should_panic(expected = "NotReady(Witnesses")]
 fn a_producer_confirms_although_many_witnesses_behind_closed_nats_share_no_neighbour_with_it() {
     let mut net = Net::new(64, roster(members(64, 1), Schedule::Any));
     (0..48).for_each(|node| net.nodes[node].is_behind_nat = true);
@@ -400,20 +404,26 @@ fn a_producer_confirms_although_many_witnesses_behind_closed_nats_share_no_neigh
 
 #[test]
 fn a_producer_with_an_old_roster_confirms_nothing_on_a_minority_of_the_new_one() {
-    let all = members(6, 1);
-    let mut net = Net::new(6, roster(all[..4].to_vec(), Schedule::Any));
-    (0..4).for_each(|node| net.start(node));
-    net.run(15_000);
-    let (new, now) = (roster(all, Schedule::Any), net.now);
-    (1..4).for_each(|node| _ = net.mesh(node).set_roster(now, &new).unwrap());
-    for node in 4..6 {
-        net.nodes[node].config.roster = new.clone().into();
-        net.start(node);
+    for (known, count) in [(4, 5), (5, 6), (4, 6)] {
+        let all = members(count, 1);
+        let mut net = Net::new(count, roster(all[..known].to_vec(), Schedule::Any));
+        (0..known).for_each(|node| net.start(node));
+        net.run(15_000);
+        let new = roster(all, Schedule::Any);
+        reload_at(&mut net, 1..known, &new);
+        for node in known..count {
+            net.nodes[node].config.roster = new.clone().into();
+            net.start(node);
+        }
+        net.run(15_000);
+        assert_eq!(
+            put(&mut net, 1, 0).is_ok(),
+            count == known + 1,
+            "it reaches only those that it knows"
+        );
+        cut_off(&mut net, 0..known - 1);
+        assert!(put(&mut net, 2, 0).is_err(), "{known} of {count}");
     }
-    net.run(15_000);
-    assert_eq!(put(&mut net, 1, 0), Ok(()));
-    cut_off(&mut net, 0..3);
-    assert!(put(&mut net, 2, 0).is_err());
 }
 
 /// Of nine members, so many may sign any height, and all of them list these witnesses.
@@ -434,8 +444,8 @@ fn with_an_old_list(producers: usize) -> Net {
 }
 
 #[test]
-fn a_block_that_waits_across_a_reload_needs_the_new_quorum() {
-    for (old, new, is_safe) in [(2..5, 2..9, false), (2..9, 2..5, true)] {
+fn a_block_that_waits_across_a_reload_needs_the_quorum_in_office() {
+    for (old, new, is_safe) in [(2..5, 2..9, true), (2..9, 2..5, false)] {
         let mut net = Net::new(9, listing(1, old));
         net.start_all();
         cut_off(&mut net, [0, 2]);
@@ -446,10 +456,11 @@ fn a_block_that_waits_across_a_reload_needs_the_new_quorum() {
         cut_off(&mut net, [0, 2, 3]);
         net.run(11_000);
         assert_eq!(net.nodes[0].confirmations.last().map(|it| it.is_safe()), Some(is_safe));
+        assert!(!is_safe || !net.is_ready(8), "the new list is ready without the block");
     }
 }
 
-/// Most of the old list are gone, and all but one of the new list have restarted.
+/// Most of the old list are gone, and the new list have restarted.
 fn after_a_lost_jury(producers: usize) -> Net {
     let mut net = Net::new(9, listing(producers, 2..5));
     net.start_all();
@@ -457,30 +468,28 @@ fn after_a_lost_jury(producers: usize) -> Net {
     net.reload(&listing(producers, 4..7));
     (4..9).for_each(|node| net.stop(node));
     (4..9).for_each(|node| net.start(node));
-    net.stop(6);
     net.run(15_000);
     net
 }
 
 #[test]
-fn a_sole_producer_whose_old_jury_is_gone_confirms_on_witnesses_that_have_restarted() {
-    assert_eq!(put(&mut after_a_lost_jury(1), 1, 0), Ok(()));
+fn a_producer_whose_witnesses_are_gone_confirms_only_after_a_refounding() {
+    for producers in [1, 2] {
+        let mut net = after_a_lost_jury(producers);
+        // To the producer, the old witnesses may as well be cut off with a rival.
+        assert!(put(&mut net, 1, 0).unwrap_err().starts_with("Unconfirmed"));
+        net.start(0);
+        net.run(15_000);
+        assert!(!net.confirm(0, 1).is_safe());
+        net.reload(&refounded(listing(producers, 4..7), 1));
+        net.run(3000);
+        net.stop(6);
+        assert_eq!(format!("{:?}", net.confirm(0, 1).result()), "Err(TooOld)");
+        assert_eq!(put(&mut net, 2, 0), Ok(()));
+    }
 }
 
 #[test]
-fn a_producer_with_a_rival_whose_old_jury_is_gone_confirms_only_after_a_restart() {
-    let mut net = after_a_lost_jury(2);
-    // To the producer, the old jury may as well be cut off with its rival.
-    assert!(put(&mut net, 1, 0).unwrap_err().starts_with("Unconfirmed"));
-    net.start(0);
-    net.run(15_000);
-    assert!(net.confirm(0, 1).is_safe());
-    assert_eq!(put(&mut net, 2, 0), Ok(()));
-}
-
-/// Open: see `journal/bugs/t15-old-roster-makes-a-minority-enough.md`.
-#[test]
-#[should_panic(expected = "two blocks are confirmed")]
 fn a_producer_that_misses_a_leap_of_the_list_just_before_a_cut_confirms_no_height_twice() {
     for since_a_poll in [0, 500, 1000, 1500] {
         let mut net = Net::new(9, listing(2, 2..5));
@@ -493,9 +502,7 @@ fn a_producer_that_misses_a_leap_of_the_list_just_before_a_cut_confirms_no_heigh
     }
 }
 
-/// Open: see `journal/bugs/t14-one-edit-swaps-the-jury.md`.
 #[test]
-#[should_panic(expected = "two blocks are confirmed")]
 fn a_producer_that_takes_a_new_list_by_a_restart_during_a_cut_confirms_no_height_twice() {
     let mut net = Net::new(9, listing(2, 2..5));
     net.start_all();
@@ -582,14 +589,14 @@ fn a_hidden_producer_with_an_old_list_confirms_nothing_once_its_sentry_is_out_of
 
 #[test]
 fn a_hidden_producer_with_an_old_roster_confirms_nothing_on_a_minority_of_the_new_one() {
-    let mut net = hidden_with(members(7, 1), members(10, 1), &[0]);
+    let mut net = hidden_with(members(8, 1), members(10, 1), &[0]);
     assert_eq!(put(&mut net, 1, 0), Ok(()));
-    cut_off(&mut net, 0..5);
+    cut_off(&mut net, 0..6);
     assert!(put(&mut net, 2, 0).unwrap_err().starts_with("Unconfirmed"));
 }
 
 #[test]
-fn a_hidden_producer_hears_of_a_new_list_from_a_sentry_that_is_cut_off() {
+fn a_new_list_denies_nothing_that_a_hidden_producer_confirms_on_an_island_with_the_old() {
     let [mut old, mut new] = [members(10, 1), members(10, 1)];
     old[0].witnesses = (2..5).map(|node| identity(node).key()).collect();
     new[0].witnesses = (2..9).map(|node| identity(node).key()).collect();
@@ -600,7 +607,8 @@ fn a_hidden_producer_hears_of_a_new_list_from_a_sentry_that_is_cut_off() {
     let (new, now) = (roster(new, Schedule::Any), net.now);
     (1..10).for_each(|node| _ = net.mesh(node).set_roster(now, &new).unwrap());
     net.run(15_000);
-    assert!(put(&mut net, 1, 0).unwrap_err().starts_with("Unconfirmed"));
+    assert_eq!(put(&mut net, 1, 0), Ok(()));
+    assert!((4..10).all(|node| net.request(node, 1) == "not_ready" && !net.is_ready(node)));
 }
 
 #[test]
@@ -643,7 +651,7 @@ fn a_hidden_producer_confirms_again_once_it_has_the_list_of_its_stale_sentry() {
     let mut net = hidden_with(old.clone(), old, &[]);
     (2..4).for_each(|node| net.stop(node));
     net.run(8000);
-    let new = roster(new, Schedule::Any);
+    let new = refounded(roster(new, Schedule::Any), 0);
     for nodes in [&[1, 4, 5, 6, 7, 8, 9][..], &[0]] {
         let now = net.now;
         nodes.iter().for_each(|&node| _ = net.mesh(node).set_roster(now, &new).unwrap());
@@ -674,7 +682,7 @@ fn a_sentry_that_is_a_juror_speaks_for_itself_although_the_other_has_the_old_lis
 }
 
 #[test]
-fn a_sentry_that_restarts_on_an_island_does_not_take_back_its_word_of_another_list() {
+fn a_sentry_that_restarts_on_an_island_takes_no_producer_back_to_an_old_list() {
     let [mut old, mut new] = [members(10, 1), members(10, 1)];
     old[0].witnesses = (2..5).map(|node| identity(node).key()).collect();
     new[0].witnesses = (2..9).map(|node| identity(node).key()).collect();
@@ -685,21 +693,18 @@ fn a_sentry_that_restarts_on_an_island_does_not_take_back_its_word_of_another_li
     cut_off(&mut net, 0..2);
     net.start(1);
     net.run(3000);
-    let list = net.nodes[0].mesh.as_ref().unwrap().list_of(net.now, &identity(2).key());
-    let is_stale = |at: rhizome_mesh::Time| net.now - at >= std::time::Duration::from_secs(5);
-    assert!(
-        matches!(list, rhizome_mesh::JurorsList::Other { in_touch_at } if in_touch_at.is_none_or(is_stale))
-    );
+    cut_off(&mut net, 0..4);
+    assert!(put(&mut net, 1, 0).is_err());
 }
 
 #[test]
 fn a_sentry_that_is_out_of_touch_does_not_outvote_one_that_knows_of_a_larger_roster() {
-    let [old, new] = [4, 10].map(|public| {
+    let [old, new] = [4, 9].map(|public| {
         let mut all = members(public + 1, 1);
         all[0].address = MemberAddress::default();
         roster(all, Schedule::Any)
     });
-    let mut net = Net::new(11, new.clone());
+    let mut net = Net::new(10, new.clone());
     (0..5).for_each(|node| net.nodes[node].config.roster = old.clone().into());
     net.nodes[0].config.pins = vec![pin(1), pin(2)];
     for sentry in [1, 2] {
@@ -707,10 +712,13 @@ fn a_sentry_that_is_out_of_touch_does_not_outvote_one_that_knows_of_a_larger_ros
     }
     (0..5).for_each(|node| net.start(node));
     net.run(15_000);
-    net.nodes[2].cut_from = (1..11).collect();
+    net.nodes[2].cut_from = (1..10).collect();
     let now = net.now;
     [1, 3, 4].into_iter().for_each(|node| _ = net.mesh(node).set_roster(now, &new).unwrap());
+    (5..10).for_each(|node| net.start(node));
     net.run(15_000);
+    cut_off(&mut net, 0..5);
+    net.nodes[2].cut_from.clear();
     assert!(put(&mut net, 1, 0).unwrap_err().starts_with("Unconfirmed"));
 }
 
@@ -784,7 +792,7 @@ fn a_producer_that_takes_over_heights_needs_their_former_jury_until_that_has_rel
     chain(&mut net, 1..height, 500, &[]);
     reload_at(&mut net, [1, 8, 9, 10, 11], &new);
     net.run(4000);
-    assert_eq!(confirmed_of_two(&mut net, height), 1);
+    assert_eq!(confirmed_of_two(&mut net, height), 0, "neither side is a quorum");
 
     net.reload(&new);
     net.run(4000);
@@ -816,9 +824,7 @@ fn sentries_that_are_out_of_touch_still_tell_of_another_list() {
     assert_eq!(confirmed_of_two(&mut net, 1), 1);
 }
 
-/// Open: see `journal/bugs/t15-old-roster-makes-a-minority-enough.md`.
 #[test]
-#[should_panic(expected = "the new jury denies it")]
 fn a_producer_with_an_old_list_confirms_nothing_that_has_yet_to_reach_the_new_jury() {
     let mut net = Net::new(16, roster(members(16, 1), Schedule::Any));
     net.start_all();

@@ -596,7 +596,8 @@ fn a_neighbour_that_leaves_before_its_bad_pieces_are_checked_is_still_cut_off() 
 #[test]
 fn headers_of_lost_blocks_do_not_make_a_node_ready_without_an_older_block() {
     let mut world = World::<Hollow>::new(128);
-    world.run(3000);
+    world.hostile_settle = false;
+    world.run(6000);
     for height in 1..=65 {
         let header = hostile_block::<Hollow>(height, 1000).0;
         world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());

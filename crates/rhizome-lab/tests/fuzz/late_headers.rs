@@ -113,6 +113,10 @@ fn a_producer_does_not_wait_for_the_spread_of_a_block_that_it_has_lost_itself() 
     );
 }
 
+fn epoch(world: &World<Hollow>) -> rhizome_mesh::wire::Digest {
+    world.nodes[0].mesh.post().epoch
+}
+
 /// Only the client still has the bytes, and it puts them again only once it has its answer.
 #[test]
 fn the_wait_for_copies_ends_when_the_producers_own_turns_out_to_be_damaged() {
@@ -140,7 +144,7 @@ fn a_producer_does_not_wait_for_the_spread_of_a_block_that_was_confirmed() {
             hash: world.nodes[0].mesh.header(Height(height)).unwrap().hash(),
         };
         (0..2).for_each(|which| {
-            world.send(which, 0, &Frame::Message(&Chain::receipt(receipt)).to_vec())
+            world.send(which, 0, &Frame::Message(&Chain::receipt(epoch(&world), receipt)).to_vec())
         });
         assert!(world.run_until(1000, |world| world.nodes[1].delivered.contains_key(&height)));
         world.run(200);
@@ -183,7 +187,8 @@ fn a_block_keeps_its_place_until_it_is_confirmed_whatever_the_inventories_say() 
     assert!(is_busy(&mut world));
     world.run(1600);
     assert!(is_busy(&mut world));
-    let receipt = Chain::receipt(world.nodes[0].mesh.header(Height(1)).unwrap().name());
+    let receipt =
+        Chain::receipt(epoch(&world), world.nodes[0].mesh.header(Height(1)).unwrap().name());
     (0..2).for_each(|which| world.send(which, 0, &Frame::Message(&receipt).to_vec()));
     world.settle();
     world.check_signing(0, 5).unwrap();
@@ -213,7 +218,7 @@ fn a_producer_that_loses_its_neighbours_does_not_settle_for_the_one_receipt_that
         height: Height(1),
         hash: world.nodes[0].mesh.header(Height(1)).unwrap().hash(),
     };
-    world.send(0, 0, &Frame::Message(&Chain::receipt(receipt)).to_vec());
+    world.send(0, 0, &Frame::Message(&Chain::receipt(epoch(&world), receipt)).to_vec());
     world.nodes[0].deaf = true;
     world.run(10_100);
     assert!(world.nodes[0].chain.poll_confirmation().is_some_and(|it| !it.is_safe()));
@@ -229,7 +234,7 @@ fn a_producer_whose_roster_has_nodes_to_spare_never_settles_for_one_receipt() {
     world.publish(0, 1, 1000);
     world.confirm(0, 1);
     let name = world.nodes[0].mesh.header(Height(1)).unwrap().name();
-    world.send(0, 0, &Frame::Message(&Chain::receipt(name)).to_vec());
+    world.send(0, 0, &Frame::Message(&Chain::receipt(epoch(&world), name)).to_vec());
     world.run(10_100);
     let ended = world.nodes[0].chain.poll_confirmation().unwrap();
     assert_eq!((ended.copies, ended.needed), (1, 3));

@@ -48,6 +48,14 @@ pub(crate) struct Holdings<'a, B: Backend> {
 }
 
 impl<B: Backend> Holdings<'_, B> {
+    /// The height after this node's newest block of the chain, whose witnesses it wishes for.
+    pub fn next_height(&self) -> Height {
+        let newest =
+            self.table.newest_first().find(|entry| entry.counts()).map(|entry| entry.height());
+        let first = Height(self.table.roster().first_height());
+        newest.unwrap_or(self.table.floor()).plus(1).max(first)
+    }
+
     /// Whether the block at a height is held, or is none that this node waits for: the height is closed,
     /// the host has a rival, or it has cancelled the block or its judge has turned it down. A dispute is no excuse.
     pub fn has(&self, height: Height) -> bool {

@@ -1,184 +1,181 @@
-//! Whom a node polls, and how many of them must agree.
+//! Whom a node polls, whose answers are votes, and how many must agree.
 
 use std::collections::BTreeSet;
 
 use rhizome_link::PeerId;
-use rhizome_overlay::{Jury, Roster, Standing};
+use rhizome_overlay::{PublicKey, Roster, Standing, Votes, WitnessSet};
 
 use crate::config::Config;
 use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
+use crate::wire::{Digest, Phase, Post};
 
-/// Where a node's word on the newest blocks comes from. It changes only with the roster, the pins and the terms.
-pub(super) enum Basis {
-    /// This node polls these members itself.
-    Jury(Jury),
-    /// This node sends nothing except on its links, so its pins poll for it.
-    Pins,
-}
-
-/// Of a jury of so many, more store each block than a quorum needs to meet.
+/// Of a list of so many, more store each block than a majority needs to meet.
 const SPARES_ONE: usize = 4;
 
-/// What a new roster does to a listed jury, or to one that it lists.
+/// What a node knows of the witnesses.
+#[derive(Clone, Copy)]
+pub(crate) struct Office<'a> {
+    /// The node's own.
+    pub post: Post,
+    /// Its epoch's witnesses. If it has none, those that its roster wishes for.
+    pub witnesses: &'a WitnessSet,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Change {
-    None,
-    /// Every quorum of the new jury has the blocks that the old one confirmed, but two steps may be a leap.
-    Step,
-    Leap,
+pub(super) enum Kind {
+    /// Over half of the weight must agree, and be in office in this epoch.
+    Epoch(Digest),
+    /// Over half of the weight must agree. The node follows no epochs, and its roster or its pins give the members.
+    Filed,
+    /// Five eighths of a secret lot must agree, which spares the witnesses of a large network most polls.
+    Lot,
+    /// The node sends nothing except on its links, so its pins poll for it. Half of them must agree. If they are
+    /// of its own standing they may depend on it in turn, so one must do.
+    Pins { are_peers: bool },
 }
 
-/// The peers to poll just now.
-#[derive(Default)]
 pub(super) struct Panel {
-    pub members: Vec<PeerId>,
-    pub needed: usize,
-    /// The members answer only once they are up to date themselves.
-    pub is_second_hand: bool,
-    /// The number of public members if they are the jury, and else 0.
-    pub seats: usize,
-    is_lot: bool,
+    pub kind: Kind,
+    pub set: WitnessSet,
+    /// Those of the set that this node can ask.
+    pub members: Vec<(PeerId, PublicKey)>,
+    me: PublicKey,
     /// This node has a vote itself.
-    counts_itself: bool,
+    has_vote: bool,
 }
 
-impl Basis {
-    /// The basis for the block at a height.
-    pub fn of(config: &Config, me: PeerId, height: Height) -> Basis {
-        let roster = &config.roster;
+impl Panel {
+    /// The panel on whose word a node denies a block around a height.
+    pub fn of(
+        config: &Config,
+        around: &Neighbourhood,
+        office: Office<'_>,
+        height: Height,
+    ) -> Panel {
+        let (roster, me) = (&config.roster, around.me);
         let is_root = match roster.public_len() {
             0 => roster.next_in_office(height.0).any(|producer| producer == me),
             _ => roster.standing(me) == Standing::Public,
         };
         if !is_root {
-            Basis::Pins
+            Panel::of_pins(config, around)
+        } else if office.post.phase != Phase::Diskless {
+            let known = office.witnesses.filter(|_| office.post.epoch != Digest::default());
+            let panel = Panel::new(Kind::Epoch(office.post.epoch), known, config);
+            Panel { has_vote: office.post.is_in_office(), ..panel }
         } else if roster.public_len() > 1 {
-            Basis::Jury(roster.jury(&config.identity, height.0))
+            Panel::new(Kind::Filed, office.witnesses.clone(), config)
         } else {
             // No other member is public, so a producer's witnesses are its pins.
-            let pinned = config.pins.iter().filter_map(|pin| roster.find(&pin.key));
-            let mut jury = pinned.chain([me]).collect();
-            if let Some(listed) = hidden_list(roster, me).filter(|it| it.is_subset(&jury)) {
-                jury = listed;
-            }
-            let has_me = jury.remove(&me);
-            Basis::Jury(Jury { others: Vec::from_iter(jury), has_me, ..Jury::default() })
+            let pinned =
+                config.pins.iter().map(|pin| pin.key).filter(|key| roster.find(key).is_some());
+            let pinned = pinned.chain([config.identity.key()]).collect();
+            let listed = hidden_list(roster, me).filter(|listed| listed.is_subset(&pinned));
+            Panel::new(Kind::Filed, WitnessSet::of_equals(listed.unwrap_or(pinned)), config)
         }
     }
 
-    pub fn is_listed(&self) -> bool {
-        matches!(self, Basis::Jury(jury) if jury.is_listed)
-    }
-
-    /// How far another jury is from this one.
-    pub fn change_to(&self, new: &Basis) -> Change {
-        let (Basis::Jury(old), Basis::Jury(new)) = (self, new) else { return Change::None };
-        let beyond = |one: &Jury, other: &Jury| {
-            let members = one.others.iter().filter(|member| !other.others.contains(member));
-            members.count() + usize::from(one.has_me && !other.has_me)
-        };
-        let size = old.others.len() + usize::from(old.has_me);
-        match beyond(old, new).max(beyond(new, old)) {
-            _ if !old.is_listed && !new.is_listed => Change::None,
-            0 => Change::None,
-            1 if size >= SPARES_ONE => Change::Step,
-            _ => Change::Leap,
+    /// The secret lot that a node polls between its reads of the witnesses, if those are drawn and it is none of them.
+    pub fn lot(config: &Config, witnesses: &Panel, height: Height) -> Option<Panel> {
+        if witnesses.is_second_hand() || witnesses.set.contains(&witnesses.me) {
+            return None;
         }
+        let lot = config.roster.secret_lot(&config.identity, height.0)?;
+        Some(Panel::new(Kind::Lot, lot, config))
     }
 
-    /// Makes an old jury fit to be polled under a new roster. Listed witnesses that have left count as down. If
-    /// that leaves no quorum, the public members are all who can still say what was confirmed.
-    pub fn follow_departures(&mut self, config: &Config) {
-        let Basis::Jury(jury) = self else { return };
-        let has_left = |&&member: &&PeerId| config.roster.standing(member) == Standing::Follower;
-        let departed = jury.others.iter().filter(has_left).count();
-        let size = jury.others.len() + usize::from(jury.has_me);
-        if departed > 0 && (!jury.is_listed || departed * 2 >= size) {
-            *jury = config.roster.public_jury(&config.identity);
-        }
-    }
-
-    /// A node counts itself only once it `is_settled`, since its own disk may be old or empty. Peers that
-    /// are cut off are known to be hostile, and have no say.
-    pub fn panel(&self, is_settled: bool, roster: &Roster, around: &Neighbourhood) -> Panel {
-        let Basis::Jury(Jury { others, has_me, is_lot, .. }) = self else {
-            return Panel::of_pins(roster, around);
-        };
-        let members: Vec<_> =
-            others.iter().copied().filter(|&member| !around.scores.is_cut_off(member)).collect();
-        let panel = Panel {
-            members,
-            // Where pins are the jury, each node has one of its own.
-            seats: if self.is_listed() || roster.public_len() < 2 {
-                0
-            } else {
-                roster.public_len()
-            },
-            is_lot: *is_lot,
-            counts_itself: *has_me && is_settled,
-            ..Panel::default()
-        };
-        Panel { needed: panel.majority(0).min(others.len()), ..panel }
-    }
-}
-
-impl Panel {
-    /// How many must agree by the roster of a member whose jury has so many seats. This node's may be an old one.
-    pub fn needed_of(&self, seats: usize) -> usize {
-        if self.seats == 0 || seats <= self.seats {
-            self.needed
-        } else {
-            self.majority(seats - self.seats)
-        }
-    }
-
-    /// How many members make a majority, if the jury has `more` seats that this node does not know of.
-    fn majority(&self, more: usize) -> usize {
-        let own = usize::from(self.counts_itself);
-        if self.is_lot {
-            (Jury::most_of_lot(self.members.len()) * (self.seats + more) / self.seats).max(1)
-        } else {
-            (self.members.len() + more + own) / 2 + 1 - own
-        }
-    }
-
-    /// Half of the pins that are linked and nearest to the public members. Pins of this node's own standing may
-    /// depend on it in turn, so one of those must do.
-    fn of_pins(roster: &Roster, around: &Neighbourhood) -> Panel {
-        let with = |standing| -> Vec<_> {
-            let pins = around.neighbours.sources().map(|(_, pin)| pin.id);
-            pins.filter(|&pin| roster.standing(pin) == standing).collect()
-        };
+    /// The pins that are linked and nearest to the public members.
+    pub fn of_pins(config: &Config, around: &Neighbourhood) -> Panel {
+        let (roster, pins) = (&config.roster, around.neighbours.sources().map(|(_, pin)| pin.id));
         let standings = [Standing::Public, Standing::Hidden, Standing::Follower];
-        let nearest = standings.into_iter().find(|&standing| !with(standing).is_empty());
-        let members = nearest.map(with).unwrap_or_default();
-        let is_peer = nearest == Some(roster.standing(around.me));
-        let needed = if is_peer { 1 } else { members.len().div_ceil(2).max(1) };
-        Panel { members, needed, is_second_hand: true, ..Panel::default() }
+        let nearest = standings
+            .into_iter()
+            .find(|&standing| pins.clone().any(|pin| roster.standing(pin) == standing));
+        let pins = pins.filter(|&pin| Some(roster.standing(pin)) == nearest);
+        let members = Vec::from_iter(pins.map(|pin| (pin, roster.member(pin).key)));
+        Panel {
+            kind: Kind::Pins { are_peers: nearest == Some(roster.standing(around.me)) },
+            set: WitnessSet::of_equals(members.iter().map(|&(_, key)| key)),
+            members,
+            me: config.identity.key(),
+            has_vote: false,
+        }
+    }
+
+    fn new(kind: Kind, set: WitnessSet, config: &Config) -> Panel {
+        let me = config.identity.key();
+        let others = set.keys().filter(|key| *key != me);
+        let members = others.filter_map(|key| Some((config.roster.find(&key)?, key))).collect();
+        Panel { kind, has_vote: set.contains(&me), set, members, me }
+    }
+
+    /// Whether the members answer only once they are up to date themselves.
+    pub fn is_second_hand(&self) -> bool {
+        matches!(self.kind, Kind::Pins { .. })
+    }
+
+    pub fn key_of(&self, member: PeerId) -> Option<PublicKey> {
+        self.members.iter().find(|&&(id, _)| id == member).map(|&(_, key)| key)
+    }
+
+    /// Whether a member with this post has a say.
+    pub fn admits(&self, post: &Post) -> bool {
+        match self.kind {
+            Kind::Epoch(epoch) => post.epoch == epoch && post.is_in_office(),
+            Kind::Filed | Kind::Lot | Kind::Pins { .. } => true,
+        }
+    }
+
+    /// Whether these voters are enough, together with this node unless it `abstains`.
+    pub fn is_enough(&self, votes: Votes<'_>, abstains: bool) -> bool {
+        let set = &self.set;
+        match self.kind {
+            Kind::Epoch(_) | Kind::Filed => {
+                set.is_most(
+                    |key| if *key == self.me { self.has_vote && !abstains } else { votes(key) },
+                )
+            }
+            Kind::Lot => set.is_most_of_lot(votes),
+            Kind::Pins { are_peers } => set.weight(votes) > 0 && (are_peers || set.is_half(votes)),
+        }
+    }
+
+    /// Whether they are enough for a node that has just started, and so cannot rely on its own disk. Members that it
+    /// has cut off are known to be hostile, and have no say.
+    pub fn is_enough_for_a_start(&self, votes: Votes<'_>, cut_off: &[PublicKey]) -> bool {
+        let is_excused = |key: &PublicKey| *key == self.me || cut_off.contains(key);
+        self.is_enough(votes, false)
+            && (self.is_second_hand() || self.set.is_most_besides(is_excused, votes))
+    }
+
+    /// Whether they are half of the others as well, whatever this node weighs.
+    pub fn can_lead(&self, votes: Votes<'_>) -> bool {
+        let others = self.set.filter(|key| *key != self.me);
+        !others.is_empty()
+            && match self.kind {
+                Kind::Epoch(_) | Kind::Filed => {
+                    others.is_half(votes) && self.set.is_most(|key| *key == self.me || votes(key))
+                }
+                Kind::Lot | Kind::Pins { .. } => self.is_enough(votes, false),
+            }
+    }
+
+    /// How many other members have voted, and how many would be `enough`.
+    pub fn progress(&self, votes: Votes<'_>, enough: impl Fn(Votes<'_>) -> bool) -> (usize, usize) {
+        let (agreed, needed) = self.set.filter(|key| *key != self.me).progress(votes, enough);
+        (agreed, needed.max(1))
     }
 }
 
-/// The witnesses that the producers of all terms list, if this node is none of them and the list can
+/// The witnesses that the producers of all terms list, if this node is none of those producers and the list can
 /// spare one. They do not know this node's pins, so most of those may lack a confirmed block.
-fn hidden_list(roster: &Roster, me: PeerId) -> Option<BTreeSet<PeerId>> {
+fn hidden_list(roster: &Roster, me: PeerId) -> Option<BTreeSet<PublicKey>> {
     let mut lists = roster.producers().iter().map(|&producer| {
-        let listed = roster.member(producer).witnesses.iter().filter_map(|key| roster.find(key));
-        (producer != me).then(|| BTreeSet::from_iter(listed))
+        let listed =
+            roster.member(producer).witnesses.iter().filter(|key| roster.find(key).is_some());
+        (producer != me).then(|| BTreeSet::from_iter(listed.copied()))
     });
     let first = lists.next()?.filter(|list| list.len() >= SPARES_ONE)?;
     lists.all(|other| other.as_ref() == Some(&first)).then_some(first)
-}
-
-/// What two nodes have alike if their rosters list the same jury for a height, and 0 if none is listed.
-pub(super) fn digest_of_list(config: &Config, height: Height) -> u64 {
-    let jury = config.roster.jury(&config.identity, height.0);
-    if !jury.is_listed {
-        return 0;
-    }
-    let others = jury.others.iter().map(|&member| config.roster.member(member).key);
-    let me = Some(config.identity.key()).filter(|_| jury.has_me);
-    let keys: BTreeSet<_> = others.chain(me).map(|key| key.0).collect();
-    let hash = blake3::hash(&Vec::from_iter(keys).concat());
-    hash.as_bytes().first_chunk().copied().map_or(0, u64::from_be_bytes)
 }

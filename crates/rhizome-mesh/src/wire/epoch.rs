@@ -1,11 +1,9 @@
 //! The frames with which members learn each other's epochs.
 
 use bytes::{Buf, BufMut};
+pub use rhizome_overlay::Digest;
 
 use super::{MAX_DIRECT_FRAME, Malformed, take};
-
-/// The hash of an epoch or of a set of witnesses. All zeros stand for none.
-pub type Digest = [u8; 16];
 
 /// The most bytes of an epoch in one [page](super::Frame::EpochPage).
 pub const EPOCH_PAGE: usize = MAX_DIRECT_FRAME - (1 + size_of::<Digest>() + 1);

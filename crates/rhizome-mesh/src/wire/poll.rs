@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 
-use super::Malformed;
 use super::spans::{self, put_varint, take_varint};
+use super::{Malformed, Post};
 use crate::names::Height;
 use crate::spans::Span;
 
 /// The bytes that an answer has beyond a poll with no room.
-const ANSWER_EXTRA: usize = 6;
+const ANSWER_EXTRA: usize = Post::LEN + 11;
 
 /// Asks which blocks the receiver holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,8 +22,8 @@ pub struct Poll {
     pub hops: u8,
     /// The greatest [age](PollAnswer::age) that the sender can use.
     pub max_age: Duration,
-    /// A digest of the witnesses that are the jury by the sender's roster, or 0 if it lists none.
-    pub list: u64,
+    /// The sender needs a [firm](PollAnswer::is_firm) answer that reaches far back.
+    pub is_for_denial: bool,
     /// The bytes that the answer may spend on spans. The poll is padded, so that it is no shorter than an
     /// answer with no age.
     pub room: usize,
@@ -34,21 +34,20 @@ pub struct Poll {
 pub struct PollAnswer {
     /// The poll's [stamp](Poll::stamp).
     pub stamp: u64,
+    /// The sender's epoch.
+    pub post: Post,
     /// The sender has caught up since its start, so its disk is not an old or empty one.
     pub is_settled: bool,
     /// With more room its floor would be lower.
     pub is_cut: bool,
-    /// The poll's [list](Poll::list) is not the sender's or, if the poll had hops, not that of its quorums.
-    pub has_other_list: bool,
-    /// If the poll had hops or another list: how long ago the sender was last up to date.
+    /// The answer can carry a denial. One to a poll with hops cannot if it rests on a lot, or on an earlier epoch.
+    pub is_firm: bool,
+    /// If the poll had hops: how long ago the sender was last up to date.
     pub age: Duration,
     /// The sender cannot tell whether the heights up to this one had blocks.
     pub floor: Height,
     /// The room that its newest blocks take. If the poll had less, the answer is incomplete.
     pub needs: u16,
-    /// The number of public members by its roster if they are its jury, and else 0. If the poll had hops, its
-    /// quorums' rosters count too.
-    pub seats: u16,
     /// The heights whose blocks it can supply, highest first.
     pub held: Vec<Span>,
     /// Further heights at which it has delivered a block, highest first.
@@ -59,16 +58,16 @@ impl Poll {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<Poll, Malformed> {
         let (stamp, hops) = (rest.try_get_u64()?, rest.try_get_u8()?);
         let max_age = Duration::from_nanos(take_varint(rest)?);
-        let list = rest.try_get_u64()?;
+        let is_for_denial = rest.try_get_u8()? & 1 != 0;
         let room = std::mem::take(rest).len().checked_sub(ANSWER_EXTRA).ok_or(Malformed)?;
-        Ok(Poll { stamp, hops, max_age, list, room })
+        Ok(Poll { stamp, hops, max_age, is_for_denial, room })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.stamp);
         out.put_u8(self.hops);
         put_varint(out, self.max_age.as_nanos() as u64);
-        out.put_u64(self.list);
+        out.put_u8(self.is_for_denial.into());
         out.put_bytes(0, ANSWER_EXTRA + self.room);
     }
 }
@@ -76,36 +75,23 @@ impl Poll {
 impl PollAnswer {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<PollAnswer, Malformed> {
         let (stamp, flags) = (rest.try_get_u64()?, rest.try_get_u8()?);
-        let [is_settled, is_cut, has_other_list] = [1, 2, 4].map(|bit| flags & bit != 0);
+        let [is_settled, is_cut, is_firm] = [1, 2, 4].map(|bit| flags & bit != 0);
         let age = Duration::from_nanos(take_varint(rest)?);
         let (floor, needs) = (Height(rest.try_get_u64()?), rest.try_get_u16()?);
-        let seats = rest.try_get_u16()?;
+        let post = Post::parse(rest)?;
         let (held, used) = (spans::parse(rest)?, spans::parse(rest)?);
-        Ok(PollAnswer {
-            stamp,
-            is_settled,
-            is_cut,
-            has_other_list,
-            age,
-            floor,
-            needs,
-            seats,
-            held,
-            used,
-        })
+        Ok(PollAnswer { stamp, is_settled, is_cut, is_firm, age, floor, needs, post, held, used })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.stamp);
         out.put_u8(
-            u8::from(self.is_settled)
-                | u8::from(self.is_cut) << 1
-                | u8::from(self.has_other_list) << 2,
+            u8::from(self.is_settled) | u8::from(self.is_cut) << 1 | u8::from(self.is_firm) << 2,
         );
         put_varint(out, self.age.as_nanos() as u64);
         out.put_u64(self.floor.0);
         out.put_u16(self.needs);
-        out.put_u16(self.seats);
+        self.post.write(out);
         spans::write(&self.held, out);
         spans::write(&self.used, out);
     }

@@ -2,10 +2,10 @@
 //! that a confirmed block outlives its disk. No part of this does any I/O.
 //!
 //! What a producer signs is written ahead to its disk, as a Raft node does with its vote. But that disk may be
-//! old or empty at a start. So a fixed set of [`witnesses`] gives the [`receipts`] for its blocks, and
-//! helps it to [`recall`] them, with quorums that overlap. Every member plays the witness's part.
+//! old or empty at a start. So a quorum of the [`witnesses`] in office give the [`receipts`] for each of its
+//! blocks, and a quorum help it to [`recall`] them. Every member answers, but only a witness in office has a say.
 //!
-//! Invariants, while no more witnesses are faulty than [`Quorums::faults`]:
+//! Invariants, while under a third of the witnesses' weight lies or loses its disk:
 //! - No two blocks are confirmed at one height, and none is signed at or below a confirmed one.
 //! - A witness that is not faulty has stored each confirmed block.
 //!
@@ -20,20 +20,19 @@ mod unconfirmed;
 mod wire;
 mod witnesses;
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
-use std::ops::{Deref, RangeInclusive};
+use std::ops::Deref;
 
+use rhizome_mesh::wire::Digest;
 use rhizome_mesh::{Backend, BlockName, Config, Height, Mesh, Message, PublicKey, Time};
 
 use self::recall::Recall;
 pub use self::receipts::Confirmation;
 use self::receipts::Receipts;
 use self::unconfirmed::Unconfirmed;
-use self::wire::{DECLINED, History, MAX_RUNS, Nonce, Said};
-pub use self::witnesses::Quorums;
-use self::witnesses::Witnesses;
+use self::wire::{CLOSED, DECLINED, History, MAX_RUNS, Nonce, Said};
 pub(crate) use self::witnesses::lacks_a_public_sentry;
+use self::witnesses::{Witnesses, office_of};
 use crate::store::Ledger;
 use crate::{Node, NotReady, PublishError};
 
@@ -72,7 +71,7 @@ pub struct Chain {
 impl Chain {
     /// `nonce` must be new at every start.
     pub fn new(config: &Config, nonce: Nonce) -> Chain {
-        let (witnesses, recall) = (Witnesses::new(config), Recall::new(nonce));
+        let (witnesses, recall) = (Witnesses::unknown(config), Recall::new(nonce));
         let (receipts, unattended, unconfirmed, ended) = Default::default();
         Chain { witnesses, recall, receipts, unattended, unconfirmed, ended }
     }
@@ -110,11 +109,12 @@ impl Chain {
             Err(PublishError::Leap { previous })
         } else if Some(height) <= mesh.newest_signed()
             || mesh.is_closed(height)
+            || !self.witnesses.is_off && !mesh.may_vouch(height)
             || self.recall.is_used_up(height, &self.witnesses)
             || mesh.is_left_behind(height)
         {
             Err(PublishError::TooOld)
-        } else if self.has_witnesses() && self.unconfirmed.forbids(now, mesh, height) {
+        } else if !self.witnesses.is_off && self.unconfirmed.forbids(now, mesh, height) {
             Err(PublishError::Busy)
         } else {
             Ok(())
@@ -125,8 +125,8 @@ impl Chain {
     /// [confirmation](Self::poll_confirmation) answers all the calls that were made meanwhile.
     pub fn confirm<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>, name: BlockName) {
         self.follow_roster(mesh);
-        let quorum = self.recall.quorum_at(name.height, &self.witnesses);
-        self.receipts.confirm(now, mesh, &self.witnesses, (name, quorum));
+        let may_have_used = self.recall.may_have_used(name.height, &self.witnesses);
+        self.receipts.confirm(now, mesh, &self.witnesses, (name, may_have_used));
         self.end_waits(now, mesh);
     }
 
@@ -135,13 +135,16 @@ impl Chain {
         self.ended.pop_front()
     }
 
-    /// Sends a receipt to the producer of a block that the disk has synced, if that is a neighbour.
-    pub fn handle_stored<B: Backend>(&self, now: Time, mesh: &mut Mesh<B>, height: Height) {
-        if let Some(name) = held(mesh, height)
+    /// Sends a receipt to the producer of a block that the disk has synced, if that is a neighbour or this node.
+    pub fn handle_stored<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>, height: Height) {
+        self.follow_roster(mesh);
+        self.receipts.end_if_over(now, mesh, &self.witnesses, height);
+        self.end_waits(now, mesh);
+        if let Some(name) = held(mesh, height).filter(|_| mesh.may_vouch(height))
             && let Some(producer) = mesh.header(height).map(|header| header.fields().producer)
             && mesh.sources(now).any(|(neighbour, _)| neighbour == producer)
         {
-            mesh.send_message(now, &producer, &Chain::receipt(name));
+            mesh.send_message(now, &producer, &Chain::receipt(office_of(mesh), name));
         }
     }
 
@@ -164,12 +167,17 @@ impl Chain {
         self.follow_roster(mesh);
         let (from, witnesses) = (message.from, &self.witnesses);
         match Said::parse(&message.bytes) {
-            Some(Said::Receipts(names)) => self.handle_receipts(now, mesh, from, names),
+            Some(Said::Receipts(office, names)) => {
+                self.handle_receipts(now, mesh, (from, office), names)
+            }
             Some(Said::History(nonce, history)) => {
                 self.recall.handle_history(now, mesh, witnesses, (from, nonce, history))
             }
-            Some(Said::ReceiptsRequest(names)) => {
+            Some(Said::ReceiptsRequest(_, names)) => {
                 let receipt = |name: BlockName| match held(mesh, name.height) {
+                    _ if !mesh.may_vouch(name.height) => {
+                        Some(BlockName { hash: CLOSED.into(), ..name })
+                    }
                     Some(held) => records.vouches_for(held).then_some(held),
                     None => {
                         mesh.declines(name).then(|| BlockName { hash: DECLINED.into(), ..name })
@@ -177,15 +185,17 @@ impl Chain {
                 };
                 let receipts: Vec<_> = names.into_iter().filter_map(receipt).collect();
                 if !receipts.is_empty() {
-                    mesh.reply(now, message, &Said::Receipts(receipts).to_vec());
+                    mesh.reply(now, message, &Said::Receipts(office_of(mesh), receipts).to_vec());
                 }
             }
-            Some(Said::HistoryRequest(nonce)) => {
+            Some(Said::HistoryRequest(nonce, _)) => {
                 let ledger = &*records.ledger();
                 let header = ledger.highest(&from).map_or(&[][..], |header| &header.signed);
+                let runs = mesh.unusable_heights(MAX_RUNS).into_iter();
                 let history = History {
+                    office: office_of(mesh),
                     floor: ledger.floor(),
-                    runs: runs_of(mesh.disowned_heights()),
+                    runs: runs.map(|run| run.start().0..=run.end().0).collect(),
                     header,
                 };
                 mesh.reply(now, message, &Said::History(nonce, history).to_vec());
@@ -208,33 +218,30 @@ impl Chain {
         self.recall.poll_timeout(&self.witnesses).min(self.receipts.poll_timeout())
     }
 
-    /// The message that says that its sender has this block synced.
-    pub fn receipt(name: BlockName) -> Vec<u8> {
-        Said::Receipts(vec![name]).to_vec()
-    }
-
-    /// A relay has none, and neither has a producer whose `publish_copies` is 0. Its own disk confirms a block.
-    fn has_witnesses(&self) -> bool {
-        !self.witnesses.keys().is_empty()
+    /// The message that says that its sender has this block synced, and is in office in this epoch.
+    pub fn receipt(office: Digest, name: BlockName) -> Vec<u8> {
+        Said::Receipts(office, vec![name]).to_vec()
     }
 
     fn handle_receipts<B: Backend>(
         &mut self,
         now: Time,
         mesh: &mut Mesh<B>,
-        from: PublicKey,
+        (from, office): (PublicKey, Digest),
         names: Vec<BlockName>,
     ) {
+        if self.witnesses.contains(&from) && !self.witnesses.are_in(office) {
+            mesh.call_roll(now);
+        }
         let (declined, stored): (Vec<_>, Vec<_>) =
             names.into_iter().partition(|name| name.hash == DECLINED.into());
         for receipts in [&mut self.receipts, &mut self.unattended] {
-            receipts.handle_receipts(now, mesh, &self.witnesses, (from, stored.clone()));
+            receipts.handle_receipts(now, mesh, &self.witnesses, (from, office, &stored));
         }
         self.end_waits(now, mesh);
         for BlockName { height, .. } in declined {
-            let quorum = self.recall.quorum_at(height, &self.witnesses);
             if let Some(members) = self.unconfirmed.handle_declined(from, height)
-                && self.witnesses.besides(members.iter()) < quorum
+                && self.witnesses.are_blocked_by(&|member| members.contains(member))
             {
                 self.unconfirmed.give_up(mesh, height, "its witnesses have pruned or declined it");
             }
@@ -243,15 +250,15 @@ impl Chain {
 
     /// Asks for the receipts of the unconfirmed blocks for which no client waits.
     fn review_unconfirmed<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>) {
-        if !self.has_witnesses() {
+        if self.witnesses.is_off {
             return self.unconfirmed = Unconfirmed::default();
         }
         let Some(mut names) = self.unconfirmed.review(now, mesh) else { return };
         names.retain(|name| !self.receipts.is_waiting(name.height));
         self.unattended.retain(|height| names.iter().any(|name| name.height == height));
         for name in names {
-            let quorum = self.recall.quorum_at(name.height, &self.witnesses);
-            self.unattended.confirm(now, mesh, &self.witnesses, (name, quorum));
+            let may_have_used = self.recall.may_have_used(name.height, &self.witnesses);
+            self.unattended.confirm(now, mesh, &self.witnesses, (name, may_have_used));
         }
         self.unattended.handle_timeout(now, mesh, &self.witnesses);
         self.end_waits(now, mesh);
@@ -265,48 +272,24 @@ impl Chain {
         for ended in unattended.chain(attended) {
             if ended.is_safe() {
                 self.unconfirmed.handle_confirmed(now, mesh, ended.height);
-            } else if ended.rival.is_some() {
-                self.unconfirmed.give_up(mesh, ended.height, "its witnesses have a rival");
+            } else if ended.is_ruled_out {
+                let why = "its witnesses have a rival, or have closed the height";
+                self.unconfirmed.give_up(mesh, ended.height, why);
             }
         }
     }
 
     fn follow_roster<B: Backend>(&mut self, mesh: &Mesh<B>) {
-        if !self.witnesses.are_of(mesh.config()) {
-            let old = std::mem::replace(&mut self.witnesses, Witnesses::new(mesh.config()));
-            let Chain { witnesses, recall, receipts, unattended, .. } = self;
-            let quorum_at = |height| recall.quorum_at(height, witnesses);
-            receipts.follow_roster(mesh, (&old, witnesses), quorum_at);
-            unattended.follow_roster(mesh, (&old, witnesses), quorum_at);
+        if !self.witnesses.are_of(mesh) {
+            let old = std::mem::replace(&mut self.witnesses, Witnesses::of(mesh));
+            if old.epoch() != self.witnesses.epoch() {
+                self.recall.handle_new_epoch();
+            }
         }
     }
 }
 
 /// The one block at a height that this node gives receipts for. A rival that came by hash gets none.
 fn held<B: Backend>(mesh: &Mesh<B>, height: Height) -> Option<BlockName> {
-    let name = mesh.header(height)?.name();
-    (mesh.holds(name) && !mesh.is_skipped(height)).then_some(name)
-}
-
-/// At most [`MAX_RUNS`] runs that cover these rising heights. The widest gaps stay open.
-fn runs_of(heights: Vec<Height>) -> Vec<RangeInclusive<u64>> {
-    let width = |pair: &[Height]| pair[1].0 - pair[0].0;
-    let mut gaps: Vec<_> = heights.windows(2).filter(|pair| width(pair) > 1).collect();
-    gaps.sort_by_key(|pair| Reverse(width(pair)));
-    gaps.truncate(MAX_RUNS - 1);
-    let runs = heights.chunk_by(|below, _| gaps.iter().all(|gap| gap[0] != *below));
-    runs.map(|run| run[0].0..=run[run.len() - 1].0).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn runs_cover_every_height_and_leave_the_widest_gaps_open() {
-        let runs = |heights: &[u64]| runs_of(heights.iter().copied().map(Height).collect());
-        assert_eq!([runs(&[]), runs(&[1, 2, 3, 7])], [vec![], vec![1..=3, 7..=7]]);
-        let sparse = runs(&[2, 4, 6, 8, 10, 12, 14, 16, 18, 20, u64::MAX]);
-        assert_eq!(sparse[5..], [12..=12, 14..=20, u64::MAX..=u64::MAX]);
-    }
+    mesh.header(height).map(|header| header.name()).filter(|&name| mesh.holds(name))
 }

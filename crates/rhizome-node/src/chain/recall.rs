@@ -1,8 +1,8 @@
 //! Learning after a start what this node has signed before, since its disk may be old or empty.
 //!
-//! This is the read phase of a quorum register. The witnesses that answer include one that has
-//! stored each confirmed block and is not faulty, so the highest header that they show is at or above
-//! every confirmed height. A header proves itself, so a liar can only hide one.
+//! This is the read phase of a quorum register. Of a quorum in office, over a third of the weight have stored each
+//! confirmed block or closed its height. So the highest header that they show is at or above every confirmed height
+//! that is still open. A header proves itself, so a liar can only hide one.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -12,7 +12,7 @@ use rhizome_mesh::{Backend, Height, Mesh, PublicKey, SignedHeader, Time};
 use tracing::info;
 
 use super::wire::{History, Nonce, Said};
-use super::witnesses::Witnesses;
+use super::witnesses::{Witnesses, office_of};
 use crate::NotReady;
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
@@ -22,8 +22,10 @@ const LISTEN_FOR: Duration = Duration::from_secs(1);
 
 pub(super) struct Recall {
     nonce: Nonce,
-    /// The witnesses that have answered, each with the heights at which it takes no further block.
+    /// The witnesses that have answered in office, each with the heights at which it takes no further block.
     answers: BTreeMap<PublicKey, Vec<RangeInclusive<u64>>>,
+    /// This node is a witness in office itself.
+    has_a_say: bool,
     first_answer_at: Time,
     /// This node may have signed every height up to this one before its start.
     highest: Height,
@@ -37,6 +39,7 @@ impl Recall {
         Recall {
             nonce,
             answers: BTreeMap::new(),
+            has_a_say: false,
             first_answer_at: Time::MAX,
             highest: Height::ZERO,
             is_over: false,
@@ -49,26 +52,36 @@ impl Recall {
         if !self.is_asking(witnesses) {
             return Ok(());
         }
-        let (answered, needed) = (witnesses.count(self.answers.keys()), witnesses.quorums().ask);
-        let needed = if answered < needed { needed } else { witnesses.keys().len() };
+        let has_answered = |witness: &PublicKey| self.answers.contains_key(witness);
+        let (answered, needed) = witnesses
+            .progress(&has_answered, |votes| witnesses.have_answered(votes, self.has_a_say));
+        let needed = if answered < needed { needed } else { witnesses.others().count() };
         Err(NotReady::Witnesses { answered, needed })
     }
 
     /// Whether this node may have signed a height before, or the witnesses could confirm no block there, as
     /// when a former key of the producer has used it.
     pub fn is_used_up(&self, height: Height, witnesses: &Witnesses) -> bool {
-        let has_used =
-            |used: &[RangeInclusive<u64>]| used.iter().any(|run| run.contains(&height.0));
-        let against = self.answers.iter().filter(|(_, used)| has_used(used));
-        let left = witnesses.besides(against.map(|(witness, _)| witness));
-        height <= self.highest || left < witnesses.quorums().confirm_again()
+        let is_free = |witness: &PublicKey| {
+            let mut used = self.answers.get(witness).into_iter().flatten();
+            !used.any(|run| run.contains(&height.0))
+        };
+        let is_refused = self.answers.keys().any(|witness| !is_free(witness))
+            && !witnesses.have_answered(&is_free, true);
+        height <= self.highest || is_refused
     }
 
-    /// How many witnesses must have stored a block at this height.
-    pub fn quorum_at(&self, height: Height, witnesses: &Witnesses) -> usize {
-        let quorums = witnesses.quorums();
-        let is_new = self.is_over && !self.is_used_up(height, witnesses);
-        if is_new { quorums.confirm } else { quorums.confirm_again() }
+    /// Whether this node may have given a receipt at this height that its disk does not show.
+    pub fn may_have_used(&self, height: Height, witnesses: &Witnesses) -> bool {
+        !self.is_over || self.is_used_up(height, witnesses)
+    }
+
+    /// Forgets the answers of an epoch that has ended before enough had come.
+    pub fn handle_new_epoch(&mut self) {
+        if !self.is_over {
+            (self.answers, self.has_a_say, self.first_answer_at) =
+                (BTreeMap::new(), false, Time::MAX);
+        }
     }
 
     /// Takes the operator's word in place of the witnesses'.
@@ -84,10 +97,7 @@ impl Recall {
         witnesses: &Witnesses,
         (from, nonce, history): (PublicKey, Nonce, History<'_>),
     ) {
-        if nonce != self.nonce
-            || !witnesses.keys().contains(&from)
-            || self.answers.contains_key(&from)
-        {
+        if nonce != self.nonce || !witnesses.contains(&from) || self.answers.contains_key(&from) {
             return;
         }
         if let Ok(header) = SignedHeader::parse(history.header)
@@ -97,9 +107,12 @@ impl Recall {
         {
             self.highest = height;
         }
+        if !witnesses.are_in(history.office) {
+            return mesh.call_roll(now);
+        }
         self.answers.insert(from, history.runs.into_iter().chain([1..=history.floor]).collect());
         self.first_answer_at = self.first_answer_at.min(now);
-        self.conclude(now, witnesses);
+        self.conclude(now, mesh, witnesses);
     }
 
     /// Asks the witnesses that have yet to answer.
@@ -113,10 +126,10 @@ impl Recall {
             return;
         }
         self.ask_at = now + ASK_EVERY;
-        self.conclude(now, witnesses);
-        let request = Said::HistoryRequest(self.nonce).to_vec();
-        for witness in witnesses.keys().iter().filter(|key| !self.answers.contains_key(key)) {
-            mesh.send_message(now, witness, &request);
+        self.conclude(now, mesh, witnesses);
+        let request = Said::HistoryRequest(self.nonce, witnesses.epoch()).to_vec();
+        for witness in witnesses.others().filter(|key| !self.answers.contains_key(key)) {
+            mesh.send_message(now, &witness, &request);
         }
     }
 
@@ -125,13 +138,16 @@ impl Recall {
     }
 
     fn is_asking(&self, witnesses: &Witnesses) -> bool {
-        !self.is_over && !witnesses.keys().is_empty()
+        !self.is_over && !witnesses.is_off
     }
 
-    fn conclude(&mut self, now: Time, witnesses: &Witnesses) {
-        let (answered, all) = (witnesses.count(self.answers.keys()), witnesses.keys().len());
+    fn conclude<B: Backend>(&mut self, now: Time, mesh: &Mesh<B>, witnesses: &Witnesses) {
+        self.has_a_say = witnesses.are_in(office_of(mesh));
+        let has_answered = |witness: &PublicKey| self.answers.contains_key(witness);
+        let others = witnesses.others().filter(|member| witnesses.contains(member));
+        let (answered, all) = (others.clone().filter(has_answered).count(), others.count());
         let has_listened = answered == all || now - self.first_answer_at >= LISTEN_FOR;
-        if !self.is_over && answered >= witnesses.quorums().ask && has_listened {
+        if !self.is_over && has_listened && witnesses.have_answered(&has_answered, self.has_a_say) {
             self.is_over = true;
             info!(
                 answered,

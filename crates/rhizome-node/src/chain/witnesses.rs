@@ -1,269 +1,175 @@
-//! Who confirms a producer's blocks, who is asked after its start, and how many of each it takes.
+//! Who confirms a producer's blocks and is asked after its start, and how much of their weight it takes.
 //!
-//! These are Byzantine quorums (Malkhi and Reiter, 1998) for data that is signed: any `confirm` of the witnesses
-//! have more than `faults` in common with any `ask`. A *fault* is a witness that lies, loses
-//! its disk, joins or leaves, at any time since a block was signed.
+//! They are the witnesses of the mesh's epoch, and the producer may be one of them. Where members cannot
+//! [form an epoch](Roster::has_epochs), each producer goes by its own entry and its pins.
 
 use std::sync::Arc;
 
-use rhizome_mesh::{Config, Height, JurorsList, Jury, PeerId, PublicKey, Roster, Standing, Time};
+use rhizome_mesh::wire::{Digest, Phase};
+use rhizome_mesh::{
+    Backend, Config, Height, Mesh, PeerId, PublicKey, Roster, Standing, Votes, WitnessSet,
+};
 
-/// With more, the quorums of 64 witnesses would be so large that a tenth of them being down could stop a
-/// producer.
-const MAX_FAULTS: usize = 15;
-
-/// The thresholds for some number of witnesses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Quorums {
-    /// How many witnesses must have stored a block before it is confirmed.
-    pub confirm: usize,
-    /// How many must have answered after a start before anything is signed.
-    pub ask: usize,
-    /// How many faulty witnesses a confirmation survives, together with the loss of the producer's disk.
-    pub faults: usize,
-}
-
-impl Quorums {
-    /// The quorums of so many witnesses. If the two differ, `confirm` is the larger, so that two blocks
-    /// which an old disk, a second process or a new key has signed at one height cannot both get one.
-    ///
-    /// Two witnesses are the exception, or three nodes could not spare one. Both are asked, so the producer
-    /// knows every height that either has used. Only above those, and among three members, does one receipt suffice.
-    pub fn of(witnesses: usize) -> Quorums {
-        let faults = (witnesses.saturating_sub(1) / 3).min(MAX_FAULTS);
-        let both = if witnesses == 0 { 0 } else { witnesses + faults + 1 };
-        let confirm = if witnesses == 2 { 1 } else { both.div_ceil(2) };
-        Quorums { confirm, ask: both - confirm, faults }
-    }
-
-    /// How many witnesses must have stored a block at a height that may have been used before the start.
-    pub fn confirm_again(self) -> usize {
-        self.confirm.max(self.ask)
-    }
-}
+/// In place of an epoch's digest: the sender is not in office.
+pub(super) const NO_OFFICE: Digest = [0; _];
 
 /// Whether this is a hidden producer that could never reach a quorum of its witnesses. Only a public
 /// member forwards its questions, so without one among its pins it reaches only those that it pins.
 pub(crate) fn lacks_a_public_sentry(config: &Config) -> bool {
     let is = |key: &PublicKey, standing| config.roster.standing_of(key) == standing;
-    let pinned = config.pins.iter().map(|pin| &pin.key);
-    if !is(&config.identity.key(), Standing::Hidden)
-        || pinned.clone().any(|key| is(key, Standing::Public))
-    {
-        return false;
-    }
-    let witnesses = Witnesses::new(config);
-    witnesses.count(pinned.filter(|key| is(key, Standing::Hidden)))
-        < witnesses.quorums().confirm_again()
+    let is_pinned = |key: &PublicKey| config.pins.iter().any(|pin| pin.key == *key);
+    let witnesses = Witnesses::without_epochs(config);
+    is(&config.identity.key(), Standing::Hidden)
+        && !witnesses.is_off
+        && !config.pins.iter().any(|pin| is(&pin.key, Standing::Public))
+        && (config.roster.has_epochs()
+            || !witnesses.have_answered(&|key| is_pinned(key) && is(key, Standing::Hidden), true))
 }
 
-/// The members of a height's jury, other than this node.
-pub(super) struct Jurors {
-    keys: Vec<PublicKey>,
-    has_me: bool,
-    /// They are a lot of so many.
-    drawn_from: Option<usize>,
-    /// Another producer may sign the height too.
-    has_rival: bool,
-    /// That producer goes by a roster which this node has left behind, so this node's own vote is against it.
-    is_former: bool,
-}
-
-impl Jurors {
-    pub fn keys(&self) -> &[PublicKey] {
-        &self.keys
-    }
-
-    /// Whether a member's receipt counts. If its list differs, this node's may be an old one. The block then spreads
-    /// to the new jury if the member has been in touch with that since, but a rival may have got there first.
-    pub fn counts(&self, member: &PublicKey, list: JurorsList, received_at: Time) -> bool {
-        self.keys.contains(member)
-            && match list {
-                JurorsList::Same => true,
-                JurorsList::Other { in_touch_at } => {
-                    !self.has_rival && in_touch_at >= Some(received_at)
-                }
-            }
-    }
-
-    pub fn has_rival(&self) -> bool {
-        self.has_rival
-    }
-
-    /// How many must have stored this node's block, if the jury has `more` members that its roster lacks.
-    ///
-    /// Half of the jury meet every quorum of a poll. With a rival it takes over half, so that both cannot have
-    /// them. The producer's own disk may be lost, so it does not count, unless three members could otherwise not
-    /// spare one.
-    pub fn needed(&self, more: usize) -> usize {
-        let others = self.keys.len() + more;
-        match self.drawn_from {
-            Some(all) => Jury::most_of_lot(self.keys.len()) * (all + more) / all,
-            None if self.is_former && self.has_me => others.div_ceil(2),
-            None if self.has_rival => (others / 2 + 1).min(others),
-            None if others == 2 => 1,
-            None => (others + usize::from(self.has_me)).div_ceil(2).min(others),
-        }
-    }
-}
-
-/// This node's witnesses under one roster. A relay has none.
+/// This node's witnesses under one roster and one epoch.
 pub(super) struct Witnesses {
     roster: Arc<Roster>,
-    keys: Vec<PublicKey>,
+    me: PublicKey,
+    /// The epoch that an answer must name in order to count, unless the node follows none.
+    epoch: Option<Digest>,
+    set: WitnessSet,
+    /// Without epochs: those whom other nodes poll. Half of them must have each block too.
+    polled: WitnessSet,
+    /// The node is a relay, is alone, or its `publish_copies` is 0. Its own disk confirms a block.
+    pub is_off: bool,
 }
 
 impl Witnesses {
-    pub fn new(config: &Config) -> Witnesses {
-        let Config { roster, identity, pins, publish_copies, .. } = config;
+    /// Those of a node that has yet to hear of its epoch.
+    pub fn unknown(config: &Config) -> Witnesses {
+        let Config { roster, identity, publish_copies, .. } = config;
         let is_producer = roster.find(&identity.key()).is_some_and(|me| roster.member(me).producer);
-        let mut keys = Vec::new();
-        if is_producer && *publish_copies > 0 {
-            keys = roster.witnesses(identity);
-            if keys.is_empty() {
-                // All other members are hidden, so only pins can reach them.
-                let pinned = pins.iter().map(|pin| pin.key);
-                keys.extend(pinned.filter(|key| roster.standing_of(key) != Standing::Follower));
+        Witnesses {
+            roster: Arc::clone(roster),
+            me: identity.key(),
+            epoch: Some(NO_OFFICE),
+            set: WitnessSet::default(),
+            polled: WitnessSet::default(),
+            is_off: !is_producer || *publish_copies == 0,
+        }
+    }
+
+    pub fn of<B: Backend>(mesh: &Mesh<B>) -> Witnesses {
+        let (config, epoch) = (mesh.config(), epoch_of(mesh));
+        let witnesses = match epoch {
+            None => Witnesses::without_epochs(config),
+            Some(_) => {
+                Witnesses { epoch, set: mesh.witnesses().clone(), ..Witnesses::unknown(config) }
             }
-        }
-        Witnesses { roster: Arc::clone(roster), keys }
-    }
-
-    /// Whether these are the witnesses of `config`. Any change of the pins makes a new roster too.
-    pub fn are_of(&self, config: &Config) -> bool {
-        Arc::ptr_eq(&self.roster, &config.roster)
-    }
-
-    pub fn keys(&self) -> &[PublicKey] {
-        &self.keys
-    }
-
-    pub fn quorums(&self) -> Quorums {
-        let quorums = Quorums::of(self.keys.len());
-        // One of two witnesses may have missed the reload that made a third member the producer.
-        let needs_both = self.keys.len() == 2 && self.roster.len() > 3;
-        if needs_both { Quorums { confirm: 2, ..quorums } } else { quorums }
-    }
-
-    /// Each group that other nodes poll for a height.
-    pub fn juries(&self, config: &Config, height: Height) -> Vec<Jurors> {
-        let Config { roster, identity, pins, .. } = config;
-        let mut juries = vec![self.jurors(config, height)];
-        // With no other public member, this node polls its pins for them all, whichever it lists as witnesses.
-        let is_public = roster.standing_of(&identity.key()) == Standing::Public;
-        if roster.public_len() == usize::from(is_public) && !self.keys.is_empty() {
-            let keys = pins.iter().map(|pin| pin.key).filter(|key| roster.find(key).is_some());
-            juries.push(Jurors {
-                keys: keys.collect(),
-                has_me: false,
-                drawn_from: None,
-                has_rival: false,
-                is_former: false,
-            });
-        }
-        juries
-    }
-
-    /// The height's jury. They are the witnesses, unless this producer's entry lists others than the rest do.
-    fn jurors(&self, config: &Config, height: Height) -> Jurors {
-        let Config { roster, identity, .. } = config;
-        let jury = if self.reaches_jury(config) {
-            roster.jury(identity, height.0)
-        } else {
-            let others = self.keys.iter().filter_map(|key| roster.find(key)).collect();
-            Jury { others, ..Jury::default() }
         };
-        let is_rival = |&other: &PeerId| {
-            roster.member(other).key != identity.key() && roster.may_produce(other, height.0)
-        };
-        Jurors {
-            keys: jury.others.iter().map(|&id| roster.member(id).key).collect(),
-            has_me: jury.has_me,
-            drawn_from: jury.is_lot.then(|| roster.public_len()),
-            has_rival: roster.producers().iter().any(is_rival),
-            is_former: false,
+        let is_alone = config.possible_sources() == 0 && witnesses.others().next().is_none();
+        Witnesses { is_off: witnesses.is_off || is_alone, ..witnesses }
+    }
+
+    /// Those that the producer's entry lists, or else the other public member, or else its pins.
+    ///
+    /// A listed key that has left the roster stays a witness, which never answers. Otherwise a
+    /// change of the roster could shrink the quorum unnoticed.
+    fn without_epochs(config: &Config) -> Witnesses {
+        let (roster, me) = (&config.roster, config.identity.key());
+        let listed = roster.find(&me).map_or(Vec::new(), |me| roster.member(me).witnesses.clone());
+        let public =
+            Vec::from_iter(roster.public_members().map(|hub| hub.key).filter(|key| *key != me));
+        let pinned = config.pins.iter().map(|pin| pin.key).filter(|key| roster.find(key).is_some());
+        let pinned = Vec::from_iter(pinned);
+        let chosen = [&listed, &public, &pinned].into_iter().find(|keys| !keys.is_empty());
+        let polled = pinned.iter().filter(|key| public.is_empty() || public.contains(key));
+        Witnesses {
+            epoch: None,
+            set: WitnessSet::of_equals(chosen.into_iter().flatten().copied().chain([me])),
+            polled: WitnessSet::of_equals(polled.copied()),
+            ..Witnesses::unknown(config)
         }
     }
 
-    /// The jury of a height by a `former` roster, if that gave it only to another producer and had another jury.
-    /// That producer may have missed the reload, so it is a rival.
-    pub fn former_jurors(
+    /// Whether these are the witnesses of the mesh now. Any change of the pins makes a new roster too.
+    pub fn are_of<B: Backend>(&self, mesh: &Mesh<B>) -> bool {
+        let is_known = !self.set.is_empty();
+        is_known && Arc::ptr_eq(&self.roster, mesh.roster()) && self.epoch == epoch_of(mesh)
+    }
+
+    pub fn epoch(&self) -> Digest {
+        self.epoch.unwrap_or(NO_OFFICE)
+    }
+
+    /// Whether the word of a member that is in `office` in that epoch counts.
+    pub fn are_in(&self, office: Digest) -> bool {
+        self.epoch.is_none_or(|epoch| epoch == office && office != NO_OFFICE)
+    }
+
+    pub fn contains(&self, member: &PublicKey) -> bool {
+        self.set.contains(member)
+    }
+
+    /// The other members whose word is needed.
+    pub fn others(&self) -> impl Iterator<Item = PublicKey> + Clone {
+        let polled = self.polled.keys().filter(|key| !self.set.contains(key));
+        self.set.keys().filter(|key| *key != self.me).chain(polled)
+    }
+
+    /// Whether these members, and this node if it `has_a_say`, have shown enough after a start. This node's disk may
+    /// be old, so most of the others must be among them.
+    pub fn have_answered(&self, votes: Votes<'_>, has_a_say: bool) -> bool {
+        self.is_quorum(votes, has_a_say) && self.set.is_most_besides(|key| *key == self.me, votes)
+    }
+
+    /// Whether these members, and this node if it `has_it`, confirm a block at a height. This node's disk may be old,
+    /// so most of the others are needed too where it `may_have_used` the height before its start.
+    pub fn confirm(
         &self,
-        former: &Roster,
-        config: &Config,
-        height: Height,
-    ) -> Option<Jurors> {
-        let Config { roster, identity, .. } = config;
-        let jury_by = |roster: &Roster| {
-            let jury = roster.jury(identity, height.0);
-            (Vec::from_iter(jury.others.iter().map(|&id| roster.member(id).key)), jury)
+        votes: Votes<'_>,
+        has_it: bool,
+        (height, may_have_used): (Height, bool),
+    ) -> bool {
+        // Two quorums of three may share only this node. So one other suffices only where nobody else can have asked it.
+        let is_rival = |&other: &PeerId| {
+            self.roster.member(other).key != self.me && self.roster.may_produce(other, height.0)
         };
-        let ((mut keys, old), (new_keys, new)) = (jury_by(former), jury_by(roster));
-        let owners = former.producers().iter().filter(|&&id| former.may_produce(id, height.0));
-        let owners = Vec::from_iter(owners.map(|&id| former.member(id).key));
-        let had_another = !owners.is_empty() && !owners.contains(&identity.key());
-        let has_changed = (old.is_listed || new.is_listed) && keys != new_keys;
-        keys.retain(|key| roster.find(key).is_some());
-        (had_another && has_changed && self.reaches_jury(config)).then(|| Jurors {
-            keys,
-            has_me: old.has_me,
-            drawn_from: old.is_lot.then(|| former.public_len()),
-            has_rival: true,
-            is_former: true,
-        })
-    }
-
-    /// The roster of these witnesses, if `config` has other producers, terms or lists.
-    pub fn former_roster(&self, config: &Config) -> Option<Arc<Roster>> {
-        let terms = |roster: &Roster| {
-            let producers = roster.producers().iter().map(|&id| roster.member(id));
-            let entries =
-                producers.map(|it| (it.key, it.first_height, it.last_height, it.witnesses.clone()));
-            (roster.schedule(), Vec::from_iter(entries))
+        let may_have_rival = || {
+            self.roster.producers().iter().any(is_rival)
+                || self.epoch.is_none() && self.roster.len() > 3
         };
-        (terms(&self.roster) != terms(&config.roster)).then(|| Arc::clone(&self.roster))
+        let is_met = if may_have_used || self.set.len() == 3 && may_have_rival() {
+            self.have_answered(votes, has_it)
+        } else {
+            self.is_quorum(votes, has_it)
+        };
+        self.is_off || is_met && self.polled.is_half(votes)
     }
 
-    fn reaches_jury(&self, Config { roster, identity, pins, .. }: &Config) -> bool {
-        let is_public = |key: &PublicKey| roster.standing_of(key) == Standing::Public;
-        !self.keys.is_empty()
-            && (is_public(&identity.key()) || pins.iter().any(|pin| is_public(&pin.key)))
+    /// Whether no quorum is left without these members.
+    pub fn are_blocked_by(&self, votes: Votes<'_>) -> bool {
+        !self.set.is_empty() && self.set.meets_every_quorum(votes)
     }
 
-    /// How many of these members are witnesses.
-    pub fn count<'a>(&self, members: impl Iterator<Item = &'a PublicKey>) -> usize {
-        members.filter(|member| self.keys.contains(member)).count()
+    pub fn weight(&self, votes: Votes<'_>) -> u128 {
+        self.set.weight(votes)
     }
 
-    /// How many witnesses are not among these members.
-    pub fn besides<'a>(&self, members: impl Iterator<Item = &'a PublicKey>) -> usize {
-        self.keys.len() - self.count(members)
+    /// For messages: how many others have voted, and how many would be `enough`.
+    pub fn progress(&self, votes: Votes<'_>, enough: impl Fn(Votes<'_>) -> bool) -> (usize, usize) {
+        let others = self.set.iter().filter(|(key, _)| *key != self.me).chain(self.polled.iter());
+        let (count, needed) = WitnessSet::from_iter(others).progress(votes, &enough);
+        (count, if enough(votes) { needed } else { needed.max(count + 1) })
+    }
+
+    fn is_quorum(&self, votes: Votes<'_>, own: bool) -> bool {
+        self.set.is_quorum(|key| if *key == self.me { own } else { votes(key) })
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// The epoch in which this node is in office, or [`NO_OFFICE`].
+pub(super) fn office_of<B: Backend>(mesh: &Mesh<B>) -> Digest {
+    let post = mesh.post();
+    if post.is_in_office() { post.epoch } else { NO_OFFICE }
+}
 
-    #[test]
-    fn quorums_meet_in_more_witnesses_than_may_be_faulty_and_need_none_of_those() {
-        for witnesses in 1..=64 {
-            let Quorums { confirm, ask, faults } = Quorums::of(witnesses);
-            assert!(confirm + ask > witnesses + faults && confirm > faults, "{witnesses}");
-            let again = Quorums::of(witnesses).confirm_again();
-            assert!(
-                confirm + again > witnesses + faults && again <= witnesses - faults,
-                "{witnesses}"
-            );
-        }
-    }
-
-    #[test]
-    fn the_quorums_are_those_of_the_documents() {
-        let rows = [0, 1, 2, 3, 4, 11, 64].map(Quorums::of);
-        assert_eq!(
-            rows.map(|row| (row.confirm, row.ask, row.faults)),
-            [(0, 0, 0), (1, 1, 0), (1, 2, 0), (2, 2, 0), (3, 3, 1), (8, 7, 3), (40, 40, 15)]
-        );
-    }
+fn epoch_of<B: Backend>(mesh: &Mesh<B>) -> Option<Digest> {
+    let post = mesh.post();
+    (post.phase != Phase::Diskless).then_some(post.epoch)
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub use self::batches::Batch;
 pub use self::requests::{Note, Priority, Request, Requests, Write};
-pub use crate::chain::{Chain, Confirmation, Quorums, Records};
+pub use crate::chain::{Chain, Confirmation, Records};
 pub use crate::store::{Fact, Found, Header, Ledger};
 
 /// After a start every block is read once, newest first, so that damage is repaired while neighbours

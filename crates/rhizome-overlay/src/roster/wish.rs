@@ -76,7 +76,7 @@ impl Roster {
 
     /// The public members that every producer in office lists as its witnesses, with or without itself. A list of
     /// one producer among several does not count, or that producer could keep every node waiting.
-    pub(super) fn common_witnesses(&self, height: u64) -> Option<BTreeSet<PublicKey>> {
+    fn common_witnesses(&self, height: u64) -> Option<BTreeSet<PublicKey>> {
         let in_office: Vec<_> = self.next_in_office(height).map(|id| self.member(id)).collect();
         let public = |key: &PublicKey| (self.standing_of(key) == Standing::Public).then_some(*key);
         let common = |with_itself: bool| {

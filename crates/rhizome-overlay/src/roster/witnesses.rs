@@ -11,6 +11,9 @@ use crate::names::PublicKey;
 /// A short hash of a [`WitnessSet`], or of an epoch.
 pub type Digest = [u8; 16];
 
+/// Says whether the member with a key has voted.
+pub type Votes<'a> = &'a dyn Fn(&PublicKey) -> bool;
+
 /// Keys with positive weights. Each threshold takes the voters as a test of a key, so nobody votes twice.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WitnessSet {
@@ -122,14 +125,16 @@ impl WitnessSet {
         self.weight(votes) * 2 > self.total
     }
 
-    /// Whether these voters have over half of the weight of the members that are not `excused`, if there are any.
+    /// Whether these voters have over half of the weight of the members that are not `excused`. They need not
+    /// if the rest are under a third of all, since those may be faulty and never vote.
     pub fn is_most_besides(
         &self,
         excused: impl Fn(&PublicKey) -> bool,
         votes: impl Fn(&PublicKey) -> bool,
     ) -> bool {
         let rest = self.total - self.weight(&excused);
-        rest == 0 || self.weight(|key| !excused(key) && votes(key)) * 2 > rest
+        self.weight(|key| !excused(key) && votes(key)) * 2 > rest
+            || !self.is_third(|key| !excused(key) && !votes(key))
     }
 
     /// Whether these voters have five eighths of a secret lot. With a bare majority, both halves of an even split
@@ -153,7 +158,7 @@ impl WitnessSet {
     pub fn progress(
         &self,
         votes: impl Fn(&PublicKey) -> bool,
-        enough: impl Fn(&dyn Fn(&PublicKey) -> bool) -> bool,
+        enough: impl Fn(Votes<'_>) -> bool,
     ) -> (usize, usize) {
         let mut ranked = self.weights.clone();
         ranked.sort_by_key(|(key, weight)| (!votes(key), u64::MAX - weight));

@@ -1,0 +1,521 @@
+//! Which witnesses are in office. One [`Epoch`] serves all heights and producers, and a roster only *wishes* for one.
+//!
+//! The witnesses change as in Vertical Paxos (Lamport, Malkhi and Zhou, 2009), with no master: a quorum of the old
+//! ones stop giving receipts and *move on* to the child epoch, and each new one [copies](copy) from a quorum that have
+//! stopped before it takes office. Nothing is signed. Members only tell each other their [`Post`]s.
+//!
+//! Invariants, while under a third of each set's weight lies or loses its disk:
+//! - A node tells of a record, and acts on it, only once its disk has synced it.
+//! - A node's epoch number never falls, and it gives no receipt in an epoch that it has left.
+//! - At most one child of an epoch ever has a witness in office.
+
+mod copy;
+mod epoch;
+mod fetch;
+mod record;
+mod roll;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rhizome_link::{PeerId, Time};
+use rhizome_overlay::{Genesis, PublicKey, Roster, Standing, WitnessSet};
+
+use self::copy::{Candidate, Copy, Legacy};
+pub use self::epoch::Epoch;
+use self::epoch::NONE;
+use self::fetch::Fetch;
+use self::record::Record;
+pub use self::record::saved_epoch;
+use self::roll::Roll;
+use crate::backend::Backend;
+use crate::config::Config;
+use crate::event::{Origin, Recovered};
+use crate::names::{BlockHash, Height};
+use crate::polls::{Holdings, Office};
+use crate::report::EpochStatus;
+use crate::spans::{self, Spans};
+use crate::wire::{Digest, Frame, Names, Phase, Post};
+
+/// A node keeps a wish this long, or until that is in office. Otherwise quick changes of the roster would let
+/// witnesses move on to different children.
+const KEEP_WISH_FOR: Duration = Duration::from_secs(10);
+/// A witness that would close more runs of heights closes some between them too.
+const MAX_CLOSED_SPANS: usize = 64;
+/// For this long after a sign that the witnesses may have changed, the node calls the roll.
+const CALL_FOR: Duration = Duration::from_secs(2);
+const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// A set of witnesses with its digest.
+#[derive(Clone, Default)]
+struct Wish {
+    set: WitnessSet,
+    digest: Digest,
+}
+
+/// A record that the disk has yet to sync.
+struct Unsaved {
+    record: Record,
+    /// When to hand it to the host. The host has it if this is `None`.
+    due_at: Option<Time>,
+}
+
+pub(crate) struct Epochs {
+    me: PublicKey,
+    origin: Origin,
+    record: Option<Record>,
+    unsaved: Option<Unsaved>,
+    /// A quorum is known to have been in office in this epoch. A witness that restarts in office assumes so.
+    is_established: bool,
+    /// Whether this node follows epochs at all, by its roster.
+    is_active: bool,
+    /// This node polls only its pins, so only roll calls tell it of the witnesses.
+    is_hidden: bool,
+    /// The roster's wish, and the run of terms that it is for.
+    filed: (Wish, usize),
+    /// The wish that this node tells of, and since when.
+    wish: (Wish, Time),
+    /// The epoch that the roster's `genesis` names, if the roster has its witnesses.
+    genesis: Option<Epoch>,
+    has_genesis_line: bool,
+    roll: Roll,
+    call_until: Time,
+    fetch: Option<Fetch>,
+    copy: Option<Copy>,
+}
+
+impl Epochs {
+    /// [`Self::handle_roster`] must follow.
+    pub fn new(now: Time, config: &Config, recovered: &Recovered) -> Epochs {
+        let record = Record::decode(&recovered.epoch);
+        let mut roll = Roll::default();
+        roll.stir(now);
+        Epochs {
+            me: config.identity.key(),
+            origin: recovered.origin,
+            is_established: record.as_ref().is_some_and(|record| record.phase == Phase::InOffice),
+            record,
+            unsaved: None,
+            is_active: false,
+            is_hidden: false,
+            filed: Default::default(),
+            wish: Default::default(),
+            genesis: None,
+            has_genesis_line: false,
+            roll,
+            call_until: Time::ZERO,
+            fetch: None,
+            copy: None,
+        }
+    }
+
+    // ---- What this node goes by ----
+
+    pub fn epoch(&self) -> Option<&Epoch> {
+        self.record.as_ref().map(|record| &record.epoch).filter(|_| self.is_active)
+    }
+
+    /// The epoch's witnesses. With no epoch, those that the roster wishes for at this node's next height.
+    pub fn office(&self) -> Office<'_> {
+        Office {
+            post: self.post(),
+            witnesses: self.epoch().map_or(&self.filed.0.set, |epoch| &epoch.witnesses),
+        }
+    }
+
+    pub fn post(&self) -> Post {
+        if !self.is_active {
+            return Post::default();
+        }
+        let phase = match self.phase() {
+            Phase::InOffice if self.is_established => Phase::Established,
+            phase => phase,
+        };
+        let (number, epoch, parent) = (self.epoch())
+            .map_or((0, NONE, NONE), |epoch| (epoch.number, epoch.digest(), epoch.parent));
+        Post { phase, number, epoch, parent, wish: self.wish.0.digest }
+    }
+
+    /// The heights at which this node gives no receipt, since an earlier epoch may have confirmed another block.
+    pub fn closed(&self) -> &Spans {
+        self.record.as_ref().map_or(const { &Spans::NONE }, |record| &record.closed)
+    }
+
+    /// The blocks that keep this node from taking office, at those heights where catching up is `stuck`.
+    pub fn names_to_copy(&self, stuck: &[Height]) -> Vec<(Height, Vec<BlockHash>)> {
+        let Some(copy) = self.copy.as_ref().filter(|copy| copy.has_sources) else {
+            return Vec::new();
+        };
+        stuck.iter().map(|&height| (height, copy.names_at(height))).collect()
+    }
+
+    pub fn status(&self) -> Option<EpochStatus> {
+        let (epoch, own) = (self.epoch()?, self.post());
+        let post =
+            |key: &PublicKey| if *key == self.me { Some(&own) } else { self.roll.present(key) };
+        let is_up = |key: &PublicKey| post(key).is_some_and(|post| epoch.is_served_by(post));
+        let (witnesses, wish) = (&epoch.witnesses, &self.filed.0);
+        let (witnesses_up, witnesses_needed) =
+            witnesses.progress(is_up, |up| witnesses.is_quorum(up));
+        let is_changing = !wish.set.is_empty() && wish.set != *witnesses;
+        let is_unwilling = |key: &PublicKey| post(key).is_none_or(|post| post.wish != wish.digest);
+        let concerned = BTreeSet::from_iter(witnesses.keys().chain(wish.set.keys()));
+        Some(EpochStatus {
+            number: epoch.number,
+            hash: hex::encode(epoch.digest()),
+            genesis: epoch.genesis.to_string(),
+            witnesses: witnesses.len(),
+            witnesses_up,
+            witnesses_needed,
+            weight: witnesses.total(),
+            weight_up: witnesses.weight(is_up),
+            weight_needed: witnesses.quorum(),
+            absent: witnesses.keys().filter(|key| !is_up(key)).collect(),
+            is_witness: witnesses.contains(&self.me),
+            is_in_office: own.is_in_office(),
+            is_changing,
+            change_waits_for: concerned
+                .into_iter()
+                .filter(|key| is_changing && is_unwilling(key))
+                .collect(),
+        })
+    }
+
+    // ---- Input ----
+
+    pub fn handle_roster(&mut self, now: Time, roster: &Roster, next_height: Height) {
+        let set = roster.wish(next_height.0);
+        self.filed = (Wish { digest: set.digest(), set }, roster.terms().run_of(next_height.0));
+        if self.wish.0.set.is_empty() {
+            self.wish = (self.filed.0.clone(), now);
+        }
+        self.has_genesis_line = roster.genesis().is_some();
+        self.genesis = roster.genesis().and_then(|genesis| {
+            let heights = [next_height.0, genesis.above.saturating_add(1)].into_iter();
+            let mut sets = heights.map(|height| roster.wish(height));
+            Some(Epoch::founding(genesis, sets.find(|set| set.digest() == genesis.witnesses)?))
+        });
+        // A node leaves the epochs only by a handover or a refounding, or else both sides could confirm a height.
+        let refounded = roster.genesis().map_or(0, |genesis| genesis.epoch);
+        let kept = self.record.as_ref().filter(|record| record.epoch.number >= refounded);
+        let standing = roster.standing_of(&self.me);
+        let takes_part = standing == Standing::Public
+            || roster.find(&self.me).is_some_and(|me| roster.member(me).producer)
+            || kept.is_some_and(|record| record.phase == Phase::InOffice);
+        self.is_active =
+            self.origin != Origin::Memory && takes_part && (roster.has_epochs() || kept.is_some());
+        self.is_hidden = standing != Standing::Public;
+    }
+
+    /// Takes a sign that other witnesses may be in office, or that some are down.
+    pub fn call_roll(&mut self, now: Time) {
+        self.call_until = now + CALL_FOR;
+    }
+
+    /// Records that a member has been sent a request whose answer has its post.
+    pub fn record_request(&mut self, now: Time, member: PublicKey) {
+        if self.epoch().is_some_and(|epoch| epoch.witnesses.contains(&member)) {
+            self.roll.record_request(now, member);
+        }
+    }
+
+    pub fn handle_post(&mut self, now: Time, from: PublicKey, post: Post) {
+        self.roll.record_post(now, from, post);
+    }
+
+    pub fn handle_names(&mut self, now: Time, (id, key): (PeerId, PublicKey), page: &Names) {
+        if let Some(copy) = &mut self.copy {
+            copy.handle_names(id, page);
+            self.roll.record_post(now, key, page.post);
+        }
+    }
+
+    pub fn handle_page(
+        &mut self,
+        now: Time,
+        from: PublicKey,
+        (digest, page): (Digest, u8),
+        bytes: &[u8],
+    ) {
+        let fetch = self.fetch.as_mut().filter(|fetch| fetch.digest == digest);
+        if let Some(epoch) = fetch.and_then(|fetch| fetch.handle_page(now, from, page, bytes))
+            && self.unsaved.is_none()
+            && self.should_follow(now, (epoch.number, digest, epoch.parent))
+        {
+            self.move_to(now, epoch);
+        }
+    }
+
+    /// One page of this node's epoch, if that has this digest.
+    pub fn page(&self, digest: Digest, page: u8) -> Option<Vec<u8>> {
+        fetch::page_of(self.epoch().filter(|epoch| epoch.digest() == digest)?, page)
+    }
+
+    /// Records that this node has caught up. If it is no witness, its disk then lacks nothing that it has vouched for.
+    pub fn handle_caught_up(&mut self, now: Time) {
+        if let Some(record) =
+            self.record.as_ref().filter(|_| self.is_active && self.unsaved.is_none())
+            && matches!(record.phase, Phase::Empty | Phase::Migrated)
+            && !record.epoch.witnesses.contains(&self.me)
+        {
+            self.save(now, Record { phase: Phase::Between, ..record.clone() });
+        }
+    }
+
+    /// The record for the host to sync, if one is due.
+    pub fn poll_save(&mut self, now: Time) -> Option<Bytes> {
+        let unsaved = self.unsaved.as_mut()?;
+        unsaved.due_at.take_if(|due_at| *due_at <= now).map(|_| unsaved.record.encode())
+    }
+
+    pub fn handle_saved(&mut self, now: Time, saved: bool) {
+        let Some(Unsaved { record, .. }) = self.unsaved.take_if(|_| saved) else {
+            if let Some(unsaved) = &mut self.unsaved {
+                unsaved.due_at = Some(now + SAVE_AGAIN_AFTER);
+            }
+            return;
+        };
+        if self.epoch() != Some(&record.epoch) {
+            self.is_established = false;
+            self.call_roll(now);
+        }
+        (self.record, self.fetch, self.copy) = (Some(record), None, None);
+        let concerned = BTreeSet::from_iter(self.concerned());
+        self.roll.retain(|member| concerned.contains(member));
+        self.roll.stir(now);
+    }
+
+    // ---- Upkeep ----
+
+    /// Moves on or takes office if it is time, and returns the requests that are due.
+    pub fn handle_upkeep<B: Backend>(
+        &mut self,
+        now: Time,
+        stamp: u64,
+        cut_off: &[PublicKey],
+        own: &Holdings<'_, B>,
+    ) -> Vec<(PeerId, Frame<'static>)> {
+        let (roster, next_height) = (own.table.roster(), own.next_height());
+        if self.filed.1 != roster.terms().run_of(next_height.0) {
+            self.handle_roster(now, roster, next_height);
+        }
+        if !self.is_active {
+            return Vec::new();
+        }
+        self.review_wish(now);
+        let mut requests = Vec::new();
+        if self.unsaved.is_none() {
+            if let Some(epoch) = self.next_epoch(now, &mut requests) {
+                self.move_to(now, epoch);
+            } else if self.is_candidate() {
+                self.take_office(now, stamp, cut_off, own, &mut requests);
+            }
+        }
+        let wanted = if self.is_listening(now) { self.concerned().collect() } else { Vec::new() };
+        let witnesses = self.record.as_ref().map(|record| &record.epoch.witnesses);
+        let called =
+            self.roll.poll_round(now, wanted, |key| witnesses.is_some_and(|set| set.contains(key)));
+        requests.extend(called.into_iter().map(|member| (member, Frame::RollCall)));
+        requests.into_iter().filter_map(|(key, frame)| Some((roster.find(&key)?, frame))).collect()
+    }
+
+    fn review_wish(&mut self, now: Time) {
+        if !self.is_established
+            && let Some(epoch) = self.epoch()
+        {
+            let serves = |post: &Post| epoch.is_served_by(post);
+            self.is_established = epoch.witnesses.is_quorum(self.those(now, serves));
+        }
+        let ((filed, _), (wish, since)) = (&self.filed, &self.wish);
+        let is_granted = |epoch: &Epoch| self.is_established && epoch.witnesses == wish.set;
+        if filed.digest != wish.digest
+            && (now - *since >= KEEP_WISH_FOR || self.epoch().is_none_or(is_granted))
+        {
+            self.wish = (filed.clone(), now);
+            self.roll.stir(now);
+        }
+    }
+
+    /// The epoch to move to, if this node has it. Otherwise it may ask for a page of one.
+    fn next_epoch(
+        &mut self,
+        now: Time,
+        requests: &mut Vec<(PublicKey, Frame<'static>)>,
+    ) -> Option<Epoch> {
+        let own = self.epoch();
+        if let Some(genesis) = &self.genesis
+            && own.is_none_or(|own| own.number < genesis.number)
+        {
+            return Some(genesis.clone());
+        }
+        let is_other =
+            |post: &&Post| post.epoch != own.map_or(NONE, Epoch::digest) && post.epoch != NONE;
+        let others = self.roll.all_fresh(now).filter(is_other);
+        let others =
+            BTreeSet::from_iter(others.map(|post| (Reverse(post.number), post.epoch, post.parent)));
+        let mut others =
+            others.into_iter().map(|(Reverse(number), digest, parent)| (number, digest, parent));
+        let Some((_, digest, _)) = others.find(|&other| self.should_follow(now, other)) else {
+            self.fetch = None;
+            return self.wished_epoch(now);
+        };
+        if let Some(known) = self.epoch_for_wish().filter(|epoch| epoch.digest() == digest) {
+            return Some(known);
+        }
+        let has_it = self.those(now, |post| post.epoch == digest);
+        let holders = Vec::from_iter(self.concerned().filter(has_it));
+        self.fetch.take_if(|fetch| fetch.digest != digest);
+        let fetch = self.fetch.get_or_insert_with(|| Fetch::new(now, digest, self.me.0[0].into()));
+        let request = fetch.poll_request(now, &holders);
+        requests.extend(
+            request.map(|(source, page)| (source, Frame::EpochRequest { epoch: digest, page })),
+        );
+        None
+    }
+
+    /// Whether the members that name an epoch, by its number, digest and parent, outweigh this node's own.
+    fn should_follow(&self, now: Time, (number, digest, parent): (u64, Digest, Digest)) -> bool {
+        let names = self.those(now, |post| {
+            (post.number, post.epoch, post.parent) == (number, digest, parent)
+                || (post.number.checked_sub(1), post.parent) == (Some(number), digest)
+        });
+        let Some(own) = self.epoch() else { return self.wish.0.set.is_third(names) };
+        if number > own.number {
+            [&own.witnesses, &own.predecessors, &self.wish.0.set]
+                .iter()
+                .any(|set| set.is_third(&names))
+        } else if (number, parent) != (own.number, own.parent) {
+            false
+        } else if own.is_founding() {
+            // The node's own founding can never have a quorum.
+            own.witnesses.meets_every_quorum(names)
+        } else {
+            own.predecessors.is_quorum(names)
+        }
+    }
+
+    /// The epoch that would give this node's wish the office, unless it has it or needs another founding.
+    fn epoch_for_wish(&self) -> Option<Epoch> {
+        let wish = &self.wish.0.set;
+        match self.epoch() {
+            _ if wish.is_empty() => None,
+            Some(own) => (own.witnesses != *wish).then(|| own.child(wish.clone())),
+            None if self.has_genesis_line => None,
+            None => Some(Epoch::founding(Genesis::of(wish), wish.clone())),
+        }
+    }
+
+    /// That epoch, once enough members wish for it too.
+    fn wished_epoch(&self, now: Time) -> Option<Epoch> {
+        let (own, Wish { set: wish, .. }) = (self.post(), &self.wish.0);
+        if own.epoch != NONE && !own.is_in_office() {
+            return None;
+        }
+        let next = self.epoch_for_wish()?;
+        let has_moved = |post: &Post| post.epoch == next.digest();
+        let is_willing =
+            |post: &Post| has_moved(post) || (post.epoch, post.wish) == (own.epoch, own.wish);
+        let is_willing = self.those(now, is_willing);
+        let is_agreed = if next.is_founding() {
+            // Of three, the third could know of another epoch.
+            !wish.is_third(|member| !is_willing(member))
+        } else {
+            let serves = self.those(now, |post| post.is_in_office() || has_moved(post));
+            // A newcomer first catches up while the old witnesses serve. With an empty disk it might never take office.
+            let is_fit = self.those(now, |post| post.phase != Phase::Empty || has_moved(post));
+            wish.is_quorum(|member| is_willing(member) && is_fit(member))
+                && next.predecessors.is_quorum(|member| is_willing(member) && serves(member))
+        };
+        is_agreed.then(|| next.clone())
+    }
+
+    fn is_candidate(&self) -> bool {
+        self.phase() != Phase::InOffice
+            && self.epoch().is_some_and(|epoch| epoch.witnesses.contains(&self.me))
+    }
+
+    fn take_office<B: Backend>(
+        &mut self,
+        now: Time,
+        stamp: u64,
+        cut_off: &[PublicKey],
+        own: &Holdings<'_, B>,
+        requests: &mut Vec<(PublicKey, Frame<'static>)>,
+    ) {
+        let (post, roster, floor) = (self.post(), own.table.roster(), own.table.floor());
+        let Some(Record { epoch, phase, closed }) = &self.record else { return };
+        let copy = self.copy.get_or_insert_with(|| {
+            let has_legacy = *phase == Phase::Migrated && epoch.number == 0;
+            Copy::new(
+                stamp,
+                floor,
+                has_legacy.then(|| Legacy::of(self.origin, roster, own.next_height())),
+            )
+        });
+        if let Some(more) =
+            copy.conclude(now, &Candidate { me: self.me, post, epoch, cut_off }, own)
+        {
+            let before = [Height(1)..=Height(epoch.genesis.above)];
+            let all = closed.highest_first().chain(more.highest_first()).chain(before);
+            let closed =
+                spans::cover(all.filter(|span| *span.end() > floor).collect(), MAX_CLOSED_SPANS);
+            let closed = closed.into_iter().collect();
+            return self.save(now, Record { epoch: epoch.clone(), phase: Phase::InOffice, closed });
+        }
+        let post_of = |key: &PublicKey| self.roll.fresh(now, key).copied();
+        let has_moved = |key: &PublicKey| post_of(key).is_some_and(|post| epoch.is_named_by(&post));
+        let sources = epoch.predecessors.keys().chain(epoch.witnesses.keys()).filter(has_moved);
+        let sources = sources.chain(copy.legacy_members()).filter(|key| *key != self.me);
+        let sources = BTreeMap::from_iter(
+            sources.filter_map(|key| Some((roster.find(&key)?, post_of(&key)))),
+        );
+        for (member, request) in copy.poll_round(now, &sources) {
+            requests.push((roster.member(member).key, Frame::NamesRequest(request)));
+        }
+    }
+
+    /// Whether this node needs posts beyond those that the answers to its polls bring.
+    fn is_listening(&self, now: Time) -> bool {
+        let Some(epoch) = self.epoch() else { return true };
+        let wish = &self.wish.0.set;
+        let has_a_say = epoch.witnesses.contains(&self.me) || wish.contains(&self.me);
+        now < self.call_until
+            || self.is_hidden
+            || self.is_candidate()
+            || has_a_say && epoch.witnesses != *wish
+    }
+
+    /// The other members whose posts can make this node move or take office. Some come twice.
+    fn concerned(&self) -> impl Iterator<Item = PublicKey> {
+        let sets =
+            self.epoch().into_iter().flat_map(|epoch| [&epoch.witnesses, &epoch.predecessors]);
+        sets.chain([&self.wish.0.set]).flat_map(WitnessSet::keys).filter(|key| *key != self.me)
+    }
+
+    /// Whether a member, which may be this node, has a fresh post that passes a test.
+    fn those(&self, now: Time, test: impl Fn(&Post) -> bool) -> impl Fn(&PublicKey) -> bool {
+        let own = self.post();
+        move |key| {
+            if *key == self.me { test(&own) } else { self.roll.fresh(now, key).is_some_and(&test) }
+        }
+    }
+
+    fn phase(&self) -> Phase {
+        match (&self.record, self.origin) {
+            (Some(record), _) => record.phase,
+            (None, Origin::Juries | Origin::Copies) => Phase::Migrated,
+            (None, Origin::Own | Origin::Memory) => Phase::Empty,
+        }
+    }
+
+    fn move_to(&mut self, now: Time, epoch: Epoch) {
+        let phase = if self.phase() == Phase::InOffice { Phase::Between } else { self.phase() };
+        self.save(now, Record { epoch, phase, closed: self.closed().clone() });
+    }
+
+    fn save(&mut self, now: Time, record: Record) {
+        self.unsaved = Some(Unsaved { record, due_at: Some(now) });
+    }
+}

@@ -1,0 +1,49 @@
+//! What a disk holds of the epochs.
+
+use bytes::{Buf, BufMut, Bytes};
+
+use super::epoch::Epoch;
+use crate::names::Height;
+use crate::spans::Spans;
+use crate::wire::Phase;
+
+/// The first byte of a record, which a later layout would raise.
+const LAYOUT: u8 = 1;
+/// The phases that a record can have, by their bytes on disk.
+const PHASES: [Phase; 4] = [Phase::Empty, Phase::Migrated, Phase::Between, Phase::InOffice];
+
+/// A node acts on a record, and tells others of it, only once its disk has synced the record.
+#[derive(Clone)]
+pub(super) struct Record {
+    pub epoch: Epoch,
+    pub phase: Phase,
+    /// The heights at which an earlier epoch may have confirmed a block other than this node's.
+    pub closed: Spans,
+}
+
+/// The epoch in the bytes of an [`Event::Epoch`](crate::Event::Epoch).
+pub fn saved_epoch(record: &[u8]) -> Option<Epoch> {
+    Record::decode(record).map(|record| record.epoch)
+}
+
+impl Record {
+    pub fn encode(&self) -> Bytes {
+        let phase = PHASES.iter().position(|&phase| phase == self.phase);
+        let mut out = vec![LAYOUT, phase.expect("no other phase is stored") as u8];
+        out.extend(self.epoch.to_vec());
+        for span in self.closed.highest_first() {
+            out.put_u64(span.start().0);
+            out.put_u64(span.end().0);
+        }
+        out.into()
+    }
+
+    pub fn decode(mut bytes: &[u8]) -> Option<Record> {
+        let rest = &mut bytes;
+        rest.try_get_u8().ok().filter(|&layout| layout == LAYOUT)?;
+        let phase = *PHASES.get(usize::from(rest.try_get_u8().ok()?))?;
+        let epoch = Epoch::parse(rest)?;
+        let span = || Some(Height(rest.try_get_u64().ok()?)..=Height(rest.try_get_u64().ok()?));
+        Some(Record { epoch, phase, closed: std::iter::from_fn(span).collect() })
+    }
+}

@@ -1,0 +1,107 @@
+//! What one member had when it got a poll.
+
+use rhizome_link::Time;
+
+use super::holdings::Listing;
+use crate::names::Height;
+use crate::spans::{self, Span, Spans};
+use crate::wire::{MAX_SPAN_BYTES, PollAnswer, fitting_spans};
+
+#[derive(Clone)]
+pub(super) struct Answer {
+    /// When the poll was sent, less the age of a pin's answer.
+    pub asked_at: Time,
+    /// The member had a say when the answer came.
+    pub is_vote: bool,
+    pub is_settled: bool,
+    /// See [`PollAnswer::is_firm`].
+    pub is_firm: bool,
+    pub is_cut: bool,
+    pub floor: Height,
+    pub held: Vec<Span>,
+    pub used: Vec<Span>,
+}
+
+impl Answer {
+    /// Another member's answer, unless the poll had too little room for it.
+    pub fn received(answer: &PollAnswer, asked_at: Time, is_vote: bool) -> Option<Answer> {
+        let &PollAnswer { is_settled, is_firm, is_cut, floor, needs, ref held, ref used, .. } =
+            answer;
+        if len_of(held) + len_of(used) < needs.into() {
+            return None;
+        }
+        // A height that is in both lists must not get two votes.
+        let used = if used.is_empty() {
+            Vec::new()
+        } else {
+            let [used, held] = [used, held].map(|spans| Spans::from_iter(spans.iter().cloned()));
+            used.without(&held).highest_first().collect()
+        };
+        Some(Answer {
+            asked_at,
+            is_vote,
+            is_settled,
+            is_firm,
+            is_cut,
+            floor,
+            held: held.clone(),
+            used,
+        })
+    }
+
+    /// This node's own answer. It cannot deny the heights that it has `closed`.
+    pub fn own(
+        now: Time,
+        Listing { held, used, .. }: Listing,
+        mut floor: Height,
+        closed: &Spans,
+    ) -> Answer {
+        let mut unsure = used;
+        for span in closed.highest_first().take_while(move |span| *span.end() > floor) {
+            if *span.start() <= floor.plus(1) {
+                floor = *span.end();
+            } else {
+                unsure.push(span);
+            }
+        }
+        let used = spans::cover(unsure, usize::MAX);
+        Answer {
+            asked_at: now,
+            is_vote: true,
+            is_settled: false,
+            is_firm: true,
+            is_cut: false,
+            floor,
+            held,
+            used,
+        }
+    }
+
+    pub fn listed(&self) -> impl Iterator<Item = Span> {
+        self.held.iter().chain(&self.used).cloned()
+    }
+
+    /// Makes the answer fit so many bytes. Returns the room that it needs in order to list the heights from `oldest` on.
+    pub fn fit(&mut self, room: usize, oldest: Height) -> usize {
+        // A floor would stand for old used heights too, but would stop the denial of those between them.
+        while fitting_spans(self.used.iter().cloned(), MAX_SPAN_BYTES).0.len() < self.used.len() {
+            self.used = spans::cover(self.used.clone(), self.used.len() * 3 / 4);
+        }
+        let used_len = len_of(&self.used);
+        let newest = self.held.partition_point(|span| *span.end() >= oldest);
+        let needs = used_len + len_of(&self.held[..newest]);
+        let rooms = [room.min(used_len), room.saturating_sub(used_len)];
+        for (spans, room) in [&mut self.used, &mut self.held].into_iter().zip(rooms) {
+            let fitting = fitting_spans(spans.iter().cloned(), room).0.len();
+            if let Some(first_left_out) = spans.get(fitting) {
+                (self.floor, self.is_cut) = (self.floor.max(*first_left_out.end()), true);
+            }
+            spans.truncate(fitting);
+        }
+        needs
+    }
+}
+
+fn len_of(spans: &[Span]) -> usize {
+    fitting_spans(spans.iter().cloned(), MAX_SPAN_BYTES).1
+}

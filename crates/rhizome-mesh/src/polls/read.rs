@@ -1,0 +1,309 @@
+//! The answers of one panel, and the rounds of polls that get them.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rhizome_link::{PeerId, Time};
+use rhizome_overlay::{PublicKey, Votes};
+
+use super::answer::Answer;
+use super::holdings::Holdings;
+use super::panel::{Kind, Panel};
+use crate::backend::Backend;
+use crate::names::Height;
+use crate::report::NotReady;
+use crate::spans::{self, Spans};
+use crate::survey::pause_after;
+use crate::wire::{MAX_SPAN_BYTES, PollAnswer};
+
+/// An answer of this age is of no use for being ready.
+pub(super) const STALE_AFTER: Duration = Duration::from_secs(5);
+/// A member whose answer was no vote is asked this often whether it has a say by now.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// A poll has room for this many bytes more than the member's last answer needed.
+const SPARE_ROOM: usize = 16;
+
+/// On whose word a node is up to date.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Word {
+    /// Some of the majority have only just started, and may all have old disks.
+    Tentative,
+    /// All of the majority are settled, so a block that they lack was never confirmed.
+    Settled,
+}
+
+/// What decides whose votes are enough for this node.
+#[derive(Default)]
+pub(super) struct Asker {
+    /// This node has caught up since its start.
+    pub is_settled: bool,
+    pub cut_off: Vec<PublicKey>,
+}
+
+#[derive(Default)]
+struct Voter {
+    latest: Option<Answer>,
+    /// The oldest vote with a block that this node lacks. A node that trails a fast chain never has all of
+    /// the latest.
+    awaited: Option<Answer>,
+    /// The newest vote of which this node lacks nothing.
+    agreed: Option<Answer>,
+    needs: usize,
+    /// One of its answers has left old heights out.
+    was_cut: bool,
+}
+
+pub(super) struct Read {
+    pub panel: Panel,
+    voters: BTreeMap<PublicKey, Voter>,
+    /// Answers are wanted to polls that were sent after this time.
+    pub wanted: Time,
+    send_at: Time,
+    /// The panel's word holds for no later time. This node's own vote has no age, and may be enough by itself.
+    ended_at: Time,
+}
+
+impl Read {
+    pub fn new(now: Time, panel: Panel) -> Read {
+        Read { panel, voters: BTreeMap::new(), wanted: now, send_at: now, ended_at: Time::MAX }
+    }
+
+    /// Keeps only what the read has shown so far, if anything.
+    pub fn end(self, now: Time, asker: &Asker) -> Option<Read> {
+        Some(Read { ended_at: self.as_of(now, asker)?, ..self })
+    }
+
+    /// Changes to a panel of the same kind, whose members keep their votes.
+    pub fn set_panel(&mut self, panel: Panel) {
+        self.voters.retain(|voter, _| panel.members.iter().any(|(_, member)| member == voter));
+        self.panel = panel;
+    }
+
+    /// Lets old answers lapse, and goes through the others again, since this node may have got blocks.
+    pub fn review<B: Backend>(&mut self, now: Time, asker: &Asker, own: &Holdings<'_, B>) {
+        self.voters.retain(|voter, _| !asker.cut_off.contains(voter));
+        let is_stale = |answer: &mut Answer| now - answer.asked_at >= STALE_AFTER;
+        for voter in self.voters.values_mut() {
+            voter.latest.take_if(is_stale);
+            voter.awaited.take_if(is_stale);
+            voter.review(own);
+        }
+    }
+
+    /// The members to poll now, each with the room that its answer needs: all that have yet to vote, until enough agree.
+    pub fn poll_round(
+        &mut self,
+        now: Time,
+        asker: &Asker,
+        is_for_denial: bool,
+    ) -> Vec<(PeerId, usize)> {
+        let is_fit =
+            |answer: &Answer| answer.asked_at >= self.wanted && (answer.is_firm || !is_for_denial);
+        if now < self.send_at || self.is_enough(asker, &self.those(|voter| &voter.agreed, is_fit)) {
+            return Vec::new();
+        }
+        let due = self.panel.members.iter().filter_map(|(member, key)| {
+            let Some(voter) = self.voters.get(key) else {
+                return (!asker.cut_off.contains(key)).then_some((*member, SPARE_ROOM));
+            };
+            let is_due = voter.latest.as_ref().is_none_or(|latest| {
+                !is_fit(latest) || !latest.is_vote && now - latest.asked_at >= ASK_AGAIN_AFTER
+            });
+            let needs =
+                voter.needs.max(if is_for_denial && voter.was_cut { MAX_SPAN_BYTES } else { 0 });
+            is_due.then_some((*member, (needs + SPARE_ROOM).min(2 * MAX_SPAN_BYTES)))
+        });
+        let due = Vec::from_iter(due);
+        if !due.is_empty() {
+            self.send_at = now + pause_after(due.len());
+        }
+        due
+    }
+
+    /// Takes in a member's answer to a poll that was sent at `sent_at`.
+    pub fn handle_answer<B: Backend>(
+        &mut self,
+        now: Time,
+        (from, sent_at): (PeerId, Time),
+        answer: &PollAnswer,
+        asker: &Asker,
+        own: &Holdings<'_, B>,
+    ) {
+        let age = if self.panel.is_second_hand() { answer.age } else { Duration::ZERO };
+        let Some(key) = self.panel.key_of(from) else { return };
+        if age > sent_at - Time::ZERO || now - (sent_at - age) >= STALE_AFTER {
+            return;
+        }
+        // A member that has just started may have an old disk. Only one that has just started too makes do with its
+        // word, or a network could never restart as a whole.
+        let has_caught_up = match self.panel.kind {
+            Kind::Epoch(_) | Kind::Filed => answer.is_settled || !asker.is_settled,
+            Kind::Lot => answer.is_settled,
+            Kind::Pins { .. } => true,
+        };
+        let is_vote = has_caught_up && self.panel.admits(&answer.post);
+        let voter = self.voters.entry(key).or_default();
+        (voter.needs, voter.was_cut) = (answer.needs.into(), voter.was_cut || answer.is_cut);
+        let rank = |answer: &Answer| (answer.asked_at, answer.is_firm);
+        if let Some(answer) = Answer::received(answer, sent_at - age, is_vote)
+            && voter.latest.as_ref().map(rank) < Some(rank(&answer))
+        {
+            voter.latest = Some(answer);
+            voter.review(own);
+        }
+    }
+
+    /// On whose word this node is up to date as of `since`, if it is.
+    pub fn word_since(&self, since: Time, asker: &Asker) -> Option<Word> {
+        if since > self.ended_at {
+            return None;
+        }
+        let is_met = |must_be_settled: bool| {
+            let counts =
+                |vote: &Answer| vote.asked_at >= since && (vote.is_settled || !must_be_settled);
+            self.is_enough(asker, &self.those(|voter| &voter.agreed, counts))
+        };
+        is_met(true).then_some(Word::Settled).or_else(|| is_met(false).then_some(Word::Tentative))
+    }
+
+    /// Why it is not.
+    pub fn shortfall(&self, since: Time, asker: &Asker) -> NotReady {
+        self.out_of_touch(asker, &self.those(|voter| &voter.agreed, |vote| vote.asked_at >= since))
+    }
+
+    /// The latest time as of which this node is up to date.
+    pub fn as_of(&self, now: Time, asker: &Asker) -> Option<Time> {
+        let agreed = self.voters.values().filter_map(|voter| Some(voter.agreed.as_ref()?.asked_at));
+        let mut times = Vec::from_iter(agreed.chain([now.min(self.ended_at)]));
+        times.sort_unstable_by_key(|&time| Reverse(time));
+        times.get(times.partition_point(|&time| self.word_since(time, asker).is_none())).copied()
+    }
+
+    /// Whether enough members have voted since then, whatever this node lacks.
+    pub fn is_answered(&self, since: Time, asker: &Asker) -> bool {
+        self.is_enough(asker, &self.those(|voter| &voter.latest, |vote| vote.asked_at >= since))
+    }
+
+    /// Whether these voters are enough for this node.
+    pub fn is_enough(&self, asker: &Asker, votes: Votes<'_>) -> bool {
+        if asker.is_settled {
+            self.panel.is_enough(votes, false)
+        } else {
+            self.panel.is_enough_for_a_start(votes, &asker.cut_off)
+        }
+    }
+
+    pub fn out_of_touch(&self, asker: &Asker, votes: Votes<'_>) -> NotReady {
+        if self.panel.kind == Kind::Epoch(Default::default()) {
+            return NotReady::NoEpoch;
+        }
+        let (agreed, needed) = self.panel.progress(votes, |votes| self.is_enough(asker, votes));
+        NotReady::OutOfTouch { agreed, needed }
+    }
+
+    /// The members whose latest vote came after `since`, can carry a denial, and passes a test.
+    pub fn latest(
+        &self,
+        since: Time,
+        test: impl Fn(&Answer) -> bool,
+    ) -> impl Fn(&PublicKey) -> bool {
+        self.those(
+            |voter| &voter.latest,
+            move |vote| vote.asked_at >= since && vote.is_firm && test(vote),
+        )
+    }
+
+    /// Those of the `stuck` heights that members hold, if they alone keep enough members from agreeing. The heights
+    /// that most hold come first. Members count before they are in office, since they may wait for this node.
+    pub fn awaited(&self, stuck: &[Height], asker: &Asker) -> Vec<Height> {
+        let latest = |key: &PublicKey| self.voters.get(key)?.latest.as_ref();
+        let holds = |answer: &Answer, height| answer.held.iter().any(|span| span.contains(height));
+        let holds_none = |answer: &Answer| !stuck.iter().any(|height| holds(answer, height));
+        if !self.is_enough(asker, &|key| latest(key).is_some())
+            || self.is_enough(asker, &|key| {
+                latest(key).is_some_and(|answer| answer.is_vote && holds_none(answer))
+            })
+        {
+            return Vec::new();
+        }
+        let weight = |height| {
+            self.panel.set.weight(|key| latest(key).is_some_and(|answer| holds(answer, height)))
+        };
+        let mut weighed = Vec::from_iter(stuck.iter().map(|height| (weight(height), *height)));
+        weighed.retain(|&(weight, _)| weight > 0);
+        weighed.sort_unstable();
+        weighed.into_iter().rev().map(|(_, height)| height).collect()
+    }
+
+    /// The highest height at or above which enough members hold a block, and at least so many, or 0. Members of any
+    /// epoch count, since the node may need their word to catch up on that epoch.
+    pub fn newest(&self, fewest: usize) -> Height {
+        let newest =
+            |key: &PublicKey| Some(*self.voters.get(key)?.latest.as_ref()?.held.first()?.end());
+        let mut heights = Vec::from_iter(self.voters.keys().filter_map(newest));
+        heights.sort_unstable_by_key(|&height| Reverse(height));
+        let too_high = heights
+            .partition_point(|&height| !self.panel.can_lead(&|key| newest(key) >= Some(height)));
+        heights.get(too_high.max(fewest - 1)).copied().unwrap_or(Height::ZERO)
+    }
+
+    /// Makes this node's answer list all that its majority as of that time would not deny. The node can be up to date
+    /// without some of those blocks: they may be old, cancelled, or waiting for its host.
+    pub fn add_word(&self, answer: &mut Answer, as_of: Time, asker: &Asker) {
+        let votes =
+            self.voters.iter().filter_map(|(key, voter)| Some((*key, voter.agreed.as_ref()?)));
+        let votes = Vec::from_iter(votes.filter(|(_, vote)| vote.asked_at >= as_of));
+        let has_voted = self.those(|voter| &voter.agreed, |vote| vote.asked_at >= as_of);
+        let undeniable = |list: fn(&Answer) -> Spans| {
+            let lists = Vec::from_iter(votes.iter().map(|&(key, vote)| (key, list(vote))));
+            spans::listed_by(&lists, |lists| {
+                !self.is_enough(asker, &|key| has_voted(key) && !lists(key))
+            })
+        };
+        let mut held = undeniable(|vote| vote.held.iter().cloned().collect());
+        held.extend(answer.held.drain(..));
+        // Members may have different reasons not to deny a height, so each kind counts with those before it.
+        let mut listed = undeniable(|vote| vote.listed().collect());
+        listed.extend(held.highest_first().chain(answer.used.drain(..)));
+        let undenied =
+            undeniable(|vote| vote.listed().chain([Height::ZERO..=vote.floor]).collect());
+        answer.floor =
+            answer.floor.max(undenied.without(&listed).highest().unwrap_or(Height::ZERO));
+        answer.used = listed.without(&held).highest_first().collect();
+        answer.held = held.highest_first().collect();
+        answer.is_cut = votes.iter().any(|(_, vote)| vote.is_cut);
+        answer.is_firm &= votes.iter().all(|(_, vote)| vote.is_firm);
+    }
+
+    /// The members that have a vote of one kind which passes a test.
+    fn those(
+        &self,
+        kind: fn(&Voter) -> &Option<Answer>,
+        test: impl Fn(&Answer) -> bool,
+    ) -> impl Fn(&PublicKey) -> bool {
+        move |key| {
+            let answer = self.voters.get(key).and_then(|voter| kind(voter).as_ref());
+            answer.is_some_and(|answer| answer.is_vote && test(answer))
+        }
+    }
+}
+
+impl Voter {
+    fn review<B: Backend>(&mut self, own: &Holdings<'_, B>) {
+        let rank = |answer: &Answer| (answer.asked_at, answer.is_firm);
+        let is_new = |latest: &&Answer| {
+            latest.is_vote && Some(rank(latest)) > self.agreed.as_ref().map(rank)
+        };
+        let Some(latest) = self.latest.as_ref().filter(is_new) else { return };
+        let is_met =
+            |awaited: &mut Answer| awaited.asked_at < latest.asked_at && own.covers(&awaited.held);
+        if own.covers(&latest.held) {
+            (self.agreed, self.awaited) = (Some(latest.clone()), None);
+            return;
+        } else if let Some(met) = self.awaited.take_if(is_met) {
+            self.agreed = Some(met);
+        }
+        self.awaited.get_or_insert_with(|| latest.clone());
+    }
+}
