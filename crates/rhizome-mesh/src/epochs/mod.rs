@@ -73,6 +73,8 @@ pub(crate) struct Epochs {
     is_active: bool,
     /// This node polls only its pins, so only roll calls tell it of the witnesses.
     is_hidden: bool,
+    /// See [`Mesh::set_recalling`](crate::Mesh::set_recalling).
+    pub is_recalling: bool,
     /// The roster's wish, and the run of terms that it is for.
     filed: (Wish, usize),
     /// The wish that this node tells of, and since when.
@@ -100,6 +102,7 @@ impl Epochs {
             unsaved: None,
             is_active: false,
             is_hidden: false,
+            is_recalling: false,
             filed: Default::default(),
             wish: Default::default(),
             genesis: None,
@@ -258,6 +261,7 @@ impl Epochs {
         if let Some(record) =
             self.record.as_ref().filter(|_| self.is_active && self.unsaved.is_none())
             && matches!(record.phase, Phase::Empty | Phase::Migrated)
+            && !self.is_recalling
             && !record.epoch.witnesses.contains(&self.me)
         {
             self.save(now, Record { phase: Phase::Between, ..record.clone() });

@@ -208,6 +208,7 @@ impl Chain {
     pub fn handle_timeout<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>) {
         self.follow_roster(mesh);
         self.recall.handle_timeout(now, mesh, &self.witnesses);
+        mesh.set_recalling(self.readiness().is_err());
         self.receipts.handle_timeout(now, mesh, &self.witnesses);
         self.end_waits(now, mesh);
         self.review_unconfirmed(now, mesh);
