@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use quinn_udp::{RecvMeta, UdpSocketState};
-use rhizome_mesh::{Block, Done, Event, Job, Recovered, Ristretto, Time, Transmit};
+use rhizome_mesh::{Block, Done, Event, Job, Origin, Recovered, Ristretto, Time, Transmit};
 use rhizome_node::sans_io::{Chain, Ledger};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -48,7 +48,8 @@ pub fn run_live(
     let peer = Peer::new(
         Time::ZERO,
         node.for_transport().for_mesh(),
-        Recovered::default(),
+        // It claims a disk, so that it is a witness as any other member is.
+        Recovered { origin: Origin::Own, ..Recovered::default() },
         rand::random(),
         part,
     );
@@ -159,6 +160,7 @@ impl Live {
                     }
                     self.peer.handle_stored(now, height, true);
                 }
+                Event::Epoch(_) => self.peer.handle_epoch_saved(now, true),
                 Event::Load { name } => {
                     self.peer.handle_loaded(now, name, self.blocks.get(&name.height.0).cloned());
                 }
