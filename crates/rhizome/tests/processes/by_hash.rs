@@ -14,15 +14,15 @@ fn a_node_that_delivered_one_block_of_a_height_gets_the_other_by_its_hash_and_on
     let mut network = Network::laid_out(3, |layout| {
         layout.nodes[0].settings.publish_quorum = Some(1);
         layout.nodes[0].settings.publish_copies = Some(1);
+        layout.nodes[1..].iter_mut().for_each(|node| node.stake = 0);
     });
     let [producer, victim, other] = &mut network.nodes[..] else { unreachable!() };
     let blocks = [1, 2].map(|seed| noise(seed, 300_000));
     let hashes = blocks.each_ref().map(|block| BlockHash::of(block));
-    // With an empty disk and its operator's false word, the producer signs the height again.
+    // The producer is the only witness, so with an empty disk it signs the height again.
     for (node, block) in [&mut *victim, &mut *other].into_iter().zip(&blocks) {
         node.start();
         producer.start();
-        producer.do_without_witnesses();
         assert_eq!(producer.publish(1, block).status, 201);
         node.await_bytes(1, block);
         producer.kill();

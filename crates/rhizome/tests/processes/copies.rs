@@ -1,5 +1,6 @@
 //! A block is confirmed only once other nodes have it on their disks.
 
+use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::Signal;
@@ -72,10 +73,19 @@ fn a_neighbour_that_has_the_block_only_in_memory_does_not_count() {
 
 #[test]
 fn a_producer_with_one_neighbour_settles_for_its_copy() {
-    let mut network = Network::laid_out(3, |_| {});
+    let mut network = Network::laid_out(3, |layout| layout.nodes[2].stake = 0);
     network.nodes[..2].iter_mut().for_each(Node::start);
     let [producer, relay, _] = &network.nodes[..] else { unreachable!() };
-    producer.do_without_witnesses();
+    producer.await_ready();
+    assert_eq!(producer.put(1, &block(1)).status, 201);
+    assert_eq!(relay.block(1).status, 200);
+}
+
+#[test]
+fn so_does_one_whose_other_neighbour_was_a_witness() {
+    let mut network = Network::ready(3);
+    network.nodes[2].end(Signal::TERM);
+    let [producer, relay, _] = &network.nodes[..] else { unreachable!() };
     assert_eq!(producer.put(1, &block(1)).status, 201);
     assert_eq!(relay.block(1).status, 200);
 }
@@ -129,10 +139,14 @@ fn a_wiped_producer_signs_nothing_beside_only_the_nodes_that_missed_its_last_blo
 
     [5, 6, 0].into_iter().for_each(|node| network.nodes[node].start());
     let producer = &network.nodes[0];
-    eventually("the two have answered", || {
-        let refusal = producer.put(2, b"another block").assert_error(503, "not_ready");
-        refusal["message"].as_str().unwrap().contains("2 of the 4 witnesses").then_some(())
+    let refusal = || producer.put(2, b"another block").assert_error(503, "not_ready");
+    eventually("it has both neighbours, and lacks only witnesses", || {
+        let lacks_witnesses = refusal()["message"].as_str().unwrap().contains("witnesses");
+        (lacks_witnesses && producer.get("/v1/status").json()["neighbours"] == 2).then_some(())
     });
+    // Longer than it listens for the witnesses beyond a quorum.
+    thread::sleep(Duration::from_secs(3));
+    refusal();
     network.nodes[1..3].iter_mut().for_each(Node::start);
     network.nodes[0].publish(2, b"another block").assert_error(409, "conflict");
     network.nodes[0].await_blocks([1, 2]);

@@ -189,9 +189,8 @@ fn damaged_blocks_are_never_served_and_are_repaired_without_a_second_delivery() 
 
 #[test]
 fn a_node_does_not_pass_on_a_damaged_block() {
-    let mut network = Network::laid_out(3, |_| {});
+    let mut network = Network::laid_out(3, |layout| layout.nodes[2].stake = 0);
     network.nodes[..2].iter_mut().for_each(|node| node.start());
-    network.nodes[0].do_without_witnesses();
     network.spread([1]);
     network.nodes[..2].iter_mut().for_each(|node| node.kill());
     edit(&network.nodes[1].path("blocks/1"), |file| file[5] ^= 1);
@@ -265,10 +264,10 @@ fn a_node_that_cannot_store_says_so_delivers_nothing_and_recovers() {
 
 #[test]
 fn a_write_that_runs_out_of_room_half_way_is_no_delivery() {
-    let mut network = content_with(1);
+    // The relay has its log and its epoch before its room runs out.
+    let mut network = content_with(1).start();
     let [producer, relay, other] = &mut network.nodes[..] else { unreachable!() };
-    producer.start();
-    other.start();
+    relay.kill();
     let run = relay.command();
     let mut limited = Command::new("sh");
     limited.args(["-c", r#"ulimit -f 2048 && exec "$@""#, "sh"]).arg(run.get_program());

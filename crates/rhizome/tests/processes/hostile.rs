@@ -13,11 +13,11 @@ fn a_polluter_stays_cut_off_after_its_victim_is_killed() {
     let mut network = Network::laid_out(3, |layout| {
         layout.nodes[0].settings.publish_quorum = Some(1);
         layout.nodes[0].settings.publish_copies = Some(1);
+        layout.nodes[1..].iter_mut().for_each(|node| node.stake = 0);
     });
     let [producer, polluter, victim] = &mut network.nodes[..] else { unreachable!() };
     producer.start();
     polluter.start_hostile("polluter");
-    producer.do_without_witnesses();
     assert_eq!(producer.publish(1, &block(1)).status, 201);
     producer.kill();
 

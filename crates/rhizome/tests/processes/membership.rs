@@ -85,6 +85,9 @@ fn members_join_leave_move_and_change_key_while_blocks_flow() {
         unreachable!()
     };
     let before = roster(Schedule::Any, &members, &[0, 1, 2, 3, 4]);
+    // Two of five are over a third, so they give up their stakes before they leave.
+    (members[2].stake, members[4].stake) = (0, 0);
+    let between = roster(Schedule::Any, &members, &[0, 1, 2, 3, 4]);
     members[3].address = addresses(1).next().unwrap().into();
     members[5].address = members[4].address.clone();
     // Every member that stays has another position.
@@ -106,6 +109,13 @@ fn members_join_leave_move_and_change_key_while_blocks_flow() {
             }
         });
         await_next_block(steady);
+        for node in [producer, steady, leaver, mover, old_key] {
+            reload(node, &between);
+        }
+        let staying = [producer, steady, mover];
+        staying.iter().for_each(|node| node.await_office(&staying));
+        await_next_block(steady);
+
         let report = reload(steady, &after);
         assert!(report.contains("5 members, 2 joined, 2 left, 1 moved"), "{report}");
 
@@ -123,6 +133,8 @@ fn members_join_leave_move_and_change_key_while_blocks_flow() {
         start_with(new_key, &after);
         await_neighbours(producer, &members, &[1, 3, 5, 6]);
         await_neighbours(leaver, &members, &[]);
+        let all = [producer, steady, mover, new_key, joiner];
+        all.iter().for_each(|node| node.await_office(&all));
         await_next_block(steady);
     });
 
@@ -192,8 +204,9 @@ fn a_producer_hands_over_at_a_height_and_its_blocks_can_still_be_fetched() {
     new.await_blocks([1, 2]);
     // It may sign only once two neighbours have answered, and soon it will have just one.
     new.await_ready();
+    [&*new, relay].iter().for_each(|node| node.await_office(&[new, relay, late]));
     old.kill();
-    // One witness of three is no quorum.
+    // It has a quorum, but only one of the two copies that it wants.
     new.put(3, &block(3)).assert_error(503, "unconfirmed");
     relay.await_blocks([3]);
     start_with(late, &after);

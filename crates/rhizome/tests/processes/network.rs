@@ -243,13 +243,19 @@ impl Node {
         })
     }
 
-    /// Sees a producer refuse to sign for want of witnesses, and then vouches that it has signed nothing.
-    pub fn do_without_witnesses(&self) {
-        eventually("only witnesses are lacking", || {
-            let refusal = self.put(1, b"too early").assert_error(503, "not_ready");
-            refusal["message"].as_str().unwrap().contains("witnesses").then_some(())
+    /// Waits until this node is in office, with exactly these witnesses.
+    pub fn await_office(&self, witnesses: &[&Node]) {
+        const IN_OFFICE: [u8; 2] = [1, 3];
+        const SET_AT: usize = 58;
+        let mut set = vec![witnesses.len() as u8];
+        for key in BTreeSet::from_iter(witnesses.iter().map(|node| node.files.key)) {
+            set.extend([&key.0[..], &1_u64.to_be_bytes()].concat());
+        }
+        eventually(&format!("{} is in office", self.address), || {
+            let file = fs::read(self.path("epoch")).ok()?;
+            let is_it = |record: &[u8]| record.starts_with(&IN_OFFICE) && record.ends_with(&set);
+            file.windows(SET_AT + set.len()).any(is_it).then_some(())
         });
-        assert_eq!(self.request("PUT", "/v1/highest-signed", &[], br#"{"height": 0}"#).status, 204);
     }
 
     pub fn await_ready(&self) {

@@ -8,7 +8,9 @@ use std::time::Duration;
 use rhizome_node::{BlockHash, Config, Layout, Member, Pin, Roster, Schedule, Settings, Standing};
 use serde_json::Value;
 
-use crate::membership::{laid_out, reload, roster, start_with};
+use crate::bad_input::assert_refused;
+use crate::commands::client;
+use crate::membership::{laid_out, reload, roster, roster_file, start_with};
 use crate::network::{Network, Node, block, eventually, rhizome};
 
 /// Takes a node's address, or the node itself, out of the roster, and pins it to others.
@@ -225,13 +227,14 @@ fn repin(node: &Node, pinned: &[&Member], roster: &Roster) -> String {
     reload(node, roster)
 }
 
-#[test]
-fn a_hidden_producer_that_could_not_reach_its_witnesses_is_refused() {
-    let (mut network, mut members) = laid_out(4, |layout| {
+/// Sees a hidden producer refuse to pin only a hidden member. Gives the roster in which that is its one witness.
+fn with_only_a_hidden_pin(nodes: usize) -> (Network, Roster) {
+    let (mut network, mut members) = laid_out(nodes, |layout| {
         place(layout, 0, Standing::Hidden, &[2]);
-        place(layout, 1, Standing::Hidden, &[3]);
+        place(layout, 1, Standing::Hidden, &[nodes - 1]);
     });
-    let all = roster(Schedule::Any, &members, &[0, 1, 2, 3]);
+    let everyone = Vec::from_iter(0..nodes);
+    let all = roster(Schedule::Any, &members, &everyone);
     network.nodes.iter_mut().for_each(|node| start_with(node, &all));
     network.spread([1]);
 
@@ -248,10 +251,27 @@ fn a_hidden_producer_that_could_not_reach_its_witnesses_is_refused() {
     }
     network.spread([2]);
 
-    // It needs no forwarding to a witness that it pins.
     members[0].witnesses = vec![key];
-    reload(producer, &roster(Schedule::Any, &members, &[0, 1, 2, 3]));
-    assert!(output(check).contains("one source"), "{}", output(check));
+    (network, roster(Schedule::Any, &members, &everyone))
+}
+
+#[test]
+fn a_hidden_producer_that_could_not_reach_its_witnesses_is_refused() {
+    // A hidden member has no seat in an epoch, whoever lists it.
+    let (network, listed) = with_only_a_hidden_pin(4);
+    let producer = &network.nodes[0];
+    fs::write(roster_file(producer), listed.to_toml()).unwrap();
+    assert_refused(&mut client(producer, &["reload"]), "cannot reach its witnesses");
+    network.spread([3]);
+}
+
+#[test]
+fn beside_one_public_member_a_producer_needs_no_forwarding_to_a_witness_that_it_pins() {
+    let (network, listed) = with_only_a_hidden_pin(3);
+    let producer = &network.nodes[0];
+    reload(producer, &listed);
+    let said = output(["config", "check", "--config", producer.files.config.to_str().unwrap()]);
+    assert!(said.contains("one source"), "{said}");
 }
 
 #[test]
