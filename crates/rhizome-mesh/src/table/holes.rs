@@ -9,8 +9,6 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 
-use super::{Entry, Table};
-use crate::backend::Backend;
 use crate::inventories::Inventories;
 use crate::names::Height;
 
@@ -23,29 +21,31 @@ pub(super) struct Holes {
     review_at: Time,
 }
 
-impl<B: Backend> Table<B> {
-    /// Notes the holes that most neighbours have too, before the neighbours prune them.
-    pub(super) fn review_holes(&mut self, now: Time, inventories: &Inventories) {
-        if now < self.holes.review_at {
+impl Holes {
+    /// Notes the holes between these falling `heights` that most neighbours have too, before the neighbours prune them.
+    pub fn review(
+        &mut self,
+        now: Time,
+        heights: impl Iterator<Item = Height> + Clone,
+        inventories: &Inventories,
+    ) {
+        if now < self.review_at {
             return;
         }
-        self.holes.review_at = now + REVIEW_EVERY;
-        self.holes.shared = self.holes.shared.split_off(&self.floor.plus(1));
-        let heights = self.newest_first().map(Entry::height);
-        let is_news = |&(above, below): &(Height, Height)| {
-            below < above.below()
-                && !self.holes.shared.contains_key(&above)
+        self.review_at = now + REVIEW_EVERY;
+        self.shared = self.shared.split_off(&heights.clone().last().unwrap_or(Height::MAX));
+        for (above, below) in heights.clone().zip(heights.skip(1)) {
+            if below < above.below()
+                && !self.shared.contains_key(&above)
                 && inventories.do_most_list_in_a_row(above, below)
-        };
-        let shared: Vec<_> = heights.clone().zip(heights.skip(1)).filter(is_news).collect();
-        self.holes.shared.extend(shared);
+            {
+                self.shared.insert(above, below);
+            }
+        }
     }
 
-    /// Whether the heights between the floor and an entry seem to have had no block.
-    pub(super) fn seems_unused_below(&self, entry: &Entry<B>) -> bool {
-        let height = entry.height();
-        let is_shared = self.holes.shared.get(&height).is_some_and(|&below| below <= self.floor);
-        // Neighbours prune while a node restarts, so nothing can be learnt of the oldest recovered holes.
-        (is_shared || entry.is_recovered) && self.roster.sole_producer(height.0).is_none()
+    /// Whether most neighbours had no block between the `floor` and a block's `height` either.
+    pub fn is_shared(&self, floor: Height, height: Height) -> bool {
+        self.shared.get(&height).is_some_and(|&below| below <= floor)
     }
 }
