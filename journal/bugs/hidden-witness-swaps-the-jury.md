@@ -1,6 +1,6 @@
 # One hidden witness swaps the whole jury
 
-**Status:** open. **Found by:** a tester of the operator's changes.
+**Status:** fixed. **Found by:** a tester of the operator's changes.
 
 **How it showed.** One witness of four was replaced by a hidden member, or lost its address. The mesh was cut in the middle of the reloads. One side got a 201, and the other said ready and 404. Real processes, 3 runs of 3.
 
@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Still open.** All of it. A list's first hidden member, and its last, count as a change of the whole list ([T15](t15-old-roster-makes-a-minority-enough.md)).
+**What stayed open in 0.3.0.** All of it. A list's first hidden member, and its last, count as a change of the whole list ([T15](t15-old-roster-makes-a-minority-enough.md)).
+
+**The cure.** [Epochs](../epochs.md): a list with a hidden member is ignored, which is a change of the wish like any other, and takes a handover. `one_hidden_witness_changes_the_jury_by_one` passes unchanged.

@@ -1,6 +1,6 @@
 # T14. One edit of the roster swaps the whole jury
 
-**Status:** partly fixed. **Found by:** a tester of the core.
+**Status:** fixed. **Found by:** a tester of the core.
 
 **How it showed.** The entry of a dead listed witness was deleted, or one producer's list was changed before the other's. Relays on an island then said ready, and 404 for confirmed blocks. Real processes, 3 runs of 3 each.
 
@@ -14,4 +14,6 @@ Testers broke four earlier forms. One stopped at any new block, which an island 
 
 **Cost.** After such a change a node denies nothing for a round trip. If the old jury is down for good, it is not ready until their entries are deleted or it is restarted. That includes one dead witness of two, and two of three, and the 503 does not name the cure.
 
-**Still open.** A node that *starts* on such an island with the new roster cannot know the old lists: it looks just like a member of a network that never had them. `a_node_that_starts_on_an_island_*` beside the others is expected to fail. A producer that takes the new roster by a restart forgets the old list in the same way, and may confirm a height that a producer on the island confirms too (`a_producer_that_takes_a_new_list_by_a_restart_*` in `witnesses.rs`). Nor can a majority of the public members know of blocks that only deleted witnesses and the rest have. Change lists while the mesh is whole.
+**What stayed open in 0.3.0.** A node that *starts* on such an island with the new roster cannot know the old lists: it looks just like a member of a network that never had them. `a_node_that_starts_on_an_island_*` beside the others is expected to fail. A producer that takes the new roster by a restart forgets the old list in the same way, and may confirm a height that a producer on the island confirms too (`a_producer_that_takes_a_new_list_by_a_restart_*` in `witnesses.rs`). Nor can a majority of the public members know of blocks that only deleted witnesses and the rest have. Change lists while the mesh is whole.
+
+**The cure.** [Epochs](../epochs.md): a disk keeps its epoch across a start, and a list takes office only by a handover. Both expected failures pass. A quorum of new witnesses with empty disks can still found an epoch of their own, unless the roster has `genesis`.

@@ -1,6 +1,6 @@
 # T21. After an upgrade, the last block that 0.2.0 confirmed can be denied or confirmed twice
 
-**Status:** open. **Found by:** testers of the promises and of the operator's tools.
+**Status:** fixed. **Found by:** testers of the promises and of the operator's tools.
 
 **How it showed.** Eight nodes of 0.2.0 were stopped while blocks came, so the last one was on three disks. The other five started first, and said ready and 404, in 7 runs of 7. If the producer then started empty, other bytes got a 201, in 4 of 4.
 
@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Still open.** All of it. Stop publishing, and wait until every node has the last block, before you stop 0.2.0.
+**What stayed open in 0.3.0.** All of it. Stop publishing, and wait until every node has the last block, before you stop 0.2.0.
+
+**The cure.** It was argued impossible, and is not: with [epochs](../epochs.md) a migrated witness copies from all public members but one before its first office. `a_majority_denies_no_block_that_only_three_disks_have` passes, with disks that are marked as migrated.

@@ -42,6 +42,8 @@ struct Progress {
     /// The top of the next page, unless the sheet is complete.
     next: Option<Height>,
     pages: usize,
+    /// The last request has had its answer, so the next need not wait.
+    is_answered: bool,
 }
 
 pub(crate) struct Survey {
@@ -59,21 +61,23 @@ impl Survey {
         Survey { stamp, heights, asked: BTreeMap::new(), send_at: Time::ZERO }
     }
 
-    /// The requests that are due: one for the next page of each member whose sheet is not complete.
+    /// The requests that are due: one for the next page of each member whose sheet is not complete. Only first
+    /// and repeated requests wait for a pause.
     pub fn poll_round(
         &mut self,
         now: Time,
         members: impl Iterator<Item = PeerId>,
     ) -> Vec<(PeerId, NamesRequest)> {
-        if now < self.send_at {
-            return Vec::new();
-        }
+        let (may_repeat, mut repeats) = (now >= self.send_at, 0);
         let requests = Vec::from_iter(members.filter_map(|member| {
             let progress = self.asked.entry(member).or_insert_with(|| Progress::new(&self.heights));
-            Some((member, NamesRequest::new(self.stamp, *self.heights.start()..=progress.next?)))
+            let (top, is_answered) = (progress.next?, std::mem::take(&mut progress.is_answered));
+            repeats += usize::from(may_repeat && !is_answered);
+            let request = NamesRequest::new(self.stamp, *self.heights.start()..=top);
+            (may_repeat || is_answered).then_some((member, request))
         }));
-        if !requests.is_empty() {
-            self.send_at = now + pause_after(requests.len());
+        if repeats > 0 {
+            self.send_at = now + pause_after(repeats);
         }
         requests
     }
@@ -94,7 +98,7 @@ impl Survey {
         sheet.closed.extend(page.closed.iter().cloned());
         sheet.names.extend(page.names.iter().map(|&name| (name.height, name)));
         progress.next = (bottom > *self.heights.start()).then(|| bottom.below());
-        progress.pages += 1;
+        (progress.pages, progress.is_answered) = (progress.pages + 1, true);
         if let Some(rest) = progress.next.take_if(|_| progress.pages == MAX_PAGES) {
             sheet.floor = sheet.floor.max(rest);
         }
@@ -114,7 +118,12 @@ impl Survey {
 
 impl Progress {
     fn new(heights: &Span) -> Progress {
-        Progress { sheet: Sheet::default(), next: Some(*heights.end()), pages: 0 }
+        Progress {
+            sheet: Sheet::default(),
+            next: Some(*heights.end()),
+            pages: 0,
+            is_answered: false,
+        }
     }
 }
 

@@ -51,6 +51,13 @@ fn three_of_seven_seats_with_97_percent_confirm_and_four_with_3_percent_do_not()
         assert!(put(&mut net, 3, 1).unwrap_err().starts_with("Unconfirmed"));
         assert_eq!(put(&mut net, 0, 1), Ok(()));
         assert_eq!([1, 4].map(|node| net.request(node, 2)), ["404", "not_ready"]);
+
+        net.start(0);
+        assert!(
+            net.run_until(15_000, |net| net.is_ready(0)),
+            "it waits for members that have next to no stake"
+        );
+        assert_eq!(put(&mut net, 0, 2), Ok(()));
     }
 }
 

@@ -189,7 +189,9 @@ impl Sources<'_> {
         // A few liars must not make the witness close heights that the chain has yet to reach.
         let Epoch { predecessors, witnesses, .. } = self.candidate.epoch;
         let judges = if let Way::Handover = self.way { predecessors } else { witnesses };
-        let attested = spans::listed_by(&objections, |objects| judges.is_third(objects));
+        let mut attested = spans::listed_by(&objections, |objects| judges.is_third(objects));
+        // A signed header shows as much.
+        attested.extend(own.table.newest_first().map(|entry| entry.height()..=entry.height()));
         let newest = own.table.newest_first().find(|entry| entry.is_delivered);
         let newest = newest.map_or(own.table.floor(), |entry| entry.height());
         let closed = closed.without(&Spans::from_iter([Height::ZERO..=own.table.floor()]));

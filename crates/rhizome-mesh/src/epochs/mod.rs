@@ -44,6 +44,8 @@ use crate::wire::{Digest, Frame, Names, Phase, Post};
 const KEEP_WISH_FOR: Duration = Duration::from_secs(10);
 /// A witness that would close more runs of heights closes some between them too.
 const MAX_CLOSED_SPANS: usize = 64;
+/// New witnesses serve this long at least, or a chain whose stakes change all the time would confirm nothing.
+const SERVE_FOR: Duration = Duration::from_secs(3);
 /// For this long after a sign that the witnesses may have changed, the node calls the roll.
 const CALL_FOR: Duration = Duration::from_secs(2);
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -69,6 +71,8 @@ pub(crate) struct Epochs {
     unsaved: Option<Unsaved>,
     /// A quorum is known to have been in office in this epoch. A witness that restarts in office assumes so.
     is_established: bool,
+    /// When this node last saw a handover end.
+    handed_over_at: Option<Time>,
     /// Whether this node follows epochs at all, by its roster.
     is_active: bool,
     /// This node polls only its pins, so only roll calls tell it of the witnesses.
@@ -98,6 +102,7 @@ impl Epochs {
             me: config.identity.key(),
             origin: recovered.origin,
             is_established: record.as_ref().is_some_and(|record| record.phase == Phase::InOffice),
+            handed_over_at: None,
             record,
             unsaved: None,
             is_active: false,
@@ -330,11 +335,15 @@ impl Epochs {
             && let Some(epoch) = self.epoch()
         {
             let serves = |post: &Post| epoch.is_served_by(post);
-            self.is_established = epoch.witnesses.is_quorum(self.those(now, serves));
+            let (is_established, is_founding) =
+                (epoch.witnesses.is_quorum(self.those(now, serves)), epoch.is_founding());
+            self.is_established = is_established;
+            self.handed_over_at = (!is_founding).then_some(now);
         }
         let ((filed, _), (wish, since)) = (&self.filed, &self.wish);
         let is_granted = |epoch: &Epoch| self.is_established && epoch.witnesses == wish.set;
         if filed.digest != wish.digest
+            && (!self.is_established || self.handed_over_at.is_none_or(|at| now - at >= SERVE_FOR))
             && (now - *since >= KEEP_WISH_FOR || self.epoch().is_none_or(is_granted))
         {
             self.wish = (filed.clone(), now);
