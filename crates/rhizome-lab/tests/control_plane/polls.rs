@@ -672,7 +672,7 @@ fn by_an_old_list(old: &[usize], new: &[usize], after_ms: u64) -> &'static str {
     net.start_all();
     cut_off(&mut net, [8]);
     let now = net.now;
-    (0..8).for_each(|node| _ = net.mesh(node).set_roster(now, &listing(new)).unwrap());
+    (0..8).for_each(|node| assert!(net.mesh(node).set_roster(now, &listing(new)).is_ok()));
     net.run(3000);
     cut_off(&mut net, [1, 2, 3]);
     confirm(&mut net, 1);

@@ -48,6 +48,9 @@ const MAX_CLOSED_SPANS: usize = 64;
 const SERVE_FOR: Duration = Duration::from_secs(3);
 /// For this long after a sign that the witnesses may have changed, the node calls the roll.
 const CALL_FOR: Duration = Duration::from_secs(2);
+/// A node that could found an epoch waits this long for members that know of another.
+const LISTEN_FOR: Duration = Duration::from_secs(1);
+const ONLOOKERS: usize = 8;
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// A set of witnesses with its digest.
@@ -69,8 +72,6 @@ pub(crate) struct Epochs {
     origin: Origin,
     record: Option<Record>,
     unsaved: Option<Unsaved>,
-    /// A quorum is known to have been in office in this epoch. A witness that restarts in office assumes so.
-    is_established: bool,
     /// When this node last saw a handover end.
     handed_over_at: Option<Time>,
     /// Whether this node follows epochs at all, by its roster.
@@ -86,6 +87,10 @@ pub(crate) struct Epochs {
     /// The epoch that the roster's `genesis` names, if the roster has its witnesses.
     genesis: Option<Epoch>,
     has_genesis_line: bool,
+    /// Some public members beyond the wish, who may know of an epoch although the wished witnesses do not.
+    onlookers: Vec<PublicKey>,
+    /// Since when enough members have agreed to a founding that no `genesis` names.
+    foundable_since: Option<Time>,
     roll: Roll,
     call_until: Time,
     fetch: Option<Fetch>,
@@ -95,15 +100,13 @@ pub(crate) struct Epochs {
 impl Epochs {
     /// [`Self::handle_roster`] must follow.
     pub fn new(now: Time, config: &Config, recovered: &Recovered) -> Epochs {
-        let record = Record::decode(&recovered.epoch);
         let mut roll = Roll::default();
         roll.stir(now);
         Epochs {
             me: config.identity.key(),
             origin: recovered.origin,
-            is_established: record.as_ref().is_some_and(|record| record.phase == Phase::InOffice),
             handed_over_at: None,
-            record,
+            record: Record::decode(&recovered.epoch),
             unsaved: None,
             is_active: false,
             is_hidden: false,
@@ -112,6 +115,8 @@ impl Epochs {
             wish: Default::default(),
             genesis: None,
             has_genesis_line: false,
+            onlookers: Vec::new(),
+            foundable_since: None,
             roll,
             call_until: Time::ZERO,
             fetch: None,
@@ -138,7 +143,7 @@ impl Epochs {
             return Post::default();
         }
         let phase = match self.phase() {
-            Phase::InOffice if self.is_established => Phase::Established,
+            Phase::InOffice if self.is_established() => Phase::Established,
             phase => phase,
         };
         let (number, epoch, parent) = (self.epoch())
@@ -199,6 +204,12 @@ impl Epochs {
         if self.wish.0.set.is_empty() {
             self.wish = (self.filed.0.clone(), now);
         }
+        let others = roster
+            .public_members()
+            .map(|member| member.key)
+            .filter(|key| *key != self.me && !self.filed.0.set.contains(key));
+        let (before, after) = others.partition::<Vec<_>, _>(|key| *key < self.me);
+        self.onlookers = after.into_iter().chain(before).take(ONLOOKERS).collect();
         self.has_genesis_line = roster.genesis().is_some();
         self.genesis = roster.genesis().and_then(|genesis| {
             let heights = [next_height.0, genesis.above.saturating_add(1)].into_iter();
@@ -287,10 +298,15 @@ impl Epochs {
             return;
         };
         if self.epoch() != Some(&record.epoch) {
-            self.is_established = false;
             self.call_roll(now);
         }
-        (self.record, self.fetch, self.copy) = (Some(record), None, None);
+        if record.is_established && !self.is_established() && !record.epoch.is_founding() {
+            self.handed_over_at = Some(now);
+        }
+        if self.epoch() != Some(&record.epoch) || record.phase == Phase::InOffice {
+            (self.fetch, self.copy) = (None, None);
+        }
+        self.record = Some(record);
         let concerned = BTreeSet::from_iter(self.concerned());
         self.roll.retain(|member| concerned.contains(member));
         self.roll.stir(now);
@@ -313,6 +329,7 @@ impl Epochs {
         if !self.is_active {
             return Vec::new();
         }
+        self.review_establishment(now);
         self.review_wish(now);
         let mut requests = Vec::new();
         if self.unsaved.is_none() {
@@ -330,20 +347,29 @@ impl Epochs {
         requests.into_iter().filter_map(|(key, frame)| Some((roster.find(&key)?, frame))).collect()
     }
 
-    fn review_wish(&mut self, now: Time) {
-        if !self.is_established
-            && let Some(epoch) = self.epoch()
-        {
-            let serves = |post: &Post| epoch.is_served_by(post);
-            let (is_established, is_founding) =
-                (epoch.witnesses.is_quorum(self.those(now, serves)), epoch.is_founding());
-            self.is_established = is_established;
-            self.handed_over_at = (!is_founding).then_some(now);
+    /// Notes once a quorum are in office. A node that is no witness may hear only a majority, which shows as well that
+    /// no rival epoch can be.
+    fn review_establishment(&mut self, now: Time) {
+        let Some(record) = self.record.as_ref().filter(|record| !record.is_established) else {
+            return;
+        };
+        let (witnesses, serves) =
+            (&record.epoch.witnesses, self.those(now, |post| record.epoch.is_served_by(post)));
+        let is_established = if witnesses.contains(&self.me) {
+            witnesses.is_quorum(serves)
+        } else {
+            witnesses.is_most(serves)
+        };
+        if is_established && self.unsaved.is_none() {
+            self.save(now, Record { is_established, ..record.clone() });
         }
+    }
+
+    fn review_wish(&mut self, now: Time) {
         let ((filed, _), (wish, since)) = (&self.filed, &self.wish);
-        let is_granted = |epoch: &Epoch| self.is_established && epoch.witnesses == wish.set;
+        let is_granted = |epoch: &Epoch| self.is_established() && epoch.witnesses == wish.set;
         if filed.digest != wish.digest
-            && (!self.is_established || self.handed_over_at.is_none_or(|at| now - at >= SERVE_FOR))
+            && self.handed_over_at.is_none_or(|at| now - at >= SERVE_FOR)
             && (now - *since >= KEEP_WISH_FOR || self.epoch().is_none_or(is_granted))
         {
             self.wish = (filed.clone(), now);
@@ -372,7 +398,10 @@ impl Epochs {
             others.into_iter().map(|(Reverse(number), digest, parent)| (number, digest, parent));
         let Some((_, digest, _)) = others.find(|&other| self.should_follow(now, other)) else {
             self.fetch = None;
-            return self.wished_epoch(now);
+            let wished = self.wished_epoch(now);
+            let is_founding = wished.as_ref().is_some_and(Epoch::is_founding);
+            self.foundable_since = is_founding.then(|| self.foundable_since.unwrap_or(now));
+            return wished.filter(|epoch| !is_founding || self.is_new_network(now, epoch));
         };
         if let Some(known) = self.epoch_for_wish().filter(|epoch| epoch.digest() == digest) {
             return Some(known);
@@ -396,10 +425,15 @@ impl Epochs {
         });
         let Some(own) = self.epoch() else { return self.wish.0.set.is_third(names) };
         if number > own.number {
-            [&own.witnesses, &own.predecessors, &self.wish.0.set]
-                .iter()
-                .any(|set| set.is_third(&names))
-        } else if (number, parent) != (own.number, own.parent) {
+            // Those who have handed over may since have turned hostile.
+            let is_led_by_predecessors =
+                !self.is_established() && own.predecessors.is_third(&names);
+            is_led_by_predecessors
+                || own.witnesses.is_third(&names)
+                || self.wish.0.set.is_third(&names)
+        } else if (number, parent) != (own.number, own.parent)
+            || self.is_established() && !own.is_founding()
+        {
             false
         } else if own.is_founding() {
             // The node's own founding can never have a quorum.
@@ -444,6 +478,19 @@ impl Epochs {
         is_agreed.then(|| next.clone())
     }
 
+    /// Whether members have had time to say that they serve in an epoch other than this founding, and too few have.
+    /// Here each member counts alike, since newcomers or one lost disk may have most of the weight.
+    fn is_new_network(&self, now: Time, founding: &Epoch) -> bool {
+        let has_answered = self.those(now, |_| true);
+        let answered = WitnessSet::of_equals(self.concerned().filter(&has_answered));
+        let knows_another = self.those(now, |post| {
+            post.phase != Phase::Empty && ![NONE, founding.digest()].contains(&post.epoch)
+        });
+        let has_listened = self.foundable_since.is_some_and(|since| now - since >= LISTEN_FOR);
+        (has_listened || self.concerned().all(|member| has_answered(&member)))
+            && !answered.is_third(knows_another)
+    }
+
     fn is_candidate(&self) -> bool {
         self.phase() != Phase::InOffice
             && self.epoch().is_some_and(|epoch| epoch.witnesses.contains(&self.me))
@@ -458,7 +505,7 @@ impl Epochs {
         requests: &mut Vec<(PublicKey, Frame<'static>)>,
     ) {
         let (post, roster, floor) = (self.post(), own.table.roster(), own.table.floor());
-        let Some(Record { epoch, phase, closed }) = &self.record else { return };
+        let Some(record @ Record { epoch, phase, closed, .. }) = &self.record else { return };
         let copy = self.copy.get_or_insert_with(|| {
             let has_legacy = *phase == Phase::Migrated && epoch.number == 0;
             Copy::new(
@@ -475,7 +522,7 @@ impl Epochs {
             let closed =
                 spans::cover(all.filter(|span| *span.end() > floor).collect(), MAX_CLOSED_SPANS);
             let closed = closed.into_iter().collect();
-            return self.save(now, Record { epoch: epoch.clone(), phase: Phase::InOffice, closed });
+            return self.save(now, Record { phase: Phase::InOffice, closed, ..record.clone() });
         }
         let post_of = |key: &PublicKey| self.roll.fresh(now, key).copied();
         let has_moved = |key: &PublicKey| post_of(key).is_some_and(|post| epoch.is_named_by(&post));
@@ -504,7 +551,15 @@ impl Epochs {
     fn concerned(&self) -> impl Iterator<Item = PublicKey> {
         let sets =
             self.epoch().into_iter().flat_map(|epoch| [&epoch.witnesses, &epoch.predecessors]);
-        sets.chain([&self.wish.0.set]).flat_map(WitnessSet::keys).filter(|key| *key != self.me)
+        let onlookers = self
+            .onlookers
+            .iter()
+            .copied()
+            .filter(|_| self.epoch().is_none() && !self.has_genesis_line);
+        sets.chain([&self.wish.0.set])
+            .flat_map(WitnessSet::keys)
+            .filter(|key| *key != self.me)
+            .chain(onlookers)
     }
 
     /// Whether a member, which may be this node, has a fresh post that passes a test.
@@ -513,6 +568,10 @@ impl Epochs {
         move |key| {
             if *key == self.me { test(&own) } else { self.roll.fresh(now, key).is_some_and(&test) }
         }
+    }
+
+    fn is_established(&self) -> bool {
+        self.record.as_ref().is_some_and(|record| record.is_established)
     }
 
     fn phase(&self) -> Phase {
@@ -525,7 +584,10 @@ impl Epochs {
 
     fn move_to(&mut self, now: Time, epoch: Epoch) {
         let phase = if self.phase() == Phase::InOffice { Phase::Between } else { self.phase() };
-        self.save(now, Record { epoch, phase, closed: self.closed().clone() });
+        self.save(
+            now,
+            Record { epoch, phase, is_established: false, closed: self.closed().clone() },
+        );
     }
 
     fn save(&mut self, now: Time, record: Record) {

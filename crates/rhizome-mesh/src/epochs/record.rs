@@ -17,6 +17,8 @@ const PHASES: [Phase; 4] = [Phase::Empty, Phase::Migrated, Phase::Between, Phase
 pub(super) struct Record {
     pub epoch: Epoch,
     pub phase: Phase,
+    /// The node has seen the epoch's witnesses in office.
+    pub is_established: bool,
     /// The heights at which an earlier epoch may have confirmed a block other than this node's.
     pub closed: Spans,
 }
@@ -29,7 +31,11 @@ pub fn saved_epoch(record: &[u8]) -> Option<Epoch> {
 impl Record {
     pub fn encode(&self) -> Bytes {
         let phase = PHASES.iter().position(|&phase| phase == self.phase);
-        let mut out = vec![LAYOUT, phase.expect("no other phase is stored") as u8];
+        let mut out = vec![
+            LAYOUT,
+            phase.expect("no other phase is stored") as u8,
+            self.is_established.into(),
+        ];
         out.extend(self.epoch.to_vec());
         for span in self.closed.highest_first() {
             out.put_u64(span.start().0);
@@ -42,8 +48,8 @@ impl Record {
         let rest = &mut bytes;
         rest.try_get_u8().ok().filter(|&layout| layout == LAYOUT)?;
         let phase = *PHASES.get(usize::from(rest.try_get_u8().ok()?))?;
-        let epoch = Epoch::parse(rest)?;
+        let (is_established, epoch) = (rest.try_get_u8().ok()? != 0, Epoch::parse(rest)?);
         let span = || Some(Height(rest.try_get_u64().ok()?)..=Height(rest.try_get_u64().ok()?));
-        Some(Record { epoch, phase, closed: std::iter::from_fn(span).collect() })
+        Some(Record { epoch, phase, is_established, closed: std::iter::from_fn(span).collect() })
     }
 }

@@ -136,6 +136,13 @@ impl Witnesses {
         };
         let is_met = if may_have_used || self.set.len() == 3 && may_have_rival() {
             self.have_answered(votes, has_it)
+        } else if self.set.len() == 2
+            && self.roster.len() == 3
+            && !self.set.contains(&self.me)
+            && !may_have_rival()
+        {
+            // Three members can spare one. Reads, starts and handovers ask both of two equals, so they meet either.
+            self.set.is_half(votes)
         } else {
             self.is_quorum(votes, has_it)
         };

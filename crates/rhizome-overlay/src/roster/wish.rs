@@ -64,9 +64,11 @@ impl Roster {
         let listed = self.common_witnesses(height).unwrap_or_default();
         let in_office: BTreeSet<_> =
             self.next_in_office(height).map(|id| self.member(id).key).collect();
+        // Two witnesses could spare nobody, so of three a standby stays.
+        let are_three = staked.clone().take(4).count() == 3;
         let choices: [&dyn Fn(&Member) -> bool; 3] = [
             &|member| listed.contains(&member.key),
-            &|member| !member.producer || in_office.contains(&member.key),
+            &|member| are_three || !member.producer || in_office.contains(&member.key),
             &|_| true,
         ];
         let mut choices =
