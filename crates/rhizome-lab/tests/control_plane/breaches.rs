@@ -1,0 +1,319 @@
+//! Handovers and foundings that one member, or ordinary operation, could once stall or split.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rhizome_mesh::{Member, MemberAddress, Positions, Roster, Schedule};
+
+use crate::epochs::refounded;
+use crate::net::{Net, TURNS, bytes, identity, members, pin, roster};
+
+/// One member for each stake, of which the first few may sign any height.
+fn staked(stakes: &[u64], producers: usize) -> Roster {
+    let entry = |(member, &stake)| Member { stake, ..member };
+    let all = members(stakes.len(), producers).into_iter().zip(stakes).map(entry).collect();
+    roster(all, Schedule::Any).with_positions(Positions::Trusted)
+}
+
+/// Nearly equal stakes, which differ for each `version`.
+fn restaked(count: usize, version: u64) -> Roster {
+    let mut stakes = vec![100_000; count];
+    stakes[1] += version;
+    staked(&stakes, 1)
+}
+
+fn running(count: usize, roster: Roster) -> Net {
+    let mut net = Net::new(count, roster);
+    net.start_all();
+    net
+}
+
+fn put(net: &mut Net, producer: usize, height: u64) -> Result<(), String> {
+    net.publish(producer, height, bytes(height, 1000, producer as u64))?;
+    net.run(10);
+    net.confirm(producer, height).result().map_err(|error| format!("{error:?}"))
+}
+
+fn posts(net: &mut Net, nodes: impl IntoIterator<Item = usize>) -> String {
+    let post = |node| {
+        let (is_ready, post) = (net.is_ready(node), net.mesh(node).post());
+        format!("{node}: {}/{:02x} {:?} ready={is_ready}; ", post.number, post.epoch[0], post.phase)
+    };
+    nodes.into_iter().map(post).collect()
+}
+
+#[test]
+fn a_liars_block_that_only_one_witness_has_as_its_first_stalls_no_handover() {
+    let mut net = running(4, staked(&[1; 4], 2));
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.nodes[2].cut_from = vec![0, 3];
+    let dud = net.dud(1, 10, 7);
+    [0, 3].into_iter().for_each(|node| net.show(1, node, &dud));
+    net.nodes[1].cut_from = vec![0, 3];
+    assert_eq!(net.publish(1, 10, bytes(10, 1000, 1)), Ok(()));
+    assert!(net.run_until(3000, |net| net.get(2, 10) == "200"));
+    net.stop(1);
+    net.nodes[2].cut_from.clear();
+    net.run(15_000);
+    assert_eq!(put(&mut net, 0, 2), Ok(()));
+
+    net.reload(&staked(&[11, 10, 10, 10], 2));
+    net.run(60_000);
+    assert_eq!(put(&mut net, 0, 3), Ok(()), "{}", posts(&mut net, [0, 2, 3]));
+}
+
+#[test]
+fn nor_does_a_block_that_most_hosts_have_cancelled_before_it_came() {
+    let mut net = running(5, staked(&[0, 1, 1, 1, 1], 1));
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.stop(4);
+    let (now, name) = (net.now, net.dud(0, 2, 0).name());
+    (2..4).for_each(|node| net.mesh(node).cancel(now, name));
+    assert_eq!(net.publish(0, 2, bytes(2, 1000, 0)), Ok(()));
+    net.run(5000);
+    assert!((0..4).all(|node| net.is_ready(node)));
+    net.reload(&staked(&[0, 10, 11, 10, 10], 1));
+    net.run(30_000);
+    assert!((0..4).all(|node| net.is_ready(node)), "{}", posts(&mut net, 0..4));
+}
+
+/// The milliseconds from a change of stake until a quorum is in office, and whether a node was unready meanwhile.
+fn pause_of_a_handover(count: usize, window: usize) -> (u128, bool) {
+    let mut net = Net::new(count, restaked(count, 0));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = window);
+    net.start_all();
+    for height in 1..=window as u64 {
+        while net.publish(0, height, bytes(height, 1000, 0)).is_err() {
+            net.run(50);
+        }
+        net.run(25);
+    }
+    net.run(5000);
+    net.reload(&restaked(count, 1));
+    let (began, mut was_unready) = (net.now, false);
+    let in_office = |net: &Net| {
+        let posts = net.nodes.iter().filter_map(|node| Some(node.mesh.as_ref()?.post()));
+        posts.filter(|post| post.number == 1 && post.is_in_office()).count()
+    };
+    while in_office(&net) * 3 <= count * 2 && (net.now - began).as_secs() < 120 {
+        net.run(100);
+        was_unready |= !net.is_ready(1);
+    }
+    ((net.now - began).as_millis(), was_unready)
+}
+
+#[test]
+fn a_handover_of_few_witnesses_with_a_long_window_makes_no_node_unready() {
+    let (ms, was_unready) = pause_of_a_handover(4, 4096);
+    assert!(!was_unready, "the handover took {ms} ms");
+}
+
+#[test]
+fn nor_does_one_of_many_witnesses_with_a_window_of_512() {
+    let (ms, was_unready) = pause_of_a_handover(40, 512);
+    assert!(!was_unready, "the handover took {ms} ms");
+}
+
+#[test]
+fn nor_does_one_of_all_seats_with_the_default_window() {
+    let (ms, was_unready) = pause_of_a_handover(64, 128);
+    println!("64 x 128: {ms} ms");
+    assert!(!was_unready, "the handover took {ms} ms");
+}
+
+/// A chain of ten blocks a second changes its stakes every `period` tenths of a second, which reaches each host
+/// within `spread` tenths. Gives the blocks refused, the waits failed, the tenths unready, and the last epoch.
+fn under_changing_stakes(
+    count: usize,
+    (period, spread): (u64, u64),
+    (seconds, seed): (u64, u64),
+    down: usize,
+) -> (usize, usize, usize, u64) {
+    let mut net = Net::new(count, restaked(count, 0)).with_seed(seed);
+    let mut rng = SmallRng::seed_from_u64(seed);
+    net.nodes.iter_mut().for_each(|node| node.sync_ms = 10);
+    net.nodes.iter_mut().for_each(|node| node.delay_ms = rng.random_range(5..50));
+    net.start_all();
+    let up = count - down;
+    (up..count).for_each(|node| net.stop(node));
+    net.run(6000);
+    net.loss = 0.02;
+    let (mut due, mut next) = (vec![u64::MAX; up], restaked(count, 0));
+    let (mut height, mut refused, mut unready) = (1, 0, 0);
+    for tick in 0..seconds * 10 {
+        if tick % period == 0 {
+            next = restaked(count, 1 + tick);
+            due.fill_with(|| tick + rng.random_range(0..=spread));
+        }
+        for node in (0..up).filter(|&node| due[node] == tick) {
+            let now = net.now;
+            net.mesh(node).set_roster(now, &next).unwrap();
+        }
+        let is_signed = net.publish(0, height, bytes(height, 1000, 0)).is_ok();
+        net.run(100);
+        if is_signed {
+            net.begin_confirming(0, height);
+        }
+        (height, refused) = (height + u64::from(is_signed), refused + usize::from(!is_signed));
+        unready += usize::from(!net.is_ready(2));
+    }
+    net.reload(&next);
+    net.run(12_000);
+    let failed = net.nodes[0].confirmations.iter().filter(|ended| !ended.is_safe()).count();
+    (refused, failed, unready, net.mesh(0).post().number)
+}
+
+fn assert_unharmed(runs: impl Iterator<Item = (String, (usize, usize, usize, u64))>) {
+    let runs = Vec::from_iter(runs);
+    println!("{runs:?}");
+    assert!(runs.iter().all(|(_, (a, b, c, _))| a + b + c == 0), "{runs:?}");
+}
+
+#[test]
+fn four_witnesses_confirm_all_blocks_while_stakes_keep_changing() {
+    let cases = [(5, 2, 0), (10, 5, 0), (10, 5, 1), (20, 10, 1), (30, 25, 1), (103, 100, 1)];
+    let cases = cases.into_iter().flat_map(|case| (1..3).map(move |seed| (case, seed)));
+    assert_unharmed(cases.map(|((period, spread, down), seed)| {
+        let run = under_changing_stakes(4, (period, spread), (120, seed), down);
+        (format!("{period} {spread} {down} #{seed}"), run)
+    }));
+}
+
+#[test]
+fn so_do_ten() {
+    let cases = [(10, 5, 0), (10, 5, 3), (20, 10, 2), (30, 25, 3)];
+    assert_unharmed(cases.into_iter().map(|(period, spread, down)| {
+        let run = under_changing_stakes(10, (period, spread), (90, 1), down);
+        (format!("{period} {spread} {down}"), run)
+    }));
+}
+
+#[test]
+fn so_do_sixty_four() {
+    assert_unharmed([(String::new(), under_changing_stakes(64, (30, 2), (45, 1), 0))].into_iter());
+}
+
+#[test]
+fn a_newcomer_with_most_of_the_stake_founds_nothing_beside_witnesses_that_it_hears() {
+    let mut net = Net::new(5, roster(members(4, 1), Schedule::Any).with_positions(Positions::Trusted));
+    (0..4).for_each(|node| net.start(node));
+    net.run(15_000);
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.reload(&staked(&[1, 1, 1, 1, 10], 1));
+    net.start(4);
+    net.run(20_000);
+    let before = posts(&mut net, 0..5);
+    net.nodes[4].cut_from = vec![0, 1, 2];
+    net.nodes[3].cut_from = vec![0, 1, 2];
+    let is_confirmed = put(&mut net, 0, 2).is_ok();
+    net.run(6000);
+    assert!(!is_confirmed || net.request(4, 2) != "404", "{before}");
+}
+
+#[test]
+fn a_sole_witness_that_loses_its_disk_after_a_handover_splits_no_network() {
+    let mut net = running(4, staked(&[1, 1, 1, 10], 1));
+    net.reload(&staked(&[1, 1, 1, 11], 1));
+    net.run(5000);
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.wipe(3);
+    net.start(3);
+    net.run(30_000);
+    let numbers = [0, 3].map(|node| net.mesh(node).post().number);
+    assert!(!net.is_ready(3) || numbers[0] == numbers[1], "{}", posts(&mut net, 0..4));
+}
+
+#[test]
+fn an_empty_node_finds_the_epoch_when_the_producers_of_the_first_term_are_gone() {
+    // Four producers hand over to a sole one, which has seven relays. Those had no stake to speak of.
+    for has_host in [true, false] {
+        let mut all = members(12, 5);
+        (0..4).for_each(|node| (all[node].last_height, all[node].stake) = (Some(8), 10));
+        all[4].first_height = Some(9);
+        let mut net = running(12, roster(all, TURNS));
+        net.tell(0..5, 0);
+        for height in 1..=8 {
+            crate::chain(&mut net, [height], 300, &[0, 1, 2, 3, 4]);
+        }
+        net.run(5000);
+        (0..4).for_each(|node| net.stop(node));
+        crate::chain(&mut net, 9..=400, 30, &[4]);
+        net.wipe(11);
+        net.start(11);
+        net.tell(has_host.then_some(11), 400);
+        let is_ready = net.run_until(40_000, |net| net.is_ready(11));
+        assert!(is_ready, "host: {has_host}, {}", posts(&mut net, 4..12));
+    }
+}
+
+#[test]
+fn a_founding_outlasts_a_restart_of_its_first_witness() {
+    let mut net = Net::new(4, staked(&[1; 4], 1));
+    (1..3).for_each(|node| net.nodes[node].delay_ms = 40);
+    (0..3).for_each(|node| net.start(node));
+    let is_in_office =
+        |net: &Net, node: usize| net.nodes[node].mesh.as_ref().unwrap().post().is_in_office();
+    assert!(net.run_until(10_000, |net| (0..3).any(|node| is_in_office(net, node))));
+    let first = (0..3).find(|&node| is_in_office(&net, node)).unwrap();
+    (0..3).for_each(|node| net.stop(node));
+    (0..3).for_each(|node| net.start(node));
+    net.run(30_000);
+    assert!((0..3).all(|node| net.is_ready(node)), "{first} {}", posts(&mut net, 0..3));
+}
+
+#[test]
+fn one_of_ten_leads_nobody_away_although_it_was_one_of_three_before() {
+    let mut net = running(10, staked(&[1, 1, 1, 0, 0, 0, 0, 0, 0, 0], 2));
+    net.reload(&staked(&[1; 10], 2));
+    net.run(60_000);
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    let (now, own) = (net.now, refounded(staked(&[0, 0, 1, 0, 0, 0, 0, 0, 0, 0], 2), 0));
+    net.mesh(2).set_roster(now, &own).unwrap();
+    net.run(20_000);
+    assert_eq!(net.mesh(0).post().number, 1, "{}", posts(&mut net, 0..10));
+}
+
+#[test]
+fn a_node_that_goes_by_its_lot_soon_gets_the_confirmed_rival_of_a_dud() {
+    let mut net = running(70, staked(&[1; 70], 1));
+    let seats = net.mesh(0).witnesses().clone();
+    let is_plain = |node: &usize| !seats.contains(&identity(*node).key());
+    let plain = (1..70).find(is_plain).unwrap();
+    net.nodes[plain].side = 1;
+    let (neighbour, dud) = (net.neighbours(plain)[0], net.dud(0, 1, 7));
+    net.nodes[neighbour].side = 1;
+    net.show(neighbour, plain, &dud);
+    net.nodes[neighbour].side = 0;
+    net.run(20);
+    assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
+    net.run(300);
+    net.nodes[plain].side = 0;
+    assert!(net.confirm(0, 1).is_safe());
+    let began = net.now;
+    assert!(net.run_until(40_000, |net| net.undelivered(plain, [1]) == 0));
+    assert!((net.now - began).as_secs() < 5, "it took {:?}", net.now - began);
+}
+
+#[test]
+fn a_hidden_producer_goes_on_while_one_of_its_two_sentries_is_down() {
+    let mut all = members(3, 1);
+    all[0].address = MemberAddress::default();
+    let mut net = Net::new(3, roster(all, Schedule::Any));
+    net.nodes[0].config.pins = vec![pin(1), pin(2)];
+    (1..3).for_each(|node| net.nodes[node].config.pins = vec![pin(0)]);
+    net.start_all();
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.stop(2);
+    net.run(15_000);
+    assert_eq!(put(&mut net, 0, 2), Ok(()));
+}
+
+#[test]
+fn a_producer_with_a_standby_goes_on_while_its_one_relay_is_down() {
+    let mut all = members(3, 2);
+    (all[0].last_height, all[1].first_height) = (Some(999), Some(1000));
+    let mut net = running(3, roster(all, Schedule::Any));
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.stop(2);
+    net.run(15_000);
+    assert_eq!(put(&mut net, 0, 2), Ok(()));
+}
