@@ -6,4 +6,4 @@
 
 **Cause.** A pin that polled in turn also asked the follower that was waiting for it, which then polled in turn. Each round used up a hop, until none was left for the way to the public members.
 
-**Fix.** A poll to the pin that has asked has one hop, and so sets off nothing.
+**Fix.** A poll to the pin that has asked has one hop, and so sets off nothing. A node whose only pin has asked does not poll in turn at all.

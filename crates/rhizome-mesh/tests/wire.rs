@@ -190,7 +190,7 @@ fn frames_change_only_with_the_version() {
     let frames: Vec<u8> =
         vectors().into_iter().chain(epoch_vectors()).flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
-    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (9, "4d1c4d3646a05143"));
+    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (10, "f11ab6bbc7f1842b"));
 }
 
 #[test]

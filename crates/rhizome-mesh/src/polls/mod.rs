@@ -349,7 +349,8 @@ impl Polls {
         (post, closed): (Post, &Spans),
         table: &Table<B>,
     ) -> PollAnswer {
-        if hops > 1 {
+        // The asker's own word would bring it nothing.
+        if hops > 1 && self.members().any(|member| member != from) {
             self.poll_in_turn(
                 now,
                 (hops.min(MAX_HOPS) - 1, Some(from)),
