@@ -2,6 +2,7 @@
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Member, MemberAddress, Positions, Roster, Schedule};
 
 use crate::epochs::refounded;
@@ -41,24 +42,51 @@ fn posts(net: &mut Net, nodes: impl IntoIterator<Item = usize>) -> String {
     nodes.into_iter().map(post).collect()
 }
 
-#[test]
-fn a_liars_block_that_only_one_witness_has_as_its_first_stalls_no_handover() {
-    let mut net = running(4, staked(&[1; 4], 2));
+/// The last member signs height 10, gives the block to node 1 and a dud to the others, and falls silent.
+fn after_a_liars_early_block(all: &[Member]) -> Net {
+    let mut net = running(4, roster(all.to_vec(), Schedule::Any).with_positions(Positions::Trusted));
     assert_eq!(put(&mut net, 0, 1), Ok(()));
-    net.nodes[2].cut_from = vec![0, 3];
-    let dud = net.dud(1, 10, 7);
-    [0, 3].into_iter().for_each(|node| net.show(1, node, &dud));
-    net.nodes[1].cut_from = vec![0, 3];
-    assert_eq!(net.publish(1, 10, bytes(10, 1000, 1)), Ok(()));
-    assert!(net.run_until(3000, |net| net.get(2, 10) == "200"));
-    net.stop(1);
-    net.nodes[2].cut_from.clear();
+    net.nodes[1].cut_from = vec![0, 2];
+    let dud = net.dud(3, 10, 7);
+    [0, 2].into_iter().for_each(|node| net.show(3, node, &dud));
+    net.nodes[3].cut_from = vec![0, 2];
+    assert_eq!(net.publish(3, 10, bytes(10, 1000, 1)), Ok(()));
+    assert!(net.run_until(3000, |net| net.get(1, 10) == "200"));
+    net.stop(3);
+    net.nodes[1].cut_from.clear();
     net.run(15_000);
     assert_eq!(put(&mut net, 0, 2), Ok(()));
+    net
+}
 
-    net.reload(&staked(&[11, 10, 10, 10], 2));
+#[test]
+fn a_liars_block_that_only_one_witness_has_as_its_first_stalls_no_handover() {
+    let mut net = after_a_liars_early_block(&members(4, 4));
+    net.reload(&staked(&[11, 10, 10, 10], 4));
     net.run(60_000);
-    assert_eq!(put(&mut net, 0, 3), Ok(()), "{}", posts(&mut net, [0, 2, 3]));
+    assert_eq!(put(&mut net, 0, 3), Ok(()), "{}", posts(&mut net, 0..3));
+}
+
+#[test]
+fn nor_does_it_stall_the_handover_that_deletes_the_liar() {
+    let mut net = after_a_liars_early_block(&members(4, 4));
+    net.nodes.truncate(3);
+    net.reload(&staked(&[11, 10, 11], 3));
+    net.run(60_000);
+    assert_eq!(put(&mut net, 0, 3), Ok(()), "{}", posts(&mut net, 0..3));
+}
+
+#[test]
+fn the_first_witness_of_a_refounding_keeps_no_other_out_of_office() {
+    let mut net = running(4, staked(&[1; 4], 1));
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.stop(3);
+    net.nodes[1].cut_from = vec![2];
+    net.reload(&refounded(staked(&[1; 4], 1), 100));
+    net.run(1000);
+    net.nodes[1].cut_from.clear();
+    net.run(30_000);
+    assert!((0..3).all(|node| net.is_ready(node)), "{}", posts(&mut net, 0..3));
 }
 
 #[test]
@@ -273,24 +301,23 @@ fn one_of_ten_leads_nobody_away_although_it_was_one_of_three_before() {
 }
 
 #[test]
-fn a_node_that_goes_by_its_lot_soon_gets_the_confirmed_rival_of_a_dud() {
-    let mut net = running(70, staked(&[1; 70], 1));
-    let seats = net.mesh(0).witnesses().clone();
-    let is_plain = |node: &usize| !seats.contains(&identity(*node).key());
-    let plain = (1..70).find(is_plain).unwrap();
-    net.nodes[plain].side = 1;
-    let (neighbour, dud) = (net.neighbours(plain)[0], net.dud(0, 1, 7));
-    net.nodes[neighbour].side = 1;
-    net.show(neighbour, plain, &dud);
-    net.nodes[neighbour].side = 0;
-    net.run(20);
-    assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
-    net.run(300);
-    net.nodes[plain].side = 0;
-    assert!(net.confirm(0, 1).is_safe());
+fn a_node_that_goes_by_its_lot_soon_gets_a_block_that_all_holders_have_cancelled() {
+    let mut net = running(170, staked(&[1; 170], 1));
+    let (seats, near) = (net.mesh(0).witnesses().clone(), net.neighbours(0));
+    let is_plain = |node: &usize| !seats.contains(&identity(*node).key()) && !near.contains(node);
+    let plain = (1..170).find(is_plain).unwrap();
+    for node in net.neighbours(plain) {
+        net.nodes[node].filter = Some(Box::new(|frame| !matches!(frame, Frame::Piece(..))));
+    }
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    let (now, name) = (net.now, net.signed[0].name());
+    (0..170).filter(|&node| node != plain).for_each(|node| net.mesh(node).cancel(now, name));
+    net.run(1000);
+    assert_eq!(net.undelivered(plain, [1]), 1);
+    net.nodes.iter_mut().for_each(|node| node.filter = None);
     let began = net.now;
     assert!(net.run_until(40_000, |net| net.undelivered(plain, [1]) == 0));
-    assert!((net.now - began).as_secs() < 5, "it took {:?}", net.now - began);
+    assert!((net.now - began).as_secs() < 7, "it took {:?}", net.now - began);
 }
 
 #[test]
@@ -316,4 +343,120 @@ fn a_producer_with_a_standby_goes_on_while_its_one_relay_is_down() {
     net.stop(2);
     net.run(15_000);
     assert_eq!(put(&mut net, 0, 2), Ok(()));
+}
+
+#[test]
+fn a_sparse_chain_has_no_gap_at_any_node_through_a_handover_to_newcomers() {
+    let mut net = running(9, staked(&[1, 1, 1, 1, 0, 0, 0, 0, 0], 1));
+    for step in 1..=500 {
+        if step == 200 {
+            net.reload(&staked(&[0, 0, 0, 1, 1, 1, 1, 1, 1], 1));
+        }
+        assert_eq!(net.publish(0, step * 3, bytes(step * 3, 1000, 0)), Ok(()));
+        net.run(20);
+        net.begin_confirming(0, step * 3);
+    }
+    net.run(11_000);
+    let gaps = Vec::from_iter(net.nodes.iter().map(|node| node.disk.gaps.len()));
+    let safe = net.nodes[0].confirmations.iter().filter(|ended| ended.is_safe()).count();
+    assert_eq!((gaps, safe), (vec![0; 9], 500));
+    assert_eq!([0, 4].map(|node| net.request(node, 1499)), ["404"; 2]);
+}
+
+#[test]
+fn a_handover_to_a_newcomer_that_has_just_started_leaves_old_holes_deniable() {
+    let all = |stakes: &[u64]| staked(stakes, 2);
+    let mut net = Net::new(7, all(&[1, 1, 1, 1]));
+    (0..4).for_each(|node| net.start(node));
+    net.run(15_000);
+    for step in 1..=128 {
+        assert_eq!(net.publish(0, step * 3, bytes(step * 3, 200_000, 0)), Ok(()));
+        net.run(50);
+    }
+    net.run(3000);
+    assert_eq!(net.request(0, 10), "404");
+    net.reload(&all(&[1, 1, 1, 1, 2, 2, 2]));
+    (4..7).for_each(|node| net.start(node));
+    net.run(40_000);
+    let answers = Vec::from_iter((1..128).map(|step| net.request(0, step * 3 + 1)));
+    assert_eq!(answers, ["404"; 127], "{}", posts(&mut net, 0..7));
+}
+
+#[test]
+fn a_rolling_restart_with_new_stakes_and_one_witness_down_stops_no_201() {
+    let mut net = running(7, restaked(7, 0));
+    net.stop(6);
+    let mut height = 0;
+    for node in (0..6).rev() {
+        net.stop(node);
+        net.run(1000);
+        net.nodes[node].config.roster = restaked(7, 1).into();
+        net.start(node);
+        assert!(net.run_until(8000, |net| net.is_ready(node)), "{}", posts(&mut net, 0..6));
+        height += 1;
+        assert_eq!(put(&mut net, 0, height), Ok(()));
+    }
+}
+
+#[test]
+fn a_producer_that_restarts_while_stakes_keep_changing_soon_signs() {
+    let mut net = running(7, restaked(7, 0));
+    net.stop(6);
+    net.run(3000);
+    for version in 1..60 {
+        if version == 10 {
+            net.stop(0);
+        } else if version == 12 {
+            net.start(0);
+        }
+        net.reload(&restaked(7, version));
+        net.run(1000);
+    }
+    assert!(net.has_heard_its_witnesses(0), "{}", posts(&mut net, 0..6));
+}
+
+#[test]
+fn a_witness_that_returns_after_two_handovers_follows_the_few_that_it_knows() {
+    let mut net = running(10, staked(&[0, 1, 1, 1, 1, 0, 0, 0, 0, 0], 1));
+    net.stop(0);
+    let first = net.nodes[0].config.roster.clone();
+    net.reload(&staked(&[0, 0, 0, 0, 0, 1, 1, 1, 1, 1], 1));
+    net.run(15_000);
+    net.nodes[0].config.roster = first;
+    net.start(0);
+    assert!(net.run_until(10_000, |net| net.is_ready(0)), "{}", posts(&mut net, 0..10));
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+}
+
+#[test]
+fn one_witness_that_moves_to_an_abandoned_epoch_is_ready_again() {
+    let mut net = running(7, restaked(7, 0));
+    let reload = |net: &mut Net, node: usize, version| {
+        let now = net.now;
+        net.mesh(node).set_roster(now, &restaked(7, version)).unwrap();
+    };
+    (0..4).for_each(|node| reload(&mut net, node, 1));
+    net.run(30_000);
+    reload(&mut net, 4, 1);
+    net.run(30);
+    (0..5).for_each(|node| reload(&mut net, node, 0));
+    net.run(60_000);
+    assert!((0..7).all(|node| net.is_ready(node)), "{}", posts(&mut net, 0..7));
+}
+
+#[test]
+fn terms_of_twenty_blocks_with_other_producers_stop_no_201() {
+    let mut all = members(12, 9);
+    for term in 0..9 {
+        all[term].first_height = Some(term as u64 * 20 + 1);
+        all[term].last_height = Some(term as u64 * 20 + 60);
+    }
+    let mut net = running(12, roster(all, TURNS));
+    net.tell(0..12, 0);
+    for height in 1..=220 {
+        let owner = net.owner(height);
+        assert_eq!(put(&mut net, owner, height), Ok(()), "{height} {}", posts(&mut net, 0..12));
+        net.tell(0..12, height);
+        net.run(10);
+    }
 }
