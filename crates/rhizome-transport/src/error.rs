@@ -119,7 +119,7 @@ pub enum PublishError {
     Busy,
     /// The block is out, and may yet be delivered everywhere, but a lost disk could still lose it.
     #[error(
-        "the block is signed, saved here and still spreading, but only {copies} of the {needed} other nodes needed have stored it, not counting any whose roster lists other witnesses, or any at all until the former witnesses have answered after a reload (if they are gone for good, restart this node); put the same bytes again to confirm it"
+        "the block is signed, saved here and still spreading, but only {copies} of the {needed} other nodes needed have stored it, or too few of those are witnesses in office; put the same bytes again to confirm it"
     )]
     Unconfirmed {
         /// How many other nodes said that they have synced the block.

@@ -1,5 +1,7 @@
 //! Which deliveries were owed, and how long each took.
 
+use std::ops::Range;
+
 use super::confirmed;
 use super::history::{Call, History, MILLISECOND, SECOND};
 use super::witnesses::{Quorum, has_quorum};
@@ -108,19 +110,22 @@ fn lacks_a_quorum(history: &History, call: &Call) -> bool {
     let Some(restart) = starts.map(|start| start.0).rfind(|&at| at <= call.at) else {
         return false;
     };
-    let heals = history.partitions.iter().map(|(cut, _)| cut.end);
-    let returns = history.nodes.values().flat_map(|node| &node.absences).map(|away| away.end);
     let quorum = QUORUM.min(history.nodes.len() / 2);
-    // Peers come within reach only at such moments.
-    let moments = heals.chain(returns).chain([restart]).filter(|&from| restart <= from);
-    let windows = moments.map(|from| from..from.saturating_add(SETTLED));
-    let mut windows = windows.filter(|window| window.end <= call.at);
+    let mut windows = meetings(history, restart).filter(|window| window.end <= call.at);
     let had_peers = windows.clone().any(|window| {
         let peers = history.honest().filter(|&(id, _)| id != call.producer);
         peers.filter(|&(id, _)| history.joined(call.producer, id, &window)).count() >= quorum
     });
     let asks = (call.producer, Quorum::Ask);
     !(had_peers && windows.any(|window| has_quorum(history, asks, &window, |_| true)))
+}
+
+/// The times, from `since` on, in which nodes settle that may just have come within each other's reach.
+pub(super) fn meetings(history: &History, since: u64) -> impl Iterator<Item = Range<u64>> + Clone {
+    let heals = history.partitions.iter().map(|(cut, _)| cut.end);
+    let returns = history.nodes.values().flat_map(|node| &node.absences).map(|away| away.end);
+    let moments = heals.chain(returns).chain([since]).filter(move |&from| since <= from);
+    moments.map(|from| from..from.saturating_add(SETTLED))
 }
 
 /// Whether signing a height would have pruned a block of the same producer's whose deadline had not

@@ -4,7 +4,8 @@
 
 use std::ops::Range;
 
-use super::history::{History, Node};
+use super::history::{History, Node, SECOND};
+use super::owed::meetings;
 use crate::plan::NodeId;
 
 /// More members with stake than this draw so many seats, by keys that the records do not show.
@@ -13,6 +14,8 @@ const SEATS: usize = 64;
 const SPARE_SEATS: usize = 21;
 /// If this share of the stake is missing, about one draw in a million has no quorum.
 const MISSING_SHARE: f64 = 0.11;
+/// A member that lost its disk this long ago counts as one that can fill the disks of others.
+const REFILLED_AFTER: u64 = 60 * SECOND;
 
 /// What witnesses are needed for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,11 +39,12 @@ pub(super) fn has_quorum(
             && history.joined(producer, id, during)
             && !history.kept_apart(producer, id, during)
             && fit(node)
+            && could_take_office(history, (id, node), during.start)
     };
     let (mut stakes, mut own, mut missing) = (Vec::new(), 0, Vec::new());
     for (&id, node) in &history.nodes {
-        let stake = u128::from(node.stake.unwrap_or(1));
-        if node.is_unlisted || stake == 0 {
+        let stake = stake_of(node);
+        if stake == 0 {
             continue;
         }
         stakes.push(stake);
@@ -61,6 +65,27 @@ pub(super) fn has_quorum(
     let has_most_others = lacking == 0 || 2 * lacking < total - own;
     is_quorum
         && (has_most_others || quorum == Quorum::Confirm && !may_have_rivals(history, producer))
+}
+
+/// Whether a member has its first disk, or has since had over a third of the stake in reach with older disks. Fewer
+/// could lack a confirmed block.
+fn could_take_office(history: &History, (id, node): (NodeId, &Node), by: u64) -> bool {
+    let lost_at = node.disk_since(by);
+    let total: u128 = history.nodes.values().map(stake_of).sum();
+    let has_sources = |window: Range<u64>| {
+        let sources = history.honest().filter(|&(other, node)| {
+            let disk = node.disk_since(window.start);
+            other != id
+                && (disk == 0 || disk + REFILLED_AFTER <= window.start)
+                && history.joined(id, other, &window)
+        });
+        3 * sources.map(|(_, node)| stake_of(node)).sum::<u128>() > total
+    };
+    lost_at == 0 || meetings(history, lost_at).filter(|window| window.start <= by).any(has_sources)
+}
+
+fn stake_of(node: &Node) -> u128 {
+    if node.is_unlisted { 0 } else { node.stake.unwrap_or(1).into() }
 }
 
 /// Whether another block may have been signed at a producer's heights: by itself before a start, or by another

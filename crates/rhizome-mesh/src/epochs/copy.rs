@@ -27,6 +27,11 @@ use crate::wire::{Names, NamesRequest, Phase, Post};
 const LISTEN_FOR: Duration = Duration::from_secs(1);
 /// A sheet that has not sufficed for this long is asked for again, since its blocks may be gone.
 const RENEW_AFTER: Duration = Duration::from_secs(10);
+/// A few liars must not make a witness close heights that the chain has yet to reach. But an honest member may be alone
+/// with a block there, so the witness closes this many such heights if other members have not come for this long.
+const MAX_UNATTESTED: u64 = 256;
+/// This outlasts a restart, since nothing opens a closed height again.
+const DOUBT_FOR: Duration = Duration::from_secs(45);
 
 /// The members on whose word an earlier release confirmed blocks.
 pub(super) struct Legacy {
@@ -60,6 +65,8 @@ pub(super) struct Candidate<'a> {
     pub me: PublicKey,
     pub post: Post,
     pub epoch: &'a Epoch,
+    /// The heights that it has closed in earlier epochs.
+    pub closed: &'a Spans,
     /// The members that this node has cut off.
     pub cut_off: &'a [PublicKey],
 }
@@ -155,13 +162,25 @@ impl Copy {
             .filter(|way| way.is_enough(&|_| true))
             .peekable();
         self.has_sources = ways.peek().is_some();
-        let closed = ways.find_map(|way| way.heights_to_close(own))?;
+        let closings = ways.filter_map(|way| way.heights_to_close(own));
+        let Closing { closed, unattested } = closings.min_by_key(|closing| closing.unattested)?;
         let mut predecessors = candidate.epoch.predecessors.keys();
         let has_heard_all =
             predecessors.all(|key| key == candidate.me || sheets.contains_key(&key));
-        let has_listened = now - *self.possible_at.get_or_insert(now) >= LISTEN_FOR;
-        (closed.highest().is_none() || has_heard_all || has_listened).then_some(closed)
+        let listened = now - *self.possible_at.get_or_insert(now);
+        let may_close = match unattested {
+            0 => closed.highest().is_none() || has_heard_all || listened >= LISTEN_FOR,
+            _ => unattested <= MAX_UNATTESTED && listened >= DOUBT_FOR,
+        };
+        may_close.then_some(closed)
     }
+}
+
+/// The heights that a witness has to close if it takes office now.
+struct Closing {
+    closed: Spans,
+    /// How many of them lie above its newest block, and on the word of members who may all be liars.
+    unattested: u64,
 }
 
 /// The members that have given their names, as one way counts them.
@@ -173,7 +192,7 @@ struct Sources<'a> {
 }
 
 impl Sources<'_> {
-    fn heights_to_close<B: Backend>(&self, own: &Holdings<'_, B>) -> Option<Spans> {
+    fn heights_to_close<B: Backend>(&self, own: &Holdings<'_, B>) -> Option<Closing> {
         let is_ahead = |sheet: &Sheet| {
             let held = sheet.names.values().rev().filter(|name| name.is_held);
             !own.covers(&spans::of_heights(held.map(|name| name.height)))
@@ -186,8 +205,7 @@ impl Sources<'_> {
         let objections = self.sheets.iter().map(|(key, sheet)| (*key, objections(sheet, own)));
         let objections = Vec::from_iter(objections);
         let closed = spans::listed_by(&objections, |objects| !self.is_enough(&|key| !objects(key)));
-        // A few liars must not make the witness close heights that the chain has yet to reach.
-        let Epoch { predecessors, witnesses, .. } = self.candidate.epoch;
+        let Epoch { predecessors, witnesses, genesis, .. } = self.candidate.epoch;
         let judges = if let Way::Handover = self.way { predecessors } else { witnesses };
         let mut attested = spans::listed_by(&objections, |objects| judges.is_third(objects));
         // A signed header shows as much.
@@ -195,12 +213,16 @@ impl Sources<'_> {
         let newest = own.table.newest_first().find(|entry| entry.is_delivered);
         let newest = newest.map_or(own.table.floor(), |entry| entry.height());
         let closed = closed.without(&Spans::from_iter([Height::ZERO..=own.table.floor()]));
-        (closed.without(&attested).highest() <= Some(newest)).then_some(closed)
+        let mut known = Vec::from_iter(self.candidate.closed.highest_first());
+        known.push(Height::ZERO..=newest.max(Height(genesis.above)));
+        let unattested = closed.without(&attested).without(&Spans::covering(known));
+        let unattested = unattested.highest_first().map(|span| span.end().0 - span.start().0 + 1);
+        Some(Closing { unattested: unattested.sum(), closed })
     }
 
     /// Whether the word of these members, and the candidate's own, meets every quorum that may have confirmed a block.
     fn is_enough(&self, votes: Votes<'_>) -> bool {
-        let &Candidate { me, post: own, epoch, cut_off } = self.candidate;
+        let &Candidate { me, post: own, epoch, cut_off, .. } = self.candidate;
         let says = |key: &PublicKey, test: &dyn Fn(&Post) -> bool| {
             if *key == me {
                 test(&own)

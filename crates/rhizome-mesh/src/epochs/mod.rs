@@ -173,7 +173,11 @@ impl Epochs {
         let (witnesses_up, witnesses_needed) =
             witnesses.progress(is_up, |up| witnesses.is_quorum(up));
         let is_changing = !wish.set.is_empty() && wish.set != *witnesses;
-        let is_unwilling = |key: &PublicKey| post(key).is_none_or(|post| post.wish != wish.digest);
+        let is_unwilling = |key: &PublicKey| {
+            post(key).is_none_or(|post| {
+                post.wish != wish.digest || !epoch.is_named_by(post) || post.phase == Phase::Empty
+            })
+        };
         let concerned = BTreeSet::from_iter(witnesses.keys().chain(wish.set.keys()));
         Some(EpochStatus {
             number: epoch.number,
@@ -247,8 +251,8 @@ impl Epochs {
     pub fn handle_names(&mut self, now: Time, (id, key): (PeerId, PublicKey), page: &Names) {
         if let Some(copy) = &mut self.copy {
             copy.handle_names(id, page);
-            self.roll.record_post(now, key, page.post);
         }
+        self.roll.record_post(now, key, page.post);
     }
 
     pub fn handle_page(
@@ -515,7 +519,7 @@ impl Epochs {
             )
         });
         if let Some(more) =
-            copy.conclude(now, &Candidate { me: self.me, post, epoch, cut_off }, own)
+            copy.conclude(now, &Candidate { me: self.me, post, epoch, closed, cut_off }, own)
         {
             let before = [Height(1)..=Height(epoch.genesis.above)];
             let all = closed.highest_first().chain(more.highest_first()).chain(before);

@@ -288,11 +288,12 @@ impl Polls {
         self.review(now, own);
     }
 
-    /// Whether the lot answers, and the witnesses have been read lately.
+    /// Whether the lot answers and vouches for this node, and the witnesses have been read lately.
     fn goes_by_its_lot(&self, now: Time) -> bool {
         let since = self.resumed_at.max(now - READ_WITNESSES_EVERY);
         self.lot.as_ref().is_some_and(|lot| {
             lot.is_answered(now - 2 * POLL_EVERY, &self.asker)
+                && lot.word_since(now - STALE_AFTER, &self.asker).is_some()
                 && self.witnesses.word_since(since, &self.asker).is_some()
         })
     }
