@@ -237,8 +237,10 @@ impl Story {
             let signed = self.net.signed.iter().map(|header| header.height().0);
             let lacks = |height: &u64| *height > disk.floor && !disk.delivered.contains_key(height);
             let (floor, lacking) = (disk.floor, BTreeSet::from_iter(signed.filter(lacks)));
+            let neighbours = self.net.neighbours(node);
             format!(
-                "\n    {node}: {post:?} {readiness:?}, has heard: {has_heard}, lacks {lacking:?} above {floor}"
+                "\n    {node}: {post:?} {readiness:?}, has heard: {has_heard}, \
+                 lacks {lacking:?} above {floor}, is linked to {neighbours:?}"
             )
         };
         (Breach::Stall, self.running().into_iter().take(10).map(state).collect())

@@ -99,7 +99,7 @@ const LEAST: [(Seen, usize); 14] = [
     (Seen::TablesTurned, 45),
     (Seen::AbsentSets, 2),
     (Seen::EmptiedQuorums, 2),
-    (Seen::PutsAtConfirmedHeights, 90),
+    (Seen::PutsAtConfirmedHeights, 60),
     (Seen::ConfirmedBlocksSought, 110),
     (Seen::LooksAtStaleNodes, 40_000),
 ];

@@ -1,0 +1,86 @@
+# Mixes of changing rosters
+
+**Problem.** The fault mixes give all nodes one roster for a whole run, so none could find a wrong answer that a change of witnesses causes.
+The design of epochs had a model, which has no time, links or pins, and runs none of our code.
+
+## Where they live
+
+| Options | |
+|---|---|
+| A seventh `--edition` of the simulator's mixes | Its scenarios are fixed before the run, with one roster and one set of settings. An operator who reads `status` and then decides does not fit. Not built. |
+| Drawn histories on the control plane's `Net` | Chosen: `crates/rhizome-lab/tests/control_plane/roster_mixes`. It runs the real mesh and chain, and gained slow disks and a meddler on the wire. The earlier editions keep their seeds. |
+
+Liars run an ordinary mesh, and the meddler rewrites their posts, names, pages and poll answers, in direct datagrams too. Quorums are worked out apart from the node.
+A seed costs about 0.9 s of CPU on a loaded machine. One in 200 has 66 to 80 members, and costs some 25 s. A seed's history depends on the node's timing, so it changes with the code:
+a seed that passes after a fix proves nothing, and each finding needs a test of its own.
+
+**Not played:** the real 0.3.0 binary (disks are only made to look as it would leave them), the store, HTTP, the refusals of `reload`, lying producers, and lying sentries.
+
+## Chance was not enough
+
+The first version drew faults as the model does. Of seven weakened rules, it showed a wrong answer for one in 68 seeds. Real handovers take a few hundred milliseconds, and real blocks reach everybody.
+So four ambushes were added: a rift that stops only blocks while the office crosses it, a bare quorum whose faulty members then forget, a forgotten header, and emptied holders.
+With those, all seven show.
+
+Wrong guesses about what to demand:
+- A ready node needs the newest 64 heights only as far as its `retain_blocks` reaches, and the mesh prunes a moment before the disk says so. Both first showed as false alarms.
+- A follower with a wider window than all its pins stays `not_ready` while the witnesses hold a block that its pins have pruned. The mixes no longer draw that.
+- A producer may say `busy` for a minute while it gives up on an old block. The mixes wait 75 s, and count waits over 10 s.
+
+## Results (all simulated)
+
+**Before epochs,** with the operator going by the roster alone, 24 of 199 seeds gave a wrong answer: 21 a false "ready", 2 a false 404, and 1 two 201s. That was the version without the rift.
+
+**While epochs were being built,** they found:
+
+| Finding | Kind |
+|---|---|
+| A witness with over half of the old weight stayed ready on its own vote after it had moved on | false "ready" |
+| A node was ready once it had handed a rival to the disk, before the disk had it | false "ready" |
+| A sole witness proved its own skip over a height that it had closed | silent gap |
+| "Over half of the others" never came true for a heavy witness beside one silent one | stall |
+| A new witness never fetched a block that all its holders had cancelled | stall |
+| `publish_quorum` counted members that have no stake and are gone | stall |
+| A producer that is a quorum alone waited for a first answer | stall |
+| A producer that is the only witness guarded a block whose copies could never come | stall |
+| After a disowning, a new producer can sign the block that frees a handover only with `highest-signed` | cost |
+
+**Seeds 0 to 4,999, before the last of those were fixed:** 70,228 blocks confirmed, 144,222 404s, 10,959 handovers, 279 refoundings, and 3,305 lost disks of faulty nodes.
+New bytes were put at a confirmed height 10,010 times, and a ready node was asked for a confirmed block that it lacked 11,472 times.
+
+| Outcome | Seeds |
+|---|--:|
+| Two 201s, two successors, a false 404 or a false `gap` | 0 |
+| A silent gap | 1 |
+| A false "ready", probably the rival's | 1 |
+| A stall: 2 waits for a first answer, 1 guarded block, 1 `publish_quorum`, and 3 of one node that stayed `syncing` among eight sound ones, cause unknown | 7 |
+| Cured by newcomers joining without stake | 158 |
+| Cured by one more block | 5 |
+| Cured by loading the abandoned roster | 1 |
+| Cured by a refounding | 0 |
+| A producer was `busy` for over 10 s after all was whole | 12 |
+
+## Weakened rules
+
+Each was broken by hand, and played on 20 to 88 seeds, mostly of the kind that suits it.
+
+| Shown by | Weakenings |
+|---|---|
+| Two 201s | answers of any epoch count; a quorum is a majority; receipts where closed; receipts after moving on |
+| A false "ready" or 404 | a read of just half; answers out of office count; floors are ignored; a cancel unlists; a dispute excuses; no copy; copying too soon; `above` is ignored; trusting 0.3.0; trusting 0.2.0; empty disks vote; an empty disk asks only the parent |
+| A silent gap | a header's skip is believed |
+| Following a liar | following anyone |
+| A stall | seats count in place of stake; no roll call of the wished set; never following; closing on any word |
+| **Missed** | no late office; the child is ignored; a handover needs the bytes of disowned blocks; the copy forgets skips; receipts under a skip |
+
+The first three misses could only stall, and the other two need a silent gap after several rare steps. The model's two mistakes of the operator, too many newcomers and a roll-back to 0.3.0, were not tried.
+
+## The rule for empty disks, in the model
+
+A copy of the model got the rule, and histories in which one of 3, two of 4 or 5, or three of 7 holders come back empty while the others are down. The rule as first worded failed twice:
+
+- Tested on the parent's set alone, it gave a false "ready" in 66 of 300 histories in a later epoch. An empty witness must also hear sound ones that meet every quorum of its *own* set.
+- "Over half of the others' weight" stalled 2 of 300 histories with a third faulty. It is now also enough that the silent ones weigh under a third.
+
+With both changes 5,700 histories kept every invariant, and each of 28 weakenings broke one. One cost stays, in 4 of 2,000 small histories: of three equals,
+a newcomer that has not taken office cannot do so once another has died, since that looks just like a lost disk.
