@@ -168,7 +168,7 @@ fn under_changing_stakes(
         }
         for node in (0..up).filter(|&node| due[node] == tick) {
             let now = net.now;
-            net.mesh(node).set_roster(now, &next).unwrap();
+            net.mesh(node).set_roster(now, &next).expect("a roster of the same network");
         }
         let is_signed = net.publish(0, height, bytes(height, 1000, 0)).is_ok();
         net.run(100);
@@ -432,9 +432,9 @@ fn one_witness_that_moves_to_an_abandoned_epoch_is_ready_again() {
 #[test]
 fn terms_of_twenty_blocks_with_other_producers_stop_no_201() {
     let mut all = members(12, 9);
-    for term in 0..9 {
-        all[term].first_height = Some(term as u64 * 20 + 1);
-        all[term].last_height = Some(term as u64 * 20 + 60);
+    for (term, member) in all.iter_mut().enumerate().take(9) {
+        member.first_height = Some(term as u64 * 20 + 1);
+        member.last_height = Some(term as u64 * 20 + 60);
     }
     let mut net = running(12, roster(all, TURNS));
     net.tell(0..12, 0);

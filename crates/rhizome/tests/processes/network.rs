@@ -246,7 +246,7 @@ impl Node {
     /// Waits until this node is in office, with exactly these witnesses.
     pub fn await_office(&self, witnesses: &[&Node]) {
         const IN_OFFICE: [u8; 2] = [1, 3];
-        const SET_AT: usize = 58;
+        const SET_AT: usize = 59;
         let mut set = vec![witnesses.len() as u8];
         for key in BTreeSet::from_iter(witnesses.iter().map(|node| node.files.key)) {
             set.extend([&key.0[..], &1_u64.to_be_bytes()].concat());
