@@ -182,22 +182,24 @@ impl Bulletins {
             return Vec::new();
         }
         let named = committees.iter().enumerate().flat_map(|(index, committee)| {
-            let enough =
-                if index < near && committee.keys.len() == 1 { 1 } else { committee.enough };
-            self.named_by(enough, committee)
+            let is_sole = index < near && committee.keys.len() == 1;
+            spans::shared_by(self.named_in(committee), |keepers, weight| {
+                is_sole && keepers == 1 || committee.is_enough(keepers, weight)
+            })
         });
         named.collect()
     }
 
-    /// Those of a committee's heights that so many of its keepers name.
-    fn named_by(&self, enough: usize, committee: &Committee) -> Vec<Span> {
+    /// The spans of a committee's heights that each of its keepers names, with that keeper's weight.
+    fn named_in(&self, committee: &Committee) -> impl Iterator<Item = (Span, u64)> {
         let (first, last) = (Height(*committee.heights.start()), Height(*committee.heights.end()));
         let bulletins = committee.keys.iter().filter_map(|keeper| self.newest.get(keeper));
-        let within: Vec<_> = (bulletins.flat_map(Bulletin::spans))
-            .map(|span| first.max(*span.start())..=last.min(*span.end()))
-            .filter(|span| !span.is_empty())
-            .collect();
-        spans::shared_by(enough, within.iter())
+        bulletins.flat_map(move |bulletin| {
+            let weight = committee.weights.weight_of(&bulletin.keeper());
+            let spans = bulletin.spans().iter();
+            let within = spans.map(move |span| first.max(*span.start())..=last.min(*span.end()));
+            within.filter(|span| !span.is_empty()).map(move |span| (span, weight))
+        })
     }
 
     /// Signs a bulletin, if this node is a keeper and has news. A keeper that has restarted gets its

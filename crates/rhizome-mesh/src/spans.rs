@@ -160,22 +160,27 @@ pub(crate) fn listed_by(lists: &[(PublicKey, Spans)], enough: impl Fn(Votes<'_>)
     Spans::covering(found)
 }
 
-/// The heights that are in at least `enough` of these spans, lowest first.
-pub(crate) fn shared_by<'a>(enough: usize, spans: impl Iterator<Item = &'a Span>) -> Vec<Span> {
+/// Exactly the heights at which the number and the weight of the spans that have them are `enough`, lowest first.
+///
+/// [`listed_by`] may add heights, and asks about every member at each edge. This adds none, and keeps a running sum,
+/// since hostile keepers can sign thousands of edges several times a second.
+pub(crate) fn shared_by(
+    spans: impl Iterator<Item = (Span, u64)>,
+    enough: impl Fn(usize, u128) -> bool,
+) -> Vec<Span> {
     // At one height, the spans that begin sort before those that end.
-    let mut edges: Vec<_> =
-        spans.flat_map(|span| [(*span.start(), false), (*span.end(), true)]).collect();
+    let edges =
+        |(span, weight): (Span, u64)| [(*span.start(), false, weight), (*span.end(), true, weight)];
+    let mut edges: Vec<_> = spans.flat_map(edges).collect();
     edges.sort_unstable();
-    let (mut depth, mut first, mut shared) = (0, Height::ZERO, Vec::new());
-    for (height, is_end) in edges {
+    let (mut count, mut sum, mut first, mut shared) = (0, 0, None, Vec::new());
+    for (height, is_end, weight) in edges {
         if is_end {
-            shared.extend((depth == enough).then_some(first..=height));
-            depth -= 1;
+            (count, sum) = (count - 1, sum - u128::from(weight));
+            shared.extend(first.take_if(|_| !enough(count, sum)).map(|first| first..=height));
         } else {
-            depth += 1;
-            if depth == enough {
-                first = height;
-            }
+            (count, sum) = (count + 1, sum + u128::from(weight));
+            first = first.or(enough(count, sum).then_some(height));
         }
     }
     shared
@@ -263,9 +268,24 @@ mod tests {
         for enough in (1..=4).cycle().take(400) {
             let spans: Vec<_> = (0..40).map(|_| draw(&mut rng)).collect();
             let count = |spans: &[Span], at| spans.iter().filter(|span| span.contains(&at)).count();
-            let shared = shared_by(enough, spans.iter());
+            let weighed = spans.iter().map(|span| (span.clone(), 1));
+            let shared = shared_by(weighed, |count, _| count >= enough);
             for height in (0..70).map(Height) {
                 assert_eq!(count(&shared, height), usize::from(count(&spans, height) >= enough));
+            }
+        }
+    }
+
+    #[test]
+    fn so_it_is_if_they_weigh_enough() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for _ in 0..400 {
+            let spans: Vec<_> = (0..40).map(|weight| (draw(&mut rng), weight % 7)).collect();
+            let shared = shared_by(spans.iter().cloned(), |_, weight| weight >= 6);
+            for height in (0..70).map(Height) {
+                let covering = spans.iter().filter(|(span, _)| span.contains(&height));
+                let weight: u64 = covering.map(|(_, weight)| weight).sum();
+                assert_eq!(shared.iter().any(|span| span.contains(&height)), weight >= 6);
             }
         }
     }

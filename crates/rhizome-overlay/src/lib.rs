@@ -20,6 +20,6 @@ pub use overlay::{
 };
 pub use roster::{
     AddressError, Committee, Digest, Genesis, Keepers, Member, MemberAddress, MemberFault, Place,
-    Positions, Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError, Terms, Votes,
-    WithoutPosition, WitnessSet,
+    Positions, Roster, RosterError, Schedule, SlotClock, Stakes, Standing, SuccessionError, Terms,
+    Votes, WithoutPosition, WitnessSet,
 };

@@ -148,6 +148,28 @@ fn a_producer_that_must_refuse_for_want_of_a_quorum_is_still_disturbed() {
 }
 
 #[test]
+fn a_producer_may_be_busy_only_rather_than_prune_an_unconfirmed_block_while_it_has_no_quorum() {
+    // Block 1 is signed at 20 s. Block 2 is refused from 90 s on, long after the cut and the first block's deadline.
+    let run = |with_producer: NodeId, first: Outcome, retain: usize| {
+        let sides = vec![(0..with_producer).collect(), (with_producer..8).collect()];
+        let mut run = Run::new(8, 1).retaining(retain);
+        run.records.retain(|record| !matches!(record.fact, Fact::Published { .. }));
+        let run = run.add(published(1), call(1, first));
+        let run = run.add(40.0, Fact::Partitioned { sides, one_way: false });
+        let run = run.restart(7, 41.0, 42.0, Disk::Intact);
+        (90..130).fold(run, |run, at| run.add(at.into(), call(2, Outcome::Refused))).end(130.0)
+    };
+    let excused = run(5, Outcome::Unknown, 1).report();
+    assert_eq!(excused.verdict("recovers"), Some(NotExercised), "{excused}");
+    // It has a quorum, or the block is confirmed, or the window has room.
+    for blamed in
+        [run(6, Outcome::Unknown, 1), run(5, Outcome::Accepted, 1), run(5, Outcome::Unknown, 2)]
+    {
+        blamed.breaks("recovers", "still waited with block 2");
+    }
+}
+
+#[test]
 fn refusing_an_old_unconfirmed_block_gains_no_time_for_later_ones() {
     let mut run = Run::new(5, 200).retaining(8).omit(|_, height| height == 1);
     run.records.retain(|record| !matches!(record.fact, Fact::Published { height: 1, .. }));

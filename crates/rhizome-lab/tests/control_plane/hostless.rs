@@ -98,3 +98,48 @@ fn producers_that_are_trusted_need_no_position_and_a_new_node_takes_every_block(
     net.run(500);
     assert_eq!(net.undelivered(5, 67..=330), 0);
 }
+
+/// Producers 0 to 2 have 97 % of the stake, and 3 to 6 the rest. Node 7 has no host.
+fn with_uneven_stakes() -> Net {
+    let mut all = members(8, 7);
+    for (member, stake) in all.iter_mut().zip([130, 129, 129, 3, 3, 3, 3, 0]) {
+        member.stake = stake;
+    }
+    let mut net = Net::new(8, roster(all, TURNS));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 16);
+    net.start_all();
+    net
+}
+
+#[test]
+fn four_of_seven_producers_with_three_percent_of_the_stake_lead_nobody() {
+    let mut net = with_uneven_stakes();
+    net.tell(0..7, 0);
+    chain(&mut net, 1..=3, 500, &range(0..3));
+    for far in (0..10).map(|step| (1 << 40) + 60 * step) {
+        net.tell(3..7, far);
+        for turn in far - 60..far {
+            let owner = net.owner(turn);
+            if owner >= 3 && net.neighbours(7).contains(&owner) {
+                net.show(owner, 7, &net.dud(owner, turn, 0));
+            }
+        }
+        net.run(1000);
+    }
+    net.run(5000);
+    let disk = &net.nodes[7].disk;
+    assert_eq!((disk.floor, disk.blocks.len()), (0, 3), "they have erased the node");
+}
+
+#[test]
+fn three_with_the_rest_lead_a_node_and_so_do_two_of_them() {
+    for hosts in [3, 2] {
+        let mut net = with_uneven_stakes();
+        net.tell(0..hosts, 0);
+        let heights: Vec<_> = (1..=140).filter(|&height| net.owner(height) < hosts).collect();
+        chain(&mut net, heights.iter().copied(), 500, &range(0..hosts));
+        net.run(5000);
+        assert_eq!(net.undelivered(7, heights), 0, "with {hosts} hosts");
+        assert!(net.nodes[7].disk.floor > 0, "it prunes nothing");
+    }
+}

@@ -355,6 +355,29 @@ fn blocks_at_skipped_heights_count_only_beyond_those_of_any_third_of_the_produce
 }
 
 #[test]
+fn that_third_is_of_the_stake() {
+    // Producer 0 makes the chain, 1 to 4 are small, and 5 and 6 have 30 % each.
+    for (signers, is_pruned) in [(1..5, false), (1..6, false), (5..7, true)] {
+        let mut config = settings(7, 8, 16);
+        let stakes = [148, 3, 3, 3, 3, 120, 120];
+        let members = config.roster.ids().map(|id| config.roster.member(id).clone()).zip(stakes);
+        let members = members.map(|(member, stake)| Member { stake, ..member }).collect();
+        let roster = Roster::new("test", 1500, 1000, Schedule::Turns { length: 1 }, members).unwrap();
+        config.roster = Arc::new(roster);
+        let mut node = Node::with(&config, &Recovered::default());
+        node.publish(1);
+        node.reach(1 << 40);
+        for (height, signer) in (1000..1200).zip(signers.cycle()) {
+            node.hear(signed(signer, height), State::Held);
+        }
+        node.table.set_position(Height(1));
+        (0..6).for_each(|step| node.publish((1 << 40) + 1 + step));
+        node.reach((1 << 40) + 6);
+        assert_eq!(node.table.floor() > Height::ZERO, is_pruned);
+    }
+}
+
+#[test]
 fn a_node_whose_host_stands_still_stops_although_every_block_comes_early() {
     let mut node = Node::new(8);
     for height in 1..=500 {

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde::Deserialize;
 
-use super::Member;
+use super::{Member, WitnessSet};
 use crate::names::PublicKey;
 
 /// Whether a producer's signature is enough to move the nodes' windows.
@@ -59,12 +59,38 @@ pub struct Keepers {
 pub struct Committee {
     /// No keeper's term begins or ends within these.
     pub heights: RangeInclusive<u64>,
-    /// The producers whose terms cover the heights, of those that have seats. If one has none, they are
-    /// 127 at most, and the keepers whose terms end last make up that number.
+    /// The producers whose terms cover the heights, of those that have seats. If one has none, the
+    /// keepers whose terms end last make up the number of 127.
     pub keys: Vec<PublicKey>,
-    /// How many of them include an honest one, if up to a third of the producers are hostile. It is
-    /// at least two, so a sole keeper is not enough.
-    pub enough: usize,
+    /// Their stakes, or equal weights if none has any. If a producer with stake is left out, their seats.
+    pub weights: WitnessSet,
+    /// The least weight that includes an honest keeper, if up to a third of the producers' stake is hostile.
+    pub enough: u128,
+}
+
+impl Committee {
+    /// Whether so many keepers, with this weight together, lead a node that has no host. One never does.
+    pub fn is_enough(&self, keepers: usize, weight: u128) -> bool {
+        keepers >= 2 && weight >= self.enough
+    }
+
+    /// All who have a say are keepers.
+    fn by_stake(heights: RangeInclusive<u64>, serving: &[&Member]) -> Committee {
+        let keys = sorted_keys(serving.iter());
+        let mut weights: WitnessSet =
+            serving.iter().map(|member| (member.key, member.stake)).collect();
+        if weights.is_empty() {
+            weights = WitnessSet::of_equals(keys.iter().copied());
+        }
+        Committee { heights, keys, enough: WitnessSet::over_a_third(weights.total()), weights }
+    }
+
+    /// A lot may draw more than its share of hostile stake, so it takes most seats. Empty ones count against.
+    fn by_seats(heights: RangeInclusive<u64>, keepers: &[&Member], seats: &[&Member]) -> Committee {
+        let keys = sorted_keys(keepers.iter().chain(seats));
+        let weights = seats.iter().map(|member| (member.key, 1)).collect();
+        Committee { heights, keys, weights, enough: WitnessSet::over_half(Keepers::SEATS as u128) }
+    }
 }
 
 impl Keepers {
@@ -84,14 +110,11 @@ impl Keepers {
             hasher.update(&member.key.0);
         }
         let seed: [u8; 32] = hasher.finalize().into();
-        producers.sort_by_cached_key(|member| *blake3::keyed_hash(&seed, &member.key.0).as_bytes());
-        // They stay in the order of the lot, so that a committee favours neither kind.
-        let mut drawn = [0; 2];
-        let (seated, unseated): (Vec<_>, Vec<_>) = producers.into_iter().partition(|member| {
-            let drawn = &mut drawn[usize::from(member.last_height.is_some())];
-            *drawn += 1;
-            *drawn <= Self::SEATS
-        });
+        let lot = Lot::new(seed, &producers);
+        let seats = lot.tickets(&producers);
+        producers.sort_by_cached_key(|member| lot.place(member, 0));
+        // Both stay in the order of the lot, so that a committee favours neither kind.
+        let ((seated, unseated), (seats, _)) = (Self::first(producers), Self::first(seats));
         let keys = sorted_keys(seated.iter());
 
         let edges = seated.iter().map(|member| member.term());
@@ -102,24 +125,35 @@ impl Keepers {
         let committees = firsts.iter().zip(lasts).map(|(&first, last)| {
             let serves =
                 |member: &Member| *member.term().start() <= last && first <= *member.term().end();
-            let serving = seated.iter().filter(|member| serves(member));
-            if unseated.iter().any(|member| serves(member)) {
-                // A lot may draw more than its share of hostile producers. And keys of other terms are left
-                // out, or a producer would have a vote for each change of its key.
-                let ends_last = |member: &Member| Some(*member.term().end()) == last_end;
-                let others = seated.iter().filter(|member| !serves(member) && ends_last(member));
-                let keys = sorted_keys(serving.chain(others).take(Self::SEATS));
-                Committee { heights: first..=last, keys, enough: Self::SEATS / 2 + 1 }
-            } else {
-                let keys = sorted_keys(serving);
-                Committee { heights: first..=last, enough: (keys.len() / 3 + 1).max(2), keys }
+            let serving = Vec::from_iter(seated.iter().copied().filter(|member| serves(member)));
+            let has_stake = serving.iter().any(|member| member.stake > 0);
+            if !unseated.iter().any(|member| serves(member) && (member.stake > 0 || !has_stake)) {
+                return Committee::by_stake(first..=last, &serving);
             }
+            // Keys of other terms are left out, or a producer would have a vote for each change of its key.
+            let ends_last = |member: &Member| Some(*member.term().end()) == last_end;
+            let [keepers, seats] = [&seated, &seats].map(|drawn| {
+                let serving = drawn.iter().filter(|member| serves(member));
+                let others = drawn.iter().filter(|member| !serves(member) && ends_last(member));
+                Vec::from_iter(serving.chain(others).take(Self::SEATS).copied())
+            });
+            Committee::by_seats(first..=last, &keepers, &seats)
         });
         let committees = committees.collect();
         // Terms decide who is seated too, so the seed would not do for a digest.
         let seats: Vec<_> = keys.iter().flat_map(|key| key.0).collect();
         let digest = blake3::hash(&seats);
         Keepers { keys, committees, digest: std::array::from_fn(|i| digest.as_bytes()[i]) }
+    }
+
+    /// The first [`Self::SEATS`] of each kind, and the rest.
+    fn first(drawn: Vec<&Member>) -> (Vec<&Member>, Vec<&Member>) {
+        let mut counts = [0; 2];
+        drawn.into_iter().partition(|member| {
+            let count = &mut counts[usize::from(member.last_height.is_some())];
+            *count += 1;
+            *count <= Self::SEATS
+        })
     }
 
     /// The keepers' keys, in ascending order.
@@ -140,6 +174,44 @@ impl Keepers {
     /// A short hash, by which two nodes see that they have the same keepers.
     pub fn digest(&self) -> [u8; 8] {
         self.digest
+    }
+}
+
+/// Orders producers by stake and chance, with tickets like those of [`WitnessSet::draw`]. Here they are limited, to one
+/// for each mean stake, so that a few producers cannot fill the seats that retired ones leave empty.
+struct Lot {
+    seed: [u8; 32],
+    /// Of the producers that have stake. If none has, this is `None`, and all count as equals.
+    mean_stake: Option<u128>,
+}
+
+impl Lot {
+    fn new(seed: [u8; 32], producers: &[&Member]) -> Lot {
+        let stakes: WitnessSet =
+            producers.iter().map(|member| (member.key, member.stake)).collect();
+        Lot { seed, mean_stake: stakes.total().checked_div(stakes.len() as u128) }
+    }
+
+    /// Where one of a producer's tickets lies, in units of 2^-96. With no stake, that is last.
+    fn place(&self, producer: &Member, ticket: u32) -> u128 {
+        let hash = blake3::keyed_hash(&self.seed, &producer.key.0);
+        let chance = u32::from_be_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
+        let stake = self.mean_stake.map_or(1, |_| producer.stake);
+        let scaled = u128::from(ticket) << 96 | u128::from(chance) << 64;
+        scaled.checked_div(stake.into()).unwrap_or(u128::MAX)
+    }
+
+    /// The owner of each ticket, lowest first.
+    fn tickets<'a>(&self, producers: &[&'a Member]) -> Vec<&'a Member> {
+        let limit = (1 << 96) / self.mean_stake.unwrap_or(1);
+        let mut tickets = Vec::new();
+        for &producer in producers {
+            let places = (0..Keepers::SEATS as u32).map(|ticket| self.place(producer, ticket));
+            tickets
+                .extend(places.take_while(|&place| place < limit).map(|place| (place, producer)));
+        }
+        tickets.sort_by_key(|&(place, _)| place);
+        tickets.into_iter().map(|(_, producer)| producer).collect()
     }
 }
 

@@ -74,7 +74,7 @@ impl WitnessSet {
 
     /// Whether this key has any weight.
     pub fn contains(&self, key: &PublicKey) -> bool {
-        self.weights.binary_search_by_key(key, |&(member, _)| member).is_ok()
+        self.weight_of(key) > 0
     }
 
     /// The members that pass a test, with the same weights.
@@ -98,6 +98,12 @@ impl WitnessSet {
         self.total
     }
 
+    /// The weight of one key, which is 0 unless it is a member's.
+    pub fn weight_of(&self, key: &PublicKey) -> u64 {
+        let found = self.weights.binary_search_by_key(key, |&(member, _)| member);
+        found.map_or(0, |index| self.weights[index].1)
+    }
+
     /// The weight of these voters.
     pub fn weight(&self, votes: impl Fn(&PublicKey) -> bool) -> u128 {
         self.iter().filter(|(key, _)| votes(key)).map(|(_, weight)| u128::from(weight)).sum()
@@ -108,6 +114,16 @@ impl WitnessSet {
         let are_three_equals =
             matches!(self.weights[..], [(_, a), (_, b), (_, c)] if a == b && b == c);
         self.total * 2 / 3 + u128::from(!are_three_equals)
+    }
+
+    /// The least weight that is over half of a total.
+    pub fn over_half(total: u128) -> u128 {
+        total / 2 + 1
+    }
+
+    /// The least weight that is over a third of a total, and so is not all hostile even if a full third is.
+    pub fn over_a_third(total: u128) -> u128 {
+        total / 3 + 1
     }
 
     /// Whether these voters weigh a [quorum](Self::quorum).
@@ -122,7 +138,7 @@ impl WitnessSet {
 
     /// Whether these voters have over half of the weight.
     pub fn is_most(&self, votes: impl Fn(&PublicKey) -> bool) -> bool {
-        self.weight(votes) * 2 > self.total
+        self.weight(votes) >= Self::over_half(self.total)
     }
 
     /// Whether these voters have over half of the weight of the members that are not `excused`. They need not
