@@ -213,7 +213,8 @@ pub enum Event {
     },
     /// A block that the host asked for by hash, or signed as a rival, matches its signed hash. It
     /// is not the one that this node takes for its height unasked. Deliver it, unless it has been
-    /// delivered already or the log no longer shows whether it has.
+    /// delivered already or the log no longer shows whether it has. Once it is durably recorded, or has
+    /// failed, call [`handle_rival_stored`](crate::Mesh::handle_rival_stored).
     Rival(Block),
     /// Somebody wants a block that may be in the store. Read it, check it and call
     /// [`handle_loaded`](crate::Mesh::handle_loaded).

@@ -73,7 +73,6 @@ mod inquiries;
 mod intake;
 mod loads;
 mod produce;
-mod rivals;
 mod search;
 mod verify;
 

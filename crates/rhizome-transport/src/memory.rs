@@ -205,7 +205,10 @@ impl Host for Memory {
                 self.remote.tell(move |driver| driver.handle_stored(height, true));
                 self.deliver(block, false);
             }
-            FromMesh::Rival(block) => self.deliver(block, true),
+            FromMesh::Rival(block) => {
+                mesh.handle_rival_stored(now, block.name(), true);
+                self.deliver(block, true);
+            }
             FromMesh::Prune { height, last_block } => self.prune(height, last_block),
             FromMesh::Disputed { height, hashes } => self.emit(Event::Disputed { height, hashes }),
             FromMesh::Evidence { producer, first, second, .. } => {

@@ -160,6 +160,7 @@ impl Live {
                     }
                     self.peer.handle_stored(now, height, true);
                 }
+                Event::Rival(block) => self.peer.handle_rival_stored(now, block.name(), true),
                 Event::Epoch(_) => self.peer.handle_epoch_saved(now, true),
                 Event::Load { name } => {
                     self.peer.handle_loaded(now, name, self.blocks.get(&name.height.0).cloned());

@@ -52,6 +52,7 @@ enum Health {
 pub(super) enum Report {
     Saved { height: u64, saved: bool },
     Stored { height: u64, stored: bool },
+    RivalStored { name: BlockName, stored: bool },
     EpochSaved,
     Loaded { name: BlockName, block: Option<Block> },
 }
@@ -202,7 +203,14 @@ impl Store {
                     stored: self.deliver(world.share(block)),
                 });
             }
-            Write::Rival(block) => self.deliver_rival(world.share(block)),
+            Write::Rival(block) => {
+                let name = block.name();
+                self.deliver_rival(world.share(block));
+                return Some(Report::RivalStored {
+                    name,
+                    stored: self.ledger.find(name).is_some(),
+                });
+            }
             Write::Note(Note::Disputed { height, hashes }) => {
                 self.record_once(node::Fact::Disputed { height, hashes })
             }

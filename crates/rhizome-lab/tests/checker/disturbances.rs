@@ -165,7 +165,7 @@ fn a_producer_may_be_busy_only_rather_than_prune_an_unconfirmed_block_while_it_h
     for blamed in
         [run(6, Outcome::Unknown, 1), run(5, Outcome::Accepted, 1), run(5, Outcome::Unknown, 2)]
     {
-        blamed.breaks("recovers", "still waited with block 2");
+        blamed.breaks("recovers", "block 2");
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a node does at a height where members hold a block, and its neighbours do not supply one.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -117,6 +118,56 @@ fn if_only_half_name_the_rival_a_node_is_ready_with_it_and_gives_no_receipt() {
         assert!(net.is_ready(node) && net.nodes[node].disk.archive.contains_key(&name));
         assert!(!net.mesh(node).holds(name));
     }
+}
+
+#[test]
+fn a_node_is_not_ready_while_its_disk_is_still_writing_the_rival() {
+    let mut net = after_a_dud(4..8, |net| net.nodes[7].sync_ms = 8000);
+    let has_a_block = |net: &Net| net.undelivered(7, [1]) == 0;
+    net.run(6000);
+    assert!(!has_a_block(&net));
+    assert!(net.run_until(30_000, |net| net.is_ready(7)), "it is never ready");
+    assert!(has_a_block(&net), "it is ready with no block at a height that most hold");
+}
+
+#[test]
+fn nor_while_that_fails_and_it_tries_until_the_rival_is_stored() {
+    let mut net = after_a_dud(4..8, |net| net.nodes[7].failing_rivals = usize::MAX);
+    net.run(6000);
+    assert!(!net.run_until(60_000, |net| net.is_ready(7)), "it is ready without a block");
+    let writes = usize::MAX - std::mem::take(&mut net.nodes[7].failing_rivals);
+    assert!((5..20).contains(&writes), "it has tried {writes} times");
+    assert!(net.run_until(15_000, |net| net.is_ready(7)));
+    assert!(net.nodes[7].disk.archive.contains_key(&net.signed[0].name()));
+    assert_eq!(net.nodes[7].fetched, [], "its host has asked for nothing");
+}
+
+/// Each producer's block reaches half of the nodes, and the first's pieces are held up for a while.
+#[test]
+fn no_node_gets_two_blocks_unasked_whichever_comes_first_and_however_slow_its_disk_is() {
+    let mut firsts = BTreeSet::new();
+    for (held_ms, sync_ms) in (0..16).flat_map(|step| [0, 300, 3000].map(|ms| (step * 400, ms))) {
+        let mut net = Net::new(8, roster(members(8, 2), Schedule::Any));
+        net.start_all();
+        net.nodes[7].sync_ms = sync_ms;
+        [1, 5, 6, 7].into_iter().for_each(|node| net.nodes[node].side = 1);
+        gives_no_pieces(&mut net, [1]);
+        for producer in 0..2 {
+            assert_eq!(net.publish(producer, 1, bytes(1, 1000, producer as u64)), Ok(()));
+        }
+        net.run(200);
+        net.nodes.iter_mut().for_each(|node| node.side = 0);
+        net.run(held_ms);
+        net.nodes[1].filter = None;
+        net.run(20_000);
+        for node in 2..8 {
+            let disk = &net.nodes[node].disk;
+            let delivered = disk.blocks.len() + disk.archive.len();
+            assert_eq!(delivered, 1, "node {node}, held for {held_ms} ms, {sync_ms} ms a sync");
+        }
+        firsts.insert(net.nodes[7].disk.archive.len());
+    }
+    assert_eq!(firsts.len(), 2, "the same block always came first");
 }
 
 #[test]

@@ -362,7 +362,8 @@ fn that_third_is_of_the_stake() {
         let stakes = [148, 3, 3, 3, 3, 120, 120];
         let members = config.roster.ids().map(|id| config.roster.member(id).clone()).zip(stakes);
         let members = members.map(|(member, stake)| Member { stake, ..member }).collect();
-        let roster = Roster::new("test", 1500, 1000, Schedule::Turns { length: 1 }, members).unwrap();
+        let roster =
+            Roster::new("test", 1500, 1000, Schedule::Turns { length: 1 }, members).unwrap();
         config.roster = Arc::new(roster);
         let mut node = Node::with(&config, &Recovered::default());
         node.publish(1);

@@ -1,7 +1,6 @@
 //! The writes of blocks that were asked for by hash, for the callers who wait for them.
 //!
-//! The mesh reports a rival once for each call, and expects no answer. So the caller learns of a failure
-//! here, and calls again.
+//! The mesh answers a call as soon as the block is whole. So the caller learns of a failure here, and calls again.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

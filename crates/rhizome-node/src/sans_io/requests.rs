@@ -41,7 +41,8 @@ pub enum Write {
     },
     /// A verified block, for [`Mesh::handle_stored`](rhizome_mesh::Mesh::handle_stored).
     Deliver(Block),
-    /// A verified block that was asked for by hash. The mesh needs no answer.
+    /// A verified block that came by hash, for
+    /// [`Mesh::handle_rival_stored`](rhizome_mesh::Mesh::handle_rival_stored).
     Rival(Block),
     Note(Note),
     /// Whom to dial first after a restart.

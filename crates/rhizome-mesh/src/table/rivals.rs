@@ -1,0 +1,124 @@
+//! The blocks that the host has been handed by hash.
+//!
+//! Such a block may come before the one that its height lists, or before any header.
+//!
+//! Invariants:
+//! - Once a height has a rival, no other block at that height goes to the host unasked. The table cancels those,
+//!   and a request by hash undoes a cancel.
+//! - So a height's first rival is all that the host gets there. The node lacks the height until the host has stored a
+//!   rival, and seeks the block again after each failed write.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use crate::names::{BlockName, Height};
+
+/// The lowest are forgotten first. No host's window has nearly as many heights.
+const MAX_RIVALS: usize = 4096;
+/// The wait after a failed write. Each further search doubles the wait.
+const FIRST_BACKOFF: Duration = Duration::from_millis(250);
+const MAX_DOUBLINGS: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct Rivals {
+    handed: BTreeSet<BlockName>,
+    /// The blocks that the host has asked for by hash, which may follow a rival.
+    asked: BTreeSet<BlockName>,
+    unstored: BTreeMap<Height, Unstored>,
+}
+
+/// A height's first block, which the host has yet to store. Its bytes are not kept, since a dead disk would
+/// fill the memory.
+struct Unstored {
+    name: BlockName,
+    /// `None` while the host is writing.
+    retry_at: Option<Time>,
+    retries: u32,
+}
+
+impl Rivals {
+    pub fn new(recovered: &[BlockName]) -> Rivals {
+        Rivals { handed: recovered.iter().copied().collect(), ..Rivals::default() }
+    }
+
+    pub fn record_request(&mut self, name: BlockName) {
+        insert(&mut self.asked, name);
+    }
+
+    pub fn was_asked_for(&self, name: BlockName) -> bool {
+        self.asked.contains(&name)
+    }
+
+    /// Takes in a block that the host is handed.
+    pub fn record_handed(&mut self, name: BlockName) {
+        if !self.has_any(name.height) {
+            self.unstored.insert(name.height, Unstored { name, retry_at: None, retries: 0 });
+        } else if let Some(unstored) = self.unstored_mut(name) {
+            unstored.retry_at = None;
+        }
+        insert(&mut self.handed, name);
+    }
+
+    /// Takes in whether the host has stored a block.
+    pub fn handle_stored(&mut self, now: Time, name: BlockName, stored: bool) {
+        if stored {
+            self.unstored.remove(&name.height);
+        } else if let Some(unstored) = self.unstored_mut(name) {
+            unstored.retry_at = Some(now + unstored.backoff());
+        }
+    }
+
+    /// The first rival of a height, until the host has stored any.
+    pub fn unstored(&self, height: Height) -> Option<BlockName> {
+        self.unstored.get(&height).map(|unstored| unstored.name)
+    }
+
+    /// Forgets the closed heights, up to the `floor`. Gives the blocks that are to be sought again.
+    pub fn poll_retries(&mut self, now: Time, floor: Height) -> Vec<BlockName> {
+        for names in [&mut self.handed, &mut self.asked] {
+            while names.first().is_some_and(|name| name.height <= floor) {
+                names.pop_first();
+            }
+        }
+        self.unstored.retain(|&height, _| height > floor);
+        let mut due = Vec::new();
+        for unstored in self.unstored.values_mut() {
+            if unstored.retry_at.is_some_and(|at| at <= now) {
+                unstored.retries += 1;
+                unstored.retry_at = Some(now + unstored.backoff());
+                due.push(unstored.name);
+            }
+        }
+        due
+    }
+
+    /// Whether the host has been handed any rival at a height.
+    pub fn has_any(&self, height: Height) -> bool {
+        let mut above = self.handed.range(BlockName { height, hash: [0; 32].into() }..);
+        above.next().is_some_and(|other| other.height == height)
+    }
+
+    /// Whether the host has been handed another block at this one's height, and not this one.
+    pub fn exclude(&self, name: BlockName) -> bool {
+        self.has_any(name.height) && !self.handed.contains(&name)
+    }
+
+    fn unstored_mut(&mut self, name: BlockName) -> Option<&mut Unstored> {
+        self.unstored.get_mut(&name.height).filter(|unstored| unstored.name == name)
+    }
+}
+
+impl Unstored {
+    fn backoff(&self) -> Duration {
+        FIRST_BACKOFF * (1 << self.retries.min(MAX_DOUBLINGS))
+    }
+}
+
+fn insert(names: &mut BTreeSet<BlockName>, name: BlockName) {
+    names.insert(name);
+    if names.len() > MAX_RIVALS {
+        names.pop_first();
+    }
+}
