@@ -19,6 +19,7 @@ It also needs over half to name other blocks, and must have handed nothing to it
 
 **With fewer than that, the rival comes as one does by hash.** If four of eight hold it, neither they nor the other four are a quorum, and an equivocator can arrange that at every turn. So once over half have answered, the node fetches the block that most name,
 keeps its first header, and gives no receipt. If that block does not come it tries the next, since two liars can outnumber the holders of each of many rivals.
+The node has the height only [once its host has stored that block](bugs/ready-before-the-rival-is-stored.md).
 
 **Three things still excuse a height.** The node's own host has cancelled the named block, or its judge refuses it. The node has delivered another and lost the file. Or the named block is the very one that has failed its hash here, which only its producer can cause.
 
