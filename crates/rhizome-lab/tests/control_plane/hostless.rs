@@ -99,10 +99,13 @@ fn producers_that_are_trusted_need_no_position_and_a_new_node_takes_every_block(
     assert_eq!(net.undelivered(5, 67..=330), 0);
 }
 
-/// Producers 0 to 2 have 97 % of the stake, and 3 to 6 the rest. Node 7 has no host.
-fn with_uneven_stakes() -> Net {
+/// Producers 0 to 2 have 97 % of the stake, and 3 to 6 the rest.
+const UNEVEN: [u64; 7] = [130, 129, 129, 3, 3, 3, 3];
+
+/// Seven producers, and node 7, which has no host.
+fn with_stakes(stakes: [u64; 7]) -> Net {
     let mut all = members(8, 7);
-    for (member, stake) in all.iter_mut().zip([130, 129, 129, 3, 3, 3, 3, 0]) {
+    for (member, stake) in all.iter_mut().zip(stakes) {
         member.stake = stake;
     }
     let mut net = Net::new(8, roster(all, TURNS));
@@ -111,9 +114,9 @@ fn with_uneven_stakes() -> Net {
     net
 }
 
-#[test]
-fn four_of_seven_producers_with_three_percent_of_the_stake_lead_nobody() {
-    let mut net = with_uneven_stakes();
+/// Node 7's floor and its number of blocks, after producers 3 to 6 have named and signed far heights.
+fn after_four_have_leapt(stakes: [u64; 7]) -> (u64, usize) {
+    let mut net = with_stakes(stakes);
     net.tell(0..7, 0);
     chain(&mut net, 1..=3, 500, &range(0..3));
     for far in (0..10).map(|step| (1 << 40) + 60 * step) {
@@ -128,13 +131,19 @@ fn four_of_seven_producers_with_three_percent_of_the_stake_lead_nobody() {
     }
     net.run(5000);
     let disk = &net.nodes[7].disk;
-    assert_eq!((disk.floor, disk.blocks.len()), (0, 3), "they have erased the node");
+    (disk.floor, disk.blocks.len())
+}
+
+#[test]
+fn four_of_seven_producers_with_three_percent_of_the_stake_lead_nobody() {
+    assert!(after_four_have_leapt([1; 7]).0 > 3, "the control: equals erase the node");
+    assert_eq!(after_four_have_leapt(UNEVEN), (0, 3));
 }
 
 #[test]
 fn three_with_the_rest_lead_a_node_and_so_do_two_of_them() {
     for hosts in [3, 2] {
-        let mut net = with_uneven_stakes();
+        let mut net = with_stakes(UNEVEN);
         net.tell(0..hosts, 0);
         let heights: Vec<_> = (1..=140).filter(|&height| net.owner(height) < hosts).collect();
         chain(&mut net, heights.iter().copied(), 500, &range(0..hosts));
