@@ -19,12 +19,31 @@ const REACTION: u64 = 100 * MILLISECOND;
 /// a lossy link.
 const DEVIATIONS: f64 = 5.0;
 
+/// The mean and variance of a number of bad pieces that arrived.
+#[derive(Default)]
+struct Arrivals {
+    mean: f64,
+    variance: f64,
+}
+
+impl Arrivals {
+    fn add(&mut self, mean: f64, variance: f64) {
+        self.mean += mean;
+        self.variance += variance;
+    }
+
+    fn are_too_many(&self) -> bool {
+        self.mean - DEVIATIONS * self.variance.sqrt() >= MAX_BAD_PIECES.into()
+    }
+}
+
 /// One hostile peer's dealings with one disk of one node.
 #[derive(Default)]
 struct Case {
-    /// The mean and variance of the number of bad pieces that arrived.
-    arrived: f64,
-    variance: f64,
+    /// The bad pieces that were counted or met no bursts of loss, and all of them. Bursts add so much variance
+    /// that the first can prove more.
+    steady: Arrivals,
+    all: Arrivals,
     /// When the pieces began that one burst could take together, and how many they are.
     volley: (u64, f64),
     /// The latest round trip before `since`.
@@ -65,7 +84,7 @@ pub(super) fn judge(history: &History) -> Finding {
                     continue;
                 }
                 case.count(at, sent, arrived, history.worst_links(&reaction));
-                if case.arrived - DEVIATIONS * case.variance.sqrt() >= MAX_BAD_PIECES.into() {
+                if case.steady.are_too_many() || case.all.are_too_many() {
                     case.since.get_or_insert(at);
                 }
             }
@@ -121,22 +140,22 @@ impl Case {
     }
 
     fn count(&mut self, at: u64, sent: u32, arrived: Option<u32>, (loss, burst_ms): (f64, f64)) {
-        match arrived {
-            Some(arrived) => self.arrived += f64::from(arrived),
+        let expected = f64::from(sent) * (1.0 - loss);
+        let (mean, variance) = match arrived {
+            Some(arrived) => (f64::from(arrived), 0.0),
             None if burst_ms > 0.0 => {
                 if at > self.volley.0 + burst_ms as u64 * MILLISECOND {
                     self.volley = (at, 0.0);
                 }
                 let (before, after) = (self.volley.1, self.volley.1 + f64::from(sent));
                 self.volley.1 = after;
-                self.arrived += f64::from(sent) * (1.0 - loss);
                 // A volley is lost or arrives as one, and may share its fate with those on either side.
-                self.variance += 3.0 * (after.powi(2) - before.powi(2)) * loss * (1.0 - loss);
+                let variance = 3.0 * (after.powi(2) - before.powi(2)) * loss * (1.0 - loss);
+                return self.all.add(expected, variance);
             }
-            None => {
-                self.arrived += f64::from(sent) * (1.0 - loss);
-                self.variance += f64::from(sent) * loss * (1.0 - loss);
-            }
-        }
+            None => (expected, expected * loss),
+        };
+        self.steady.add(mean, variance);
+        self.all.add(mean, variance);
     }
 }

@@ -137,6 +137,17 @@ fn a_mesh_that_is_short_of_cores_must_deliver_four_fifths_of_what_they_can_carry
     }
 }
 
+#[test]
+fn cores_that_outrun_the_links_excuse_nothing() {
+    let limited = |run: Run, node| {
+        run.add(1.0, Fact::Cores { node, share: Some(0.5) })
+            .add(999.0, Fact::Usage { node, cpu_ms: 100.0 * 100.0, rss_mib: None, disk_mib: None })
+    };
+    let run = |share: f64| (0..5).fold(held_up(CARRIED_S / share), limited);
+    run(0.83).holds("stable");
+    run(0.77).breaks("stable", "delivered 79 %");
+}
+
 /// The footprint allows 500 ms for a block, which a tenth of a core does in 5 s.
 #[test]
 fn a_mesh_cannot_excuse_itself_by_wasting_its_cores() {

@@ -239,3 +239,10 @@ fn only_a_node_that_an_attacker_dealt_with_may_take_a_whole_core() {
     busy(3).breaks("footprint", "node 3 used 0.50 cores");
     busy(3).add(21.0, Fact::DudAnnounced { witness: 4, height: 9 }).holds("footprint");
 }
+
+#[test]
+fn one_uncertain_volley_does_not_excuse_pieces_that_were_counted() {
+    let bursty = run().add(1.0, Fact::Links { loss: 0.3, burst_ms: 20.0 });
+    let counted = bursty.add(20.0, polluted(100, None)).add(21.0, polluted(20, Some(20)));
+    counted.add(21.141, got(2, 0)).breaks("cut-off", "still sent pieces");
+}
