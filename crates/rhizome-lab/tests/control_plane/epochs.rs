@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Genesis, Member, Origin, Positions, Roster, Schedule};
 
 use crate::net::{Net, bytes, identity, members, roster};
@@ -278,4 +279,29 @@ fn a_large_network_stays_ready_by_its_lots_and_reads_the_witnesses_rarely() {
     net.run(41_000);
     assert!(!net.is_ready(plain));
     assert_eq!(net.request(plain, 1), "not_ready");
+}
+
+#[test]
+fn a_newcomer_among_three_takes_office_and_signs_although_the_third_has_never_run() {
+    take_over_after_losing(|frame| matches!(frame, Frame::Poll(_)));
+    take_over_after_losing(|frame| matches!(frame, Frame::Message(_)));
+}
+
+/// Node 1 takes over from node 0, with nodes 2 and 3 as its other witnesses. Node 3 never runs. Some of node 1's
+/// questions are lost at first, so that it catches up or recalls later than the others could hand over.
+fn take_over_after_losing(is_lost: fn(&Frame<'_>) -> bool) {
+    let mut all = members(4, 2);
+    let mut net = Net::new(4, roster(vec![all[0].clone(), all[2].clone()], Schedule::Any));
+    [0, 2].into_iter().for_each(|node| net.start(node));
+    net.run(5000);
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    (all[0].last_height, all[1].first_height) = (Some(1), Some(2));
+    net.reload(&roster(all, Schedule::Any));
+    net.nodes[1].filter = Some(Box::new(move |frame| !is_lost(frame)));
+    net.start(1);
+    net.run(5000);
+    net.nodes[1].filter = None;
+    net.run(10_000);
+    assert_eq!(put(&mut net, 1, 2), Ok(()));
+    assert!(net.mesh(1).post().is_in_office());
 }
