@@ -9,6 +9,6 @@
 **Fix.** A sole producer polls like any node, and its answer is one vote. Its next header excludes no height if it has not been up to date for 5 s.
 A tester of the promises then showed a header that was signed within those 5 s. So a 404 for an excluded height takes a poll too, and no header excludes a height that a quorum have used.
 
-**Test.** `a_sole_producer_that_is_cut_off_denies_nothing_*` in `crates/rhizome-lab/tests/control_plane/polls.rs`. `a_header_that_was_signed_as_a_standby_took_over_*` in `terms.rs` beside it. `a_producer_with_one_neighbour_settles_for_its_copy` no longer waits for two of three members to be ready before its `PUT`.
+**Test.** `a_sole_producer_that_is_cut_off_denies_nothing_*` in `crates/rhizome-lab/tests/control_plane/polls.rs`. `a_header_that_was_signed_as_a_standby_took_over_*` in `terms.rs` beside it.
 
 **Cost.** No minority is ready, even on its operator's word. Heights that a sole producer skips while it is out of touch are a `gap`.

@@ -198,6 +198,23 @@ fn a_cancelled_block_stops_coming_from_its_producer() {
     cancel_unheard(Net::new(3, roster(members(3, 1), Schedule::Any)));
 }
 
+/// All bytes count here, padding too. On a real clock a stall can move a train of that into the two seconds.
+#[test]
+fn a_cancelled_block_leaves_the_uplink_to_the_next() {
+    let mut net = Net::new(2, roster(members(2, 1), Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.config.uplink_mbit = Some(4));
+    net.start_all();
+    assert_eq!(net.publish(0, 1, bytes(1, 10_000_000, 0)), Ok(()));
+    net.run(10);
+    let (now, name) = (net.now, net.signed[0].name());
+    net.mesh(0).cancel(now, name);
+    let before = net.mesh(0).peers()[0].bytes_out;
+    assert_eq!(net.publish(0, 2, bytes(2, 1000, 0)), Ok(()));
+    net.run(2000);
+    assert_eq!(Vec::from_iter(net.nodes[1].disk.blocks.keys().copied()), [2]);
+    assert!(net.mesh(0).peers()[0].bytes_out - before < 100_000);
+}
+
 /// Node 2 cancels a block that is arriving, and what it sends at that moment is lost.
 fn cancel_unheard(mut net: Net) {
     net.nodes[2].config.downlink_mbit = Some(20);

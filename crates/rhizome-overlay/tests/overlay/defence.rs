@@ -84,37 +84,61 @@ fn a_producer_that_finds_nobody_else_links_with_anyone_in_its_pool() {
     }
 }
 
-#[test]
-fn a_node_with_only_false_neighbours_learns_from_strangers_that_blocks_flow() {
-    const HONEST: usize = 60;
-    let victim = 1;
-    let others = || (0..HONEST).filter(|&node| node != victim);
+const HONEST: usize = 60;
+const VICTIM: usize = 1;
+
+/// A victim with so many slots that go by lot, of whose neighbours all lie. The honest have just come within reach.
+fn after_an_eclipse(random: usize) -> World {
     let mut world = World::new(HONEST + 12, 0.3, 1, |node| node as u32);
     (HONEST..HONEST + 12).for_each(|node| world.corrupt(node));
-    // With slots that go by lot, the victim would find the others whether or not blocks flow.
-    world.tuning.random = 0;
-    world.start(victim, &[]);
+    world.tuning.random = random;
+    world.start(VICTIM, &[]);
     world.tuning = Default::default();
-    for node in others() {
+    for node in bystanders() {
         world.nodes[node].side = 1;
         world.start(node, &[]);
     }
     world.run(ms(15_000));
     // An honest node that is looking for neighbours would end the eclipse by itself.
-    world.nodes[victim].is_unlisted = true;
-    others().for_each(|node| world.nodes[node].side = 0);
+    world.nodes[VICTIM].is_unlisted = true;
+    bystanders().for_each(|node| world.nodes[node].side = 0);
+    let joined = &world.nodes[VICTIM].joined;
+    assert!(joined.len() >= 11 && joined.iter().all(|&peer| peer >= HONEST));
+    world
+}
 
-    // While no block flows, the liars alone move nothing.
-    let before = world.nodes[victim].joined.clone();
-    assert!(before.len() >= 11 && before.iter().all(|&peer| peer >= HONEST));
-    world.run(ms(10_000));
-    assert_eq!(world.nodes[victim].joined, before);
+fn bystanders() -> impl Iterator<Item = usize> {
+    (0..HONEST).filter(|&node| node != VICTIM)
+}
 
+fn assert_blocks_end_the_eclipse(mut world: World) {
     for _ in 0..2 {
-        others().for_each(|node| world.act(node, |overlay, now| overlay.record_live_block(now)));
+        bystanders()
+            .for_each(|node| world.act(node, |overlay, now| overlay.record_live_block(now)));
         world.run(ms(2000));
     }
-    assert!(world.mutual(victim).any(|peer| peer < HONEST));
+    assert!(world.mutual(VICTIM).any(|peer| peer < HONEST));
+}
+
+#[test]
+fn a_node_with_only_false_neighbours_learns_from_strangers_that_blocks_flow() {
+    // With slots that go by lot, the victim would find the others whether or not blocks flow.
+    let mut world = after_an_eclipse(0);
+    // While no block flows, the liars alone move nothing.
+    let before = world.nodes[VICTIM].joined.clone();
+    world.run(ms(10_000));
+    assert_eq!(world.nodes[VICTIM].joined, before);
+    assert_blocks_end_the_eclipse(world);
+}
+
+#[test]
+fn with_the_default_slots_only_honest_members_join_such_a_node() {
+    let mut world = after_an_eclipse(OverlayTuning::default().random);
+    let before = world.nodes[VICTIM].joined.clone();
+    world.run(ms(10_000));
+    let joined = &world.nodes[VICTIM].joined;
+    assert!(joined.difference(&before).all(|&peer| peer < HONEST), "{joined:?}");
+    assert_blocks_end_the_eclipse(world);
 }
 
 #[test]

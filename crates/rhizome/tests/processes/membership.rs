@@ -185,7 +185,18 @@ fn a_node_of_another_network_is_refused_with_a_message() {
 
 #[test]
 fn a_producer_hands_over_at_a_height_and_its_blocks_can_still_be_fetched() {
-    let (mut network, mut members) = laid_out(4, |layout| layout.nodes[1].producer = true);
+    hand_over_to_a_producer_that_wants(1);
+}
+
+#[test]
+fn a_successor_that_wants_two_copies_waits_for_a_second_member() {
+    hand_over_to_a_producer_that_wants(2);
+}
+
+fn hand_over_to_a_producer_that_wants(copies: usize) {
+    let (mut network, mut members) = laid_out(4, |layout| {
+        (layout.nodes[1].producer, layout.nodes[1].settings.publish_copies) = (true, Some(copies));
+    });
     let [old, new, relay, late] = &mut network.nodes[..] else { unreachable!() };
     let turns = Schedule::Turns { length: 1 };
     let before = roster(turns, &members, &[0, 2]);
@@ -206,8 +217,11 @@ fn a_producer_hands_over_at_a_height_and_its_blocks_can_still_be_fetched() {
     new.await_ready();
     [&*new, relay].iter().for_each(|node| node.await_office(&[new, relay, late]));
     old.kill();
-    // It has a quorum, but only one of the two copies that it wants.
-    new.put(3, &block(3)).assert_error(503, "unconfirmed");
+    if copies == 1 {
+        assert_eq!(new.publish(3, &block(3)).status, 201);
+    } else {
+        new.put(3, &block(3)).assert_error(503, "unconfirmed");
+    }
     relay.await_blocks([3]);
     start_with(late, &after);
     assert_eq!(new.publish(3, &block(3)).status, 200);

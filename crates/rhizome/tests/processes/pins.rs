@@ -47,21 +47,29 @@ fn a_hidden_producer_and_a_hidden_member_work_through_either_of_their_sentries()
     let network = behind_sentries(7);
     let roster = fs::read_to_string(network.dir.path().join("roster.toml")).unwrap();
     assert!([0, 6].iter().all(|&node| !roster.contains(&network.nodes[node].address.to_string())));
-    // Of five witnesses, two could not be down. Of these three, one is at a time.
-    let witnesses = [1, 2, 5].map(|node| network.nodes[node].files.key.to_string());
-    let listed =
-        roster.replace("producer = true", &format!("producer = true\nwitnesses = {witnesses:?}"));
-    fs::write(network.dir.path().join("roster.toml"), listed).unwrap();
-    assert_either_sentry_suffices(network.start());
+    // Three of five witnesses are no quorum, so the answer waits for the sentries. The block does not.
+    assert_either_sentry_suffices(network.start(), false);
 }
 
 /// Of seven witnesses, two may be down.
 #[test]
-fn either_sentry_suffices_with_the_default_witnesses_too() {
-    assert_either_sentry_suffices(behind_sentries(9).start());
+fn either_sentry_suffices_for_a_confirmation_while_a_quorum_is_left() {
+    assert_either_sentry_suffices(behind_sentries(9).start(), true);
 }
 
-fn assert_either_sentry_suffices(mut network: Network) {
+/// Of these three witnesses, one is down at a time.
+#[test]
+fn either_sentry_suffices_with_listed_witnesses_too() {
+    let network = behind_sentries(7);
+    let file = network.dir.path().join("roster.toml");
+    let witnesses = [1, 2, 5].map(|node| network.nodes[node].files.key.to_string());
+    let listed = format!("producer = true\nwitnesses = {witnesses:?}");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("producer = true", &listed))
+        .unwrap();
+    assert_either_sentry_suffices(network.start(), true);
+}
+
+fn assert_either_sentry_suffices(mut network: Network, keeps_a_quorum: bool) {
     network.spread([1]);
     let [producer, sentry, other] = [0, 1, 5].map(|node| &network.nodes[node]);
     let seen = eventually("the sentry has its link", || peer(sentry, producer));
@@ -72,8 +80,16 @@ fn assert_either_sentry_suffices(mut network: Network) {
         sentries.into_iter().for_each(|node| network.nodes[node].kill());
         let missing = format!("no link to its pin {}", network.nodes[sentries[0]].files.key);
         eventually("status names it", || status(&network.nodes[0]).find(&missing));
-        network.spread([sentries[1] as u64]);
+        let height = sentries[1] as u64;
+        if keeps_a_quorum {
+            network.spread([height]);
+        } else {
+            network.nodes[0].put(height, &block(height)).assert_error(503, "unconfirmed");
+            let running = (0..7).filter(|node| !sentries.contains(node));
+            running.for_each(|node| network.nodes[node].await_blocks([height]));
+        }
         sentries.into_iter().for_each(|node| network.nodes[node].start());
+        assert_eq!(network.nodes[0].publish(height, &block(height)).status, 200);
     }
     network.nodes[6].assert_delivered_once([1, 3, 4]);
 }
