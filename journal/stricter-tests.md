@@ -79,12 +79,12 @@ Porting the tests to epochs found [one fault of the handover](bugs/handover-to-a
   most draws would still have a quorum.
 - The other changes in `owed.rs` are stricter: neither a fast chain nor loss at other nodes takes a delivery out of the envelope.
 
-### 9. Three setups in the fuzz `World`
+### 9. Tests in the fuzz `World` that depended on when it starts
 
-Its producers now ask their witnesses, so it starts at 0.2 s. No assertion has changed.
+Its nodes now found an epoch and ask their witnesses before a test begins. No limit has changed.
 
-- `a_producer_whose_blocks_do_not_come_*` first waits 500 ms. Its first block fell on the first train of padding, at 1.2 s, and took 41 ms of the 30 allowed. Without
-  any dud it took 30 ms there. At the 29 other starts that were tried, from 1.25 to 2.65 s, no block took over 15 ms with duds.
+- `a_flood_of_statuses_goes_unread` counted all pieces that the producer made in 10 ms, and now counts those that the flooder gets. The others went to neighbours that had sent no flood.
+- `a_producer_does_not_wait_for_the_spread_of_a_block_that_was_confirmed` has its hostile neighbours answer each header. They had been dropped and dialled again, and a producer waits 1.5 s for new links.
 - `a_block_that_trickles_*` waits for the links before the first offer. That offer was lost, so the node had caught up before it heard of the block.
 - `a_wiped_producer_among_a_crowd_*` lets the witnesses answer before the other honest node goes deaf. Otherwise the refusal is "not ready", and the headers are not tested.
 

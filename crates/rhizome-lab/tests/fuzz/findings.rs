@@ -135,14 +135,15 @@ fn a_flood_of_statuses_goes_unread() {
     let sated = Frame::Feedback(frames::status(&header, RankReport::new(32, true, true))).to_vec();
     (0..20_000).for_each(|_| world.send(0, 0, &sated));
 
-    let before = world.nodes[0].mesh.counters().pieces_produced;
     let hungry = Frame::Feedback(frames::status(&header, RankReport::new(0, true, true))).to_vec();
-    world.send(0, 0, &hungry);
-    world.run(10);
-    assert_eq!(world.nodes[0].mesh.counters().pieces_produced, before);
-    world.send(0, 0, &hungry);
-    world.run(10);
-    assert!(world.nodes[0].mesh.counters().pieces_produced > before);
+    let mut is_served = || {
+        world.overheard = Some(Vec::new());
+        world.send(0, 0, &hungry);
+        world.run(10);
+        let mut heard = world.overheard.iter().flatten();
+        heard.any(|(from, frame)| *from == 0 && matches!(Frame::parse(frame), Ok(Frame::Piece(..))))
+    };
+    assert_eq!([is_served(), is_served()], [false, true]);
 }
 
 /// Two honest blocks are lost from a disk, while a hostile producer offers it sixteen large ones

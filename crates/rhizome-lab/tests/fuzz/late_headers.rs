@@ -5,7 +5,7 @@ use std::time::Duration;
 use rhizome_lab::hostile::LabBackend;
 use rhizome_lab::plan::BlockPlan;
 use rhizome_lab::sim::Hollow;
-use rhizome_mesh::wire::{Frame, Inventory};
+use rhizome_mesh::wire::{Frame, Inventory, RankReport};
 use rhizome_mesh::{Backend, BlockName, Header, Height, PeerId, PublishError};
 use rhizome_node::sans_io::Chain;
 
@@ -147,6 +147,11 @@ fn a_producer_does_not_wait_for_the_spread_of_a_block_that_was_confirmed() {
             world.send(which, 0, &Frame::Message(&Chain::receipt(epoch(&world), receipt)).to_vec())
         });
         assert!(world.run_until(1000, |world| world.nodes[1].delivered.contains_key(&height)));
+        // Neighbours that never answer would be dropped and dialled again, and a producer waits a moment for new ones.
+        let header = world.nodes[0].mesh.header(Height(height)).unwrap();
+        let sated =
+            Frame::Feedback(frames::status(header, RankReport::new(1, true, false))).to_vec();
+        (0..2).for_each(|which| world.send(which, 0, &sated));
         world.run(200);
         assert!(world.nodes[0].chain.poll_confirmation().is_some_and(|it| it.is_safe()));
     }
