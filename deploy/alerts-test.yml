@@ -33,3 +33,63 @@ tests:
           - exp_labels: { instance: b, severity: critical }
             exp_annotations: { summary: "Another process runs with the key of b" }
       - { eval_time: 40m, alertname: RhizomeKeyUsedTwice, exp_alerts: [] }
+
+  # From minute 10 to 20, a's blocks stay unconfirmed, and b has no quorum. c always has a block on its way.
+  - interval: 1m
+    input_series:
+      - { series: 'rhizome_unconfirmed_seconds{instance="a"}', values: "0x9 30+60x9 0x10" }
+      - { series: 'rhizome_quorum_up{instance="a"}', values: "1x30" }
+      - { series: 'rhizome_unconfirmed_seconds{instance="b"}', values: "0x30" }
+      - { series: 'rhizome_quorum_up{instance="b"}', values: "1x9 0x9 1x10" }
+      - { series: 'rhizome_unconfirmed_seconds{instance="c"}', values: "1x30" }
+      - { series: 'rhizome_quorum_up{instance="c"}', values: "1x9 0 1x19" }
+    alert_rule_test:
+      - { eval_time: 10m, alertname: RhizomeNoConfirmations, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: RhizomeNoConfirmations
+        exp_alerts:
+          - exp_labels: { instance: a, severity: critical }
+            exp_annotations: { summary: "a sees no block get its 201" }
+          - exp_labels: { instance: b, severity: critical }
+            exp_annotations: { summary: "b sees no block get its 201" }
+      - { eval_time: 21m, alertname: RhizomeNoConfirmations, exp_alerts: [] }
+
+  # Of a's seven witnesses one fails every ten minutes. b's two can spare none, and both are up.
+  - interval: 1m
+    input_series:
+      - { series: 'rhizome_witness_weight{instance="a"}', values: "7x40" }
+      - { series: 'rhizome_witness_weight_needed{instance="a"}', values: "5x40" }
+      - { series: 'rhizome_witness_weight_up{instance="a"}', values: "7x9 6x9 5x9 4x10" }
+      - { series: 'rhizome_quorum_up{instance="a"}', values: "1x29 0x10" }
+      - { series: 'rhizome_witness_weight{instance="b"}', values: "2x40" }
+      - { series: 'rhizome_witness_weight_needed{instance="b"}', values: "2x40" }
+      - { series: 'rhizome_witness_weight_up{instance="b"}', values: "2x40" }
+      - { series: 'rhizome_quorum_up{instance="b"}', values: "1x40" }
+    alert_rule_test:
+      - { eval_time: 19m, alertname: RhizomeQuorumAtRisk, exp_alerts: [] }
+      - eval_time: 26m
+        alertname: RhizomeQuorumAtRisk
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "a sees few more witnesses than a quorum needs" }
+      - { eval_time: 36m, alertname: RhizomeQuorumAtRisk, exp_alerts: [] }
+
+  # Two nodes miss one witness, for which a's change waits. b's change takes five minutes.
+  - interval: 1m
+    input_series:
+      - { series: 'rhizome_witness_absent{instance="a", key="k", address="h:1"}', values: "1x20" }
+      - { series: 'rhizome_witness_absent{instance="b", key="k", address="h:1"}', values: "1x20" }
+      - { series: 'rhizome_witnesses_changing{instance="a"}', values: "1x20" }
+      - { series: 'rhizome_witnesses_changing{instance="b"}', values: "1x4 0x15" }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: RhizomeWitnessAbsent, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: RhizomeWitnessAbsent
+        exp_alerts:
+          - exp_labels: { key: k, address: "h:1", severity: warning }
+            exp_annotations: { summary: "The witness k at h:1 is absent" }
+      - eval_time: 16m
+        alertname: RhizomeChangeStalled
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "The witnesses that the roster of a asks for have not taken office" }

@@ -31,6 +31,38 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has delivered no block for two minutes"
 
+      - alert: RhizomeNoConfirmations
+        # Blocks may still be delivered. A producer that has restarted signs none, so only the second half shows that.
+        expr: rhizome_unconfirmed_seconds > 10 or rhizome_quorum_up == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} sees no block get its 201"
+
+      - alert: RhizomeQuorumAtRisk
+        # Over half of the weight that a quorum can spare is absent.
+        expr: >-
+          rhizome_witness_weight - rhizome_witness_weight_up > (rhizome_witness_weight - rhizome_witness_weight_needed) / 2
+            and rhizome_quorum_up == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} sees few more witnesses than a quorum needs"
+
+      - alert: RhizomeWitnessAbsent
+        expr: count by (key, address) (rhizome_witness_absent)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The witness {{ $labels.key }} at {{ $labels.address }} is absent"
+
+      - alert: RhizomeChangeStalled
+        expr: rhizome_witnesses_changing == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The witnesses that the roster of {{ $labels.instance }} asks for have not taken office"
+
       - alert: RhizomeBlocksLate
         expr: >-
           1 - rate(rhizome_delivery_seconds_bucket{le="1.5"}[10m])

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::{fmt, fs, io};
 
 use rhizome_mesh::{
-    Identity, Judge, KeyFileError, MemberAddress, Pin, Roster, RosterError, Standing, Tuning,
+    Genesis, Identity, Judge, KeyFileError, MemberAddress, Pin, Roster, RosterError, Standing,
+    Tuning,
 };
 use rhizome_transport::{DEFAULT_PORT, TransportConfig, own_entry};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ use zeroize::Zeroizing;
 use crate::StartError;
 use crate::TokenFile;
 use crate::store::{Directory, Disk, Label, Ledger, OpenError, Opening, Store};
+use crate::succession::{self, Descent, Occasion, Outline};
 
 /// Twice the 64 blocks that a returning node must be able to fetch, because that window moves while it
 /// catches up.
@@ -200,6 +202,21 @@ pub enum ConfigError {
         /// The highest.
         highest: u64,
     },
+    /// New members with empty disks could found an epoch of their own. The value is the line that prevents that.
+    #[error(
+        "the new members would be a quorum of the witnesses, and could start a chain of their own; admit them with `stake = 0`, and give them their stake once they are ready; if that has been done, or the others keep a third of the stake, put this line at the top of the roster: genesis = {0}"
+    )]
+    GenesisNeeded(Genesis),
+    /// New members could not tell whom to believe, so the roster would never take office.
+    #[error(
+        "the new members would have over two thirds of the stake, and so could never learn the epoch from the others; admit them with `stake = 0` first, and give them their stake once they are ready; a node that has missed that first roster must load it, or be restarted with this one"
+    )]
+    TooManyNewcomers,
+    /// The witnesses would change where the members [cannot form epochs](Roster::has_epochs).
+    #[error(
+        "with hidden members and under two public ones, witnesses cannot hand over; to change the `witnesses` lists of such a roster, or to change to or from one, stop publishing, wait until every member has the last block, and run `rhizome roster refound` on the new roster"
+    )]
+    NoHandover,
     /// The node cannot tell whether a higher `first_height` would hide blocks.
     #[error(
         "a reload cannot raise `first_height` once the node's log has forgotten where the chain began"
@@ -287,24 +304,44 @@ impl Config {
     /// What a start would do with the data directory. It writes nothing, and is safe beside a
     /// running node.
     pub fn opening(&self) -> Result<Opening, OpenError> {
-        let label = Label::new(self.roster.network_id(), self.identity.key());
-        Opening::of(&Directory::unlocked(&self.data_dir), label)
+        Opening::of(&Directory::unlocked(&self.data_dir), self.label())
     }
 
-    /// Fails if a start would refuse the roster for the blocks in the data directory. It writes nothing either.
+    /// Fails if a start or a reload would refuse the roster for what the data directory holds. It writes nothing either.
     pub fn check_stored_blocks(&self) -> Result<(), StartError> {
-        let (disk, key) = (Directory::unlocked(&self.data_dir), self.identity.key());
-        let ledger = Store::peek(&disk, Label::new(self.roster.network_id(), key))
+        let disk = Directory::unlocked(&self.data_dir);
+        let ledger = Store::peek(&disk, self.label())
             .map_err(|error| StartError::DataDir(self.data_dir.clone(), error.into()))?;
-        Ok(self.check_against(&ledger, &disk)?)
+        Ok(self.check_against(
+            &ledger,
+            &disk,
+            &Store::peek_epoch(&disk, self.label()),
+            Occasion::Edit,
+        )?)
+    }
+
+    /// What the roster says of the witnesses and has no effect. This reads the data directory, and writes nothing.
+    pub fn witness_warnings(&self) -> Vec<String> {
+        let saved = Store::peek_epoch(&Directory::unlocked(&self.data_dir), self.label());
+        succession::warnings(&self.roster, Descent::saved(&saved))
+    }
+
+    fn label(&self) -> Label {
+        Label::new(self.roster.network_id(), self.identity.key())
     }
 
     pub(crate) fn check_against(
         &self,
         ledger: &Ledger,
         disk: &dyn Disk,
+        saved_epoch: &[u8],
+        occasion: Occasion,
     ) -> Result<(), ConfigError> {
         check_first_height(&self.roster, ledger)?;
+        if let Some(last) = Outline::saved(disk) {
+            let epoch = Descent::saved(saved_epoch);
+            last.check(&self.roster, epoch, succession::newest_block(ledger), occasion)?;
+        }
         if self.may_disown {
             return Ok(());
         }

@@ -43,6 +43,7 @@ mod runtime;
 pub mod sans_io;
 #[allow(missing_docs, reason = "parts of it are public only through the hidden `sans_io`")]
 mod store;
+mod succession;
 mod token;
 
 #[cfg(feature = "http")]
@@ -55,14 +56,15 @@ pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
 pub use node::{Deliveries, Node};
 pub use prometheus_client;
 pub use rhizome_mesh::{
-    Admission, Block, BlockHash, BlockName, Equivocation, EvidenceError, Header, Height, Identity,
-    Judge, Member, MemberAddress, MemberFault, PeerStatus, Pin, Positions, PublicKey, Roster,
-    RosterError, Schedule, SignedHeader, SlotClock, Standing,
+    Admission, Block, BlockHash, BlockName, EpochStatus, Equivocation, EvidenceError, Genesis,
+    Header, Height, Identity, Judge, Member, MemberAddress, MemberFault, PeerStatus, Pin,
+    Positions, PublicKey, Roster, RosterError, Schedule, SignedHeader, SlotClock, Standing,
+    WitnessSet,
 };
 pub use rhizome_trace::Trace;
 pub use rhizome_transport::{
     CutOffPeer, DEFAULT_PORT, FetchError, NotReady, Peers, PublishError, Published, Reloaded,
-    SmallBuffers, Status, Stopped, UnreachableMembers,
+    SmallBuffers, Status, Stopped, UnreachableMembers, WitnessAddress,
 };
 #[cfg(all(fuzzing, not(test)))]
 pub use store::tests::fuzz::check as fuzz_store;

@@ -8,6 +8,7 @@ use tokio::sync::oneshot;
 use tracing::error;
 
 use crate::config::{check_first_height, check_none_disowned, check_sentries, read_roster};
+use crate::succession::{Descent, Occasion, Outline, newest_block};
 use crate::{ConfigError, Node, ReloadError, Reloaded, Settings, Stopped};
 
 type Change = (Option<Roster>, Option<Vec<Pin>>);
@@ -51,7 +52,8 @@ impl Node {
 
     /// Changes to another roster of the same network. Blocks go on flowing, and cut-offs stay with
     /// their keys. Other nodes need not change at the same moment. It refuses a roster that
-    /// [disowns](ConfigError::Disowning) blocks which the node holds.
+    /// [disowns](ConfigError::Disowning) blocks which the node holds, or that [needs](ConfigError::GenesisNeeded)
+    /// a [`genesis`](Roster::with_genesis).
     pub async fn set_roster(&self, roster: Roster) -> Result<Reloaded, ReloadError> {
         let _one_at_a_time = self.0.roster_file.lock().await;
         self.install(Ok((Some(roster), None)), false).await
@@ -89,8 +91,10 @@ impl Node {
         may_disown: bool,
     ) -> Result<Reloaded, ReloadError> {
         let transport = &self.0.transport;
-        let in_force = transport.ask(|driver| driver.mesh.config().clone()).await;
-        let mut next = in_force.map_err(rhizome_transport::ReloadError::from)?;
+        let in_force = transport
+            .ask(|driver| (driver.mesh.config().clone(), driver.mesh.epoch().map(Descent::of)))
+            .await;
+        let (mut next, epoch) = in_force.map_err(rhizome_transport::ReloadError::from)?;
         if let Some(roster) = &roster
             && roster.first_height() > next.roster.first_height()
         {
@@ -105,6 +109,12 @@ impl Node {
             let new =
                 ledger.disowned_by(roster).filter(|block| !block.is_disowned_by(&next.roster));
             check_none_disowned(&Vec::from_iter(new.map(|block| block.height)))?;
+        }
+        if let Some(roster) =
+            roster.as_ref().filter(|roster| roster.network_id() == next.roster.network_id())
+        {
+            let newest = newest_block(&self.0.shared.store.ledger());
+            Outline::of(&next.roster).check(roster, epoch, newest, Occasion::Edit)?;
         }
         next.roster = roster.clone().map_or(next.roster, Arc::new);
         next.pins = pins.clone().unwrap_or(next.pins);

@@ -29,6 +29,10 @@ pub struct Holdings {
     pub live_bytes_waiting: usize,
     /// The same for blocks that were missed.
     pub catch_up_bytes_waiting: usize,
+    /// How many of the blocks that this node has signed are not confirmed, and may yet be.
+    pub unconfirmed: usize,
+    /// Since when there have been such blocks, and none has been confirmed.
+    pub unconfirmed_since: Option<Time>,
 }
 
 /// Keeps a transport's blocks, and has the last word on what is signed.

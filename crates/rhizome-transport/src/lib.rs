@@ -35,13 +35,14 @@ pub use host::{Holdings, Host, Mesh};
 pub use memory::{Archive, Event, Events, Memory};
 pub use prometheus_client;
 pub use rhizome_mesh::{
-    Admission, Block, BlockHash, BlockName, Equivocation, EvidenceError, Header, Height, Identity,
-    Judge, Member, MemberAddress, MemberFault, PeerStatus, Pin, Positions, PublicKey, Roster,
-    RosterError, Schedule, SignedHeader, SlotClock, Standing,
+    Admission, Block, BlockHash, BlockName, EpochStatus, Equivocation, EvidenceError, Genesis,
+    Header, Height, Identity, Judge, Member, MemberAddress, MemberFault, PeerStatus, Pin,
+    Positions, PublicKey, Roster, RosterError, Schedule, SignedHeader, SlotClock, Standing,
+    WitnessSet,
 };
 pub use rhizome_net::SmallBuffers;
 pub use rhizome_trace::Trace;
 pub use runtime::{Bound, Closed, Driver, Queue, Reloaded, Remote, UnreachableMembers};
 pub use sans_io::{Publish, Published};
-pub use status::{CutOffPeer, Peers, Status};
+pub use status::{CutOffPeer, Peers, Status, WitnessAddress};
 pub use transport::Transport;

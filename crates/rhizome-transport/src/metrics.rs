@@ -89,6 +89,7 @@ impl Collector for Snapshot {
         let page = &mut Page(encoder);
         self.state(page)?;
         self.blocks(page)?;
+        self.witnesses(page)?;
         self.protocol(page)?;
         self.transport(page)?;
         self.queues(page)?;
@@ -148,6 +149,44 @@ impl Snapshot {
         page.metric("signing_seconds",
             "From the call to publish until the block is signed and synced, and its first packet can go.",
             &vitals.signing)
+    }
+
+    fn witnesses(&self, page: &mut Page) -> fmt::Result {
+        let status = &self.status;
+        page.gauge("blocks_unconfirmed", "Blocks that this node has signed, and that are not confirmed yet.",
+            status.unconfirmed_blocks)?;
+        page.gauge("unconfirmed_seconds", "Time for which there have been such blocks, and none has been confirmed.",
+            status.unconfirmed_s)?;
+        let Some(epoch) = &status.epoch else { return Ok(()) };
+        // A gauge's integers end at 2^63. Floats round, so `quorum_up` has the exact comparison.
+        page.gauge("epoch", "The number of the node's epoch.", epoch.number as f64)?;
+        page.gauge("quorum_up", "1 if the witnesses that are up can confirm a block.",
+            u32::from(epoch.weight_up >= epoch.weight_needed))?;
+        page.gauge("witnesses", "Witnesses of the epoch.", epoch.witnesses)?;
+        page.gauge("witnesses_up", "Witnesses that answer, and are in office.", epoch.witnesses_up)?;
+        page.gauge("witnesses_needed", "Witnesses that make a quorum, the heaviest of those that are up first.",
+            epoch.witnesses_needed)?;
+        page.gauge("witness_weight", "The stake of all witnesses, or their seats if they are drawn.", epoch.weight as f64)?;
+        page.gauge("witness_weight_up", "The weight of the witnesses that are up.", epoch.weight_up as f64)?;
+        page.gauge("witness_weight_needed", "The least weight that confirms a block.", epoch.weight_needed as f64)?;
+        page.gauge("witness", "1 if this node is a witness of the epoch.", u32::from(epoch.is_witness))?;
+        page.gauge("in_office", "1 if this node has taken office as a witness.", u32::from(epoch.is_in_office))?;
+        page.gauge("witnesses_changing", "1 if the roster asks for other witnesses or stakes than the epoch has.",
+            u32::from(epoch.is_changing))?;
+        let lists = [
+            ("witness_absent", "1 for each witness that is not up.", &epoch.absent),
+            ("change_waits_for", "1 for each old or new witness that is not known to ask for the same change.",
+                &epoch.change_waits_for),
+        ];
+        for (name, help, keys) in lists {
+            let mut encoder = page.describe(name, help, MetricType::Gauge)?;
+            for key in keys {
+                let known = status.witness_addresses.iter().find(|known| known.key == *key);
+                let address = known.map(|known| known.address.to_string()).unwrap_or_default();
+                encoder.encode_family(&[("key", key.to_string()), ("address", address)])?.encode_gauge(&1)?;
+            }
+        }
+        Ok(())
     }
 
     fn protocol(&self, page: &mut Page) -> fmt::Result {

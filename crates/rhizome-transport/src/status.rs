@@ -1,9 +1,13 @@
 //! What a node says about itself.
 
-use rhizome_mesh::{CutOff, MemberAddress, PeerStatus, PublicKey, Standing, Time, WithoutPosition};
+use std::collections::BTreeSet;
+
+use rhizome_mesh::{
+    CutOff, EpochStatus, MemberAddress, PeerStatus, PublicKey, Standing, Time, WithoutPosition,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{Driver, Holdings, Host, Publish};
+use crate::{Driver, Holdings, Host, Publish, Roster};
 
 const MISMATCH_SHOWN_S: u64 = 60;
 
@@ -84,6 +88,27 @@ pub struct Status {
     /// How many links have found that their segmented sends are lost, and do without.
     #[serde(default)]
     pub links_with_broken_offload: usize,
+    /// The witnesses in office, unless the node [has no epoch](rhizome_mesh::Mesh::epoch).
+    #[serde(default)]
+    pub epoch: Option<EpochStatus>,
+    /// The addresses of the members that `epoch` names, as far as the roster has them.
+    #[serde(default)]
+    pub witness_addresses: Vec<WitnessAddress>,
+    /// How many of the blocks that this node has signed are not confirmed, and may yet be.
+    #[serde(default)]
+    pub unconfirmed_blocks: usize,
+    /// Seconds for which there have been such blocks, and none has been confirmed.
+    #[serde(default)]
+    pub unconfirmed_s: u64,
+}
+
+/// Where the roster says that a witness is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WitnessAddress {
+    /// The witness's key.
+    pub key: PublicKey,
+    /// The witness's address.
+    pub address: MemberAddress,
 }
 
 /// Whom a node talks to, and whom it will not.
@@ -119,8 +144,16 @@ impl Status {
         let (vitals, key) = (driver.vitals(), driver.mesh.config().identity.key());
         let overlay = driver.mesh.overlay();
         let seconds_since = |then: Time| (driver.now() - then).as_secs();
-        let Holdings { delivered, heights: held, damaged, file_errors, .. } =
-            driver.host.holdings();
+        let Holdings {
+            delivered,
+            heights: held,
+            damaged,
+            file_errors,
+            unconfirmed,
+            unconfirmed_since,
+            ..
+        } = driver.host.holdings();
+        let epoch = driver.mesh.epoch_status();
         Self {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             key,
@@ -161,8 +194,20 @@ impl Status {
             offload: driver.socket().has_offload(),
             links_with_broken_offload: overlay.links_with_broken_offload(),
             last_foreign_header_s: vitals.last_foreign_header.map(seconds_since),
+            witness_addresses: epoch.iter().flat_map(|epoch| addresses(epoch, roster)).collect(),
+            epoch,
+            unconfirmed_blocks: unconfirmed,
+            unconfirmed_s: unconfirmed_since.map_or(0, seconds_since),
         }
     }
+}
+
+fn addresses(epoch: &EpochStatus, roster: &Roster) -> impl Iterator<Item = WitnessAddress> {
+    let keys = BTreeSet::from_iter(epoch.absent.iter().chain(&epoch.change_waits_for));
+    keys.into_iter().filter_map(|&key| {
+        let address = &roster.member(roster.find(&key)?).address;
+        (!address.is_none()).then(|| WitnessAddress { key, address: address.clone() })
+    })
 }
 
 /// Only a chain that has had blocks shows either fault.

@@ -13,6 +13,7 @@ use tracing::warn;
 
 use super::checks::Checks;
 use super::denials::Denials;
+use super::office::Stall;
 use super::own_copies::OwnCopies;
 use super::{Driver, Shared};
 use crate::chain::{Chain, Confirmation};
@@ -32,14 +33,15 @@ pub struct NodeHost {
     denials: Denials,
     requests: Requests,
     chain: Chain,
+    stall: Stall,
     /// The callers who wait for copies, of as many heights as `chain` waits for.
     confirming: BTreeMap<Height, watch::Sender<Option<Confirmation>>>,
 }
 
 impl NodeHost {
     pub fn new(shared: Arc<Shared>, chain: Chain) -> Self {
-        let (own_copies, alarms, checks, denials, requests, confirming) = Default::default();
-        Self { shared, own_copies, alarms, checks, denials, requests, chain, confirming }
+        let (own_copies, alarms, checks, denials, requests, stall, confirming) = Default::default();
+        Self { shared, own_copies, alarms, checks, denials, requests, chain, stall, confirming }
     }
 
     pub fn store(&self) -> &Store {
@@ -120,7 +122,9 @@ impl NodeHost {
     fn answer_callers(&mut self) {
         while let Some(ended) = self.chain.poll_confirmation() {
             let Confirmation { height, copies, needed, .. } = ended;
-            if !ended.is_safe() {
+            if ended.is_safe() {
+                self.stall.handle_confirmed();
+            } else {
                 warn!(
                     height = height.0,
                     copies, needed, "too few other nodes have stored a block so far"
@@ -161,6 +165,8 @@ impl Host for NodeHost {
             reads_waiting,
             live_bytes_waiting,
             catch_up_bytes_waiting,
+            unconfirmed: self.chain.unconfirmed(),
+            unconfirmed_since: self.stall.since,
         }
     }
 
@@ -185,6 +191,7 @@ impl Host for NodeHost {
         self.own_copies.handle_timeout(now, &self.shared);
         self.chain.handle_timeout(now, mesh);
         self.answer_callers();
+        self.stall.review(now, self.chain.unconfirmed());
     }
 
     fn poll_timeout(&self) -> Time {

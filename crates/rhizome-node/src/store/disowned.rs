@@ -49,6 +49,7 @@ impl Store {
         if !self.disk.read(DISOWNED, MAX_BYTES).is_ok_and(|file| file == text.as_bytes()) {
             self.disk.replace(DISOWNED, text.as_bytes())?;
         }
+        self.remember_outline(roster)?;
         self.disk.sync_dir("")
     }
 }

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use rhizome_mesh::MAX_EPOCH_LEN;
 use tracing::error;
 
-use super::Store;
+use super::{Disk, Label, Store};
 
 const EPOCH: &str = "epoch";
 /// The room for each copy: the longest record, and a page for what precedes its bytes.
@@ -42,7 +42,7 @@ impl Store {
     /// The last epoch that was saved, or no bytes if there is none to rely on.
     pub(super) fn recover_epoch(&self) -> io::Result<Bytes> {
         const AFRESH: &str = "this node is no witness until it has learnt the epoch from others";
-        let (copy, damage) = match [0, COPY_LEN].map(|start| self.read_epoch(start)) {
+        let (copy, damage) = match read_copies(&*self.disk, &self.owner) {
             [Ok(copy), other] | [other, Ok(copy)] => (copy, other.err()),
             [Err(error), _] => {
                 if error.kind() != io::ErrorKind::NotFound {
@@ -65,11 +65,19 @@ impl Store {
         Ok(copy.bytes)
     }
 
-    fn read_epoch(&self, start: usize) -> io::Result<Saved> {
-        let read = self.disk.read_parts(EPOCH, slice::from_ref(&(start..start + COPY_LEN)))?;
-        Saved::parse(&read, &self.owner)
-            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "its checksum is wrong"))
+    /// The epoch that is saved on a disk, or no bytes. It writes nothing, and is safe beside a running node.
+    pub fn peek_epoch(disk: &dyn Disk, label: Label) -> Bytes {
+        let mut copies = read_copies(disk, &label.owner()).into_iter().flatten();
+        copies.next().map(|copy| copy.bytes).unwrap_or_default()
     }
+}
+
+fn read_copies(disk: &dyn Disk, owner: &[u8; 32]) -> [io::Result<Saved>; 2] {
+    [0, COPY_LEN].map(|start| {
+        let read = disk.read_parts(EPOCH, slice::from_ref(&(start..start + COPY_LEN)))?;
+        Saved::parse(&read, owner)
+            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "its checksum is wrong"))
+    })
 }
 
 /// One of the file's copies.

@@ -198,7 +198,8 @@ impl Member {
         self.producer && self.term().contains(&height)
     }
 
-    pub(super) fn term(&self) -> std::ops::RangeInclusive<u64> {
+    /// The heights that the member may sign if it is a producer.
+    pub fn term(&self) -> std::ops::RangeInclusive<u64> {
         self.first_height.unwrap_or(1)..=self.last_height.unwrap_or(u64::MAX)
     }
 

@@ -36,6 +36,11 @@ impl Terms {
         self.edges.partition_point(|&edge| edge <= height)
     }
 
+    /// The heights at which a term begins, or has just ended, in ascending order.
+    pub fn edges(&self) -> impl Iterator<Item = u64> {
+        self.edges.iter().copied()
+    }
+
     /// The most terms that cover any one height.
     pub fn most_in_office(&self) -> usize {
         self.most_in_office

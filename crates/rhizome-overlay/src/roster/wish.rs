@@ -20,6 +20,12 @@ impl Roster {
         draw(&self.network_id(), candidates.into_iter())
     }
 
+    /// Whether the [wish](Self::wish) at a height is the producers' list of `witnesses`.
+    pub fn heeds_list(&self, height: u64) -> bool {
+        let listed = self.common_witnesses(height).unwrap_or_default();
+        self.public_members().any(|member| member.stake > 0 && listed.contains(&member.key))
+    }
+
     /// If the [wish](Self::wish) is a lot: another of the same members, which only the node with this identity can
     /// work out. Nobody can make a key that wins a seat there.
     pub fn secret_lot(&self, identity: &Identity, height: u64) -> Option<WitnessSet> {

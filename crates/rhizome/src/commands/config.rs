@@ -134,11 +134,6 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
     if is_producer && config.publish_copies == 0 && config.roster.len() > 1 {
         warnings.push("with `publish_copies = 0`, a lost disk could lose a confirmed block, and confirm its height again".into());
     }
-    let me = config.roster.find(&config.identity.key());
-    for key in me.into_iter().flat_map(|me| &config.roster.member(me).witnesses) {
-        if config.roster.find(key).is_none() {
-            warnings.push(format!("the witness {key} is not a member, and so counts as down"));
-        }
-    }
+    warnings.extend(config.witness_warnings());
     Ok(warnings)
 }

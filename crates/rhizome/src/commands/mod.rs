@@ -15,3 +15,4 @@ pub mod roster;
 pub mod run;
 pub mod status;
 pub mod watch;
+mod witnesses;

@@ -7,6 +7,7 @@ use rhizome_explain::Cause;
 use rhizome_node::{CutOffPeer, PeerStatus, Peers, Standing, Status};
 use serde::Serialize;
 
+use super::witnesses;
 use crate::client::Client;
 use crate::output::stdout;
 
@@ -46,7 +47,13 @@ struct Health {
 pub fn run(Args { json, client }: Args) -> anyhow::Result<ExitCode> {
     let (status, peers) = (client.status()?, client.peers()?);
     let unlinked = peers.unlinked_pins.iter().map(|key| format!("it has no link to its pin {key}"));
-    let problems = [own_problems(&status), unlinked.collect(), blame(&peers.neighbours)].concat();
+    let problems = [
+        witnesses::problems(&status),
+        own_problems(&status),
+        unlinked.collect(),
+        blame(&peers.neighbours),
+    ]
+    .concat();
     let limits = rate_limits(status.uplink_mbit, status.downlink_mbit, &peers.neighbours);
     let notes = [limits, narrow_paths(&peers.neighbours), host_notes(&status)].concat();
     // A node of another version still has a status.
@@ -232,6 +239,7 @@ fn print_status(out: &mut impl Write, status: &Status, problems: &[String]) -> i
     writeln!(out, "node     {role} in {}, up {} s", status.network, status.uptime_s)?;
     writeln!(out, "key      {}", hex::encode(status.key))?;
     writeln!(out, "roster   {}, {} members", status.roster, status.members)?;
+    witnesses::print(out, status)?;
     writeln!(
         out,
         "holds    {}",
@@ -239,10 +247,11 @@ fn print_status(out: &mut impl Write, status: &Status, problems: &[String]) -> i
     )?;
     writeln!(
         out,
-        "blocks   {} delivered, {} missing, {} damaged",
+        "blocks   {} delivered, {} missing, {} damaged, {} unconfirmed",
         status.seq,
         status.missing,
-        status.damaged.len()
+        status.damaged.len(),
+        status.unconfirmed_blocks
     )?;
     status.position.iter().try_for_each(|position| writeln!(out, "position {position}"))?;
     let downlink =

@@ -22,7 +22,7 @@ const DASHBOARD: &str = include_str!("../../../../deploy/grafana.json");
 const GUIDE: &str = include_str!("../../../../docs/operating.md");
 
 /// Each series, with its labels as they are written.
-fn scrape(node: &Node) -> BTreeMap<String, f64> {
+pub fn scrape(node: &Node) -> BTreeMap<String, f64> {
     let page = String::from_utf8(node.get("/metrics").body).unwrap();
     let samples = page.lines().filter(|line| !line.starts_with('#'));
     let samples = samples.map(|line| line.rsplit_once(' ').unwrap());
@@ -80,8 +80,12 @@ fn datagrams_that_find_the_socket_full_are_counted() {
 #[cfg(target_os = "linux")]
 #[test]
 fn the_dashboard_the_alerts_and_the_guide_name_only_series_that_a_node_has() {
-    let network = Network::ready(2);
-    let series = scrape(&network.nodes[0]);
+    let mut network = Network::ready(4);
+    network.nodes[3].kill();
+    let series = eventually("a witness is missed", || {
+        let has_absent = |series: &String| series.starts_with("rhizome_witness_absent");
+        Some(scrape(&network.nodes[0])).filter(|series| series.keys().any(has_absent))
+    });
     serde_json::from_str::<serde_json::Value>(DASHBOARD).unwrap();
     for text in [ALERTS, &DASHBOARD.replace("\\\"", "\""), GUIDE] {
         let mentions: Vec<_> = text.match_indices("rhizome_").map(|(at, _)| &text[at..]).collect();

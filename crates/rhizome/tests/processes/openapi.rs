@@ -59,7 +59,7 @@ fn assert_fits(value: &Value, schema: &Value, what: &str) {
     };
     let kind = &schema["type"];
     assert!(is(kind) || list(kind).any(is), "{what}: openapi.json has {kind} for {value}");
-    for name in list(&schema["required"]) {
+    for name in list(&schema["required"]).filter(|_| !value.is_null()) {
         assert!(value.get(name.as_str().unwrap()).is_some(), "{what} lacks {name}");
     }
     for (name, field) in value.as_object().into_iter().flatten() {

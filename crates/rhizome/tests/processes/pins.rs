@@ -285,7 +285,8 @@ fn a_hidden_producer_that_could_not_reach_its_witnesses_is_refused() {
 fn beside_one_public_member_a_producer_needs_no_forwarding_to_a_witness_that_it_pins() {
     let (network, listed) = with_only_a_hidden_pin(3);
     let producer = &network.nodes[0];
-    reload(producer, &listed);
+    let genesis = rhizome_node::Genesis::after(0, &listed.wish(3), 2);
+    reload(producer, &listed.with_genesis(genesis));
     let said = output(["config", "check", "--config", producer.files.config.to_str().unwrap()]);
     assert!(said.contains("one source"), "{said}");
 }

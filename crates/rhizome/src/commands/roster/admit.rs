@@ -20,6 +20,9 @@ pub struct Args {
     /// The roster file. It need not have members yet.
     #[arg(long, value_name = "FILE")]
     roster: PathBuf,
+    /// The stake of each, in place of any that its entry claims. With 0 it is no witness.
+    #[arg(long, value_name = "N")]
+    stake: Option<u64>,
     /// Files with entries, as `rhizome keygen` prints them.
     #[arg(value_name = "ENTRY", required = true)]
     entries: Vec<PathBuf>,
@@ -32,13 +35,17 @@ struct Entries {
     member: Vec<Member>,
 }
 
-pub fn run(Args { roster: path, entries }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { roster: path, stake, entries }: Args) -> anyhow::Result<ExitCode> {
     let mut newcomers = Vec::new();
     for file in &entries {
         // The parser's whole message would quote the line, and this may be a key file.
         let Entries { member } = toml::from_str(&read(file)?)
             .map_err(|error| anyhow!("{} is no entry: {}", file.display(), error.message()))?;
-        newcomers.extend(member.into_iter().map(|entry| Member { salt: rand::random(), ..entry }));
+        newcomers.extend(member.into_iter().map(|entry| Member {
+            salt: rand::random(),
+            stake: stake.unwrap_or(entry.stake),
+            ..entry
+        }));
     }
     let added: String = newcomers.iter().map(|entry| format!("\n{}", entry.to_toml())).collect();
     let roster = Roster::parse(&(read(&path)? + &added))

@@ -1,6 +1,10 @@
 //! `rhizome roster`
 
 mod admit;
+mod file;
+mod refound;
+mod remove;
+mod stake;
 
 use std::process::ExitCode;
 
@@ -14,10 +18,16 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     Admit(admit::Args),
+    Stake(stake::Args),
+    Remove(remove::Args),
+    Refound(refound::Args),
 }
 
 pub fn run(Args { action }: Args) -> anyhow::Result<ExitCode> {
     match action {
         Action::Admit(args) => admit::run(args),
+        Action::Stake(args) => stake::run(args),
+        Action::Remove(args) => remove::run(args),
+        Action::Refound(args) => refound::run(args),
     }
 }

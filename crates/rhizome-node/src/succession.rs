@@ -1,0 +1,171 @@
+//! The changes of a roster that need a line `genesis`, or two edits.
+//!
+//! A quorum of members with empty disks see just what the founders of a network see. So if they cannot reach the
+//! witnesses in office, only that line keeps them from founding an epoch of their own. The check runs on the nodes
+//! that have an epoch, because only they can tell.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rhizome_mesh::{Epoch, Genesis, Member, PublicKey, Roster, saved_epoch};
+use serde::{Deserialize, Serialize};
+
+use crate::ConfigError;
+use crate::store::Ledger;
+
+type Lists = BTreeMap<PublicKey, BTreeSet<PublicKey>>;
+
+/// What the next roster is compared with.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Outline {
+    /// The number in the line `genesis`, or 0.
+    founded: u64,
+    members: BTreeSet<PublicKey>,
+    /// Each producer's `witnesses`, if the members cannot form epochs.
+    lists: Option<Lists>,
+}
+
+/// Why a roster is checked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Occasion {
+    /// A reload or `config check`. The roster should be able to take office.
+    Edit,
+    /// The node may have been down during the edits in between, so the roster need only be safe.
+    Start,
+}
+
+/// A node's epoch, as far as the check needs it.
+#[derive(Clone, Copy)]
+pub(crate) struct Descent {
+    pub number: u64,
+    pub genesis: Genesis,
+}
+
+impl Descent {
+    pub fn of(epoch: &Epoch) -> Descent {
+        Descent { number: epoch.number, genesis: epoch.genesis }
+    }
+
+    /// From the bytes of the file `epoch`.
+    pub fn saved(record: &[u8]) -> Option<Descent> {
+        saved_epoch(record).as_ref().map(Descent::of)
+    }
+
+    /// Whether a line names this epoch's founding, or one that outranks the epoch.
+    fn admits(self, line: Genesis) -> bool {
+        line == self.genesis || line.epoch > self.number
+    }
+}
+
+impl Outline {
+    pub fn of(roster: &Roster) -> Outline {
+        let producers = roster.producers().iter().map(|&id| roster.member(id));
+        let lists =
+            producers.map(|member| (member.key, member.witnesses.iter().copied().collect()));
+        Outline {
+            founded: roster.genesis().map_or(0, |genesis| genesis.epoch),
+            members: roster.ids().map(|id| roster.member(id).key).collect(),
+            lists: (!roster.has_epochs()).then(|| lists.collect()),
+        }
+    }
+
+    /// Checks the roster that follows this one, at a node with this epoch and newest block.
+    pub fn check(
+        &self,
+        next: &Roster,
+        epoch: Option<Descent>,
+        newest: u64,
+        occasion: Occasion,
+    ) -> Result<(), ConfigError> {
+        // Nobody has relied on the witnesses of a network that is still being put together.
+        if epoch.is_none() && newest == 0 {
+            return Ok(());
+        }
+        let line = next.genesis().filter(|&line| epoch.is_none_or(|epoch| epoch.admits(line)));
+        if !self.can_hand_over_to(&Outline::of(next)) {
+            let is_refounded = line.is_some_and(|line| line.epoch > self.founded);
+            return if is_refounded { Ok(()) } else { Err(ConfigError::NoHandover) };
+        }
+        let is_new = |key: &PublicKey| !self.members.contains(key);
+        let has_newcomers = next.public_members().any(|member| is_new(&member.key));
+        let Some(epoch) = epoch.filter(|_| has_newcomers && next.has_epochs()) else {
+            return Ok(());
+        };
+        // A node with an empty disk wishes for the witnesses of the first height. It reaches a later term only by
+        // following the chain, as a member with no stake does.
+        let wishes =
+            [next.first_height(), newest.saturating_add(1)].map(|height| next.wish(height));
+        // Newcomers found a new line's epoch by themselves. Any other they learn from a third of their wish.
+        let is_refounded =
+            line.is_some_and(|line| line.epoch > self.founded && line.epoch >= epoch.number);
+        if is_refounded {
+            Ok(())
+        } else if occasion == Occasion::Edit
+            && wishes.iter().all(|wish| !wish.is_third(|key| !is_new(key)))
+        {
+            Err(ConfigError::TooManyNewcomers)
+        } else if line.is_none() && wishes.iter().any(|wish| wish.is_quorum(is_new)) {
+            Err(ConfigError::GenesisNeeded(epoch.genesis))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Without epochs, nothing makes new witnesses copy from the old ones.
+    fn can_hand_over_to(&self, next: &Outline) -> bool {
+        match (&self.lists, &next.lists) {
+            (None, None) => true,
+            (Some(old), Some(new)) => new.iter().all(|(producer, list)| match old.get(producer) {
+                Some(own) => own == list,
+                None => old.values().any(|other| other == list),
+            }),
+            _ => false,
+        }
+    }
+}
+
+/// The height of the newest block that a node has had, or 0.
+pub(crate) fn newest_block(ledger: &Ledger) -> u64 {
+    ledger.heights().next_back().unwrap_or(ledger.floor())
+}
+
+/// What a roster says of the witnesses and has no effect, at a node with this epoch.
+pub(crate) fn warnings(roster: &Roster, epoch: Option<Descent>) -> Vec<String> {
+    let mut warnings = Vec::new();
+    for member in roster.ids().map(|id| roster.member(id)) {
+        let (key, term) = (member.key, member.term());
+        if member.address.is_none() && member.stake > Member::DEFAULT_STAKE {
+            warnings.push(format!(
+                "the `stake` of {key} counts for nothing, as that member is hidden; give it to its sentry"
+            ));
+        }
+        let mut heights = roster.terms().edges().filter(|height| term.contains(height));
+        if roster.has_epochs()
+            && !member.witnesses.is_empty()
+            && let Some(height) = heights.find(|&height| !roster.heeds_list(height))
+        {
+            warnings.push(format!(
+                "the `witnesses` of {key} are ignored from height {height}, and the public members confirm its blocks; a list counts only if all producers of a term have the same, with some stake and no hidden member"
+            ));
+        }
+        let outcome = if roster.has_epochs() { "is left out" } else { "counts as down" };
+        let strangers = member.witnesses.iter().filter(|listed| roster.find(listed).is_none());
+        for listed in strangers {
+            warnings.push(format!("the witness {listed} is not a member, and so {outcome}"));
+        }
+    }
+    if let Some((line, epoch)) = roster.genesis().zip(epoch).filter(|_| roster.has_epochs()) {
+        let mut heights = roster.terms().edges().chain([line.above.saturating_add(1)]);
+        if !epoch.admits(line) {
+            warnings.push(format!(
+                "the roster's `genesis` is not that of this node's epoch, so members with empty disks may found another; the line should be `genesis = {}`",
+                epoch.genesis
+            ));
+        } else if line.epoch > epoch.number
+            && !heights.any(|height| roster.wish(height).digest() == line.witnesses)
+        {
+            warnings.push("the roster's `genesis` is for other witnesses or stakes than it has, so this node cannot found that epoch; if no node has, run `rhizome roster refound` again, after all other edits".into());
+        }
+    }
+    // Many producers have the same list.
+    BTreeSet::from_iter(warnings).into_iter().collect()
+}

@@ -1,0 +1,62 @@
+//! What `rhizome status` says of the epoch and its witnesses.
+
+use std::io::{self, Write};
+
+use rhizome_node::{EpochStatus, PublicKey, Status};
+
+/// As long as a `PUT` waits for its receipts.
+const STALLED_AFTER_S: u64 = 10;
+
+/// What stops blocks from being confirmed, or may soon.
+pub fn problems(status: &Status) -> Vec<String> {
+    let mut problems = Vec::new();
+    if status.unconfirmed_s >= STALLED_AFTER_S {
+        problems
+            .push(format!("none of its blocks has been confirmed for {} s", status.unconfirmed_s));
+    }
+    let Some(epoch) = &status.epoch else { return problems };
+    if epoch.weight_up < epoch.weight_needed {
+        problems.push("the witnesses that are up are no quorum, so no block gets a 201".into());
+    }
+    if epoch.is_witness && !epoch.is_in_office {
+        problems.push(format!(
+            "it is a witness of epoch {}, and cannot take office until it has copied from enough others",
+            epoch.number
+        ));
+    }
+    let others = epoch.absent.iter().filter(|key| **key != status.key);
+    problems.extend(others.map(|key| format!("absent witness {}", name(status, key))));
+    if epoch.is_changing {
+        let waits_for = epoch.change_waits_for.iter().filter(|key| **key != status.key);
+        let lines = waits_for.map(|key| format!("the change waits for {}", name(status, key)));
+        problems.push(
+            "its roster asks for other witnesses or stakes; over two thirds of the old stake and of the new must run with that roster".into(),
+        );
+        problems.extend(lines);
+    }
+    problems
+}
+
+pub fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
+    let Some(epoch) = &status.epoch else { return writeln!(out, "epoch    none") };
+    let EpochStatus { number, hash, witnesses, witnesses_up, witnesses_needed, .. } = epoch;
+    let part = match (epoch.is_witness, epoch.is_in_office) {
+        (true, true) => "a witness in office",
+        (true, false) => "a witness, not yet in office",
+        (false, _) => "no witness",
+    };
+    writeln!(out, "epoch    {number} ({hash:.8}); this node is {part}")?;
+    write!(out, "quorum   {witnesses_up} of {witnesses} witnesses up, {witnesses_needed} needed")?;
+    let EpochStatus { weight, weight_up, weight_needed, .. } = epoch;
+    if *weight != *witnesses as u128 {
+        write!(out, "; by weight {weight_up} of {weight} up, {weight_needed} needed")?;
+    }
+    writeln!(out, "\ngenesis = {}", epoch.genesis)
+}
+
+fn name(status: &Status, key: &PublicKey) -> String {
+    match status.witness_addresses.iter().find(|known| known.key == *key) {
+        Some(known) => format!("{key} at {}", known.address),
+        None => format!("{key}, which has no address in the roster"),
+    }
+}
