@@ -86,7 +86,13 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 |---|---|---|
 | [Storage](storage.md) | partly superseded | [the position](position.md), [the watermark](watermark.md) |
 | [The watermark](watermark.md) | current | |
-| [Receipts](receipts.md) | current | |
+| [Receipts](receipts.md) | partly superseded | [epochs](epochs.md) |
+| [Epochs](epochs.md) | current | |
+| [The `genesis` line](genesis-line.md) | current | |
+| [Unconfirmed blocks](unconfirmed-blocks.md) | current | |
+| [Skips](skips.md) | current | |
+| [Asking for names](inquiries.md) | current | |
+| [Keepers by stake](keepers-by-stake.md) | current | |
 
 ## How does a node run?
 
@@ -101,6 +107,11 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Three relays to a machine](stand-in.md) | partly superseded | [cheaper arithmetic](kernels.md), [one rule for a timeout](timeouts.md), [on crowded machines](crowding.md), [the packet thread](packet-thread.md) |
 | [The packet thread](packet-thread.md) | current | |
 | [On crowded machines](crowding.md) | current | |
+| [Real hosts](real-hosts.md) | current | |
+| [The key of direct datagrams](direct-key.md) | current | |
+| [The API's token](api-token.md) | current | |
+| [The API's reserves](api-reserves.md) | current | |
+| [Memory that creeps](memory-creep.md) | current | |
 
 ## How does a consensus use it?
 
@@ -131,6 +142,10 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Hostile peers](hostile-peers.md) | partly superseded | [the position](position.md) |
 | [The checker and fault mixes](fault-mixes.md) | partly superseded | [the checker's excuses](excuses.md), [the watermark](watermark.md) |
 | [The checker's excuses](excuses.md) | current | |
+| [Mixes of changing rosters](roster-mixes.md) | current | |
+| [Stricter tests](stricter-tests.md) | current | |
+| [A second reading of changed tests](second-reading-0.4.md) | current | |
+| [CI on all cores](ci.md) | current | |
 | [Disturbances](disturbances.md) | current | |
 | [Predicting from the rules](predictions.md) | current | |
 | [Regressions](regressions.md) | current | |

@@ -2,10 +2,10 @@
 
 One file for each bug that was found in `767bc62` or since: how it showed, its cause, the fix, the test and what the fix cost. [The README](../../README.md#known-issues) sorts the open ones by harm.
 
-A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted.
+A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted, A answers, H hosts.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums. Findings that are one bug share a file.
 
-## Open (17)
+## Open (16)
 
 | Bug | Found by |
 |---|---|
@@ -14,32 +14,27 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [E1. Relays without a host stop while too few keepers are up](e01-relays-stall-without-keepers.md) | the sixth edition of the fault mixes |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
 | [On a fast chain a disk has a few more than 160 block files](files-outlast-their-pruning.md) | a tester |
-| [One hidden witness swaps the whole jury](hidden-witness-swaps-the-jury.md) | a tester of the operator's changes |
 | [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
 | [K9. A node exchanges pieces of one block with more than twelve peers](k09-more-than-twelve-peers.md) | outside review |
 | [A kill loses the trace of a block that was late within the last minute](kill-loses-a-late-trace.md) | a tester of the promises |
 | [A block is late if many of its producer's first hops fail](late-behind-failed-first-hops.md) | outside review |
 | [Blocks are late on machines that are short of CPU](late-on-busy-machines.md) | outside review |
+| [Blocks pile up behind a hidden producer's only sentry](lone-sentry-falls-behind.md) | a test whose random draws had shifted |
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
 | [P1, the rest. A height that was never confirmed can be signed again after a lost disk](p01-unconfirmed-height-signed-again.md) | outside review |
-| [T21. After an upgrade, the last block that 0.2.0 confirmed can be denied or confirmed twice](t21-upgrade-denies-the-last-block.md) | testers of the promises and of the operator's tools |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (34)
+## Partly fixed (25)
 
 | Bug | Found by |
 |---|---|
-| [Ground keys outrank everyone at a victim](admitted-ground-keys.md) | outside review |
 | [Session keys are not wiped](admitted-session-keys-not-wiped.md) | outside review |
 | [C3 = P6. With few holders, catch-up takes far over 60 s](c03-catch-up-from-few-holders.md) | outside review |
-| [C20, P12. `fetching` lasts over 5 s on an island](c20-fetching-outlasts-the-holders.md) | outside review |
 | [C21. Two hostile members hide a far holder from a search](c21-false-offers-hide-a-holder.md) | outside review |
-| [A node that heard a dead proposal first never gets the confirmed block](dead-header-blocks-its-rival.md) | testers of the core |
 | [E2. A hostile producer's block that most neighbours hold keeps a node unready](e02-hostile-blocks-keep-a-node-unready.md) | the sixth edition of the fault mixes |
 | [F4. Requests for hashes that nobody has delay a block that a neighbour holds](f04-absent-hashes-delay-a-block.md) | a tester of fetching |
-| [An island denies the blocks of a later term that has another jury](island-denies-the-next-terms-blocks.md) | a tester of the operator's changes |
 | [K5. `lean` breaks when delays wander](k05-wandering-delays-break-lean.md) | outside review |
 | [K8. A producer whose line is out tells nobody to wait](k08-cut-off-producer-is-not-busy.md) | outside review |
 | [K11. An honest producer is refused after a restart, and its block is late](k11-producer-is-refused-after-a-restart.md) | outside review |
@@ -54,22 +49,28 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
 | [R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered](r02-stale-position-is-ready.md) | a tester of the core |
 | [A delay that rises under load is taken for a queue, and blocks take up to 22 s](rising-delay-cuts-the-downlink.md) | a tester of the promises, and traced by a tester of the fix of [K5](k05-wandering-delays-break-lean.md) |
-| [T14. One edit of the roster swaps the whole jury](t14-one-edit-swaps-the-jury.md) | a tester of the core |
-| [T15. A node with an old roster takes a minority for a quorum](t15-old-roster-makes-a-minority-enough.md) | a tester of the core |
 | [T17. With two producers, a node that is far behind never learns the position](t17-node-never-learns-the-position.md) | a tester of the core |
-| [T18. A header that its producer has forgotten hides the gap of confirmed blocks](t18-forgotten-header-hides-blocks.md) | a tester of the core |
 | [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
-| [T25. A returning node is ready with neither block of a disputed height](t25-ready-at-a-disputed-height.md) | a tester of the promises |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
-| [V4. A chain that begins above height 1 reports a gap below its first block](v04-gap-below-the-first-block.md) | a tester of the promises |
 | [V5. On a fast chain, a node that was away for less than the window loses blocks](v05-fast-chain-outruns-catch-up.md) | a tester of the promises |
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (194)
+## Fixed (235)
 
 | Bug | Found by |
 |---|---|
+| [A1. A producer prunes blocks that it has accepted and not confirmed](a01-unconfirmed-blocks-are-pruned.md) | outside review |
+| [A2. Nodes with empty disks vote at once](a02-empty-disks-vote.md) | outside review |
+| [A3. An honest restart is reported as an equivocation](a03-honest-restart-is-evidence.md) | outside review |
+| [A4. The loser is delivered unasked after the winner](a04-loser-follows-the-winner.md) | outside review |
+| [A5. After a suspend a node says ready without confirmed blocks](a05-ready-after-a-suspend.md) | outside review |
+| [A6. Retired and future members count as failed witnesses](a06-leavers-count-as-down.md) | outside review |
+| [A8. Where all members produce, no list of witnesses is the same for all](a08-no-list-is-the-same-for-all.md) | outside review |
+| [A10. A `Transport` reports no gaps](a10-transport-hides-gaps.md) | outside review, by reading |
+| [A11. A file beside the log that is damaged or cannot be written is ignored without a word](a11-side-files-fail-in-silence.md) | outside review, by reading |
+| [A14. Any local user can have the producer sign](a14-any-local-user-can-sign.md) | a tester of real processes |
+| [Ground keys outrank everyone at a victim](admitted-ground-keys.md) | outside review |
 | [Anyone can use up the probes' allowance](admitted-probe-allowance.md) | outside review. The way round the first fix was found by a tester of the link and the store |
 | [An entry need not own its link key](admitted-unowned-link-key.md) | outside review |
 | [Anyone can use up the API's 512 connections](api-connections-can-be-used-up.md) | a developer |
@@ -85,6 +86,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [C15. Sync by hash never catches up on a fast chain](c15-sync-by-hash-never-catches-up.md) | outside review |
 | [C16. One hostile producer keeps its neighbours unready](c16-duds-keep-neighbours-unready.md) | outside review |
 | [C17. One equivocation keeps a node unready although it has every block](c17-equivocation-keeps-a-node-unready.md) | outside review |
+| [C20, P12. `fetching` lasts over 5 s on an island](c20-fetching-outlasts-the-holders.md) | outside review |
 | [C22. A new key does not cure a sole producer's wrong leap](c22-new-key-does-not-cure-a-leap.md) | outside review |
 | [A block that is cancelled on its way to the disk can be denied, or stand in for another](cancel-while-storing-hides-a-block.md) | a tester of the core |
 | [The audit's `chores` raises a false alarm](chores-raises-a-false-alarm.md) | a tester |
@@ -96,7 +98,9 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [D7. Block files that vanish under a running node are not fetched again](d07-files-vanish-under-a-running-node.md) | a tester of the promises |
 | [D8. Nodes whose data directories are swapped for copies while they run confirm blocks that a restart loses](d08-directory-is-swapped-under-a-node.md) | a tester of the last fixes |
 | [D9. Nodes whose logs are overwritten in place while they run confirm blocks that a restart loses](d09-log-is-overwritten-in-place.md) | a tester of the operator's tools |
+| [A node that heard a dead proposal first never gets the confirmed block](dead-header-blocks-its-rival.md) | testers of the core |
 | [The default `publish_quorum` does not follow a reloaded roster](default-quorum-ignores-a-reload.md) | a developer |
+| [The deployment files disagree with the node](deploy-files-disagree.md) | a tester of real hosts' faults |
 | [E3. A node is ready while it repairs a block that has only just been published](e03-ready-while-a-new-block-is-repaired.md) | the sixth edition of the fault mixes |
 | [Early headers that wait keep a node from asking for those that its position has passed](early-headers-keep-out-passed-ones.md) | a developer, when a test came to fail on its own seed |
 | [A pause just after a node's start is not in its trace, so a test of `explain` fails now and then](early-pause-leaves-no-trace.md) | a developer |
@@ -107,11 +111,27 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A fetch by hash answers before the block is delivered](fetch-by-hash-answers-before-the-delivery.md) | a tester of the clients and connectors |
 | [A stored block that is cancelled and then fetched is never offered again](fetched-block-stays-cancelled.md) | a tester of the clients. A tester of the core showed that the first fix missed blocks in memory |
 | [A roster whose `first_height` is above confirmed blocks hides them](first-height-above-confirmed-blocks.md) | a tester of the operator's tools |
+| [Two followers that pin each other poll without a pause](followers-renew-each-others-polls.md) | a test |
 | [`fsck` can bring back the note of an earlier clean stop](fsck-brings-back-a-clean-stop.md) | a tester |
+| [H1. A peer that moves and keeps its name is not found for five minutes](h01-moved-sentry.md) | outside review |
+| [H2. A stalled reader of the log freezes the node](h02-stalled-log-freezes-the-node.md) | a tester of faults that other systems have had |
+| [H3. An https:// address sends the token in the clear](h03-https-address-leaks-the-token.md) | a tester of faults that other systems have had |
+| [H4. Behind a proxy, deliveries come late and the Python client dies](h04-proxies-hold-streams-back.md) | a tester of faults that other systems have had |
+| [H5. A member with two lines is cut off when the first dies](h05-second-line.md) | outside review |
+| [H6. A card that loses segmented sends makes blocks late](h06-lost-offload.md) | outside review |
+| [H7. A limit on threads, or many streams, stops the main job](h07-limits-stop-the-main-job.md) | a tester of faults that other systems have had |
+| [H8. Two processes with one key both say that they are healthy](h08-same-key.md) | outside review |
+| [H9. The socket's metrics do not count what they say](h09-socket-counts.md) | outside review |
+| [H10. A scenario's fault strikes nobody, and every promise holds](h10-a-fault-strikes-nobody.md) | a tester who replayed the faults that operators of other validators have reported |
 | [A client that half-closes its connection gets no answer](half-closed-client-gets-no-answer.md) | a tester |
 | [Retiring a producer that has its own witnesses gives two 201s at one height](heir-confirms-beside-the-retired-producer.md) | a tester of the operator's changes |
+| [One hidden witness swaps the whole jury](hidden-witness-swaps-the-jury.md) | a tester of the operator's changes |
+| [On a fast chain a holder evicts the block that it has just read for an asker](holder-evicts-what-it-has-just-read.md) | a test whose random draws had shifted |
+| [A PUT is signed although its If-Match fails](http-preconditions-and-host.md) | a comparison with the specifications |
 | [A producer that lists few of its pins confirms a block that the others can deny](hub-confirms-without-its-pins.md) | a tester of the core |
 | [The only public member denies a confirmed block after it has lost its disk](hub-polls-pins-that-are-no-witnesses.md) | a tester of the operator's changes |
+| [`init` lets producers take each other's heights, and entries get no salt](init-gives-no-turns.md) | reading |
+| [An island denies the blocks of a later term that has another jury](island-denies-the-next-terms-blocks.md) | a tester of the operator's changes |
 | [Under jitter and bursts, an uplink stays a fifth above its line](jitter-hides-an-overshoot.md) | a developer, when `scenarios/bursty-loss.toml` came to break `polite` on its own seed |
 | [A request whose JSON body stalls keeps its connection for ever](json-body-has-no-timeout.md) | a tester of the clients and connectors |
 | [K1 = C14. Two false receipts lose a confirmed block](k01-false-receipts-lose-a-block.md) | outside review |
@@ -138,6 +158,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [M9. Three liars make a node take 300 Mbit/s for 1,835](m09-liars-raise-the-uplink.md) | outside review |
 | [M10. Forty-eight producers together push a block out of memory](m10-duds-evict-a-block.md) | outside review |
 | [M12, M13. One neighbour can take nearly all of a node's catch-up uplink, and all its disk reads](m12-catch-up-is-not-shared.md) | a developer |
+| [A migration drops the blocks of 0.1.0](migration-drops-blocks.md) | reading |
 | [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
 | [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
 | [N7. With one neighbour the producer sends all its reserve parity](n07-sole-neighbour-gets-all-parity.md) | outside review |
@@ -175,6 +196,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [R8. A node whose neighbours keep more blocks deadlocks with its host](r08-full-node-deadlocks-with-its-host.md) | a tester of the core |
 | [A damaged block is not repaired on a full disk](repair-needs-room.md) | a developer. That the first fix fell short was found by a tester of the link and the store |
 | [Two sides of a partition that have different blocks for a height never tell their clients](rivals-after-a-partition-are-silent.md) | a developer |
+| [A roster disowns confirmed blocks with only a warning](roster-disowns-blocks.md) | a tester of the operator's tools |
 | [S2 = C8. A wiped producer signs an old height again although all its neighbours are up](s02-wiped-producer-signs-an-old-height.md) | outside review, and by another way a tester of the core |
 | [S3. A full disk stops a node for good, and it forgets cut-offs](s03-full-disk-is-final.md) | outside review |
 | [S4. One failed read makes an intact block a 404 until a restart](s04-failed-read-is-final.md) | outside review |
@@ -198,6 +220,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [With two witnesses, a producer and its standby both get a 201 at one height](standby-and-producer-share-two-witnesses.md) | a tester of the operator's changes |
 | [A mesh that is short of cores does not tell its publisher to wait](starved-mesh-never-says-busy.md) | a developer, once [the checker](k13-checker-passes-breaches.md) judged `stable` for cores |
 | [A node whose cores are wholly used misses blocks until the load ends](starved-node-falls-behind.md) | a developer, when a test came to fail on its own seed |
+| [`status` of a new network blames lost links](status-blames-lost-links.md) | a tester of the operator's tools |
 | [T1. Two producers both get a 201 at one height](t01-two-producers-confirm-one-height.md) | a tester of the core |
 | [T2. Blocks of a standby, or a forgotten block, pass with no `gap`](t02-silent-gap-after-a-standby.md) | testers of the promises, the core and the clients |
 | [T3. Once a successor is announced, skipped heights are gaps and say `fetching`](t03-announced-key-gives-false-gaps.md) | testers of the core and the clients |
@@ -211,11 +234,16 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [T11. A follower denies an old block that half of the members hold and half have pruned](t11-follower-denies-among-mixed-windows.md) | a tester of the last fixes |
 | [T12. A node that returns after a standby's blocks were pruned reports no gap for them](t12-late-node-believes-a-wrong-exclusion.md) | a tester of the last fixes |
 | [T13. A node that has cancelled one block, or knows of a dispute, denies the confirmed one](t13-cancelled-block-hides-its-rival.md) | a tester of the core, and for a sole producer a tester of the clients |
+| [T14. One edit of the roster swaps the whole jury](t14-one-edit-swaps-the-jury.md) | a tester of the core |
+| [T15. A node with an old roster takes a minority for a quorum](t15-old-roster-makes-a-minority-enough.md) | a tester of the core |
 | [T16. A sole producer that reloads late reports no gap for a new producer's blocks](t16-late-reload-hides-a-gap.md) | a tester of the core |
+| [T18. A header that its producer has forgotten hides the gap of confirmed blocks](t18-forgotten-header-hides-blocks.md) | a tester of the core |
 | [T19. After all nodes restart, one is ready without a confirmed block](t19-ready-after-the-position-falls-back.md) | a tester of the core |
 | [T20. Two producers both get a 201 once the first has lost its disk](t20-producers-disk-counts-towards-the-jury.md) | a tester of the core |
+| [T21. After an upgrade, the last block that 0.2.0 confirmed can be denied or confirmed twice](t21-upgrade-denies-the-last-block.md) | testers of the promises and of the operator's tools |
 | [T23. After its host leaps, a node is ready without the newest blocks](t23-stale-headers-take-the-places.md) | a tester of the fix of [T17](t17-node-never-learns-the-position.md) |
 | [T24. A block that waits for receipts across a reload keeps the old quorum](t24-waiting-block-keeps-the-old-quorum.md) | a tester of the fix of [T15](t15-old-roster-makes-a-minority-enough.md) |
+| [T25. A returning node is ready with neither block of a disputed height](t25-ready-at-a-disputed-height.md) | a tester of the promises |
 | [A test's node cannot start now and then, because another test has its port](tests-take-each-others-ports.md) | CI |
 | [A `Transport` forgets its cut-offs at a restart](transport-forgets-cut-offs.md) | a developer |
 | [U1 = S13. A block that came by hash first is not offered after a restart](u01-promoted-rival-is-not-recorded.md) | outside review |
@@ -246,12 +274,15 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [U37. A repeated `PUT` of a block that the witnesses have pruned says `unconfirmed` for ever](u37-pruned-block-stays-unconfirmed.md) | a tester of the clients |
 | [U38. Beside one lying neighbour, heights outside the chain say `fetching`](u38-liar-keeps-a-height-fetching.md) | a tester of the clients |
 | [The documents do not say that an unread stream is closed](unread-stream-is-closed-unsaid.md) | a developer |
+| [Unused rounds fire `RhizomeGap` for ever](unused-rounds-fire-the-alert.md) | a tester of real hosts' faults |
 | [V1. After `cancel`, one lost packet keeps the block coming](v01-cancelled-block-keeps-coming.md) | a tester of the promises |
 | [V3. Beside one lying neighbour, a height that was skipped says `fetching` until it is pruned](v03-liar-keeps-a-height-fetching.md) | a tester of the promises |
+| [V4. A chain that begins above height 1 reports a gap below its first block](v04-gap-below-the-first-block.md) | a tester of the promises |
 | [`RHIZOME_API` beats a client's `--config`](variable-beats-a-clients-config.md) | a developer |
 | [W1 = W3, W5. The first rules for witnesses let a new key confirm a height again, and left confirmed blocks unconfirmed](w01-quorums-of-two-keys-need-not-meet.md) | a tester of the witnesses |
 | [W2. A new key signs the old one's heights if those are sparse](w02-history-covers-only-eight-runs.md) | a tester of the witnesses |
 | [W4. A hidden producer's `publish_copies` is capped at the number of its sentries](w04-hidden-producer-caps-its-copies.md) | a tester of the witnesses |
+| [A sought block that has waited its turn takes a detour](waiting-block-takes-a-detour.md) | a test whose random draws had shifted |
 | [`rhizome watch` skips blocks if its stream breaks before the first event](watch-skips-blocks-before-its-first-event.md) | a tester of the clients and connectors |
 | [With a wide horizon, a node that has missed 300 blocks deadlocks with its host](wide-horizon-deadlocks-with-a-host.md) | a tester |
 | [X4. After a common power loss an empty node catches up on nothing](x04-power-loss-forgets-the-position.md) | a tester of the watermark |
