@@ -15,4 +15,4 @@
 **Still open.** A relay still passes on one offer. So if all of the asker's neighbours are nearer to liars than to the holder, the block does not come, and the answer after 5 s is 503, never 404. That is likely with one holder and 2 % liars among thousands, which was not measured. Offers that name their holder would not help there, since liars have keys. Ask again, or pin a node that keeps old blocks. `a_liar_beside_the_only_relay_does_not_hide_a_far_holder` is expected to fail.
 
 Even where the block comes, the margin is thin. With the epochs' frames, one draw of `a_false_offer_of_the_true_header_does_not_hide_a_far_holder` missed the 3 s. The asker had a liar's offer as a holder, and waited a second before any relay was asked.
-The block then crossed several relays at 20 % loss, and after 3 s the asker had its piece but had not verified it. Not tried: a shorter wait than `STARTS_WITHIN` for a neighbour that says it holds the block, since that needs no allowance for a chain of relays.
+The block then crossed several relays at 20 % loss, and after 3 s the asker had its piece but had not verified it. A neighbour that says it holds the block needs no allowance for a chain of relays, so the asker now waits only 450 ms for its first sign. That draw then passes, unchanged.

@@ -35,6 +35,8 @@ const MAX_UPSTREAM: usize = 2;
 /// How long a transfer may go without progress before another path is tried. It allows for a chain
 /// of relays, since a second path would only share the holder's uplink with the first.
 pub(super) const STARTS_WITHIN: Duration = Duration::from_millis(800);
+/// How long a neighbour that says it holds the block may send nothing at all. It needs no chain of relays.
+const HOLDER_STARTS_WITHIN: Duration = Duration::from_millis(450);
 /// How long a transfer that is on course takes for the whole block, after [`STARTS_WITHIN`].
 const DONE_WITHIN: Duration = Duration::from_secs(2);
 
@@ -424,7 +426,8 @@ impl Search {
         } else {
             pace == Pace::Still && self.upstream.len() < MAX_UPSTREAM
         };
-        let may_add = is_needed && self.widened_at.is_none_or(|at| now - at >= STARTS_WITHIN);
+        let wait = self.starts_within(pace == Pace::Still);
+        let may_add = is_needed && self.widened_at.is_none_or(|at| now - at >= wait);
         if may_add {
             let adds_all = is_own && pace == Pace::Still && self.widened_at.is_some();
             let requester = self.relaying_for(now).filter(|_| !is_own);
@@ -457,13 +460,19 @@ impl Search {
     pub fn pace<B: Backend>(&self, now: Time, block: &Assembly<B>, waited_until: Time) -> Pace {
         let began = block.opened_at().min(self.pulling_since.unwrap_or(now)).max(waited_until);
         let done = (block.sources() - block.lacking()) as f32 / block.sources() as f32;
-        if block.is_own() || now - began < STARTS_WITHIN + DONE_WITHIN.mul_f32(done) {
+        let wait = self.starts_within(block.progress_at() <= block.opened_at());
+        if block.is_own() || now - began < wait + DONE_WITHIN.mul_f32(done) {
             Pace::OnCourse
         } else if done > 0.0 && now - block.progress_at() < STARTS_WITHIN {
             Pace::Slow
         } else {
             Pace::Still
         }
+    }
+
+    /// How long the paths in use have to get going, if they are `silent` so far or not.
+    fn starts_within(&self, silent: bool) -> Duration {
+        if silent && self.upstream.is_empty() { HOLDER_STARTS_WITHIN } else { STARTS_WITHIN }
     }
 }
 
