@@ -36,7 +36,7 @@ class Net:
 
     def __init__(self, count, producers, turn=None):
         self.dir, self.count, self.producers, self.turn = tempfile.mkdtemp(), count, producers, turn
-        self.running, self.connections, self.disowns = {}, {}, False
+        self.running, self.connections = {}, {}
         with open(f"{self.dir}/addresses", "w") as file:
             file.writelines(f"{self.host(i)}:{PORT}\n" for i in range(count))
         turns = ["--turn", str(turn)] if turn else ["--any-height"] * (producers > 1)
@@ -61,11 +61,10 @@ class Net:
             file.write("[[member]]".join([self.head, *members]))
         for i in self.running:
             assert self.call(i, "POST", "/v1/roster/reload" + "?disown=true" * disown)[0] == 200
-        self.disowns |= disown
 
     def start(self, nodes):
         for i in nodes:
-            command = [Net.binary, "run", "--config", self.path(i, "rhizome.toml"), *["--disown"] * self.disowns]
+            command = [Net.binary, "run", "--config", self.path(i, "rhizome.toml")]
             self.running[i] = subprocess.Popen(command, stderr=subprocess.DEVNULL, env={**os.environ, "RHIZOME_LISTEN": f"{self.host(i)}:{PORT}"})
         for i in nodes:
             assert until(20, lambda: self.call(i, "GET", "/livez")[0] == 200), f"node {i} does not start"

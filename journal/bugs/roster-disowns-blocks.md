@@ -6,12 +6,14 @@
 
 **Cause.** Nodes check old blocks against the roster that they have now, and nothing compared a new roster with the blocks on disk before taking it.
 
-**Fix.** A reload, a start and `config check` refuse a roster that disowns a delivered or signed block which the last roster did not. `--disown`, `?disown=true`, `Config::may_disown` and the `_disowning` calls say that it is meant. The file `disowned` remembers the consent by block, so that a later, harmless change needs no flag. It has the roster's digest too, for a block that was being stored during the reload.
+**Fix.** A reload and `config check` refuse a roster that disowns a delivered or signed block which the last roster did not. `--disown`, `?disown=true` and the `_disowning` calls say that it is meant. The file `disowned` remembers the consent by block, so that a later, harmless change needs no flag. It has the roster's digest too, for a block that was being stored during the reload.
 
 A node that lacks such a block says that the roster disowns it, once members list the height as used and none offers it. The `gap` comes when its watermark passes. We did not make it earlier: a gap is final, and until then the old roster brings the blocks back. Members also list a height as used while its block is cancelled or damaged.
 
 **Test.** `crates/rhizome/tests/processes/disowning.rs`.
 
-**Cost.** After a stolen key, a node that was down needs the flag at its next start. So does a directory of 0.3.0 that already holds disowned blocks. A node that holds none of the blocks takes the roster unasked.
+**Cost.** A start only warns, so an operator who restarts without `config check` is not stopped. A node that holds none of the blocks takes the roster unasked.
 
-**A wrong step.** At first the new reason ended the wait for a 404 at once. A node that had just started then said 503 for a height that it could deny a moment later, which `a_node_whose_client_knows_nothing_yet_catches_up_by_its_neighbours_position` showed. The caller now waits its 3 s, as before.
+**Wrong steps.** At first a start refused too. The audit then retired a producer by the book while a relay was down, and that relay could never start again unattended: it held blocks that all others had pruned.
+
+At first the new reason ended the wait for a 404 at once. A node that had just started then said 503 for a height that it could deny a moment later, which `a_node_whose_client_knows_nothing_yet_catches_up_by_its_neighbours_position` showed. The caller now waits its 3 s, as before.

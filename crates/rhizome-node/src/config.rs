@@ -131,12 +131,6 @@ pub struct Config {
     /// Whether a header that the `judge` lets pass also waits for the client to
     /// [answer](crate::Node::answer) a question about it.
     pub client_judges: bool,
-    // This lets a node start after a stolen key has been struck out. It is off because one deleted entry shifts the
-    // turns, and loses other producers' confirmed blocks for every node that lacks them. Set it for the one start after
-    // such a change. There is no gain to measure. See journal/bugs/roster-disowns-blocks.md.
-    /// Whether the node starts although the roster disowns blocks that it holds. The data directory remembers
-    /// those blocks, so later starts do not need this.
-    pub may_disown: bool,
     /// What only the lab has reason to change.
     #[doc(hidden)]
     pub tuning: Tuning,
@@ -308,16 +302,17 @@ impl Config {
     }
 
     /// Fails if a start or a reload would refuse the roster for what the data directory holds. It writes nothing either.
-    pub fn check_stored_blocks(&self) -> Result<(), StartError> {
+    /// With `may_disown` the roster passes although it disowns blocks there.
+    pub fn check_stored_blocks(&self, may_disown: bool) -> Result<(), StartError> {
         let disk = Directory::unlocked(&self.data_dir);
         let ledger = Store::peek(&disk, self.label())
             .map_err(|error| StartError::DataDir(self.data_dir.clone(), error.into()))?;
-        Ok(self.check_against(
-            &ledger,
-            &disk,
-            &Store::peek_epoch(&disk, self.label()),
-            Occasion::Edit,
-        )?)
+        let epoch = Store::peek_epoch(&disk, self.label());
+        self.check_against(&ledger, &disk, &epoch, Occasion::Edit)?;
+        if !may_disown {
+            check_none_disowned(&ledger.newly_disowned(&self.roster, &disk))?;
+        }
+        Ok(())
     }
 
     /// What the roster says of the witnesses and has no effect. This reads the data directory, and writes nothing.
@@ -342,10 +337,7 @@ impl Config {
             let epoch = Descent::saved(saved_epoch);
             last.check(&self.roster, epoch, succession::newest_block(ledger), occasion)?;
         }
-        if self.may_disown {
-            return Ok(());
-        }
-        check_none_disowned(&ledger.newly_disowned(&self.roster, disk))
+        Ok(())
     }
 
     /// Says so if nothing in these settings keeps one producer from taking another's heights.
@@ -416,7 +408,6 @@ impl Config {
             workers: usual.worker_count(),
             judge: None,
             client_judges: false,
-            may_disown: false,
             tuning: usual.tuning,
             api: ApiConfig { address, token: None, own_token, open: false },
             identity: usual.identity,

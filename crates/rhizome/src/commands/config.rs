@@ -36,7 +36,7 @@ enum Action {
     Check {
         #[command(flatten)]
         options: Options,
-        // `Config::may_disown` says why this is off.
+        // `reload` says why this is off.
         /// Pass although the roster disowns blocks that the node holds. Nodes that lack those can never fetch them.
         #[arg(long)]
         disown: bool,
@@ -45,7 +45,7 @@ enum Action {
 
 pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::Result<ExitCode> {
     let given = options.settings()?;
-    let config = Config { may_disown: disown, ..given.clone().resolve()? };
+    let config = given.clone().resolve()?;
     let roster = &config.roster;
     let is_producer =
         roster.find(&config.identity.key()).is_some_and(|id| roster.member(id).producer);
@@ -63,7 +63,7 @@ pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::
     match config.opening() {
         Ok(opening) => {
             writeln!(stdout(), "# The data directory {opening}.")?;
-            config.check_stored_blocks()?;
+            config.check_stored_blocks(disown)?;
         }
         Err(OpenError::Io(error)) if error.kind() == ErrorKind::PermissionDenied => {
             writeln!(stderr(), "warning: this user cannot check the data directory: {error}")?;

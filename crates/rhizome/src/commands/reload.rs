@@ -14,7 +14,9 @@ use crate::output::stdout;
 pub struct Args {
     #[command(flatten)]
     client: Client,
-    // `Config::may_disown` says why this is off.
+    // This takes a roster from which a stolen key has been struck out. It is off because one deleted entry shifts the
+    // turns, and loses other producers' confirmed blocks for every node that lacks them. Give it for the one reload
+    // after such a change. There is no gain to measure. See journal/bugs/roster-disowns-blocks.md.
     /// Reload although the roster disowns blocks that the node holds. Nodes that lack those can never fetch them.
     #[arg(long)]
     disown: bool,

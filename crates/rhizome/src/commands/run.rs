@@ -32,10 +32,6 @@ const WARM_MIB: usize = 64;
 pub struct Args {
     #[command(flatten)]
     options: Options,
-    // `Config::may_disown` says why this is off.
-    /// Start although the roster disowns blocks that the node holds. Nodes that lack those can never fetch them.
-    #[arg(long)]
-    disown: bool,
     /// How much to log to standard error: error, warn, info, debug or trace.
     #[arg(long, env = "RHIZOME_LOG", value_name = "LEVEL", default_value = "info")]
     log: LevelFilter,
@@ -60,7 +56,6 @@ pub struct Args {
 
 impl Args {
     fn start(&self, config: Config) -> Result<Node, StartError> {
-        let config = Config { may_disown: self.disown, ..config };
         #[cfg(feature = "lab")]
         let config = {
             let newest_protocol = self.newest_protocol.unwrap_or(config.tuning.newest_protocol);

@@ -361,7 +361,7 @@ fn after_a_stolen_key() -> Network {
     start_with(&mut network.nodes[1], &new);
     let away = &mut network.nodes[4];
     fs::write(roster_file(away), new.to_toml()).unwrap();
-    away.start_as(away.command().arg("--disown"));
+    away.start();
     network.nodes[1..].iter().for_each(Node::await_ready);
     network
 }
