@@ -203,6 +203,8 @@ fn a_block_that_trickles_does_not_keep_a_starting_node_from_being_ready() {
         heights: vec![(Height(1), true)],
     })
     .to_vec();
+    // The offer must come before the node has caught up.
+    assert!(world.run_until(1000, |world| world.nodes[1].mesh.status().neighbours == 3));
     for second in 0..30 {
         world.send(0, 1, &offer);
         world.send(0, 1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
@@ -389,8 +391,15 @@ fn a_block_is_not_given_up_on_soon_if_its_holder_has_sent_some_nor_ever_if_most_
 
 #[test]
 fn a_runaway_gets_no_turn_refused_for_good_before_the_host_has_spoken() {
+    let members = ROSTER.ids().map(|id| ROSTER.member(id).clone()).collect();
+    let silent = Roster::new("fuzz", ROSTER.mtu(), 32 * MIB, Schedule::Any, members).unwrap();
+    sign_beside_a_runaway(silent.clone());
+    sign_beside_a_runaway(silent.with_positions(Positions::Given));
+}
+
+fn sign_beside_a_runaway(roster: Roster) {
     let mut world = World::<Hollow>::new(8);
-    world.roster = Roster::clone(&ROSTER).with_positions(Positions::Given).into();
+    world.roster = roster.into();
     world.restart(0, false);
     world.run(3000);
     for (which, position) in [(0, None), (1, Some(Height::ZERO))] {
@@ -404,10 +413,10 @@ fn a_runaway_gets_no_turn_refused_for_good_before_the_host_has_spoken() {
     let publish = |world: &mut World<Hollow>| {
         world.nodes[0].mesh.publish(world.now, Height(1), draft::<Hollow>(0, 1, 1000).1)
     };
-    world.check_signing(0, 1).unwrap();
+    world.check_signing(0, 1).expect("a turn before the position");
     world.set_position(0);
     world.run(100);
-    world.check_signing(0, 1).unwrap();
+    world.check_signing(0, 1).expect("a turn after it");
     assert_eq!(publish(&mut world), Ok(()));
 }
 
@@ -547,6 +556,8 @@ fn a_wiped_producer_among_a_crowd_never_signs_below_the_window_whatever_its_neig
     let mut world = World::<Hollow>::new(128);
     (world.roster, world.publish_quorum) = (roster.with_positions(Positions::Trusted).into(), 2);
     world.restart(0, false);
+    // Its witnesses tell it of no block, so only the headers can stop it.
+    assert!(world.run_until(5000, |world| world.nodes[0].chain.readiness().is_ok()));
     world.nodes[1].deaf = true;
     world.run(5000);
     for height in (1000..1240).filter(|height| height % 240 != 1) {

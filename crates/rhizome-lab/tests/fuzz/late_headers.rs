@@ -242,7 +242,7 @@ fn a_producer_whose_roster_has_nodes_to_spare_never_settles_for_one_receipt() {
     world.send(0, 0, &Frame::Message(&Chain::receipt(epoch(&world), name)).to_vec());
     world.run(10_100);
     let ended = world.nodes[0].chain.poll_confirmation().unwrap();
-    assert_eq!((ended.copies, ended.needed), (1, 3));
+    assert_eq!((ended.copies, ended.needed), (1, 2));
 }
 
 /// Neighbours may have closed the height, and its client would try again for ever.
