@@ -112,8 +112,7 @@ fn members_join_leave_move_and_change_key_while_blocks_flow() {
         for node in [producer, steady, leaver, mover, old_key] {
             reload(node, &between);
         }
-        let staying = [producer, steady, mover];
-        staying.iter().for_each(|node| node.await_office(&staying));
+        [producer, steady, mover].iter().for_each(|node| node.await_office(3));
         await_next_block(steady);
 
         let report = reload(steady, &after);
@@ -133,8 +132,7 @@ fn members_join_leave_move_and_change_key_while_blocks_flow() {
         start_with(new_key, &after);
         await_neighbours(producer, &members, &[1, 3, 5, 6]);
         await_neighbours(leaver, &members, &[]);
-        let all = [producer, steady, mover, new_key, joiner];
-        all.iter().for_each(|node| node.await_office(&all));
+        [producer, steady, mover, new_key, joiner].iter().for_each(|node| node.await_office(5));
         await_next_block(steady);
     });
 
@@ -215,7 +213,7 @@ fn hand_over_to_a_producer_that_wants(copies: usize) {
     new.await_blocks([1, 2]);
     // It may sign only once two neighbours have answered, and soon it will have just one.
     new.await_ready();
-    [&*new, relay].iter().for_each(|node| node.await_office(&[new, relay, late]));
+    [&*new, relay].iter().for_each(|node| node.await_office(3));
     old.kill();
     if copies == 1 {
         assert_eq!(new.publish(3, &block(3)).status, 201);

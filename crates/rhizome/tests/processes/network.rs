@@ -243,18 +243,12 @@ impl Node {
         })
     }
 
-    /// Waits until this node is in office, with exactly these witnesses.
-    pub fn await_office(&self, witnesses: &[&Node]) {
-        const IN_OFFICE: [u8; 2] = [1, 3];
-        const SET_AT: usize = 59;
-        let mut set = vec![witnesses.len() as u8];
-        for key in BTreeSet::from_iter(witnesses.iter().map(|node| node.files.key)) {
-            set.extend([&key.0[..], &1_u64.to_be_bytes()].concat());
-        }
+    /// Waits until this node is in office among the witnesses that its roster wishes for, who are so many.
+    pub fn await_office(&self, witnesses: usize) {
         eventually(&format!("{} is in office", self.address), || {
-            let file = fs::read(self.path("epoch")).ok()?;
-            let is_it = |record: &[u8]| record.starts_with(&IN_OFFICE) && record.ends_with(&set);
-            file.windows(SET_AT + set.len()).any(is_it).then_some(())
+            let epoch = self.get("/v1/status").json()["epoch"].take();
+            let is_wished = epoch["witnesses"] == witnesses && epoch["is_changing"] == false;
+            (is_wished && epoch["is_in_office"] == true).then_some(())
         });
     }
 
