@@ -83,3 +83,32 @@ fn nor_after_a_restart() {
     ignore_the_winner(&mut net);
     assert_the_loser_comes_only_by_hash(net, loser);
 }
+
+#[test]
+fn nor_is_one_that_the_node_itself_signed_before_it_lost_its_disk() {
+    let mut net = Net::new(7, roster(members(7, 2), Schedule::Any));
+    net.start_all();
+    net.tell(0..7, 1);
+    (net.nodes[0].side, net.nodes[6].side) = (1, 1);
+    for producer in 0..2 {
+        assert_eq!(net.publish(producer, 1, bytes(1, 1000, producer as u64)), Ok(()));
+    }
+    net.run(500);
+    let [own, other] =
+        [0, 1].map(|node| net.mesh(node).header(Height(1)).expect("a header").name());
+    net.nodes[6].filter = Some(Box::new(|frame| !matches!(frame, Frame::Piece(..))));
+    net.stop(0);
+    net.wipe(0);
+    net.start(0);
+    net.tell([0], 1);
+    net.run(5000);
+    assert_eq!(net.mesh(0).header(Height(1)).map(|header| header.name()), Some(own));
+
+    net.nodes.iter_mut().for_each(|node| node.side = 0);
+    let now = net.now;
+    net.mesh(0).fetch(now, other);
+    assert!(net.run_until(20_000, |net| net.nodes[0].disk.archive.contains_key(&other)));
+    net.nodes[6].filter = None;
+    net.run(30_000);
+    assert!(net.nodes[0].disk.blocks.is_empty(), "a second block was delivered unasked");
+}
