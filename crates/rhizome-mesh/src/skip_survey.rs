@@ -15,6 +15,7 @@ use crate::backend::Backend;
 use crate::header::SignedHeader;
 use crate::names::Height;
 use crate::polls::Polls;
+use crate::spans::Spans;
 use crate::survey::{Sheet, Survey};
 use crate::table::{Proof, Table};
 use crate::wire::{Names, NamesRequest};
@@ -68,14 +69,16 @@ impl SkipSurvey {
     }
 
     /// Gives the table what the answers prove, begins a survey if one is due, and returns the requests to send.
+    /// This node vouches for none of the heights that it has `closed`.
     pub fn handle_upkeep<B: Backend>(
         &mut self,
         now: Time,
         polls: &Polls,
+        closed: &Spans,
         table: &mut Table<B>,
     ) -> Vec<(PeerId, NamesRequest)> {
         if let Some(running) = &mut self.running {
-            running.review(now, polls, table);
+            running.review(now, polls, closed, table);
         }
         self.running.take_if(|running| running.is_over(now, table));
         let is_busy = self.running.as_ref().is_some_and(|running| running.answered_at.is_none());
@@ -121,7 +124,13 @@ impl Running {
         Some(Running { survey, blocks, answered_at: None, has_news: true })
     }
 
-    fn review<B: Backend>(&mut self, now: Time, polls: &Polls, table: &mut Table<B>) {
+    fn review<B: Backend>(
+        &mut self,
+        now: Time,
+        polls: &Polls,
+        closed: &Spans,
+        table: &mut Table<B>,
+    ) {
         let sheets = Vec::from_iter(self.survey.sheets());
         let answered = sheets.iter().map(|&(member, sheet)| (member, sheet.post));
         if !std::mem::take(&mut self.has_news) || !polls.is_most(answered, true) {
@@ -130,7 +139,7 @@ impl Running {
         self.answered_at.get_or_insert(now);
         let proofs = self.open(table).map(|header| {
             let said = Vec::from_iter(sheets.iter().map(|(_, sheet)| Said::by(sheet, header)));
-            let own = Said::by_me(table, header);
+            let own = Said::by_me(table, closed, header);
             let proof = conclude(header, &said, own, |is_for| {
                 let who = sheets.iter().zip(&said).filter(|(_, said)| is_for(said));
                 let who = who.map(|(&(member, sheet), _)| (member, sheet.post));
@@ -169,10 +178,11 @@ impl Said {
         Said::new(header, used.max(sheet.floor), name.map(|name| name.previous))
     }
 
-    fn by_me<B: Backend>(table: &Table<B>, header: &SignedHeader) -> Said {
+    fn by_me<B: Backend>(table: &Table<B>, closed: &Spans, header: &SignedHeader) -> Said {
         let delivered = table.listed(header.height()).filter(|entry| entry.is_delivered);
         let promised = delivered.map(|entry| table.promised_previous(entry));
-        Said::new(header, table.before(header.height()), promised)
+        let closed = closed.highest_up_to(header.height().below()).unwrap_or(Height::ZERO);
+        Said::new(header, table.before(header.height()).max(closed), promised)
     }
 
     /// The witness may have had blocks up to `used`.
