@@ -238,6 +238,7 @@ impl Chain {
             names.into_iter().partition(|name| name.hash == DECLINED.into());
         for receipts in [&mut self.receipts, &mut self.unattended] {
             receipts.handle_receipts(now, mesh, &self.witnesses, (from, office, &stored));
+            declined.iter().for_each(|name| receipts.handle_declined(from, name.height));
         }
         self.end_waits(now, mesh);
         for BlockName { height, .. } in declined {
@@ -275,6 +276,9 @@ impl Chain {
                 self.unconfirmed.handle_confirmed(now, mesh, ended.height);
             } else if ended.is_ruled_out {
                 let why = "its witnesses have a rival, or have closed the height";
+                self.unconfirmed.give_up(mesh, ended.height, why);
+            } else if ended.is_shunned {
+                let why = "its witnesses have it, but the neighbours have a rival or decline it";
                 self.unconfirmed.give_up(mesh, ended.height, why);
             }
         }

@@ -16,8 +16,7 @@ use super::witnesses::{Witnesses, office_of};
 use crate::NotReady;
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
-/// How long after the first answer the node waits for the witnesses beyond a quorum. One of them may have a
-/// block that was never confirmed.
+/// How long the node waits for the witnesses beyond a quorum. One of them may have a block that was never confirmed.
 const LISTEN_FOR: Duration = Duration::from_secs(1);
 
 pub(super) struct Recall {
@@ -26,7 +25,8 @@ pub(super) struct Recall {
     answers: BTreeMap<PublicKey, Vec<RangeInclusive<u64>>>,
     /// This node is a witness in office itself.
     has_a_say: bool,
-    first_answer_at: Time,
+    /// When the first answer came, or this node found that its own weight needs none.
+    listening_since: Time,
     /// This node may have signed every height up to this one before its start.
     highest: Height,
     /// It has signed no other that was confirmed.
@@ -40,7 +40,7 @@ impl Recall {
             nonce,
             answers: BTreeMap::new(),
             has_a_say: false,
-            first_answer_at: Time::MAX,
+            listening_since: Time::MAX,
             highest: Height::ZERO,
             is_over: false,
             ask_at: Time::ZERO,
@@ -79,7 +79,7 @@ impl Recall {
     /// Forgets the answers of an epoch that has ended before enough had come.
     pub fn handle_new_epoch(&mut self) {
         if !self.is_over {
-            (self.answers, self.has_a_say, self.first_answer_at) =
+            (self.answers, self.has_a_say, self.listening_since) =
                 (BTreeMap::new(), false, Time::MAX);
         }
     }
@@ -111,7 +111,6 @@ impl Recall {
             return mesh.call_roll(now);
         }
         self.answers.insert(from, history.runs.into_iter().chain([1..=history.floor]).collect());
-        self.first_answer_at = self.first_answer_at.min(now);
         self.conclude(now, mesh, witnesses);
     }
 
@@ -146,8 +145,12 @@ impl Recall {
         let has_answered = |witness: &PublicKey| self.answers.contains_key(witness);
         let others = witnesses.others().filter(|member| witnesses.contains(member));
         let (answered, all) = (others.clone().filter(has_answered).count(), others.count());
-        let has_listened = answered == all || now - self.first_answer_at >= LISTEN_FOR;
-        if !self.is_over && has_listened && witnesses.have_answered(&has_answered, self.has_a_say) {
+        let is_enough = witnesses.have_answered(&has_answered, self.has_a_say);
+        if is_enough || !self.answers.is_empty() {
+            self.listening_since = self.listening_since.min(now);
+        }
+        let has_listened = answered == all || now - self.listening_since >= LISTEN_FOR;
+        if !self.is_over && has_listened && is_enough {
             self.is_over = true;
             info!(
                 answered,
