@@ -189,12 +189,6 @@ fn blocks_that_trickle_do_not_hold_up_catch_up() {
 #[test]
 fn a_block_that_trickles_does_not_keep_a_starting_node_from_being_ready() {
     let mut world = World::<Hollow>::new(128);
-    // A block of one among several producers could have a rival, which the node would ask about.
-    let members = IDENTITIES.iter().enumerate().map(|(node, identity)| {
-        let member = ROSTER.member(PeerId(node as u32)).clone();
-        if node == HONEST { member } else { Member::relay(identity, member.address) }
-    });
-    world.roster = roster_of(members.collect());
     world.restart(1, false);
     let (header, bytes) = hostile_block::<Hollow>(1, 8 * MIB);
     let offer = Frame::Inventory(Inventory {
