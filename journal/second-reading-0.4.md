@@ -1,0 +1,47 @@
+# Second reading of the tests that changed for 0.4
+
+A reader who wrote none of the changes compared each test, test world and checker rule with release 0.3.0. All verdicts are model-labelled.
+They come from reading. Only the tests that this reading added or restored were run.
+
+**No easing was found that hides a loss or a wrong answer.** Those marked *weaker* are about time, or about going on at all.
+*By design* means that [the witnesses' rules](../docs/witnesses.md) changed what is right, and the test holds the new rule as tightly.
+
+| Test | Change | Verdict | Reason |
+|---|---|---|---|
+| Checker: `has_quorum` | Over two thirds of the stake. Of 201 members 22 may be missing, for 30. | By design | Both sides of each limit are tested. |
+| Checker: `could_take_office` | A member with a lost disk counts as absent until over a third had older disks in its reach. | Sound; tests added | It decides only where a third or more have lost their disks, which no promise covers. It excuses a missing 201 or a refusal, never an answer. |
+| Checker: `would_prune_an_unconfirmed_block` | A new excuse for `busy`. | By design; test added | It needs a full window and no quorum. It counts other producers' blocks, as the node does. |
+| Checker: `once` | A block that was asked for counts as a height's first. | Stricter | |
+| `a_block_that_trickles_*` | Its roster had been cut to one producer. | Was weaker; restored | The failure came from a lost first offer, and not from the other producers. |
+| `slow_followers_do_not_make_a_hidden_producer_*` | 1.5 s for all members on one seed became 0.6 s for two on eight seeds, and 1.5 s for all on four of those. | **Weaker**, and stated | The fault is [an open bug](bugs/lone-sentry-falls-behind.md), as frequent in 0.3.0. Its expected failure has the old limit. |
+| Expected failure of E1 | Mix 348 for 243. | **Weaker**, and stated | Both were in the entry. No test now shows one of two producers down beside a quorum. |
+| Expected failure of T22 | It expects "not ready" for `unconfirmed`. | **The bug is worse** | With 48 of 64 behind closed NATs, the producer now signs nothing. |
+| Expected failures of K9 and E2 | Many seeds, until one shows the bug. | As strict | They match the breach's own words. |
+| Other expected failures in `control_plane` | Now plain tests. | Stricter | One roster grew by a member, so that its larger side is still a quorum. |
+| `polls.rs`: old lists, replaced witnesses, later terms | The old list takes office first. Lost quorums need a refounding. | By design | Each still confirms a block before it looks for a denial. |
+| `nodes_that_all_start_half_way_*` | The network is founded before the lists differ. | By design | A first founding needs one wish. |
+| `a_node_is_not_ready_without_the_block_*_beyond_the_horizon` | It may be ready if it has the block. | As strict | Eight seeds, of which one must wait. |
+| `witnesses.rs`: reloads, lost juries, hidden producers, old rosters | Six tests were renamed or merged. Two now expect a 201 from the set in office. A producer that has missed two newcomers of six gets none. | By design | The two also assert that the new list is not ready without the block. No case of two 201s or of a false 404 was dropped. |
+| `lost_disks.rs` | The old count of faults, written out. | As strict | It stops at 15 faults beside the producer's own, and the documents now promise 21 of 64. |
+| `terms.rs`, `readiness.rs`, `skip_proofs.rs` | A skip is denied only once proven. Requests are counted from after the founding. | As strict | The old 404 is still asserted where the node had time for the proof. |
+| Fuzz `World` | Hostile links act as empty witnesses that have caught up. | As strict | Readiness comes more easily, which is harder on tests that forbid it. `headers_of_lost_blocks_*` keeps the old answers and its exact reason. |
+| `a_block_keeps_its_place_*` | Until confirmed, for 1.5 s. | Stricter | |
+| `a_block_that_nobody_offers_*` | It waits through "parts are arriving" too. | By design | That 503 replaces `fetching` or 404. The last answer and the 60 s are the same. |
+| `held_connections_*` | The status gets 200 for 503 while all streams are taken. | Stricter | The limit on streams is still asserted, and so is its end. |
+| `attacks.rs`, `assert_never_broken` | Cases run side by side. | As strict | Same cases and limits, and a thread's panic fails the test. |
+| Process, `Node` and `Transport` tests | Late members have no stake, and the operator's word is no longer used. | As strict, or stricter | |
+| `a_roster_that_disowns_held_blocks_*`, new in 0.4 | A start goes on without `--disown`. | By design | It asserts that the node still has every block. A reload is still refused. |
+| Deleted unit tests of quorums, draws, runs, keys of low order, sockets and ground keys | Moved with their code. | As strict | Each has a successor. |
+| [Stricter tests](stricter-tests.md), 1, 2, 5, 9 and 10 | | Agreed | Each old limit survives in a test. In 5, signing is the better outcome. |
+| The same, 3, 4 and 8 | | Agreed; by design | The old 201s came from less than a quorum, or from fewer copies than were wanted. |
+| The same, 6 and 7 | | Agreed; **weaker** as stated there | They allow for a growing queue, and for the node's own measured cost. |
+| Tokens, ports, versions, renamed fields and signatures | | Mechanical | |
+
+## What the new checks let through
+
+- **`could_take_office`** counts an emptied disk as a source only after a minute, and looks again only at a heal or a return. So if most disks are emptied one by one within a minute,
+  no 201 is owed until the next of those.
+- **`may_have_rivals`** asks for most of the others' stake in any run with two producers or a restart. The node does so more rarely. That excuses more only where the producer has a large stake.
+- **The roster mixes** judge "ready" on the newest `min(64, retain_blocks)` blocks, and on no height that any honest node has pruned. A node cannot hold more than its window.
+  With windows of 6 and 16 in one mix, though, a node with 16 is judged on about 6.
+- **They allow `busy` for 75 s** after the last fault. That is [the producer's minute of patience](unconfirmed-blocks.md) and a margin, so a needless wait of up to a minute is counted and not failed.
