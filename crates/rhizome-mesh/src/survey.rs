@@ -1,7 +1,8 @@
 //! Asking members which block each has delivered at some heights.
 //!
 //! A [poll](crate::polls) says only that a member has a block at a height. A survey gets the blocks' *names*, which
-//! take many datagrams. So each member answers a page at a time, from the top down.
+//! take many datagrams. So each member answers in pages. Its first page shows how many heights fit one, and the survey
+//! then asks for many pages at once.
 //!
 //! Invariants:
 //! - A [`Sheet`] is given out only when it covers all the heights, and all its pages come from one epoch and one
@@ -9,12 +10,13 @@
 //! - Each page was written after the survey began. Pages are not of one instant.
 //! - A member that pages for ever is cut short, as if it had pruned the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use rhizome_link::{PeerId, Time};
+use rhizome_link::{Budget, PeerId, Time};
 
 use crate::names::Height;
+use crate::neighbours::QUESTIONS;
 use crate::spans::{Span, Spans};
 use crate::wire::{Name, Names, NamesRequest, Post};
 
@@ -23,6 +25,13 @@ const PAUSE_PER_REQUEST: Duration = Duration::from_millis(6);
 const LEAST_PAUSE: Duration = Duration::from_millis(45);
 /// The most pages of a sheet, which hold some 24,000 names. The sheet's floor stands for whatever is left.
 const MAX_PAGES: usize = 1024;
+/// The most pages that one member owes at a time. A roll call must still fit its ration.
+const MAX_OWED: u32 = QUESTIONS * 3 / 4;
+const PAGES_PER_SECOND: u32 = QUESTIONS * 11 / 12;
+/// The members share this many requests in one round, and each gets one at least.
+const ROUND: usize = 128;
+/// After a page with fewer names, the next asks for all heights that are left, since the chain may have leapt.
+const FEW_NAMES: usize = 8;
 
 /// What one member has at a survey's heights.
 #[derive(Clone, Default)]
@@ -39,11 +48,14 @@ pub(crate) struct Sheet {
 /// How far a member has got with its answer.
 struct Progress {
     sheet: Sheet,
-    /// The top of the next page, unless the sheet is complete.
-    next: Option<Height>,
+    /// The heights that have been asked for and not answered, in the order in which they are asked for again.
+    owed: VecDeque<Span>,
+    /// The other heights that the sheet lacks.
+    unasked: Vec<Span>,
+    /// How many heights are likely to fill a page.
+    stride: u64,
     pages: usize,
-    /// The last request has had its answer, so the next need not wait.
-    is_answered: bool,
+    ration: Budget,
 }
 
 pub(crate) struct Survey {
@@ -61,52 +73,50 @@ impl Survey {
         Survey { stamp, heights, asked: BTreeMap::new(), send_at: Time::ZERO }
     }
 
-    /// The requests that are due: one for the next page of each member whose sheet is not complete. Only first
-    /// and repeated requests wait for a pause.
+    /// The requests that are due. Those for further pages go at once. A first or repeated one waits for a pause.
     pub fn poll_round(
         &mut self,
         now: Time,
         members: impl Iterator<Item = PeerId>,
     ) -> Vec<(PeerId, NamesRequest)> {
-        let (may_repeat, mut repeats) = (now >= self.send_at, 0);
-        let requests = Vec::from_iter(members.filter_map(|member| {
+        let (members, mut requests, mut repeats) = (Vec::from_iter(members), Vec::new(), 0);
+        for &member in &members {
             let progress = self.asked.entry(member).or_insert_with(|| Progress::new(&self.heights));
-            let (top, is_answered) = (progress.next?, std::mem::take(&mut progress.is_answered));
-            repeats += usize::from(may_repeat && !is_answered);
-            let request = NamesRequest::new(self.stamp, *self.heights.start()..=top);
-            (may_repeat || is_answered).then_some((member, request))
-        }));
+            let further = std::iter::from_fn(|| progress.further_page(now));
+            let mut pages = Vec::from_iter(further.take(ROUND.div_ceil(members.len())));
+            if pages.is_empty() && now >= self.send_at {
+                pages.extend(progress.page_to_repeat(now));
+                repeats += pages.len();
+            }
+            let request = |heights| (member, NamesRequest::new(self.stamp, heights));
+            requests.extend(pages.into_iter().map(request));
+        }
         if repeats > 0 {
             self.send_at = now + pause_after(repeats);
         }
         requests
     }
 
-    /// Takes in a page, if it is the one that this survey awaits from the member.
+    /// Takes in a page, if the member owes it.
     pub fn handle_names(&mut self, from: PeerId, page: &Names) {
-        let (bottom, top) = page.heights.clone().into_inner();
-        let Some(progress) = self.asked.get_mut(&from) else { return };
-        if page.stamp != self.stamp || progress.next != Some(top) || bottom < *self.heights.start()
-        {
+        let Some(progress) = self.asked.get_mut(&from).filter(|_| page.stamp == self.stamp) else {
             return;
-        }
-        let (sheet, office) = (&mut progress.sheet, |post: Post| (post.epoch, post.is_in_office()));
-        if progress.pages > 0 && office(sheet.post) != office(page.post) {
+        };
+        let fits =
+            |owed: &Span| owed.end() == page.heights.end() && owed.contains(page.heights.start());
+        let place = progress.owed.iter().position(fits);
+        let Some(owed) = place.and_then(|place| progress.owed.remove(place)) else { return };
+        let office = |post: Post| (post.epoch, post.is_in_office());
+        if progress.pages > 0 && office(progress.sheet.post) != office(page.post) {
             return self.forget(from);
         }
-        (sheet.post, sheet.floor) = (page.post, sheet.floor.max(page.floor));
-        sheet.closed.extend(page.closed.iter().cloned());
-        sheet.names.extend(page.names.iter().map(|&name| (name.height, name)));
-        progress.next = (bottom > *self.heights.start()).then(|| bottom.below());
-        (progress.pages, progress.is_answered) = (progress.pages + 1, true);
-        if let Some(rest) = progress.next.take_if(|_| progress.pages == MAX_PAGES) {
-            sheet.floor = sheet.floor.max(rest);
-        }
+        progress.add(page, *owed.start());
     }
 
     /// The sheets that are complete.
     pub fn sheets(&self) -> impl Iterator<Item = (PeerId, &Sheet)> + Clone {
-        let complete = self.asked.iter().filter(|(_, progress)| progress.next.is_none());
+        let complete =
+            self.asked.iter().filter(|(_, progress)| progress.lacking().next().is_none());
         complete.map(|(&member, progress)| (member, &progress.sheet))
     }
 
@@ -120,9 +130,54 @@ impl Progress {
     fn new(heights: &Span) -> Progress {
         Progress {
             sheet: Sheet::default(),
-            next: Some(*heights.end()),
+            owed: VecDeque::from([heights.clone()]),
+            unasked: Vec::new(),
+            stride: u64::MAX,
             pages: 0,
-            is_answered: false,
+            ration: Budget::per_second(PAGES_PER_SECOND, MAX_OWED),
+        }
+    }
+
+    fn lacking(&self) -> impl Iterator<Item = &Span> {
+        self.owed.iter().chain(&self.unasked)
+    }
+
+    fn further_page(&mut self, now: Time) -> Option<Span> {
+        let has_room = self.owed.len() < MAX_OWED as usize;
+        let mut page = self.unasked.pop_if(|_| has_room && self.ration.take(now))?;
+        // The member has no names up to its floor.
+        let rest = Height(page.end().0.saturating_sub(self.stride));
+        if rest >= *page.start() && rest > self.sheet.floor {
+            self.unasked.push(*page.start()..=rest);
+            page = rest.plus(1)..=*page.end();
+        }
+        self.owed.push_back(page.clone());
+        Some(page)
+    }
+
+    fn page_to_repeat(&mut self, now: Time) -> Option<Span> {
+        let page = self.owed.front().filter(|_| self.ration.take(now))?.clone();
+        self.owed.rotate_left(1);
+        Some(page)
+    }
+
+    /// Adds a page that was asked for down to `lowest`.
+    fn add(&mut self, page: &Names, lowest: Height) {
+        let ((bottom, top), sheet) = (page.heights.clone().into_inner(), &mut self.sheet);
+        (sheet.post, sheet.floor) = (page.post, sheet.floor.max(page.floor));
+        sheet.closed.extend(page.closed.iter().cloned());
+        sheet.names.extend(page.names.iter().map(|&name| (name.height, name)));
+        if bottom > lowest {
+            let highest = page.names.iter().map(|name| name.height).find(|&height| height <= top);
+            self.stride = highest.unwrap_or(top).0.saturating_sub(bottom.0) + 1;
+            self.unasked.push(lowest..=bottom.below());
+        } else if page.names.len() < FEW_NAMES && top.0 - bottom.0 >= self.stride / 2 {
+            self.stride = u64::MAX;
+        }
+        self.pages += 1;
+        if self.pages == MAX_PAGES {
+            let rest = self.owed.drain(..).chain(self.unasked.drain(..));
+            sheet.floor = rest.map(|heights| *heights.end()).fold(sheet.floor, Height::max);
         }
     }
 }
@@ -151,17 +206,47 @@ mod tests {
         Sheet { names: names.collect(), ..Sheet::default() }
     }
 
-    /// Has a member that holds `truth` answer one round by way of the wire. Returns the page, if one was asked for.
+    /// Has a member that holds `truth` answer one round. Returns the last page, if one was asked for.
     fn answer(survey: &mut Survey, round: u64, truth: &Sheet) -> Option<Names> {
-        let (_, request) = survey.poll_round(at(round * 45), [peer(0)].into_iter()).pop()?;
+        let requests = survey.poll_round(at(round * 45), [peer(0)].into_iter());
+        let mut pages = Vec::from_iter(requests.into_iter().map(|(_, asked)| page(asked, truth)));
+        pages.iter().for_each(|page| survey.handle_names(peer(0), page));
+        pages.pop()
+    }
+
+    /// The answer to a request, by way of the wire.
+    fn page(request: NamesRequest, truth: &Sheet) -> Names {
         let (closed, names) = (truth.closed.highest_first(), truth.names.values().rev().copied());
         let page = request.answer((truth.post, truth.floor), closed, names).unwrap();
         let (asked, said) =
             (Frame::NamesRequest(request).to_vec(), Frame::Names(page.clone()).to_vec());
         assert!(said.len() <= asked.len() && asked.len() <= MAX_DIRECT_FRAME);
         assert_eq!(Frame::parse(&said), Ok(Frame::Names(page.clone())));
-        survey.handle_names(peer(0), &page);
-        Some(page)
+        page
+    }
+
+    #[test]
+    fn a_long_sheet_comes_within_the_ration_over_a_long_round_trip() {
+        // A leap lies below the newest blocks, and each twentieth page is lost.
+        let mut truth = dense(2048);
+        let leapt = (1..=2048).map(|step| name((1 << 40) + step, (1 << 40) + step - 1));
+        truth.names.extend(leapt.map(|name| (name.height, name)));
+        let mut survey = Survey::new(7, Height(1)..=Height::MAX);
+        let (mut ration, mut sent) = (Budget::per_second(QUESTIONS, QUESTIONS), 0);
+        let mut under_way = VecDeque::from_iter((0..6).map(|_| Vec::new()));
+        for now in (0..140).map(|round| at(round * 50)) {
+            let pages = under_way.pop_front().unwrap();
+            pages.iter().for_each(|page| survey.handle_names(peer(0), page));
+            let mut pages = Vec::new();
+            for (_, request) in survey.poll_round(now, [peer(0)].into_iter()) {
+                assert!(ration.take(now));
+                sent += 1;
+                pages.extend((sent % 20 > 0).then(|| page(request, &truth)));
+            }
+            under_way.push_back(pages);
+        }
+        let (_, sheet) = survey.sheets().next().expect("a page at a time would take 50 s");
+        assert!(sheet.names == truth.names && sheet.floor == Height::ZERO);
     }
 
     #[test]
@@ -228,10 +313,12 @@ mod tests {
     fn a_member_that_names_blocks_for_ever_is_cut_short_by_a_floor() {
         let mut survey = Survey::new(7, Height(1)..=Height::MAX);
         for round in 0..MAX_PAGES as u64 {
-            let (_, request) = survey.poll_round(at(round * 45), [peer(0)].into_iter()).remove(0);
-            let names = (1..=request.heights.end().0).rev().map(|height| name(height, height - 1));
-            let page = request.answer(Default::default(), std::iter::empty(), names).unwrap();
-            survey.handle_names(peer(0), &page);
+            for (_, request) in survey.poll_round(at(round * 45), [peer(0)].into_iter()) {
+                let names =
+                    (1..=request.heights.end().0).rev().map(|height| name(height, height - 1));
+                let page = request.answer(Default::default(), std::iter::empty(), names).unwrap();
+                survey.handle_names(peer(0), &page);
+            }
         }
         let (_, sheet) = survey.sheets().next().unwrap();
         assert_eq!(sheet.floor, sheet.names.keys().next().unwrap().below());
