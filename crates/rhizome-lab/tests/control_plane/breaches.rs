@@ -127,6 +127,7 @@ fn pause_of_a_handover(count: usize, window: usize) -> (u128, bool) {
         net.run(100);
         was_unready |= !net.is_ready(1);
     }
+    println!("{count} witnesses, {window} blocks: {:?}", net.now - began);
     ((net.now - began).as_millis(), was_unready)
 }
 
@@ -137,6 +138,7 @@ fn a_handover_of_few_witnesses_with_a_long_window_makes_no_node_unready() {
 }
 
 #[test]
+#[ignore = "takes minutes to fill the windows; .ci/run includes it"]
 fn nor_does_one_of_many_witnesses_with_a_window_of_512() {
     let (ms, was_unready) = pause_of_a_handover(40, 512);
     assert!(!was_unready, "the handover took {ms} ms");
@@ -409,7 +411,6 @@ fn a_witness_that_returns_after_two_handovers_follows_the_few_that_it_knows() {
 }
 
 #[test]
-#[should_panic(expected = "a witness is stranded")]
 fn one_witness_that_moves_to_an_abandoned_epoch_is_ready_again() {
     let mut net = running(7, restaked(7, 0));
     let reload = |net: &mut Net, node: usize, version| {
@@ -427,6 +428,16 @@ fn one_witness_that_moves_to_an_abandoned_epoch_is_ready_again() {
         "a witness is stranded: {}",
         posts(&mut net, 0..7)
     );
+    let has_moved = |node: &usize| net.mesh(*node).post().number == 1;
+    let [moved] = Vec::from_iter((0..7).filter(has_moved))[..] else { panic!("not one has moved") };
+    assert_eq!(put(&mut net, 0, 2), Ok(()));
+    assert_eq!([1, 2].map(|height| net.request(moved, height)), ["404", "200"]);
+    assert!(!net.mesh(moved).post().is_in_office());
+
+    net.reload(&restaked(7, 2));
+    net.run(15_000);
+    assert!(net.mesh(moved).post().is_in_office(), "{}", posts(&mut net, 0..7));
+    assert!(net.is_ready(moved));
 }
 
 #[test]

@@ -15,7 +15,6 @@ use rhizome_overlay::{PublicKey, Roster, Votes, WitnessSet};
 
 use super::epoch::Epoch;
 use crate::backend::Backend;
-use crate::event::Origin;
 use crate::names::{BlockHash, Height};
 use crate::polls::Holdings;
 use crate::spans::{self, Spans};
@@ -41,8 +40,7 @@ pub(super) struct Legacy {
 }
 
 impl Legacy {
-    pub fn of(origin: Origin, roster: &Roster, height: Height) -> Legacy {
-        let needs_all_but_one = origin == Origin::Copies;
+    pub fn of(needs_all_but_one: bool, roster: &Roster, height: Height) -> Legacy {
         let members = if needs_all_but_one {
             WitnessSet::of_equals(roster.public_members().map(|member| member.key))
         } else {

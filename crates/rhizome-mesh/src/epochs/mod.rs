@@ -50,6 +50,8 @@ const SERVE_FOR: Duration = Duration::from_secs(3);
 const CALL_FOR: Duration = Duration::from_secs(2);
 /// A node that could found an epoch waits this long for members that know of another.
 const LISTEN_FOR: Duration = Duration::from_secs(1);
+/// No ordinary handover leaves most of the old witnesses in office for this long after a node has moved on.
+const ABANDONED_AFTER: Duration = Duration::from_secs(1);
 const ONLOOKERS: usize = 8;
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
@@ -69,6 +71,7 @@ struct Unsaved {
 
 pub(crate) struct Epochs {
     me: PublicKey,
+    /// The disk's, unless there is a record.
     origin: Origin,
     record: Option<Record>,
     unsaved: Option<Unsaved>,
@@ -91,6 +94,8 @@ pub(crate) struct Epochs {
     onlookers: Vec<PublicKey>,
     /// Since when enough members have agreed to a founding that no `genesis` names.
     foundable_since: Option<Time>,
+    /// Since when most of the predecessors have been seen in office still, and whether that is long.
+    abandoned: Option<(Time, bool)>,
     roll: Roll,
     call_until: Time,
     fetch: Option<Fetch>,
@@ -117,6 +122,7 @@ impl Epochs {
             has_genesis_line: false,
             onlookers: Vec::new(),
             foundable_since: None,
+            abandoned: None,
             roll,
             call_until: Time::ZERO,
             fetch: None,
@@ -135,6 +141,8 @@ impl Epochs {
         Office {
             post: self.post(),
             witnesses: self.epoch().map_or(&self.filed.0.set, |epoch| &epoch.witnesses),
+            predecessors: (self.epoch().map(|epoch| &epoch.predecessors))
+                .filter(|_| matches!(self.abandoned, Some((_, true)))),
         }
     }
 
@@ -302,6 +310,7 @@ impl Epochs {
             return;
         };
         if self.epoch() != Some(&record.epoch) {
+            self.abandoned = None;
             self.call_roll(now);
         }
         if record.is_established && !self.is_established() && !record.epoch.is_founding() {
@@ -334,6 +343,7 @@ impl Epochs {
             return Vec::new();
         }
         self.review_establishment(now);
+        self.review_abandonment(now);
         self.review_wish(now);
         let mut requests = Vec::new();
         if self.unsaved.is_none() {
@@ -367,6 +377,17 @@ impl Epochs {
         if is_established && self.unsaved.is_none() {
             self.save(now, Record { is_established, ..record.clone() });
         }
+    }
+
+    /// Notes whether this node has moved on, and most of the predecessors have not.
+    fn review_abandonment(&mut self, now: Time) {
+        let child = self.epoch().filter(|epoch| !epoch.is_founding() && !self.is_established());
+        let is_abandoned = child.is_some_and(|child| {
+            let stays = |post: &Post| post.epoch == child.parent && post.is_in_office();
+            child.predecessors.is_most(|key| self.roll.present(key).is_some_and(stays))
+        });
+        let since = self.abandoned.map_or(now, |(since, _)| since);
+        self.abandoned = is_abandoned.then_some((since, now - since >= ABANDONED_AFTER));
     }
 
     fn review_wish(&mut self, now: Time) {
@@ -515,7 +536,7 @@ impl Epochs {
             Copy::new(
                 stamp,
                 floor,
-                has_legacy.then(|| Legacy::of(self.origin, roster, own.next_height())),
+                has_legacy.then(|| Legacy::of(record.is_from_copies, roster, own.next_height())),
             )
         });
         if let Some(more) =
@@ -588,10 +609,10 @@ impl Epochs {
 
     fn move_to(&mut self, now: Time, epoch: Epoch) {
         let phase = if self.phase() == Phase::InOffice { Phase::Between } else { self.phase() };
-        self.save(
-            now,
-            Record { epoch, phase, is_established: false, closed: self.closed().clone() },
-        );
+        let is_from_copies = (self.record.as_ref())
+            .map_or(self.origin == Origin::Copies, |record| record.is_from_copies);
+        let closed = self.closed().clone();
+        self.save(now, Record { epoch, phase, is_established: false, is_from_copies, closed });
     }
 
     fn save(&mut self, now: Time, record: Record) {

@@ -19,6 +19,8 @@ pub(super) struct Record {
     pub phase: Phase,
     /// The node has seen the epoch's witnesses in office.
     pub is_established: bool,
+    /// The disk's origin was [`Origin::Copies`](crate::Origin::Copies). The host forgets that once it has a record.
+    pub is_from_copies: bool,
     /// The heights at which an earlier epoch may have confirmed a block other than this node's.
     pub closed: Spans,
 }
@@ -34,7 +36,7 @@ impl Record {
         let mut out = vec![
             LAYOUT,
             phase.expect("no other phase is stored") as u8,
-            self.is_established.into(),
+            u8::from(self.is_established) | u8::from(self.is_from_copies) << 1,
         ];
         out.extend(self.epoch.to_vec());
         for span in self.closed.highest_first() {
@@ -48,8 +50,10 @@ impl Record {
         let rest = &mut bytes;
         rest.try_get_u8().ok().filter(|&layout| layout == LAYOUT)?;
         let phase = *PHASES.get(usize::from(rest.try_get_u8().ok()?))?;
-        let (is_established, epoch) = (rest.try_get_u8().ok()? != 0, Epoch::parse(rest)?);
+        let (flags, epoch) = (rest.try_get_u8().ok()?, Epoch::parse(rest)?);
+        let (is_established, is_from_copies) = (flags & 1 != 0, flags & 2 != 0);
         let span = || Some(Height(rest.try_get_u64().ok()?)..=Height(rest.try_get_u64().ok()?));
-        Some(Record { epoch, phase, is_established, closed: std::iter::from_fn(span).collect() })
+        let closed = std::iter::from_fn(span).collect();
+        Some(Record { epoch, phase, is_established, is_from_copies, closed })
     }
 }

@@ -425,10 +425,6 @@ impl Polls {
     }
 }
 
-fn basis(
-    config: &Config,
-    Office { post, .. }: Office<'_>,
-    height: Height,
-) -> (Digest, bool, usize) {
-    (post.epoch, post.is_in_office(), config.roster.terms().run_of(height.0))
+fn basis(config: &Config, office: Office<'_>, height: Height) -> (Digest, bool, usize) {
+    (office.to_read().0, office.post.is_in_office(), config.roster.terms().run_of(height.0))
 }

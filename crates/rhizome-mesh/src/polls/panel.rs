@@ -20,6 +20,15 @@ pub(crate) struct Office<'a> {
     pub post: Post,
     /// Its epoch's witnesses. If it has none, those that its roster wishes for.
     pub witnesses: &'a WitnessSet,
+    /// The witnesses of its epoch's parent, if they have abandoned the handover.
+    pub predecessors: Option<&'a WitnessSet>,
+}
+
+impl<'a> Office<'a> {
+    /// The epoch whose witnesses the node reads. Any epoch is safe: while most of its weight is in office, no child is.
+    pub(super) fn to_read(self) -> (Digest, &'a WitnessSet) {
+        self.predecessors.map_or((self.post.epoch, self.witnesses), |set| (self.post.parent, set))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,9 +70,10 @@ impl Panel {
         if !is_root {
             Panel::of_pins(config, around)
         } else if office.post.phase != Phase::Diskless {
-            let known = office.witnesses.filter(|_| office.post.epoch != Digest::default());
-            let panel = Panel::new(Kind::Epoch(office.post.epoch), known, config);
-            Panel { has_vote: office.post.is_in_office(), ..panel }
+            let (epoch, witnesses) = office.to_read();
+            let known = witnesses.filter(|_| epoch != Digest::default());
+            let has_vote = epoch == office.post.epoch && office.post.is_in_office();
+            Panel { has_vote, ..Panel::new(Kind::Epoch(epoch), known, config) }
         } else if roster.public_len() > 1 {
             Panel::new(Kind::Filed, office.witnesses.clone(), config)
         } else {

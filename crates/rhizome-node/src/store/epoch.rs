@@ -9,11 +9,14 @@
 //!
 //! A witness in office vouches for the blocks in its log. So an epoch counts only beside a log that
 //! reaches the index.
+//!
+//! A node that has lost its epoch must count as one with an empty disk, and not as one that comes from an earlier
+//! release. So a directory that has had an epoch is labelled [`Origin::Own`].
 
 use std::{io, slice};
 
 use bytes::Bytes;
-use rhizome_mesh::MAX_EPOCH_LEN;
+use rhizome_mesh::{MAX_EPOCH_LEN, Origin};
 use tracing::error;
 
 use super::{Disk, Label, Store};
@@ -36,23 +39,41 @@ impl Store {
         let copy = [blake3::keyed_hash(&self.owner, &body).as_bytes(), &body[..]].concat();
         let padding = vec![0; COPY_LEN - copy.len()];
         self.disk.replace(EPOCH, &[&copy[..], &padding, &copy].concat())?;
-        self.disk.sync_dir("")
+        self.disk.sync_dir("")?;
+        self.label_as_own()
+    }
+
+    /// After an error, the log gets the label before its next record.
+    fn label_as_own(&self) -> io::Result<()> {
+        let mut log = self.log.lock();
+        let label = log.label();
+        if label.origin == Origin::Own {
+            return Ok(());
+        }
+        log.relabel(Label { origin: Origin::Own, ..label });
+        self.make_room(&mut log)
     }
 
     /// The last epoch that was saved, or no bytes if there is none to rely on.
     pub(super) fn recover_epoch(&self) -> io::Result<Bytes> {
         const AFRESH: &str = "this node is no witness until it has learnt the epoch from others";
-        let (copy, damage) = match read_copies(&*self.disk, &self.owner) {
+        let copies = read_copies(&*self.disk, &self.owner);
+        let is_missing = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
+        if copies[0].as_ref().is_err_and(is_missing) {
+            return Ok(Bytes::new());
+        }
+        // The last process may have ended before the new label. If the disk is full, the next start tries again.
+        let labelled = self.label_as_own();
+        let (copy, damage) = match copies {
             [Ok(copy), other] | [other, Ok(copy)] => (copy, other.err()),
             [Err(error), _] => {
-                if error.kind() != io::ErrorKind::NotFound {
-                    error!(%error, "cannot use the file `epoch`; {AFRESH}");
-                }
+                error!(%error, "cannot use the file `epoch`; {AFRESH}");
                 return Ok(Bytes::new());
             }
         };
         if copy.index > self.ledger().last_index() {
             error!("the log has lost records that the file `epoch` relies on; {AFRESH}");
+            labelled?;
             // The file would count again once the log has grown.
             self.disk.remove(EPOCH)?;
             self.disk.sync_dir("")?;

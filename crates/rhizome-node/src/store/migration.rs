@@ -74,7 +74,9 @@ impl fmt::Display for Opening {
 
 /// The origin that a label states. One label is enough, since a crash may have come between the two.
 pub(super) fn noted_origin(labels: &[Label]) -> Option<Origin> {
-    labels.iter().find(|label| label.format > JURIES).map(|label| label.origin)
+    let origins = labels.iter().filter(|label| label.format > JURIES).map(|label| label.origin);
+    // A directory may become this release's own, and never the other way round.
+    origins.min_by_key(|&origin| origin != Origin::Own)
 }
 
 /// The origin of a directory whose labels state none.

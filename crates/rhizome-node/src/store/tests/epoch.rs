@@ -6,6 +6,7 @@ use rhizome_mesh::{MAX_EPOCH_LEN, Origin};
 use super::fake_disk::{Failure, FakeDisk, Survivors};
 use super::{HISTORY, TestBlock, delivered, open, try_open};
 use crate::store::log::{LOG, MIRROR};
+use crate::store::record::SLOT;
 use crate::store::{Disk, Found, Label, OpenError, Store};
 
 fn epoch(disk: &FakeDisk) -> Bytes {
@@ -108,6 +109,57 @@ fn the_origin_outlasts_a_migration_that_is_cut_short_anywhere() {
                 break;
             }
         }
+    }
+}
+
+/// A directory of 0.3.0 with one block, which this release has opened.
+fn migrated() -> (FakeDisk, Store) {
+    let disk = FakeDisk::default();
+    TestBlock::at(1).deliver(&open_as(6, &disk).unwrap().0).unwrap();
+    let store = open(&disk);
+    (disk, store)
+}
+
+#[test]
+fn a_migrated_directory_that_loses_its_epoch_does_not_count_as_migrated_again() {
+    let losses: [fn(&FakeDisk); 3] = [
+        |disk| disk.remove("epoch").unwrap(),
+        |disk| disk.tamper("epoch", |bytes| bytes.truncate(40)),
+        |disk| {
+            [LOG, MIRROR].into_iter().for_each(|name| disk.tamper(name, |log| log.truncate(SLOT)))
+        },
+    ];
+    let cuts = (0..40).flat_map(|operations| (0..4).map(move |seed| (operations, seed)));
+    for ((operations, seed), lose) in cuts.flat_map(|cut| losses.map(|lose| (cut, lose))) {
+        let (disk, store) = migrated();
+        disk.fail_after(operations, Failure::Forever);
+        let is_saved = store.save_epoch(b"first").is_ok();
+        assert!(is_saved || operations < 39);
+        disk.lose_power(Survivors::Drawn(seed));
+        disk.heal();
+        // A node acts on an epoch once it is saved, or once a start has found it.
+        if !is_saved && epoch(&disk).is_empty() {
+            assert_eq!(try_open(&disk).unwrap().1.origin, Origin::Juries);
+            continue;
+        }
+        lose(&disk);
+        for _ in 0..2 {
+            let (_, found) = try_open(&disk).unwrap();
+            assert_eq!((found.epoch.len(), found.origin), (0, Origin::Own));
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_whose_log_from_before_the_epoch_comes_back() {
+    let (disk, store) = migrated();
+    let old = disk.read(LOG, 1 << 30).unwrap();
+    TestBlock::at(2).deliver(&store).unwrap();
+    store.save_epoch(b"first").unwrap();
+    [LOG, MIRROR].into_iter().for_each(|name| disk.replace(name, &old).unwrap());
+    for _ in 0..2 {
+        let (_, found) = try_open(&disk).unwrap();
+        assert_eq!((found.epoch.len(), found.origin), (0, Origin::Own));
     }
 }
 

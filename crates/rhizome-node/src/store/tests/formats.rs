@@ -71,10 +71,18 @@ async fn opens_whole(fixture: &str, from: u32, origin: Origin) {
     }
     for config in configs {
         assert_eq!(config.opening().unwrap(), Opening::Use);
-        let label = Label::new(config.roster.network_id(), config.identity.key());
-        let (directory, _lock) = Directory::lock(&config.data_dir).unwrap();
-        assert_eq!(Store::open(directory, label, RECORDS_KEPT, [0; 32]).unwrap().1.origin, origin);
+        assert_eq!(origin_of(&config), Origin::Own, "the node has had an epoch");
     }
+    let unused = tempfile::tempdir().unwrap();
+    for config in lay_out(fixture, unused.path()) {
+        assert_eq!([origin_of(&config), origin_of(&config)], [origin; 2]);
+    }
+}
+
+fn origin_of(config: &Config) -> Origin {
+    let label = Label::new(config.roster.network_id(), config.identity.key());
+    let (directory, _lock) = Directory::lock(&config.data_dir).unwrap();
+    Store::open(directory, label, RECORDS_KEPT, [0; 32]).unwrap().1.origin
 }
 
 #[tokio::test]
