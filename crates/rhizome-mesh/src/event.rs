@@ -152,7 +152,7 @@ pub enum Origin {
     /// The host has no disk, and gets no [`Event::Epoch`].
     #[default]
     Memory,
-    /// A release with epochs.
+    /// A release with epochs. The host says so of any disk that has ever had an epoch.
     Own,
     /// Release 0.3.0, in which each producer had a jury.
     Juries,

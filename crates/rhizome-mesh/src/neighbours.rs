@@ -27,7 +27,7 @@ const MAX_AGE: Duration = Duration::from_millis(200);
 const DRAIN_TIME: Duration = Duration::from_millis(500);
 /// A neighbour that has been silent for this long has most likely failed.
 pub(crate) const SILENT_AFTER: Duration = Duration::from_millis(700);
-/// How many of a sender's questions other than polls are answered in a second. One survey asks at most 23.
+/// How many of a sender's questions other than polls are answered in a second. A survey stays just below that.
 pub(crate) const QUESTIONS: u32 = 48;
 /// The most departed neighbours that are remembered for [`DRAIN_TIME`].
 const MAX_DEPARTED: usize = 3;
