@@ -47,16 +47,17 @@ def stake_confirms() -> bool:
 
 @case
 def newcomers_on_an_island() -> bool:
-    """Six empty newcomers would be a quorum, and start out of reach. The roster is taken only with `genesis`, and they found nothing."""
+    """Six empty newcomers would be a quorum, and start out of reach. A roster that adds them at once is refused. With `genesis` they found nothing."""
     net, newcomers = Net(10, 1), range(4, 10)
     net.roster(net.members[:4])
     net.form(range(4))
     net.chain([1, 2])
-    grown = staked(net, [1] * 4 + [10] * 6)
+    announced, grown = staked(net, [1] * 4 + [0] * 6), staked(net, [1] * 4 + [10] * 6)
     Path(net.dir, "net/roster.toml").write_text("[[member]]".join([net.head, *grown]))
     refusal, line = net.call(0, "POST", "/v1/roster/reload"), epoch(net, 0)["genesis"]
     net.head = f"genesis = {line}\n{net.head}"
     net.cut(newcomers)
+    net.roster(announced)
     net.roster(grown)
     net.start(newcomers)
     net.chain([3])
@@ -64,7 +65,7 @@ def newcomers_on_an_island() -> bool:
     was_wrong = is_denied(net, 5, 3) or any(map(net.is_ready, newcomers))
     net.heal()
     # They join as docs/validators.md says: without stake, until they have caught up.
-    net.roster(staked(net, [1] * 4 + [0] * 6))
+    net.roster(announced)
     assert until(60, lambda: all(map(net.is_ready, newcomers)))
     net.roster(grown)
     has_changed = until(60, lambda: all(epoch(net, node).get("witnesses") == 10 for node in range(10)))

@@ -5,6 +5,48 @@
 **A second checker, with a network and a client of its own, found false gaps, a collapse when short of CPU and other faults that the lab had passed.** This
 entry lists what each audit found, and every rule or test that was changed afterwards. The newest comes first.
 
+## The audit of the epochs
+
+It added `offices.py` and `stakes.py`. No build with epochs gave two 201s, a false 404 or a false "ready". It found these:
+
+| What | Outcome |
+|---|---|
+| A producer that had lost its disk got a rival by an inquiry, and then delivered its own old block unasked. | Fixed. |
+| A `PUT` that waited 7 or 22 s to be signed was signed and delivered after the node had delivered the winner by hash. | Seen at `3bc9d6c0`, twice in 1,691 heights. |
+| A refusal advised a `genesis` line for newcomers with most of the stake. With it they never learnt the epoch. | Fixed: that roster is refused too. |
+| A node that was down while a producer was retired by the book refused to start without `--disown`. | Fixed: a start only warns. |
+| `storm` gave 826 gaps for skipped heights, where 0.3.0 gave them only below the first block. | Seen shortly before `3bc9d6c0`. The story is unchanged, and fails. |
+
+**The first runs starved.** At a load of 150 to 400, a node's packet thread waited for a core for 81 s of 88, links timed out, and eight of nine runs missed their 60 s to resume, on 0.3.0 too. The ninth was stopped.
+After the first four, round trips were cut from 280 to 70 ms at most, and members no longer had to be ready at the same instant. That did not help, and nor did `nice`, which only orders the jobs of one session.
+With two cores for a programme, the same limit held. Pauses and three rounds were added afterwards. Ten stories of `lists.py` and `positions.py` also failed at that load, and passed unchanged at half of it, on a later build.
+
+These stories assumed what the epochs changed:
+
+| Story | It assumed | It now demands |
+|---|---|---|
+| `old_list` | Four of six witnesses confirm. | The same, with five of seven. |
+| `old_list_at_two_witnesses`, `three_lists`, `old_roster` | A list is in force although a third of the old one have not loaded it. | 503 and no "ready" away from the old witnesses, a confirmation after the heal, no denial, and 201s with one roster. |
+| `restarts_after_a_lost_jury`, `a_rival_after_a_lost_jury`, `hidden_producer_reloads_after_stale_sentries`, six `mend` stories | An edit or a restart replaces a dead third. | No 201 before a refounding, and 201s after it. |
+| `silent_gap`, `fail_back`, `retired` | A reload may disown blocks. | The same, with `?disown=true`. |
+
+## The audits of 0.3.0
+
+All had real processes on one machine. The history of [the audit's page](../docs/audit.md) has their full tables.
+
+| Commit | What ran | What broke |
+|---|---|---|
+| `6d0754d` | The first five programmes, twice | `on-time`, `isolated`, `recovers`, `stable` (53 and 59 %), `polite` (up to 51 %), and on a busy machine `by-hash`. Two false 404s. |
+| `767bc62` | The strict programmes and the disk stories | Two blocks at a height, false 404s and readiness, and 24 of 27 disk stories |
+| `caa2a5f` | Most programmes, after the first fixes | False 404s and readiness on islands, needless gaps, times, and 1 of 29 disk stories |
+| `4af0e06` | Most programmes | The same. New: silent gaps after a fail-over or a lost disk, and lost files that were not fetched again. |
+| `fdbffb9` | 25 runs, and stories aimed at the fixes | No false 404 in the runs. The stories found four ways to one, since fixed. |
+| `d226c7a` | 61 runs, and all stories | 6, 7, 13, 26, 28, 29, 33, 35, 39, 40, 42, 43, 49, 51, 56, 61, 63, 91 and 92. New: T21, T22, and blocks of up to 21.8 s when delays rise. |
+| `96594a4` | The cases of timing | 42, 43, 49, 53 and 56, with blocks of up to 15.2 s [when delays rise](../journal/bugs/rising-delay-cuts-the-downlink.md). 51 held. |
+| `c743197` | 69 runs, and most stories | 27 promises, nine of them only on crowded cores. New: T25, and a lost trace. |
+| `c31876f` | 50 runs, all stories, and 100 nodes | 23 promises. Two 201s at one height after a reload during a cut. |
+| The release candidate | 45 runs, and all stories | 24 promises. Two 201s and false 404s after an upgrade from 0.2.0 or a change of lists, and silent gaps after a producer lost its disk. |
+
 ## The sixth audit
 
 It added `erasers`, and the checks of the watermark and of `recovers`. With the note of a position deleted at the restart, `erasers` lost all 122 blocks
