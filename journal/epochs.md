@@ -57,4 +57,23 @@ Our wrong guess was that a passing model meant little was left. The model has no
 | A hidden producer | Any sentry | A public one |
 | A change of witnesses | No pause | 201s and 404s pause. Blocks flow. |
 
-MEASURED
+The pause, simulated by `pause_of_a_handover` in `control_plane/breaches.rs`, until a quorum of the new witnesses are in office:
+
+| Witnesses | Window | One page of names at a time | [Many pages at once](bugs/long-window-slows-a-handover.md) |
+|--:|--:|--:|--:|
+| 64 | 128 | 4.2 s | 0.9 s |
+| 40 | 512 | 5.8 s | 0.9 s |
+| 4 | 4,096 | 8.8 s | 3.4 s |
+
+The last is marginal: the former witnesses' word lasts 3 to 5 s, so over long round trips a node can be unready for a moment.
+
+Delivery is no slower. `devnet --nodes 40` ran on 32 idle cores, in turns, four times each, and held every promise each time. The simulated row is one run of
+`sim --nodes 3000 --blocks 10 --block-size 1000`, whose blocks are so small that nearly all datagrams are control.
+
+| | `9de79311` | `00fac23e` |
+|---|--:|--:|
+| Real: p99, ms | 692, 673, 672, 670 | 672, 664, 675, 683 |
+| Real: the median node's CPU for a block, ms | 307, 311, 307, 311 | 323, 318, 314, 322 |
+| Simulated: datagrams in 39 s | 61.3 million | 66.2 million, 8 % more |
+
+The CPU for a block rose by about 4 %. We did not find out which change between the two commits that is.

@@ -5,7 +5,7 @@ One file for each bug that was found in `767bc62` or since: how it showed, its c
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted, A answers, H hosts.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums. Findings that are one bug share a file.
 
-## Open (16)
+## Open (17)
 
 | Bug | Found by |
 |---|---|
@@ -13,6 +13,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
 | [E1. Relays without a host stop while too few keepers are up](e01-relays-stall-without-keepers.md) | the sixth edition of the fault mixes |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
+| [On a fast chain that skips heights, a returning node reports skipped heights as gaps](fast-sparse-chain-gives-needless-gaps.md) | the audit |
 | [On a fast chain a disk has a few more than 160 block files](files-outlast-their-pruning.md) | a tester |
 | [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
 | [K9. A node exchanges pieces of one block with more than twelve peers](k09-more-than-twelve-peers.md) | outside review |
@@ -56,7 +57,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (235)
+## Fixed (245)
 
 | Bug | Found by |
 |---|---|
@@ -124,6 +125,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [H9. The socket's metrics do not count what they say](h09-socket-counts.md) | outside review |
 | [H10. A scenario's fault strikes nobody, and every promise holds](h10-a-fault-strikes-nobody.md) | a tester who replayed the faults that operators of other validators have reported |
 | [A client that half-closes its connection gets no answer](half-closed-client-gets-no-answer.md) | a tester |
+| [A handover to a newcomer stops a healthy network](handover-to-a-newcomer-stalls.md) | `a_producer_hands_over_at_a_height_*`, when epochs came |
 | [Retiring a producer that has its own witnesses gives two 201s at one height](heir-confirms-beside-the-retired-producer.md) | a tester of the operator's changes |
 | [One hidden witness swaps the whole jury](hidden-witness-swaps-the-jury.md) | a tester of the operator's changes |
 | [On a fast chain a holder evicts the block that it has just read for an asker](holder-evicts-what-it-has-just-read.md) | a test whose random draws had shifted |
@@ -149,6 +151,8 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [L11. Two fuzz targets do not build, and the link's reaches no report](l11-fuzz-targets-do-not-build.md) | outside review |
 | [L12. A replayed echo costs 170 times a forged one](l12-replayed-echo-is-dear.md) | outside review |
 | [A block is late at a node whose neighbours all die while it arrives](late-after-all-neighbours-die.md) | a developer, when a fault mix came to fail on its own seed |
+| [A long window made a handover outlast "ready"](long-window-slows-a-handover.md) | a simulated change of stake among four witnesses that keep 4,096 blocks |
+| [An upgraded node that lost its epoch counted as sound](lost-epoch-counts-as-migrated.md) | reading the code |
 | [M1. Valid pieces that never decode keep blocks from a node for good](m01-valid-pieces-never-decode.md) | outside review |
 | [M2. Asking for manifests takes the producer's uplink](m02-manifests-take-the-uplink.md) | outside review |
 | [M3, M4. A backlog of valid pieces holds up all other verification, and hides bad pieces](m03-two-neighbours-take-every-batch.md) | outside review |
@@ -188,12 +192,14 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [The disk stories of `cut-off` fail now and then, because the polluter has nothing to relay](polluter-has-nothing-to-relay.md) | a developer |
 | [`rhizome publish` advises a height from a node that is not ready](publish-advises-a-stale-height.md) | a tester of the clients and connectors |
 | [The Python client ends in a traceback if an answer is cut within its headers](python-client-fails-on-a-cut-answer.md) | a tester of the clients and connectors |
+| [A producer that is a quorum alone waits for a first answer](quorum-of-one-waits-for-an-answer.md) | [the mixes of rosters](../roster-mixes.md), in two of 5,000 seeds |
 | [R3. A node that has lost its block files says ready at once](r03-lost-files-are-ready.md) | a tester of the core |
 | [R4. A returning member loses the oldest blocks that it missed](r04-returning-member-loses-the-oldest.md) | a tester of the core |
 | [R5 = D6. A client's reads stop the check of stored blocks, and the check takes over a minute](r05-reads-stop-the-check-of-files.md) | a tester of the core, and a tester of the store |
 | [R6. By hash is slow when only the producer holds the blocks](r06-by-hash-is-late-from-a-producer.md) | a tester of the core |
 | [R7. `cancel` does nothing if the header is not listed yet](r07-cancel-before-the-header.md) | a tester of the core |
 | [R8. A node whose neighbours keep more blocks deadlocks with its host](r08-full-node-deadlocks-with-its-host.md) | a tester of the core |
+| [A node is ready before it has stored a rival](ready-before-the-rival-is-stored.md) | review. Simulated, and with real nodes on a failing disk |
 | [A damaged block is not repaired on a full disk](repair-needs-room.md) | a developer. That the first fix fell short was found by a tester of the link and the store |
 | [Two sides of a partition that have different blocks for a height never tell their clients](rivals-after-a-partition-are-silent.md) | a developer |
 | [A roster disowns confirmed blocks with only a warning](roster-disowns-blocks.md) | a tester of the operator's tools |
@@ -214,6 +220,9 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A hostile sentry, or a producer that shares one, can crowd out a hidden producer's polls](sentries-crowd-out-polls.md) | a developer, from a tester's lead |
 | [The simplex chain takes an unreadable `progress` file for genesis](simplex-takes-unreadable-progress-for-genesis.md) | a tester of the clients and connectors |
 | [The simplex example votes before its store has the block](simplex-votes-before-it-syncs.md) | a tester |
+| [Many small producers can erase the nodes that have no host](small-producers-lead-relays.md) | reading, once the witnesses had stakes |
+| [A sole witness proves a skip over a height that it has closed](sole-witness-proves-a-closed-skip.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
+| [A producer that is the only witness stays busy](sole-witness-stays-busy.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
 | [A sentry that is out of touch hides a larger roster from its producer](stale-sentry-outvotes-a-fresh-one.md) | a tester of the core |
 | [A pin that was paused makes its follower deny a confirmed block](stalled-pin-answers-as-of-earlier.md) | a tester of the core |
 | [Four stalled uploads make every other `PUT` `busy`](stalled-uploads-take-all-room.md) | a tester |
@@ -221,6 +230,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A mesh that is short of cores does not tell its publisher to wait](starved-mesh-never-says-busy.md) | a developer, once [the checker](k13-checker-passes-breaches.md) judged `stable` for cores |
 | [A node whose cores are wholly used misses blocks until the load ends](starved-node-falls-behind.md) | a developer, when a test came to fail on its own seed |
 | [`status` of a new network blames lost links](status-blames-lost-links.md) | a tester of the operator's tools |
+| [`status` says "ready and healthy" while 201s have stopped](status-hides-absent-witnesses.md) | a tester who replaced validators |
 | [T1. Two producers both get a 201 at one height](t01-two-producers-confirm-one-height.md) | a tester of the core |
 | [T2. Blocks of a standby, or a forgotten block, pass with no `gap`](t02-silent-gap-after-a-standby.md) | testers of the promises, the core and the clients |
 | [T3. Once a successor is announced, skipped heights are gaps and say `fetching`](t03-announced-key-gives-false-gaps.md) | testers of the core and the clients |
@@ -285,6 +295,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A sought block that has waited its turn takes a detour](waiting-block-takes-a-detour.md) | a test whose random draws had shifted |
 | [`rhizome watch` skips blocks if its stream breaks before the first event](watch-skips-blocks-before-its-first-event.md) | a tester of the clients and connectors |
 | [With a wide horizon, a node that has missed 300 blocks deadlocks with its host](wide-horizon-deadlocks-with-a-host.md) | a tester |
+| [A witness that moved on alone was never ready again](witness-moves-to-an-abandoned-epoch.md) | a simulated change of stake that was undone within 30 ms |
 | [X4. After a common power loss an empty node catches up on nothing](x04-power-loss-forgets-the-position.md) | a tester of the watermark |
 | [X5. With one producer, a node whose host is behind never catches up](x05-sole-producer-leads-nobody.md) | a tester of the watermark |
 | [X6. In a trusted roster one producer erases nodes whose hosts have spoken](x06-trusted-leap-erases-the-window.md) | a tester of the watermark |

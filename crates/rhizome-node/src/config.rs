@@ -114,7 +114,7 @@ pub struct Config {
     /// By default 3, or half of fewer possible neighbours, under the roster and the pins in force.
     pub publish_quorum: Option<usize>,
     /// The fewest other nodes that must have synced a block before publishing it succeeds. A quorum of the
-    /// producer's [witnesses](Roster::witnesses) must in any case, so a higher number never means fewer copies.
+    /// producer's [witnesses](Roster::wish) must in any case, so a higher number never means fewer copies.
     /// With 0 there are no witnesses: a lost disk can then lose a confirmed block, and confirm its height again.
     pub publish_copies: usize,
     /// Threads for checking, decoding and committing.

@@ -183,6 +183,25 @@ fn a_sparse_chain_has_no_gap_under_loss_with_small_windows_and_a_member_down() {
     assert_eq!(Vec::from_iter(net.nodes.iter().flat_map(|node| node.disk.gaps.clone())), []);
 }
 
+/// Open: see `journal/bugs/fast-sparse-chain-gives-needless-gaps.md`.
+#[test]
+#[should_panic(expected = "gaps between blocks that it has")]
+fn a_node_that_returns_to_a_fast_sparse_chain_reports_no_skipped_height() {
+    let mut net = Net::new(8, roster(members(8, 1), TURNS));
+    net.nodes.iter_mut().for_each(|node| node.delay_ms = 50);
+    net.start_all();
+    let every_third = |blocks: std::ops::Range<u64>| blocks.map(|block| block * 3);
+    chain(&mut net, every_third(1..140), 55, &[]);
+    net.stop(7);
+    chain(&mut net, every_third(140..265), 55, &[]);
+    net.loss = 0.2;
+    net.start(7);
+    chain(&mut net, every_third(265..450), 55, &[]);
+    let gaps = &net.nodes[7].disk.gaps;
+    let needless = gaps.iter().filter(|&&(first, last)| first % 3 == 1 && last == first + 1);
+    assert_eq!(needless.count(), 0, "gaps between blocks that it has: {gaps:?}");
+}
+
 #[test]
 fn a_node_that_has_lost_its_proofs_reports_gaps_only_where_it_cannot_ask_again() {
     let mut net = Net::new(8, roster(members(8, 1), TURNS));
