@@ -87,12 +87,13 @@ impl Panel {
     }
 
     /// The secret lot that a node polls between its reads of the witnesses, if those are drawn and it is none of them.
+    /// The lot goes by the roster's stakes, so it stands only for the witnesses that the roster wishes for.
     pub fn lot(config: &Config, witnesses: &Panel, height: Height) -> Option<Panel> {
         if witnesses.is_second_hand() || witnesses.set.contains(&witnesses.me) {
             return None;
         }
         let lot = config.roster.secret_lot(&config.identity, height.0)?;
-        Some(Panel::new(Kind::Lot, lot, config))
+        (config.roster.wish(height.0) == witnesses.set).then(|| Panel::new(Kind::Lot, lot, config))
     }
 
     /// The pins that are linked and nearest to the public members.
