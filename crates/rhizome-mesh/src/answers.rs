@@ -32,6 +32,7 @@ pub fn headers<B: Backend>(
 }
 
 /// Names the blocks that this node has delivered, for a node with this `post` and these `closed` heights.
+/// One that goes by its pins can ask nobody else, so it also hears of a rival that is all that this node has at a height.
 pub fn names<B: Backend>(
     request: &NamesRequest,
     (post, closed): (Post, &Spans),
@@ -48,7 +49,13 @@ pub fn names<B: Backend>(
         },
         is_held: holds(entry),
     };
-    let names = table.newest_first().filter(|entry| entry.is_delivered).map(name);
+    let rival = |height| {
+        let hash = table.stored_rival(height).filter(|_| request.is_second_hand)?.hash;
+        Some(Name { height, hash, previous: height.below(), is_held: true })
+    };
+    let names = table.newest_first().filter_map(|entry| {
+        entry.is_delivered.then(|| name(entry)).or_else(|| rival(entry.height()))
+    });
     request.answer((post, table.floor()), closed.highest_first(), names)
 }
 

@@ -137,7 +137,11 @@ impl Inquiries {
                 round.survey.forget(member);
             }
         }
-        round.survey.poll_round(now, polls.members())
+        let mut requests = round.survey.poll_round(now, polls.members());
+        for (_, request) in &mut requests {
+            request.is_second_hand = polls.is_second_hand();
+        }
+        requests
     }
 
     pub fn handle_names(&mut self, from: PeerId, names: &Names) {

@@ -280,3 +280,17 @@ fn in_a_larger_and_lossy_mesh_the_victims_of_a_dud_take_the_rival() {
         assert_eq!((stored(&net, victim, 1), net.is_ready(victim)), (Some(name), true));
     }
 }
+
+/// Half of the members hear of a dud first, so they keep its header and store the block as a rival.
+#[test]
+fn a_follower_takes_a_block_that_its_pin_has_only_as_a_rival() {
+    let mut net = Net::new(9, roster(members(8, 2), Schedule::Any));
+    (net.nodes[8].config.pins, net.nodes[7].config.pins) = (vec![pin(7)], vec![pin(8)]);
+    net.start_all();
+    (4..8).for_each(|victim| net.show(1, victim, &net.dud(1, 1, 1)));
+    assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
+    net.run(15_000);
+    let name = net.signed[0].name();
+    assert!(net.nodes[7].disk.archive.contains_key(&name) && !net.mesh(7).holds(name));
+    assert_eq!((net.is_ready(8), net.undelivered(8, [1])), (true, 0));
+}

@@ -96,8 +96,13 @@ impl Rivals {
 
     /// Whether the host has been handed any rival at a height.
     pub fn has_any(&self, height: Height) -> bool {
+        self.any(height).is_some()
+    }
+
+    /// One of those.
+    pub fn any(&self, height: Height) -> Option<BlockName> {
         let mut above = self.handed.range(BlockName { height, hash: [0; 32].into() }..);
-        above.next().is_some_and(|other| other.height == height)
+        above.next().copied().filter(|other| other.height == height)
     }
 
     /// Whether the host has been handed another block at this one's height, and not this one.
