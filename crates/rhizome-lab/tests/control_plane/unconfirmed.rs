@@ -178,3 +178,16 @@ fn a_block_that_the_witnesses_pass_over_in_silence_holds_its_producer_back_for_a
     assert!(net.run_until(20_000, |net| net.unconfirmed(0) == 0));
     assert_eq!(offer(&mut net, 21 + RETAIN..60), None);
 }
+
+/// The producer has no later block that could show that the witnesses are in reach.
+#[test]
+fn a_block_that_only_absent_witnesses_could_confirm_holds_nothing_back_once_a_quorum_has_answered()
+{
+    let mut net = running(1, Schedule::Any);
+    (5..7).for_each(|node| net.stop(node));
+    let (now, name) = (net.now, net.dud(0, 21, 0).name());
+    net.mesh(4).cancel(now, name);
+    assert_eq!(offer(&mut net, [21]), None);
+    assert!(!net.confirm(0, 21).is_safe());
+    assert!(net.run_until(15_000, |net| net.unconfirmed(0) == 0));
+}

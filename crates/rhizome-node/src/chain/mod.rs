@@ -278,7 +278,7 @@ impl Chain {
                 let why = "its witnesses have a rival, or have closed the height";
                 self.unconfirmed.give_up(mesh, ended.height, why);
             } else if ended.is_shunned {
-                let why = "its witnesses have it, but the neighbours have a rival or decline it";
+                let why = "too many of the nodes in reach have a rival or decline it";
                 self.unconfirmed.give_up(mesh, ended.height, why);
             }
         }

@@ -7,7 +7,7 @@
 //! Invariant: a block is guarded until it is confirmed, or cannot be:
 //! - It is cancelled, disowned or lost here, or other producers' blocks have pushed it out.
 //! - Too many witnesses have a rival, or decline it.
-//! - A quorum has it, but the neighbours that would have to give the further copies have a rival, or decline it.
+//! - Enough nodes have answered, but so many of those have a rival or decline it that only absent ones could confirm it.
 //! - The witnesses have been in reach for [`PATIENCE`], with a later block and without this one.
 
 use std::collections::{BTreeMap, BTreeSet};
