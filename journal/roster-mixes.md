@@ -60,6 +60,18 @@ New bytes were put at a confirmed height 10,010 times, and a ready node was aske
 | Cured by a refounding | 0 |
 | A producer was `busy` for over 10 s after all was whole | 12 |
 
+**Seeds 0 to 4,999 again, on 06b3d2e2 with the next two fixes, c1073644 and 3bc9d6c0.** All 5,000 ran: 70,822 blocks confirmed, 145,103 404s, 10,938 handovers, 289 refoundings, and 3,242 lost disks.
+Three failed. Each now has a fix and a scripted test, and the whole run was not repeated after those.
+
+| Outcome | Seeds |
+|---|--:|
+| Two 201s, two successors, a false 404, or a false or silent `gap` | 0 |
+| A false "ready": [a lot from another roster](bugs/lot-of-another-roster.md) | 1 |
+| A stall: [a follower whose pin has only a rival](bugs/follower-never-hears-of-a-rival.md), and [a block that only absent witnesses could confirm](bugs/sole-witness-stays-busy.md) | 2 |
+| A producer was `busy` for over 10 s after all was whole (counted by the block) | 6 |
+
+The three nodes that stayed `syncing` in the first run [had only two links](bugs/node-stays-at-two-links.md). Why is still unknown.
+
 ## Weakened rules
 
 Each was broken by hand, and played on 20 to 88 seeds, mostly of the kind that suits it.
