@@ -184,6 +184,11 @@ pub enum Event {
         /// The whole block.
         bytes: Bytes,
     },
+    /// A block that waited to be signed is dropped unseen, since the host has meanwhile got another at its height.
+    Overtaken {
+        /// The other block.
+        by: BlockName,
+    },
     /// A generation decoded. The block's hash does not cover it yet, but writing it now keeps the
     /// final sync short.
     Chunk {

@@ -222,6 +222,7 @@ impl Host for Memory {
             // There is no disk to prepare, and so no receipt to give.
             FromMesh::Chunk { .. }
             | FromMesh::Discard { .. }
+            | FromMesh::Overtaken { .. }
             | FromMesh::GivenPosition
             | FromMesh::Entered(_)
             | FromMesh::Bulletins(_)

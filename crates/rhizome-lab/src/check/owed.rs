@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::confirmed;
-use super::history::{Call, History, MILLISECOND, SECOND};
+use super::history::{Block, Call, History, MILLISECOND, SECOND};
 use super::witnesses::{Quorum, has_quorum};
 use crate::plan::NodeId;
 use crate::record::Outcome;
@@ -137,15 +137,28 @@ fn would_overrun_the_window(history: &History, height: u64, call: &Call) -> bool
     })
 }
 
-/// Whether signing a height would have pruned a block that was signed and not confirmed, while too few
+/// Whether signing a height would have pruned a block that the producer could not know to be confirmed, while too few
 /// witnesses were in reach to confirm any.
 fn would_prune_an_unconfirmed_block(history: &History, height: u64, call: &Call) -> bool {
-    let mut leaving = history.blocks.range(..=height.saturating_sub(history.retain_blocks as u64));
-    let lately = call.at.saturating_sub(SETTLED)..call.at + 1;
-    leaving.any(|(_, block)| {
-        block.signed().any(|older| older.at < call.at)
-            && block.accepted().is_none_or(|accepted| accepted.at + confirmed::WAIT > call.at)
-    }) && !has_quorum(history, (call.producer, Quorum::Confirm), &lately, |_| true)
+    let is_alone =
+        |during| !has_quorum(history, (call.producer, Quorum::Confirm), &during, |_| true);
+    let is_signed = |block: &Block| block.signed().any(|older| older.at < call.at);
+    let is_unconfirmed = |block: &Block| {
+        block.accepted().is_none_or(|accepted| accepted.at + confirmed::WAIT > call.at)
+    };
+    let came_while_alone = |height, block: &Block| {
+        let node = history.nodes.get(&call.producer);
+        let came_at = node.and_then(|node| node.delivered(height, node.disk_since(call.at)));
+        block.signed().all(|older| older.producer != call.producer)
+            && came_at.is_some_and(|at| at <= call.at && is_alone(at..at + 1))
+    };
+    // A block for an old turn also takes a place in a window that ends above it.
+    let newest = history.blocks.iter().rfind(|(_, block)| is_signed(block));
+    let top = newest.map_or(height, |(&newest, _)| newest.max(height));
+    let mut leaving = history.blocks.range(..=top.saturating_sub(history.retain_blocks as u64));
+    leaving.any(|(&height, block)| {
+        is_signed(block) && (is_unconfirmed(block) || came_while_alone(height, block))
+    }) && is_alone(call.at.saturating_sub(SETTLED)..call.at + 1)
 }
 
 /// Whether other producers had got half a window beyond a height, as when a client comes back from

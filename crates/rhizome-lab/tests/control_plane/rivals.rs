@@ -112,3 +112,23 @@ fn nor_is_one_that_the_node_itself_signed_before_it_lost_its_disk() {
     net.run(30_000);
     assert!(net.nodes[0].disk.blocks.is_empty(), "a second block was delivered unasked");
 }
+
+#[test]
+fn nor_is_one_that_waited_to_be_signed() {
+    let mut net = Net::new(7, roster(members(7, 2), Schedule::Any));
+    net.start_all();
+    net.tell(0..7, 3);
+    net.nodes[0].filter = Some(Box::new(|frame| !matches!(frame, Frame::Piece(..))));
+    for height in 1..=3 {
+        assert_eq!(net.publish(0, height, bytes(height, 8 << 20, 0)), Ok(()));
+    }
+    assert_eq!(net.publish(1, 3, bytes(3, 1000, 1)), Ok(()));
+    net.run(200);
+    let winner = net.mesh(1).header(Height(3)).expect("a header").name();
+    assert_eq!(net.undelivered(0, [3]), 0);
+    net.nodes[0].filter = None;
+    net.run(10_000);
+    assert_eq!(net.undelivered(1, 1..=2), 0);
+    let signed = net.signed.iter().filter(|header| header.height() == Height(3));
+    assert_eq!(Vec::from_iter(signed.map(|header| header.name())), [winner]);
+}

@@ -99,7 +99,7 @@ impl Requests {
         let priority = |live| if live { Live } else { CatchUp };
         let (priority, write) = match event {
             Event::Load { name } => return Some(Request::Load { name }),
-            Event::Message(_) => return None,
+            Event::Message(_) | Event::Overtaken { .. } => return None,
             Event::Rival(block) => (CatchUp, Write::Rival(block)),
             Event::Disputed { height, hashes } => {
                 (Live, Write::Note(Note::Disputed { height: height.0, hashes }))

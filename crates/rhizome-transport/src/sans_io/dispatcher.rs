@@ -102,7 +102,7 @@ impl<R> Dispatcher<R> {
     }
 
     /// Does everything that is due.
-    pub fn turn(&mut self, env: &mut impl Environment) {
+    pub fn turn(&mut self, env: &mut impl Environment<Reply = R>) {
         let now = env.now();
         env.handle_timeout(now);
         self.vitals.note_turn(now);
@@ -115,7 +115,7 @@ impl<R> Dispatcher<R> {
     }
 
     /// Runs brief jobs here while the allowance lasts, and leaves the rest to the workers.
-    fn run_jobs(&mut self, env: &mut impl Environment) {
+    fn run_jobs(&mut self, env: &mut impl Environment<Reply = R>) {
         let mut now = env.now();
         while let Some(job) = env.mesh().poll_job(now) {
             if self.allowance.admits(now, &job) {
@@ -131,18 +131,28 @@ impl<R> Dispatcher<R> {
     }
 
     /// Events go first, so that the host's disk starts while this thread sends. Sending can cause more.
-    fn flush(&mut self, env: &mut impl Environment) {
+    fn flush(&mut self, env: &mut impl Environment<Reply = R>) {
         let now = env.now();
         self.handle_events(env);
         env.transmit(now);
         self.handle_events(env);
     }
 
-    fn handle_events(&mut self, env: &mut impl Environment) {
+    fn handle_events(&mut self, env: &mut impl Environment<Reply = R>) {
         while let Some(event) = env.mesh().poll_event() {
             match &event {
                 Event::Signed { header, .. } => {
                     self.publishing.record_hash(header.height(), header.hash())
+                }
+                Event::Overtaken { by } => {
+                    let (now, conflict) = (env.now(), PublishError::Conflict { hash: by.hash });
+                    self.publishing.handle_saved(
+                        now,
+                        env,
+                        &mut self.vitals,
+                        by.height,
+                        Err(conflict),
+                    );
                 }
                 Event::Discard { height } => self.vitals.late = Some(*height),
                 Event::Evidence { .. } => self.vitals.equivocations += 1,
