@@ -45,3 +45,17 @@ They come from reading. Only the tests that this reading added or restored were 
 - **The roster mixes** judge "ready" on the newest `min(64, retain_blocks)` blocks, and on no height that any honest node has pruned. A node cannot hold more than its window.
   With windows of 6 and 16 in one mix, though, a node with 16 is judged on about 6.
 - **They allow `busy` for 75 s** after the last fault. That is [the producer's minute of patience](unconfirmed-blocks.md) and a margin, so a needless wait of up to a minute is counted and not failed.
+
+## The last changes
+
+Another model reader went through what landed after the table above, by reading. It found no easing that hides a loss or a wrong answer, and these points:
+
+| What | Verdict |
+|---|---|
+| The checker's excuse for `busy` without a quorum now covers old turns, and other producers' blocks that came while the producer was alone. Mixes 131536 and 300740 had failed without that. | The first form was wider than the node's rule. It now counts only blocks that the producer had, and ends once a quorum has been in reach. |
+| `processes/disowning.rs` no longer expects a start to refuse. | Deliberate. No test asserts the warning that took its place. |
+| `audit/offices.py` had its round trips cut from 280 to 70 ms, and stopped asking that all be ready at one instant, after runs on a starved machine. | **Eased, and still to be restored.** |
+| A producer gives up an unconfirmed block if one witness declines it while two of seven are down for 10 s. | Weaker than "until it cannot be confirmed". The witnesses' page now says so. |
+| One survey takes 44 of a sender's 48 questions a second, and pages that are not full reach the limit near 8,000 names. | Open. It can slow a handover, or close heights in a very long window. |
+| A pin's fetched rival counts as its vote for a follower. | Open. It may make the follower fetch a losing block. |
+| An overtaken block's draft stays until it is evicted. | Open. It costs disk only. |

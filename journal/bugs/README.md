@@ -5,7 +5,7 @@ One file for each bug that was found in `767bc62` or since: how it showed, its c
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted, A answers, H hosts.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums. Findings that are one bug share a file.
 
-## Open (17)
+## Open (18)
 
 | Bug | Found by |
 |---|---|
@@ -24,6 +24,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
+| [A restarted node stays at two links among eight sound members](node-stays-at-two-links.md) | [the mixes of rosters](../roster-mixes.md), in three of 5,000 seeds |
 | [P1, the rest. A height that was never confirmed can be signed again after a lost disk](p01-unconfirmed-height-signed-again.md) | outside review |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
@@ -57,7 +58,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (245)
+## Fixed (248)
 
 | Bug | Found by |
 |---|---|
@@ -112,6 +113,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A fetch by hash answers before the block is delivered](fetch-by-hash-answers-before-the-delivery.md) | a tester of the clients and connectors |
 | [A stored block that is cancelled and then fetched is never offered again](fetched-block-stays-cancelled.md) | a tester of the clients. A tester of the core showed that the first fix missed blocks in memory |
 | [A roster whose `first_height` is above confirmed blocks hides them](first-height-above-confirmed-blocks.md) | a tester of the operator's tools |
+| [A follower never hears of a block that its pin has as a rival](follower-never-hears-of-a-rival.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
 | [Two followers that pin each other poll without a pause](followers-renew-each-others-polls.md) | a test |
 | [`fsck` can bring back the note of an earlier clean stop](fsck-brings-back-a-clean-stop.md) | a tester |
 | [H1. A peer that moves and keeps its name is not found for five minutes](h01-moved-sentry.md) | outside review |
@@ -153,6 +155,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A block is late at a node whose neighbours all die while it arrives](late-after-all-neighbours-die.md) | a developer, when a fault mix came to fail on its own seed |
 | [A long window made a handover outlast "ready"](long-window-slows-a-handover.md) | a simulated change of stake among four witnesses that keep 4,096 blocks |
 | [An upgraded node that lost its epoch counted as sound](lost-epoch-counts-as-migrated.md) | reading the code |
+| [A lot from a roster that is not in office makes a node ready](lot-of-another-roster.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
 | [M1. Valid pieces that never decode keep blocks from a node for good](m01-valid-pieces-never-decode.md) | outside review |
 | [M2. Asking for manifests takes the producer's uplink](m02-manifests-take-the-uplink.md) | outside review |
 | [M3, M4. A backlog of valid pieces holds up all other verification, and hides bad pieces](m03-two-neighbours-take-every-batch.md) | outside review |
@@ -192,6 +195,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [The disk stories of `cut-off` fail now and then, because the polluter has nothing to relay](polluter-has-nothing-to-relay.md) | a developer |
 | [`rhizome publish` advises a height from a node that is not ready](publish-advises-a-stale-height.md) | a tester of the clients and connectors |
 | [The Python client ends in a traceback if an answer is cut within its headers](python-client-fails-on-a-cut-answer.md) | a tester of the clients and connectors |
+| [A block that waited to be signed is delivered after its rival](queued-block-follows-its-rival.md) | the audit |
 | [A producer that is a quorum alone waits for a first answer](quorum-of-one-waits-for-an-answer.md) | [the mixes of rosters](../roster-mixes.md), in two of 5,000 seeds |
 | [R3. A node that has lost its block files says ready at once](r03-lost-files-are-ready.md) | a tester of the core |
 | [R4. A returning member loses the oldest blocks that it missed](r04-returning-member-loses-the-oldest.md) | a tester of the core |

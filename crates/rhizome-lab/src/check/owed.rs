@@ -146,15 +146,18 @@ fn would_prune_an_unconfirmed_block(history: &History, height: u64, call: &Call)
     let is_unconfirmed = |block: &Block| {
         block.accepted().is_none_or(|accepted| accepted.at + confirmed::WAIT > call.at)
     };
+    let came_at = |height| {
+        let node = history.nodes.get(&call.producer)?;
+        node.delivered(height, node.disk_since(call.at)).filter(|&at| at <= call.at)
+    };
     let came_while_alone = |height, block: &Block| {
-        let node = history.nodes.get(&call.producer);
-        let came_at = node.and_then(|node| node.delivered(height, node.disk_since(call.at)));
+        let since = |at| meetings(history, at).filter(|window| window.end <= call.at);
         block.signed().all(|older| older.producer != call.producer)
-            && came_at.is_some_and(|at| at <= call.at && is_alone(at..at + 1))
+            && came_at(height).is_some_and(|at| is_alone(at..at + 1) && since(at).all(is_alone))
     };
     // A block for an old turn also takes a place in a window that ends above it.
-    let newest = history.blocks.iter().rfind(|(_, block)| is_signed(block));
-    let top = newest.map_or(height, |(&newest, _)| newest.max(height));
+    let newest = history.blocks.keys().copied().rfind(|&height| came_at(height).is_some());
+    let top = newest.map_or(height, |newest| newest.max(height));
     let mut leaving = history.blocks.range(..=top.saturating_sub(history.retain_blocks as u64));
     leaving.any(|(&height, block)| {
         is_signed(block) && (is_unconfirmed(block) || came_while_alone(height, block))
