@@ -4,7 +4,7 @@
 
 **How it showed.** Simulated: 19 peers at the producer in draw 402029, and 13 in draw 400397, which is inside the envelope.
 Once the checker counted hostile peers, the blocks of a `framer` and a `trapdoor-forger` had 13 too. The one that was read got its last peer after 14 s.
-So did a few runs of the regression suite, now 2 of 216. In the two that were read, a polluter linked to a node 6 and 9 s after a block, and was served it. The stored baseline lists those runs as breaking `neighbours`, so on those seeds it would miss an excess of honest peers too.
+So did a few runs of the regression suite: 2 of 216 before the epochs, and 5 and 7 on two builds with them. Whether that rise is chance is not known. In the first two, a polluter linked to a node 6 and 9 s after a block, and was served it. The stored baseline lists those runs as breaking `neighbours`, so on those seeds it would miss an excess of honest peers too.
 
 **Cause.** Once a block is no longer live, rule S2 waives the limit for whoever says that it was away or is stuck. The waiver has no bound, and nobody can check
 the claim. In draw 400397 the claim was true: a node that had restarted 0.4 s before the block missed it, and 4 s later pulled it from seven holders. Three of those had twelve peers already.

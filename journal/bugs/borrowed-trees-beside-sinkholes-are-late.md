@@ -1,0 +1,18 @@
+# Blocks on borrowed trees are late if all expected producers relay nothing
+
+**Status:** open. **Found by:** a test whose random draws had shifted.
+
+**How it showed.** Simulated, `scenarios/attacks/hub.toml`: five expected producers of 60 nodes relay nothing, and six unexpected ones borrow their trees. The p99 over all, in ms:
+
+| Seed | 1 | 2 | 3 | 4 |
+|---|--:|--:|--:|--:|
+| `9de79311` | 1,345 | **2,406** | 1,297 | 1,250 |
+| With the epochs | 1,476, and **1,523** in Oceania | **1,630** | 1,290 | 1,181 |
+
+The test played only the first seed, so it had passed by luck.
+
+**Cause.** Not traced. The trees' roots are the hostile members, so presumably each block needs repair from its start.
+
+**Fix.** None.
+
+**Test.** `unexpected_producers_are_on_time_*` in `crates/rhizome-lab/tests/attacks.rs` is unchanged, and expected to fail. The test beside it holds that seed to its other promises, and to 1.5 s over all nodes.
