@@ -59,3 +59,6 @@ Another model reader went through what landed after the table above, by reading.
 | One survey takes 44 of a sender's 48 questions a second, and pages that are not full reach the limit near 8,000 names. | Open. It can slow a handover, or close heights in a very long window. |
 | A pin's fetched rival counts as its vote for a follower. | Open. It may make the follower fetch a losing block. |
 | An overtaken block's draft stays until it is evicted. | Open. It costs disk only. |
+
+Two long simulations failed after that reading, and no second reader has seen what was done. Each keeps its failing run, with its limit, as an expected failure:
+[borrowed trees](bugs/borrowed-trees-beside-sinkholes-are-late.md), and seed 16 of [slow relays](bugs/n04-slow-relays-make-others-late.md).
