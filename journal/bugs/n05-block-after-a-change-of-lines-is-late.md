@@ -19,4 +19,5 @@ times too fast. After a slow time, paths stay marked as narrow. The audit's case
 
 **Still open.** The block after a sudden fall can still take 1.6 s. A ceiling at the lower rate avoids the fall. The blocks after a heal were not looked at, and no test plays them:
 [the checker](k13-checker-passes-breaches.md) still gives 6 s of grace after a heal. Not judging the downlink while senders are congested gained only 30 ms.
-The last test is expected to fail.
+
+Since the epochs, the fall to 200 Mbit/s is on time on seeds 22 to 120, at up to 1,489 ms in those that were read. Nothing was fixed, so that is chance. The second test has lost its expected failure, and plays 19 of those seeds.

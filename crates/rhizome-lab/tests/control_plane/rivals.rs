@@ -123,9 +123,11 @@ fn nor_is_one_that_waited_to_be_signed() {
         assert_eq!(net.publish(0, height, bytes(height, 8 << 20, 0)), Ok(()));
     }
     assert_eq!(net.publish(1, 3, bytes(3, 1000, 1)), Ok(()));
-    net.run(200);
-    let winner = net.mesh(1).header(Height(3)).expect("a header").name();
-    assert_eq!(net.undelivered(0, [3]), 0);
+    net.run(100);
+    let (now, winner) = (net.now, net.mesh(1).header(Height(3)).expect("a header").name());
+    net.mesh(0).fetch(now, winner);
+    let has_winner = |net: &Net| net.nodes[0].fetched == [(winner, Ok(()))];
+    assert!(net.run_until(2000, has_winner), "{:?}", net.nodes[0].fetched);
     net.nodes[0].filter = None;
     net.run(10_000);
     assert_eq!(net.undelivered(1, 1..=2), 0);
