@@ -12,7 +12,7 @@ It added `offices.py` and `stakes.py`. No build with epochs gave two 201s, a fal
 | What | Outcome |
 |---|---|
 | A producer that had lost its disk got a rival by an inquiry, and then delivered its own old block unasked. | Fixed. |
-| A `PUT` that waited 7 or 22 s to be signed was signed and delivered after the node had delivered the winner by hash. | Seen at `3bc9d6c0`, twice in 1,691 heights. |
+| A `PUT` that waited 7 or 22 s to be signed was signed and delivered after the node had delivered the winner by hash. | Seen at `3bc9d6c0`, twice in 1,691 heights. [Fixed](bugs/queued-block-follows-its-rival.md): none in 1,732 heights at `5c6f87bd`, at half the load. |
 | A refusal advised a `genesis` line for newcomers with most of the stake. With it they never learnt the epoch. | Fixed: that roster is refused too. |
 | A node that was down while a producer was retired by the book refused to start without `--disown`. | Fixed: a start only warns. |
 | `storm` gave 826 gaps for skipped heights, where 0.3.0 gave them only below the first block. | Seen shortly before `3bc9d6c0`. The story is unchanged, and fails. |

@@ -52,3 +52,9 @@ The simulator's profile is flat: no function has over 10 %. glibc's allocator ha
 - Idle priority seemed harmless. But a test read `/proc/PID/cmdline` of every process, and that waits for a lock which a starved thread can hold: up to 0.8 s for the baseline, against 5 ms for `stat`.
   The test failed once by missing its two seconds, probably for this reason. It now reads only the arguments of its own processes.
 - The three tests of `baselines` were to join the run. Their build takes 20 core-minutes even at `opt-level = 1`, and one failed on the busy machine because its warm-up was too short there. `just rivals` runs them.
+
+## With the epochs' tests
+
+Two more runs did not show the 15 minutes. One in a fresh clone shared the 32 cores at a load of 100 to 150, and was ended after 28 minutes with 800 of 1,901 tests done.
+In the other the tests alone took over 20 minutes from a warm build, for half of which the baseline had half of the cores. The baseline took 121 core-minutes, and not 80.
+The tail is a few long simulations that use half a core each while others run, such as `future_turns_at_the_target_load_*` and `no_scenario_file_breaks_a_promise`.
