@@ -56,5 +56,5 @@ The simulator's profile is flat: no function has over 10 %. glibc's allocator ha
 ## With the epochs' tests
 
 Two more runs did not show the 15 minutes. One in a fresh clone shared the 32 cores at a load of 100 to 150, and was ended after 28 minutes with 800 of 1,901 tests done.
-In the other the tests alone took over 20 minutes from a warm build, for half of which the baseline had half of the cores. The baseline took 121 core-minutes, and not 80.
-The tail is a few long simulations that use half a core each while others run, such as `future_turns_at_the_target_load_*` and `no_scenario_file_breaks_a_promise`.
+In the other the tests alone took 25 minutes from a warm build, and some 340 core-minutes, for half of which the baseline had half of the cores. The baseline took 121 core-minutes, and not 80.
+The tail is a few long simulations that use half a core each while others run, above all `future_turns_at_the_target_load_*`. Its `hopper.toml` has 400 nodes, and takes about 13 minutes of one thread, so it needs more threads before 15 minutes are in reach.

@@ -61,7 +61,7 @@ New bytes were put at a confirmed height 10,010 times, and a ready node was aske
 | A producer was `busy` for over 10 s after all was whole | 12 |
 
 **Seeds 0 to 4,999 again, on 06b3d2e2 with the next two fixes, c1073644 and 3bc9d6c0.** All 5,000 ran: 70,822 blocks confirmed, 145,103 404s, 10,938 handovers, 289 refoundings, and 3,242 lost disks.
-Three failed. Each now has a fix and a scripted test, and the whole run was not repeated after those.
+Three failed. Each now has a fix and a scripted test.
 
 | Outcome | Seeds |
 |---|--:|
@@ -71,6 +71,9 @@ Three failed. Each now has a fix and a scripted test, and the whole run was not 
 | A producer was `busy` for over 10 s after all was whole (counted by the block) | 6 |
 
 The three nodes that stayed `syncing` in the first run [had only two links](bugs/node-stays-at-two-links.md). Why is still unknown.
+
+**Seeds 0 to 4,999 a third time, on 2ca92cbc: none failed.** They had 70,941 confirmed blocks, 148,571 404s, 10,899 handovers, 279 refoundings and 3,254 lost disks, and took 196 s on 32 cores.
+Newcomers had to join without stake on 155 seeds, and 4 needed one more block. None needed the abandoned roster, or a refounding as a cure.
 
 ## Weakened rules
 
