@@ -61,16 +61,29 @@ fn nanos(fixed: usize, per_kb: usize, bytes: usize) -> Duration {
     Duration::from_nanos((fixed + per_kb * bytes / 1000) as u64)
 }
 
+/// Logs a cost under the name by which `scripts/costs.py` compares it with a real node's.
+fn charge(account: &str, cost: Duration) -> Duration {
+    if !cost.is_zero() {
+        tracing::trace!(account, ns = cost.as_nanos(), "charged");
+    }
+    cost
+}
+
+fn in_practice(cost: Duration) -> Duration {
+    cost * IN_PRACTICE_PERCENT / 100
+}
+
 /// One turn of the packet thread, in which it received so many datagrams and bytes.
 pub(super) fn step(datagrams: usize, bytes: usize, single_datagrams: bool) -> Duration {
     let each = if single_datagrams { RECEIVE + RECEIVE_SINGLY } else { RECEIVE };
-    nanos(STEP + datagrams * each, RECEIVE_PER_KB, bytes) * IN_PRACTICE_PERCENT / 100
+    charge("turns", in_practice(nanos(STEP, 0, 0)))
+        + charge("receiving", in_practice(nanos(datagrams * each, RECEIVE_PER_KB, bytes)))
 }
 
 /// One burst, of which `mixed` datagrams are pieces.
 pub(super) fn send(datagrams: usize, bytes: usize, mixed: usize) -> Duration {
-    nanos(SEND_CALL + datagrams * SEND + mixed * RECODE, SEND_PER_KB, bytes) * IN_PRACTICE_PERCENT
-        / 100
+    charge("sending", in_practice(nanos(SEND_CALL + datagrams * SEND, SEND_PER_KB, bytes)))
+        + charge("mixing", in_practice(nanos(mixed * RECODE, 0, 0)))
 }
 
 pub(super) fn job(work: Work) -> Duration {
@@ -88,17 +101,19 @@ pub(super) fn job(work: Work) -> Duration {
         restored,
         hashed,
     } = work;
-    let counted = signed * SIGN
-        + signatures * CHECK_SIGNATURE
-        + decompressed * DECOMPRESS_POINT
-        + committed * COMMIT_PIECE
-        + checks * CHECK
+    let whole = parity_from * SPARES_PER_KB + restored * RESTORE_PER_KB + hashed * HASH_PER_KB;
+    let checking = checks * CHECK
         + batch_generations * CHECK_GENERATION
         + batch_pieces * CHECK_PIECE
-        + explained * EXPLAIN_PIECE
-        + decoded * DECODE_PIECE
-        + (parity_from * SPARES_PER_KB + restored * RESTORE_PER_KB) / 1000;
-    nanos(counted, HASH_PER_KB, hashed) * IN_PRACTICE_PERCENT / 100
+        + explained * EXPLAIN_PIECE;
+    let accounts = [
+        ("producing", signed * SIGN + committed * COMMIT_PIECE),
+        ("manifests", signatures * CHECK_SIGNATURE + decompressed * DECOMPRESS_POINT),
+        ("checking", checking),
+        ("decoding", decoded * DECODE_PIECE),
+        ("whole-blocks", whole / 1000),
+    ];
+    accounts.into_iter().map(|(account, ns)| charge(account, in_practice(nanos(ns, 0, 0)))).sum()
 }
 
 /// A client's publish call, until the node has the whole block.
@@ -108,10 +123,10 @@ pub(super) fn upload(bytes: usize) -> Duration {
 
 /// A client's fetching a block, which it does once for each that is delivered.
 pub(super) fn serve(bytes: usize) -> Duration {
-    nanos(0, SERVE_PER_KB, bytes)
+    charge("client", nanos(0, SERVE_PER_KB, bytes))
 }
 
 /// How long the disk takes to read or write, and the CPU time that it costs.
 pub(super) fn transfer(bytes: usize) -> (Duration, Duration) {
-    (nanos(0, DISK_PER_KB, bytes), nanos(0, DISK_CPU_PER_KB, bytes))
+    (nanos(0, DISK_PER_KB, bytes), charge("disk", nanos(0, DISK_CPU_PER_KB, bytes)))
 }
