@@ -12,6 +12,7 @@
 
 mod answer;
 mod holdings;
+mod lot;
 mod panel;
 mod read;
 
@@ -23,6 +24,7 @@ use rhizome_overlay::{PublicKey, Votes};
 use self::answer::Answer;
 pub(crate) use self::holdings::Holdings;
 use self::holdings::Listing;
+use self::lot::Lot;
 pub(crate) use self::panel::Office;
 use self::panel::Panel;
 pub(crate) use self::read::Word;
@@ -56,9 +58,9 @@ pub(crate) struct Polls {
     asker: Asker,
     /// The witnesses, or this node's pins.
     witnesses: Read,
-    /// The witnesses before those. Their word is good until it is stale, so a handover makes no node unready.
+    /// The witnesses or the lot before those. Their word is good until it is stale, so a handover makes no node unready.
     former: Option<Read>,
-    lot: Option<Read>,
+    lot: Option<Lot>,
     /// What the panels were chosen by: the epoch, whether this node is in office, and the run of terms.
     basis: (Digest, bool, usize),
     /// A stamp is a time plus this, so that an answer to an earlier process fits no poll.
@@ -99,13 +101,26 @@ impl Polls {
     ) {
         self.basis = basis(config, office, height);
         let panel = Panel::of(config, around, office, height);
-        let lot = Panel::lot(config, &panel, height);
-        self.lot = lot.map(|lot| {
-            let Some(mut read) = self.lot.take() else { return Read::new(now, lot) };
-            read.set_panel(lot);
-            read
-        });
+        let lot = Panel::lot(config, &panel, height, self.offset);
+        let was_backed = self.is_lot_backed(now, self.resumed_at);
         self.seat(now, panel);
+        self.lot = match (self.lot.take(), lot) {
+            (Some(mut old), Some(panels)) if old.is_of_epoch(&panels.1) => {
+                old.set_panels(panels);
+                Some(old)
+            }
+            (old, panels) => {
+                let old = old.filter(|_| was_backed);
+                self.retire(now, old.map(|lot| lot.members));
+                panels.map(|panels| Lot::new(now, panels))
+            }
+        };
+    }
+
+    /// Makes a read the former one, unless that has later word.
+    fn retire(&mut self, now: Time, read: Option<Read>) {
+        let ended = read.and_then(|read| read.end(now, &self.asker));
+        self.former = self.former.take().into_iter().chain(ended).max_by_key(|read| read.ended_at);
     }
 
     fn seat(&mut self, now: Time, panel: Panel) {
@@ -119,7 +134,7 @@ impl Polls {
             self.offset = self.offset.wrapping_add(STALE_AFTER.as_nanos() as u64);
         }
         let old = std::mem::replace(&mut self.witnesses, Read::new(now, panel));
-        self.former = old.end(now, &self.asker).or(self.former.take());
+        self.retire(now, Some(old));
     }
 
     /// Marks a request of this time, so that an answer to an earlier process does not fit it.
@@ -203,13 +218,15 @@ impl Polls {
 
     /// The reads whose word can make this node ready.
     fn reads(&self, now: Time, not_before: Time) -> impl Iterator<Item = &Read> {
-        let first_hand = std::iter::once(&self.witnesses).chain(&self.former);
-        let since = not_before.max(now - WITNESSES_STALE_AFTER);
-        let is_backed = |_: &&Read| {
-            first_hand.clone().any(|read| read.word_since(since, &self.asker).is_some())
-        };
-        let lot = self.lot.as_ref().filter(is_backed);
-        first_hand.chain(lot)
+        let lot = self.lot.as_ref().filter(|_| self.is_lot_backed(now, not_before));
+        std::iter::once(&self.witnesses).chain(&self.former).chain(lot.map(|lot| &lot.members))
+    }
+
+    /// Whether the witnesses for whom the lot stands have been read lately.
+    fn is_lot_backed(&self, now: Time, not_before: Time) -> bool {
+        self.witnesses
+            .word_since(not_before.max(now - WITNESSES_STALE_AFTER), &self.asker)
+            .is_some()
     }
 
     /// Whether most witnesses have shown, in answer to polls that were sent after `since`, that they have had no block
@@ -278,13 +295,13 @@ impl Polls {
             self.begin_denial(now);
         }
         let is_due = |read: &Read| now - read.wanted >= POLL_EVERY + LEEWAY;
-        if let Some(lot) = self.lot.as_mut().filter(|lot| is_due(lot)) {
-            lot.wanted = now - LEEWAY;
+        if let Some(lot) = self.lot.as_mut().filter(|lot| is_due(&lot.members)) {
+            lot.want(now - LEEWAY);
         }
         if is_due(&self.witnesses) && !self.goes_by_its_lot(now) {
             (self.witnesses.wanted, self.turn) = (now - LEEWAY, OWN_TURN);
         }
-        self.former.take_if(|former| now - former.wanted >= WITNESSES_STALE_AFTER);
+        self.former.take_if(|former| now - former.ended_at > STALE_AFTER);
         self.review(now, own);
     }
 
@@ -292,16 +309,15 @@ impl Polls {
     fn goes_by_its_lot(&self, now: Time) -> bool {
         let since = self.resumed_at.max(now - READ_WITNESSES_EVERY);
         self.lot.as_ref().is_some_and(|lot| {
-            lot.is_answered(now - 2 * POLL_EVERY, &self.asker)
-                && lot.word_since(now - STALE_AFTER, &self.asker).is_some()
-                && self.witnesses.word_since(since, &self.asker).is_some()
+            lot.vouches(now, &self.asker) && self.witnesses.word_since(since, &self.asker).is_some()
         })
     }
 
     /// Goes through the answers again, since this node may have got blocks.
     pub fn review<B: Backend>(&mut self, now: Time, own: &Holdings<'_, B>) {
-        for read in std::iter::once(&mut self.witnesses).chain(&mut self.lot) {
-            read.review(now, &self.asker, own);
+        self.witnesses.review(now, &self.asker, own);
+        if let Some(lot) = &mut self.lot {
+            lot.review(now, &self.asker, own);
         }
     }
 
@@ -315,7 +331,9 @@ impl Polls {
         };
         let mut due = self.witnesses.poll_round(now, &self.asker, is_for_denial);
         if let Some(lot) = self.lot.as_mut().filter(|_| self.asker.is_settled) {
-            due.extend(lot.poll_round(now, &self.asker, false));
+            for read in lot.reads_mut() {
+                due.extend(read.poll_round(now, &self.asker, false));
+            }
         }
         let poll = |(member, room)| {
             // A pin that waits for this node must not poll in turn, or each would renew the other's wait.
@@ -334,10 +352,17 @@ impl Polls {
         own: &Holdings<'_, B>,
     ) {
         let sent_at = Time::from_nanos(answer.stamp.wrapping_sub(self.offset));
-        for read in
-            std::iter::once(&mut self.witnesses).chain(&mut self.lot).filter(|_| sent_at <= now)
-        {
-            read.handle_answer(now, (from, sent_at), answer, &self.asker, own);
+        if sent_at > now {
+            return;
+        }
+        self.witnesses.handle_answer(now, (from, sent_at), answer, &self.asker, own);
+        if let Some(lot) = &mut self.lot {
+            for read in lot.reads_mut() {
+                read.handle_answer(now, (from, sent_at), answer, &self.asker, own);
+            }
+            if lot.is_lookout(from) {
+                lot.follow_lookouts(now, &self.asker);
+            }
         }
     }
 
@@ -397,10 +422,12 @@ impl Polls {
             return;
         }
         let goes_by_its_lot = self.goes_by_its_lot(now);
-        let read = self.lot.as_mut().filter(|_| goes_by_its_lot).unwrap_or(&mut self.witnesses);
-        if read.wanted < since {
-            (read.wanted, self.turn) = (now, turn);
+        match self.lot.as_mut().filter(|_| goes_by_its_lot) {
+            Some(lot) if lot.members.wanted < since => lot.want(now),
+            None if self.witnesses.wanted < since => self.witnesses.wanted = now,
+            _ => return,
         }
+        self.turn = turn;
     }
 
     /// See [`Read::awaited`].
@@ -420,7 +447,8 @@ impl Polls {
     }
 
     fn newest_of(&self, fewest: usize) -> Height {
-        let reads = std::iter::once(&self.witnesses).chain(&self.lot);
+        let reads =
+            std::iter::once(&self.witnesses).chain(self.lot.as_ref().map(|lot| &lot.members));
         reads.map(|read| read.newest(fewest)).max().unwrap_or(Height::ZERO)
     }
 }

@@ -61,7 +61,7 @@ pub(super) struct Read {
     pub wanted: Time,
     send_at: Time,
     /// The panel's word holds for no later time. This node's own vote has no age, and may be enough by itself.
-    ended_at: Time,
+    pub ended_at: Time,
 }
 
 impl Read {
@@ -183,6 +183,12 @@ impl Read {
     /// Whether enough members have voted since then, whatever this node lacks.
     pub fn is_answered(&self, since: Time, asker: &Asker) -> bool {
         self.is_enough(asker, &self.those(|voter| &voter.latest, |vote| vote.asked_at >= since))
+    }
+
+    /// The earliest poll to which a member's latest answer was no vote.
+    pub fn abstained_at(&self) -> Option<Time> {
+        let latest = self.voters.values().filter_map(|voter| voter.latest.as_ref());
+        latest.filter(|answer| !answer.is_vote).map(|answer| answer.asked_at).min()
     }
 
     /// Whether these voters are enough for this node.
