@@ -115,6 +115,19 @@ fn a_sole_witness_gives_up_on_its_blocks_if_the_other_nodes_decline_them() {
 }
 
 #[test]
+fn a_sole_witness_keeps_the_only_copies_while_absent_nodes_could_store_them() {
+    let mut net = with_a_window_of_unconfirmed_blocks();
+    let now = net.now;
+    for header in net.signed.clone() {
+        (1..3).for_each(|node| net.mesh(node).cancel(now, header.name()));
+    }
+    (0..3).for_each(|node| net.nodes[node].side = 1);
+    net.run(60_000);
+    heal_and_go_on(&mut net);
+    assert_eq!(net.undelivered(5, 1..=RETAIN), 0);
+}
+
+#[test]
 fn a_sole_witness_gives_up_on_its_blocks_if_the_other_nodes_have_rivals() {
     let mut net = with_a_window_of_unconfirmed_blocks();
     for height in 1..=RETAIN {

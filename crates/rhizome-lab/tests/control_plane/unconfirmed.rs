@@ -179,15 +179,63 @@ fn a_block_that_the_witnesses_pass_over_in_silence_holds_its_producer_back_for_a
     assert_eq!(offer(&mut net, 21 + RETAIN..60), None);
 }
 
-/// The producer has no later block that could show that the witnesses are in reach.
-#[test]
-fn a_block_that_only_absent_witnesses_could_confirm_holds_nothing_back_once_a_quorum_has_answered()
-{
+/// Two of seven are down, and a third declines these heights. The producer fills its window.
+fn with_a_decliner_and_two_down(declined: impl IntoIterator<Item = u64>) -> Net {
     let mut net = running(1, Schedule::Any);
     (5..7).for_each(|node| net.stop(node));
-    let (now, name) = (net.now, net.dud(0, 21, 0).name());
-    net.mesh(4).cancel(now, name);
-    assert_eq!(offer(&mut net, [21]), None);
+    for height in declined {
+        let (now, name) = (net.now, net.dud(0, height, 0).name());
+        net.mesh(4).cancel(now, name);
+    }
+    assert_eq!(offer(&mut net, 21..21 + RETAIN), None);
     assert!(!net.confirm(0, 21).is_safe());
-    assert!(net.run_until(15_000, |net| net.unconfirmed(0) == 0));
+    net.run(150_000);
+    assert_eq!(offer(&mut net, [21 + RETAIN]), Some(21 + RETAIN), "it prunes block 21");
+    net
+}
+
+#[test]
+fn a_block_that_absent_witnesses_could_confirm_is_kept_until_they_return() {
+    let mut net = with_a_decliner_and_two_down(21..21 + RETAIN);
+    (5..7).for_each(|node| net.start(node));
+    assert!(net.run_until(30_000, |net| net.unconfirmed(0) == 0));
+    assert!(net.confirm(0, 21).is_safe());
+    assert_eq!(offer(&mut net, 21 + RETAIN..60), None);
+}
+
+#[test]
+fn it_is_kept_although_the_decliner_confirms_later_blocks() {
+    let mut net = with_a_decliner_and_two_down([21]);
+    net.start(5);
+    assert!(net.run_until(30_000, |net| net.unconfirmed(0) == 0));
+    assert!(net.confirm(0, 21).is_safe());
+}
+
+#[test]
+fn it_holds_nothing_back_once_the_absent_witnesses_are_replaced() {
+    let mut net = with_a_decliner_and_two_down([21]);
+    net.reload(&roster(members(5, 1), Schedule::Any));
+    assert!(net.run_until(60_000, |net| net.unconfirmed(0) == 0));
+    assert_eq!(offer(&mut net, 21 + RETAIN..60), None);
+}
+
+/// No kind of refusal would be enough alone, and the producer has no later block of its own.
+#[test]
+fn a_block_that_one_witness_declines_and_two_pass_over_holds_its_producer_back_for_a_minute() {
+    use rhizome_mesh::wire::Frame;
+    let mut net = Net::new(7, roster(members(7, 2), Schedule::Any));
+    net.start_all();
+    let (now, name) = (net.now, net.dud(0, 1, 0).name());
+    net.mesh(4).cancel(now, name);
+    cut_off(&mut net, &[5, 6]);
+    net.tell(0..7, 1);
+    assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
+    net.run(500);
+    let passes = |frame: &Frame<'_>| !matches!(frame, Frame::Piece(head, _) if head.height.0 == 1);
+    net.nodes.iter_mut().for_each(|node| node.filter = Some(Box::new(passes)));
+    cut_off(&mut net, &[]);
+    net.tell(0..7, 2);
+    assert_eq!(net.publish(1, 2, bytes(2, 1000, 0)), Ok(()));
+    assert!(!net.run_until(50_000, |net| net.unconfirmed(0) == 0));
+    assert!(net.run_until(20_000, |net| net.unconfirmed(0) == 0));
 }

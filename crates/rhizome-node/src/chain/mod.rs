@@ -14,6 +14,7 @@
 //! A block that was never confirmed can be forgotten with the disk, if it has reached no witness that
 //! answers. Its height may then be signed again. `docs/witnesses.md` says why no rule can prevent that.
 
+mod prospects;
 mod recall;
 mod receipts;
 mod unconfirmed;
@@ -229,25 +230,17 @@ impl Chain {
         now: Time,
         mesh: &mut Mesh<B>,
         (from, office): (PublicKey, Digest),
-        names: Vec<BlockName>,
+        mut names: Vec<BlockName>,
     ) {
         if self.witnesses.contains(&from) && !self.witnesses.are_in(office) {
             mesh.call_roll(now);
         }
-        let (declined, stored): (Vec<_>, Vec<_>) =
-            names.into_iter().partition(|name| name.hash == DECLINED.into());
+        self.unconfirmed.handle_receipts(now, &self.witnesses, (from, office), &names);
+        names.retain(|name| name.hash != DECLINED.into());
         for receipts in [&mut self.receipts, &mut self.unattended] {
-            receipts.handle_receipts(now, mesh, &self.witnesses, (from, office, &stored));
-            declined.iter().for_each(|name| receipts.handle_declined(from, name.height));
+            receipts.handle_receipts(now, mesh, &self.witnesses, (from, office, &names));
         }
         self.end_waits(now, mesh);
-        for BlockName { height, .. } in declined {
-            if let Some(members) = self.unconfirmed.handle_declined(from, height)
-                && self.witnesses.are_blocked_by(&|member| members.contains(member))
-            {
-                self.unconfirmed.give_up(mesh, height, "its witnesses have pruned or declined it");
-            }
-        }
     }
 
     /// Asks for the receipts of the unconfirmed blocks for which no client waits.
@@ -255,7 +248,9 @@ impl Chain {
         if self.witnesses.is_off {
             return self.unconfirmed = Unconfirmed::default();
         }
-        let Some(mut names) = self.unconfirmed.review(now, mesh) else { return };
+        let may_have_used = |height| self.recall.may_have_used(height, &self.witnesses);
+        let names = self.unconfirmed.review(now, mesh, &self.witnesses, may_have_used);
+        let Some(mut names) = names else { return };
         names.retain(|name| !self.receipts.is_waiting(name.height));
         self.unattended.retain(|height| names.iter().any(|name| name.height == height));
         for name in names {
@@ -276,9 +271,6 @@ impl Chain {
                 self.unconfirmed.handle_confirmed(now, mesh, ended.height);
             } else if ended.is_ruled_out {
                 let why = "its witnesses have a rival, or have closed the height";
-                self.unconfirmed.give_up(mesh, ended.height, why);
-            } else if ended.is_shunned {
-                let why = "too many of the nodes in reach have a rival or decline it";
                 self.unconfirmed.give_up(mesh, ended.height, why);
             }
         }

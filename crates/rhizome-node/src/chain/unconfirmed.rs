@@ -6,18 +6,23 @@
 //!
 //! Invariant: a block is guarded until it is confirmed, or cannot be:
 //! - It is cancelled, disowned or lost here, or other producers' blocks have pushed it out.
-//! - Too many witnesses have a rival, or decline it.
-//! - Enough nodes have answered, but so many of those have a rival or decline it that only absent ones could confirm it.
-//! - The witnesses have been in reach for [`PATIENCE`], with a later block and without this one.
+//! - Too many nodes have a rival, decline it, or have answered for later blocks alone for [`PATIENCE`]. See
+//!   [`prospects`](super::prospects).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rhizome_mesh::wire::Digest;
 use rhizome_mesh::{Backend, BlockName, Height, Mesh, PublicKey, SignedHeader, Time};
 use tracing::warn;
 
+use super::prospects::{Prospects, Say};
+use super::witnesses::Witnesses;
+
 /// How often the guarded blocks are listed anew, and their receipts asked for.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
+/// How often the prospects of a block are judged, unless a node has just refused it.
+const JUDGE_EVERY: Duration = Duration::from_secs(1);
 /// A node finds out that it is out of touch up to this long after it was cut off.
 const NOTICED_WITHIN: Duration = Duration::from_secs(6);
 /// While a block is this old and unconfirmed, the newest confirmed one is confirmed again at this
@@ -30,7 +35,15 @@ struct Guarded {
     name: BlockName,
     is_own: bool,
     listed_at: Time,
-    declined_by: BTreeSet<PublicKey>,
+    prospects: Prospects,
+    judge_at: Time,
+}
+
+/// A node's answers for later blocks, while an older one is stuck.
+struct Presence {
+    last_at: Time,
+    /// For how long they have come, without the node's absences.
+    total: Duration,
 }
 
 /// The blocks that a producer guards.
@@ -43,8 +56,10 @@ pub(super) struct Unconfirmed {
     newest: Option<BlockName>,
     /// When any block was last confirmed.
     confirmed_at: Time,
-    /// Since then the witnesses have been in reach, and have confirmed no overdue block.
-    stuck_since: Time,
+    /// The nodes that have answered since a quorum came in reach, or last confirmed an overdue block.
+    present: BTreeMap<PublicKey, Presence>,
+    /// The highest block of another producer's that is not guarded.
+    foreign: Option<BlockName>,
 }
 
 impl Unconfirmed {
@@ -61,22 +76,27 @@ impl Unconfirmed {
     }
 
     /// The blocks whose receipts are to be asked for, oldest first, once a review is due.
-    pub fn review<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>) -> Option<Vec<BlockName>> {
+    pub fn review<B: Backend>(
+        &mut self,
+        now: Time,
+        mesh: &mut Mesh<B>,
+        witnesses: &Witnesses,
+        may_have_used: impl Fn(Height) -> bool,
+    ) -> Option<Vec<BlockName>> {
         if now < self.review_at {
             return None;
         }
         self.review_at = now + REVIEW_EVERY;
         self.follow_mesh(now, mesh);
         if now - self.confirmed_at > 2 * PROBE_EVERY {
-            self.stuck_since = now;
+            self.present.clear();
         }
-        let mut probe = None;
-        for (height, listed_at) in self.overtaken() {
-            if now - listed_at.max(self.stuck_since) >= PATIENCE {
-                self.give_up(mesh, height, "its witnesses have taken only later blocks");
-            } else if now - listed_at.max(self.confirmed_at) >= PROBE_EVERY {
-                probe = self.newest;
-            }
+        for height in self.hopeless(now, (mesh, witnesses), may_have_used) {
+            self.give_up(mesh, height, "too many nodes have a rival, decline it or pass it over");
+        }
+        let probe = self.probe(now);
+        if self.blocks.is_empty() {
+            self.present.clear();
         }
         Some(self.blocks.values().map(|block| block.name).chain(probe).collect())
     }
@@ -87,21 +107,38 @@ impl Unconfirmed {
         let ended = self.blocks.remove(&height);
         let was_away = now - self.confirmed_at > 2 * PROBE_EVERY;
         if was_away || ended.is_some_and(|block| now - block.listed_at >= PROBE_EVERY) {
-            self.stuck_since = now;
+            self.present.clear();
         }
         self.confirmed_at = now;
         self.newest = self.newest.max(mesh.header(height).map(SignedHeader::name));
     }
 
-    /// A member will not store the block at a height. Returns all that have said so, if it is guarded.
-    pub fn handle_declined(
+    /// Takes in what a node has at some heights, or that it declines them.
+    pub fn handle_receipts(
         &mut self,
-        member: PublicKey,
-        height: Height,
-    ) -> Option<&BTreeSet<PublicKey>> {
-        let declined_by = &mut self.blocks.get_mut(&height)?.declined_by;
-        declined_by.insert(member);
-        Some(declined_by)
+        now: Time,
+        witnesses: &Witnesses,
+        (from, office): (PublicKey, Digest),
+        names: &[BlockName],
+    ) {
+        for name in names {
+            let Some(block) = self.blocks.get_mut(&name.height) else { continue };
+            let is_copy = *name == block.name;
+            block.prospects.record(now, from, Say { is_copy, office });
+            if !is_copy {
+                block.judge_at = now;
+            }
+        }
+        let has_a_say = !witnesses.contains(&from) || witnesses.are_in(office);
+        if has_a_say
+            && self.is_overtaken()
+            && names.iter().any(|name| Some(name.height) >= self.newest.map(|newest| newest.height))
+        {
+            let new = Presence { last_at: now, total: Duration::ZERO };
+            let presence = self.present.entry(from).or_insert(new);
+            presence.total += (now - presence.last_at).min(2 * PROBE_EVERY);
+            presence.last_at = now;
+        }
     }
 
     /// Stops guarding a block that can never be confirmed.
@@ -112,10 +149,45 @@ impl Unconfirmed {
         }
     }
 
-    /// The guarded blocks below a confirmed one, and when each was listed.
-    fn overtaken(&self) -> Vec<(Height, Time)> {
-        let newest = self.newest.map_or(Height::ZERO, |name| name.height);
-        self.blocks.range(..newest).map(|(&height, block)| (height, block.listed_at)).collect()
+    /// Whether a guarded block is below a confirmed one.
+    fn is_overtaken(&self) -> bool {
+        self.newest.is_some_and(|newest| self.blocks.range(..newest.height).next().is_some())
+    }
+
+    /// A later block to confirm beside an overdue one, which shows who is in reach.
+    fn probe(&self, now: Time) -> Option<BlockName> {
+        let later = if self.is_overtaken() { self.newest } else { self.foreign }?;
+        let listed_at =
+            self.blocks.range(..later.height).map(|(_, block)| block.listed_at).min()?;
+        (now - listed_at.max(self.confirmed_at) >= PROBE_EVERY).then_some(later)
+    }
+
+    /// Of the blocks that are due to be judged, those that cannot be confirmed.
+    fn hopeless<B: Backend>(
+        &mut self,
+        now: Time,
+        judges: (&Mesh<B>, &Witnesses),
+        may_have_used: impl Fn(Height) -> bool,
+    ) -> Vec<Height> {
+        let (mut hopeless, newest) = (Vec::new(), self.newest.map(|name| name.height));
+        for (&height, block) in self.blocks.iter_mut().filter(|(_, block)| block.judge_at <= now) {
+            block.judge_at = now + JUDGE_EVERY;
+            // The first probe comes only once the block is overdue.
+            let patience = PATIENCE - PROBE_EVERY;
+            let is_long = |presence: &Presence| {
+                presence.total.min(presence.last_at - block.listed_at) >= patience
+            };
+            let pass_over = |node: &PublicKey| {
+                Some(height) < newest && self.present.get(node).is_some_and(is_long)
+            };
+            let (prospects, at) = (&block.prospects, (height, may_have_used(height)));
+            if prospects.lack_a_quorum(judges, at, &pass_over)
+                || prospects.lack_copies(now, judges, at, &pass_over)
+            {
+                hopeless.push(height);
+            }
+        }
+        hopeless
     }
 
     fn follow_mesh<B: Backend>(&mut self, now: Time, mesh: &Mesh<B>) {
@@ -126,12 +198,21 @@ impl Unconfirmed {
             self.in_touch_at = Some(now);
         }
         let (me, mut before) = (mesh.config().identity.key(), std::mem::take(&mut self.blocks));
+        self.foreign = None;
         for (header, listed_at) in mesh.unreleased() {
             let (name, is_own) = (header.name(), header.fields().producer == me);
             let known = before.remove(&name.height).filter(|block| block.name == name);
             if known.is_some() || is_own || cut_off_at.is_some_and(|at| at < listed_at) {
-                let new = || Guarded { name, is_own, listed_at, declined_by: BTreeSet::new() };
+                let new = || Guarded {
+                    name,
+                    is_own,
+                    listed_at,
+                    prospects: Prospects::default(),
+                    judge_at: now + JUDGE_EVERY,
+                };
                 self.blocks.insert(name.height, known.unwrap_or_else(new));
+            } else {
+                self.foreign = self.foreign.max(Some(name));
             }
         }
         for (height, block) in before {
