@@ -20,7 +20,10 @@ Only the last was built. The others were ruled out by reasoning.
   It notices that within 5 s. A chain that makes a whole window in that time, across a change of producer, can still push some out.
   So can a majority that goes on for a window: it has closed those heights, and the client gets 409.
 - **A block that can never be confirmed.** A rival's receipts show that. For a closed height, a cancel or a judge's refusal, silence looks like a partition, so the witness says that it *declines*.
-- **Any other cause** ends after 60 s in which the witnesses confirm a later block again and again, and no overdue one. A plain timeout would prune during a long cut.
+- **Any other cause** counts as a refusal by each node that answers for a later block for 60 s, while no overdue one is confirmed. A plain timeout would prune during a long cut.
+  A producer with no later block of its own asks about another producer's.
+- **Some refuse, and others are absent.** We first gave up after 10 s, to end a stall in the mixes of rosters. That [let one witness have a block pruned](bugs/one-refusal-ends-the-guard.md).
+  Nothing both keeps the block confirmable and goes on, since the next block closes its height at the witnesses too. So the producer waits. The operator can replace the absent ones, or cancel the block.
 - **`publish_copies = 0`.** The producer's own disk confirms a block, so nothing is guarded.
 - **Blocks signed ahead of the position** push nothing out until the position reaches them, and then it is too late to refuse. So they count at once.
 - **A restart.** The first version forgot what was confirmed, and guarded the whole window again. A producer that was started on its operator's word was then busy at once. The file `confirmed` now has a height, and needs no sync.

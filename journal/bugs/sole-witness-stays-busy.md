@@ -8,8 +8,8 @@ In the second history, one witness had a rival, two were down, and the restarted
 **Cause.** Only other witnesses could rule a block out. Otherwise giving up took a later confirmed block, which the producer could not sign.
 For the same reason a sole witness that had closed the height of a block of its own told the client `unconfirmed` at every try.
 
-**Fix.** A producer gives up on a block that a quorum has, if after 10 s most neighbours have answered, some refuse it, and the copies are too few. It also gives up if a quorum have answered by then, and too few of those have the block. Its own closed heights rule a block out, as those of other witnesses do.
+**Fix.** A producer gives up on a block that a quorum has, once the nodes that refuse it leave too few for the copies. The first fix also gave up in the second history, which [lost blocks](one-refusal-ends-the-guard.md). Its own closed heights rule a block out, as those of other witnesses do.
 
-**Test.** `a_sole_witness_gives_up_*` and `a_sole_witness_refuses_*` in `crates/rhizome-lab/tests/control_plane/heavy_witnesses.rs`, and `a_block_that_only_absent_witnesses_*` in `unconfirmed.rs` beside it.
+**Test.** `a_sole_witness_gives_up_*` and `a_sole_witness_refuses_*` in `crates/rhizome-lab/tests/control_plane/heavy_witnesses.rs`.
 
-**Cost.** Neighbours that are mostly hostile can end the guard of a block that a quorum of witnesses have stored. So can a witness that refuses a block while others are away for 10 s. Neither causes a 201 or a 409.
+**Cost.** Neighbours that are nearly all hostile can end the guard of a block that a quorum of witnesses have stored. That causes no 201 and no 409.
