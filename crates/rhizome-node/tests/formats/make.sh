@@ -3,7 +3,7 @@
 #
 # The nodes deliver the blocks "block 1" to "block 6", and keep the last four. A later binary then opens the
 # directories once. The folders here came from these commits:
-#   1: 299696c8   3: b20fbf1   4: 58de0dd9   5: d93c17f   6: 9de79311   5-6: d93c17f, then 9de79311
+#   1: 299696c8   3: b20fbf1   4: 58de0dd9   5: d93c17f   6: 9de79311   7: 6785ae70   5-6: d93c17f, then 9de79311
 set -euo pipefail
 out=$1 work=$(mktemp -d) pids=()
 trap 'kill "${pids[@]}" 2>/dev/null || true; rm -rf "$work"' EXIT
@@ -22,8 +22,9 @@ printf '127.0.0.1:2790%s\n' 0 1 >"$work/addresses"
 "$2" init --dir "$work" --addresses "$work/addresses" --network old >/dev/null
 sed -i '1i retain_blocks = 4' "$work"/node-*/rhizome.toml
 start "$2"
+token=$(cat "$work/node-0/data/api-token" 2>/dev/null || true)
 for height in 1 2 3 4 5 6; do
-    ask -X PUT --data-binary "block $height" "127.0.0.1:27900/v1/blocks/$height"
+    ask -X PUT -H "Authorization: Bearer $token" --data-binary "block $height" "127.0.0.1:27900/v1/blocks/$height"
     ask "127.0.0.1:27901/v1/blocks/$height"
     sleep 2
 done

@@ -79,6 +79,22 @@ async fn opens_whole(fixture: &str, from: u32, origin: Origin) {
     }
 }
 
+/// The relay has lost its disk, and gets the fixture's blocks from the producer.
+async fn is_served(fixture: &str) {
+    let dir = tempfile::tempdir().unwrap();
+    let configs = lay_out(fixture, dir.path());
+    fs::remove_dir_all(&configs[1].data_dir).unwrap();
+    let nodes = configs.map(|config| Node::start(config).unwrap());
+    let story = async {
+        for height in 3..=6 {
+            nodes[1].delivered(height).await.unwrap();
+            assert_eq!(nodes[1].block(height).await.unwrap(), format!("block {height}"));
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), story).await.unwrap();
+    tokio::join!(nodes[0].stop(), nodes[1].stop());
+}
+
 fn origin_of(config: &Config) -> Origin {
     let label = Label::new(config.roster.network_id(), config.identity.key());
     let (directory, _lock) = Directory::lock(&config.data_dir).unwrap();
@@ -113,4 +129,9 @@ async fn format_6_opens_whole() {
 #[tokio::test]
 async fn format_6_with_blocks_of_format_5_keeps_the_earlier_origin() {
     opens_whole("5-6", 6, Origin::Copies).await;
+}
+
+#[tokio::test]
+async fn blocks_of_formats_5_to_7_are_served_to_a_node_with_an_empty_disk() {
+    tokio::join!(is_served("5"), is_served("6"), is_served("7"));
 }
