@@ -33,6 +33,7 @@ pub fn headers<B: Backend>(
 
 /// Names the blocks that this node has delivered, for a node with this `post` and these `closed` heights.
 /// One that goes by its pins can ask nobody else, so it also hears of a rival that is all that this node has at a height.
+/// That is not named as held, which would be a vote: any client can have a loser fetched.
 pub fn names<B: Backend>(
     request: &NamesRequest,
     (post, closed): (Post, &Spans),
@@ -51,7 +52,7 @@ pub fn names<B: Backend>(
     };
     let rival = |height| {
         let hash = table.stored_rival(height).filter(|_| request.is_second_hand)?.hash;
-        Some(Name { height, hash, previous: height.below(), is_held: true })
+        Some(Name { height, hash, previous: height.below(), is_held: false })
     };
     let names = table.newest_first().filter_map(|entry| {
         entry.is_delivered.then(|| name(entry)).or_else(|| rival(entry.height()))

@@ -9,6 +9,7 @@
 //! - The first header gives way only if over half name other blocks. Otherwise a rival comes as one does that the
 //!   host has asked for, and gets no receipt.
 //! - A rival is sought only once over half have answered, so a node that is cut off with a loser does not take it.
+//! - A pin's rival is no vote. It is sought only after the first header's block, and never takes that header's place.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -221,6 +222,15 @@ impl Inquiry {
         let is_unopposed = !entry.is_spoilt() && namers.keys().eq([&first]);
         if !is_unopposed && (waited < SETTLE_AFTER || !polls.is_most(answered, true)) {
             return None;
+        }
+        let names = survey.sheets().filter_map(|(_, sheet)| sheet.names.get(&entry.height()));
+        let rivals = names.filter(|name| !name.is_held && name.hash != first);
+        for rival in rivals.filter(|_| polls.is_second_hand()) {
+            namers.entry(rival.hash).or_default();
+            // To aim at a block that has failed its hash would excuse the height.
+            if !entry.has_misdecoded {
+                namers.entry(first).or_default();
+            }
         }
         self.tried.retain(|hash| namers.contains_key(hash));
         if self.tried.len() == namers.len() {

@@ -294,3 +294,30 @@ fn a_follower_takes_a_block_that_its_pin_has_only_as_a_rival() {
     assert!(net.nodes[7].disk.archive.contains_key(&name) && !net.mesh(7).holds(name));
     assert_eq!((net.is_ready(8), net.undelivered(8, [1])), (true, 0));
 }
+
+/// Node 7 and its follower have only the header of the confirmed block when node 7's host asks for the loser.
+#[test]
+fn a_loser_that_its_pin_has_fetched_does_not_make_a_follower_give_up_the_confirmed_block() {
+    let mut net = Net::new(9, roster(members(8, 2), Schedule::Any));
+    (net.nodes[8].config.pins, net.nodes[7].config.pins) = (vec![pin(7)], vec![pin(8)]);
+    net.start_all();
+    (net.nodes[1].side, net.nodes[7].side, net.nodes[8].side) = (1, 2, 2);
+    for producer in 0..2 {
+        assert_eq!(net.publish(producer, 1, bytes(1, 1000, producer as u64)), Ok(()));
+    }
+    net.run(10);
+    assert!(net.confirm(0, 1).is_safe());
+    let [winner, loser] = [0, 1].map(|node| net.mesh(node).header(Height(1)).unwrap().name());
+    gives_no_pieces(&mut net, [0, 2, 3, 4, 5, 6]);
+    (net.nodes[7].side, net.nodes[8].side) = (0, 0);
+    let has_header = |net: &Net| net.nodes[8].mesh.as_ref().unwrap().is_fetching(Height(1));
+    assert!(net.run_until(5000, has_header));
+    net.nodes[1].side = 0;
+    let now = net.now;
+    net.mesh(7).fetch(now, loser);
+    assert!(net.run_until(5000, |net| net.nodes[7].disk.archive.contains_key(&loser)));
+    net.nodes.iter_mut().for_each(|node| node.filter = None);
+    net.run(20_000);
+    assert_eq!((stored(&net, 8, 1), net.is_ready(8)), (Some(winner), true), "{loser:?} has lost");
+    assert!(net.nodes[8].disk.archive.is_empty());
+}

@@ -24,7 +24,8 @@ pub struct NamesRequest {
     /// The heights. There is at least one.
     pub heights: Span,
     /// The sender goes by its pins. So each [`Name::previous`] is to be what the receiver has proven, and not
-    /// what it has promised. The receiver also names a rival where it has delivered no block of the height's own.
+    /// what it has promised. The receiver also names a rival where it has delivered no block of the height's own,
+    /// but never as [held](Name::is_held).
     pub is_second_hand: bool,
     /// The bytes that the answer may spend on spans and names. The request is padded, so that it is no
     /// shorter than the answer.
