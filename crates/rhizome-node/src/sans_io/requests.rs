@@ -99,7 +99,9 @@ impl Requests {
         let priority = |live| if live { Live } else { CatchUp };
         let (priority, write) = match event {
             Event::Load { name } => return Some(Request::Load { name }),
-            Event::Message(_) | Event::Overtaken { .. } => return None,
+            Event::Message(_) => return None,
+            // This must follow the write of `Request::for_accepted`, and so has its priority.
+            Event::Overtaken { by } => (Live, Write::Discard { height: by.height.0 }),
             Event::Rival(block) => (CatchUp, Write::Rival(block)),
             Event::Disputed { height, hashes } => {
                 (Live, Write::Note(Note::Disputed { height: height.0, hashes }))
