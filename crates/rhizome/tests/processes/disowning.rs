@@ -112,3 +112,39 @@ fn a_node_that_lacks_disowned_blocks_names_the_cause_and_reports_each_as_a_gap()
     });
     assert_eq!(Vec::from_iter(gaps), [(2, 2), (4, 4), (6, 6)]);
 }
+
+#[test]
+fn a_start_warns_of_disowned_blocks_and_none_is_lost_denied_or_replaced() {
+    let (mut network, members) = after_six_turns();
+    let without = taking_turns(&members, &[0, 2, 3, 4, 5]);
+    drop(network.nodes.remove(1));
+    network.nodes.iter_mut().for_each(Node::kill);
+    fs::remove_dir_all(&network.nodes[4].files.data_dir).unwrap();
+    network.nodes.iter_mut().for_each(|node| start_with(node, &without));
+    let [holders @ .., empty] = &network.nodes[..] else { unreachable!() };
+    for node in holders {
+        let warning = eventually("the start warns", || {
+            node.log().lines().find(|line| line.contains("disowns blocks")).map(str::to_owned)
+        });
+        assert!(
+            warning.contains("WARN") && warning.contains("count=3 lowest=2 highest=6"),
+            "{warning}"
+        );
+        node.await_blocks(1..=6);
+    }
+    empty.await_blocks([1, 3, 5]);
+    empty.await_ready();
+    for height in [2, 4, 6] {
+        holders[0].publish(height, b"another block").assert_error(409, "conflict");
+        empty.block(height).assert_error(503, "not_ready");
+    }
+
+    for node in &mut network.nodes {
+        node.kill();
+        start_with(node, &taking_turns(&members, &[0, 1, 2, 3, 4, 5]));
+    }
+    for node in &network.nodes {
+        node.await_blocks(1..=6);
+        node.assert_delivered_once(1..=6);
+    }
+}
