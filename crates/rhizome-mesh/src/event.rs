@@ -184,7 +184,7 @@ pub enum Event {
         /// The whole block.
         bytes: Bytes,
     },
-    /// A block that waited to be signed is dropped unseen, since the host has meanwhile got another at its height.
+    /// A block that was to be published is dropped unseen, since the host has got another at its height.
     Overtaken {
         /// The other block.
         by: BlockName,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Admission, BlockName, Header, Height, Schedule};
 
-use crate::net::{Net, bytes, identity, members, roster};
+use crate::net::{Net, Node, bytes, identity, members, roster};
 
 /// Nodes 0 and 6 are cut off while height 1 gets two blocks. Node 0 sends no pieces of its own, the loser,
 /// and its header only if `is_shown`. Node 6 then fetches the winner by hash.
@@ -133,4 +133,55 @@ fn nor_is_one_that_waited_to_be_signed() {
     assert_eq!(net.undelivered(1, 1..=2), 0);
     let signed = net.signed.iter().filter(|header| header.height() == Height(3));
     assert_eq!(Vec::from_iter(signed.map(|header| header.name())), [winner]);
+}
+
+/// Node 0 signs so many bytes for height 1, and 100 ms later its host asks for node 1's block there.
+fn assert_the_rival_follows_a_signed_block(size: usize, prepare: impl FnOnce(&mut Node)) {
+    let mut net = Net::new(7, roster(members(7, 2), Schedule::Any));
+    prepare(&mut net.nodes[0]);
+    net.start_all();
+    net.tell(0..7, 1);
+    assert_eq!(net.publish(0, 1, bytes(1, size, 0)), Ok(()));
+    assert_eq!(net.publish(1, 1, bytes(1, 1000, 1)), Ok(()));
+    net.run(100);
+    let (now, winner) = (net.now, net.mesh(1).header(Height(1)).expect("a header").name());
+    net.mesh(0).fetch(now, winner);
+    let has_winner = |net: &Net| net.nodes[0].disk.archive.contains_key(&winner);
+    assert!(net.run_until(3000, has_winner), "the rival is late");
+    assert!(net.nodes[0].disk.blocks.contains_key(&1), "the signed block is yet to be delivered");
+    assert_eq!(net.nodes[0].fetched, [(winner, Ok(()))]);
+}
+
+#[test]
+fn a_rival_waits_for_a_signed_block_that_is_being_synced() {
+    assert_the_rival_follows_a_signed_block(1000, |node| node.sync_ms = 900);
+}
+
+#[test]
+fn and_for_one_that_is_being_sent_but_not_until_a_slow_uplink_has_sent_it() {
+    assert_the_rival_follows_a_signed_block(16 << 20, |node| node.config.uplink_mbit = Some(10));
+}
+
+/// Node 0 has lost its disk, and with it the only copy of its block, whose header nodes 5 to 7 have.
+#[test]
+fn a_block_that_is_published_again_is_not_delivered_after_a_rival_that_came_unasked() {
+    let mut net = Net::new(8, roster(members(8, 2), Schedule::Any));
+    net.start_all();
+    let (now, own) = (net.now, net.dud(0, 1, 0));
+    assert!(net.mesh(0).recall_header(now, own.clone()));
+    (5..8).for_each(|node| net.show(0, node, &own));
+    assert_eq!(net.publish(1, 1, bytes(1, 1000, 1)), Ok(()));
+    assert!(net.run_until(15_000, |net| !net.nodes[0].disk.archive.is_empty()));
+    let publish_again = |net: &mut Net| {
+        let now = net.now;
+        assert_eq!(net.mesh(0).publish_again(now, Height(1), bytes(1, 1000, 0)), Ok(true));
+        net.run(5000);
+    };
+    publish_again(&mut net);
+    assert!(net.nodes[0].disk.blocks.is_empty(), "two blocks were delivered unasked");
+
+    let now = net.now;
+    net.mesh(0).fetch(now, own.name());
+    publish_again(&mut net);
+    assert!(net.mesh(0).holds(own.name()));
 }

@@ -7,13 +7,17 @@
 //!   and a request by hash undoes a cancel.
 //! - So a height's first rival is all that the host gets there. The node lacks the height until the host has stored a
 //!   rival, and seeks the block again after each failed write.
+//! - A block that this node has signed, or that the host is storing, is delivered in any case. So a rival waits for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::Time;
 
+use super::Table;
+use crate::backend::Backend;
 use crate::names::{BlockName, Height};
+use crate::transfer::{Assembly, Stage, Transfer};
 
 /// The lowest are forgotten first. No host's window has nearly as many heights.
 const MAX_RIVALS: usize = 4096;
@@ -101,8 +105,7 @@ impl Rivals {
 
     /// One of those.
     pub fn any(&self, height: Height) -> Option<BlockName> {
-        let mut above = self.handed.range(BlockName { height, hash: [0; 32].into() }..);
-        above.next().copied().filter(|other| other.height == height)
+        at(&self.handed, height).next()
     }
 
     /// Whether the host has been handed another block at this one's height, and not this one.
@@ -119,6 +122,37 @@ impl Unstored {
     fn backoff(&self) -> Duration {
         FIRST_BACKOFF * (1 << self.retries.min(MAX_DOUBLINGS))
     }
+}
+
+impl<B: Backend> Table<B> {
+    /// Whether another block at this one's height is on its way to the host, and must get there first.
+    pub fn must_wait(&self, name: BlockName) -> bool {
+        let is_due = |block: &Assembly<B>| {
+            block.header().name() != name
+                && block.stage() != Stage::Stored
+                && (block.is_own() || block.stage() == Stage::Storing)
+        };
+        let other = self.listed(name.height).filter(|entry| entry.header.name() != name);
+        other.is_some_and(|entry| entry.unanswered > 0)
+            || self.at(name.height).map(Transfer::block).any(is_due)
+    }
+
+    /// Whether the host has asked for another block at this one's height.
+    pub fn has_asked_for_rival(&self, name: BlockName) -> bool {
+        at(&self.rivals.asked, name.height).any(|other| other != name)
+    }
+
+    /// The rival that keeps a listed block from being delivered, until the host asks for that block by hash.
+    pub fn overtaken_by(&self, name: BlockName) -> Option<BlockName> {
+        self.listed(name.height).filter(|entry| !entry.is_delivered)?;
+        let is_barred = self.rivals.exclude(name) && !self.rivals.was_asked_for(name);
+        self.rivals.any(name.height).filter(|_| is_barred)
+    }
+}
+
+fn at(names: &BTreeSet<BlockName>, height: Height) -> impl Iterator<Item = BlockName> {
+    let above = names.range(BlockName { height, hash: [0; 32].into() }..);
+    above.copied().take_while(move |name| name.height == height)
 }
 
 fn insert(names: &mut BTreeSet<BlockName>, name: BlockName) {
