@@ -21,6 +21,8 @@ It also needs over half to name other blocks, and must have handed nothing to it
 keeps its first header, and gives no receipt. If that block does not come it tries the next, since two liars can outnumber the holders of each of many rivals.
 The node has the height only [once its host has stored that block](bugs/ready-before-the-rival-is-stored.md).
 
+**A pin's rival is [no vote](bugs/pins-rival-outvotes-the-confirmed-block.md).** Any client of the pin can have a loser fetched.
+
 **Three things still excuse a height.** The node's own host has cancelled the named block, or its judge refuses it. The node has delivered another and lost the file. Or the named block is the very one that has failed its hash here, which only its producer can cause.
 
 ## What it costs

@@ -53,12 +53,12 @@ Another model reader went through what landed after the table above, by reading.
 | What | Verdict |
 |---|---|
 | The checker's excuse for `busy` without a quorum now covers old turns, and other producers' blocks that came while the producer was alone. Mixes 131536 and 300740 had failed without that. | The first form was wider than the node's rule. It now counts only blocks that the producer had, and ends once a quorum has been in reach. |
-| `processes/disowning.rs` no longer expects a start to refuse. | Deliberate. No test asserts the warning that took its place. |
+| `processes/disowning.rs` no longer expects a start to refuse. | Deliberate. A test of the warning that took its place came later. |
 | `audit/offices.py` had its round trips cut from 280 to 70 ms, and stopped asking that all be ready at one instant, after runs on a starved machine. | **Eased, and still to be restored.** |
 | A producer gives up an unconfirmed block if one witness declines it while two of seven are down for 10 s. | Weaker than "until it cannot be confirmed". The witnesses' page now says so. |
 | One survey takes 44 of a sender's 48 questions a second, and pages that are not full reach the limit near 8,000 names. | Open. It can slow a handover, or close heights in a very long window. |
-| A pin's fetched rival counts as its vote for a follower. | Open. It may make the follower fetch a losing block. |
-| An overtaken block's draft stays until it is evicted. | Open. It costs disk only. |
+| A pin's fetched rival counts as its vote for a follower. | [Fixed](bugs/pins-rival-outvotes-the-confirmed-block.md). The follower delivered the losing block. |
+| An overtaken block's draft stays until it is evicted. | [Fixed](bugs/queued-block-follows-its-rival.md). |
 
 Two long simulations failed after that reading, and no second reader has seen what was done. Each keeps its failing run, with its limit, as an expected failure:
 [borrowed trees](bugs/borrowed-trees-beside-sinkholes-are-late.md), and seed 16 of [slow relays](bugs/n04-slow-relays-make-others-late.md).

@@ -8,6 +8,6 @@ Real processes on an overloaded machine, twice in 1,691 heights.
 **Cause.** The height was checked when the block joined the producer's queue, and not when it left.
 
 **Fix.** If the host has another block at the height by then, the signed one is dropped before it is saved or sent (`Event::Overtaken`), and the caller gets 409.
-From then on the block counts as one that the host has asked for. So a rival that arrives in the moments while the block is synced and hashed can still come before it.
+Its draft is removed; at first that stayed on disk until 16 others pushed it out. A rival that arrives after the signature [waits](own-block-follows-its-rival.md).
 
-**Test.** `nor_is_one_that_waited_to_be_signed` in `crates/rhizome-lab/tests/control_plane/rivals.rs`. No test covers the caller's 409.
+**Test.** `nor_is_one_that_waited_to_be_signed` in `crates/rhizome-lab/tests/control_plane/rivals.rs`. For the caller's answer and the draft, `a_block_that_a_rival_has_overtaken_is_a_conflict_and_leaves_no_file` in `crates/rhizome-node/tests/disk_faults.rs`.
