@@ -259,3 +259,15 @@ fn two_halves_that_have_never_met_join_although_both_get_blocks() {
         assert!(world.depth().is_some(), "seed {seed}");
     }
 }
+
+#[test]
+fn a_shunned_node_returns_once_nobody_else_could_take_its_slots() {
+    let mut world = World::new(8, 0.0, 9, |node| node as u32);
+    (0..6).for_each(|node| world.start(node, &[]));
+    world.run(ms(5000));
+    (0..5).for_each(|node| world.act(node, |overlay, now| overlay.shun(now, id(5))));
+    world.run(ms(5000));
+    assert_eq!(world.degree(5), 0);
+    (6..8).for_each(|node| world.start(node, &[]));
+    world.run_until(ms(15_000), |world| world.degree(5) == 7);
+}
