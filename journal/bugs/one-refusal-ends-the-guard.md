@@ -13,3 +13,6 @@ A sole witness that was cut off with two declining nodes stopped guarding the on
 
 **Cost.** Such a producer is `busy` once its window is full, until the absent nodes return, a roster replaces them, or its host cancels the block.
 For `publish_copies` it goes by its neighbours and witnesses, or by eight nodes if those are fewer and the roster has them. A member beyond those might still have stored the block.
+
+**Open: mix 304 fails as a stall,** alone among seeds 0 to 1,399. Of six witnesses, one has signed a rival of a guarded block, and the mix stops a liar for good. The producer stays `busy`.
+With that node started again, it goes on within 2 s. No producer can tell that history from one in which the node returns, so the mixes' demand for progress and this guard cannot both hold. The mixes are unchanged.
