@@ -12,6 +12,7 @@ use crate::slot::{Sender, Slot};
 use crate::spans::Spans;
 use crate::table::{Entry, Role, Table};
 use crate::transfer::{queue_feedback, ranks_at_rest};
+use crate::transfers::Transfers;
 use crate::uplink::Uplink;
 use crate::wire::{Feedback, Frame, Name, Names, NamesRequest, Post};
 
@@ -20,12 +21,12 @@ pub fn headers<B: Backend>(
     now: Time,
     to: Sender,
     heights: &[Height],
-    table: &Table<B>,
+    (table, transfers): (&Table, &Transfers<B>),
     uplink: &mut Uplink,
 ) {
     for entry in heights.iter().filter_map(|&height| table.listed(height)) {
         if uplink.allow_reply(now, to.slot) {
-            let age = entry.transfer().and_then(|transfer| transfer.block().announced_age(now));
+            let age = entry.block(transfers).and_then(|block| block.announced_age(now));
             uplink.queue_control(to.id, &Frame::Header { age, header: entry.header.as_bytes() });
         }
     }
@@ -34,13 +35,13 @@ pub fn headers<B: Backend>(
 /// Names the blocks that this node has delivered, for a node with this `post` and these `closed` heights.
 /// One that goes by its pins can ask nobody else, so it also hears of a rival that is all that this node has at a height.
 /// That is not named as held, which would be a vote: any client can have a loser fetched.
-pub fn names<B: Backend>(
+pub fn names(
     request: &NamesRequest,
     (post, closed): (Post, &Spans),
-    table: &Table<B>,
+    table: &Table,
 ) -> Option<Names> {
     let holds = table.lists_as_held();
-    let name = |entry: &Entry<B>| Name {
+    let name = |entry: &Entry| Name {
         height: entry.height(),
         hash: entry.header.hash(),
         previous: if request.is_second_hand {
@@ -66,7 +67,7 @@ pub fn feedback<'a, B: Backend>(
     now: Time,
     from: Sender,
     feedback: &Feedback,
-    table: &'a Table<B>,
+    (table, transfers): (&'a Table, &Transfers<B>),
     around: &Neighbourhood,
     uplink: &mut Uplink,
 ) -> Option<&'a SignedHeader> {
@@ -75,7 +76,7 @@ pub fn feedback<'a, B: Backend>(
     if header.tag() != feedback.tag {
         // The neighbour has another header for this height. Send it this node's, so that it has
         // evidence of the conflict.
-        headers(now, from, &[feedback.height], table, uplink);
+        headers(now, from, &[feedback.height], (table, transfers), uplink);
     } else if entry.role == Role::Cancelled
         && feedback.reports.iter().any(|report| report.is_requested())
     {

@@ -267,7 +267,7 @@ mod tests {
     struct Node {
         bulletins: Bulletins,
         config: Config,
-        table: Table<Ristretto>,
+        table: Table,
         uplink: Uplink,
     }
 

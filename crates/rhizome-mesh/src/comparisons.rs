@@ -10,7 +10,6 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use rhizome_link::Time;
 
-use crate::backend::Backend;
 use crate::names::{BlockHash, Height};
 use crate::neighbours::{Neighbour, Neighbours};
 use crate::slot::Sender;
@@ -27,10 +26,10 @@ pub(crate) struct Comparisons {
 }
 
 impl Comparisons {
-    pub fn handle_upkeep<B: Backend>(
+    pub fn handle_upkeep(
         &mut self,
         now: Time,
-        table: &Table<B>,
+        table: &Table,
         neighbours: &Neighbours,
         uplink: &mut Uplink,
         rng: &mut impl Rng,
@@ -47,11 +46,11 @@ impl Comparisons {
 }
 
 /// Asks a neighbour for its headers at the heights where it has another block, unless a rival is known there.
-pub fn handle_fingerprints<B: Backend>(
+pub fn handle_fingerprints(
     now: Time,
     from: Sender,
     fingerprints: &[(Height, Fingerprint)],
-    table: &Table<B>,
+    table: &Table,
     neighbours: &Neighbours,
     uplink: &mut Uplink,
 ) {

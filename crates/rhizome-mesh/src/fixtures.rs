@@ -11,7 +11,9 @@ use rhizome_overlay::{Identity, Member, Role, Roster, Schedule};
 use crate::backend::Ristretto;
 use crate::config::{Config, Tuning};
 use crate::congestion::Congestion;
+use crate::event::Recovered;
 use crate::header::{Header, SignedHeader};
+use crate::multicast::Multicast;
 use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
 use crate::score::Scores;
@@ -116,6 +118,13 @@ pub fn neighbourhood(me: PeerId, rtts_ms: &[u64]) -> Neighbourhood {
     }
     around.refresh(Time::ZERO, |_| None);
     around
+}
+
+/// A node with no block in memory, and one neighbour for each of these round trips.
+pub fn multicast(config: Config, rtts_ms: &[u64]) -> Multicast<Ristretto> {
+    let mut multicast = Multicast::new(Time::ZERO, config, &Recovered::default(), [0; 32]).unwrap();
+    multicast.around = neighbourhood(multicast.around.me, rtts_ms);
+    multicast
 }
 
 /// An idle relay's advert for the producer, which says the same of every stripe.

@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 
-use crate::backend::Backend;
 use crate::names::{BlockHash, BlockName, Height};
 use crate::polls::Polls;
 use crate::search::Searches;
@@ -107,11 +106,11 @@ impl Inquiries {
 
     /// Gives the blocks to search for, of those that another survey has shown to be needed. Each height comes with its
     /// names, the most likely first.
-    pub fn seek<B: Backend>(
+    pub fn seek(
         &mut self,
         now: Time,
         named: Vec<(Height, Vec<BlockHash>)>,
-        table: &mut Table<B>,
+        table: &mut Table,
     ) -> Vec<BlockName> {
         let busy = self.by_height.values().filter(|inquiry| inquiry.sought.is_some()).count();
         let begin = |(height, hashes): (Height, Vec<BlockHash>)| {
@@ -152,12 +151,7 @@ impl Inquiries {
     }
 
     /// Decides the heights of which the survey has shown enough, and gives the blocks to search for.
-    pub fn poll_sought<B: Backend>(
-        &mut self,
-        now: Time,
-        polls: &Polls,
-        table: &mut Table<B>,
-    ) -> Vec<BlockName> {
+    pub fn poll_sought(&mut self, now: Time, polls: &Polls, table: &mut Table) -> Vec<BlockName> {
         let Some(round) = &mut self.round else { return Vec::new() };
         let (waited, mut sought) = (now - round.began, Vec::new());
         round.heights.retain(|&height| {
@@ -197,9 +191,9 @@ impl Inquiry {
     }
 
     /// The block to seek at an entry's height, if the answers so far are enough to tell.
-    fn choose<B: Backend>(
+    fn choose(
         &mut self,
-        entry: &Entry<B>,
+        entry: &Entry,
         survey: &Survey,
         waited: Duration,
         polls: &Polls,

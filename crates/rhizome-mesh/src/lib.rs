@@ -53,7 +53,9 @@ mod output;
 mod uplink;
 
 // One block in memory: pushed down the trees, and pulled when late.
+mod multicast;
 mod transfer;
+mod transfers;
 
 // The table of blocks, and what the neighbours and other members say that they hold.
 mod inventories;

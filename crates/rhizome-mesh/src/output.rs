@@ -9,13 +9,23 @@ use crate::backend::Backend;
 use crate::event::Event;
 use crate::evidence::Equivocation;
 use crate::header::SignedHeader;
-use crate::job::Task;
+use crate::job::{BlockId, Task};
 use crate::neighbours::Neighbours;
 use crate::report::Counters;
 use crate::score::Observation;
 use crate::time::{Timer, Timers};
 use crate::uplink::Uplink;
 use crate::wire::Frame;
+
+/// News of an attempt, for whoever decides about heights.
+pub(crate) enum Report {
+    /// A source generation is decoded. The event is for the host, if that wants the block.
+    Decoded(BlockId, Event),
+    /// The producer has signed two manifests for one generation.
+    SecondManifest(BlockId),
+    /// The producer has signed what cannot be decoded, so the attempt should end.
+    Hopeless(BlockId),
+}
 
 pub(crate) struct Output<B: Backend> {
     /// Frames for neighbours.
@@ -26,6 +36,7 @@ pub(crate) struct Output<B: Backend> {
     pub events: VecDeque<Event>,
     /// What neighbours were seen to do, for their scores.
     pub observations: VecDeque<(PeerId, Observation)>,
+    pub reports: VecDeque<Report>,
     pub timers: Timers,
     pub counters: Counters,
 }
@@ -37,6 +48,7 @@ impl<B: Backend> Output<B> {
             tasks: VecDeque::new(),
             events: VecDeque::new(),
             observations: VecDeque::new(),
+            reports: VecDeque::new(),
             timers: Timers::default(),
             counters: Counters::default(),
         }

@@ -8,8 +8,8 @@ use rhizome_trace::Quantity::*;
 use crate::backend::Backend;
 use crate::neighbourhood::Neighbourhood;
 use crate::report::in_mbit;
-use crate::table::Table;
 use crate::time::{TIMER_SLACK, in_ms};
+use crate::transfers::Transfers;
 
 /// The time between samples while a block is in memory. An idle node takes a quarter as many.
 const PERIOD: Duration = Duration::from_millis(240);
@@ -35,18 +35,18 @@ impl Sampler {
         &mut self,
         now: Time,
         around: &Neighbourhood,
-        table: &Table<B>,
+        transfers: &Transfers<B>,
         backlog: Duration,
         control_bytes: u64,
     ) {
-        if now - self.sampled_at < PERIOD * if table.open_len() > 0 { 1 } else { 4 } {
+        if now - self.sampled_at < PERIOD * if transfers.is_empty() { 4 } else { 1 } {
             return;
         }
         let next = Sampler { sampled_at: now, control_bytes, ..Sampler::default() };
         let past = std::mem::replace(self, next);
         let Neighbourhood { congestion, scores, trees, trace, .. } = around;
-        let gathering = table.blocks().filter(|block| !block.is_own() && block.lacking() > 0);
-        let in_flight = table.in_flight(now, around).filter(|block| block.lacking > 0);
+        let gathering = transfers.blocks().filter(|block| !block.is_own() && block.lacking() > 0);
+        let in_flight = transfers.in_flight(now, around).filter(|block| block.lacking > 0);
         let node = [
             (UplinkLimit, Some(in_mbit(congestion.uplink_rate()))),
             (DownlinkLimit, congestion.downlink_limit().map(in_mbit)),
@@ -90,34 +90,14 @@ mod tests {
 
     use super::*;
     use crate::backend::Ristretto;
-    use crate::fixtures::{ME, at, config, neighbourhood};
-    use crate::{Mesh, Recovered};
-
-    #[test]
-    fn a_pause_before_the_first_sample_is_a_stall_and_the_time_before_the_start_is_none() {
-        for start in [0, 60_000] {
-            let mut mesh =
-                Mesh::<Ristretto>::new(at(start), config(ME), Recovered::default(), [1; 32])
-                    .unwrap();
-            mesh.handle_timeout(at(start));
-            mesh.handle_timeout(at(start + 2000));
-            let trace = mesh.recorder().snapshot(0);
-            let states = trace.records().filter_map(|record| match record.unwrap().event {
-                Event::State { values, .. } => Some(values),
-                _ => None,
-            });
-            let stalls = states.flatten().filter(|&(quantity, _)| quantity == Stalled);
-            let stalled_ms = stalls.map(|(_, ms)| ms as u64).sum::<u64>();
-            assert!((1800..=2000).contains(&stalled_ms), "{stalled_ms} ms");
-        }
-    }
+    use crate::fixtures::{ME, at, neighbourhood};
 
     #[test]
     fn a_neighbour_is_not_silent_for_the_time_that_this_node_has_left_its_socket_unread() {
-        let table = Table::<Ristretto>::new(at(0), &Recovered::default(), &config(ME));
+        let transfers = Transfers::<Ristretto>::default();
         let mut around = neighbourhood(ME, &[20]);
         around.socket.set_read_through(at(30));
-        Sampler::default().handle_upkeep(at(1000), &around, &table, Duration::ZERO, 0);
+        Sampler::default().handle_upkeep(at(1000), &around, &transfers, Duration::ZERO, 0);
         let last = around.trace.snapshot(0).records().last().unwrap().unwrap();
         let Event::State { values, .. } = last.event else { panic!("no sample") };
         assert!(values.contains(&(Silence, 30)), "{values:?}");

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 
-use crate::backend::Backend;
 use crate::header::SignedHeader;
 use crate::names::Height;
 use crate::polls::Polls;
@@ -70,12 +69,12 @@ impl SkipSurvey {
 
     /// Gives the table what the answers prove, begins a survey if one is due, and returns the requests to send.
     /// This node vouches for none of the heights that it has `closed`.
-    pub fn handle_upkeep<B: Backend>(
+    pub fn handle_upkeep(
         &mut self,
         now: Time,
         polls: &Polls,
         closed: &Spans,
-        table: &mut Table<B>,
+        table: &mut Table,
     ) -> Vec<(PeerId, NamesRequest)> {
         if let Some(running) = &mut self.running {
             running.review(now, polls, closed, table);
@@ -97,7 +96,7 @@ impl SkipSurvey {
         requests
     }
 
-    fn is_due<B: Backend>(&mut self, now: Time, table: &Table<B>) -> bool {
+    fn is_due(&mut self, now: Time, table: &Table) -> bool {
         let is_time = now >= self.due_at;
         if is_time {
             self.due_at =
@@ -117,20 +116,14 @@ impl SkipSurvey {
 }
 
 impl Running {
-    fn begin<B: Backend>(stamp: u64, table: &Table<B>) -> Option<Running> {
+    fn begin(stamp: u64, table: &Table) -> Option<Running> {
         let blocks = Vec::from_iter(table.open_skips().map(SignedHeader::height));
         let lowest = table.open_skips().map(|header| header.fields().previous.plus(1)).min()?;
         let survey = Survey::new(stamp, lowest..=*blocks.last()?);
         Some(Running { survey, blocks, answered_at: None, has_news: true })
     }
 
-    fn review<B: Backend>(
-        &mut self,
-        now: Time,
-        polls: &Polls,
-        closed: &Spans,
-        table: &mut Table<B>,
-    ) {
+    fn review(&mut self, now: Time, polls: &Polls, closed: &Spans, table: &mut Table) {
         let sheets = Vec::from_iter(self.survey.sheets());
         let answered = sheets.iter().map(|&(member, sheet)| (member, sheet.post));
         if !std::mem::take(&mut self.has_news) || !polls.is_most(answered, true) {
@@ -151,11 +144,11 @@ impl Running {
     }
 
     /// The headers that are asked about and still open.
-    fn open<'a, B: Backend>(&self, table: &'a Table<B>) -> impl Iterator<Item = &'a SignedHeader> {
+    fn open<'a>(&self, table: &'a Table) -> impl Iterator<Item = &'a SignedHeader> {
         table.open_skips().filter(|header| self.blocks.binary_search(&header.height()).is_ok())
     }
 
-    fn is_over<B: Backend>(&self, now: Time, table: &Table<B>) -> bool {
+    fn is_over(&self, now: Time, table: &Table) -> bool {
         self.answered_at.is_some_and(|at| now - at >= LINGER) || self.open(table).next().is_none()
     }
 }
@@ -178,7 +171,7 @@ impl Said {
         Said::new(header, used.max(sheet.floor), name.map(|name| name.previous))
     }
 
-    fn by_me<B: Backend>(table: &Table<B>, closed: &Spans, header: &SignedHeader) -> Said {
+    fn by_me(table: &Table, closed: &Spans, header: &SignedHeader) -> Said {
         let delivered = table.listed(header.height()).filter(|entry| entry.is_delivered);
         let promised = delivered.map(|entry| table.promised_previous(entry));
         let closed = closed.highest_up_to(header.height().below()).unwrap_or(Height::ZERO);

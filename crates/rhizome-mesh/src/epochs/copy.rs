@@ -14,7 +14,6 @@ use rhizome_link::{PeerId, Time};
 use rhizome_overlay::{PublicKey, Roster, Votes, WitnessSet};
 
 use super::epoch::Epoch;
-use crate::backend::Backend;
 use crate::names::{BlockHash, Height};
 use crate::polls::Holdings;
 use crate::spans::{self, Spans};
@@ -143,11 +142,11 @@ impl Copy {
     }
 
     /// The heights to close, if the candidate can take office now.
-    pub fn conclude<B: Backend>(
+    pub fn conclude(
         &mut self,
         now: Time,
         candidate: &Candidate<'_>,
-        own: &Holdings<'_, B>,
+        own: &Holdings<'_>,
     ) -> Option<Spans> {
         let roster = own.table.roster();
         let sheets = self.survey.sheets().map(|(member, sheet)| (roster.member(member).key, sheet));
@@ -190,7 +189,7 @@ struct Sources<'a> {
 }
 
 impl Sources<'_> {
-    fn heights_to_close<B: Backend>(&self, own: &Holdings<'_, B>) -> Option<Closing> {
+    fn heights_to_close(&self, own: &Holdings<'_>) -> Option<Closing> {
         let is_ahead = |sheet: &Sheet| {
             let held = sheet.names.values().rev().filter(|name| name.is_held);
             !own.covers(&spans::of_heights(held.map(|name| name.height)))
@@ -267,7 +266,7 @@ impl Sources<'_> {
 }
 
 /// The heights at which a member has something other than this node's block.
-fn objections<B: Backend>(sheet: &Sheet, own: &Holdings<'_, B>) -> Spans {
+fn objections(sheet: &Sheet, own: &Holdings<'_>) -> Spans {
     let mut heights = Vec::from_iter(sheet.closed.highest_first());
     heights.push(Height::ZERO..=sheet.floor);
     for name in sheet.names.values() {

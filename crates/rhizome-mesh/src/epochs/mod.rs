@@ -30,7 +30,6 @@ use self::fetch::Fetch;
 use self::record::Record;
 pub use self::record::saved_epoch;
 use self::roll::Roll;
-use crate::backend::Backend;
 use crate::config::Config;
 use crate::event::{Origin, Recovered};
 use crate::names::{BlockHash, Height};
@@ -328,12 +327,12 @@ impl Epochs {
     // ---- Upkeep ----
 
     /// Moves on or takes office if it is time, and returns the requests that are due.
-    pub fn handle_upkeep<B: Backend>(
+    pub fn handle_upkeep(
         &mut self,
         now: Time,
         stamp: u64,
         cut_off: &[PublicKey],
-        own: &Holdings<'_, B>,
+        own: &Holdings<'_>,
     ) -> Vec<(PeerId, Frame<'static>)> {
         let (roster, next_height) = (own.table.roster(), own.next_height());
         if self.filed.1 != roster.terms().run_of(next_height.0) {
@@ -521,12 +520,12 @@ impl Epochs {
             && self.epoch().is_some_and(|epoch| epoch.witnesses.contains(&self.me))
     }
 
-    fn take_office<B: Backend>(
+    fn take_office(
         &mut self,
         now: Time,
         stamp: u64,
         cut_off: &[PublicKey],
-        own: &Holdings<'_, B>,
+        own: &Holdings<'_>,
         requests: &mut Vec<(PublicKey, Frame<'static>)>,
     ) {
         let (post, roster, floor) = (self.post(), own.table.roster(), own.table.floor());

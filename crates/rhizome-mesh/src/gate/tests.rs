@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 
 use super::*;
-use crate::fixtures::{ME, config, header, neighbourhood, peer};
+use crate::fixtures::{ME, config, header, multicast, peer};
 use crate::inventories::Inventories;
 use crate::table::{Change, retention};
 use crate::uplink::Uplink;
@@ -61,9 +61,9 @@ fn settings(producers: u64, retain_blocks: usize, horizon: u64) -> Config {
 
 struct Node {
     gate: Gate,
-    table: Table<Ristretto>,
+    table: Table,
     inventories: Inventories,
-    around: Neighbourhood,
+    multicast: Multicast<Ristretto>,
     out: Output<Ristretto>,
     now: Time,
     events: Vec<Event>,
@@ -87,7 +87,7 @@ impl Node {
             gate: Gate::default(),
             table: Table::new(Time::ZERO, disk, config),
             inventories: Inventories::new(Time::ZERO, config),
-            around: neighbourhood(ME, &[10]),
+            multicast: multicast(crate::fixtures::config(ME), &[10]),
             out: Output::new(Uplink::new(1)),
             now: Time::ZERO,
             events: Vec::new(),
@@ -96,8 +96,8 @@ impl Node {
     }
 
     fn admits(&mut self, header: &SignedHeader, is_signed: bool) -> bool {
-        let Node { gate, table, around, out, .. } = self;
-        gate.handle_verified(peer(0), (header, None), is_signed, table, around, out)
+        let Node { gate, table, multicast, out, .. } = self;
+        gate.handle_verified(peer(0), (header, None), is_signed, table, &multicast.around, out)
     }
 
     /// A neighbour sends a header, and the block follows if it is taken. Returns whether it was.
@@ -105,14 +105,14 @@ impl Node {
         let (height, now) = (header.height(), self.now);
         let is_taken = self.table.lacks(height) && self.admits(&header, true);
         if is_taken {
-            self.table.list(now, header.clone(), None, &self.around);
-            let id = self.table.open(now, header, Bytes::new(), &self.around);
+            self.table.list(now, header.clone(), None, &mut self.multicast);
+            let id = self.table.open(now, header, Bytes::new(), &mut self.multicast);
             if state != State::Fetching {
-                self.table.handle_hashed(now, id, true, &self.around);
+                self.table.handle_hashed(now, id, true, &mut self.multicast);
                 self.delivered.insert(height.0);
             }
             if state == State::Held {
-                self.table.handle_stored(now, height, true, &self.around);
+                self.table.handle_stored(now, height, true, &mut self.multicast);
             }
             self.trim();
         }
@@ -127,14 +127,14 @@ impl Node {
         let mut entered = Vec::new();
         while let Some((header, _)) = self.gate.poll_admitted(self.now, &self.table) {
             entered.push(header.height().0);
-            self.table.list(self.now, header, None, &self.around);
+            self.table.list(self.now, header, None, &mut self.multicast);
         }
         self.trim();
         entered
     }
 
     fn trim(&mut self) {
-        self.table.trim(self.now, &self.inventories, &self.around);
+        self.table.trim(self.now, &self.inventories, &mut self.multicast);
         while let Some(change) = self.table.poll_change() {
             if let Change::Event(event @ Event::Prune { .. }) = change {
                 self.events.push(event);
@@ -153,7 +153,7 @@ impl Node {
 
     /// Learns of a block that it missed.
     fn learn(&mut self, height: u64, previous: u64) {
-        self.table.list(self.now, after(previous, height), None, &self.around);
+        self.table.list(self.now, after(previous, height), None, &mut self.multicast);
         self.trim();
     }
 
@@ -418,7 +418,8 @@ fn a_pruned_height_stays_closed_after_a_restart_even_if_it_is_dealt_to_another()
         for config in &rosters {
             let mut restarted = Node::with(config, &node.disk()).table;
             assert!((1..=height).all(|height| !restarted.lacks(Height(height))));
-            restarted.set_roster(node.now, &rosters[1].roster, &node.around);
+            node.multicast.config.roster = Arc::clone(&rosters[1].roster);
+            restarted.set_roster(node.now, &mut node.multicast);
             assert!((1..=height).all(|height| !restarted.lacks(Height(height))));
         }
     }
@@ -459,7 +460,7 @@ fn the_floor_waits_for_a_block_that_the_disk_has_been_given() {
     node.hear(signed(0, 1), State::Storing);
     (2..=30).for_each(|height| node.publish(height));
     assert_eq!(node.table.floor(), Height::ZERO);
-    node.table.handle_stored(node.now, Height(1), true, &node.around);
+    node.table.handle_stored(node.now, Height(1), true, &mut node.multicast);
     node.publish(31);
     assert!(node.table.floor() > Height(20) && !node.is_gap(1));
 }
@@ -526,8 +527,9 @@ fn a_block_that_a_neighbour_lacks_stays_beyond_the_window_but_not_for_ever() {
     let lacking = Inventory { heights: vec![(Height(5), false)], ..Inventory::default() };
     node.inventories.handle_inventory(node.now, 0, lacking);
     let mut floor_at = |newest: u64| {
-        (9..=newest)
-            .for_each(|height| node.table.list(node.now, signed(0, height), None, &node.around));
+        (9..=newest).for_each(|height| {
+            node.table.list(node.now, signed(0, height), None, &mut node.multicast)
+        });
         node.reach(newest);
         node.table.floor()
     };

@@ -1,6 +1,5 @@
 //! What this node tells others that it holds, and whether it has what they hold.
 
-use crate::backend::Backend;
 use crate::config::READY_WINDOW;
 use crate::gate::Gate;
 use crate::names::Height;
@@ -19,7 +18,7 @@ pub(crate) struct Listing {
 }
 
 impl Listing {
-    pub fn of<B: Backend>(table: &Table<B>) -> Listing {
+    pub fn of(table: &Table) -> Listing {
         let holds = table.lists_as_held();
         let (mut held, mut used, mut entered, mut oldest) =
             (Vec::new(), Vec::new(), 0, Height::ZERO);
@@ -42,12 +41,12 @@ impl Listing {
 }
 
 /// The blocks that this node has, or has no use for.
-pub(crate) struct Holdings<'a, B: Backend> {
-    pub table: &'a Table<B>,
+pub(crate) struct Holdings<'a> {
+    pub table: &'a Table,
     pub gate: &'a Gate,
 }
 
-impl<B: Backend> Holdings<'_, B> {
+impl Holdings<'_> {
     /// The height after this node's newest block of the chain, whose witnesses it wishes for.
     pub fn next_height(&self) -> Height {
         let newest =
@@ -92,17 +91,17 @@ mod tests {
     use super::*;
     use crate::Recovered;
     use crate::backend::Ristretto;
-    use crate::fixtures::{ME, at, config, header, identity, neighbourhood};
+    use crate::fixtures::{ME, at, config, header, identity, multicast};
     use crate::header::Header;
 
     #[test]
     fn a_producer_lists_its_cancelled_block_before_the_disk_has_delivered_it() {
-        let mut table = Table::<Ristretto>::new(at(0), &Recovered::default(), &config(ME));
-        let (around, me) = (neighbourhood(ME, &[10]), identity(ME));
+        let mut table = Table::new(at(0), &Recovered::default(), &config(ME));
+        let (mut multicast, me) = (multicast(config(ME), &[10]), identity(ME));
         let fields = Header { producer: me.key(), ..header(1, 1000).fields().clone() };
         let own = fields.sign::<Ristretto>(&me);
-        table.list(at(0), own.clone(), None, &around);
-        table.cancel(at(0), own.name(), &around);
+        table.list(at(0), own.clone(), None, &mut multicast);
+        table.cancel(at(0), own.name(), &mut multicast);
         assert_eq!(Listing::of(&table).used, [Height(1)..=Height(1)]);
     }
 }

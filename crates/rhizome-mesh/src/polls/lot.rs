@@ -12,7 +12,6 @@ use super::POLL_EVERY;
 use super::holdings::Holdings;
 use super::panel::Panel;
 use super::read::{Asker, Read, STALE_AFTER};
-use crate::backend::Backend;
 
 pub(super) struct Lot {
     pub members: Read,
@@ -58,7 +57,7 @@ impl Lot {
             && self.members.word_since(now - STALE_AFTER, asker).is_some()
     }
 
-    pub fn review<B: Backend>(&mut self, now: Time, asker: &Asker, own: &Holdings<'_, B>) {
+    pub fn review(&mut self, now: Time, asker: &Asker, own: &Holdings<'_>) {
         for read in self.reads_mut() {
             read.review(now, asker, own);
         }

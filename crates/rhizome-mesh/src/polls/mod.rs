@@ -29,7 +29,6 @@ pub(crate) use self::panel::Office;
 use self::panel::Panel;
 pub(crate) use self::read::Word;
 use self::read::{Asker, Read, STALE_AFTER};
-use crate::backend::Backend;
 use crate::config::Config;
 use crate::names::Height;
 use crate::neighbourhood::Neighbourhood;
@@ -232,11 +231,11 @@ impl Polls {
     /// Whether most witnesses have shown, in answer to polls that were sent after `since`, that they have had no block
     /// at this height. Their answers do not say which block they have, so one that this node has no use for counts too.
     /// This node has no say if it `has_closed` the height.
-    pub fn is_absent<B: Backend>(
+    pub fn is_absent(
         &self,
         (height, has_closed): (Height, bool),
         since: Time,
-        own: &Holdings<'_, B>,
+        own: &Holdings<'_>,
     ) -> Result<(), NotReady> {
         // The proof of a skip shows what those who have pruned the height cannot.
         let is_excluded = own.table.is_excluded(height);
@@ -274,12 +273,12 @@ impl Polls {
     }
 
     /// Notices a freeze, lets old answers lapse, and decides when new ones are wanted.
-    pub fn handle_upkeep<B: Backend>(
+    pub fn handle_upkeep(
         &mut self,
         now: Time,
         (config, around): (&Config, &Neighbourhood),
         office: Office<'_>,
-        own: &Holdings<'_, B>,
+        own: &Holdings<'_>,
     ) {
         let cut_off = around.scores.cut_off_members(&config.roster);
         self.asker.cut_off = cut_off.into_iter().map(|id| config.roster.member(id).key).collect();
@@ -314,7 +313,7 @@ impl Polls {
     }
 
     /// Goes through the answers again, since this node may have got blocks.
-    pub fn review<B: Backend>(&mut self, now: Time, own: &Holdings<'_, B>) {
+    pub fn review(&mut self, now: Time, own: &Holdings<'_>) {
         self.witnesses.review(now, &self.asker, own);
         if let Some(lot) = &mut self.lot {
             lot.review(now, &self.asker, own);
@@ -344,12 +343,12 @@ impl Polls {
     }
 
     /// Takes in a member's answer.
-    pub fn handle_answer<B: Backend>(
+    pub fn handle_answer(
         &mut self,
         now: Time,
         from: PeerId,
         answer: &PollAnswer,
-        own: &Holdings<'_, B>,
+        own: &Holdings<'_>,
     ) {
         let sent_at = Time::from_nanos(answer.stamp.wrapping_sub(self.offset));
         if sent_at > now {
@@ -368,12 +367,12 @@ impl Polls {
 
     /// Answers a poll, for a node with this `post` and these `closed` heights. A poll that has hops gets no vote while
     /// this node is stale, and may make it poll in turn.
-    pub fn handle_poll<B: Backend>(
+    pub fn handle_poll(
         &mut self,
         now: Time,
         (from, Poll { stamp, hops, max_age, is_for_denial, room }): (PeerId, Poll),
         (post, closed): (Post, &Spans),
-        table: &Table<B>,
+        table: &Table,
     ) -> PollAnswer {
         // The asker's own word would bring it nothing.
         if hops > 1 && self.members().any(|member| member != from) {

@@ -10,7 +10,6 @@ use rhizome_overlay::{PublicKey, Votes};
 use super::answer::Answer;
 use super::holdings::Holdings;
 use super::panel::{Kind, Panel};
-use crate::backend::Backend;
 use crate::names::Height;
 use crate::report::NotReady;
 use crate::spans::{self, Spans};
@@ -81,7 +80,7 @@ impl Read {
     }
 
     /// Lets old answers lapse, and goes through the others again, since this node may have got blocks.
-    pub fn review<B: Backend>(&mut self, now: Time, asker: &Asker, own: &Holdings<'_, B>) {
+    pub fn review(&mut self, now: Time, asker: &Asker, own: &Holdings<'_>) {
         self.voters.retain(|voter, _| !asker.cut_off.contains(voter));
         let is_stale = |answer: &mut Answer| now - answer.asked_at >= STALE_AFTER;
         for voter in self.voters.values_mut() {
@@ -122,13 +121,13 @@ impl Read {
     }
 
     /// Takes in a member's answer to a poll that was sent at `sent_at`.
-    pub fn handle_answer<B: Backend>(
+    pub fn handle_answer(
         &mut self,
         now: Time,
         (from, sent_at): (PeerId, Time),
         answer: &PollAnswer,
         asker: &Asker,
-        own: &Holdings<'_, B>,
+        own: &Holdings<'_>,
     ) {
         let age = if self.panel.is_second_hand() { answer.age } else { Duration::ZERO };
         let Some(key) = self.panel.key_of(from) else { return };
@@ -296,7 +295,7 @@ impl Read {
 }
 
 impl Voter {
-    fn review<B: Backend>(&mut self, own: &Holdings<'_, B>) {
+    fn review(&mut self, own: &Holdings<'_>) {
         let rank = |answer: &Answer| (answer.asked_at, answer.is_firm);
         let is_new = |latest: &&Answer| {
             latest.is_vote && Some(rank(latest)) > self.agreed.as_ref().map(rank)

@@ -6,16 +6,14 @@ use super::floods::FLOOD_BURST;
 use super::*;
 use crate::backend::{Ristretto, Signatures};
 use crate::event::Recovered;
-use crate::fixtures::{ME, at, config, header, identity, neighbourhood, peer};
+use crate::fixtures::{ME, at, config, header, identity, multicast, peer};
 use crate::wire::{Flood, Frame};
 
 /// A node that holds no block, usually with three neighbours.
 struct Node {
     searches: Searches,
-    config: Config,
-    table: Table<Ristretto>,
-    around: Neighbourhood,
-    out: Output<Ristretto>,
+    table: Table,
+    multicast: Multicast<Ristretto>,
 }
 
 impl Node {
@@ -26,12 +24,13 @@ impl Node {
     fn with_neighbours(count: usize) -> Node {
         let config = config(ME);
         let table = Table::new(at(0), &Recovered::default(), &config);
-        let (mut searches, mut out) = (Searches::default(), Output::new(Uplink::new(1)));
+        let (mut searches, mut multicast) =
+            (Searches::default(), multicast(config, &vec![20; count]));
         for slot in 0..count {
             searches.join(slot);
-            out.uplink.join(slot);
+            multicast.out.uplink.join(slot);
         }
-        Node { searches, config, table, around: neighbourhood(ME, &vec![20; count]), out }
+        Node { searches, table, multicast }
     }
 
     fn flooded(&self, asker: PeerId, name: BlockName) -> Query {
@@ -39,7 +38,7 @@ impl Node {
     }
 
     fn flooded_at(&self, asker: PeerId, name: BlockName, asked_ms: u64) -> Query {
-        let digest = Query::digest(&self.config.roster.network_id(), name, asked_ms);
+        let digest = Query::digest(&self.multicast.config.roster.network_id(), name, asked_ms);
         let asker = identity(asker);
         let signature = Ristretto::sign(asker.signing_key(), &digest);
         Query { name, flood: Some(Flood { asker: asker.key(), asked_ms, signature }) }
@@ -47,7 +46,12 @@ impl Node {
 
     fn hear(&mut self, ms: u64, query: Query) -> bool {
         self.searches
-            .handle_query::<Ristretto>(at(ms), &self.config, Sender { slot: 0, id: peer(0) }, query)
+            .handle_query::<Ristretto>(
+                at(ms),
+                &self.multicast.config,
+                Sender { slot: 0, id: peer(0) },
+                query,
+            )
             .is_ok()
     }
 
@@ -58,17 +62,16 @@ impl Node {
     }
 
     fn advance(&mut self, ms: u64) -> (Vec<Query>, Vec<Slot>) {
-        let Node { searches, config, table, around, out } = self;
+        let Node { searches, table, multicast } = self;
+        let Multicast { config, transfers, around, out, .. } = multicast;
         let names = searches
-            .handle_upkeep(at(ms), config, table, &around.neighbours, &mut out.uplink)
+            .handle_upkeep(at(ms), config, transfers, &around.neighbours, &mut out.uplink)
             .into_iter();
         let pulls = names
-            .flat_map(|name| {
-                searches.poll_pulls(at(ms), name, config, table, &around.neighbours, out)
-            })
+            .flat_map(|name| searches.poll_pulls(at(ms), name, table, multicast))
             .flat_map(|it| it.from.iter())
             .collect();
-        let sent = std::iter::from_fn(|| out.uplink.poll_control());
+        let sent = std::iter::from_fn(|| multicast.out.uplink.poll_control());
         let asked = sent.filter_map(|it| match Frame::parse(&it.frames) {
             Ok(Frame::Query(query)) => Some(query),
             _ => None,
@@ -112,7 +115,8 @@ fn a_node_pulls_for_a_neighbour_only_while_it_is_pulled_from_and_only_a_few_bloc
     let headers = [1, 2, 3].map(|height| header(height, 1000));
     for header in &headers {
         node.hear(0, node.flooded(peer(5), header.name()));
-        let taken = node.searches.handle_offer::<Ristretto>(&node.config, 2, 0, header.clone());
+        let taken =
+            node.searches.handle_offer::<Ristretto>(&node.multicast.config, 2, 0, header.clone());
         assert!(matches!(taken, Ok(Some(_))));
     }
     assert_eq!(node.run(0).1, [0; 0]);
@@ -131,7 +135,7 @@ fn neighbours_that_take_all_places_for_relays_leave_each_other_one_a_block() {
     for (height, slot) in (1..).zip((0..6).flat_map(|slot| [slot; MAX_RELAYED_FOR_ONE])) {
         let (header, id) = (header(height, 1000), peer(slot));
         let (query, holder) = (node.flooded(id, header.name()), if slot < 4 { slot } else { 6 });
-        let Node { searches, config, .. } = &mut node;
+        let Node { searches, multicast: Multicast { config, .. }, .. } = &mut node;
         assert!(
             searches.handle_query::<Ristretto>(at(0), config, Sender { slot, id }, query).is_ok()
         );
@@ -147,11 +151,11 @@ fn a_node_pulls_from_a_neighbour_that_seeks_the_block_too_but_not_from_one_that_
 {
     let pulled = [None, Some(peer(0)), Some(peer(5))].map(|signer| {
         let (mut node, header) = (Node::new(), header(1, 1000));
-        node.searches.begin(at(0), header.name(), &node.table);
+        node.searches.begin(at(0), header.name(), &node.multicast.transfers);
         let flood = signer.and_then(|signer| node.flooded(signer, header.name()).flood);
         assert!(node.hear(0, Query { name: header.name(), flood }));
         for (slot, hops) in [(2, 0), (0, 1)] {
-            let (config, header) = (&node.config, header.clone());
+            let (config, header) = (&node.multicast.config, header.clone());
             assert!(node.searches.handle_offer::<Ristretto>(config, slot, hops, header).is_ok());
         }
         node.run(10).1
@@ -162,7 +166,9 @@ fn a_node_pulls_from_a_neighbour_that_seeks_the_block_too_but_not_from_one_that_
 #[test]
 fn the_host_is_answered_once_even_if_nobody_has_the_block() {
     let mut node = Node::new();
-    [0, 1000].into_iter().for_each(|ms| node.searches.begin(at(ms), name(1), &node.table));
+    [0, 1000]
+        .into_iter()
+        .for_each(|ms| node.searches.begin(at(ms), name(1), &node.multicast.transfers));
     node.run(4950);
     assert!(node.searches.poll_fetched().is_none());
     node.run(5000);
@@ -185,7 +191,7 @@ fn replayed_queries_do_not_use_up_their_signers_share() {
             node.searches
                 .handle_query::<Ristretto>(
                     at(ms),
-                    &node.config,
+                    &node.multicast.config,
                     Sender { slot: 1, id: peer(1) },
                     fresh,
                 )
@@ -211,11 +217,11 @@ fn a_member_whose_clock_was_set_back_is_heard_again_within_a_minute() {
 #[test]
 fn an_offered_header_with_a_false_signature_is_a_forgery() {
     let (mut node, header) = (Node::new(), header(1, 1000));
-    node.searches.begin(at(0), header.name(), &node.table);
+    node.searches.begin(at(0), header.name(), &node.multicast.transfers);
     let mut bytes = header.as_bytes().to_vec();
     *bytes.last_mut().unwrap() ^= 1;
     let forged = SignedHeader::parse(&bytes).unwrap();
-    assert!(node.searches.handle_offer::<Ristretto>(&node.config, 2, 0, forged).is_err());
+    assert!(node.searches.handle_offer::<Ristretto>(&node.multicast.config, 2, 0, forged).is_err());
 }
 
 /// A forgery shows whether a signature was checked.
@@ -232,7 +238,7 @@ fn a_link_has_only_so_many_signatures_checked_that_no_member_pays_for() {
 #[test]
 fn a_node_floods_its_own_query_although_another_asks_for_the_same_block() {
     let mut node = Node::new();
-    node.searches.begin(at(0), name(1), &node.table);
+    node.searches.begin(at(0), name(1), &node.multicast.transfers);
     node.hear(10, node.flooded(peer(5), name(1)));
     let askers: Vec<_> = node.advance(200).0.iter().map(|it| it.flood.unwrap().asker).collect();
     assert_eq!(askers, [identity(ME).key(); 3]);
@@ -250,13 +256,13 @@ fn a_fresh_query_that_is_replayed_at_once_costs_its_signer_one_flood() {
 #[test]
 fn a_followers_offer_is_read_only_for_a_block_that_members_have_kept_the_host_waiting_for() {
     let (mut node, [sought, relayed]) = (Node::new(), [1, 2].map(|height| header(height, 1000)));
-    node.searches.begin(at(0), sought.name(), &node.table);
+    node.searches.begin(at(0), sought.name(), &node.multicast.transfers);
     node.hear(0, node.flooded(peer(5), relayed.name()));
     let is_read = |ms, header: &SignedHeader, neighbours| {
         let offer = Frame::Offer { hops: 0, header: header.as_bytes() };
-        node.searches.heeds_follower(at(ms), 3, &offer, &node.table, neighbours)
+        node.searches.heeds_follower(at(ms), 3, &offer, &node.multicast.transfers, neighbours)
     };
-    let (members, none) = (&node.around.neighbours, &Neighbours::default());
+    let (members, none) = (&node.multicast.around.neighbours, &Neighbours::default());
     assert_eq!([1999, 2000].map(|ms| is_read(ms, &sought, members)), [false, true]);
     assert!(is_read(0, &sought, none) && !is_read(2000, &relayed, none));
 }

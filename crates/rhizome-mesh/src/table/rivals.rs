@@ -18,6 +18,7 @@ use super::Table;
 use crate::backend::Backend;
 use crate::names::{BlockName, Height};
 use crate::transfer::{Assembly, Stage, Transfer};
+use crate::transfers::Transfers;
 
 /// The lowest are forgotten first. No host's window has nearly as many heights.
 const MAX_RIVALS: usize = 4096;
@@ -124,9 +125,9 @@ impl Unstored {
     }
 }
 
-impl<B: Backend> Table<B> {
+impl Table {
     /// Whether another block at this one's height is on its way to the host, and must get there first.
-    pub fn must_wait(&self, name: BlockName) -> bool {
+    pub fn must_wait<B: Backend>(&self, name: BlockName, transfers: &Transfers<B>) -> bool {
         let is_due = |block: &Assembly<B>| {
             block.header().name() != name
                 && block.stage() != Stage::Stored
@@ -134,7 +135,7 @@ impl<B: Backend> Table<B> {
         };
         let other = self.listed(name.height).filter(|entry| entry.header.name() != name);
         other.is_some_and(|entry| entry.unanswered > 0)
-            || self.at(name.height).map(Transfer::block).any(is_due)
+            || transfers.at(name.height).map(Transfer::block).any(is_due)
     }
 
     /// Whether the host has asked for another block at this one's height.
